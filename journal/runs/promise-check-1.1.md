@@ -583,3 +583,39 @@ The notes were 195 `[choke]`, 3 `gather_in_time`, and one each of `owner_in_time
 
 ## The standard pass at 0709ec32
 It ran once with seed 2980 on an idle machine, and **failed**: 17 runs, 581 faults, 1,839 flipped bits and 798,256 calls, with [one violation of `push_shares`](../bugs/pushes-half-a-share-after-a-one-way-cut.md).
+
+## The passes at 50a0056
+An independent tester ran each once, at loads of 13 to 84.
+
+| Runs | Seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| The standard pass | 3001 | 579 | 809,653 | **failed**: [a damaged scatter blamed its caller](../bugs/pushes-damaged-scatter-blamed-its-caller.md) |
+| The seven added profiles | 3002 | 449 | 84,554 | passed |
+| `shares` and `slow` | 3010 to 3012 | 132 | 1,194 | passed |
+| 60 runs of the tester's own 23 profiles, three of them unfinished | 3003 to 3008 | 3,515 | 1,252,591 | 61 violations |
+
+Those profiles added `asyncio`, cancels, values, ProxyStore and the commands, and as faults SIGTERM, removal from `--peers` and a full spill disk. None showed lost data or wrong bytes.
+
+| Violations | Cause |
+|---|---|
+| 1 `error_type[scatter]` | The same bug |
+| 2 `copies_made` | [A brief refusal hid a holder](../bugs/owners-brief-refusal-hid-a-holder.md) |
+| 43 `error_type[dataset_put]` | The profile asked for three copies on two nodes, so the error was right |
+| 10 `path_read_once` | Probably [pinned pages](../bugs/datasets-tmpfs-master-with-a-writer-is-hashed.md), which were not sampled |
+| 4 `no_hang` | Drains of 22 to 26 s that kept progressing, while up to five of six nodes drained |
+| 1 `no_crash` | A worker got SIGHUP as the shell that had started the run ended. The sender was not identified |
+
+Seed 3004 also had 187 noisy findings, with hosts stalled for up to 52% of the time. Most notes were not traced.
+
+## The standard pass and the reproducers at 2d756c7
+An independent tester ran the pass once with seed 3050, and it **failed**: 533 faults and 446,734 calls, with 369 violations and 1,081 noisy findings.
+The machine was starved, at loads of up to 140, and in twelve profiles the hosts stalled for 39 to 71% of the time. No rule on bytes, crashes, budgets or leftovers was broken.
+
+| Violations | Cause |
+|---|---|
+| 32 `dataset_repaired`, 13 `dataset_lasts` | [A listing left out a paused node](../bugs/datasets-listing-left-out-a-paused-node.md) |
+| 297 `copies_in_time` | Taken for starvation: on one core, `calm` had 145 with this code and 130 at 50a0056. 55 were not traced, and one of those had only 0.47 s of stalls |
+| 26 `no_hang` | Each call ended within 45 s, with a host stalled for over 90% of that |
+| 1 `path_read_once` | Probably pinned pages |
+
+Of the 127 reproducers, 126 were sound. `known_overlapping_faults_make_an_error_late` showed its bug, at `1.25 T`.
