@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Near the spill limit, puts beside a view of a large primary wait, and raise `StoreFull`, sooner than before.
 
-**Review.** Another tester found that a large dataset then made puts fail that fitted, although it is never spilled. Adopted bytes, as a dataset's are, no longer count: `Waits.ADatasetNeedsNoRoomInTheSpillFile`. So an adopted object whose original has been freed is not allowed for either.
+**Review.** Another tester found that a large dataset then made puts fail that fitted, although it is never spilled. A dataset no longer counts: `Waits.ADatasetNeedsNoRoomInTheSpillFile`. At first all adopted bytes were left out for that, and a third tester brought the bug back with an `adopt` of another node's object. A dataset's room is now marked as such, and only that is left out: `Waits.AnObjectAdoptedFromACachedCopyNeedsRoomInTheSpillFile`.

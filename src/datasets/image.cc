@@ -56,6 +56,7 @@ void Image::take_room(Reservation space) {
   Ref nameless{.id = {images_.owner(), 0}};
   while (store.find(nameless.id) != nullptr) --nameless.id.number;
   room_ = store.add(nameless, std::move(space));
+  room_->mark_dataset_room();
   store.drop(*room_, ErrorCode::kCancelled);
   images_.mappings_ += mappings_of(shape_);
   if (is_kept_) images_.kept_bytes_ += room_bytes();

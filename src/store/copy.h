@@ -111,6 +111,10 @@ class Copy : public ListHook<Copy> {
   // Whether the disk has failed to give its bytes, and has not given them all since.
   bool is_unreadable() const { return host().unreadable_; }
   void set_unreadable(bool unreadable) { host().unreadable_ = unreadable; }
+  // Whether its bytes are in a dataset's room, which is never spilled.
+  bool is_in_dataset() const { return host().is_dataset_room_; }
+  // REQUIRES: it has no adopters yet.
+  void mark_dataset_room() { is_dataset_room_ = true; }
 
   // The copy whose storage this one uses.
   Copy& host() { return is_adopted_ ? *own.adopted_from : *this; }
@@ -155,6 +159,7 @@ class Copy : public ListHook<Copy> {
   bool was_sent_ : 1 = false;
   bool unreadable_ : 1 = false;
   bool is_adopted_ : 1 = false;
+  bool is_dataset_room_ : 1 = false;
   std::unique_ptr<Bitmap> landed_;
   Time live_at_ = Time::min();
 };

@@ -10,11 +10,11 @@ namespace {
 constexpr std::size_t kMostEvictedAtOnce = 16384;
 constexpr std::uint64_t kShareOfLarge = 16;
 
-// Adopted bytes do not count, since those of a dataset are never spilled.
+// A dataset does not count, since it is never spilled.
 void count_if_large(std::map<std::uint64_t, std::int64_t>& counts, const Copy& copy,
                     std::uint64_t capacity, int change) {
   const std::uint64_t footprint = copy.layout().footprint();
-  if (footprint < capacity / kShareOfLarge || copy.adopted_from() != nullptr) return;
+  if (footprint < capacity / kShareOfLarge || copy.is_in_dataset()) return;
   if ((counts[footprint] += change) == 0) counts.erase(footprint);
 }
 

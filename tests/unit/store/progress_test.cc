@@ -86,10 +86,21 @@ TEST_F(Waits, OneThatNeedsBothSpillingAndTheEndOfAViewHoldsUpTheNextReader) {
 
 TEST_F(Waits, ADatasetNeedsNoRoomInTheSpillFile) {
   const Pin room = store_.pin_or_add(ref_of(100, 40 * kKiB));
+  room->mark_dataset_room();
   const Pin image = store_.adopt(ref_of(101, 40 * kKiB), room);
   store_.make_primary(image);
   primary(8 * kKiB);
   EXPECT_EQ(store_.largest_primary(), 8 * kKiB);
+}
+
+TEST_F(Waits, AnObjectAdoptedFromACachedCopyNeedsRoomInTheSpillFile) {
+  const Pin cached = store_.pin_or_add(ref_of(100, 40 * kKiB));
+  const Pin adopted = store_.adopt(ref_of(101, 40 * kKiB), cached);
+  store_.make_primary(adopted);
+  store_.drop(*cached, ErrorCode::kObjectFreed);
+  EXPECT_EQ(store_.largest_primary(), adopted->layout().footprint());
+  store_.drop(*adopted, ErrorCode::kObjectFreed);
+  EXPECT_EQ(store_.largest_primary(), 0);
 }
 
 TEST_F(Waits, SoAreTheReleasesOfThoseThatWereLetPast) {
