@@ -182,6 +182,18 @@ void Holders::shun(HolderIndex index) {
   idle_ = false;
 }
 
+void Holders::on_declined(const Location& location, std::uint64_t size, bool would_fit) {
+  if (location.has_copy()) return;
+  std::uint64_t& too_large = holders_[location.holder()].too_large;
+  too_large = would_fit ? std::max(too_large, size + 1) : std::min(too_large, size);
+}
+
+bool Holders::lacks_room(HolderIndex index, const Record& record) const {
+  const auto is_there = [&](const Location& at) { return at.holder() == index && at.has_copy(); };
+  return record.size >= holders_[index].too_large &&
+         std::ranges::none_of(record.locations, is_there);
+}
+
 void Holders::stop_watching() {
   for (HolderIndex index = 0; index < holders_.size(); ++index) {
     if (is_down(index)) {

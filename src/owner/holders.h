@@ -76,15 +76,11 @@ class Holders {
   // A node that was found full comes after all the others, until it has taken a copy again. So
   // however long each refusal takes, retries work their way through the whole line.
   void on_full(HolderIndex index) { holders_[index].found_full = ++times_found_full_; }
-  void on_stored(HolderIndex index) {
-    holders_[index].found_full = 0;
-    holders_[index].lacked_room = false;
-  }
-  // Whether the last object that it declined would not have fitted at all.
-  void on_declined(HolderIndex index, bool lacked_room) {
-    holders_[index].lacked_room = lacked_room;
-  }
-  bool lacked_room(HolderIndex index) const { return holders_[index].lacked_room; }
+  void on_stored(HolderIndex index) { holders_[index].found_full = 0; }
+  // What a node's refusals have shown of its room. That a small object would fit says nothing of
+  // a larger one, and a copy that the node has already needs no room.
+  void on_declined(const Location& location, std::uint64_t size, bool would_fit);
+  bool lacks_room(HolderIndex index, const Record& record) const;
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
@@ -139,6 +135,7 @@ class Holders {
 
     Address address;
     std::optional<wire::Rack> rack{};
+    std::uint64_t too_large = ~std::uint64_t{0};  // The least size that is taken not to fit.
     bool listed = false;
     bool relied_on = false;
     bool guarded = false;
@@ -148,7 +145,6 @@ class Holders {
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
     News news = News::kNone;
-    bool lacked_room = false;
     Turn answers = 0;              // To probes.
     std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.
     Ticks probe_age = 0;  // Beats since the open probe. Only the Detector declares a holder dead.

@@ -255,7 +255,7 @@ bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& 
     return !is_up(holder) || !task.may_ask(record, holder);
   });
   for (const HolderIndex holder : task.insists ? candidates : std::vector<HolderIndex>()) {
-    if (holders_.lacked_room(holder) && std::erase(candidates, holder) > 0)
+    if (holders_.lacks_room(holder, record) && std::erase(candidates, holder) > 0)
       candidates.push_back(holder);
   }
   const auto [to, awaits_probe] = racks_.choose(record, candidates);
@@ -280,9 +280,9 @@ void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, H
     to = holders_.choose(from, acceptable);
   }
   // It insists first on the nodes that only wished to keep some room, since the others may wait.
-  if (task.insists && to && holders_.lacked_room(*to)) {
+  if (task.insists && to && holders_.lacks_room(*to, record)) {
     const auto had_room = [&](HolderIndex at) {
-      return acceptable(at) && !holders_.lacked_room(at);
+      return acceptable(at) && !holders_.lacks_room(at, record);
     };
     to = holders_.choose(from, had_room).value_or(*to);
   }
@@ -410,7 +410,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
     if (!holders_.is_listed(placement.to)) location.set_home(false);
-  } else if (!note_refusal(task, location, failure) ||
+  } else if (!note_refusal(task, location, record.size, failure) ||
              is_last_and_unreadable(record, location, failure)) {
     return give_up(number, failure);
   }
@@ -427,7 +427,7 @@ bool Repairs::is_last_and_unreadable(const Record& record, const Location& locat
 }
 
 // False if it is not worth asking another node now.
-bool Repairs::note_refusal(Task& task, Location& location, const Failure& failure) {
+bool Repairs::note_refusal(Task& task, Location& location, std::uint64_t size, Failure failure) {
   const HolderIndex holder = location.holder();
   holders_.shun(holder);
   task.refused_by.push_back(holder);
@@ -455,7 +455,7 @@ bool Repairs::note_refusal(Task& task, Location& location, const Failure& failur
     holders_.on_full(holder);
     return failure.cause == Cause::kNeverFits || ++task.full < kFewNodes;
   }
-  holders_.on_declined(holder, failure.cause != Cause::kCrowded);
+  holders_.on_declined(location, size, failure.cause == Cause::kCrowded);
   if (!location.has_copy()) {
     if (task.declined < kMostDeclined) ++task.declined;
   } else if (failure.cause == Cause::kCrowded) {

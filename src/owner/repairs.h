@@ -120,7 +120,7 @@ class Repairs {
   void settle(std::uint64_t number, const Placement& placement, Failure failure);
   bool is_last_and_unreadable(const Record& record, const Location& location,
                               const Failure& failure) const;
-  bool note_refusal(Task& task, Location& location, const Failure& failure);
+  bool note_refusal(Task& task, Location& location, std::uint64_t size, Failure failure);
   void relieve_stand_ins(Record& record, const Location& back) const;
   void give_up(std::uint64_t number, const Failure& failure);
   void requeue(std::uint64_t number, Task& task);

@@ -102,6 +102,33 @@ TEST_F(Refusals, AnOwnerThatHasToInsistBeginsWithANodeThatHasRoom) {
   EXPECT_EQ(place_with(answer_of), 30);
 }
 
+TEST_F(Refusals, RoomForASmallObjectIsNotTakenForRoomForALargeOne) {
+  hear(encoded(wire::Free{from(0), 3}, {1}));
+  Ref large{.size = 1'000'000, .home = node(1)};
+  Ref small{.size = 100, .home = node(1)};
+  directory_.issue(large);
+  directory_.issue(small);
+  hear(encoded(wire::Replicate{from(0), 10, 2}, {large.id.number, small.id.number}));
+  std::map<std::uint64_t, Address> insisted_on;
+  for (auto places = take<wire::Place>(outbox_); !places.empty();
+       places = take<wire::Place>(outbox_)) {
+    for (const auto& place : places) {
+      Items<wire::Placed> outcomes;
+      for (const Ref& ref : place.items) {
+        const bool fits = ref.size == small.size || place.to == node(4);
+        Failure failure{ErrorCode::kStoreFull, fits ? Cause::kCrowded : Cause::kFull, place.to};
+        if (place.keep == wire::Keep::kReplica) {
+          insisted_on.emplace(ref.size, place.to);
+          failure = {};
+        }
+        outcomes.push_back({ref.id.number, failure});
+      }
+      hear(encoded(wire::Placed{place.tag}, outcomes));
+    }
+  }
+  EXPECT_EQ(insisted_on.at(large.size), node(4));
+}
+
 // Node 7 has refused to keep its cached copy, and the repair is waiting at a full node.
 class WaitingRepair : public Repair {
  protected:
