@@ -205,3 +205,13 @@ def test_a_staged_object_is_moved_to_make_room(start_cluster, background):
         store.free(filler)
         store.put(bytes(24 * MIB))
     assert store.get(scatter.result()[0]) == data
+
+
+@pytest.mark.xfail(reason="journal/bugs/owners-insist-on-more-than-fits.md", strict=False)
+def test_a_drain_does_not_wait_at_a_node_that_has_room_for_only_some(start_cluster):
+    cluster = start_cluster(3, store="64MiB", full_timeout=60)
+    owner, leaving, following = map(cluster.connect, range(3))
+    owner.scatter([bytes(MIB)] * 6, [leaving.node] * 6)
+    owner.put(bytes(50 * MIB))
+    following.put(bytes(62 * MIB))
+    leaving.drain(patience=3)
