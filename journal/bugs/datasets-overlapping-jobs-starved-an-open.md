@@ -16,3 +16,6 @@ how patient to be, as the end of a shared view does.
 A gate waits at most half of `--full-timeout` for the next job to end, so jobs that are longer than that can still keep a call out, as views that are held so long do.
 
 **Wrong guesses.** None.
+
+**Review.** A tester of this fix still saw one put in four starved, by jobs of uneven lengths. An open that passed just before the gate closed was dated by its answer, which came after. So its end was ignored, and the gate could stay open for good.
+It is now dated when it is let in: `DatasetWaits.JobsOfUnevenLengthsDoNotStarveAnother`. The end of an open that waited long for its load may close a gate once more than before.

@@ -158,7 +158,6 @@ void Dataset::serve_waiters() {
     if (use.is_put()) put_ = Put::kNone;
     use.unlink();
     use.image = image_;
-    use.answered_at = site_.core().admission().closings();
     touch();
     const Contents& contents = image_->contents();
     site_.reply(use.worker, wire::DatasetOpened{use.tag, contents.entries, contents.digest},

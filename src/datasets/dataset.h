@@ -43,7 +43,7 @@ struct Use : ListHook<Use> {
   std::uint64_t check = 0;
   std::optional<Beats> stalled_since;  // If its load was given up, until it is next heard from.
   std::shared_ptr<Image> image;        // Once it has been answered.
-  std::uint16_t answered_at = 0;       // By Admission::closings().
+  std::uint16_t let_in_at = 0;         // By Admission::closings().
 
   bool can_load() const { return !shape.parts.empty(); }
   bool is_put() const { return can_load() && !key.is_path(); }

@@ -238,6 +238,8 @@ void Datasets::wait_for_dataset(Use& use) {
   std::optional<Error> objection = use.is_put() ? objection_to_put(use) : std::nullopt;
   if (tombstones_.contains(use.key)) objection = freed_error();
   if (objection) return site_.reject(use.worker, use.tag, *objection);
+  // Not when it is answered: by then the gate that it has just passed may have closed.
+  use.let_in_at = site_.core().admission().closings();
   dataset_for(use.key).add_waiter(use);
 }
 
@@ -299,7 +301,7 @@ void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
   const Key key = use->second.key;
   Dataset* dataset = find_dataset(key);
   if (dataset != nullptr && use->second.image) {
-    site_.core().admission().on_shared_use_ended(!dataset->is_primary(), use->second.answered_at);
+    site_.core().admission().on_shared_use_ended(!dataset->is_primary(), use->second.let_in_at);
   }
   turns_.erase(use->first);
   uses_.erase(use);

@@ -1,5 +1,6 @@
 // Every wait for a dataset ends, and no round of a node's loop grows with its datasets.
 #include <array>
+#include <random>
 
 #include "unit/datasets/cluster.h"
 
@@ -83,6 +84,8 @@ class OverlappingJobs {
   }
 
   int finished() const { return finished_; }
+  // From now on a job may last up to twice as long.
+  void vary_lengths(unsigned seed) { random_.emplace(seed); }
 
  private:
   struct Job {
@@ -94,7 +97,10 @@ class OverlappingJobs {
     TestNode& node = cluster_[0];
     if (!node.outcome(job.tag)) return;
     EXPECT_EQ(node.outcome(job.tag), kSuccess);
-    if (job.ends == kNever) job.ends = cluster_.now() + length_;
+    if (job.ends == kNever) {
+      const int extra = random_ ? static_cast<int>((*random_)() % 11) : 0;
+      job.ends = cluster_.now() + length_ + length_ * extra / 10;
+    }
     if (cluster_.now() < job.ends) return;
     node.say(wire::Cancel{job.tag});
     job = {node.load(kPath, kBytes), kNever};
@@ -105,6 +111,7 @@ class OverlappingJobs {
   Duration length_;
   std::array<Job, 3> jobs_;
   int finished_ = 0;
+  std::optional<std::mt19937> random_;
 };
 
 TEST(DatasetWaits, JobsThatOverlapOnOneDatasetDoNotStarveAnother) {
@@ -118,6 +125,19 @@ TEST(DatasetWaits, JobsThatOverlapOnOneDatasetDoNotStarveAnother) {
     const int before = jobs.finished();
     jobs.run_until(3 * length, [] { return false; });
     EXPECT_GE(jobs.finished(), before + 3);
+  }
+}
+
+TEST(DatasetWaits, JobsOfUnevenLengthsDoNotStarveAnother) {
+  for (unsigned seed = 1; seed <= 60; ++seed) {
+    Cluster cluster(1);
+    OverlappingJobs jobs(cluster, (1 + seed % 4) * Cluster::kBeat);
+    jobs.vary_lengths(seed);
+    jobs.run_until(kTimeout, [] { return false; });
+    const wire::Tag other = cluster[0].load(key_of(0, 1), 640 * kKiB);
+    jobs.run_until(2 * Cluster::kFullTimeout,
+                   [&] { return cluster[0].outcome(other).has_value(); });
+    EXPECT_EQ(cluster.finish(0, other), kSuccess) << seed;
   }
 }
 
