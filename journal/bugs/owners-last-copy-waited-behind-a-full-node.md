@@ -15,3 +15,5 @@ Status: fixed.
 **Review.** The tester then lost a copy that was read only after the last primary had gone, while the repair waited again. Such a copy now ends the wait too.
 
 A third case lost the copy of a node that had refused the repair, for lack of room, before it read the object. All came of judging by a node's role or by its refusals of any kind, though only a promotion makes it retain a copy. A location now records whether its present copy has been refused a promotion. While an object has no live primary, every other readable copy ends a wait and is promoted: `WaitingRepair.TurnsToACopyThatIsReadBy*`. That costs one more bit of a location, and a copy that such a repair has just made may be promoted, and so hashed, once more.
+
+At first a crowded node's refusal cleared that record, so the node was asked for ever and the object was never saved elsewhere. `test_a_last_copy_in_the_room_to_read_back_is_saved_elsewhere` showed it, and `WaitingRepair.GoesOnPastALastCopyOnACrowdedNode` covers it too.

@@ -393,8 +393,6 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   if (task.is_overtaken && !failure) {
     failure = {ErrorCode::kNodeUnreachable, Cause::kDraining, holders_.address(placement.to)};
   }
-  if (failure && placement.keep == wire::Keep::kPromoted)
-    location.set_refused_promotion(location.has_copy() && !location.is_unreadable());
   if (!failure && !holders_.may_count_on(location)) {
     location.set(Role::kSpare);
     location.set_known_primary(true);
@@ -414,6 +412,9 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
              is_last_and_unreadable(record, location, failure)) {
     return give_up(number, failure);
   }
+  // Last, since a change of role above would clear it, and the holder would be asked for ever.
+  if (failure && placement.keep == wire::Keep::kPromoted)
+    location.set_refused_promotion(location.has_copy() && !location.is_unreadable());
   requeue(number, task);
 }
 

@@ -196,6 +196,16 @@ TEST_F(WaitingRepair, TurnsToACopyThatIsReadByTheNodeAtWhichItWaits) {
   EXPECT_TRUE(is_promoted(reader));
 }
 
+TEST_F(WaitingRepair, GoesOnPastALastCopyOnACrowdedNode) {
+  kill(1);
+  int promotions = 0;
+  wire::Place place = take<wire::Place>(outbox_).at(0);
+  for (; place.keep == wire::Keep::kPromoted; place = take<wire::Place>(outbox_).at(0)) {
+    ASSERT_LT(++promotions, 10);
+    answer(place, {ErrorCode::kStoreFull, Cause::kCrowded, place.to});
+  }
+}
+
 TEST_F(WaitingRepair, IsNotInterruptedForACopyThatIsRetained) {
   kill(1);
   refuse_promotions();
