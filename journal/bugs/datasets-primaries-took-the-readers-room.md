@@ -20,3 +20,5 @@ Fields of `DatasetStatus`, `KeepDataset` and `DeclineDataset` changed. A cached 
 
 **Wrong guesses.** We first kept back exactly the largest object's size. The gets still failed, since some of that room lay in holes that no dataset fitted.
 The sixteenth is a margin for such holes and no proof: beyond it, [the open bug about moves](datasets-large-primary-cannot-move.md) applies.
+
+**Review.** Another tester found that a node whose spill file was full still took orders. A cached copy was then promoted in the room for reading back. A new one waited for headroom that could not come, and an open on that node waited with it for `--full-timeout`. A node now declines if its full disk would leave no room to read back even with every view ended: `test_a_node_whose_disk_is_full_declines_a_primary_at_once`. A put of a dataset that is cached on such a node fails at once.

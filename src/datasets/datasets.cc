@@ -360,7 +360,10 @@ Room Datasets::room_for_primary(const Key& key, const Need& need) const {
   const bool is_here = dataset != nullptr && dataset->room_bytes() > 0;
   const Ledger::Amounts& totals = ledger_.totals();
   const std::uint64_t wanted = need.room + totals.promised_bytes;
-  if (images_.lacking_to_keep(wanted) > 0) return is_here ? Room::kBorrowed : Room::kNone;
+  if (images_.lacking_to_keep(wanted) > 0 ||
+      site_.core().admission().disk_denies_headroom(images_.kept_bytes(), wanted)) {
+    return is_here ? Room::kBorrowed : Room::kNone;
+  }
   const std::uint64_t available = site_.core().admission().obtainable_by_spilling() +
                                   images_.returning_bytes() + totals.evictable_bytes;
   if (wanted + site_.core().admission().readers_share() <= available) return Room::kAmple;

@@ -180,6 +180,7 @@ class Images {
   // By how much the largest spilled object would be too large to read back, if so many more bytes
   // were kept.
   std::uint64_t lacking_to_keep(std::uint64_t bytes) const;
+  std::uint64_t kept_bytes() const { return kept_bytes_; }
 
  private:
   friend class Image;

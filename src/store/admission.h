@@ -240,6 +240,15 @@ class Admission {
     return with_headroom(0) <= store_.obtainable() + spiller_.room_on_disk();
   }
 
+  // Whether a full disk would leave no room to read back, even with every view ended, if `added`
+  // bytes joined `fixed` ones that are never spilled.
+  bool disk_denies_headroom(std::uint64_t fixed, std::uint64_t added) const {
+    const std::uint64_t headroom = spiller_.least_headroom(added);
+    const std::uint64_t idle = store_.idle_bytes();
+    const std::uint64_t staying = idle - std::min(idle, spiller_.room_on_disk());
+    return headroom > 0 && fixed + staying + added + headroom > store_.capacity();
+  }
+
   // Whether a new primary of this size may take its room at once, with no request.
   bool can_spare(std::uint64_t size) {
     return idle() && with_headroom(Layout(size).footprint()) <= store_.obtainable() &&

@@ -6,7 +6,7 @@ import pytest
 
 import plasmid
 from plasmid import datasets
-from support import MIB, read_dataset, wait_until, write_tree
+from support import MIB, PATIENCE_SECONDS, read_dataset, wait_until, write_tree
 
 
 @pytest.fixture
@@ -63,3 +63,19 @@ def test_a_last_copy_is_promoted_whatever_room_it_takes(start_cluster, scratch):
     read_dataset(here, put_output(cluster.connect(1), scratch, 14 * MIB))
     cluster.nodes[1].kill()
     wait_until(lambda: here.stats()["dataset_primaries"] == 1, "the copy is a primary")
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_a_node_whose_disk_is_full_declines_a_primary_at_once(start_cluster, scratch, is_cached):
+    options = {"spill_dir": scratch, "spill_limit": "64MiB"}
+    cluster = start_cluster(2, store="64MiB", timeout=20, full_timeout=600, **options)
+    here, there = cluster.connect(0), cluster.connect(1)
+    name = put_output(there, scratch, 6 * MIB)
+    # Five fit in the file, and four in memory beside the room to read one back.
+    saved = [here.put(bytes(12 * MIB)) for _ in range(9)]
+    if is_cached:
+        read_dataset(here, name)
+    with pytest.raises(plasmid.Timeout):
+        there.drain(patience=2)
+    datasets.open(here, name, timeout=PATIENCE_SECONDS).close()
+    assert_readable(here, saved)
