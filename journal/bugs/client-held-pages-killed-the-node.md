@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** Pages that are held stay charged to the node's cgroup after they have left the store, and the node committed new ones without looking.
 
 **Fix.** The node reads what its cgroup and its machine have free, and commits a slice only if that leaves 16 MiB. A node that had less before may still take back what the old pages have freed, so a tight cgroup fails no seal by itself. The room of a dropped draft waits until the device lets go.
-Memory that a dataset's making or removal has given up for a moment does not count as free, except [at a seal's first try](client-held-seal-takes-a-datasets-memory.md).
+Memory that a dataset's making or removal has given up for a moment [does not count as free](client-held-seal-takes-a-datasets-memory.md).
 
 **Test.** `test_pages_that_a_device_holds_do_not_overfill_the_nodes_cgroup`, `test_a_draft_that_waits_for_memory_takes_none_of_a_datasets`, `test_a_cgroup_with_nothing_to_spare_fails_no_seal` and `test_a_neighbour_that_allocates_fails_no_seal`.
 

@@ -187,10 +187,13 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
   os::sweep_datasets();
   Placed placed;
   placed.shape = shape;
+  placed.debt = std::make_unique<os::Debt>(*store_.owed);
   if (auto given = give_directories(placed); !given) return fail(given.error());
   Placed& image = by_offset_[room.offset] = std::move(placed);
   if (!make_directory(image.parts)) return cannot_make(image.parts);
 
+  const std::lock_guard changing(store_.owed->changing);
+  image.debt->set(shape.unpacked_bytes);
   store_.lent->add(room);
   if (const std::uint64_t unpacked = shape.unpacked_bytes; unpacked > 0) {
     os::punch_hole(store_.file.get(), {room.end() - unpacked, unpacked});
@@ -198,7 +201,7 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
   for (std::uint64_t offset = room.offset; const std::uint64_t size : shape.parts) {
     const fs::path path = image.parts / std::to_string(image.pages.size());
     const Extent pages{offset, round_up(size, kPage)};
-    const os::OwedMemory owed(*store_.owed, pages.length);
+    image.debt->set(shape.unpacked_bytes + pages.length);
     os::punch_hole(store_.file.get(), pages);
     const os::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     if (!file || !open_to_loaders(file, group_) ||
@@ -207,8 +210,9 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
       return cannot_make(path);
     }
     // Populating is the quicker way, since it runs on several threads, but older kernels lack it.
-    if (!store_.populate(pages) && !os::allocate_range(file.get(), {0, size}))
+    if (!store_.populate(pages, *image.debt) && !os::allocate_range(file.get(), {0, size}))
       return cannot_make(path);
+    image.debt->set(shape.unpacked_bytes);
     image.pages.push_back(pages);
     image.inodes.push_back(status_of(path).st_ino);
     offset = pages.end();
@@ -246,6 +250,7 @@ Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
 
 Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
   const Placed& image = by_offset_.at(room.offset);
+  const std::lock_guard changing(store_.owed->changing);
   const auto manifest = manifest_of(image);
   // A loader that finds the pack unlinked stops, and leaves no manifest.
   if (!manifest && status_of(image.parts / "0").st_ino != image.inodes.front()) {
@@ -266,6 +271,8 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
       if (mkdir(path.c_str(), 0700) != 0) return cannot_make(path);
     } else if (auto made = install_file(image, entry, plan.places[i], path); !made) {
       return fail(made.error());
+    } else if (plan.places[i].part == 0) {
+      image.debt->pay(round_up(entry.size, kPage));
     }
   }
   if (auto finished = finish_tree(image.tree, *manifest, paths); !finished)
@@ -420,6 +427,9 @@ Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& e
     const fs::path same = former / name;
     if (is_in_order(image, entry, place, same) && link(same.c_str(), path.c_str()) == 0) return {};
   }
+  const std::lock_guard changing(store_.owed->changing);
+  os::Debt twice(*store_.owed);
+  twice.set(entry.size);
   if (place.part == 0) return install_file(image, entry, place, path);
   if (!can_spare_memory(entry.size)) {
     return fail(ErrorCode::kStoreFull,
@@ -451,7 +461,8 @@ void DatasetFiles::remove(Extent room, Done<void> done) {
 Result<> DatasetFiles::remove_files(Extent room) {
   if (!by_offset_.contains(room.offset)) return {};  // Its creation failed at the outset.
   const Placed& image = by_offset_.at(room.offset);
-  const os::OwedMemory owed(*store_.owed, room.length);
+  const std::lock_guard changing(store_.owed->changing);
+  image.debt->set(room.length);
   if (!os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite)) {
     return os::last_error("map a dataset's room again");
   }
@@ -462,10 +473,12 @@ Result<> DatasetFiles::remove_files(Extent room) {
   // A look for open files can fail a reader's open, so files that are kept get none.
   const auto is_open = [](const fs::path& tree) { return os::has_open_files(tree, kMostLeftOpen); };
   if (std::ranges::any_of(trees, os::is_kept) || std::ranges::any_of(trees, is_open)) {
+    image.debt->set(image.shape.unpacked_bytes + image.shape.parts.front());  // The pack has gone.
     return fail(ErrorCode::kStoreFull, "a dataset's files are still open");
   }
   if (image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // Its room paid for the installing.
-  if (!std::ranges::all_of(trees, os::remove_unless_kept) || !store_.commit(room)) {
+  if (!std::ranges::all_of(trees, os::remove_unless_kept) ||
+      !store_.commit(room, image.debt.get())) {
     return os::last_error("take back a dataset's room");
   }
   by_offset_.erase(room.offset);

@@ -9,41 +9,45 @@ namespace {
 
 constexpr std::uint64_t kSlice = wire::Renew::kMostBytes;
 constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
+constexpr Duration kLookAgainAfter = std::chrono::milliseconds(2);
 constexpr Duration kLongestRest = std::chrono::milliseconds(20);  // The node may have been paused.
 // What held pages must leave free. It is small, since below it a neighbour's growth looks the same.
-constexpr std::uint64_t kReserve = 16 * kMiB;
-constexpr std::uint64_t kNoise = kHugePage / 2;  // Between two readings of the free memory.
+constexpr std::int64_t kReserve = 16 * kMiB;
+constexpr std::int64_t kNoise = kHugePage / 2;  // Between two readings of the free memory.
 
-std::uint64_t free_memory() {
+std::int64_t free_memory() {
+  constexpr std::uint64_t kPlenty = std::uint64_t{1} << 62;
   const auto group = os::tightest_memory_limit();
-  return std::min(group ? group->free() : UINT64_MAX,
-                  os::read_kibibytes("/proc/meminfo", "MemAvailable:").value_or(UINT64_MAX));
+  return static_cast<std::int64_t>(
+      std::min(group ? group->free() : kPlenty,
+               os::read_kibibytes("/proc/meminfo", "MemAvailable:").value_or(kPlenty)));
 }
 
 }  // namespace
 
+// It is negative if more is owed than is free.
+std::int64_t DraftRecycler::spare_memory() const {
+  const std::uint64_t owed_before = store_.owed->bytes;
+  const std::int64_t free = free_memory();
+  return free - static_cast<std::int64_t>(std::max(owed_before, store_.owed->bytes.load()));
+}
+
 // Old pages that a device holds stay charged to the node, and the kernel does not refuse new ones:
 // it kills the process. A node that was below its reserve already may take back what it has freed.
-//
-// What is owed to a dataset is an upper bound, and would make healthy seals in a tight cgroup wait.
-// So a seal heeds it only for a slice that has been refused before.
-bool DraftRecycler::replace(Extent pages, bool is_for_seal) {
-  const bool heeds_owed = !is_for_seal || floors_.contains(pages.offset);
-  const auto spare = [&] {
-    if (!heeds_owed) return free_memory();
-    const std::uint64_t owed_before = store_.owed->load();
-    const std::uint64_t free = free_memory();
-    return free - std::min(free, std::max(owed_before, store_.owed->load()));
-  };
-  const std::uint64_t before = free_memory();
-  const std::uint64_t floor =
-      floors_.try_emplace(pages.offset, std::min(kReserve, before - std::min(before, kNoise)))
-          .first->second;
-  if (!store_.remove_pages(pages)) return false;
-  const std::uint64_t needed = floor + pages.length;
-  if (((heeds_owed || before < needed) && spare() < needed) || !store_.commit(pages)) return false;
+// That is told by comparing two readings, so it must wait while a dataset's memory is changing.
+DraftRecycler::Replaced DraftRecycler::replace(Extent pages) {
+  const auto length = static_cast<std::int64_t>(pages.length);
+  const std::unique_lock steady(store_.owed->changing, std::try_to_lock);
+  const std::int64_t before = spare_memory();
+  if (!steady && before < kReserve + length) return Replaced::kNotTried;
+  const std::int64_t floor =
+      floors_.try_emplace(pages.offset, std::min(kReserve, before - kNoise)).first->second;
+  if (!store_.remove_pages(pages)) return Replaced::kNo;
+  const std::int64_t needed =
+      length + std::max(floor, -static_cast<std::int64_t>(store_.owed->bytes.load()));
+  if ((before < needed && spare_memory() < needed) || !store_.commit(pages)) return Replaced::kNo;
   floors_.erase(pages.offset);
-  return true;
+  return Replaced::kYes;
 }
 
 void DraftRecycler::add(Reservation room) {
@@ -58,9 +62,15 @@ void DraftRecycler::renew_some() {
   const Time began = os::now();
   if (began < renew_at_) return;
   for (std::uint64_t spent = 0; spent < kSlice && !renewals_.empty();) {
-    Renewal& renewal = take_front(renewals_);
-    spent += renewal.pages().length;
-    renewal.on_renewed(replace(renewal.pages(), /*is_for_seal=*/true));
+    const Extent pages = renewals_.front().pages();
+    const Replaced replaced = replace(pages);
+    // A refusal would count toward the seal's timeout, although no device may be at fault.
+    if (replaced == Replaced::kNotTried) {
+      renew_at_ = began + kLookAgainAfter;
+      return;
+    }
+    spent += pages.length;
+    take_front(renewals_).on_renewed(replaced == Replaced::kYes);
   }
   const Time ended = os::now();
   renew_at_ = ended + std::min(ended - began, kLongestRest);
@@ -76,7 +86,7 @@ bool DraftRecycler::on_time(Time now) {
     Extent& left = ready_.front().left;
     const Extent slice{left.offset, std::min(left.length, kSlice)};
     spent += slice.length;
-    if (!replace(slice, /*is_for_seal=*/false)) {
+    if (replace(slice) != Replaced::kYes) {
       stalled_.splice(stalled_.end(), ready_, ready_.begin());
       retry_at_ = std::min(retry_at_, now + kRetryAfter);
       continue;

@@ -36,11 +36,14 @@ class DraftRecycler {
     Extent left;
   };
 
-  bool replace(Extent pages, bool is_for_seal);
+  enum class Replaced : std::uint8_t { kYes, kNo, kNotTried };
+
+  std::int64_t spare_memory() const;
+  Replaced replace(Extent pages);
 
   const os::StoreFile& store_;
-  // For each slice that has been left without pages, the free memory that its new ones must leave.
-  Map<std::uint64_t, std::uint64_t> floors_;
+  // For each slice that has been left without pages, the spare memory that its new ones must leave.
+  Map<std::uint64_t, std::int64_t> floors_;
   List<Renewal> renewals_;
   std::list<Job> ready_;
   std::list<Job> stalled_;  // There are no new pages for them.

@@ -54,7 +54,8 @@ bool populate_slice(MutableBytes memory, Extent slice) {
 }
 
 // With one more thread for each `share` of bytes. Stops at the first slice that fails.
-bool for_each_slice(Extent part, std::uint64_t share, const std::function<bool(Extent)>& act) {
+bool for_each_slice(Extent part, std::uint64_t share, Debt* debt,
+                    const std::function<bool(Extent)>& act) {
   constexpr std::uint64_t kSlice = 64 * kMiB;
   constexpr std::uint64_t kMostHelpers = 7;
   const std::uint64_t first = part.offset / kSlice;
@@ -64,6 +65,7 @@ bool for_each_slice(Extent part, std::uint64_t share, const std::function<bool(E
     const std::uint64_t from = std::max((first + index) * kSlice, part.offset);
     const std::uint64_t to = std::min((first + index + 1) * kSlice, part.end());
     if (succeeded && !act({from, to - from})) succeeded = false;
+    if (succeeded && debt != nullptr) debt->pay(to - from);
   });
   return succeeded;
 }
@@ -140,15 +142,15 @@ Result<StoreFile> StoreFile::create(std::uint64_t size) {
   return store;
 }
 
-bool StoreFile::commit(Extent part) const {
-  return for_each_slice(part, kGiB, [this](Extent slice) {
+bool StoreFile::commit(Extent part, Debt* debt) const {
+  return for_each_slice(part, kGiB, debt, [this](Extent slice) {
     if (populate_slice(bytes(), slice)) return true;
     return errno == EINVAL && allocate_range(file.get(), slice);
   });
 }
 
-bool StoreFile::populate(Extent part) const {
-  return for_each_slice(part, 64 * kMiB,
+bool StoreFile::populate(Extent part, Debt& debt) const {
+  return for_each_slice(part, 64 * kMiB, &debt,
                         [this](Extent slice) { return populate_slice(bytes(), slice); });
 }
 

@@ -38,20 +38,32 @@ class LentRanges {
   std::map<std::uint64_t, std::uint64_t> starts_by_end_;
 };
 
-// Memory that looks free only because a thread has given it up, and is about to take it again.
-class OwedMemory {
+// Memory that looks free only because the datasets' thread has given it up, and will take it again.
+struct OwedMemory {
+  // Held while that thread frees or takes memory. Readings of the free memory cannot be compared
+  // then, and `bytes` may be far too high.
+  std::mutex changing;
+  std::atomic<std::uint64_t> bytes = 0;  // Never too low. It grows only under the lock.
+};
+
+// One dataset's part of the OwedMemory. It is raised before memory is given up, and paid after.
+class Debt {
  public:
-  OwedMemory(std::atomic<std::uint64_t>& total, std::uint64_t bytes)
-      : total_(total), bytes_(bytes) {
-    total_ += bytes_;
+  explicit Debt(OwedMemory& owed) : owed_(owed) {}
+  Debt(const Debt&) = delete;
+  Debt& operator=(const Debt&) = delete;
+  ~Debt() { set(0); }
+
+  void set(std::uint64_t bytes) { owed_.bytes += bytes - bytes_.exchange(bytes); }
+  // It is safe on any thread. REQUIRES: so much is owed.
+  void pay(std::uint64_t bytes) {
+    bytes_ -= bytes;
+    owed_.bytes -= bytes;
   }
-  OwedMemory(const OwedMemory&) = delete;
-  OwedMemory& operator=(const OwedMemory&) = delete;
-  ~OwedMemory() { total_ -= bytes_; }
 
  private:
-  std::atomic<std::uint64_t>& total_;
-  std::uint64_t bytes_;
+  OwedMemory& owed_;
+  std::atomic<std::uint64_t> bytes_ = 0;
 };
 
 // The parts of a store that someone still reads. They are kept in whole huge pages, which also
@@ -86,10 +98,11 @@ struct StoreFile {
   // Whether any process still has one of those descriptors, or a mapping that was made with it.
   bool is_open_for_worker(std::uint64_t number) const;
 
-  // Both are safe on any thread. False if there are no pages to be had.
-  bool commit(Extent part) const;
+  // Both are safe on any thread, and pay the debt as they go. False if there are no pages to be
+  // had.
+  bool commit(Extent part, Debt* debt = nullptr) const;
   // The same for whatever is mapped there, on kernels since 5.14.
-  bool populate(Extent part) const;
+  bool populate(Extent part, Debt& debt) const;
   // Takes the pages out of the store, and is false if some are left. Either way they must not be
   // used until they have been committed again.
   bool remove_pages(Extent pages) const;
@@ -98,9 +111,7 @@ struct StoreFile {
   std::uint64_t size = 0;
   Mapping mapping;
   std::unique_ptr<LentRanges> lent = std::make_unique<LentRanges>();
-  // The total of all OwedMemory.
-  std::unique_ptr<std::atomic<std::uint64_t>> owed =
-      std::make_unique<std::atomic<std::uint64_t>>(0);
+  std::unique_ptr<OwedMemory> owed = std::make_unique<OwedMemory>();
 
   MutableBytes bytes() const { return mapping.bytes().first(size); }
 };

@@ -214,7 +214,6 @@ def test_a_draft_that_waits_for_memory_takes_none_of_a_datasets(held_draft_and_f
 
 
 @pins_pages
-@pytest.mark.xfail(reason="journal/bugs/client-held-seal-takes-a-datasets-memory.md", run=False)
 def test_a_held_seal_takes_none_of_a_datasets_memory(held_draft_and_file, cgroup):  # noqa: F811
     store, draft, path = held_draft_and_file
     usage = next(cgroup.glob("memory.usage_in_bytes"), cgroup / "memory.current")
@@ -225,6 +224,36 @@ def test_a_held_seal_takes_none_of_a_datasets_memory(held_draft_and_file, cgroup
         with pytest.raises(plasmid.SystemFailure, match="unregister"):
             draft.seal()
         put.result()
+
+
+@pins_pages
+def test_a_draft_that_waits_for_memory_takes_none_of_small_files(held_draft_and_file, tmp_path):
+    store, draft, _ = held_draft_and_file
+    for index in range(7000):
+        with open(tmp_path / str(index), "wb") as file:
+            file.truncate(12 * KIB)
+    draft.discard()
+    name = plasmid.datasets.put(store, tmp_path)
+    plasmid.datasets.free(store, name)
+    wait_until(lambda: store.stats()["store_used_bytes"] < 250 * MIB, "the room to come back")
+
+
+def test_datasets_that_come_and_go_fail_no_seal_in_a_tight_cgroup(confine, cgroup, tmp_path):  # noqa: F811
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    cluster = confine(0, store=512 * MIB)
+    store, loader = cluster.connect(), cluster.connect()
+    with open(tmp_path / "file", "wb") as file:
+        file.truncate(100 * MIB)
+
+    def load() -> None:
+        for _ in range(5):
+            plasmid.datasets.free(loader, plasmid.datasets.put(loader, tmp_path / "file"))
+
+    with futures.ThreadPoolExecutor(1) as pool:
+        loading = pool.submit(load)
+        while not loading.done():
+            store.free(store.create(24 * MIB).seal())
+        loading.result()
 
 
 def test_a_cgroup_with_nothing_to_spare_fails_no_seal(confine):
