@@ -7,7 +7,6 @@ with which an independent review first showed the bug. The README's [known issue
 ## Still open
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
-- [The seal of a draft that a device holds can get the node killed, if a dataset is being made](client-held-seal-takes-a-datasets-memory.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A killed worker's forked child keeps the views that the worker took after the fork](client-orphan-pins-its-parents-later-views.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
@@ -367,6 +366,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
 - [An error that had been handled kept views pinned](client-handled-errors-kept-views-pinned.md)
 - [Sealing or dropping a draft that a device still held got the node killed for lack of memory](client-held-pages-killed-the-node.md)
+- [The seal of a draft that a device held could get the node killed, if a dataset was being made](client-held-seal-takes-a-datasets-memory.md)
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [`Scope.keep` of an iterator returned it exhausted](client-keep-returned-a-spent-iterator.md)
 - [A running worker kept a peer's old address after the machine had been replaced](client-kept-a-replaced-nodes-address.md)
