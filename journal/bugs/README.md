@@ -287,6 +287,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The pause after a fruitless survey failed calls that compaction could have met](store-vain-survey-refuses-calls-that-fit.md)
 - [Kept views, or many connections, still got a node killed in its cgroup](store-views-and-connections-take-heap-unasked.md)
 - [A wait for room was renewed by other calls' progress, and not by its own](store-waits-count-the-wrong-progress.md)
+- [Three puts or one adoption near the spill limit left a spilled object unreadable](store-whole-objects-wasted-the-spill-file.md)
 
 ## Transfers and failure detection
 - [After a cut, pongs put off an error while the answer that it needed was stuck](transfer-answer-stuck-after-a-cut.md)

@@ -114,8 +114,8 @@ Allocated Gather::check_headroom() const {
   const Copy* copy = store_.find(ref.id);
   if (copy != nullptr && copy->host().must_be_kept()) return {};
   const bool is_pinned = find_in_memory(ref) != nullptr && copy->host().pins > 0;
-  const std::uint64_t wanted =
-      admission_.with_headroom(is_pinned ? 0 : Layout(ref.size).footprint());
+  const std::uint64_t bytes = Layout(ref.size).footprint();
+  const std::uint64_t wanted = admission_.with_headroom(is_pinned ? 0 : bytes, bytes);
   return wanted > store_.obtainable() ? short_of_bytes(wanted - store_.obtainable()) : Allocated();
 }
 

@@ -34,7 +34,7 @@ Allocated Image::try_allocate() {
   Store& store = images_.store();
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
   const Admission& admission = images_.site_.core().admission();
-  const std::uint64_t wanted = is_kept_ ? admission.with_headroom(needed) : needed;
+  const std::uint64_t wanted = is_kept_ ? admission.with_headroom(needed, 0) : needed;
   if (wanted > store.obtainable()) return short_of_bytes(wanted - store.obtainable());
   const std::uint64_t lacking = is_kept_ ? images_.lacking_to_keep(needed) : 0;
   if (lacking > 0) return short_of_bytes(lacking);

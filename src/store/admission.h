@@ -229,21 +229,24 @@ class Admission {
   std::uint64_t readers_share() const { return store_.capacity() / 4; }
   std::uint64_t largest_spilled() const { return spiller_.largest(); }
   // What must be obtainable before new primaries take `bytes`, so that they leave room to read.
-  std::uint64_t with_headroom(std::uint64_t bytes) const {
-    return std::max(bytes + spiller_.least_headroom(bytes),
+  // `largest_new` bounds the footprint of those that can be spilled.
+  std::uint64_t with_headroom(std::uint64_t bytes, std::uint64_t largest_new) const {
+    return std::max(bytes + spiller_.least_headroom(bytes, largest_new),
                     std::min(bytes + spiller_.headroom(), obtainable_by_spilling()));
   }
+  std::uint64_t with_headroom(std::uint64_t bytes) const { return with_headroom(bytes, bytes); }
 
-  // Whether the copies that are pinned now may become primaries, as by an adoption, and still leave
-  // room to read. Unlike a put, that waits for no spilling: it is enough that the disk has room.
-  bool leaves_headroom() const {
-    return with_headroom(0) <= store_.obtainable() + spiller_.room_on_disk();
+  // Whether this pinned copy may become a primary, as by an adoption, and still leave room to read.
+  // Unlike a put, that waits for no spilling: it is enough that the disk is sure to have room.
+  bool leaves_headroom(const Copy& copy) const {
+    return with_headroom(0) <= store_.obtainable() + spiller_.room_on_disk() &&
+           spiller_.headroom_for_waste(0, copy.layout().footprint()) <= store_.obtainable();
   }
 
   // Whether a full disk would leave no room to read back, even with every view ended, if `added`
   // bytes joined `fixed` ones that are never spilled.
   bool disk_denies_headroom(std::uint64_t fixed, std::uint64_t added) const {
-    const std::uint64_t headroom = spiller_.least_headroom(added);
+    const std::uint64_t headroom = spiller_.least_headroom(added, 0);
     const std::uint64_t idle = store_.idle_bytes();
     const std::uint64_t staying = idle - std::min(idle, spiller_.room_on_disk());
     return headroom > 0 && fixed + staying + added + headroom > store_.capacity();

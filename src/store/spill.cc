@@ -1,6 +1,8 @@
 #include "store/spill.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 namespace plasmid {
 namespace {
@@ -165,11 +167,29 @@ void Spiller::try_disk_again(std::uint64_t lacking) {
 
 // A primary that is larger than all in the file may be what has to make way. The file must still
 // take it after the spilling that these bytes cause.
-std::uint64_t Spiller::least_headroom(std::uint64_t bytes) const {
+std::uint64_t Spiller::least_headroom(std::uint64_t bytes, std::uint64_t largest_new) const {
   const std::uint64_t in_the_way = store_.largest_primary();
   const std::uint64_t needed =
       in_the_way > largest() ? in_the_way + batch_for(store_, bytes) : std::max(largest(), bytes);
-  return !failed_ && file_.room() >= needed ? 0 : largest();
+  return !failed_ && file_.room() >= needed ? headroom_for_waste(bytes, largest_new) : largest();
+}
+
+// Unless the file can take all that is in memory, spilling may end at an object that does not fit,
+// and leave nearly as much of the file unused. An object that is spilled later needs no headroom,
+// since it leaves its own room.
+std::uint64_t Spiller::headroom_for_waste(std::uint64_t bytes, std::uint64_t largest_new) const {
+  const std::uint64_t room = file_.room() + queued_;
+  if (largest() == 0 || room >= store_.capacity() - store_.obtainable() + bytes) return 0;
+  const std::uint64_t sure = room - std::min(room, std::max(largest_new, largest_unspilled()));
+  return largest() - std::min(largest(), sure);
+}
+
+std::uint64_t Spiller::largest_unspilled() const {
+  for (const auto& [footprint, count] : store_.large_primaries() | std::views::reverse) {
+    const auto spilled = lengths_.find(footprint);
+    if (spilled == lengths_.end() || std::cmp_less(spilled->second, count)) return footprint;
+  }
+  return store_.small_primaries_bound();
 }
 
 void Spiller::release(std::vector<Extent> ranges) {

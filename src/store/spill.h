@@ -131,7 +131,10 @@ class Spiller {
 
   // What new primaries of so many bytes must leave, even if pins are in the way. It is all that the
   // largest spilled object needs, once the disk could not take enough to make room for it.
-  std::uint64_t least_headroom(std::uint64_t bytes) const;
+  // `largest_new` bounds the footprint of those that can be spilled.
+  std::uint64_t least_headroom(std::uint64_t bytes, std::uint64_t largest_new) const;
+  // The part of that which is due to objects being spilled whole.
+  std::uint64_t headroom_for_waste(std::uint64_t bytes, std::uint64_t largest_new) const;
 
   bool can_spill() const { return file_.limit() > 0; }
   bool is_writing() const { return !entries_.empty() && !failed_ && !file_.is_stuck(); }
@@ -157,6 +160,7 @@ class Spiller {
     std::uint64_t written = 0;
   };
 
+  std::uint64_t largest_unspilled() const;
   void try_disk_again(std::uint64_t lacking);
   void release(std::vector<Extent> ranges);
   void queue_some();

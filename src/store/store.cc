@@ -10,14 +10,6 @@ namespace {
 constexpr std::size_t kMostEvictedAtOnce = 16384;
 constexpr std::uint64_t kShareOfLarge = 16;
 
-// A dataset does not count, since it is never spilled.
-void count_if_large(std::map<std::uint64_t, std::int64_t>& counts, const Copy& copy,
-                    std::uint64_t capacity, int change) {
-  const std::uint64_t footprint = copy.layout().footprint();
-  if (footprint < capacity / kShareOfLarge || copy.is_in_dataset()) return;
-  if ((counts[footprint] += change) == 0) counts.erase(footprint);
-}
-
 }  // namespace
 
 Copy* Store::find(const ObjectId& id) const {
@@ -152,9 +144,20 @@ Pin Store::pin_or_add(const Ref& ref) {
 void Store::make_primary(const Pin& copy) {
   if (copy->primary) return;
   copy->primary = true;
-  count_if_large(large_primaries_, *copy, capacity(), 1);
+  count_footprint(*copy, 1);
   copy->retained = false;
   count_primary(owners_.at(copy->id.owner), static_cast<std::int64_t>(copy->layout().footprint()));
+}
+
+// A dataset does not count, since it is never spilled.
+void Store::count_footprint(const Copy& primary, int change) {
+  const std::uint64_t footprint = primary.layout().footprint();
+  if (primary.is_in_dataset()) return;
+  if (footprint < capacity() / kShareOfLarge) {
+    small_primaries_bound_ = std::max(small_primaries_bound_, footprint);
+  } else if ((large_primaries_[footprint] += change) == 0) {
+    large_primaries_.erase(footprint);
+  }
 }
 
 void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
@@ -184,7 +187,7 @@ bool Store::demote(const ObjectId& id) {
   Copy* copy = find(id);
   if (copy == nullptr || !copy->primary) return false;
   copy->primary = false;
-  count_if_large(large_primaries_, *copy, capacity(), -1);
+  count_footprint(*copy, -1);
   copy->retained = true;
   count_primary(owners_.at(id.owner), -static_cast<std::int64_t>(copy->layout().footprint()));
   return true;
@@ -232,7 +235,7 @@ void Store::remove_from_table(Copy& copy, ErrorCode why) {
   auto& copies = owner->second.copies;
   const std::uint64_t bytes = copy.layout().footprint();
   owner->second.bytes -= bytes;
-  if (copy.primary) count_if_large(large_primaries_, copy, capacity(), -1);
+  if (copy.primary) count_footprint(copy, -1);
   if (copy.primary) count_primary(owner->second, -static_cast<std::int64_t>(bytes));
   copies.at(copy.id.number).release()->dropped = why;
   copies.erase(copy.id.number);

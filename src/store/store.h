@@ -296,6 +296,9 @@ class Store {
   std::uint64_t largest_primary() const {
     return large_primaries_.empty() ? 0 : large_primaries_.rbegin()->first;
   }
+  // How many have each such footprint, and a bound on the footprints of the rest.
+  const std::map<std::uint64_t, std::int64_t>& large_primaries() const { return large_primaries_; }
+  std::uint64_t small_primaries_bound() const { return small_primaries_bound_; }
   std::uint64_t primary_bytes_of(OwnerId owner) const;
   struct Share {
     OwnerId owner;
@@ -346,6 +349,7 @@ class Store {
   void remove_from_table(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
   void give_room(Copy& copy, Reservation reservation);
+  void count_footprint(const Copy& primary, int change);
   void count_primary(Holdings& holdings, std::int64_t bytes);
   void count_pinned(Epoch held_since, std::int64_t bytes);
   void count_idle(const Copy& copy, std::int64_t bytes);
@@ -379,8 +383,9 @@ class Store {
   std::vector<Extent> freed_spill_ranges_;
   std::uint64_t objects_ = 0;
   std::uint64_t primary_bytes_ = 0;
-  std::map<std::uint64_t, std::int64_t> large_primaries_;  // How many have each footprint.
-  std::uint64_t detached_bytes_ = 0;                       // Of primaries.
+  std::map<std::uint64_t, std::int64_t> large_primaries_;
+  std::uint64_t small_primaries_bound_ = 0;
+  std::uint64_t detached_bytes_ = 0;  // Of primaries.
   std::uint64_t cache_bytes_ = 0;
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;

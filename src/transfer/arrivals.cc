@@ -463,7 +463,7 @@ Failure Arrivals::why_not_primary(const Arrival& arrival) const {
   if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   const bool may_decline =
       wire::is_placement(arrival.offer.keep) && copy.is_visible() && !copy.host().must_be_kept();
-  if (!may_decline || admission_.leaves_headroom()) return {};
+  if (!may_decline || admission_.leaves_headroom(copy)) return {};
   return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
 }
 

@@ -159,6 +159,31 @@ def test_small_puts_beside_a_large_view_leave_room_to_read_back(start_cluster, s
     store.get(spilled).release()
 
 
+@pytest.mark.parametrize(("limit", "sizes"), [(84, [41, 15, 32]), (87, [42, 23, 23])])
+def test_puts_of_uneven_sizes_leave_room_to_read_back(start_cluster, scratch, limit, sizes):
+    options = {"spill_dir": scratch, "spill_limit": limit * MIB}
+    store = start_cluster(1, store="64MiB", timeout=20, full_timeout=1, **options).connect()
+    refs = [store.put(bytes(size * MIB)) for size in sizes[:2]]
+    with contextlib.suppress(plasmid.StoreFull):
+        refs.append(store.put(bytes(sizes[2] * MIB)))
+    for ref in refs:
+        store.get(ref).release()
+
+
+@pytest.mark.parametrize("is_viewed", [False, True])
+def test_adopting_more_than_the_spill_file_takes_leaves_room_to_read_back(
+    start_cluster, scratch, is_viewed
+):
+    options = {"spill_dir": scratch, "spill_limit": "65MiB"}
+    cluster = start_cluster(2, store="64MiB", timeout=20, full_timeout=1, **options)
+    store, remote = cluster.connect(0), cluster.connect(1).put(bytes(50 * MIB))
+    spilled = store.put(bytes(20 * MIB))
+    view = store.get(remote) if is_viewed else contextlib.nullcontext()
+    with view, pytest.raises(plasmid.StoreFull):
+        store.adopt(remote)
+    store.get(spilled).release()
+
+
 def test_a_gather_counts_the_pages_of_an_adopted_object_once(start_cluster):
     cluster = start_cluster(2, store="32MiB")
     store, remote = cluster.connect(0), cluster.connect(1).put(b"x")
