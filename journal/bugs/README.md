@@ -46,6 +46,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Datasets
 - [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
+- [Links through a busy directory that changed places made a dataset of two versions](datasets-busy-directory-mixed-versions.md)
 - [A cancelled drain left both primaries of a dataset in one rack](datasets-cancelled-drain-gave-up-a-rack.md)
 - [A long drain held up repairs, and even after it was cancelled it held up the next drain](datasets-censuses-were-booked-for-good.md)
 - [A `chmod` of a directory above a master copy made an untouched file "keep changing"](datasets-chmod-above-failed-an-open.md)

@@ -13,6 +13,6 @@ Only links below the root still take ways of their own. A directory on such a wa
 **Test.** `test_a_chmod_of_a_directory_on_the_way_fails_no_open`.
 
 **Cost.** A scan holds one descriptor for each level of the tree. The load of a tree with links waits out the clock's tick if any directory on their ways has lately changed.
-It still starts again if one of those has a `chmod` while its parent changes, since `stat` shows just the same after a rename.
+It also started again if one of those had a `chmod` while its parent changed. [A later fix](datasets-busy-directory-mixed-versions.md) ended both.
 
 **Wrong guesses.** None.

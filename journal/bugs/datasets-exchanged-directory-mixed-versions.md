@@ -15,6 +15,6 @@ changed without its mtime, which is what a rename does. The load waits out the c
 `test_files_that_come_and_go_beside_a_master_copy_fail_no_open`.
 
 **Cost.** One `statx` for each level of the path at each open. A `chmod` of such a directory made a load start again, until [the check was narrowed](datasets-chmod-above-failed-an-open.md). A directory that is moved away
-and back during both scans and the load, and whose own entries change meanwhile, would still go unnoticed.
+and back during both scans and the load, and whose own entries change meanwhile, went unnoticed, until [the directories themselves were compared](datasets-busy-directory-mixed-versions.md).
 
 **Wrong guesses.** Comparing all the times of those directories would fail every load below a busy one.

@@ -11,7 +11,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <thread>
 
 #include "base/units.h"
@@ -58,10 +57,6 @@ std::array<std::uint64_t, 6> version_of(const struct statx& status) {
           status.stx_size,
           static_cast<std::uint64_t>(since_epoch(status.stx_mtime).count()),
           static_cast<std::uint64_t>(since_epoch(status.stx_ctime).count())};
-}
-
-std::array<std::uint64_t, 3> identity_of(const struct statx& status) {
-  return {status.stx_dev_major, status.stx_dev_minor, status.stx_ino};
 }
 
 os::Fd open_to_read(const fs::path& path) {
@@ -167,8 +162,6 @@ class SourceTree::Scanner {
   }
 
  private:
-  using Identity = std::array<std::uint64_t, 3>;
-
   void digest(Bytes bytes) {
     const std::array<std::uint64_t, 1> length{bytes.size()};
     for (const Bytes part : {bytes_of(length), bytes}) {
@@ -183,14 +176,6 @@ class SourceTree::Scanner {
     note_tick(status);
   }
 
-  void note_waypoint(const fs::path& path, const struct statx& status) {
-    struct statx parent{};
-    look_at(AT_FDCWD, path.parent_path().c_str(), 0, parent);
-    tree_.waypoints_.push_back({identity_of(status), since_epoch(status.stx_mtime),
-                                since_epoch(status.stx_ctime), version_of(parent)});
-    note_tick(status);
-  }
-
   void note_tick(const struct statx& status) {
     const Duration changed = since_epoch(status.stx_ctime);
     if (changed > std::chrono::system_clock::now().time_since_epoch() - kMostSkew) {
@@ -200,28 +185,12 @@ class SourceTree::Scanner {
   }
 
   // A link may lead through others, outside the tree.
-  void note_way_to(const fs::path& path) {
-    fs::path prefix;
-    for (const fs::path& name : path) {
-      prefix /= name;
+  bool note_way_to(const fs::path& path, const struct statx& target) {
+    return tree_.ways_.follow(path, identity_of(target), [this](const os::Fd& link) {
       struct statx status{};
-      if (!looked_at_.insert(prefix).second) continue;
-      if (!look_at(AT_FDCWD, prefix.c_str(), AT_SYMLINK_NOFOLLOW, status)) return;
-      if (S_ISDIR(status.stx_mode)) note_waypoint(prefix, status);
-      if (!S_ISLNK(status.stx_mode) || !links_.insert(version_of(status)).second) continue;
+      look_at(link.get(), "", AT_EMPTY_PATH, status);
       note_route(status);
-      std::error_code error;
-      note_way_to(prefix.parent_path() / fs::read_symlink(prefix, error));
-    }
-  }
-
-  // The way to the root is taken only once, so nothing that happens on it can mix two versions.
-  // Each link below the root takes a way of its own.
-  bool follow(int at, const fs::path& name, const fs::path& path, struct statx& status) {
-    if (!look_at(at, name.c_str(), AT_SYMLINK_NOFOLLOW, status)) return false;
-    if (!S_ISLNK(status.stx_mode)) return true;
-    if (at != AT_FDCWD) note_way_to(path);
-    return look_at(at, name.c_str(), 0, status);
+    });
   }
 
   // `at` is the open directory that has the entry, or AT_FDCWD for the root.
@@ -229,7 +198,9 @@ class SourceTree::Scanner {
     if (auto stepped = step_(0); !stepped) return stepped;
     const fs::path name = at == AT_FDCWD ? path : path.filename();
     struct statx status{};
-    if (!follow(at, name, path, status) ||
+    if (!look_at(at, name.c_str(), AT_SYMLINK_NOFOLLOW, status)) return unreadable(path);
+    const bool is_link = S_ISLNK(status.stx_mode);
+    if ((is_link && !look_at(at, name.c_str(), 0, status)) ||
         faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
       return unreadable(path);
     }
@@ -239,6 +210,9 @@ class SourceTree::Scanner {
     if (is_directory && !(directory && look_at(directory.get(), "", AT_EMPTY_PATH, status))) {
       return unreadable(path);
     }
+    // The way to the root is taken only once, so nothing that happens on it can mix two versions.
+    // Each link below the root takes a way of its own.
+    if (is_link && at != AT_FDCWD && !note_way_to(path, status)) return unreadable(path);
     if (!is_directory && !S_ISREG(status.stx_mode)) {
       return refuse(path, "it is neither a file nor a directory");
     }
@@ -300,7 +274,8 @@ class SourceTree::Scanner {
     });
   }
 
-  Result<> add_children(const os::Fd& directory, const fs::path& path, const Identity& identity) {
+  Result<> add_children(const os::Fd& directory, const fs::path& path,
+                        const FileIdentity& identity) {
     if (std::ranges::count(above_, identity) > 0) {
       return refuse(path, "it links to a directory that it is in");
     }
@@ -322,9 +297,7 @@ class SourceTree::Scanner {
   crypto_generichash_state hash_{};
   SourceTree& tree_;
   const Step& step_;
-  std::vector<Identity> above_;
-  std::set<fs::path> looked_at_;
-  std::set<decltype(Version::status)> links_;
+  std::vector<FileIdentity> above_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, Filesystem> filesystems_;  // By device.
   Duration longest_tick_{};
 };
@@ -347,6 +320,7 @@ Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step,
 }
 
 Result<bool> SourceTree::confirm(const Step& step) const {
+  if (ways_.is_torn()) return false;
   const Time until = os::now() + kLongestConfirmation;
   for (int left = may_have_hidden_writer_ ? kScansUnderAWriter : 0; left > 0; --left) {
     const Result<SourceTree> again = scan(path_, step, watch_);
@@ -360,13 +334,15 @@ Result<bool> SourceTree::confirm(const Step& step) const {
 // A file that cannot be read may have been removed, which is only a change.
 Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& directory,
                                  const Step& step) const {
+  if (ways_.is_torn()) return false;
   Result<bool> copied =
       wait_until_changes_show(step).and_then([&] { return copy_files(home, directory, step); });
+  // The scans before and after show that all else was as it is now.
+  if (Result<bool> in_place = ways_.are_in_place(step); !in_place || !*in_place) return in_place;
   for (int left = may_have_hidden_writer_ ? kScansUnderAWriter : 1; left > 0; --left) {
     const Result<SourceTree> again = scan(path_, step, watch_);
     if (!again) return fail(again.error());
     if (again->key_ != key_ || again->route_ != route_) return false;
-    if (!std::ranges::equal(waypoints_, again->waypoints_, &Waypoint::has_stayed)) return false;
   }
   return copied;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "client/link_ways.h"
 #include "client/source_file.h"
 #include "os/dataset_home.h"
 #include "os/writer_watch.h"
@@ -49,21 +50,6 @@ class SourceTree {
     std::optional<std::uint64_t> checksum;  // If that is in the key.
   };
 
-  // A directory on the way to a link in the tree, or to its target. Others may come and go in it.
-  struct Waypoint {
-    std::array<std::uint64_t, 3> identity{};
-    Duration mtime{};
-    Duration ctime{};
-    std::array<std::uint64_t, 6> parent{};  // The status of the directory that it is in.
-
-    // A change to the entries sets both times. A rename sets the ctime alone, as a chmod does, but
-    // it also changes the parent.
-    bool has_stayed(const Waypoint& later) const {
-      return identity == later.identity &&
-             (ctime == later.ctime || mtime != later.mtime || parent == later.parent);
-    }
-  };
-
   // What a second scan shares with the first.
   struct Watch {
     FindWatch find;  // Until it has been called.
@@ -84,7 +70,7 @@ class SourceTree {
   // A digest of the directories and links that led to the files. Unlike the key, it shows a change
   // that has been undone, during which a scan may have met files of two versions.
   std::uint64_t route_ = 0;
-  std::vector<Waypoint> waypoints_;
+  LinkWays ways_;
   Time settled_at_;
   bool may_have_hidden_writer_ = false;  // One whose writes leave the times as they are.
 };

@@ -87,6 +87,35 @@ while time.monotonic() < end: exchange(-100, b"current", -100, b"other", 2)"""
     assert len(set(read_dataset(here, master / source).values())) == 1
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
+@pytest.mark.parametrize("second", ["current", "other"])
+def test_a_busy_directory_that_changes_places_mixes_no_versions(cluster, scratch, second):
+    """Its times then look as if it had stayed. The links lead through one of its names, or both."""
+    for directory, release in (("current", b"1"), ("other", b"2")):
+        write_tree(scratch / directory / "index", dict.fromkeys("ab", release))
+    (scratch / "links").mkdir()
+    (scratch / "links/a").symlink_to(scratch / "current/index/a")
+    (scratch / "links/b").symlink_to(f"../{second}/index/b")
+    preload = f"LD_PRELOAD={build_preload('flipping_releases.cc', scratch)}"
+    runner = ["env", preload, PROGRAM, "run", "--socket", cluster.nodes[0].socket]
+    done = run(*runner, "-i", "X=links", "env", "-i", "cat", "{X}/a", "{X}/b", cwd=scratch)
+    assert (done.stdout, done.returncode) == ("", 125) and "kept changing" in done.stderr
+
+
+def test_links_may_lead_up_and_through_others_and_through_proc(here, master):
+    write_tree(master / "deep/release", {"a": b"1"})
+    (master / "current").symlink_to("./deep//release/")
+    (links := master / "links").mkdir()
+    (links / "up").symlink_to("../current/../release/a")
+    (links / "top").symlink_to(f"/../..{master}/current")
+    with tempfile.TemporaryFile(dir=master, buffering=0) as nameless:
+        nameless.write(b"2")
+        (links / "nameless").symlink_to(f"/dev/fd/{nameless.fileno()}")
+        (links / "root").symlink_to(f"/proc/self/root/..{master}/current/a")
+        expected = {"up": b"1", "top": None, "top/a": b"1", "nameless": b"2", "root": b"1"}
+        assert read_dataset(here, links) == expected
+
+
 def test_files_that_come_and_go_beside_a_master_copy_fail_no_open(here, master, background):
     index = write_tree(master / "index", {"a": b"1"})
     opened = background(read_dataset, here, index)
@@ -110,8 +139,7 @@ def test_a_chmod_of_a_directory_on_the_way_fails_no_open(here, master, backgroun
     opened = background(read)
     while not opened.done():
         project.chmod(0o750)
-        if source != "links":  # With links, that would look like a rename.
-            master.touch()
+        master.touch()
     assert opened.result() == bytes(MIB)
 
 
