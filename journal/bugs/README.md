@@ -62,6 +62,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
 - [A link that was moved and moved back during a load made a dataset of two versions](datasets-flipped-link-mixed-versions.md)
 - [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
+- [Records of frees, and of other nodes' datasets, got a node killed for lack of memory](datasets-frees-and-keepers-exhausted-the-heap.md)
 - [Files under a writer that went back and forth were given as they had never been together](datasets-hashed-files-of-several-moments.md)
 - [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
 - [The last copy of a dataset stayed cache for up to `2 T`, and was evicted](datasets-last-cached-copy-was-promoted-late.md)

@@ -11,4 +11,4 @@ Status: fixed.
 **Test.** `DatasetHeap.CachedDatasetsGiveWayToNewOnes`, `DatasetHeap.APutIsRefusedAndTheOthersCanStillBeOpened`.
 
 **Cost.** A node whose heap is full evicts even a large dataset for the sake of its few records, and refuses new datasets with `StoreFull`.
-A keeper's record of another node's dataset, and the 150 bytes that each free leaves for `--orphan-time`, are still taken without asking. The budget sees them at its next reading, and refuses other work in their place.
+A keeper's record of another node's dataset, and the 150 bytes that each free leaves for `--orphan-time`, were still taken without asking, which was [a bug of its own](datasets-frees-and-keepers-exhausted-the-heap.md).

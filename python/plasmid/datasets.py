@@ -50,7 +50,8 @@ def put(
 def free(store: Store, name: str, timeout: float | None = None) -> None:
     """Removes every copy of a dataset that was put. Whoever has it open keeps its files.
 
-    Raises NodeUnreachable if this node is cut off from all the others. It goes on telling them.
+    Raises NodeUnreachable if no other node answers, even if all have stopped. This node goes on
+    telling them.
     """
     _native.free_dataset(store, name, timeout)
 

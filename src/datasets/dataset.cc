@@ -60,6 +60,7 @@ void Dataset::on_progress(Use& loader, bool has_finished) {
 // A path has no bad news, since its master copy can always be read again.
 bool Dataset::is_bad_news(const Advice& advice) const {
   if (key_.is_path() || is_provisional()) return false;
+  if (advice.is_declined != 0) return true;
   if (is_whole()) return is_primary_ && advice.stuck != ErrorCode{};
   return advice.step >= Step::kAllFailed;
 }

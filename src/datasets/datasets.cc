@@ -79,11 +79,7 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
   const Key& key = status.key;
   if (status.stage == Status::Stage::kFreed) {
     if (key.is_path()) return false;
-    forget(key);
-    tombstones_.at(key).untold.erase(from);
-    for (Free& free : std::views::values(frees_)) {
-      if (free.key == key) free.answers += free.awaited.erase(from) + free.refusing.erase(from);
-    }
+    on_freed(from, key);
     return true;
   }
   if (answer_if_freed(from, key)) return true;
@@ -95,6 +91,10 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
     return true;
   }
   if (status.asks == Status::Asks::kNothing && !keepers_.contains(key)) return true;
+  if (!keepers_.contains(key) && !Keeper::take_heap(site_, from, status)) {
+    site_.send(from, Advice{.key = key, .is_declined = 1});
+    return true;
+  }
   changed_.insert(key);
   return keepers_.try_emplace(key, site_, key).first->second.on_status(from, status);
 }
@@ -461,10 +461,7 @@ void Datasets::beat() {
     for (const Address& node : free.refusing) site_.send(node, wire::ForgetDataset{free.key});
   }
   for (const Key& key : site_.census_turns().begin_beat(site_.members().size())) visit(key);
-  while (!tombstone_ends_.empty() && tombstone_ends_.front().first <= site_.now()) {
-    tombstones_.erase(tombstone_ends_.front().second);
-    tombstone_ends_.pop_front();
-  }
+  expire_tombstones();
 }
 
 void Datasets::schedule_all_datasets() {

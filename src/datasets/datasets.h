@@ -43,6 +43,8 @@ class Datasets final : public Layer, private Reclaimer {
     Beats told = 0;
   };
 
+  using TombstoneEnds = std::deque<std::pair<Time, Key>>;  // The oldest first.
+
   // A worker's free, which every member is asked to confirm.
   struct Free {
     Key key;
@@ -81,8 +83,11 @@ class Datasets final : public Layer, private Reclaimer {
   // These are in frees.cc.
   static Error freed_error();
   bool on_free(const RequestId& id, const Key& key);
+  void on_freed(const Address& from, const Key& key);
   void free_everywhere(const Key& key);
   void forget(const Key& key);
+  void take_heap_for_tombstone(std::uint64_t bytes);
+  void expire_tombstones();
   void repeat_free(const Key& key);
   void finish_frees();
 
@@ -104,7 +109,8 @@ class Datasets final : public Layer, private Reclaimer {
   std::map<RequestId, Turn> turns_;  // Of the uses that have not joined their Dataset yet.
   std::map<Key, Keeper> keepers_;
   std::map<Key, Tombstone> tombstones_;
-  std::deque<std::pair<Time, Key>> tombstone_ends_;
+  TombstoneEnds tombstone_ends_;
+  TombstoneEnds spared_ends_;  // Of those that were due to make way, but had members to tell.
   std::map<RequestId, Free> frees_;
   Listings listings_{site_, datasets_};
   Drains drains_{site_, datasets_};

@@ -8,6 +8,13 @@ namespace {
 
 constexpr Beats kBetweenForgets = 10;
 
+constexpr std::uint64_t kTombstoneBytes = 150;
+constexpr std::uint64_t kUntoldBytes = 64;  // For each member.
+// No call can take their heap back, so they leave most of it to the calls.
+constexpr std::uint64_t kShareOfHeap = 4;
+// The latest frees always stay, since messages from before them may still be on their way.
+constexpr std::size_t kLeastTombstones = 256;
+
 }  // namespace
 
 Error Datasets::freed_error() { return {ErrorCode::kObjectFreed, "it was freed"}; }
@@ -20,7 +27,17 @@ bool Datasets::on_free(const RequestId& id, const Key& key) {
   return true;
 }
 
+void Datasets::on_freed(const Address& from, const Key& key) {
+  forget(key);
+  std::set<Address>& untold = tombstones_.at(key).untold;
+  if (untold.erase(from) > 0 && untold.empty()) schedule_.remove(key);
+  for (Free& free : std::views::values(frees_)) {
+    if (free.key == key) free.answers += free.awaited.erase(from) + free.refusing.erase(from);
+  }
+}
+
 void Datasets::free_everywhere(const Key& key) {
+  take_heap_for_tombstone(kUntoldBytes * site_.members().size());
   forget(key);
   Tombstone& tombstone = tombstones_.at(key);
   tombstone.told = site_.beats();
@@ -45,12 +62,44 @@ void Datasets::on_new_roster() {
 
 void Datasets::forget(const Key& key) {
   if (key.is_path()) return;
-  if (tombstones_.try_emplace(key).second) {
+  if (!tombstones_.contains(key)) {
+    take_heap_for_tombstone(kTombstoneBytes);
+    tombstones_.try_emplace(key);
     tombstone_ends_.emplace_back(site_.now() + site_.settings().orphan_time, key);
   }
   changed_.insert(key);
   if (Dataset* dataset = find_dataset(key)) dataset->drop(freed_error());
   if (auto keeper = keepers_.extract(key)) keeper.mapped().tell_freed();
+}
+
+// A free never fails for lack of heap: two older tombstones make way for its own. Those go last
+// whose free some member is known to have missed.
+void Datasets::take_heap_for_tombstone(std::uint64_t bytes) {
+  HeapBudget& heap = site_.heap();
+  if (tombstones_.size() * kTombstoneBytes < heap.limit() / kShareOfHeap &&
+      heap.take(bytes, HeapBudget::Use::kSaving)) {
+    return;
+  }
+  for (int left = 2; left > 0; --left) {
+    const auto has_older = [this] { return tombstone_ends_.size() > kLeastTombstones; };
+    while (has_older() && !tombstones_.at(tombstone_ends_.front().second).untold.empty()) {
+      spared_ends_.push_back(tombstone_ends_.front());
+      tombstone_ends_.pop_front();
+    }
+    if (!has_older() && spared_ends_.empty()) return;
+    TombstoneEnds& ends = has_older() ? tombstone_ends_ : spared_ends_;
+    tombstones_.erase(ends.front().second);
+    schedule_.remove(ends.front().second);
+    ends.pop_front();
+  }
+}
+
+void Datasets::expire_tombstones() {
+  for (TombstoneEnds* ends : {&tombstone_ends_, &spared_ends_}) {
+    for (; !ends->empty() && ends->front().first <= site_.now(); ends->pop_front()) {
+      tombstones_.erase(ends->front().second);
+    }
+  }
 }
 
 void Datasets::repeat_free(const Key& key) {

@@ -17,6 +17,7 @@ constexpr Beats kBetweenCalmPolls = 12;  // A primary reports by itself more oft
 constexpr std::size_t kSourcesPolled = 3;
 constexpr std::size_t kSuccessorsPolled = 3;
 constexpr std::size_t kMostFetchesThatGain = 2;
+constexpr std::uint64_t kHeapBytes = kKiB;
 
 bool wants_source(const Status& status) { return status.asks >= Asks::kSource; }
 
@@ -29,6 +30,16 @@ Keeper::Keeper(Site& site, const Key& key)
       poll_successors_at_(
           key.is_path() ? kNoBeat : site.beats() + 1 + (hash_value(key) % kBetweenCalmPolls)) {
   turn_.key = key;
+}
+
+// A keeper that a call waits for ends soon, so it is never refused. One that only counts primaries
+// lasts as long as its dataset, and nothing bounds how many datasets the other nodes have.
+bool Keeper::take_heap(Site& site, const Address& from, const wire::In<Status>& status) {
+  const bool is_at_rest = status.asks == Asks::kCount && status.is_leaving == 0 &&
+                          (status.role == Role::kCache || status.role == Role::kPrimary);
+  const auto use = from == site.self() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
+  return !is_at_rest ||
+         site.heap().take(kHeapBytes + (status.items.size() * sizeof(Status::Item)), use);
 }
 
 bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {

@@ -22,6 +22,9 @@ class Keeper {
  public:
   Keeper(Site& site, const Key& key);
 
+  // Takes the heap for the new keeper that a status asks for. False if there is none.
+  static bool take_heap(Site& site, const Address& from, const wire::In<Status>& status);
+
   // False if the status is malformed.
   bool on_status(const Address& from, const wire::In<Status>& status);
   void on_decline(const Address& from, Room room);

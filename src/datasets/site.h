@@ -60,6 +60,7 @@ class Site {
   explicit Site(Core& core) : core_(core), serial_(settings().incarnation >> 1) { take_roster(); }
 
   Core& core() const { return core_; }
+  HeapBudget& heap() const { return core_.tools().heap; }
   const Settings& settings() const { return core_.context().settings; }
   const Address& self() const { return settings().self; }
   Time now() const { return core_.context().now; }

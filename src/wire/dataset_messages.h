@@ -106,7 +106,9 @@ struct DatasetAdvice {
   std::uint32_t primaries = 0;  // That are whole and final, on nodes that are not draining.
   Step step = Step::kWait;
   ErrorCode stuck{};  // If there are too few and no member can take another, why not.
-  std::array<std::uint8_t, 2> unused{};
+  std::uint8_t is_declined =
+      0;  // The node has no heap to be the keeper. The rest then says nothing.
+  std::uint8_t unused = 0;
 
   bool operator==(const DatasetAdvice&) const = default;
 };

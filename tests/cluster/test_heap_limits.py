@@ -63,6 +63,13 @@ def test_the_documented_size_holds_its_objects_and_the_holes_between_them(confin
     assert store.get(refs[1]) == b"x"
 
 
+def test_frees_of_datasets_leave_the_heap_to_other_calls(confine):
+    store = confine(0).connect()
+    for number in range(150_000):
+        plasmid.datasets.free(store, f"dataset-01{number:030x}")
+    store.put_many([b"x"] * 5000)
+
+
 def test_views_that_are_kept_are_refused_before_their_table_fills_the_cgroup(confine):
     cluster = confine(40 * MIB)
     store, views = cluster.connect(), []

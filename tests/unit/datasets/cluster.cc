@@ -251,8 +251,8 @@ void Cluster::restart(int number, bool has_dns) {
   for (int member = 0; has_dns && member < size() + options_.silent_members; ++member) {
     settings.roster.push_back(node(member));
   }
-  nodes_[number] =
-      std::make_unique<TestNode>(*this, settings, options_.store_bytes, options_.gauge);
+  nodes_[number] = std::make_unique<TestNode>(*this, settings, options_.store_bytes,
+                                              number == 0 ? options_.gauge : nullptr);
 }
 
 // A node that is refused dials again at once, so a cluster with a dead node need never fall silent.

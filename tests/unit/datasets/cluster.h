@@ -138,9 +138,9 @@ class Cluster {
     std::uint64_t store_bytes = kMiB;
     std::uint64_t quota_bytes = 0;
     std::uint64_t inflight_bytes = 8 * kMiB;
-    int silent_members = 0;  // In --peers, beyond the real nodes.
-    int racks = 0;           // The nodes take turns at them.
-    HeapGauge* gauge = nullptr;
+    int silent_members = 0;      // In --peers, beyond the real nodes.
+    int racks = 0;               // The nodes take turns at them.
+    HeapGauge* gauge = nullptr;  // Of node 0.
   };
 
   explicit Cluster(int nodes) : Cluster(nodes, {}) {}

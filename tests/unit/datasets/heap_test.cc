@@ -38,5 +38,67 @@ TEST_F(DatasetHeap, APutIsRefusedAndTheOthersCanStillBeOpened) {
   EXPECT_EQ(cluster_.read(0, key_of(1, 0)), kSuccess);
 }
 
+// Node 0 has a heap of its own, whatever it does.
+class ShortHeap : public testing::Test, private HeapGauge {
+ protected:
+  static constexpr std::uint32_t kKeys = 20;
+
+  void free(int number, const Key& key) {
+    cluster_[number].say(wire::FreeDataset{next_tag_++, key});
+    cluster_.settle();
+  }
+
+  Reading reading_{0, 400 * kKiB};
+  Cluster cluster_{4, {.gauge = this}};
+
+ private:
+  Reading read() override { return reading_; }
+  void trim() override {}
+
+  wire::Tag next_tag_ = 1000;
+};
+
+TEST_F(ShortHeap, TheOldestFreesAreForgottenButNotOneThatAHolderHasMissed) {
+  const Key missed = key_of(1, 0);
+  ASSERT_EQ(cluster_.put(3, missed), kSuccess);
+  cluster_.should_hold = [](const Letter& letter) { return letter.to == 3; };
+  free(0, missed);
+  for (std::uint32_t number = 1; number <= 2000; ++number) free(1, key_of(1, number));
+
+  EXPECT_EQ(cluster_[0].status(key_of(1, 1)).stage, Status::Stage::kAbsent);
+  EXPECT_EQ(cluster_[0].status(key_of(1, 1500)).stage, Status::Stage::kFreed);
+  EXPECT_EQ(cluster_[0].status(missed).stage, Status::Stage::kFreed);
+}
+
+TEST_F(ShortHeap, ANodeWithNoneDeclinesToBeAKeeperAndLostPrimariesAreStillMade) {
+  reading_ = {400 * kKiB, 0};
+  for (std::uint32_t number = 0; number < kKeys; ++number) {
+    ASSERT_EQ(cluster_.put(1, key_of(2, number)), kSuccess);
+    ASSERT_EQ(cluster_.put(1, key_of(1, number)), kSuccess);
+  }
+  int declined = 0;
+  cluster_.should_hold = [&](const Letter& letter) {
+    if (letter.from == 0 && letter.is<Advice>()) {
+      declined += first_in(letter.bytes).as<Advice>()->is_declined;
+    }
+    return false;
+  };
+  for (std::uint32_t number = 0; number < kKeys; ++number) {
+    ASSERT_EQ(cluster_.read(2, key_of(1, number)), kSuccess);
+  }
+  cluster_.pass(2 * kTimeout);
+  EXPECT_GT(declined, 0);
+
+  cluster_.kill(1);
+  cluster_.pass(kTimeout);
+  for (std::uint32_t number = 0; number < kKeys; ++number) {
+    EXPECT_EQ(cluster_.primaries(key_of(1, number)), 1);
+  }
+  cluster_.pass(2 * kTimeout);
+  for (std::uint32_t number = 0; number < kKeys; ++number) {
+    EXPECT_EQ(cluster_.primaries(key_of(2, number)), 2);
+  }
+}
+
 }  // namespace
 }  // namespace plasmid::datasets
