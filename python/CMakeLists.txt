@@ -11,4 +11,5 @@ target_compile_options(nanobind-static PRIVATE -w)
 target_compile_definitions(_native PRIVATE PLASMID_VERSION="${PROJECT_VERSION}")
 target_include_directories(_native PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(_native PRIVATE plasmid::client)
+target_link_options(_native PRIVATE LINKER:--wrap=__gxx_personality_v0)  # See interpreter.cc.
 install(TARGETS _native LIBRARY DESTINATION plasmid COMPONENT python)

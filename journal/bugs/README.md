@@ -351,6 +351,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A detached put that had failed left its objects if the connection was closed at once](client-close-cuts-off-a-failed-puts-free.md)
 - [`close()` during another thread's detached put left its objects for good](client-close-left-a-running-detached-put.md)
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
+- [Collecting the error of a `put_value` could end in SIGSEGV](client-collected-put-value-crashed.md)
+- [A program died of SIGSEGV at exit if the collector ran a finalizer inside a daemon thread's call](client-collector-in-a-daemon-thread-crashed-the-exit.md)
 - [A pause of `T/5` failed a connect if `--timeout` was long](client-connect-gave-up-after-ten-seconds.md)
 - [A worker that connected during a drain's survey was told that its node speaks another version](client-connect-met-a-survey.md)
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
@@ -373,6 +375,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [`Scope.keep` of an iterator returned it exhausted](client-keep-returned-a-spent-iterator.md)
 - [A running worker kept a peer's old address after the machine had been replaced](client-kept-a-replaced-nodes-address.md)
+- [A finalizer that used a store during the exit could abort the process](client-late-finalizer-aborted-the-exit.md)
 - [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
 - [A generator's scope freed its consumer's objects if a context manager had taken its first item](client-peeked-generator-freed-its-consumers-objects.md)

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "bindings/errors.h"
-#include "bindings/interpreter.h"
 
 namespace plasmid::python {
 namespace {
@@ -23,9 +22,7 @@ constexpr std::chrono::milliseconds kCleanupTime{500};
 
 }  // namespace
 
-void Unlocked::lock() {
-  or_park([this] { PyEval_RestoreThread(thread_); });
-}
+void Unlocked::lock() { PyEval_RestoreThread(thread_); }
 
 bool Unlocked::signal_raised() {
   // Only the main thread runs handlers. glibc 2.28, the wheel's floor, has no gettid().

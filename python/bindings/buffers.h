@@ -31,9 +31,7 @@ class Buffer {
   }
   Buffer(const Buffer&) = delete;
   Buffer& operator=(const Buffer&) = delete;
-  ~Buffer() {
-    or_park([this] { PyBuffer_Release(&buffer_); });
-  }
+  ~Buffer() { PyBuffer_Release(&buffer_); }
 
   Bytes bytes() const {
     return {static_cast<const std::byte*>(buffer_.buf), static_cast<std::size_t>(buffer_.len)};
@@ -45,7 +43,7 @@ class Buffer {
       "process: use put_value() or plasmid.values.dumps()";
 
   bool acquire(nb::handle object, int flags) {
-    return or_park([&] { return PyObject_GetBuffer(object.ptr(), &buffer_, flags); }) == 0;
+    return PyObject_GetBuffer(object.ptr(), &buffer_, flags) == 0;
   }
 
   static bool has_object_dtype(nb::handle object) {
@@ -89,10 +87,6 @@ class Buffers {
 
   Buffers(const Buffers&) = delete;
   Buffers& operator=(const Buffers&) = delete;
-  // The items of a generator end here, and their finalizers may be Python code.
-  ~Buffers() {
-    or_park([this] { Py_DECREF(items_.release().ptr()); });
-  }
 
   const std::vector<Bytes>& bytes() const { return bytes_; }
   bool has_exports() const { return !held_.empty(); }

@@ -54,7 +54,10 @@ bool delegates(nb::handle frame) {
 
 // The lookup is spared in a program that has not imported asyncio.
 nb::object current_task() {
-  const nb::handle asyncio = PyDict_GetItemString(PyImport_GetModuleDict(), "asyncio");
+  // PyImport_GetModuleDict() would abort the process in the last finalizers of an exit.
+  const nb::handle modules = PySys_GetObject("modules");
+  if (!modules.is_valid()) return nb::none();
+  const nb::handle asyncio = PyDict_GetItemString(modules.ptr(), "asyncio");
   if (!asyncio.is_valid() || !nb::hasattr(asyncio, "current_task")) return nb::none();
   const nb::object loop = call_python(nb::getattr(asyncio, "_get_running_loop"));
   return loop.is_none() ? loop : call_python(nb::getattr(asyncio, "current_task"), loop);
@@ -79,8 +82,7 @@ std::vector<nb::object> running_generators(std::vector<Delegation>* assumed) {
         for (std::size_t i = 0; assumed != nullptr && certain == 0 && i + 1 < generators.size();
              ++i) {
           const nb::object manager = generator_of(generators.back());
-          assumed->push_back(
-              {result_of([&] { return PyWeakref_NewRef(manager.ptr(), nullptr); }), generators[i]});
+          assumed->push_back({result_of(PyWeakref_NewRef(manager.ptr(), nullptr)), generators[i]});
         }
         generators.resize(certain);
       }
@@ -100,7 +102,7 @@ Stack whole_stack() {
     const nb::object module = nb::steal(PyFrame_GetGlobals(as_frame(frame)));
     const nb::handle name = PyDict_GetItemString(module.ptr(), "__name__");
     if (!name.is_valid() || !name.equal(nb::str("asyncio.runners"))) continue;
-    const nb::object locals = result_of([&] { return PyFrame_GetLocals(as_frame(frame)); });
+    const nb::object locals = result_of(PyFrame_GetLocals(as_frame(frame)));
     stack.main_task = call_python(locals.attr("get"), nb::str("task"));
   }
   return stack;

@@ -38,8 +38,7 @@ struct PythonDataset {
 
   nb::object path() const {
     const std::string path = opened().path();
-    return result_of(
-        [&] { return PyUnicode_DecodeFSDefaultAndSize(path.data(), std::ssize(path)); });
+    return result_of(PyUnicode_DecodeFSDefaultAndSize(path.data(), std::ssize(path)));
   }
 };
 

@@ -9,6 +9,10 @@ namespace {
 
 using namespace nb::literals;
 
+// A copy of the namespace of plasmid.errors, which is never freed. Finalizers still call the store
+// once an exiting interpreter has emptied its modules.
+nb::handle error_types;
+
 [[noreturn]] void raise_object(const nb::object& exception) {
   PyErr_SetObject(exception.type().ptr(), exception.ptr());
   throw nb::python_error();
@@ -30,11 +34,7 @@ nb::object to_exception(const Error& error) {
   const nb::object message = nb::steal(
       PyUnicode_DecodeUTF8(error.message.data(), std::ssize(error.message), "backslashreplace"));
   if (!message.is_valid()) throw nb::python_error();
-  // A failed gather makes one for each of its objects, and an import takes longer than that.
-  const nb::handle errors = PyDict_GetItemString(PyImport_GetModuleDict(), "plasmid.errors");
-  return call_python(errors.is_valid() ? nb::getattr(errors, name.c_str())
-                                       : import_from("plasmid.errors", name.c_str()),
-                     message);
+  return call_python(nb::object(error_types[name.c_str()]), message);
 }
 
 void raise(const Error& error) { raise_object(to_exception(error)); }
@@ -50,6 +50,7 @@ void raise(Failures failures, const nb::list& results) {
 }
 
 void bind_errors(nb::module_& module) {
+  error_types = result_of(PyDict_Copy(import_from("plasmid.errors", "__dict__").ptr())).release();
   nb::class_<Failures>(module, "Failures", "The errors that an Error's `results` has yet to get.")
       .def("put_in", &put_in, "results"_a);
 }

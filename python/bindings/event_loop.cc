@@ -71,10 +71,9 @@ thread_local Ticket* current_ticket = nullptr;
 
 nb::object run(Ticket& ticket, const nb::callable& call) {
   Ticket* outer = std::exchange(current_ticket, &ticket);
-  PyObject* result = or_park([&] { return PyObject_CallNoArgs(call.ptr()); });
+  PyObject* result = PyObject_CallNoArgs(call.ptr());
   current_ticket = outer;
-  if (result == nullptr) throw nb::python_error();
-  return nb::steal(result);
+  return result_of(result);
 }
 
 nb::list wait_for_views(PendingGet& gather, Timeout timeout) {

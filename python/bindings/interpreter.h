@@ -1,12 +1,7 @@
-// Calls into the interpreter that are safe while it exits.
-//
-// An exiting interpreter ends a daemon thread that asks for the GIL, by unwinding its stack. Any
-// Python code may ask. The destructors on the way would touch Python objects without the GIL, so
-// such a thread stays where it is instead.
+// Calls into the interpreter. interpreter.cc makes them safe while it exits.
 #pragma once
 
 #include <nanobind/nanobind.h>
-#include <unistd.h>
 
 #include <array>
 
@@ -14,20 +9,9 @@ namespace plasmid::python {
 
 namespace nb = nanobind;
 
-// REQUIRES: `call` is a plain call of Python's C API, and so throws nothing of its own.
-template <class Call>
-auto or_park(Call call) {
-  try {
-    return call();
-  } catch (...) {
-    for (;;) ::pause();
-  }
-}
-
-// The same for a call that gives a new reference, or else sets an error, which this raises.
-template <class Call>
-nb::object result_of(Call call) {
-  PyObject* result = or_park(call);
+// For a call of Python's C API that gives a new reference, or else sets an error, which this
+// raises.
+inline nb::object result_of(PyObject* result) {
   if (result == nullptr) throw nb::python_error();
   return nb::steal(result);
 }
@@ -35,16 +19,15 @@ nb::object result_of(Call call) {
 template <class... Objects>
 nb::object call_python(nb::handle function, const Objects&... arguments) {
   const std::array<PyObject*, sizeof...(Objects)> all{arguments.ptr()...};
-  return result_of(
-      [&] { return PyObject_Vectorcall(function.ptr(), all.data(), all.size(), nullptr); });
+  return result_of(PyObject_Vectorcall(function.ptr(), all.data(), all.size(), nullptr));
 }
 
 inline nb::object import_from(const char* module, const char* name) {
-  return result_of([&] { return PyImport_ImportModule(module); }).attr(name);
+  return result_of(PyImport_ImportModule(module)).attr(name);
 }
 
 inline nb::tuple to_tuple(nb::handle iterable) {
-  return nb::borrow<nb::tuple>(result_of([&] { return PySequence_Tuple(iterable.ptr()); }));
+  return nb::borrow<nb::tuple>(result_of(PySequence_Tuple(iterable.ptr())));
 }
 
 }  // namespace plasmid::python

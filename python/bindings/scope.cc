@@ -43,7 +43,7 @@ PyObject* thread_variable() {
 }
 
 nb::object weak_reference_to(nb::handle object) {
-  return result_of([&] { return PyWeakref_NewRef(object.ptr(), nullptr); });
+  return result_of(PyWeakref_NewRef(object.ptr(), nullptr));
 }
 
 class Scope {
@@ -117,7 +117,7 @@ class Scope {
   nb::object keep(nb::object refs) {
     const bool can_be_read_again =
         PlainType<Ref>::find_in(refs) != nullptr || nb::hasattr(refs, "__len__");
-    if (!can_be_read_again) refs = result_of([&] { return PySequence_List(refs.ptr()); });
+    if (!can_be_read_again) refs = result_of(PySequence_List(refs.ptr()));
     const std::vector<Ref> kept = one_or_many_refs(refs);
     for (std::vector<Scope*> scopes{this}; !scopes.empty();) {
       Scope& scope = *scopes.back();
@@ -208,7 +208,7 @@ class Scope {
   // Returns the context. A thread has none until a variable is set.
   nb::object note_in_context() const {
     const auto set = [](nb::handle value) {
-      result_of([&] { return PyContextVar_Set(thread_variable(), value.ptr()); });
+      result_of(PyContextVar_Set(thread_variable(), value.ptr()));
     };
     if (current_context().is_none()) set(nb::none());
     set(nb::make_tuple(weak_reference_to(current_context()), number_));

@@ -103,7 +103,16 @@ def to_parts(value: object) -> list["Buffer"]:
     stream: list[Any] = []
     pickler = _Pickler(stream.append)  # It is handed large bytes as they are.
     pickler.dump(value)
-    return join_sections([stream, *([buffer.raw()] for buffer in pickler.buffers)])
+    return join_sections([stream, *([_bytes_of(buffer)] for buffer in pickler.buffers)])
+
+
+def _bytes_of(buffer: pickle.PickleBuffer) -> memoryview:
+    """Python 3.11's collector crashes on a cycle that holds both a memoryview and an export of it.
+
+    An error's traceback can put the parts in a cycle. The collector cannot see through isolate().
+    """
+    raw = buffer.raw()
+    return _native.isolate(raw) if isinstance(raw.obj, memoryview) else raw
 
 
 def join_sections(sections: list[list[Any]]) -> list["Buffer"]:

@@ -57,13 +57,14 @@ std::optional<std::string> network_name_of(const std::string& device) {
   return std::nullopt;
 }
 
+// Never destroyed, since other threads may still use it while the process exits.
 const std::string& this_boot() {
-  static const std::string boot = [] {
+  static const auto* const boot = new std::string([] {
     std::string id;
     std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
     return id.empty() ? std::to_string(os::unpredictable<std::uint64_t>()) : id;
-  }();
-  return boot;
+  }());
+  return *boot;
 }
 
 // Never used again before a reboot, from Linux 6.8 on. Debian 12's headers lack its flag, and those

@@ -134,6 +134,92 @@ def test_exit_is_clean_while_a_daemon_thread_works_out_an_argument(cluster, star
     assert_ends_well(start_worker(script, cluster.nodes[0].socket))
 
 
+@pytest.mark.parametrize("call", ["store.get(ref)", "next(stream)", "store.get_value(ref)"])
+def test_exit_is_clean_while_the_collector_runs_a_finalizer_in_a_daemon_threads_call(
+    cluster, start_worker, call
+):
+    script = f"""
+        import gc, threading, time
+        store = plasmid.connect(sys.argv[1])
+        ref, began = store.put_value([[]]), threading.Event()
+        stream = store.stream([ref] * 1000)
+
+        class Garbage:
+            def __init__(self):
+                self.cycle = self
+
+            def __del__(self):
+                if not threading.current_thread().daemon:
+                    return Garbage()
+                began.set()
+                while True:
+                    time.sleep(0.001)
+
+        class Slow:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.05)
+
+        def work():
+            gc.collect()
+            gc.set_threshold(100)
+            kept = []
+            Garbage()
+            while True:
+                kept.append({call})
+
+        threading.Thread(target=work, daemon=True).start()
+        began.wait()
+        sys.modules["keeps_the_exit_slow"] = Slow()
+    """
+    assert_ends_well(start_worker(script, cluster.nodes[0].socket))
+
+
+@pytest.mark.parametrize("keeper", ["__main__", "sys", "os"])
+def test_a_finalizer_can_use_a_store_while_the_interpreter_exits(cluster, start_worker, keeper):
+    script = f"""
+        class Late:
+            def __del__(self, write=os.write, expected=plasmid.ObjectFreed):
+                try:
+                    with self.store.scope():
+                        self.store.put(b"C")
+                    self.store.get(self.ref)
+                except expected:
+                    write(1, b"freed")
+
+        late = Late()
+        late.cycle, late.store = late, plasmid.connect(sys.argv[1])
+        late.ref = late.store.put(b"A")
+        late.store.free(late.ref)
+        sys.modules["{keeper}"].kept = late
+        del late
+    """
+    worker = start_worker(script, cluster.nodes[0].socket)
+    assert (*worker.communicate(), worker.returncode) == ("freed", "", 0)
+
+
+def test_the_collector_can_take_the_error_of_a_put_of_a_pickled_view(cluster, start_worker):
+    script = """
+        import gc, pickle
+
+        class Wrapper:
+            def __reduce_ex__(self, protocol):
+                return bytes, (pickle.PickleBuffer(self.view),)
+
+        def put(store):
+            value = Wrapper()
+            value.view = store.get(store.put(b"ACGT"))
+            store.close()
+            try:
+                store.put_value(value)
+            except plasmid.NodeUnreachable as error:
+                cycle = error
+
+        put(plasmid.connect(sys.argv[1]))
+        gc.collect()
+    """
+    assert_ends_well(start_worker(script, cluster.nodes[0].socket))
+
+
 @pytest.mark.parametrize(
     "case",
     [
