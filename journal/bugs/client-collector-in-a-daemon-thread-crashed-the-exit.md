@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**How it showed.** One process that had used the client was seen to die of SIGSEGV as it exited, and left no trace. Random programs that exit with daemon threads, event loops, views, scopes and forks then gave three kinds of crash: this one, [an abort](client-late-finalizer-aborted-the-exit.md) and [another SIGSEGV](client-collected-put-value-crashed.md). Which of them the first sighting was, if any, cannot be told.
+**How it showed.** One process that had used the client was seen to die of SIGSEGV as it exited, and left no trace. Random programs that exit with daemon threads, event loops, views, scopes and forks then gave four kinds of crash: this one, [an abort](client-late-finalizer-aborted-the-exit.md), and a SIGSEGV [in the collector](client-collected-put-value-crashed.md) and [in a new thread](client-thread-started-across-the-exit.md). Which of them the first sighting was, if any, cannot be told.
 
 **Cause.** An exiting interpreter ends a daemon thread by unwinding its stack, which ran the bindings' destructors without the GIL. [The first fix](client-exit-in-a-daemon-thread.md) guarded the places that call Python code. But in Python 3.11 any allocation, such as that of a `memoryview`, can start the collector, and a finalizer can let go of the GIL.
 

@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from plasmid import _native
+from plasmid import _native, threads
 from plasmid.errors import Error, NodeUnreachable, SystemFailure
 from plasmid.store import Store
 
@@ -30,13 +30,6 @@ def wake(waiter: Waiter, error: Error | None = None) -> None:
     """From any thread."""
     with contextlib.suppress(RuntimeError):  # Its loop is closed.
         waiter.get_loop().call_soon_threadsafe(lambda: waiter.done() or waiter.set_result(error))
-
-
-def _start(work: Callable[[], None], name: str, *, daemon: bool) -> None:
-    try:
-        threading.Thread(target=work, name=name, daemon=daemon).start()
-    except RuntimeError as error:
-        raise SystemFailure(f"cannot start a thread: {error}") from None
 
 
 class Listener:
@@ -93,6 +86,7 @@ class Pool:
         self, call: Callable[[], None], ticket: _native.Ticket | None = None, *, first: bool = False
     ) -> None:
         """Raises SystemFailure if there is no thread, and none can be started."""
+        threads.check_can_run()  # The exit may have ended a thread that held the lock.
         with self._changed:
             self._add_threads(len(self._queued) + 1)
             (self._queued.appendleft if first else self._queued.append)((call, ticket))
@@ -112,7 +106,7 @@ class Pool:
     def _add_threads(self, queued: int) -> None:
         while self._threads < min(len(self._running) + queued, self._most):
             try:
-                _start(self._work, self._name, daemon=self.is_daemon)
+                threads.start(self._work, self._name, daemon=self.is_daemon)
             except SystemFailure:
                 if self._threads == 0:
                     raise
@@ -121,7 +115,7 @@ class Pool:
 
     def _add_thread(self) -> bool:
         with contextlib.suppress(SystemFailure):
-            _start(self._work, self._name, daemon=self.is_daemon)
+            threads.start(self._work, self._name, daemon=self.is_daemon)
             self._threads += 1
             return True
         return False
@@ -159,7 +153,7 @@ class Watch:
         """Waits until `waiter` is woken. If the node's failure woke it, gives the error."""
         with self._lock:
             if not self._is_running:
-                _start(self._run, "plasmid-watch", daemon=True)
+                threads.start(self._run, "plasmid-watch", daemon=True)
                 self._is_running = True
             self._waiters.add(waiter)
         try:
@@ -341,7 +335,7 @@ class Resumer:
         with self._lock, contextlib.suppress(SystemFailure):
             if len(self._jobs) < _MOST_PAUSED:
                 if not self._is_running:
-                    _start(self._run, "plasmid-resume", daemon=True)
+                    threads.start(self._run, "plasmid-resume", daemon=True)
                     self._is_running = True
                 self._jobs[number] = job
         return number in self._jobs

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from support import ROOT, run
+from support import PATIENCE_SECONDS, ROOT, run
 
 MOST_MAPPINGS = int(Path("/proc/sys/vm/max_map_count").read_text())
 fills_mappings = pytest.mark.skipif(MOST_MAPPINGS > 70_000, reason="it would take too long")
@@ -218,6 +218,56 @@ def test_the_collector_can_take_the_error_of_a_put_of_a_pickled_view(cluster, st
         gc.collect()
     """
     assert_ends_well(start_worker(script, cluster.nodes[0].socket))
+
+
+def test_the_exit_cuts_off_no_thread_that_an_async_store_is_starting(cluster, start_worker):
+    """The crash needs a thread that is yet to be scheduled, so the test slows each start down."""
+    script = """
+        import asyncio, atexit, threading, time
+        began, loop = threading.Event(), asyncio.new_event_loop()
+        threading.Thread(target=loop.run_forever, daemon=True).start()
+
+        def ask():
+            call = plasmid.aio.AsyncStore(store).stats()
+            return asyncio.run_coroutine_threadsafe(call, loop)
+
+        def start_slowly(thread, start=threading.Thread.start):
+            os.write(1, b"(")
+            began.set()
+            time.sleep(0.2)
+            start(thread)
+            os.write(1, b")")
+
+        @atexit.register
+        def after_the_librarys_own():
+            ask().result()
+            threading.Thread.start = start_slowly
+            ask()
+            began.wait()
+
+        import plasmid.aio
+        store = plasmid.connect(sys.argv[1])
+    """
+    worker = start_worker(script, cluster.nodes[0].socket)
+    starts, errors = worker.communicate()
+    assert (errors, worker.returncode) == ("", 0)
+    assert starts.count("(") == starts.count(")") > 0
+
+
+def test_a_program_exits_though_it_has_abandoned_a_write_that_has_ended(cluster, start_worker):
+    script = """
+        import asyncio, threading, time
+        store, loop = plasmid.aio.AsyncStore(plasmid.connect(sys.argv[1])), asyncio.new_event_loop()
+        loop.set_exception_handler(lambda *_: None)
+        task = loop.create_task(store.put(b"ACGT"))
+        loop.call_soon(loop.stop)
+        loop.run_forever()
+        loop.close()
+        while threading.active_count() > 1:
+            time.sleep(0.01)
+    """
+    worker = start_worker(script, cluster.nodes[0].socket)
+    assert worker.wait(PATIENCE_SECONDS) == 0
 
 
 @pytest.mark.parametrize(
