@@ -1,4 +1,4 @@
-"""What the Snakemake plugin's links lead to, and what they keep in the store."""
+"""What the Snakemake plugin's inputs hold, and what they keep in the store."""
 
 import contextlib
 import os
@@ -13,6 +13,8 @@ from plasmid import datasets
 from support import MIB, PROGRAM, contents_of, run, wait_until, write_tree
 
 SNAKEMAKE = [Path(sys.executable).with_name("snakemake"), "--cores=1"]
+
+pytestmark = pytest.mark.usefixtures("either_kind_of_input")
 
 
 @pytest.fixture
@@ -72,26 +74,16 @@ rule align:
     assert (work / "out").read_text() == "v2"
 
 
-@pytest.mark.xfail(reason="journal/bugs/snakemake-directory-is-a-link.md", strict=False)
 @pytest.mark.parametrize("action", ["shell: %s", "run: shell(%s)"])
-def test_find_tar_and_cp_see_the_files_of_a_directory(work, here, scratch, action):
-    calls = write_tree(scratch / "calls", tree := {"chr1.vcf": b"GATTACA"})
-    script = "mkdir {output}; n=0; for d in {input[0]} {input.saved}; do n=$((n+1)); "
-    script += "find $d -type f -exec cat {{}} + >{output}/found$n; cp -r $d {output}/copy$n; "
-    script += "tar c $d | tar xO >{output}/packed$n; done; chmod -R u+w {output}"
-    (work / "Snakefile").write_text(f"""
-rule back_up:
-    input: storage.plasmid("{calls}"), saved=storage.plasmid("{datasets.put(here, calls)}")
-    output: directory("out")
-    {action % repr(script)}
-""")
-    snakemake(work)
-    for n in "12":
-        assert [(work / f"out/{way}{n}").read_text() for way in ("found", "packed")] == 2 * [
-            "GATTACA"
-        ]
-        assert not (copy := work / f"out/copy{n}").is_symlink() and contents_of(copy) == tree
-    assert "Nothing to be done" in run(*SNAKEMAKE, cwd=work).stderr
+def test_a_rule_gets_links_only_if_they_are_asked_for(work, either_kind_of_input, action):
+    rule = f"""
+rule look:
+    input: storage.plasmid("calls")
+    output: "kind"
+    {action % repr("stat -c%F {input} >{output}")}
+"""
+    snakemake(write_tree(work, {"Snakefile": rule.encode(), "calls": b"GATTACA"}))
+    assert ("link" in (work / "kind").read_text()) == (either_kind_of_input == "links")
 
 
 def test_two_puts_of_one_name_are_not_merged_by_a_copy(work, here, scratch):
@@ -119,18 +111,6 @@ rule read:
 """)
     snakemake(work)
     assert (work / "out").read_text() == "GATTACA"
-
-
-@pytest.mark.xfail(reason="journal/bugs/snakemake-file-is-a-link.md", strict=False)
-def test_tar_sees_the_bytes_of_a_file(work):
-    rule = """
-rule back_up:
-    input: storage.plasmid("calls")
-    output: "packed"
-    shell: "tar c {input} | tar xO >{output}"
-"""
-    snakemake(write_tree(work, {"Snakefile": rule.encode(), "calls": b"GATTACA"}))
-    assert (work / "packed").read_text() == "GATTACA"
 
 
 def test_nothing_stands_in_for_an_input_that_has_not_been_retrieved(work, here, scratch):
