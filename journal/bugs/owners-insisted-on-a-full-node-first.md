@@ -14,4 +14,4 @@ Status: fixed.
 
 **Review.** At first such a node went to the end of the line for every offer, until it had taken a copy. Another tester found that a node which had been emptied was then never asked, while copies filled eight crowded ones: `Refusals.ANodeThatOnceHadNoRoomIsAskedAgainBeforeTheOwnerInsists`.
 
-Then the owner remembered only whether the last object that a node declined would have fitted. A third tester found that one small object among large ones brought the bug back. The owner now keeps, for each node, the least size that it takes not to fit: `Refusals.RoomForASmallObjectIsNotTakenForRoomForALargeOne`. Objects that [fit one by one but not together](owners-insist-on-more-than-fits.md) still wait.
+Then the owner remembered only whether the last object that a node declined would have fitted. A third tester found that one small object among large ones brought the bug back. The owner now keeps, for each node, the least size that it takes not to fit: `Refusals.RoomForASmallObjectIsNotTakenForRoomForALargeOne`. Objects that [fit one by one but not together](owners-insist-on-more-than-fits.md) were left, and are fixed too.

@@ -189,9 +189,7 @@ void Holders::on_declined(const Location& location, std::uint64_t size, bool wou
 }
 
 bool Holders::lacks_room(HolderIndex index, const Record& record) const {
-  const auto is_there = [&](const Location& at) { return at.holder() == index && at.has_copy(); };
-  return record.size >= holders_[index].too_large &&
-         std::ranges::none_of(record.locations, is_there);
+  return record.size >= holders_[index].too_large && !record.has_copy_on(index);
 }
 
 void Holders::stop_watching() {

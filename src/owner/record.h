@@ -190,6 +190,11 @@ struct Record {
     return known != nullptr ? *known : locations.add({holder, Role::kAbsent});
   }
 
+  bool has_copy_on(HolderIndex holder) const {
+    const Location* found = std::ranges::find(locations, holder, &Location::holder);
+    return found != locations.end() && found->has_copy();
+  }
+
   void forget(HolderIndex holder) {
     if (Location* found = find(holder)) locations.erase(found);
     if (copies == 1) locations.shrink();  // Otherwise a repair may need the room.

@@ -15,28 +15,12 @@ constexpr std::size_t kAdvancedInStep = 2 * kSweptInStep;
 // Full steps take about this much for their tasks and placements. With less heap they are short.
 constexpr std::uint64_t kBytesForFullSteps = 12 * kMiB;
 constexpr std::size_t kInShortStep = 2048;
-// After this many nodes have refused for one reason, the rest are assumed to refuse too.
-constexpr std::size_t kFewNodes = 8;
-// To decline takes only a round trip, so more are asked before the owner insists, if they have not
-// refused lately.
-constexpr std::size_t kMostDeclined = 64;
-// After this many refusals from live nodes, any rack will do: the only room may be in a rack that
-// already has a copy.
-constexpr std::ptrdiff_t kRefusalsToShareARack = kFewNodes / 2;
 
 // After a restart, a scatter that was under way may still put its primary there.
 Role role_after(Holders::News news, Role role) {
   if (news == Holders::News::kDown) return role == Role::kKept ? Role::kSpare : role;
   return role == Role::kCached || role == Role::kAbsent ? Role::kAbsent : Role::kUnsure;
 }
-
-// Other refusals say nothing of the copy: the offer was lost, or waited too long behind another.
-bool cannot_keep(Cause cause) {
-  return cause == Cause::kDraining || cause == Cause::kDiskFailed || cause == Cause::kOverQuota;
-}
-
-// The holders have answered, and would say the same to any other node.
-bool cannot_give(Cause cause) { return cause == Cause::kNoCopy || cause == Cause::kDiskFailed; }
 
 }  // namespace
 
@@ -254,16 +238,16 @@ bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& 
   std::erase_if(candidates, [&](HolderIndex holder) {
     return !is_up(holder) || !task.may_ask(record, holder);
   });
-  for (const HolderIndex holder : task.insists ? candidates : std::vector<HolderIndex>()) {
-    if (holders_.lacks_room(holder, record) && std::erase(candidates, holder) > 0)
-      candidates.push_back(holder);
+  if (task.insists && next_with_room(task, record, from)) {
+    std::erase_if(candidates, [&](HolderIndex at) { return holders_.lacks_room(at, record); });
   }
   const auto [to, awaits_probe] = racks_.choose(record, candidates);
   if (awaits_probe) choosing_.push_back(number);
   if (!to) return awaits_probe;
   const Location* copy = record.find(*to);
   const bool promotes = copy != nullptr && may_promote(record, *copy, task);
-  promotes ? promote(number, task, record, *copy) : place(number, record, from, *to, task.keep());
+  promotes ? promote(number, task, record, *copy)
+           : place(number, record, from, *to, keep_at(*to, task, record));
   return true;
 }
 
@@ -279,18 +263,27 @@ void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, H
     if (place_in_new_rack(number, task, record)) return;
     to = holders_.choose(from, acceptable);
   }
-  // It insists first on the nodes that only wished to keep some room, since the others may wait.
-  if (task.insists && to && holders_.lacks_room(*to, record)) {
-    const auto had_room = [&](HolderIndex at) {
-      return acceptable(at) && !holders_.lacks_room(at, record);
-    };
-    to = holders_.choose(from, had_room).value_or(*to);
-  }
+  if (task.insists && to) to = next_with_room(task, record, from).value_or(*to);
   // Others cannot reach the source, but this node does, or the owner would not have chosen it.
   if (task.unfetched > 1 && acceptable(Holders::kOwnNode)) to = Holders::kOwnNode;
-  if (to) return place(number, record, from, *to, task.keep());
+  if (to) return place(number, record, from, *to, keep_at(*to, task, record));
   const Failure too_few{ErrorCode::kNodeUnreachable, Cause::kTooFewNodes, self_.node};
   give_up(number, task.last_refusal ? task.last_refusal : too_few);
+}
+
+std::optional<HolderIndex> Repairs::next_with_room(const Task& task, const Record& record,
+                                                   HolderIndex from) const {
+  return holders_.choose(from, [&](HolderIndex at) {
+    return task.may_ask(record, at) && !holders_.lacks_room(at, record);
+  });
+}
+
+// An offer waits for room only at a node that is known to lack it, and such nodes come last. Room
+// that would take each of many objects may not take them all.
+wire::Keep Repairs::keep_at(HolderIndex to, const Task& task, const Record& record) const {
+  if (!task.insists) return wire::Keep::kIfRoomy;
+  const bool may_wait = holders_.lacks_room(to, record) || record.has_copy_on(to);
+  return may_wait ? wire::Keep::kReplica : wire::Keep::kIfItFits;
 }
 
 // Of the suitable locations on live nodes, the one with the most certain Role. Null if there is
@@ -331,7 +324,7 @@ void Repairs::promote(std::uint64_t number, const Task& task, Record& record,
     return place(number, record, to, to, wire::Keep::kPromoted);
   }
   const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
-  place(number, record, source->holder(), to, task.keep());
+  place(number, record, source->holder(), to, keep_at(to, task, record));
 }
 
 // A repair that finds no heap leaves its object short of copies. So the object takes the room for
@@ -370,112 +363,6 @@ void Repairs::demote_spares(std::uint64_t number, Record& record) {
     if (holders_.is_down(location.holder())) continue;
     location.set(location.has_copy() ? Role::kCached : Role::kAbsent);
     demotions_[location.holder()].push_back(number);
-  }
-}
-
-bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
-  const Placement* found = placements_.find(placed.tag);
-  if (found == nullptr) return true;  // It was cancelled.
-  if (placed.items.size() != found->numbers.size()) return false;
-  const Placement placement = placements_.take(placed.tag);
-  for (std::size_t i = 0; i < placed.items.size(); ++i) {
-    const Task* task = find_in(tasks_, placement.numbers[i]);
-    if (task == nullptr || task->placement != placed.tag) continue;
-    settle(placement.numbers[i], placement, placed.items[i].failure);
-  }
-  return true;
-}
-
-void Repairs::settle(std::uint64_t number, const Placement& placement, Failure failure) {
-  Record& record = records_.at(number);
-  Location& location = record.find_or_add(placement.to);
-  Task& task = tasks_.at(number);
-  if (task.is_overtaken && !failure) {
-    failure = {ErrorCode::kNodeUnreachable, Cause::kDraining, holders_.address(placement.to)};
-  }
-  if (!failure && !holders_.may_count_on(location)) {
-    location.set(Role::kSpare);
-    location.set_known_primary(true);
-    task.refused_by.push_back(placement.to);
-  } else if (!failure) {
-    holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
-    if (placement.keep != wire::Keep::kPromoted) holders_.on_stored(placement.to);
-    location.set(Role::kKept);
-    record.damaged = false;
-    location.set_unreadable(false);
-    relieve_stand_ins(record, location);
-    if (record.copies > 1) holders_.guard(placement.to);
-  } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
-    location.set(Role::kAbsent);
-    if (!holders_.is_listed(placement.to)) location.set_home(false);
-  } else if (!note_refusal(task, location, record.size, failure) ||
-             is_last_and_unreadable(record, location, failure)) {
-    return give_up(number, failure);
-  }
-  // Last, since a change of role above would clear it, and the holder would be asked for ever.
-  if (failure && placement.keep == wire::Keep::kPromoted)
-    location.set_refused_promotion(location.has_copy() && !location.is_unreadable());
-  requeue(number, task);
-}
-
-// The holder has just tried its disk, so no other node could fetch that copy either.
-bool Repairs::is_last_and_unreadable(const Record& record, const Location& location,
-                                     const Failure& failure) const {
-  const auto is_another = [&](const Location& at) { return &at != &location && at.has_copy(); };
-  return failure.cause == Cause::kDiskFailed && location.has_copy() && location.is_unreadable() &&
-         failure.node == holders_.address(location.holder()) &&
-         std::ranges::none_of(record.locations, is_another);
-}
-
-// False if it is not worth asking another node now.
-bool Repairs::note_refusal(Task& task, Location& location, std::uint64_t size, Failure failure) {
-  const HolderIndex holder = location.holder();
-  holders_.shun(holder);
-  task.refused_by.push_back(holder);
-  task.last_refusal = failure;
-  const bool blames_itself = failure.node == holders_.address(holder);
-  if (blames_itself && cannot_keep(failure.cause)) location.set_home(false);
-  if (!blames_itself && cannot_give(failure.cause)) return false;
-
-  if (failure.code == ErrorCode::kNodeUnreachable) {
-    // A node that can receive no payload may still answer probes, and has the copies that it had.
-    if (failure.cause != Cause::kDraining && !holders_.is_down(holder) &&
-        !holders_.is_answering(holder)) {
-      holders_.take_for_dead(holder);
-      holders_.scout_beyond(holder);
-    }
-    return true;
-  }
-  if (failure.code != ErrorCode::kStoreFull) {
-    // A partition may part the source from any number of nodes, and not from the next.
-    if (task.unfetched < kFewNodes) ++task.unfetched;
-    return failure.is_silence() || task.unfetched < kFewNodes;
-  }
-  if (task.insists || failure.cause == Cause::kNoRoom) {
-    // All the others might be full too, and each would take a --full-timeout to say so.
-    holders_.on_full(holder);
-    return failure.cause == Cause::kNeverFits || ++task.full < kFewNodes;
-  }
-  holders_.on_declined(location, size, failure.cause == Cause::kCrowded);
-  if (!location.has_copy()) {
-    if (task.declined < kMostDeclined) ++task.declined;
-  } else if (failure.cause == Cause::kCrowded) {
-    location.set(Role::kCached);  // A primary would not have declined.
-  }
-  return true;
-}
-
-// For when a holder has come back to find its place taken. One that shares a rack gives way first.
-// A stand-in may be in the home's own rack, so when the home is back it gives way even if it is not
-// surplus. It is promoted again if no other rack will take its copy.
-void Repairs::relieve_stand_ins(Record& record, const Location& back) const {
-  for (Location& location : record.locations | std::views::reverse) {
-    const bool may_give_way = back.is_home() || record.kept() > record.copies;
-    if (may_give_way && racks_.is_crowded(record, location)) location.set(Role::kSpare);
-  }
-  for (Location& location : record.locations | std::views::reverse) {
-    if (record.kept() <= record.copies) return;
-    if (location.role() == Role::kKept && !location.is_home()) location.set(Role::kSpare);
   }
 }
 

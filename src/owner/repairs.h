@@ -74,6 +74,15 @@ class Repairs {
   Failure why_stuck(std::uint64_t number) const;
 
  private:
+  // After this many nodes have refused for one reason, the rest are assumed to refuse too.
+  static constexpr std::size_t kFewNodes = 8;
+  // To decline takes only a round trip, so more are asked before the owner insists, if they have
+  // not refused lately.
+  static constexpr std::size_t kMostDeclined = 64;
+  // After this many refusals from live nodes, any rack will do: the only room may be in a rack that
+  // already has a copy.
+  static constexpr std::ptrdiff_t kRefusalsToShareARack = kFewNodes / 2;
+
   struct Task {
     wire::Tag placement = 0;  // Zero while it is in the queue, is parked, or waits for a probe.
     std::vector<HolderIndex> refused_by{};
@@ -94,7 +103,6 @@ class Repairs {
       return std::ranges::count(refused_by, holder) > 0;
     }
     bool may_ask(const Record& record, HolderIndex holder) const;
-    wire::Keep keep() const { return insists ? wire::Keep::kReplica : wire::Keep::kIfRoomy; }
   };
 
   void unseat_if_unlisted(const Record& record, Location& home) const;
@@ -102,6 +110,9 @@ class Repairs {
   void advance(std::uint64_t number, Task& task, Record& record);
   bool place_in_new_rack(std::uint64_t number, const Task& task, Record& record);
   void copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from);
+  std::optional<HolderIndex> next_with_room(const Task& task, const Record& record,
+                                            HolderIndex from) const;
+  wire::Keep keep_at(HolderIndex to, const Task& task, const Record& record) const;
   template <class Suitable>
   const Location* best_of(const Record& record, Suitable suitable) const;
   bool is_wanted_back(const Record& record, const Location& location) const;

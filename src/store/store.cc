@@ -172,10 +172,10 @@ void Store::mark_detached(const Copy& copy) {
   if (!std::exchange(holdings.are_detached, true)) detached_bytes_ += holdings.primary_bytes;
 }
 
-bool Store::is_within_quota(OwnerId owner, std::uint64_t more) const {
+bool Store::is_within_quota(OwnerId owner, std::uint64_t more, bool is_detached) const {
   if (quota_ == 0) return true;
   const auto found = owners_.find(owner);
-  const bool is_shared = found != owners_.end() && found->second.are_detached;
+  const bool is_shared = is_detached || (found != owners_.end() && found->second.are_detached);
   return (is_shared ? detached_bytes_ : primary_bytes_of(owner)) + more <= quota_;
 }
 

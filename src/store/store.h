@@ -307,7 +307,8 @@ class Store {
     std::uint64_t primary_bytes;
   };
   std::vector<Share> shares() const;
-  bool is_within_quota(OwnerId owner, std::uint64_t more) const;
+  // `is_detached` is for an owner that may have no copy here yet.
+  bool is_within_quota(OwnerId owner, std::uint64_t more, bool is_detached = false) const;
   // The copy's owner is a node's resident. The objects of all of those share one quota.
   void mark_detached(const Copy& copy);
 

@@ -36,6 +36,11 @@ void Arrivals::Arrival::on_fetched(const Failure& failure) {
 }
 
 Allocated Arrivals::OfferQueue::try_allocate() {
+  // Others may have taken the room while it was in line.
+  Arrival& first = offers[started];
+  if (first.offer.keep == wire::Keep::kIfItFits && !first.outcome) {
+    if (const Failure refusal = arrivals.decline(first)) first.outcome = refusal;
+  }
   if (Allocated taken = arrivals.try_start(offers[started]); !taken) return taken;
   for (++started; started < offers.size(); ++started) {
     if (arrivals.decline(offers[started]) || !arrivals.try_start(offers[started])) break;
@@ -262,30 +267,6 @@ void Arrivals::start_more(OfferQueue& queue) {
   }
 }
 
-// Why to refuse a primary at once, so that its owner places it elsewhere instead of waiting.
-Failure Arrivals::decline(const Arrival& arrival) const {
-  if (!arrival.is_primary()) return {};
-  if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
-  const Ref& ref = arrival.offer.ref;
-  const Copy* copy = store_.find(ref.id);
-  if (copy == nullptr && arrival.offer.keep == wire::Keep::kPromoted) {
-    return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
-  }
-  if (copy != nullptr && store_.is_fetched_anew(*copy)) {
-    return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
-  }
-  if (arrival.offer.keep != wire::Keep::kIfRoomy) return {};
-  const std::uint64_t bytes = Layout(ref.size).footprint();
-  if ((copy == nullptr || !copy->primary) && !store_.is_within_quota(ref.id.owner, bytes)) {
-    return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
-  }
-  const std::uint64_t room = admission_.obtainable_by_spilling();
-  const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
-  if (!takes_room || room >= bytes + admission_.readers_share()) return {};
-  const bool fits = copy != nullptr || room >= bytes;
-  return failure_here(ErrorCode::kStoreFull, fits ? Cause::kCrowded : Cause::kFull);
-}
-
 Allocated Arrivals::try_start(Arrival& arrival) {
   if (arrival.outcome) return {};
   const Ref& ref = arrival.offer.ref;
@@ -453,18 +434,6 @@ void Arrivals::refuse(OfferQueue& queue, const Failure& failure) {
   if (failure.code == ErrorCode::kCancelled) return;  // The sender knows.
   if (queue.id != wire::QueueId::kPushes) return;
   if (queue.unnoted_refusals++ == 0) queue.watch.emplace(detector_, Party{queue.peer});
-}
-
-// A cached copy may lie in the room that is kept for reading spilled objects back.
-Failure Arrivals::why_not_primary(const Arrival& arrival) const {
-  const Copy& copy = *arrival.copy;
-  if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
-  if (copy.is_unreadable()) return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
-  if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
-  const bool may_decline =
-      wire::is_placement(arrival.offer.keep) && copy.is_visible() && !copy.host().must_be_kept();
-  if (!may_decline || admission_.leaves_headroom(copy)) return {};
-  return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
 }
 
 Failure Arrivals::make_visible(Arrival& arrival) {

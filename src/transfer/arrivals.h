@@ -129,7 +129,6 @@ class Arrivals {
   void wake_all();
   void interrupt(const Arrival& arrival);
   std::uint32_t window(PeerId peer) const;
-  Failure decline(const Arrival& arrival) const;
   Allocated try_start(Arrival& arrival);
   const Address& holder_for(const Arrival& arrival) const;
   bool wait_for_owner(Arrival& arrival);
@@ -150,11 +149,15 @@ class Arrivals {
   bool is_over_quota(const Copy& copy) const {
     return !copy.primary && !store_.is_within_quota(copy.id.owner, copy.layout().footprint());
   }
-  Failure why_not_primary(const Arrival& arrival) const;
   Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};
   }
+
+  // In refusals.cc.
+  Failure decline(const Arrival& arrival) const;
+  Failure why_no_room(const wire::Offer& offer, const Copy* copy) const;
+  Failure why_not_primary(const Arrival& arrival) const;
 
   const Context& context_;
   Peers& peers_;

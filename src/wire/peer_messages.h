@@ -167,6 +167,7 @@ enum class Keep : std::uint32_t {
   kCache,
   kScattered,  // The owner has recorded you as its holder.
   kReplica,    // Report it like any copy, since it may have been freed on its way.
+  kIfItFits,   // The same, but only if you need not wait for others to give up room.
   kIfRoomy,    // The same, but only if that leaves your readers ample room.
   kPromoted,   // The same, but only if you have it already.
 };

@@ -67,10 +67,11 @@ struct Place {
 
 inline bool is_placement(Keep keep) { return keep >= Keep::kReplica && keep <= Keep::kPromoted; }
 
-// Only a kReplica waits for room, and one that does must not hold up those that fit. So they are
-// placed separately by size, in classes that are a factor of two wide.
+// An offer that takes the last of a node's room may wait for it, and must not hold up smaller ones.
+// So those are placed separately by size, in classes that are a factor of two wide.
 inline int size_class(Keep keep, std::uint64_t size) {
-  return keep == Keep::kReplica ? static_cast<int>(std::bit_width(size / 4096)) : 0;
+  const bool may_wait = keep == Keep::kReplica || keep == Keep::kIfItFits;
+  return may_wait ? static_cast<int>(std::bit_width(size / 4096)) : 0;
 }
 
 struct Placed {

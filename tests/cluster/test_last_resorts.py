@@ -232,7 +232,6 @@ def test_a_staged_object_is_moved_to_make_room(start_cluster, background):
     assert store.get(scatter.result()[0]) == data
 
 
-@pytest.mark.xfail(reason="journal/bugs/owners-insist-on-more-than-fits.md", strict=False)
 def test_a_drain_does_not_wait_at_a_node_that_has_room_for_only_some(start_cluster):
     cluster = start_cluster(3, store="64MiB", full_timeout=60)
     owner, leaving, following = map(cluster.connect, range(3))
@@ -240,3 +239,17 @@ def test_a_drain_does_not_wait_at_a_node_that_has_room_for_only_some(start_clust
     owner.put(bytes(50 * MIB))
     following.put(bytes(62 * MIB))
     leaving.drain(patience=3)
+
+
+@pytest.mark.parametrize("detached", [False, True])
+def test_no_bytes_are_sent_to_nodes_that_are_over_their_quota(start_cluster, detached):
+    cluster = start_cluster(2, quota="3MiB")
+    owner, other = map(cluster.connect, range(2))
+    if detached:
+        other.put(bytes(2 * MIB), detached=True)
+    else:
+        owner.scatter([bytes(2 * MIB)], [other.node])
+    received = other.stats()["received_bytes"]
+    with pytest.raises(plasmid.StoreFull):
+        owner.put(bytes(2 * MIB), copies=2, detached=detached)
+    assert other.stats()["received_bytes"] - received < MIB

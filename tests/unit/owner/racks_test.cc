@@ -152,6 +152,19 @@ TEST_F(Racked, AnOwnerThatHasToInsistStillChoosesAnotherRack) {
   EXPECT_THAT(put(0, 2), ElementsAre(node(0), node(40)));
 }
 
+TEST_F(Racked, ARackIsSharedBeforeAFullOneIsWaitedFor) {
+  start(41, in_forties);
+  refusal_of_ = [](int rack, wire::Keep keep) {
+    EXPECT_NE(keep, wire::Keep::kReplica);
+    if (rack == 2) return Failure{ErrorCode::kStoreFull, Cause::kFull};
+    const bool declines = keep == wire::Keep::kIfRoomy;
+    return declines ? Failure{ErrorCode::kStoreFull, Cause::kCrowded} : Failure{};
+  };
+  const std::set<Address> keepers = put(0, 2);
+  EXPECT_THAT(keepers, SizeIs(2));
+  EXPECT_THAT(racks_of(keepers), ElementsAre(1));
+}
+
 TEST_F(Racked, ASilentRackCostsLessThanATimeout) {
   start(80, in_forties);
   silent_rack_ = 2;

@@ -13,8 +13,13 @@ class Refusals : public Repair {
   static Failure full(int number, wire::Keep keep) {
     if (keep == wire::Keep::kPromoted)
       return {ErrorCode::kObjectLost, Cause::kNoCopy, node(number)};
+    if (keep == wire::Keep::kIfItFits) return {ErrorCode::kStoreFull, Cause::kFull, node(number)};
     const Cause cause = keep == wire::Keep::kIfRoomy ? Cause::kCrowded : Cause::kNoRoom;
     return {ErrorCode::kStoreFull, cause, node(number)};
+  }
+
+  static bool insists(wire::Keep keep) {
+    return keep == wire::Keep::kIfItFits || keep == wire::Keep::kReplica;
   }
 
   void put_two_copies() {
@@ -95,9 +100,18 @@ TEST_F(Refusals, ACopyThatWasRefusedWhileAPrimaryLivedIsPromotedOnceItIsTheLast)
 TEST_F(Refusals, AnOwnerThatHasToInsistBeginsWithANodeThatHasRoom) {
   kill(2);
   const auto answer_of = [](int number, wire::Keep keep) {
-    if (keep == wire::Keep::kReplica) return Failure{};
+    if (insists(keep)) return Failure{};
     const Cause other = number % 2 == 0 ? Cause::kFull : Cause::kOverQuota;
     return Failure{ErrorCode::kStoreFull, number == 30 ? Cause::kCrowded : other, node(number)};
+  };
+  EXPECT_EQ(place_with(answer_of), 30);
+}
+
+TEST_F(Refusals, NoNodeIsWaitedForWhileAnotherMayHaveRoom) {
+  kill(2);
+  const auto answer_of = [](int number, wire::Keep keep) {
+    EXPECT_NE(keep, wire::Keep::kReplica);
+    return number == 30 && insists(keep) ? Failure{} : full(number, keep);
   };
   EXPECT_EQ(place_with(answer_of), 30);
 }
@@ -117,7 +131,7 @@ TEST_F(Refusals, RoomForASmallObjectIsNotTakenForRoomForALargeOne) {
       for (const Ref& ref : place.items) {
         const bool fits = ref.size == small.size || place.to == node(4);
         Failure failure{ErrorCode::kStoreFull, fits ? Cause::kCrowded : Cause::kFull, place.to};
-        if (place.keep == wire::Keep::kReplica) {
+        if (insists(place.keep)) {
           insisted_on.emplace(ref.size, place.to);
           failure = {};
         }
@@ -221,7 +235,7 @@ TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryIsDamaged) {
 TEST_F(Refusals, ANodeThatOnceHadNoRoomIsAskedAgainBeforeTheOwnerInsists) {
   kill(2);
   const auto at_first = [](int number, wire::Keep keep) {
-    if (keep == wire::Keep::kReplica) return Failure{};
+    if (insists(keep)) return Failure{};
     return Failure{ErrorCode::kStoreFull, number == 3 ? Cause::kFull : Cause::kCrowded,
                    node(number)};
   };

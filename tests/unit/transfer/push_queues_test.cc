@@ -261,6 +261,14 @@ TEST_F(Offered, ANodeThatDeclinesSaysWhetherTheObjectWouldFit) {
   EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kFull);
 }
 
+TEST_F(Offered, ANodeTakesAsManyAsFitAndRefusesTheRestAtOnce) {
+  const Pin in_the_way = add_copy(ref_of(9, 2 * kLarge), true);
+  offer(ref_of(1, 3 * kLarge / 2), true, Keep::kIfItFits, QueueId{1});
+  EXPECT_THAT(take<wire::Refused>(sent_to(2)), IsEmpty());
+  offer(ref_of(2, 3 * kLarge / 2), true, Keep::kIfItFits, QueueId{2});
+  EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kFull);
+}
+
 TEST_F(Offered, APlacementThatWaitsForRoomIsToldOfAndAPushIsNot) {
   const Pin in_the_way = add_copy(ref_of(9, 2 * kLarge), true);
   offer(ref_of(1, 3 * kLarge), true, Keep::kCache);

@@ -1,0 +1,52 @@
+// The reasons for which Arrivals does not take an object as a primary.
+#include "transfer/arrivals.h"
+
+namespace plasmid {
+
+// Why to refuse a primary at once, so that its owner places it elsewhere instead of waiting.
+Failure Arrivals::decline(const Arrival& arrival) const {
+  if (!arrival.is_primary()) return {};
+  if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
+  const Ref& ref = arrival.offer.ref;
+  const Copy* copy = store_.find(ref.id);
+  if (copy == nullptr && arrival.offer.keep == wire::Keep::kPromoted) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
+  }
+  if (copy != nullptr && store_.is_fetched_anew(*copy)) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
+  }
+  return why_no_room(arrival.offer, copy);
+}
+
+// A scatter has no other node to go to, and a last copy is retained even if it is refused.
+Failure Arrivals::why_no_room(const wire::Offer& offer, const Copy* copy) const {
+  if (offer.keep == wire::Keep::kScattered || offer.keep == wire::Keep::kPromoted) return {};
+  const std::uint64_t bytes = Layout(offer.ref.size).footprint();
+  if ((copy == nullptr || !copy->primary) &&
+      !store_.is_within_quota(offer.ref.id.owner, bytes, offer.is_detached != 0)) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  }
+  if (offer.keep == wire::Keep::kReplica) return {};
+  const std::uint64_t room = admission_.obtainable_by_spilling();
+  if (copy == nullptr && room < admission_.with_headroom(bytes)) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kFull);
+  }
+  const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
+  const bool is_crowded = takes_room && room < bytes + admission_.readers_share();
+  if (offer.keep == wire::Keep::kIfItFits || !is_crowded) return {};
+  return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
+}
+
+// A cached copy may lie in the room that is kept for reading spilled objects back.
+Failure Arrivals::why_not_primary(const Arrival& arrival) const {
+  const Copy& copy = *arrival.copy;
+  if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
+  if (copy.is_unreadable()) return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
+  if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  const bool may_decline =
+      wire::is_placement(arrival.offer.keep) && copy.is_visible() && !copy.host().must_be_kept();
+  if (!may_decline || admission_.leaves_headroom(copy)) return {};
+  return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
+}
+
+}  // namespace plasmid
