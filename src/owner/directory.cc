@@ -229,7 +229,7 @@ void Directory::on_locate(const wire::Locate& locate) {
     const Location& location = record->locations[i];
     // A firewall may refuse for a moment, so such a primary is named until it has been replaced.
     const bool may_be_back_soon = location.role() == Role::kSpare && !record->is_saved() &&
-                                  holders_.has_refused_lately(location.holder());
+                                  holders_.may_be_back_soon(location.holder());
     const bool is_credible = location.role() == Role::kKept || may_be_back_soon ||
                              (location.has_copy() && !holders_.is_down(location.holder()));
     if (is_credible && holders.size() < wire::kMostItems) {

@@ -90,6 +90,7 @@ void Holders::take_for_dead(HolderIndex index) {
   if (index == kOwnNode || std::exchange(holders_[index].down, true)) return;
   ++down_count_;
   holders_[index].down_for = 0;
+  holders_[index].silent_before = holders_[index].probe_age;
   idle_ = false;
   add_news(holders_[index], News::kDown);
 }

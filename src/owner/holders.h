@@ -101,7 +101,11 @@ class Holders {
   bool any_may_return() const;
   // The same, of the nodes that are taken for dead only because they refused a dial.
   bool any_refused_lately() const;
-  bool has_refused_lately(HolderIndex index) const { return holders_[index].has_refused_lately(); }
+  // Whether it is such a node, counting the silence before its refusal as time away.
+  bool may_be_back_soon(HolderIndex index) const {
+    const Holder& holder = holders_[index];
+    return holder.has_refused_lately() && holder.silent_before + holder.down_for < kBeatsToGiveUp;
+  }
 
   // Racks count only if the owner's own node has a label. Finding out about others takes probes.
   bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
@@ -152,6 +156,7 @@ class Holders {
     Ticks answering_for = 0;
     Ticks shunned_for = 0;
     Ticks down_for = 0;
+    Ticks silent_before = 0;  // It was taken for dead.
   };
 
   using Misgivings = std::tuple<bool, std::uint32_t, Ticks>;

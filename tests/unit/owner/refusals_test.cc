@@ -61,6 +61,14 @@ TEST_F(Refusals, APrimaryWhoseNodeRefusesDialsIsNamedForAsLongAsAFirewallMayBeTh
   EXPECT_THAT(locate(), ElementsAre(node(1)));
 }
 
+TEST_F(Refusals, APrimaryWhoseNodeRefusesAfterASilenceGetsNoNewTimeout) {
+  for (Ticks beats = 0; beats < kBeatsToGiveUp; ++beats) beat({2});
+  answer_probe(node(2), false);
+  beat({2});
+  hear(encoded(wire::Locate{from(0), 5, 1}));
+  EXPECT_THAT(take<wire::Located>(outbox_).at(0).items, ElementsAre(node(1)));
+}
+
 TEST_F(Refusals, ARepairGetsPastAnyNumberOfFullNodes) {
   kill(2);
   const auto answer_of = [](int number, wire::Keep keep) {
