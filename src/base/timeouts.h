@@ -4,6 +4,7 @@
 // that was itself frozen or starved therefore wakes to one tick, not to a cluster of dead peers.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
@@ -29,6 +30,12 @@ inline Duration tick_length(Duration timeout) {
 
 inline Duration ticks_length(Duration timeout, Ticks ticks) {
   return tick_length(timeout) * static_cast<Duration::rep>(ticks);
+}
+
+// The owners that hear of a loss together have begun to promote their last copies within this time,
+// and leave no longer a gap between two promotions.
+inline Duration promotion_grace(Duration timeout) {
+  return std::min<Duration>(tick_length(timeout), std::chrono::milliseconds(500));
 }
 
 // How long a connection may go unacknowledged by the peer's kernel. See os::dial_tcp().

@@ -14,10 +14,10 @@ namespace plasmid {
 class PushRequest final : public Request, private Deferred {
  public:
   PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep,
-              Time since, wire::Tag scatter = 0)
+              Time since, wire::Tag scatter = 0, bool follows_loss = false)
       : Request(worker, tag),
-        order_(std::make_shared<PushOrder>(
-            PushOrder{std::move(items), [this] { flush(); }, keep, since, scatter})) {}
+        order_(std::make_shared<PushOrder>(PushOrder{std::move(items), [this] { flush(); }, keep,
+                                                     since, scatter, follows_loss})) {}
   // For a worker's push that is too long for one round.
   PushRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs, PeerId to);
 

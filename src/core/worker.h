@@ -129,7 +129,8 @@ class Worker {
  private:
   bool on_request(const wire::Message& message);
   bool on_repair_request(const wire::Message& message);
-  bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep);
+  bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,
+                  bool follows_loss);
   void on_drain(const wire::Drain& drain);
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);

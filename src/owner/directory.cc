@@ -367,7 +367,10 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
 // A holder's death or restart must reach the records before any later message does.
 void Directory::apply_news() {
   if (!holders_.has_news()) return;
-  if (holders_.has_bad_news()) recall_the_declined();
+  if (holders_.has_bad_news()) {
+    is_loss_new_ = true;
+    recall_the_declined();
+  }
   repairs_.apply_news();
 }
 
@@ -381,7 +384,8 @@ void Directory::on_time(Time now) {
   apply_news();
   if (repairs_.can_sweep()) repairs_.sweep_some();
   inspections_.flush();
-  repairs_.flush();
+  if (std::exchange(is_loss_new_, false)) lost_at_ = now;
+  repairs_.flush(now < lost_at_ + promotion_grace(timeout_));
   replications_.flush();
   schedule(now);
   due_ = repairs_.can_sweep() || repairs_.has_work() ? now + kBetweenSweepSteps : kNever;

@@ -97,7 +97,9 @@ class Directory {
   Inspections inspections_;
   Ticker beats_;
   Ticks beat_count_ = 0;
-  Time due_ = kNever;  // Work is put off to on_time(), so that many messages share it.
+  bool is_loss_new_ = false;    // A holder has been lost since the last on_time().
+  Time lost_at_ = Time::min();  // When the repairs after the latest loss began.
+  Time due_ = kNever;           // Work is put off to on_time(), so that many messages share it.
 };
 
 }  // namespace plasmid

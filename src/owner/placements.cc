@@ -39,7 +39,8 @@ void Placements::send() {
 
 void Placements::send(const Flow& flow, Batch& batch) {
   if (batch.refs.empty()) return;
-  wire::append(outbox_, wire::Place{batch.tag, flow.keep, holders_.address(flow.to)}, batch.refs);
+  wire::append(outbox_, wire::Place{batch.tag, flow.keep, holders_.address(flow.to), follows_loss_},
+               batch.refs);
   batch = {};
 }
 

@@ -45,6 +45,8 @@ class Placements {
   // Sets a bound below kMost, for what is added from now on.
   void limit(std::size_t most) { most_ = most; }
   std::size_t most() const { return most_; }
+  // For what is sent from now on. See wire::Place.
+  void set_follows_loss(bool follows) { follows_loss_ = follows; }
 
   bool has_room(const Flow& flow) const;
   // Returns the tag of the placement that the object has joined. REQUIRES: has_room(flow).
@@ -93,6 +95,7 @@ class Placements {
   std::size_t most_ = kMost;
   std::size_t placing_ = 0;
   std::size_t parked_ = 0;
+  bool follows_loss_ = false;
   wire::Tag next_tag_ = wire::Tag{1} << 63U;  // Clear of the tags of the worker's own calls.
 };
 

@@ -68,19 +68,28 @@ void Repairs::apply_news() {
   cancel_placements_with_news();
   stuck_.clear();
   if (holders_.has_bad_news()) {
-    records_.for_each([this](std::uint64_t /*number*/, Record& record) {
-      for (Location& location : record.locations) {
-        const Holders::News news = holders_.news_of(location.holder());
-        if (news == Holders::News::kNone) continue;
-        location.set(role_after(news, location.role()));
-        location.set_refused_promotion(false);  // The promotion may never have reached it.
-        if (news == Holders::News::kRestarted) unseat_if_unlisted(record, location);
-      }
-    });
+    records_.for_each(
+        [this](std::uint64_t number, Record& record) { apply_news_to(number, record); });
   }
   holders_.clear_news();
   start_sweep();
   if (!sweeps_again_ && records_.size() <= kSweptInStep) sweep_some();
+}
+
+void Repairs::apply_news_to(std::uint64_t number, Record& record) {
+  bool has_news = false;
+  for (Location& location : record.locations) {
+    const Holders::News news = holders_.news_of(location.holder());
+    if (news == Holders::News::kNone) continue;
+    has_news = true;
+    location.set(role_after(news, location.role()));
+    location.set_refused_promotion(false);  // The promotion may never have reached it.
+    if (news == Holders::News::kRestarted) unseat_if_unlisted(record, location);
+  }
+  // Last copies do not wait for the sweep, whose earlier repairs could evict them.
+  if (!has_news || queue_.size() >= placements_.most() || has_live_primary(record)) return;
+  const auto is_cached = [](const Location& at) { return at.role() == Role::kCached; };
+  if (best_of(record, is_cached) != nullptr) look_at(number, record, true);
 }
 
 void Repairs::start_sweep() {
@@ -160,8 +169,9 @@ Failure Repairs::why_stuck(std::uint64_t number) const {
   return {code, holders_.is_down(home) ? Cause::kSilent : Cause::kNoCopy, holders_.address(home)};
 }
 
-void Repairs::flush() {
+void Repairs::flush(bool follows_loss) {
   if (!has_work()) return;
+  placements_.set_follows_loss(follows_loss);
   static_assert(kSweptInStep == Placements::kMost);
   placements_.limit(step_for(tasks_.size() + placements_.parked()));
   for (std::size_t step = 0; step < kAdvancedInStep && has_work(); ++step) {

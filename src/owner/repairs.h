@@ -57,7 +57,8 @@ class Repairs {
   void choose_again();
   void cancel_placements_of_freed();
 
-  void flush();
+  // `follows_loss` is as in wire::Place.
+  void flush(bool follows_loss);
   bool has_work() const {
     return (!queue_.empty() || placements_.may_unpark()) && choosing_.size() < Placements::kMost;
   }
@@ -105,6 +106,7 @@ class Repairs {
     bool may_ask(const Record& record, HolderIndex holder) const;
   };
 
+  void apply_news_to(std::uint64_t number, Record& record);
   void unseat_if_unlisted(const Record& record, Location& home) const;
   bool needs_work(const Record& record) const;
   void advance(std::uint64_t number, Task& task, Record& record);

@@ -41,9 +41,13 @@ Allocated Arrivals::OfferQueue::try_allocate() {
   if (first.offer.keep == wire::Keep::kIfItFits && !first.outcome) {
     if (const Failure refusal = arrivals.decline(first)) first.outcome = refusal;
   }
-  if (Allocated taken = arrivals.try_start(offers[started]); !taken) return taken;
-  for (++started; started < offers.size(); ++started) {
-    if (arrivals.decline(offers[started]) || !arrivals.try_start(offers[started])) break;
+  if (!arrivals.awaits_promotions(first)) {
+    if (Allocated taken = arrivals.try_start(first); !taken) return taken;
+    for (++started; started < offers.size(); ++started) {
+      Arrival& next = offers[started];
+      if (arrivals.decline(next) || arrivals.awaits_promotions(next)) break;
+      if (!arrivals.try_start(next)) break;
+    }
   }
   note_change();
   return {};
@@ -207,6 +211,7 @@ void Arrivals::tell_of_progress(OfferQueue& queue) {
 }
 
 void Arrivals::wake_all() {
+  resume_at_ = kNever;
   any_awaits_dial_ = false;
   for (auto& [peer, sender] : senders_) {
     if (dialbacks_.has_proof()) sender->stop_awaiting_dial();
@@ -215,7 +220,7 @@ void Arrivals::wake_all() {
 }
 
 void Arrivals::flush() {
-  if (any_awaits_dial_ && dialbacks_.has_proof()) wake_all();
+  if ((any_awaits_dial_ && dialbacks_.has_proof()) || resume_at_ <= context_.now) wake_all();
   changed_.splice(changed_.end(), checking_);
   while (!changed_.empty()) {
     OfferQueue& queue = changed_.front();
@@ -250,6 +255,18 @@ bool Arrivals::awaits_dial(Arrival& arrival) {
   return true;
 }
 
+// A loss starts both new copies and promotions, and the room for a new copy may be that of a last
+// one. Only its owner can tell which cached copies those are, so all owners get their time first.
+bool Arrivals::awaits_promotions(const Arrival& arrival) {
+  const wire::Offer& offer = arrival.offer;
+  if (arrival.outcome || !wire::is_placement(offer.keep) || store_.cache_bytes() == 0) return false;
+  const Time latest = std::max(promoted_at_, offer.follows_loss != 0 ? arrival.since : Time::min());
+  const Time until = latest + promotion_grace(context_.settings.timeout);
+  if (until <= context_.now || store_.find(offer.ref.id) != nullptr) return false;
+  resume_at_ = std::min(resume_at_, until);
+  return true;
+}
+
 void Arrivals::start_more(OfferQueue& queue) {
   if (queue.waits_for_room() && queue.offers[queue.started].outcome) {
     queue.ListHook<AllocationRequest>::unlink();
@@ -257,7 +274,7 @@ void Arrivals::start_more(OfferQueue& queue) {
   while (queue.started < queue.offers.size() && !queue.waits_for_room()) {
     Arrival& next = queue.offers[queue.started];
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
-    if (awaits_dial(next)) return;
+    if (awaits_dial(next) || awaits_promotions(next)) return;
     const Copy* here = store_.find(next.offer.ref.id);
     if (next.outcome || (here != nullptr && !store_.is_moving(*here))) {
       try_start(queue.offers[queue.started++]);  // It needs no room.
@@ -386,6 +403,9 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
 // up for it. So it is hashed again first, even if it is a primary. False if there is more to hash.
 bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   if (!arrival.is_primary() || !arrival.copy || !arrival.copy->is_visible()) return true;
+  if (arrival.offer.keep == wire::Keep::kPromoted && !arrival.copy->must_be_kept()) {
+    promoted_at_ = context_.now;
+  }
   if (!arrival.recheck) {
     arrival.recheck = std::make_unique<Recheck>(store_, leases_, spill_buffers_, restorer_,
                                                 [&queue = arrival.queue] { queue.note_change(); });

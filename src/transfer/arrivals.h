@@ -49,7 +49,7 @@ class Arrivals {
   bool idle() const { return interrupted_.empty() && senders_.empty(); }
   void flush();
   bool is_flushed() const { return changed_.empty(); }
-  Time deadline() const { return checking_.empty() ? kNever : context_.now; }
+  Time deadline() const { return checking_.empty() ? resume_at_ : context_.now; }
 
  private:
   struct OfferQueue;
@@ -138,6 +138,7 @@ class Arrivals {
   void start_again_from(OfferQueue& queue, std::size_t first);
   bool answers_promptly(PeerId peer) const;
   bool awaits_dial(Arrival& arrival);
+  bool awaits_promotions(const Arrival& arrival);
   void start_more(OfferQueue& queue);
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
   void tell_of_progress(OfferQueue& queue);
@@ -174,8 +175,10 @@ class Arrivals {
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;
   bool any_awaits_dial_ = false;
-  Map<PeerId, Time> undialed_at_;  // The last refusal of each sender for want of a dial.
-  List<OfferQueue> checking_;      // Their hashing goes on at the next flush.
+  Time promoted_at_ = Time::min();  // When a cached copy was last being promoted.
+  Time resume_at_ = kNever;         // For the offers that await promotions.
+  Map<PeerId, Time> undialed_at_;   // The last refusal of each sender for want of a dial.
+  List<OfferQueue> checking_;       // Their hashing goes on at the next flush.
   std::map<ObjectId, Interrupted> interrupted_;
 };
 

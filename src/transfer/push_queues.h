@@ -59,8 +59,9 @@ struct PushOrder {
   std::vector<Item> items;
   std::function<void()> on_done;  // Not after cancel().
   wire::Keep keep = wire::Keep::kCache;
-  Time since{};           // When its call began.
-  wire::Tag scatter = 0;  // The call, if the order is one of a scatter's batches.
+  Time since{};               // When its call began.
+  wire::Tag scatter = 0;      // The call, if the order is one of a scatter's batches.
+  bool follows_loss = false;  // See wire::Place.
   std::vector<std::pair<PeerId, wire::QueueId>> queues{};
   std::vector<Need> needs{};  // What its destination has been told to expect.
   std::unique_ptr<Intake> intake{};

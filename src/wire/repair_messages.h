@@ -62,7 +62,9 @@ struct Place {
   Tag tag;
   Keep keep;
   Address to;
-  std::array<std::uint8_t, 2> unused{};
+  // Not zero: a holder has just been lost, so copies that `to` caches may be about to be promoted.
+  std::uint8_t follows_loss = 0;
+  std::uint8_t unused = 0;
 };
 
 inline bool is_placement(Keep keep) { return keep >= Keep::kReplica && keep <= Keep::kPromoted; }

@@ -253,3 +253,17 @@ def test_no_bytes_are_sent_to_nodes_that_are_over_their_quota(start_cluster, det
     with pytest.raises(plasmid.StoreFull):
         owner.put(bytes(2 * MIB), copies=2, detached=detached)
     assert other.stats()["received_bytes"] - received < MIB
+
+
+def test_a_repair_does_not_evict_the_last_copies_of_other_objects(start_cluster):
+    cluster = start_cluster(3, store="64MiB", timeout=10)
+    owner, dying, reader = map(cluster.connect, range(3))
+    large = owner.put(bytes(36 * MIB), copies=2)
+    assert dying.node in owner.locations(large)
+    small = owner.scatter([bytes(MIB)] * 20, [dying.node] * 20)
+    for ref in small:
+        cache_unpinned(reader, ref)
+    reader.put(bytes(10 * MIB))
+    cluster.nodes[1].kill()
+    wait_until(lambda: primary_bytes(reader) >= 30 * MIB, "the reader has more primaries")
+    assert reader.get_many(small) == [bytes(MIB)] * 20

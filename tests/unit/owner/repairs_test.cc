@@ -57,6 +57,24 @@ TEST_F(Repair, ABrokenLinkIsNoDeath) {
   EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
 }
 
+TEST_F(Repair, OnlyThePlacementsStraightAfterALossSaySo) {
+  kill(2);
+  const wire::Place first = placement_on(3);
+  EXPECT_EQ(first.follows_loss, 1);
+  beat({2});
+  answer(first, {ErrorCode::kStoreFull, Cause::kCrowded, node(3)});
+  EXPECT_EQ(placement_on(4).follows_loss, 0);
+}
+
+TEST_F(Repair, ALastCopyIsPromotedBeforeALongSweepHasReachedIt) {
+  Ref last{.size = 1, .home = node(2)};
+  for (int count = 0; count < 100'000; ++count) directory_.issue(last);
+  hear(encoded(wire::Report{from(7), 1}, {{last.id.number, wire::Change::kHeld}}));
+  kill(2);
+  EXPECT_THAT(take<wire::Place>(outbox_),
+              testing::Contains(testing::Field(&wire::Place::to, node(7))));
+}
+
 TEST_F(Repair, ASilentHolderIsReplacedAndDemotedWhenItReturns) {
   for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat({2});
   EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());

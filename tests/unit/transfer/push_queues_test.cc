@@ -269,6 +269,30 @@ TEST_F(Offered, ANodeTakesAsManyAsFitAndRefusesTheRestAtOnce) {
   EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kFull);
 }
 
+TEST_F(Offered, ANewCopyAfterALossEvictsNothingWhileLastCopiesAreBeingPromoted) {
+  const auto last_copy = [](std::uint64_t number) {
+    Ref ref = ref_of(number, 8);
+    ref.checksum = checksum_of(Buffer(8));
+    return ref;
+  };
+  for (std::uint64_t number = 1; number <= 4; ++number) add_copy(last_copy(number), false);
+  add_copy(ref_of(8, 3 * kLarge), false);
+  hear(2, encoded(wire::Offer{.ref = ref_of(9, 2 * kLarge),
+                              .held = 1,
+                              .keep = Keep::kIfRoomy,
+                              .queue = QueueId{1},
+                              .follows_loss = 1}));
+  for (std::uint64_t number = 1; number <= 4; ++number) {
+    pass_time(3 * promotion_grace(kTimeout) / 4);
+    answer_pings(2);
+    offer(last_copy(number), false, Keep::kPromoted, QueueId{2});
+    ASSERT_THAT(take<wire::Stored>(sent_to(2)), SizeIs(1));
+  }
+  EXPECT_EQ(store_.find({kOwner, 9}), nullptr);
+  pass_time(promotion_grace(kTimeout));
+  EXPECT_NE(store_.find({kOwner, 9}), nullptr);
+}
+
 TEST_F(Offered, APlacementThatWaitsForRoomIsToldOfAndAPushIsNot) {
   const Pin in_the_way = add_copy(ref_of(9, 2 * kLarge), true);
   offer(ref_of(1, 3 * kLarge), true, Keep::kCache);
