@@ -24,10 +24,22 @@ bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
   const Placement placement = placements_.take(placed.tag);
   for (std::size_t i = 0; i < placed.items.size(); ++i) {
     const Task* task = find_in(tasks_, placement.numbers[i]);
-    if (task == nullptr || task->placement != placed.tag) continue;
-    settle(placement.numbers[i], placement, placed.items[i].failure);
+    if (task != nullptr && task->placement == placed.tag) {
+      settle(placement.numbers[i], placement, placed.items[i].failure);
+    } else if (!placed.items[i].failure) {
+      on_placed_unawaited(placement.numbers[i], placement.to);
+    }
   }
   return true;
+}
+
+// The repair went on without this placement, and its Demote may have come before the primary.
+void Repairs::on_placed_unawaited(std::uint64_t number, HolderIndex holder) {
+  Record* record = records_.find(number);
+  Location* location = record == nullptr ? nullptr : record->find(holder);
+  if (location == nullptr || location->role() == Role::kKept) return;
+  location->doubt();
+  look_at(number, *record);
 }
 
 void Repairs::settle(std::uint64_t number, const Placement& placement, Failure failure) {

@@ -72,7 +72,10 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
       message, wire::Cases{
                    [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
                    [&](const wire::Probed& probed) { on_probed(probed, now); },
-                   [&](const wire::LinkLost& lost) { holders_.on_link_lost(lost.route.node); },
+                   [&](const wire::LinkLost& lost) {
+                     holders_.on_link_lost(lost.route.node);
+                     repairs_.on_link_lost(lost.route.node);
+                   },
                    [&](const wire::Restarted& restarted) { on_restarted(restarted.route); },
                    [&](const wire::In<wire::Roster>& roster) {
                      holders_.on_roster(roster.items, roster.rack);

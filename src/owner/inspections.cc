@@ -34,6 +34,7 @@ void Inspections::discount(const Call& call, std::uint64_t number, bool is_drain
   if (!grows || !may_decline_) record->find_or_add(call.asker).note_copy();
   for (Location& location : record->locations) {
     const HolderIndex holder = location.holder();
+    if (holder == call.asker) location.set_demoted(false);
     const bool counts =
         holder != call.asker && !holders_.is_down(holder) && holders_.may_count_on(location);
     if (location.role() == Role::kKept && !counts) location.set(Role::kSpare);

@@ -39,6 +39,7 @@ class Location {
     if (role == Role::kSpare) return;
     set_known_primary(role == Role::kKept);
     set_refused_promotion(false);
+    set_demoted(false);
   }
 
   // Its holder has said that it has a primary. A spare may instead have been only asked to keep
@@ -54,6 +55,12 @@ class Location {
   void set_refused_promotion(bool has) {
     packed_ = has ? packed_ | kRefusedPromotion : packed_ & ~kRefusedPromotion;
   }
+
+  // Its holder has been sent a Demote, and has not shown that it got it.
+  bool is_demoted() const { return (packed_ & kDemoted) != 0; }
+  void set_demoted(bool is) { packed_ = is ? packed_ | kDemoted : packed_ & ~kDemoted; }
+  // Its holder may have a primary after all.
+  void doubt() { set(has_copy() ? Role::kSpare : Role::kUnsure); }
 
   // The node where it was first saved, until that node itself says that it cannot keep it. Silence
   // never costs the home its primary: whatever stands in meanwhile is demoted when it is back.
@@ -88,7 +95,8 @@ class Location {
   static constexpr std::uint32_t kUnreadable = 0b100000;
   static constexpr std::uint32_t kKnownPrimary = 0b1000000;
   static constexpr std::uint32_t kRefusedPromotion = 0b10000000;
-  static constexpr std::uint32_t kFlagBits = 8;
+  static constexpr std::uint32_t kDemoted = 0b100000000;
+  static constexpr std::uint32_t kFlagBits = 9;
 
   std::uint32_t packed_ = 0;
 };

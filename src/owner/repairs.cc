@@ -186,6 +186,7 @@ void Repairs::flush(bool follows_loss) {
   placements_.send();
   for (const auto& [holder, numbers] : std::exchange(demotions_, {})) {
     wire::append_in_parts(outbox_, wire::Demote{holders_.route_to(holder)}, numbers);
+    demoted_.insert(holder);
   }
   if (tasks_.empty()) tasks_ = decltype(tasks_)();
   if (idle()) interrupters_.clear();
@@ -360,7 +361,7 @@ void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, Hold
   }
   Location& location = record.find_or_add(to);
   if (!holders_.may_count_on(location)) location.set_home(false);
-  location.set(location.has_copy() ? Role::kSpare : Role::kUnsure);
+  location.doubt();
   holders_.rely_on(to);
   tasks_.at(number).placement = placements_.add(
       flow,
@@ -372,8 +373,27 @@ void Repairs::demote_spares(std::uint64_t number, Record& record) {
     if (!location.may_be_surplus() || location.is_home()) continue;
     if (holders_.is_down(location.holder())) continue;
     location.set(location.has_copy() ? Role::kCached : Role::kAbsent);
+    location.set_demoted(true);
     demotions_[location.holder()].push_back(number);
   }
+}
+
+// A Demote has no answer of its own, and may have been lost with the link.
+void Repairs::on_link_lost(const Address& address) {
+  const auto is_it = [&](HolderIndex holder) { return holders_.address(holder) == address; };
+  const auto found = std::ranges::find_if(demoted_, is_it);
+  if (found == demoted_.end()) return;
+  const HolderIndex holder = *found;
+  demoted_.erase(found);
+  bool any = false;
+  records_.for_each([&](std::uint64_t /*number*/, Record& record) {
+    Location* location = record.find(holder);
+    if (location == nullptr || !location->is_demoted()) return;
+    location->set_demoted(false);
+    if (location->role() != Role::kKept) location->doubt();
+    any = true;
+  });
+  if (any) start_sweep();
 }
 
 void Repairs::give_up(std::uint64_t number, const Failure& failure) {

@@ -43,6 +43,7 @@ class Repairs {
   // The holder is draining, so a confirmation of its that is on its way no longer holds.
   void on_leaving(std::uint64_t number, HolderIndex holder);
   void on_freed(std::uint64_t number);
+  void on_link_lost(const Address& address);
   // False if it is malformed.
   bool on_placed(const wire::In<wire::Placed>& placed);
 
@@ -130,6 +131,7 @@ class Repairs {
   std::uint8_t share_history(const Task& task);
   void resume(const Placements::Parked& parked);
   void demote_spares(std::uint64_t number, Record& record);
+  void on_placed_unawaited(std::uint64_t number, HolderIndex holder);
   void settle(std::uint64_t number, const Placement& placement, Failure failure);
   bool is_last_and_unreadable(const Record& record, const Location& location,
                               const Failure& failure) const;
@@ -157,6 +159,7 @@ class Repairs {
   bool sweeps_again_ = false;                // There has been news since this sweep began.
 
   Set<HolderIndex> interrupters_;  // Their restarts have ended placements since it was last idle.
+  Set<HolderIndex> demoted_;       // These have been sent a Demote on their present links.
 
   Placements placements_;
   // Empty but during flush().

@@ -261,7 +261,7 @@ void Handovers::on_demote(OwnerId owner, std::span<const std::uint64_t> numbers)
   let_go_of_demoted();
 }
 
-// A drained node will retain the copy. It does not wait for a Demote, which is sent only once.
+// A drained node will retain the copy. It does not wait for a Demote, which may be lost.
 void Handovers::on_promotion(const ObjectId& id) {
   if (!context_.draining || is_drain_open_) return;
   const Copy* copy = store_.find(id);

@@ -84,6 +84,31 @@ TEST_F(Repair, ASilentHolderIsReplacedAndDemotedWhenItReturns) {
   EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(2));
 }
 
+TEST_F(Repair, ADemotionIsRepeatedAfterEachResetUntilItsHolderHasAskedAboutIt) {
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({2});
+  answer(placement_on(3));
+  beat();
+  for (int resets = 0; resets < 3; ++resets, break_link(2)) {
+    ASSERT_THAT(take<wire::Demote>(outbox_), SizeIs(1));
+  }
+  outbox_.clear();
+  hear(encoded(wire::AskSaved{from(2), 1, 0, 0}, {1}));
+  break_link(2);
+  EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
+}
+
+TEST_F(Repair, APrimaryThatIsMadeAfterItsDemotionIsDemotedAgain) {
+  kill(2);
+  const wire::Place slow = placement_on(3);
+  hear(encoded(wire::Report{from(7), 1}, {{1, wire::Change::kHeld}}));
+  hear(encoded(wire::Report{from(3), 1}, {{1, wire::Change::kGone}}));
+  answer(placement_on(7));
+  hear(encoded(wire::Report{from(3), 2}, {{1, wire::Change::kKept}}));
+  outbox_.clear();
+  answer(slow);
+  EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(3));
+}
+
 TEST_F(Repair, ASilentHomeIsAskedAgainWhenItReturnsAndItsStandInIsDemoted) {
   for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({1});
   answer(placement_on(3));
