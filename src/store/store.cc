@@ -407,7 +407,8 @@ void Store::add_to_lru(Copy& copy) {
   if (copy.is_idle()) {
     idle_.add(copy);
     count_idle(copy, static_cast<std::int64_t>(copy.own.extent.length));
-    news_.unpinned = std::min(news_.unpinned, copy.own.held_since);
+    // A staged copy keeps its epoch, so each vain attempt to spill it would pass for progress.
+    if (!copy.staged) news_.unpinned = std::min(news_.unpinned, copy.own.held_since);
   } else {
     cache_.add(copy);
     cache_bytes_ += copy.own.extent.length;

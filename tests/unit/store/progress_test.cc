@@ -65,6 +65,18 @@ TEST_F(Waits, NothingIsSpilledForOneThatNoStretchBetweenPinsCanTake) {
   EXPECT_EQ(file_.used(), 0);
 }
 
+class WaitsAtTheSpillLimit : public SpillingFixture {
+ protected:
+  WaitsAtTheSpillLimit() : SpillingFixture(kKiB) {}
+};
+
+TEST_F(WaitsAtTheSpillLimit, OneEndsThoughAStagedCopyIsTriedForSpillingAgainAndAgain) {
+  const Staging staged(store_, primary(40 * kKiB));
+  const Claim& large = ask(40 * kKiB);
+  pass(kTimeout * 5 / 4);
+  EXPECT_TRUE(large.gave_up);
+}
+
 TEST_F(Waits, ReleasedViewsOfPrimariesAreProgress) {
   std::vector<Pin> views;
   while (views.size() < 8) views.push_back(primary(8 * kKiB));
