@@ -6,10 +6,13 @@ Status: open.
 
 **Cause.** The first searches wait four ticks for a final list of holders, and keep their places meanwhile. If the owner dies in the fourth tick, they end after 16 with the lists that they have. Later slices begin only then. They have no list at all, so they must wait until the owner has failed, 18 ticks after its last proof. A gather of one slice is in time.
 
-**Fix.** None was tried. To give up on the owner sooner would risk a false `OwnerDied`, so it would have to be asked about every object at the start, which is the work that slices avoid. A real node opens up to 262,144 reads at a time, so it would take a gather with more lost objects than it has places or heap for.
+A silent holder did the same, and for longer, as at seed 1000023615. The `OwnerSweep` began only after 14 ticks and needed a recent list, so an owner that died before then made the error late by up to `0.7 T`.
 
-**Two ways were worked through, and not built.** The owner's last proof is from tick 4 at the latest, so 16 ticks instead of 18 would be in time. But that takes half the time to reconnect from an owner that was only cut off, and the object may have a second holder. Or an `OwnerSweep` could begin at tick 1, and objects whose lists were empty fail together. That helps only if the sweep ends before the owner dies, which leaves it one to three ticks for over 262,144 objects. It would also load the owners of every long gather that stands still for a tick.
+**Fix.** The case of a silent holder is mended. The sweep begins with the searches, and a list stays good while its owner is silent, as a search's does.
+The first case is left, and is late by at most `0.1 T`. A real node opens up to 262,144 reads at a time, so it takes a gather with more lost objects than it has places or heap for, and an owner that dies between the second tick and the fourth.
 
-**Test.** `test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile`, which is expected to fail. It runs a unit test that needs no seed. The seed fails at commit 3c3fd5c, and later changes have shifted it. Seed 1000023615 shows the same at 9fde8a6.
+**Two ways were worked through, and not built.** The owner's last proof is from tick 4 at the latest, so 16 ticks instead of 18 would be in time. But that takes half the time to reconnect from an owner that was only cut off, and the object may have a second holder. Or the sweep could ask the home about each object and then the owner, both within the first two ticks. It would then declare losses on lists that are not final, since reports may be held back for three.
 
-**Cost.** None.
+**Test.** `LostWithTheirOwner.*` for what is mended. `test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile` is expected to fail. It runs a unit test that needs no seed. Seed 175900 fails at commit 3c3fd5c, and later changes have shifted it.
+
+**Cost.** An owner is asked for the holders of all of a long gather's objects on a node that is suspect, at each tick for which the gather stands still. Before, that began after 0.7 of a timeout.

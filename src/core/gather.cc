@@ -195,8 +195,7 @@ void Gather::watch_all_nodes() {
 }
 
 void Gather::start_sweep() {
-  if (context_.now < since_ + context_.length_of(OwnerSweep::kBeginAfter) ||
-      !OwnerSweep::is_worth_starting(transfer_.detector()) ||
+  if (transfer_.detector().suspects().empty() ||
       !worker_.tools().heap.take(size_ * OwnerSweep::kBytesForEach, HeapBudget::Use::kReading)) {
     return;
   }

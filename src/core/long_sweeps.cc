@@ -5,9 +5,8 @@
 namespace plasmid {
 namespace {
 
-bool is_silent(const Detector& detector, PeerId node) {
-  return detector.overdue(node) >= OwnerSweep::kBeginAfter;
-}
+// Any short pause or cut is over by then.
+constexpr Ticks kLongSilence = Detector::kPatience - kAskAfter;
 
 }  // namespace
 
@@ -43,23 +42,29 @@ std::optional<Party> HomeSweep::whom_to_ask(std::size_t index) {
   return entry->second ? std::optional(Party{home}) : std::nullopt;
 }
 
-bool OwnerSweep::is_worth_starting(const Detector& detector) {
-  return std::ranges::any_of(detector.suspects(),
-                             [&](PeerId node) { return is_silent(detector, node); });
+bool OwnerSweep::is_silent(PeerId node) const {
+  const Detector& detector = transfer_.detector();
+  return detector.is_suspect(node) && detector.overdue(node) >= least_silence_;
 }
 
+// A node that is only slow now and then must not hold up the verdict on one that has long been
+// silent, so it is left out.
 void OwnerSweep::tick() {
   const Detector& detector = transfer_.detector();
-  const auto has_answered = [&](const auto& entry) { return !is_silent(detector, entry.first); };
+  const auto has_answered = [this](const auto& entry) { return !is_silent(entry.first); };
   if (std::erase_if(silent_, has_answered) > 0) void_until_ = context_.ticks;
-  if (!is_passing() && is_worth_starting(detector)) begin_pass();
+  Ticks longest = kBriefly;
+  for (const auto& [node, watch] : silent_) longest = std::max(longest, detector.overdue(watch));
+  least_silence_ = std::min(longest - kBriefly, kLongSilence);
+  const auto is_one = [this](PeerId node) { return is_silent(node); };
+  if (!is_passing() && std::ranges::any_of(detector.suspects(), is_one)) begin_pass();
 }
 
 std::optional<Party> OwnerSweep::whom_to_ask(std::size_t index) {
   if (index < first_ || targets_[index].failure) return std::nullopt;
   const Ref& ref = targets_[index].ref;
   const Detector& detector = transfer_.detector();
-  if (!is_silent(detector, transfer_.peers().id_of(ref.home))) return std::nullopt;
+  if (!is_silent(transfer_.peers().id_of(ref.home))) return std::nullopt;
   const PeerId node = transfer_.peers().id_of(ref.owner_node);
   const Ticks* rest = find_in(rests_until_, node);
   const bool is_resting = rest != nullptr && *rest > context_.ticks;
@@ -69,12 +74,15 @@ std::optional<Party> OwnerSweep::whom_to_ask(std::size_t index) {
 
 void OwnerSweep::on_listed(std::size_t index, std::span<const PeerId> holders, Ticks asked) {
   Detector& detector = transfer_.detector();
-  const PeerId home = transfer_.peers().id_of(targets_[index].ref.home);
-  const auto is_silent_now = [&](PeerId node) { return is_silent(detector, node); };
+  const Ref& ref = targets_[index].ref;
+  const PeerId home = transfer_.peers().id_of(ref.home);
+  const auto is_silent_now = [this](PeerId node) { return is_silent(node); };
   listed_at_[index] = 0;
   if (!is_silent_now(home) || !std::ranges::all_of(holders, is_silent_now)) return;
   silent_.try_emplace(home, detector, Party{home});
   for (const PeerId holder : holders) silent_.try_emplace(holder, detector, Party{holder});
+  owners_.try_emplace(ref.id.owner, detector,
+                      Party{transfer_.peers().id_of(ref.owner_node), ref.id.owner});
   listed_at_[index] = static_cast<std::uint32_t>(asked - began_ + 1);
 }
 
@@ -88,7 +96,9 @@ Failure OwnerSweep::verdict_on(std::size_t index) const {
   if (listed_at_[index] == 0) return {};
   const Ticks asked = began_ + listed_at_[index] - 1;
   const Ref& ref = targets_[index].ref;
-  const bool is_stale = asked <= void_until_ || asked + kAskAfter < context_.ticks;
+  // An owner that has fallen silent can give no newer list.
+  const Ticks silence = transfer_.detector().overdue(owners_.at(ref.id.owner));
+  const bool is_stale = asked <= void_until_ || asked + kAskAfter + silence < context_.ticks;
   // The owner may not know yet of a copy here, and another call's fetch may be fed by a swarm.
   const Copy* here = store_.find(ref.id);
   if (is_stale || (here != nullptr && here->is_whole()) ||

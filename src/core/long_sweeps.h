@@ -44,7 +44,8 @@ class HomeSweep final : private Sweep {
 
 // While a home is silent, keeps asking the owners who else holds its objects. Those that only
 // silent nodes hold then fail together, on the terms of a Search: each holder has had its whole
-// timeout, and the owner's complete list is as recent as a search would keep it.
+// timeout, and the owner's complete list is as recent as a search would keep it. It begins when the
+// searches do, since the owner may not live until the verdict.
 class OwnerSweep final : private Sweep {
  public:
   // Only the targets from `first` on are asked about. It may grow.
@@ -60,9 +61,6 @@ class OwnerSweep final : private Sweep {
         listed_at_(targets.size()) {}
 
   static constexpr std::uint64_t kBytesForEach = sizeof(std::uint32_t);
-  // Of silence. An earlier list would be too old for the verdict.
-  static constexpr Ticks kBeginAfter = Detector::kPatience - kAskAfter;
-  static bool is_worth_starting(const Detector& detector);
 
   void tick();
   // Whether all the silent holders have timed out.
@@ -75,6 +73,7 @@ class OwnerSweep final : private Sweep {
   std::optional<Party> whom_to_ask(std::size_t index) override;
   void on_listed(std::size_t index, std::span<const PeerId> holders, Ticks asked) override;
   void on_doubt(PeerId peer) override { rests_until_[peer] = context_.ticks + kAskAfter; }
+  bool is_silent(PeerId node) const;
 
   Transfer& transfer_;
   const Context& context_;
@@ -87,6 +86,8 @@ class OwnerSweep final : private Sweep {
   // ticks since `began_`. Otherwise zero.
   std::vector<std::uint32_t> listed_at_;
   std::map<PeerId, Detector::Watch> silent_;
+  Ticks least_silence_ = 0;                    // Of a node that may be among those.
+  std::map<OwnerId, Detector::Watch> owners_;  // That have given such lists.
   Map<PeerId, Ticks> rests_until_;  // For owners' nodes that have left a question unanswered.
   Ticks void_until_ = 0;  // A node has left `silent_`, and lists up to this tick may name it.
 };

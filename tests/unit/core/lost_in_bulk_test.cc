@@ -62,6 +62,25 @@ TEST_F(LostInBulk, TheObjectsThatHaveNoReadNeedNoQuestionAfterTheirDeadline) {
   EXPECT_EQ(store_.used(), 0);
 }
 
+class LostWithTheirOwner : public LostInBulk, public testing::WithParamInterface<Ticks> {};
+
+TEST_P(LostWithTheirOwner, TheyFailInTimeWheneverItDies) {
+  hear_worker(encoded(wire::Get{1}, refs_));
+  gather_for(GetParam(), [this] { answer_as_owner({node(2)}); });
+  gather_for(kTicksPerTimeout - GetParam(), [] {});
+  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+}
+
+TEST_P(LostWithTheirOwner, AShortPauseOfItsCostsNoObjectThatHasGainedAHolder) {
+  hear_worker(encoded(wire::Get{1}, refs_));
+  gather_for(GetParam() / 2, [this] { answer_as_owner({node(2)}); });
+  gather_for(kTicksPerTimeout / 2 - 1, [] {});
+  gather_for(kTicksPerTimeout, [this] { name_a_second_holder_of_the_last(); });
+  EXPECT_EQ(failed(), kObjects - 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachTick, LostWithTheirOwner, testing::Range<Ticks>(1, 17));
+
 TEST_F(LostInBulk, AnObjectThatHasJustGainedAHolderIsFetchedFromIt) {
   hear_worker(encoded(wire::Get{1}, refs_));
   gather_for(16, [this] { answer_as_owner({node(2)}); });
