@@ -18,7 +18,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
-- [A drain can give up behind a nearly full node that has room for each object, but not for all](owners-insist-on-more-than-fits.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
@@ -163,11 +162,13 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain took a firewall for an owner's death, and let a last copy go](owners-firewall-excused-an-owner.md)
 - [Stopping a drained node failed a get that was under way](owners-get-failed-when-drained-node-stopped.md)
 - [A copy that was checked on a hung disk held up the promotion of others](owners-hung-disk-holds-up-promotions.md)
+- [A drain gave up behind a nearly full node that had room for each object, but not for all](owners-insist-on-more-than-fits.md)
 - [A drain gave up behind a full node, though another had room](owners-insisted-on-a-full-node-first.md)
 - [With its owner's quota used up, a last copy stayed evictable and was lost](owners-last-copy-beyond-the-quota-stayed-evictable.md)
 - [An object's last copy was not promoted, and stayed evictable](owners-last-copy-stayed-evictable.md)
 - [A last copy stayed evictable while its object's repair waited at a full node](owners-last-copy-waited-behind-a-full-node.md)
 - [A pong from before a cut made an owner learn late that a holder was lost](owners-late-pong-hid-a-cut.md)
+- [`locations` named a dead holder for too long if a cut delayed its refusal](owners-late-refusal-kept-a-holder-named.md)
 - [A drained node kept a former last copy if one message was lost](owners-lost-demote-left-a-copy-retained.md)
 - [A node whose address had been taken away still took primaries](owners-name-stayed-proved-after-its-address-moved.md)
 - [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
@@ -176,6 +177,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A reader outside `--peers` inherited the standing of a home, and relieved the only other primary](owners-reader-took-a-homes-standing.md)
 - [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)
 - [A last copy stayed evictable if its node had refused to keep it earlier](owners-refused-copy-passed-for-a-primary.md)
+- [A repair evicted the last copies of other objects](owners-repair-evicted-last-copies.md)
+- [A repair that was stuck on a quota sent its objects again and again](owners-repair-over-quota-resent-for-ever.md)
 - [A drain moved a primary to a node outside `--peers` that had once been its home](owners-restarted-home-outside-the-list.md)
 - [A put with copies waited for ever on a node that kept restarting](owners-restarting-node-kept-a-put-waiting.md)
 - [After a long cut, the room of freed objects came back up to 15 minutes late](owners-room-late-after-a-long-cut.md)
@@ -184,6 +187,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The simulator crashed in an ambush whose objects were not saved yet](owners-simulator-freed-nothing.md)
 - [`locations` named one holder just after two copies were made](owners-stale-verdict-hid-a-holder.md)
 - [Two primaries stayed in one rack after an outage](owners-stand-in-shared-a-rack.md)
+- [Surplus primaries stayed after a pause](owners-surplus-primaries-stayed.md)
 - [A drain counted on a copy that was sound in memory and damaged on disk](owners-unchecked-bytes-on-disk.md)
 - [A large scatter to a node that cannot be dialed failed late](owners-undialed-node-failed-a-scatter-late.md)
 
@@ -280,6 +284,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of small spilled objects on a healthy hard disk raised ObjectLost](store-slow-seeks-were-taken-for-a-hang.md)
 - [Small puts near the spill limit left a spilled object unreadable](store-small-puts-took-the-room-to-read-back.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
+- [At the spill limit, a scatter's staged copy kept a wait for room going for ever](store-staged-copy-kept-a-wait-going.md)
 - [Two nodes with cache could not scatter a third of a store to each other](store-staged-object-split-the-room.md)
 - [Nodes that scattered objects of mixed sizes to each other raised StoreFull in half-empty stores](store-staged-objects-were-pinned.md)
 - [A stopped put of many objects made others fail that fit](store-stopped-put-failed-others.md)
