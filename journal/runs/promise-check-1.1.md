@@ -619,3 +619,32 @@ The machine was starved, at loads of up to 140, and in twelve profiles the hosts
 | 1 `path_read_once` | Probably pinned pages |
 
 Of the 127 reproducers, 126 were sound. `known_overlapping_faults_make_an_error_late` showed its bug, at `1.25 T`.
+
+## The passes and the reproducers at b991199
+An independent tester ran each once, at loads of 20 to 53. None showed lost data, wrong bytes, a crash, a broken budget or a leftover.
+
+| Runs | Seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| The standard pass | 3201 | 624 | 806,512 | **failed**: 701 `path_read_once` |
+| The seven added profiles | 3203 | 487 | 90,201 | **failed**: 409 `path_read_once` |
+| 54 runs of the tester's own profiles, one of them unfinished | 3202, 3204 to 3208 | 2,776 | 3,450,031 | 1,738 `path_read_once`, and 102 other violations |
+
+The standard pass's notes were 188 `[choke]`, 3 `owner_in_time[across faults]` and one `dataset_lasts[short fault]`.
+The tester's profiles added short-lived owners, chains of adoptions, cancelled pushes, abandoned streams, quotas and spill limits. As faults they added lost routes, rejects, silenced connections, slowed links, power loss, few descriptors and truncated spill files.
+The kernel had no netem, so no packet was delayed or reordered.
+
+| Violations | Cause |
+|---|---|
+| 2,848 `path_read_once` | [Pinned pages](../bugs/datasets-tmpfs-master-with-a-writer-is-hashed.md), which other tests held for 80% of the sampled time. They were not sampled in the standard pass. No run with its master copy on a disk had this violation |
+| 18 `no_hang`, of scatters | Their destination was full, and their errors came after several `--full-timeout` |
+| 3 `no_hang`, of drains | They took 28 to 34 s, and kept moving primaries as quota was freed |
+| 1 `no_hang`, of a drain | It moved no primary for 10 s amid cuts and kills, with a patience of 4 s, and then succeeded |
+| 58 false or late errors | A storm of resets overlapped a link that was slowed to 10 or 30 Mbit/s, with a queue of 8 MiB |
+| 7 false errors | One node's connections were silenced, and a long cut began `0.52 T` later |
+| 1 `lost_in_time[push]` | The error came after `2.17 T`, probably while the push's sound object was still travelling |
+| 5 `full_cause`, 4 `unreachable_cause`, 4 `error_type[scatter]` | The promises allow these errors: a full reader, too few nodes for three copies, and a truncated spill file |
+| 1 `right_bytes` | The tester's own rule was wrong: the get passed `verify=False` after a bit had flipped on its node |
+
+In the unfinished run, four drains had filled a node with primaries, and each of the audit's reads there waited for `--full-timeout`.
+
+Of the 127 reproducers, 126 were sound. `known_overlapping_faults_make_an_error_late` showed its bug, at `1.25 T`.
