@@ -22,6 +22,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
+- [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
+- [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
 - [Puts of many objects can still deadlock if a view splits the store](store-batched-puts-deadlock-beside-a-view.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
@@ -122,8 +124,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid put -` raised `StoreFull` just after a large dataset had been freed](commands-stream-was-refused-after-a-free.md)
 - [`plasmid run` refused too many `--copies` only after its command had run](commands-too-many-copies-were-refused-late.md)
 - [The Snakemake plugin deleted a file of the master copy, and gave rules empty stand-ins](snakemake-deleted-the-master-copy.md)
-- [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
-- [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
 - [A workflow failed with `StoreFull` because the input of a job that had ended stayed in the store](snakemake-finished-job-kept-its-room.md)
 - [A Snakemake rule with more than 336 inputs failed with "Too many open files"](snakemake-gather-ran-out-of-descriptors.md)
 - [A workflow failed with `StoreFull` if the inputs of jobs that were selected together did not fit together](snakemake-jobs-of-one-round.md)
@@ -402,7 +402,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A stream that found a damaged copy started a new timeout](client-stream-damage-started-a-new-timeout.md)
 - [A slowly read stream raised an error only after the views that it already had](client-stream-error-waits-behind-views.md)
 - [A stream that began while its node was paused could fail for ever](client-stream-on-a-clogged-connection-never-recovered.md)
-- [A program that used `asyncio` calls could crash or hang at its exit](client-thread-started-across-the-exit.md)
 - [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
 - [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)
 - [`get_value` gave other bytes for a class that rebuilds itself from a buffer's exporter](client-value-was-rebuilt-from-the-whole-object.md)

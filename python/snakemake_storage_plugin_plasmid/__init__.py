@@ -1,18 +1,16 @@
 """A Snakemake storage plugin: `storage.plasmid("/refs/hg38")` is an input that a node keeps.
 
 Snakemake finds the plugin by this package's name. The query is a path, or a name from
-`plasmid put`. The rule gets a copy of the dataset from the node where it runs, or a link to it.
+`plasmid put`. The rule gets a link to the dataset on the node where it runs.
 """
 
 import asyncio
 import contextlib
-import functools
 import hashlib
 import itertools
 import os
 import threading
 from concurrent import futures
-from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +18,6 @@ from snakemake_interface_common.exceptions import WorkflowError
 from snakemake_interface_common.logging import get_logger
 from snakemake_interface_storage_plugins.common import Operation
 from snakemake_interface_storage_plugins.io import IOCacheStorageInterface
-from snakemake_interface_storage_plugins.settings import StorageProviderSettingsBase
 from snakemake_interface_storage_plugins.storage_object import StorageObjectRead
 from snakemake_interface_storage_plugins.storage_provider import (
     ExampleQuery,
@@ -31,45 +28,16 @@ from snakemake_interface_storage_plugins.storage_provider import (
 
 import plasmid
 from plasmid import datasets
-from snakemake_storage_plugin_plasmid.copies import Copies
 from snakemake_storage_plugin_plasmid.jobs import SECONDS_BETWEEN_LOOKS, RunningJobs
-from snakemake_storage_plugin_plasmid.links import Links
+from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
 
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
 
 _SECONDS_BETWEEN_OPENS = 0.5
 
-_copies = Copies()
 _links = Links()
 _jobs = RunningJobs()
-
-
-@dataclass
-class StorageProviderSettings(StorageProviderSettingsBase):
-    # Saves the time and the disk of a copy, and lets all jobs on a machine map the same pages. Off
-    # because `find`, `tar` and `cp -r` do not follow a link, and succeed without the files. Turn it
-    # on if every rule only opens its inputs. See journal/bugs/snakemake-directory-is-a-link.md.
-    links: bool = field(
-        default=False,
-        metadata={"help": "Give rules links, not copies. find, tar and cp -r do not follow them."},
-    )
-
-
-@functools.cache
-def _retrieve_copies_for_every_job(file_class: Any) -> None:
-    """Snakemake would pass over a copy that is not older than the master copy, changed or not."""
-    retrieve_if_older = file_class.retrieve_from_storage
-
-    async def retrieve(file: Any) -> None:
-        stored = file.storage_object
-        if not isinstance(stored, StorageObject) or stored.is_link:
-            await retrieve_if_older(file)
-        elif stored.retrieve:
-            get_logger().info(f"Retrieving from storage: {stored.print_query}")
-            await stored.managed_retrieve()
-
-    file_class.retrieve_from_storage = retrieve
 
 
 class StorageProvider(StorageProviderBase):
@@ -134,35 +102,16 @@ class StorageObject(StorageObjectRead):
     provider: StorageProvider
 
     def __post_init__(self) -> None:
-        # A rule's functions may look there before exists() is called.
-        self._local.check(self.local_path())
+        self._check_local_path()  # A rule's functions may look there before exists() is called.
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name == "_iofile" and value.rule is not None:  # The only way to the workflow.
             _jobs.belong_to(value.rule.workflow)
-            _retrieve_copies_for_every_job(type(value))
         super().__setattr__(name, value)
 
     @property
-    def is_link(self) -> bool:
-        return getattr(self.provider.settings, "links", False)
-
-    @property
-    def _local(self) -> Copies | Links:
-        return _links if self.is_link else _copies
-
-    @property
-    def keep_local(self) -> bool:
-        """Snakemake would remove a copy file by file, though another workflow were reading it."""
-        return self._keep_local or not self.is_link
-
-    @keep_local.setter
-    def keep_local(self, value: bool) -> None:
-        self._keep_local = value
-
-    @property
     def retrieve(self) -> bool:
-        """False while this process submits a job that will retrieve the input itself.
+        """False while this process submits a job that will make a link of its own.
 
         The job would otherwise first wait for a file at this process's local path.
         """
@@ -173,19 +122,18 @@ class StorageObject(StorageObjectRead):
         self._retrieve = value
 
     def local_suffix(self) -> str:
-        """Of one depth, so that no input's local path leads through another's.
+        """Two levels, so that no input's local path leads through another's link.
 
         Files of one directory stay side by side, since tools look for an index beside its file.
         """
-        root = "" if self.is_link else "copies/"
         if self._is_name():
-            return f"{root}names/{self.query}"
+            return f"names/{self.query}"
         path = Path(self.query).absolute()
         path = path.resolve() if path.name == ".." else path
-        return f"{root}{hashlib.sha256(os.fsencode(path.parent)).hexdigest()[:32]}/{path.name}"
+        return f"{hashlib.sha256(os.fsencode(path.parent)).hexdigest()[:32]}/{path.name}"
 
     def exists(self) -> bool:
-        self._local.check(self.local_path())
+        self._check_local_path()
         if self._is_name():
             return self.provider.size_of(self.query) is not None
         return os.path.exists(self.query)
@@ -217,34 +165,36 @@ class StorageObject(StorageObjectRead):
         return 0
 
     async def managed_retrieve(self) -> None:
-        """Jobs share the local path, so it gets a new version only once no running job reads it.
+        """Jobs share the link, so it moves to a new version only once no running job reads it.
 
-        Snakemake's own method would also remove it after a failure, whoever is reading it.
+        Snakemake's own method would also remove the link after a failure, whoever is reading it.
         """
         if _jobs.is_round_put_off:
             return
-        local = self.local_path()
-        readers, starting = _jobs.readers_of(local), _jobs.admit_to(local)
-        self._release_idle_inputs()
+        link = self.local_path()
+        readers, starting = _jobs.readers_of(link), _jobs.admit_to(link)
+        self._release_idle_links()
         if readers:
-            if not starting or await self._is_current(readers):
+            if not starting or await self._is_link_current(readers):
                 return
             if _jobs.is_any_running(readers):
                 get_logger().info(f"{self.query} has changed: waiting for the jobs that read it.")
             await _jobs.wait_for(readers)
-            self._local.release(local)
+            _links.release(link)
         try:
-            self._local.make(local, await self._open_once_there_is_room())
+            dataset = await self._open_once_there_is_room()
+            link.parent.mkdir(parents=True, exist_ok=True)
+            _links.make(link, dataset)
         except (plasmid.Error, OSError) as error:
             if isinstance(error, plasmid.StoreFull) and starting and _jobs.put_off_round():
                 return
             raise WorkflowError(f"Failed to retrieve {self.query}", error) from error
 
     def retrieve_object(self) -> None:
-        self._local.make(self.local_path(), datasets.open(self.provider.store, self.query))
+        _links.make(self.local_path(), datasets.open(self.provider.store, self.query))
 
     def cleanup(self) -> None:
-        self._local.release(self.local_path())
+        _links.release(self.local_path())
 
     async def inventory(self, cache: IOCacheStorageInterface) -> None:
         pass
@@ -258,7 +208,7 @@ class StorageObject(StorageObjectRead):
             with contextlib.suppress(plasmid.StoreFull):
                 return self._open_and_release_meanwhile()
             await _jobs.wait_for(holders, all_but=len(holders) - 1)
-        self._release_idle_inputs()
+        self._release_idle_links()
         return datasets.open(self.provider.store, self.query)
 
     def _open_and_release_meanwhile(self) -> plasmid.Dataset:
@@ -274,18 +224,18 @@ class StorageObject(StorageObjectRead):
 
         threading.Thread(target=open_it, daemon=True).start()
         while futures.wait([opened], SECONDS_BETWEEN_LOOKS).not_done:
-            self._release_idle_inputs()
+            self._release_idle_links()
         return opened.result()
 
     def _is_name(self) -> bool:
         return datasets.is_name(self.query)
 
-    async def _is_current(self, readers: set[Any]) -> bool:
-        """An open that fails is repeated for as long as the readers would be awaited."""
+    async def _is_link_current(self, readers: set[Any]) -> bool:
+        """An open that fails is repeated for as long as the link's readers would be awaited."""
         for attempt in itertools.count():
             try:
                 with datasets.open(self.provider.store, self.query) as dataset:
-                    return self._local.shows_same_files(self.local_path(), dataset.path)
+                    return _links.shows_same_files(self.local_path(), dataset.path)
             except plasmid.Error as error:
                 if self._may_mean_a_change(error):
                     break
@@ -302,10 +252,19 @@ class StorageObject(StorageObjectRead):
             return isinstance(error, plasmid.ObjectFreed)
         return not isinstance(error, plasmid.NodeUnreachable)
 
-    def _release_idle_inputs(self) -> None:
+    def _check_local_path(self) -> None:
+        """Snakemake uses whatever it finds there, so that must be a live link or nothing."""
+        local = self.local_path()
+        if local.is_symlink():
+            remove_if_abandoned(local)
+        elif local.exists() and not local.is_symlink():  # Another process may have just made one.
+            raise WorkflowError(
+                f"{local} has taken the place of the link to {self.query}: move it or remove it"
+            )
+
+    def _release_idle_links(self) -> None:
         """Snakemake calls cleanup() only at the workflow's end, but retrieves for every job."""
         in_use = _jobs.local_paths()
         if self.local_path() in in_use:  # Otherwise a function is reading, and may need several.
-            for kind in (_copies, _links):
-                for idle in kind.paths() - in_use:
-                    kind.release(idle)
+            for link in _links.paths() - in_use:
+                _links.release(link)

@@ -15,7 +15,7 @@ class RunningJobs:
     def __init__(self) -> None:
         self.workflow: Any = None  # Known once any rule has an input of this plugin.
         self._submitted: dict[Any, set[object]] = {}  # The storage objects of each cluster job.
-        self._admitted: dict[tuple[Any, int], set[Path]] = {}  # The inputs of each job's attempt.
+        self._admitted: dict[tuple[Any, int], set[Path]] = {}  # The links of each job's attempt.
         self._started: set[tuple[Any, int]] = set()  # The attempts of earlier rounds.
         self._schedulers_thread: threading.Thread | None = None
         self.is_round_put_off = False  # Until Snakemake would start its jobs.
@@ -26,12 +26,12 @@ class RunningJobs:
         if workflow is not self.workflow:
             self.workflow, self._schedulers_thread = workflow, threading.current_thread()
 
-    def readers_of(self, local: Path) -> set[Any]:
-        """The running jobs for which the input has been retrieved."""
-        return {job for job in self._jobs() if local in self._admitted.get((job, job.attempt), ())}
+    def readers_of(self, link: Path) -> set[Any]:
+        """The running jobs for which the link has been retrieved."""
+        return {job for job in self._jobs() if link in self._admitted.get((job, job.attempt), ())}
 
-    def admit_to(self, local: Path) -> bool:
-        """Adds the jobs for which the input is being retrieved to its readers. False if none is.
+    def admit_to(self, link: Path) -> bool:
+        """Adds the jobs for which the link is being retrieved to its readers. False if none is.
 
         Of the jobs that it has selected, Snakemake first serves and starts the local ones.
         """
@@ -41,9 +41,9 @@ class RunningJobs:
         if any(each not in self._admitted for each in attempts):
             self._started = {each for each in attempts if self._admitted.get(each)}
         self._admitted = admitted = {each: self._admitted.get(each, set()) for each in attempts}
-        new = [each for each in attempts if local not in admitted[each] and _needs(each[0], local)]
+        new = [each for each in attempts if link not in admitted[each] and _needs(each[0], link)]
         for each in [each for each in new if each[0].is_local] or new:
-            admitted[each].add(local)
+            admitted[each].add(link)
         return bool(new)
 
     def is_any_running(self, jobs: set[Any]) -> bool:
@@ -55,7 +55,7 @@ class RunningJobs:
         return bool(running)
 
     def holders_that_will_end(self) -> set[Any]:
-        """Those that have inputs, and do not need the scheduler in order to start."""
+        """Those that have links, and do not need the scheduler in order to start."""
         if threading.current_thread() is not self._schedulers_thread:
             return set()
         return {job for job in self._unfinished() if (job, job.attempt) in self._started}
@@ -98,7 +98,7 @@ class RunningJobs:
         return set(map(Path, _storage_inputs(self._unfinished())))
 
     def is_retrieved_by_its_job(self, storage_object: object) -> bool:
-        """Is it an input of a job that this process only submits, and that retrieves it itself?"""
+        """Is it an input of a job that this process only submits, and that makes its own link?"""
         jobs = [job for job in self._jobs() if not job.is_local]
         if not jobs or not self.workflow.is_main_process or self.workflow.dryrun:
             return False
@@ -122,11 +122,11 @@ class RunningJobs:
         return [] if scheduler is None else list(scheduler.running - self._postponed)
 
 
-def _needs(job: Any, local: Path) -> bool:
+def _needs(job: Any, link: Path) -> bool:
     if not job.is_group() and job.is_norun:
         return False
     files = _storage_inputs([job])
-    return any(Path(file) == local and file.storage_object.retrieve for file in files)
+    return any(Path(file) == link and file.storage_object.retrieve for file in files)
 
 
 def _storage_inputs(jobs: Iterable[Any]) -> Iterator[Any]:

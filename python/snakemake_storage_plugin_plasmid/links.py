@@ -10,24 +10,20 @@ import contextlib
 import fcntl
 import hashlib
 import os
+import resource
 import secrets
+import struct
 from pathlib import Path
 
-from snakemake_interface_common.exceptions import WorkflowError
-
 import plasmid
-from snakemake_storage_plugin_plasmid.local_files import (
-    allow_descriptors_for,
-    are_alike,
-    held_by_another_workflow,
-    is_locked_by_another,
-    lock_byte,
-)
 
 # Snakemake retrieves an input only if its local copy is older. A link always is, so every job
 # checks the master copy.
 TIME_OF_A_LINK = 0.0
 
+_BYTES_COMPARED_AT_ONCE = 1 << 20
+_DESCRIPTORS_FOR_LINK = 3
+_FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length, pid.
 _PARTS_OF_A_HOME = len(Path("/dev/shm/home").parts)
 
 
@@ -40,15 +36,6 @@ class Links:
     def paths(self) -> set[Path]:
         return set(self._held)
 
-    def check(self, link: Path) -> None:
-        """Snakemake uses whatever it finds there, so that must be a live link or nothing."""
-        if link.is_symlink():
-            remove_if_abandoned(link)
-        elif link.exists() and not link.is_symlink():  # Another process may have just made one.
-            raise WorkflowError(
-                f"{link} has taken the place of an input's link: move it or remove it"
-            )
-
     def leads_to(self, link: Path, target: Path) -> bool:
         """Does this process hold the link, and for that target?"""
         return link in self._held and link.is_symlink() and link.readlink() == target
@@ -56,9 +43,7 @@ class Links:
     def shows_same_files(self, link: Path, target: Path) -> bool:
         """As leads_to(), but a copy will do, such as that of a node that has since restarted."""
         try:
-            return self.leads_to(link, target) or (
-                link in self._held and are_alike(link, target, lambda s: (s.st_mode, s.st_mtime_ns))
-            )
+            return self.leads_to(link, target) or (link in self._held and _are_alike(link, target))
         except OSError:  # A cleaner has been at one of them.
             return False
 
@@ -66,18 +51,20 @@ class Links:
         """Takes over `dataset`. No job of this process may be reading another version."""
         with contextlib.ExitStack() as held:
             target = held.enter_context(dataset).path
-            link.parent.mkdir(parents=True, exist_ok=True)
             if self.leads_to(link, target):
                 return
             self.release(link)
             if not _claim(link, target, held) or _leads_elsewhere(link, target):
-                raise held_by_another_workflow(link)
+                raise FileExistsError(
+                    f"another workflow holds {link}, for another version or node: "
+                    "let that one end, or give this one a --local-storage-prefix of its own"
+                )
             unready = link.with_name(f".{secrets.token_hex(8)}")
             unready.symlink_to(target)
             os.utime(unready, (TIME_OF_A_LINK, TIME_OF_A_LINK), follow_symlinks=False)
             unready.replace(link)
             self._held[link] = held.pop_all()
-        allow_descriptors_for(len(self._held))
+        _allow_descriptors(2 * _DESCRIPTORS_FOR_LINK * len(self._held))
 
     def release(self, link: Path) -> None:
         """Lets the node evict the link's dataset."""
@@ -91,11 +78,18 @@ def remove_if_abandoned(link: Path) -> None:
     with contextlib.suppress(FileNotFoundError):
         descriptor = os.open(link, os.O_RDONLY | os.O_NONBLOCK)
         try:
-            is_held = is_locked_by_another(descriptor, _byte_of(link))
+            is_held = _is_locked_by_another(descriptor, link)
         finally:
             os.close(descriptor)
         if not is_held and link.is_symlink():
             link.unlink()
+
+
+def _allow_descriptors(count: int) -> None:
+    """Jobs inherit the limit, so it is raised only for a workflow that needs that."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if soft < min(count, hard):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (min(count, hard), hard))
 
 
 def _claim(link: Path, target: Path, held: contextlib.ExitStack) -> bool:
@@ -106,10 +100,26 @@ def _claim(link: Path, target: Path, held: contextlib.ExitStack) -> bool:
     home = Path(*target.parts[:_PARTS_OF_A_HOME])
     on_target, on_home = (_lock(path, link, held) for path in (target, home))
     return (
-        not is_locked_by_another(on_home, _byte_of(link))
-        or is_locked_by_another(on_target, _byte_of(link))
-        or not is_locked_by_another(on_home, _byte_of(link))  # The holder has just let go of both.
+        not _is_locked_by_another(on_home, link)
+        or _is_locked_by_another(on_target, link)
+        or not _is_locked_by_another(on_home, link)  # The holder has just let go of both.
     )
+
+
+def _are_alike(first: Path, second: Path) -> bool:
+    """In names, and in their files' modes, times and bytes."""
+    if first.is_dir() and second.is_dir():
+        names = set(os.listdir(first))
+        return names == set(os.listdir(second)) and all(
+            _are_alike(first / name, second / name) for name in names
+        )
+    if len({(s.st_mode, s.st_size, s.st_mtime_ns) for s in (first.stat(), second.stat())}) > 1:
+        return False
+    with first.open("rb") as one, second.open("rb") as other:
+        while chunk := one.read(_BYTES_COMPARED_AT_ONCE):
+            if chunk != other.read(_BYTES_COMPARED_AT_ONCE):
+                return False
+    return True
 
 
 def _leads_elsewhere(link: Path, target: Path) -> bool:
@@ -122,10 +132,15 @@ def _leads_elsewhere(link: Path, target: Path) -> bool:
 def _lock(path: Path, link: Path, held: contextlib.ExitStack) -> int:
     descriptor = os.open(path, os.O_RDONLY)
     held.callback(os.close, descriptor)
-    lock_byte(descriptor, _byte_of(link), fcntl.F_RDLCK)
+    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, _lock_of(link, fcntl.F_RDLCK))
     return descriptor
 
 
-def _byte_of(link: Path) -> int:
+def _is_locked_by_another(descriptor: int, link: Path) -> bool:
+    found = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, _lock_of(link, fcntl.F_WRLCK))
+    return bool(_FLOCK.unpack(found)[0] != fcntl.F_UNLCK)
+
+
+def _lock_of(link: Path, kind: int) -> bytes:
     digest = hashlib.sha256(os.fsencode(link.parent.resolve() / link.name)).digest()
-    return int.from_bytes(digest[:7])
+    return _FLOCK.pack(kind, os.SEEK_SET, int.from_bytes(digest[:7]), 1, 0)

@@ -194,13 +194,3 @@ def command(scratch, monkeypatch):
     monkeypatch.delenv("PLASMID_SOCKET", raising=False)
     yield lambda *arguments: run(PROGRAM, *arguments)
     run(PROGRAM, "down")
-
-
-@pytest.fixture(params=["copies", "links"])
-def either_kind_of_input(request, scratch, monkeypatch):
-    """What Snakemake's rules are given."""
-    if request.param == "links":
-        (profile := scratch / "profile").mkdir()
-        (profile / "config.yaml").write_text("storage-plasmid-links: true\n")
-        monkeypatch.setenv("SNAKEMAKE_PROFILE", str(profile))
-    return request.param

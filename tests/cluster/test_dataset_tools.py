@@ -101,7 +101,7 @@ def index(scratch):
 
 
 @pytest.fixture
-def snakemake(cluster, scratch, monkeypatch, either_kind_of_input):
+def snakemake(cluster, scratch, monkeypatch):
     """Runs the documented Snakefile for two samples, and gives the number of alignments made."""
     monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
     monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))

@@ -1,4 +1,4 @@
-"""What the Snakemake plugin's inputs hold, and what they keep in the store."""
+"""What the Snakemake plugin's links lead to, and what they keep in the store."""
 
 import contextlib
 import os
@@ -13,8 +13,6 @@ from plasmid import datasets
 from support import MIB, PROGRAM, contents_of, run, wait_until, write_tree
 
 SNAKEMAKE = [Path(sys.executable).with_name("snakemake"), "--cores=1"]
-
-pytestmark = pytest.mark.usefixtures("either_kind_of_input")
 
 
 @pytest.fixture
@@ -74,16 +72,26 @@ rule align:
     assert (work / "out").read_text() == "v2"
 
 
+@pytest.mark.xfail(reason="journal/bugs/snakemake-directory-is-a-link.md", strict=False)
 @pytest.mark.parametrize("action", ["shell: %s", "run: shell(%s)"])
-def test_a_rule_gets_links_only_if_they_are_asked_for(work, either_kind_of_input, action):
-    rule = f"""
-rule look:
-    input: storage.plasmid("calls")
-    output: "kind"
-    {action % repr("stat -c%F {input} >{output}")}
-"""
-    snakemake(write_tree(work, {"Snakefile": rule.encode(), "calls": b"GATTACA"}))
-    assert ("link" in (work / "kind").read_text()) == (either_kind_of_input == "links")
+def test_find_tar_and_cp_see_the_files_of_a_directory(work, here, scratch, action):
+    calls = write_tree(scratch / "calls", tree := {"chr1.vcf": b"GATTACA"})
+    script = "mkdir {output}; n=0; for d in {input[0]} {input.saved}; do n=$((n+1)); "
+    script += "find $d -type f -exec cat {{}} + >{output}/found$n; cp -r $d {output}/copy$n; "
+    script += "tar c $d | tar xO >{output}/packed$n; done; chmod -R u+w {output}"
+    (work / "Snakefile").write_text(f"""
+rule back_up:
+    input: storage.plasmid("{calls}"), saved=storage.plasmid("{datasets.put(here, calls)}")
+    output: directory("out")
+    {action % repr(script)}
+""")
+    snakemake(work)
+    for n in "12":
+        assert [(work / f"out/{way}{n}").read_text() for way in ("found", "packed")] == 2 * [
+            "GATTACA"
+        ]
+        assert not (copy := work / f"out/copy{n}").is_symlink() and contents_of(copy) == tree
+    assert "Nothing to be done" in run(*SNAKEMAKE, cwd=work).stderr
 
 
 def test_two_puts_of_one_name_are_not_merged_by_a_copy(work, here, scratch):
@@ -99,6 +107,22 @@ rule gather:
     assert sorted(file.read_text() for file in work.glob("out/*/a.vcf")) == ["first", "second"]
 
 
+def test_a_link_that_a_rule_makes_to_its_input_serves_later_rules(work):
+    rules = """
+rule merge:
+    input: "staged", storage.plasmid("ref")
+    output: "out"
+    shell: "find -L staged -type f -exec cat {{}} + >out"
+
+rule stage:
+    input: storage.plasmid("calls")
+    output: directory("staged")
+    shell: "mkdir staged; ln -sr {input} staged/"
+"""
+    snakemake(write_tree(work, {"Snakefile": rules.encode(), "calls": b"GATTACA", "ref": b"x"}))
+    assert (work / "out").read_text() == "GATTACA"
+
+
 @pytest.mark.parametrize("shadow", ["", 'shadow: "minimal"'])
 def test_a_rule_reads_a_directory_and_the_input_beside_it(work, scratch, shadow):
     refs = write_tree(scratch / "refs", {"ref/a.vcf": b"GATT", "ref.idx": b"ACA"})
@@ -111,6 +135,18 @@ rule read:
 """)
     snakemake(work)
     assert (work / "out").read_text() == "GATTACA"
+
+
+@pytest.mark.xfail(reason="journal/bugs/snakemake-file-is-a-link.md", strict=False)
+def test_tar_sees_the_bytes_of_a_file(work):
+    rule = """
+rule back_up:
+    input: storage.plasmid("calls")
+    output: "packed"
+    shell: "tar c {input} | tar xO >{output}"
+"""
+    snakemake(write_tree(work, {"Snakefile": rule.encode(), "calls": b"GATTACA"}))
+    assert (work / "packed").read_text() == "GATTACA"
 
 
 def test_nothing_stands_in_for_an_input_that_has_not_been_retrieved(work, here, scratch):

@@ -15,7 +15,6 @@ from snakemake_storage_plugin_plasmid import StorageProvider
 from support import PATIENCE_SECONDS, frozen, wait_until, write_tree
 
 
-@pytest.mark.usefixtures("either_kind_of_input")
 def test_a_workflow_goes_on_after_its_node_has_restarted(start_cluster, scratch, monkeypatch):
     node = start_cluster(1, store="8MiB", timeout="10m").nodes[0]
     monkeypatch.setenv("PLASMID_SOCKET", node.socket)
@@ -72,7 +71,6 @@ rule short:
         assert workflow.wait(PATIENCE_SECONDS) == 0
 
 
-@pytest.mark.usefixtures("either_kind_of_input")
 @pytest.mark.parametrize("case", ["restarted", "still down", "restarted and changed"])
 def test_after_a_restart_a_job_waits_for_a_long_one_only_if_their_input_has_changed(
     start_cluster, scratch, monkeypatch, case
@@ -102,7 +100,6 @@ def test_after_a_restart_a_job_waits_for_a_long_one_only_if_their_input_has_chan
     assert (scratch / "short").read_text() == ("2" if is_changed else "1")
 
 
-@pytest.mark.usefixtures("either_kind_of_input")
 def test_a_put_has_not_changed_because_its_holder_is_silent(start_cluster, scratch, monkeypatch):
     cluster = start_cluster(2, store="8MiB", timeout=4)
     node, holder = cluster.nodes

@@ -58,7 +58,7 @@ class Input:
 
 
 @contextlib.contextmanager
-def watched(dataset: plasmid.Dataset) -> Iterator[Input]:
+def _watched(dataset: plasmid.Dataset) -> Iterator[Input]:
     directory = os.open(dataset.path.parent, os.O_PATH)
     try:
         yield Input(dataset, directory)
@@ -72,7 +72,7 @@ def opened(store: plasmid.Store, source: str) -> Iterator[Input]:
     for opens_left in reversed(range(MOST_OPENS)):
         with plasmid.datasets.open(store, source) as dataset, contextlib.ExitStack() as held:
             try:
-                files = held.enter_context(watched(dataset))
+                files = held.enter_context(_watched(dataset))
             except plasmid.SystemFailure:
                 if opens_left == 0:
                     raise
