@@ -402,6 +402,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A stream that found a damaged copy started a new timeout](client-stream-damage-started-a-new-timeout.md)
 - [A slowly read stream raised an error only after the views that it already had](client-stream-error-waits-behind-views.md)
 - [A stream that began while its node was paused could fail for ever](client-stream-on-a-clogged-connection-never-recovered.md)
+- [A program that used `asyncio` calls could crash or hang at its exit](client-thread-started-across-the-exit.md)
 - [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
 - [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)
 - [`get_value` gave other bytes for a class that rebuilds itself from a buffer's exporter](client-value-was-rebuilt-from-the-whole-object.md)
