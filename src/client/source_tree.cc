@@ -31,6 +31,10 @@ constexpr Duration kCoarseTick = seconds(2);
 // The file server's clock is taken to be no further behind this machine's.
 constexpr Duration kMostSkew = std::chrono::minutes(5);
 
+// By default, the kernel takes a lease from its holder 45 s after asking for it.
+constexpr Duration kLongestLeaseBreak = seconds(60);
+constexpr Duration kBetweenOpens = milliseconds(5);
+
 constexpr std::uint64_t kCopiedAtOnce = kMiB;
 
 // Bytes that are hashed one after another may never have been there together. Two scans that agree
@@ -59,10 +63,6 @@ std::array<std::uint64_t, 6> version_of(const struct statx& status) {
           static_cast<std::uint64_t>(since_epoch(status.stx_ctime).count())};
 }
 
-os::Fd open_to_read(const fs::path& path) {
-  return os::Fd(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
-}
-
 bool is_unlinked(const os::Fd& file) {
   struct stat status{};
   return fstat(file.get(), &status) == 0 && status.st_nlink == 0;
@@ -74,6 +74,19 @@ tl::unexpected<Error> refuse(const fs::path& path, std::string_view why) {
 
 tl::unexpected<Error> unreadable(const fs::path& path) {
   return refuse(path, std::generic_category().message(errno));
+}
+
+// The path may lead to a pipe by now, so the open must not block. It then fails if a file server
+// has a write lease on the file, but does tell that server to give the lease up.
+Result<os::Fd> open_to_read(const fs::path& path, const SourceTree::Step& step) {
+  for (const Time until = os::now() + kLongestLeaseBreak;;) {
+    os::Fd file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+    if (file) return file;
+    if (errno != EWOULDBLOCK) return unreadable(path);
+    if (os::now() >= until) return refuse(path, "another process keeps a lease on it");
+    std::this_thread::sleep_for(kBetweenOpens);
+    if (auto stepped = step(0); !stepped) return fail(stepped.error());
+  }
 }
 
 // The last name stays as it was given, even if it is a link, since tools look at its suffix.
@@ -240,9 +253,10 @@ class SourceTree::Scanner {
     if (version.kind == Filesystem::Kind::kMemory) return add_proof(path, status);
     if (version.kind != Filesystem::Kind::kOverlay) return {};
     // A mapping holds the file below the overlay, so a lease or a watch on this one may miss it.
-    const os::Fd file = open_to_read(path);
-    if (!file) return unreadable(path);
-    return may_be_in_memory(file.get(), status) ? add_checksum(file, status.stx_size) : Result<>();
+    return open_to_read(path, step_).and_then([&](const os::Fd& file) {
+      if (!may_be_in_memory(file.get(), status)) return Result<>();
+      return add_checksum(file, status.stx_size);
+    });
   }
 
   // For a file whose times prove nothing: its epoch if it has one, and otherwise its checksum.
@@ -253,17 +267,18 @@ class SourceTree::Scanner {
       if (!found) return fail(found.error());
       watch.found = std::move(*found);
     }
-    const os::Fd file = open_to_read(path);
+    const Result<os::Fd> file = open_to_read(path, step_);
+    if (!file) return fail(file.error());
     struct statx opened{};
-    if (!file || !look_at(file.get(), "", AT_EMPTY_PATH, opened)) return unreadable(path);
+    if (!look_at(file->get(), "", AT_EMPTY_PATH, opened)) return unreadable(path);
     // The path may lead to another file by now. A load would notice its checksum, but not its
     // epoch.
     const bool is_watched = watch.found && identity_of(opened) == identity_of(status);
-    if (const auto epoch = is_watched ? watch.found->epoch_of(file.get()) : std::nullopt) {
+    if (const auto epoch = is_watched ? watch.found->epoch_of(file->get()) : std::nullopt) {
       digest(bytes_of(*epoch));
       return {};
     }
-    return add_checksum(file, status.stx_size);
+    return add_checksum(*file, status.stx_size);
   }
 
   Result<> add_checksum(const os::Fd& file, std::uint64_t size) {
@@ -386,13 +401,14 @@ Result<bool> SourceTree::copy_files(const os::DatasetHome& home, const fs::path&
     const os::Fd own = part == 0 ? os::Fd() : open_part(part);
     if (part != 0 && !own) return cannot_write();
     const fs::path from = path_.parent_path() / paths[i];
-    const os::Fd file = open_to_read(from);
+    const Result<os::Fd> file = open_to_read(from, step);
+    if (!file) return fail(file.error());
     struct statx status{};
-    if (!file || !look_at(file.get(), "", AT_EMPTY_PATH, status)) return unreadable(from);
+    if (!look_at(file->get(), "", AT_EMPTY_PATH, status)) return unreadable(from);
     if (version_of(status) != versions_[i].status) return false;
     const int to = part == 0 ? pack.get() : own.get();
-    Result<bool> is_same = barrier.pass(file.get(), status, versions_[i].kind, step).and_then([&] {
-      return copy_version(from, file, status.stx_size, versions_[i].checksum, to, step_if_wanted);
+    Result<bool> is_same = barrier.pass(file->get(), status, versions_[i].kind, step).and_then([&] {
+      return copy_version(from, *file, status.stx_size, versions_[i].checksum, to, step_if_wanted);
     });
     if (is_given_up) {
       // If it was a cleaner that unlinked the pack, the node must not take this load for whole.

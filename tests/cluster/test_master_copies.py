@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import platform
+import signal
 import struct
 import subprocess
 import sys
@@ -334,3 +335,28 @@ def test_a_write_that_is_under_way_is_waited_for(here, there, master, background
         assert written.result() == 8 * MIB
     assert opened.result()["matrix"] in (new[:], b"O" * 8 * MIB)
     assert read_dataset(there, master) == {"matrix": new[:]}
+
+
+def test_an_open_waits_for_the_holder_of_a_write_lease(here, master, background):
+    """Samba and the kernel's NFS server take one for a client that may have changes to send."""
+    path = write_tree(master, {"calls": b"old"}) / "calls"
+    with path.open("r+b", 0) as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        try:
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        except OSError:
+            pytest.skip("this filesystem gives no lease")
+        opened = background(read_dataset, here, master)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "it is recalled")
+        wait([opened], timeout=0.2)
+        file.write(b"new")
+    assert opened.result() == {"calls": b"new"}
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-directory-keeps-an-old-time.md", strict=False)
+def test_a_directory_has_its_present_time(here, scratch):
+    master = write_tree(scratch / "ref", {"genome": b"GATTACA"})
+    for seconds in (1000, 2000):
+        os.utime(master, (seconds, seconds))
+        with plasmid.datasets.open(here, master) as dataset:
+            assert dataset.path.stat().st_mtime == seconds
