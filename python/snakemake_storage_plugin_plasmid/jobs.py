@@ -95,7 +95,9 @@ class RunningJobs:
             await asyncio.sleep(SECONDS_BETWEEN_LOOKS)
 
     def local_paths(self) -> set[Path]:
-        return set(map(Path, _storage_inputs(self._unfinished())))
+        """Those of the jobs whose retrieval has begun. A later one makes its links again."""
+        served = [job for job in self._unfinished() if self._admitted.get((job, job.attempt))]
+        return set(map(Path, _storage_inputs(served)))
 
     def is_retrieved_by_its_job(self, storage_object: object) -> bool:
         """Is it an input of a job that this process only submits, and that makes its own link?"""

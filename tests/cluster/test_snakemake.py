@@ -376,3 +376,25 @@ rule copy:
     if options or first.returncode == 0:
         assert (work / "first.copy").read_text() == "old"
     assert refused.returncode == 1 and "another workflow holds" in refused.stderr
+
+
+@pytest.mark.parametrize("inputs", ["ab", "ba"])
+def test_the_input_of_a_job_that_has_yet_to_be_served_keeps_no_room(
+    start_cluster, work, monkeypatch, inputs
+):
+    """One of the two jobs that are selected together has the input of the job before them."""
+    cluster = start_cluster(1, store="32MiB", timeout="1m", full_timeout=3)
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    rules = f"""
+rule first:
+    input: storage.plasmid("a")
+    output: touch("first")
+    shell: "test -s {{input}}"
+
+rule later:
+    input: lambda wildcards: storage.plasmid("{inputs}"[int(wildcards.n)]), "first"
+    output: touch("{{n}}.done")
+    shell: "test -s {{input[0]}}"
+"""
+    write_tree(work, {"Snakefile": rules.encode(), "a": bytes(20 * MIB), "b": bytes(21 * MIB)})
+    snakemake(work, "--cores=2", "0.done", "1.done")
