@@ -20,6 +20,8 @@ constexpr double kLongestSeconds = 1e9;
 // Ctrl-C stays prompt even if the node is not.
 constexpr std::chrono::milliseconds kCleanupTime{500};
 
+bool has_handler_raised() { return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0; }
+
 }  // namespace
 
 void Unlocked::lock() { PyEval_RestoreThread(thread_); }
@@ -28,7 +30,7 @@ bool Unlocked::signal_raised() {
   // Only the main thread runs handlers. glibc 2.28, the wheel's floor, has no gettid().
   if (::syscall(SYS_gettid) != ::getpid()) return false;
   lock();
-  const bool raised = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
+  const bool raised = has_handler_raised();
   thread_ = PyEval_SaveThread();
   return raised;
 }
@@ -62,8 +64,18 @@ std::vector<std::string> names_of(const Client& client, std::span<const Address>
 }
 
 void free_if_interrupted(Client& client, std::span<const Result<Ref>> made) {
-  if (PyErr_Occurred() == nullptr && PyErr_CheckSignals() == 0) return;
+  if (!has_handler_raised()) return;
   free_unseen(client, made);
+  throw nb::python_error();
+}
+
+void free_dataset_if_interrupted(Client& client, std::string_view name) {
+  if (!has_handler_raised()) return;
+  {
+    const Unlocked unlocked;
+    // The node carries on with a free that its caller has stopped waiting for.
+    std::ignore = client.free_dataset(name, {.timeout = kCleanupTime});
+  }
   throw nb::python_error();
 }
 

@@ -62,10 +62,12 @@ std::string put(nb::handle store, const std::filesystem::path& path, std::int64_
   DatasetOptions options{
       .copies = std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
       .label = from_bytes(label)};
-  return unwrap(blocking(timeout, [&](const Wait& wait) {
+  Result<std::string> name = blocking(timeout, [&](const Wait& wait) {
     options.wait = wait;
     return client.put_dataset(path, options);
-  }));
+  });
+  if (name) free_dataset_if_interrupted(client, *name);
+  return unwrap(std::move(name));
 }
 
 void free(nb::handle store, std::string_view name, Timeout timeout) {
