@@ -74,14 +74,13 @@ def progress(label: str, total: int | None, done: Callable[[], int]) -> Iterator
         reporter.join(TERMINAL_SECONDS)  # It may be waiting for a node that does not answer.
 
 
-def put_all(store: Store, paths: list[str], copies: int, label: str, saved: list[str]) -> None:
-    """Puts datasets, and adds their names to `saved`.
+def put_into(saved: list[str], store: Store, path: str, copies: int, label: str) -> None:
+    """Puts a dataset, and adds its name to `saved`.
 
-    No line of Python runs between a put's return and its entry there, so no signal's exception can
-    come between them.
+    No line of Python runs between the put's return and its entry there, so no signal's exception
+    can come between them.
     """
-    puts = [(store, path, copies, os.fsencode(label)) for path in paths]
-    saved.extend(itertools.starmap(put_dataset, puts))
+    saved.extend(itertools.starmap(put_dataset, [(store, path, copies, os.fsencode(label))]))
 
 
 def _report(

@@ -3,7 +3,6 @@
 import argparse
 import json
 import os
-import secrets
 import stat
 import sys
 from contextlib import AbstractContextManager, ExitStack
@@ -12,11 +11,12 @@ from pathlib import Path
 import plasmid
 from plasmid import datasets
 from plasmid._native import format_size, sweep_datasets
-from plasmid.commands.common import copy_count, node_parser, progress, put_all, utf8
+from plasmid.commands.common import copy_count, node_parser, progress, put_into, utf8
 from plasmid.commands.files import (
     CHUNK_BYTES,
     chunks_of,
     open_output,
+    spool_path,
     staged,
     standard_stream,
     write_all,
@@ -55,7 +55,7 @@ def put(argv: list[str]) -> int:
                 if path == "-":
                     path, label = _spool_input(store, cleanup), label or "standard input"
                 with _progress("Reading", store, "dataset_read_bytes"):
-                    put_all(store, [path], args.copies, label, saved)
+                    put_into(saved, store, path, args.copies, label)
                 write_all(output, f"{saved[0]}\n".encode())
         except BaseException:
             for name in saved:
@@ -70,8 +70,8 @@ def _progress(label: str, store: plasmid.Store, counter: str) -> AbstractContext
 
 
 def _spool_input(store: plasmid.Store, cleanup: ExitStack) -> str:
-    """A stream has no size until it ends, so it waits on disk. /tmp is often in memory."""
-    spool = Path(os.environ.get("TMPDIR") or "/var/tmp", f"plasmid-put-{secrets.token_hex(8)}")
+    """A stream has no size until it ends, so it waits on disk."""
+    spool = spool_path("put")
     stream = cleanup.enter_context(standard_stream(sys.stdin))
     cleanup.enter_context(janitor(spool))
     spool.mkdir(0o700)

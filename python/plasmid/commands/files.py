@@ -65,6 +65,11 @@ def write_and_block_signals(descriptor: int, data: bytes) -> None:
     write_all(descriptor, data[-select.PIPE_BUF :])
 
 
+def spool_path(command: str) -> Path:
+    """A new name for a directory of large temporary files. /tmp is often in memory."""
+    return Path(os.environ.get("TMPDIR") or "/var/tmp", f"plasmid-{command}-{secrets.token_hex(8)}")
+
+
 @contextlib.contextmanager
 def staged(path: Path) -> Iterator[Path]:
     """A place to make what is to be at `path`. It is moved there if the block succeeds."""

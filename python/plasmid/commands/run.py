@@ -11,16 +11,12 @@ from pathlib import Path
 
 import plasmid
 from plasmid import datasets
-from plasmid.commands.common import copy_count, describe, node_parser, put_all
-from plasmid.commands.files import open_output, standard_stream, write_and_block_signals
+from plasmid.commands.common import copy_count, describe, node_parser, put_into
+from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
 from plasmid.commands.inputs import Input, opened, signal_at_new_names
-from plasmid.commands.supervise import (
-    LOOK,
-    exit_as,
-    is_fatal_signal_pending,
-    run_undoably,
-    supervise,
-)
+from plasmid.commands.outputs import as_put, link_targets, mirror, overlap
+from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
+from plasmid.janitor import janitor
 
 OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
 NEEDS_ROOM = 75  # Only from the process that saves the outputs, to its parent.
@@ -152,53 +148,83 @@ def _environment(paths: dict[str, str]) -> dict[bytes, bytes]:
 def _release_and_save(
     args: argparse.Namespace, inputs: dict[str, Input], holds: dict[str, contextlib.ExitStack]
 ) -> int:
-    """Inputs that outputs link to stay open, unless the outputs then find no room."""
-    targets = _link_targets([path for _, path in args.output]) if inputs else set()
-    linked = []
-    for name, each in inputs.items():
-        place = os.path.realpath(each.path)
-        if any(f"{target}/".startswith(f"{place}/") for target in targets):
-            linked.append(holds[name])
-        else:
-            holds[name].close()
-    status = run_undoably(lambda: _save_outputs(args, can_make_room=bool(linked)))
-    if status != NEEDS_ROOM:
+    """Inputs that outputs link to stay open. If their room is needed, mirrors take their place."""
+    paths = [path for _, path in args.output]
+    places = {name: os.path.realpath(each.path) for name, each in inputs.items()}
+    linked: dict[str, Input] = {}
+    linking = set()
+    for path in paths if inputs else []:
+        targets = link_targets(path)
+        for name, place in places.items():
+            if any(overlap(target, place) for target in targets):
+                linked[name] = inputs[name]
+                linking.add(path)
+    for name in inputs.keys() - linked.keys():
+        holds[name].close()
+    outputs = [(path, "") for path in paths]
+    if (status := run_undoably(lambda: _save_outputs(args, outputs, linked))) != NEEDS_ROOM:
         return status
-    for hold in linked:
-        hold.close()
-    return run_undoably(lambda: _save_outputs(args, can_make_room=False))
+    with janitor(spool := spool_path("run")):
+        mirrors = {path: spool / str(n) / as_put(path).name for n, path in enumerate(linking)}
+        if status := run_undoably(lambda: _make_mirrors(paths, spool, mirrors, linked)):
+            return status
+        for name in linked:
+            holds[name].close()
+        outputs = [(os.fspath(mirrors.get(path, path)), os.fspath(as_put(path))) for path in paths]
+        return run_undoably(lambda: _save_outputs(args, outputs, {}))
 
 
-def _link_targets(paths: list[str]) -> set[str]:
-    """Where the paths lead, and the links under them. What cannot be read is left to the put."""
-    targets = set(map(os.path.realpath, paths))
-    unlisted = list(targets)
-    while unlisted and not is_fatal_signal_pending():
-        with contextlib.suppress(OSError), os.scandir(unlisted.pop()) as entries:
-            for entry in entries:
-                if entry.is_dir(follow_symlinks=False):
-                    unlisted.append(entry.path)
-                elif entry.is_symlink() and (target := os.path.realpath(entry)) not in targets:
-                    targets.add(target)
-                    if not Path(entry).is_relative_to(target):  # The put refuses a loop.
-                        unlisted.append(target)
-    return targets
+def _make_mirrors(
+    paths: list[str], spool: Path, mirrors: dict[str, Path], linked: dict[str, Input]
+) -> int:
+    places = [os.path.realpath(each.path) for each in linked.values()]
+    try:
+        if any(spool.resolve().is_relative_to(os.path.realpath(path)) for path in paths):
+            raise plasmid.InvalidArgument(f"{spool.parent} is part of an output")
+        spool.mkdir(0o700)
+        for path, copy in mirrors.items():
+            copy.parent.mkdir()
+            mirror(as_put(path), copy, places)
+        _check_linked(linked)
+    except (plasmid.Error, OSError) as error:
+        return _complain(
+            f"the outputs need the room of {', '.join(linked)}, but the files that they link to "
+            f"there could not be copied to $TMPDIR: {describe(error)}"
+        )
+    return 0
 
 
-def _save_outputs(args: argparse.Namespace, *, can_make_room: bool) -> int:
-    """Saves all or none. It connects anew, since the node may have restarted during the command."""
+def _check_linked(linked: dict[str, Input]) -> None:
+    """A directory from which a cleaner has removed files looks whole to whoever reads it."""
+    if lost := [name for name, each in linked.items() if not each.is_whole()]:
+        raise plasmid.SystemFailure(
+            f"something removed {', '.join(lost)} from /dev/shm, and an output links to it"
+        )
+
+
+def _save_outputs(
+    args: argparse.Namespace, outputs: list[tuple[str, str]], linked: dict[str, Input]
+) -> int:
+    """Saves all or none. It connects anew, since the node may have restarted during the command.
+
+    Each output is a path and a label.
+    """
     saved: list[str] = []
     try:
         with plasmid.connect(args.socket) as store:
             try:
-                put_all(store, [path for _, path in args.output], args.copies, "", saved)
-                _write_names(args, saved)
+                try:
+                    for path, label in outputs:
+                        put_into(saved, store, path, args.copies, label)
+                    _check_linked(linked)
+                    _write_names(args, saved)
+                finally:  # The one KeyboardInterrupt may come even here, but no later.
+                    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
             except BaseException:
-                signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
                 _free_all(store, saved, args)
                 raise
     except (plasmid.Error, OSError) as error:
-        if can_make_room and isinstance(error, plasmid.StoreFull):
+        if linked and isinstance(error, plasmid.StoreFull):
             return NEEDS_ROOM
         return _complain(describe(error))
     return 0
@@ -213,17 +239,35 @@ def _write_names(args: argparse.Namespace, saved: list[str]) -> None:
 def _free_all(store: plasmid.Store, names: list[str], args: argparse.Namespace) -> None:
     """This node may be about to restart. Further copies outlast it, and so do drained ones."""
     give_up = time.monotonic() + RESTART_SECONDS
-    for name in names:
-        try:
+    try:
+        while names:
             try:
-                datasets.free(store, name)
+                _free_together(store, names)
             except plasmid.NodeUnreachable:
-                if time.monotonic() >= give_up:
+                if time.monotonic() >= give_up or _is_connected(store):
                     raise
                 store = _connect_again(args.socket, give_up)
-                datasets.free(store, name)
-        except plasmid.Error as error:
+    except plasmid.Error as error:
+        for name in names:
             _complain(f"{name} may still be saved: {error}")
+
+
+def _free_together(store: plasmid.Store, names: list[str]) -> None:
+    """Takes from `names` those whose frees have been heard. None waits for another to begin."""
+    for name in names:
+        with contextlib.suppress(plasmid.Timeout):  # The node carries on with it.
+            datasets.free(store, name, timeout=0)
+    while names:
+        datasets.free(store, names[-1])
+        names.pop()
+
+
+def _is_connected(store: plasmid.Store) -> bool:
+    try:
+        store.stats()
+    except plasmid.NodeUnreachable:
+        return False
+    return True
 
 
 def _connect_again(socket: str | None, give_up: float) -> plasmid.Store:

@@ -103,9 +103,13 @@ def run_undoably(body: Callable[[], int]) -> int:
     if early := signal.sigtimedwait(fatal, 0):
         return -early.si_signo
     child = _fork(undoable, ORPHANED)
+    passed_on = []
     while _is_running(child):
         if (number := signal.sigwait(fatal | {signal.SIGCHLD})) != signal.SIGCHLD:
             os.kill(child, number)
+            passed_on.append(number)
+    if passed_on:  # It may have come too late for this body, but must stop the next.
+        signal.raise_signal(passed_on[0])
     return _wait_for(child)
 
 
