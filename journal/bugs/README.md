@@ -12,6 +12,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
+- [A dataset's directory can have an earlier time than its master copy's](datasets-directory-keeps-an-old-time.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
@@ -63,6 +64,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
 - [Records of frees, and of other nodes' datasets, got a node killed for lack of memory](datasets-frees-and-keepers-exhausted-the-heap.md)
 - [Files under a writer that went back and forth were given as they had never been together](datasets-hashed-files-of-several-moments.md)
+- [`datasets.put` raised `KeyboardInterrupt`, and left its dataset](datasets-interrupted-python-put-stayed.md)
 - [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
 - [The last copy of a dataset stayed cache for up to `2 T`, and was evicted](datasets-last-cached-copy-was-promoted-late.md)
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
@@ -99,11 +101,13 @@ with which an independent review first showed the bug. The README's [known issue
 - [A change that was undone during a load was kept as the file's contents](datasets-undone-change-was-kept.md)
 - [`plasmid status` and the metrics left out calls on datasets](datasets-waits-were-not-shown.md)
 - [A member of one node's `--group` could hide changes from the users of another node](datasets-watch-shared-between-groups.md)
+- [A write lease on a master copy failed an open](datasets-write-lease-failed-an-open.md)
 - [A write through a page that had outlasted its mapping went unseen](datasets-write-through-a-pinned-page.md)
 
 ## Commands and Snakemake
 - [`plasmid run` failed a good command because of files that were not its input's](commands-added-files-failed-a-run.md)
 - [Some bad arguments gave a traceback, and a limit of 0 meant no limit](commands-bad-arguments-gave-tracebacks.md)
+- [`plasmid run` saved an output without the files that a cleaner had removed from a linked input](commands-cleaned-link-saved-less.md)
 - [`--names /dev/stdout` wiped the log that standard output went to](commands-descriptors-name-wiped-a-log.md)
 - [`plasmid run` left an output that a drain had moved before its node restarted](commands-drained-output-was-left.md)
 - [A `plasmid get -o` that failed while it wrote destroyed the existing file](commands-failed-get-destroyed-a-file.md)
@@ -112,14 +116,17 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run` let go of an input that its output linked to](commands-inputs-went-before-outputs-were-saved.md)
 - [A signal while `plasmid put` cleaned up left its dataset saved, with no name printed](commands-interrupted-put-stayed.md)
 - [A signal just after `plasmid run` had given the names freed the outputs](commands-late-signal-freed-named-outputs.md)
+- [`plasmid run` saved nothing if one output linked to an input whose room another needed](commands-linked-input-was-evicted.md)
 - [After `kill -9` of `plasmid run`, a process that could not be killed left the others running](commands-one-unkillable-process-spared-the-rest.md)
 - [Another user's link in `/tmp` made `plasmid get -o` replace any file of the caller's](commands-output-planted-by-another-user.md)
+- [A failed `plasmid run` freed its outputs one by one, and each waited for a node that was down](commands-outputs-were-freed-one-by-one.md)
 - [`plasmid put -` took a pause in a non-blocking input for its end](commands-put-cut-its-input-short.md)
 - [`plasmid put -` left its spool behind under a relative `$TMPDIR`](commands-relative-spool-stayed.md)
 - [A file that `plasmid get -o` replaced could be read by more users than the old one](commands-replaced-file-was-opened-to-others.md)
 - [A restart of the node between two outputs of `plasmid run` left the first saved](commands-restart-between-outputs.md)
 - [`plasmid run` saved an output that a descendant of the command was still writing](commands-run-saved-an-unfinished-output.md)
 - [A signal while `plasmid run` saved its outputs left some of them saved and unnamed](commands-signal-left-some-outputs.md)
+- [A signal just before a later output failed left the earlier outputs of `plasmid run` saved](commands-signal-with-a-failure-left-outputs.md)
 - [Ctrl-C and `kill -9` of its group missed a command of `plasmid run` that had a group of its own](commands-signals-missed-other-groups.md)
 - [`plasmid put -` raised `StoreFull` just after a large dataset had been freed](commands-stream-was-refused-after-a-free.md)
 - [`plasmid run` refused too many `--copies` only after its command had run](commands-too-many-copies-were-refused-late.md)
@@ -128,6 +135,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A Snakemake rule with more than 336 inputs failed with "Too many open files"](snakemake-gather-ran-out-of-descriptors.md)
 - [A workflow failed with `StoreFull` if the inputs of jobs that were selected together did not fit together](snakemake-jobs-of-one-round.md)
 - [A Snakemake job could read two versions of an input that changed while it ran](snakemake-link-moves-under-a-running-job.md)
+- [A workflow failed with `StoreFull` if a job of the same round had the previous job's input](snakemake-link-of-an-unserved-job-kept-its-room.md)
 - [The Snakemake plugin did not find a dataset that a checkpoint had put](snakemake-missed-a-new-name.md)
 - [The package allowed versions of Snakemake with which the plugin fails](snakemake-old-versions-were-allowed.md)
 - [The Snakemake plugin kept every input in the store until the workflow ended](snakemake-pinned-every-input.md)
