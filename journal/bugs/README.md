@@ -99,6 +99,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A path gave old or torn bytes for good, because a change had left the file's times as they were](datasets-times-missed-a-change.md)
 - [A master copy in tmpfs was read at each open, although a node had it](datasets-tmpfs-master-is-read-again.md)
 - [A change that was undone during a load was kept as the file's contents](datasets-undone-change-was-kept.md)
+- [A tree with a link to a very deep file "kept changing"](datasets-very-deep-link-kept-changing.md)
 - [`plasmid status` and the metrics left out calls on datasets](datasets-waits-were-not-shown.md)
 - [A member of one node's `--group` could hide changes from the users of another node](datasets-watch-shared-between-groups.md)
 - [A write lease on a master copy failed an open](datasets-write-lease-failed-an-open.md)

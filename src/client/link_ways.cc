@@ -25,6 +25,20 @@ bool identify(int directory, const char* path, struct statx& status) {
                &status) == 0;
 }
 
+// Links can lead deeper than the longest path that one system call takes.
+bool identify_at_any_depth(const std::string& path, struct statx& status) {
+  os::Fd from;
+  std::size_t start = 0;
+  while (path.size() - start >= PATH_MAX) {
+    const std::size_t end = path.rfind('/', start + PATH_MAX - 1);
+    const std::string part = path.substr(start, end - start);
+    from = os::Fd(openat(from.get(), part.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (!from) return false;
+    start = end + 1;
+  }
+  return identify(from ? from.get() : AT_FDCWD, path.c_str() + start, status);
+}
+
 // The text of such a link need not be the way to its target.
 bool is_in_proc(const os::Fd& link) {
   struct statfs about{};
@@ -93,8 +107,7 @@ Result<bool> LinkWays::are_in_place(const SourceStep& step) const {
     for (const auto& [path, identity] : directories_) {
       if (auto stepped = step(0); !stepped) return fail(stepped.error());
       struct statx status{};
-      if (!identify(AT_FDCWD, path.c_str(), status) || identity_of(status) != identity)
-        return false;
+      if (!identify_at_any_depth(path, status) || identity_of(status) != identity) return false;
     }
   }
   return true;

@@ -117,6 +117,18 @@ def test_links_may_lead_up_and_through_others_and_through_proc(here, master):
         assert read_dataset(here, links) == expected
 
 
+def test_links_may_lead_deeper_than_one_path_can_name(here, scratch):
+    way, last = "/".join(["n" * 200] * 15), "."
+    for hop in ("first", "second", "third"):
+        (scratch / last / way).mkdir(parents=True)
+        (scratch / hop).symlink_to(f"{last}/{way}")
+        last = hop
+    (scratch / last / "genome").write_bytes(b"GATTACA")
+    (links := scratch / "links").mkdir()
+    (links / "genome").symlink_to(f"../{last}/genome")
+    assert read_dataset(here, links) == {"genome": b"GATTACA"}
+
+
 def test_files_that_come_and_go_beside_a_master_copy_fail_no_open(here, master, background):
     index = write_tree(master / "index", {"a": b"1"})
     opened = background(read_dataset, here, index)
