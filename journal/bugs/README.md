@@ -47,6 +47,7 @@ with which an independent review first showed the bug. The README's [known issue
 ## Datasets
 - [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
 - [Links through a busy directory that changed places made a dataset of two versions](datasets-busy-directory-mixed-versions.md)
+- [A node whose room was only in use by short jobs got no primary of a dataset](datasets-busy-node-counted-as-full.md)
 - [A cancelled drain left both primaries of a dataset in one rack](datasets-cancelled-drain-gave-up-a-rack.md)
 - [A long drain held up repairs, and even after it was cancelled it held up the next drain](datasets-censuses-were-booked-for-good.md)
 - [A `chmod` of a directory above a master copy made an untouched file "keep changing"](datasets-chmod-above-failed-an-open.md)
@@ -64,9 +65,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
 - [Records of frees, and of other nodes' datasets, got a node killed for lack of memory](datasets-frees-and-keepers-exhausted-the-heap.md)
 - [Files under a writer that went back and forth were given as they had never been together](datasets-hashed-files-of-several-moments.md)
+- [A primary that could not be kept held up an open, and evicted other datasets](datasets-hopeless-primary-held-up-an-open.md)
 - [`datasets.put` raised `KeyboardInterrupt`, and left its dataset](datasets-interrupted-python-put-stayed.md)
 - [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
 - [The last copy of a dataset stayed cache for up to `2 T`, and was evicted](datasets-last-cached-copy-was-promoted-late.md)
+- [A dataset's last copy was evicted from a node that was drained, or at its quota](datasets-last-copy-stayed-evictable.md)
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
 - [A node that waited to remove an open dataset made its reader's opens fail](datasets-lease-failed-a-readers-open.md)
 - [Listing the datasets could get the asking node killed for lack of memory](datasets-listing-killed-its-node.md)
@@ -85,6 +88,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Primaries of datasets took the room that readers need, so gets raised `StoreFull` for good](datasets-primaries-took-the-readers-room.md)
 - [Stopping a node just after its drain failed opens of its datasets with `ObjectLost`](datasets-primary-moved-past-a-census.md)
 - [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
+- [After a holder's crash, a reader's cached datasets filled its store for good](datasets-promoted-copies-filled-a-reader.md)
 - [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)
 - [A free that no other node had heard succeeded if dials were refused for a moment](datasets-refused-free-succeeded-unheard.md)
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)

@@ -11,7 +11,7 @@ Status: fixed.
 
 **Fix.** A dataset's primary waits for the same headroom as an object's. Since it can never be spilled, all such primaries together also leave room for the largest spilled object, whatever the disk could still take.
 A node tells keepers whether its room is ample or tight, and a keeper chooses tight nodes last. An order says which room the node was chosen with, since many keepers choose at once.
-A cached copy is promoted regardless if no primary is left, because a loss is worse than an error.
+A cached copy was at first promoted regardless if no primary was left, which was [a bug of its own](datasets-promoted-copies-filled-a-reader.md).
 
 **Test.** `test_dataset_room.py`, and `DatasetDrains.LeaveABusyNodeAQuarterOfItsStoreWhileOthersHaveRoom`. `DatasetDrains.TakeThatQuarterIfNoNodeHasMore` guards the other side.
 
@@ -21,4 +21,6 @@ Fields of `DatasetStatus`, `KeepDataset` and `DeclineDataset` changed. A cached 
 **Wrong guesses.** We first kept back exactly the largest object's size. The gets still failed, since some of that room lay in holes that no dataset fitted.
 The sixteenth is a margin for such holes and no proof: beyond it, [the open bug about moves](datasets-large-primary-cannot-move.md) applies.
 
-**Review.** Another tester found that a node whose spill file was full still took orders. A cached copy was then promoted in the room for reading back. A new one waited for headroom that could not come, and an open on that node waited with it for `--full-timeout`. A node now declines if its full disk would leave no room to read back even with every view ended: `test_a_node_whose_disk_is_full_declines_a_primary_at_once`. A put of a dataset that is cached on such a node fails at once.
+**Review.** Another tester found that a node whose spill file was full still took orders. A cached copy was then promoted in the room for reading back. A new one waited for headroom that could not come, and an open on that node waited with it for `--full-timeout`. A node now declines if its full disk would leave no room to read back even with every view ended: `test_a_node_whose_disk_is_full_declines_a_primary_at_once`.
+That check had two faults. It took a primary with a view for room that would come back, so a promotion now counts all that is pinned as staying: `test_a_view_does_not_hide_that_the_disk_is_full`.
+And a node whose disk had failed once declined for good, [which an order now mends](datasets-busy-node-counted-as-full.md). While the disk is full or has failed, views can keep a cached copy from being promoted.

@@ -61,7 +61,7 @@ bool Dataset::can_be_spared_since(Serial serial) const {
 }
 
 std::optional<Extent> Dataset::movable_room() const {
-  return is_primary_ && is_at_rest() && !is_in_use() ? image_->movable_room() : std::nullopt;
+  return is_kept() && is_at_rest() && !is_in_use() ? image_->movable_room() : std::nullopt;
 }
 
 // Each image numbers its own checks. A peer that was fetching the old image turns to the new one,
@@ -77,8 +77,15 @@ void Dataset::advance_move() {
   }
 }
 
+// A primary needs more room than a cached copy does, and may never get it.
+bool Dataset::holds_up_a_reader() const {
+  return is_in(Image::Stage::kWaitingForRoom) && order_ && !waiters_.empty() &&
+         site_.beats() - waiters_.front().since >= kAskEvery;
+}
+
 void Dataset::review_custody() {
   if (key_.is_path()) return;
+  if (holds_up_a_reader()) resign(true);
   const bool is_final = is_whole() && !is_provisional();
   if (is_final) order_.reset();
   if (site_.is_draining() && !is_final && !is_in(Image::Stage::kInstalling)) resign(false);
@@ -123,7 +130,7 @@ void Dataset::answer_inquiries() {
 }
 
 void Dataset::account() {
-  if (image_) image_->set_kept(is_primary_);
+  if (image_) image_->set_kept(is_kept());
   Ledger::Entry entry;
   Ledger::Amounts& amounts = entry.amounts;
   amounts.whole = is_whole() ? 1 : 0;
@@ -132,7 +139,7 @@ void Dataset::account() {
     amounts.primaries = 1;
     amounts.quota_bytes = need_.quota;
     amounts.promised_bytes = amounts.bytes == 0 ? need_.room : 0;
-  } else if (is_whole() && !is_in_use()) {
+  } else if (is_whole() && !is_kept() && !is_in_use()) {
     amounts.evictable_bytes = amounts.bytes;
     entry.last_use = last_use_;
   }

@@ -73,6 +73,7 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
   }
   unanswered_since_.reset();
   refusals_ = 0;
+  if (advice.is_declined != 0) return true;
   count_ = static_cast<const Advice&>(advice);
   search_.step = advice.step;
   if (advice.step != Step::kFetch) {

@@ -83,6 +83,9 @@ class Dataset {
   bool is_whole() const { return image_ && image_->stage() == Image::Stage::kWhole; }
   bool is_damaged() const { return is_whole() && image_->is_damaged(); }
   bool is_primary() const { return is_primary_; }
+  // Whether it may not be evicted. A cached copy is *retained* while its keeper knows of no
+  // primary.
+  bool is_kept() const { return is_primary_ || (is_whole() && count_.has_no_primary != 0); }
   bool is_gone() const { return !image_ && !is_wanted() && put_ == Put::kNone; }
   bool is_in_use() const { return image_.use_count() > 1 || !waiters_.empty(); }
   bool is_awaited() const { return !waiters_.empty(); }
@@ -91,7 +94,7 @@ class Dataset {
   WaitReason wait_reason() const;
   std::uint64_t room_bytes() const { return image_ ? image_->room_bytes() : 0; }
 
-  // That of a primary which nobody is using, and which can be moved.
+  // That of a kept copy which nobody is using, and which can be moved.
   std::optional<Extent> movable_room() const;
   // Opens wait until the move is over.
   void begin_move(Reservation space) { image_->begin_move(std::move(space)); }
@@ -174,6 +177,7 @@ class Dataset {
   bool is_provisional() const { return order_ && order_->is_provisional; }
   bool is_leaving() const;
   bool can_vouch() const;
+  bool holds_up_a_reader() const;
   void resign(bool is_full);
   void advance_move();
   void review_custody();

@@ -117,7 +117,7 @@ void Datasets::on_keep(const Address& from, const wire::KeepDataset& keep) {
   if (keep.key.is_path() || answer_if_freed(from, keep.key)) return;
   if (site_.is_draining()) return site_.send(from, wire::DeclineDataset{keep.key});
   const Room room = room_for_primary(keep.key, keep.need);
-  if (room > std::min(keep.worst_room, Room::kBorrowed)) {
+  if (room > std::min(keep.worst_room, Room::kBusy)) {
     return site_.send(from, wire::DeclineDataset{keep.key, room});
   }
   dataset_for(keep.key).on_keep(from, keep);
@@ -248,12 +248,6 @@ std::optional<Error> Datasets::objection_to_put(const Use& use) const {
     return not_sent({ErrorCode::kNodeUnreachable, Cause::kDraining, site_.self()});
   }
   const Need need = need_of(use.shape);
-  if (room_for_primary(use.key, need) == Room::kBorrowed) {
-    return Error{ErrorCode::kStoreFull,
-                 fmt::format("no room to keep {} on {}: its spilled objects could then not be read "
-                             "back; free datasets or objects",
-                             format_size(need.room), site_.self().to_string())};
-  }
   if (is_within_quota(need)) return {};
   return Error{ErrorCode::kStoreFull,
                fmt::format("no room for {} on {}: datasets keep {} there, of a --quota of {}; free "
@@ -301,7 +295,7 @@ void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
   const Key key = use->second.key;
   Dataset* dataset = find_dataset(key);
   if (dataset != nullptr && use->second.image) {
-    site_.core().admission().on_shared_use_ended(!dataset->is_primary(), use->second.let_in_at);
+    site_.core().admission().on_shared_use_ended(!dataset->is_kept(), use->second.let_in_at);
   }
   turns_.erase(use->first);
   uses_.erase(use);
@@ -343,31 +337,6 @@ std::vector<Layer::Wait> Datasets::waits() const {
     waits.push_back({id.first, "open_dataset", uses_.at(id).asked_at, {WaitReason::Kind::kRoom}});
   }
   return waits;
-}
-
-// A primary counts from the moment that it is accepted, so that several cannot pass at once.
-bool Datasets::is_within_quota(const Need& need) const {
-  const std::uint64_t quota = site_.settings().quota_bytes;
-  return quota == 0 || need.quota <= quota - std::min(quota, ledger_.totals().quota_bytes);
-}
-
-Room Datasets::room_for_primary(const Key& key, const Need& need) const {
-  const auto found = datasets_.find(key);
-  const Dataset* dataset = found == datasets_.end() ? nullptr : &found->second;
-  if (dataset != nullptr && dataset->is_primary()) return Room::kAmple;
-  const std::uint64_t capacity = site_.core().store().capacity();
-  if (!is_within_quota(need) || need.room > capacity) return Room::kNone;
-  const bool is_here = dataset != nullptr && dataset->room_bytes() > 0;
-  const Ledger::Amounts& totals = ledger_.totals();
-  const std::uint64_t wanted = need.room + totals.promised_bytes;
-  if (images_.lacking_to_keep(wanted) > 0 ||
-      site_.core().admission().disk_denies_headroom(images_.kept_bytes(), wanted)) {
-    return is_here ? Room::kBorrowed : Room::kNone;
-  }
-  const std::uint64_t available = site_.core().admission().obtainable_by_spilling() +
-                                  images_.returning_bytes() + totals.evictable_bytes;
-  if (wanted + site_.core().admission().readers_share() <= available) return Room::kAmple;
-  return is_here || wanted <= available ? Room::kTight : Room::kNone;
 }
 
 bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least) {

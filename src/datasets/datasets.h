@@ -57,8 +57,11 @@ class Datasets final : public Layer, private Reclaimer {
   bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
   bool make_way() override { return relocator_.ask_for_move(); }
   void evict();
+
+  // These are in room.cc.
   bool is_within_quota(const Need& need) const;
   Room room_for_primary(const Key& key, const Need& need) const;
+  bool is_worth_waiting_for(const Need& need) const;
 
   Dataset& dataset_for(const Key& key);
   Dataset* find_dataset(const Key& key);

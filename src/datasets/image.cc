@@ -34,10 +34,10 @@ Allocated Image::try_allocate() {
   Store& store = images_.store();
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
   const Admission& admission = images_.site_.core().admission();
+  // Only a free can help. A lack of more than the whole store makes Admission evict nothing.
+  if (is_kept_ && !images_.can_keep(needed)) return short_of_bytes(store.capacity() + 1);
   const std::uint64_t wanted = is_kept_ ? admission.with_headroom(needed, 0) : needed;
   if (wanted > store.obtainable()) return short_of_bytes(wanted - store.obtainable());
-  const std::uint64_t lacking = is_kept_ ? images_.lacking_to_keep(needed) : 0;
-  if (lacking > 0) return short_of_bytes(lacking);
   if (!has_mappings_for_room()) return short_of_bytes(1);
   const auto use = key_.is_path() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
   if (!store.make_entries(1, use, kHeapBytes)) return short_of_heap();
@@ -264,12 +264,11 @@ std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_k
           }};
 }
 
-std::uint64_t Images::lacking_to_keep(std::uint64_t bytes) const {
+bool Images::can_keep(std::uint64_t bytes) const {
   const std::uint64_t largest = site_.core().admission().largest_spilled();
   const std::uint64_t kept = kept_bytes_ + bytes;
   const std::uint64_t for_slivers = std::min({kept, largest, store().capacity() / kSliverShare});
-  const std::uint64_t wanted = kept + for_slivers + largest;
-  return largest == 0 ? 0 : wanted - std::min(wanted, store().capacity());
+  return largest == 0 || kept + for_slivers + largest <= store().capacity();
 }
 
 bool Images::flush() {

@@ -106,7 +106,8 @@ class Image final : private AllocationRequest {
   void withdraw();
   // Only for the store's accounts: an image is pinned for as long as it lasts.
   void set_primary(bool is_primary);
-  // Whether its room is a primary's, whole or not. Such room can be neither evicted nor spilled.
+  // Whether its room is a primary's, whole or not, or a last copy's. Such room can be neither
+  // evicted nor spilled.
   void set_kept(bool is_kept);
 
   // Empty unless a move can begin now.
@@ -177,9 +178,8 @@ class Images {
   bool is_removing() const { return !retired_.empty() || !unremoved_.empty(); }
   // The room that will soon be the store's again.
   std::uint64_t returning_bytes() const { return returning_bytes_; }
-  // By how much the largest spilled object would be too large to read back, if so many more bytes
-  // were kept.
-  std::uint64_t lacking_to_keep(std::uint64_t bytes) const;
+  // Whether the largest spilled object could still be read back if so many more bytes were kept.
+  bool can_keep(std::uint64_t bytes) const;
   std::uint64_t kept_bytes() const { return kept_bytes_; }
 
  private:

@@ -241,6 +241,7 @@ void Keeper::advance() {
 
 Advice Keeper::advise(const Address& asker, const Member& member) {
   Advice advice{.key = key_, .primaries = primaries_, .stuck = stuck_};
+  advice.has_no_primary = !key_.is_path() && !has_whole_primary_ ? 1 : 0;
   if (!wants_source(member.status)) return advice;
   for (const Address& node : sources_) {
     const Status& source = members_.at(node).status;

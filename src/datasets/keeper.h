@@ -102,7 +102,6 @@ class Keeper {
   bool counts(const Address& node, const Member& member) const;
   bool has_waited_for_room(const Member& member) const;
   Room room_of(const Address& node, const Member& member) const;
-  bool has_whole_primary() const;
   void send_order(const Address& node, bool is_provisional);
   void count_primaries();
   void make_final();
@@ -132,6 +131,7 @@ class Keeper {
   Beats poll_successors_at_;
 
   std::uint32_t primaries_ = 0;
+  bool has_whole_primary_ = false;  // Whether it counts or not.
   bool is_changing_primaries_ = false;
   std::map<Address, Order> orders_;
   std::optional<Beats> short_since_;

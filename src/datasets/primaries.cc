@@ -55,20 +55,12 @@ Room Keeper::room_of(const Address& node, const Member& member) const {
   return std::max(member.status.room, order == orders_.end() ? Room::kAmple : order->second.room);
 }
 
-bool Keeper::has_whole_primary() const {
-  return std::ranges::any_of(std::views::values(members_), [](const Member& member) {
-    return member.is_whole() && member.status.role != Role::kCache;
-  });
-}
-
 // Other keepers may have filled the node since it answered, so an order takes no worse room than
-// the node was chosen with. A cached copy that may be the last is promoted whatever its room.
+// the node was chosen with.
 void Keeper::send_order(const Address& node, bool is_provisional) {
   wire::KeepDataset order{key_, need_, static_cast<std::uint8_t>(is_provisional)};
   if (const auto member = members_.find(node); member != members_.end()) {
-    order.worst_room = member->second.is_whole() && !has_whole_primary()
-                           ? Room::kBorrowed
-                           : std::min(room_of(node, member->second), Room::kTight);
+    order.worst_room = room_of(node, member->second);
   }
   site_.send(node, order);
 }
@@ -79,7 +71,8 @@ void Keeper::on_decline(const Address& from, Room room) {
   retry_at_ = 0;
   order->second.room = room;
   order->second.given.reset();
-  if (room == Room::kTight) return;  // It is asked again if no node has more.
+  if (room == Room::kTight || room == Room::kBusy)
+    return;  // It is asked again if no node has more.
   order->second.declined =
       room == Room::kAmple ? ErrorCode::kNodeUnreachable : ErrorCode::kStoreFull;
   order->second.is_passed_over = true;
@@ -93,9 +86,11 @@ void Keeper::count_primaries() {
   std::vector<Address> sound;
   bool is_count_asked = false;
   bool has_surplus = false;
+  has_whole_primary_ = false;
   for (const auto& [node, member] : members_) {
     const Status& status = member.status;
     is_count_asked = is_count_asked || status.asks == Status::Asks::kCount;
+    if (member.is_whole() && status.role != Role::kCache) has_whole_primary_ = true;
     if (!counts(node, member)) {
       has_surplus = has_surplus || status.is_leaving != 0 || is_to_be_primary(node, member);
     } else if (has_waited_for_room(member)) {
@@ -147,11 +142,11 @@ bool Keeper::has_census_for_repair() {
   return may_begin && has_census();
 }
 
-// Nodes that have missed an order come last, and before them those whose room is tight. Among the
-// rest, cached copies come first, since promoting one moves nothing.
+// Busy nodes come last, whatever their racks. Before them come those that have missed an order,
+// and before those the ones whose room is tight. Among the rest, cached copies come first, since
+// promoting one moves nothing.
 std::vector<Address> Keeper::find_candidates() const {
   using Preference = std::tuple<std::size_t, Room, bool>;
-  const bool is_only_cached = !has_whole_primary();
   std::vector<std::pair<Preference, Rank>> preferences;
   std::set<wire::Rack> used;
   const auto times_ordered = [&](const Address& node) -> std::size_t {
@@ -162,9 +157,8 @@ std::vector<Address> Keeper::find_candidates() const {
   for (const auto& [node, member] : members_) {
     const Status& status = member.status;
     if (counts(node, member) && !has_waited_for_room(member)) used.insert(status.rack);
-    Room room = room_of(node, member);
-    if (is_only_cached && member.is_whole() && room < Room::kNone) room = Room::kAmple;
-    if (!is_to_be_primary(node, member) && status.is_draining == 0 && room <= Room::kTight &&
+    const Room room = room_of(node, member);
+    if (!is_to_be_primary(node, member) && status.is_draining == 0 && room <= Room::kBusy &&
         site_.is_member(node) && times_ordered(node) < kMostOrdersForNode) {
       preferences.emplace_back(Preference{times_ordered(node), room, !member.is_whole()},
                                rank_of(key_, node));
@@ -172,9 +166,13 @@ std::vector<Address> Keeper::find_candidates() const {
   }
   std::ranges::sort(preferences);
   std::vector<Address> able;
-  able.reserve(preferences.size());
-  for (const auto& [preference, rank] : preferences) able.push_back(rank.second);
-  put_new_racks_first(able, std::move(used));
+  std::vector<Address> busy;
+  for (const auto& [preference, rank] : preferences) {
+    (std::get<Room>(preference) == Room::kBusy ? busy : able).push_back(rank.second);
+  }
+  put_new_racks_first(able, used);
+  put_new_racks_first(busy, std::move(used));
+  able.insert(able.end(), busy.begin(), busy.end());
   return able;
 }
 

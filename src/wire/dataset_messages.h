@@ -18,8 +18,7 @@ namespace plasmid::wire {
 enum class DatasetRoom : std::uint8_t {
   kAmple,
   kTight,  // Readers would be left less than their share of the store.
-  // It has a cached copy. If that stayed for good, a spilled object could not be read back.
-  kBorrowed,
+  kBusy,   // The room is in use, by jobs or views that may end. An order waits for it.
   kNone,
 };
 
@@ -108,7 +107,8 @@ struct DatasetAdvice {
   ErrorCode stuck{};  // If there are too few and no member can take another, why not.
   std::uint8_t is_declined =
       0;  // The node has no heap to be the keeper. The rest then says nothing.
-  std::uint8_t unused = 0;
+  std::uint8_t has_no_primary =
+      0;  // Not even on a draining node, so a cached copy may be the last.
 
   bool operator==(const DatasetAdvice&) const = default;
 };

@@ -1,6 +1,7 @@
 """A dataset's primary is never evicted or spilled, so it leaves room for readers."""
 
 import contextlib
+import resource
 
 import pytest
 
@@ -55,14 +56,22 @@ def test_a_put_of_a_cached_dataset_leaves_room_to_read_back(here, there, scratch
     assert_readable(here, saved)
 
 
-def test_a_last_copy_is_promoted_whatever_room_it_takes(start_cluster, scratch):
-    cluster = start_cluster(2, store="32MiB", timeout=4, spill_dir=scratch, spill_limit="128MiB")
+def test_a_last_copy_stays_whatever_room_it_takes_until_it_can_move(start_cluster, scratch):
+    options = {"spill_dir": scratch, "spill_limit": "128MiB", "full_timeout": 1}
+    cluster = start_cluster(2, store="32MiB", timeout=4, **options)
     here = cluster.connect(0)
-    for _ in range(2):
-        here.put(bytes(20 * MIB))
-    read_dataset(here, put_output(cluster.connect(1), scratch, 14 * MIB))
+    saved = [here.put(bytes(20 * MIB)) for _ in range(2)]
+    name = put_output(cluster.connect(1), scratch, 14 * MIB)
+    read_dataset(here, name)
     cluster.nodes[1].kill()
-    wait_until(lambda: here.stats()["dataset_primaries"] == 1, "the copy is a primary")
+    wait_until(lambda: here.stats()["store_evictable_bytes"] == 0, "the copy cannot be evicted")
+    with pytest.raises(plasmid.StoreFull):
+        here.get(saved[0])
+    cluster.nodes[1].restart()
+    wait_until(lambda: here.stats()["store_evictable_bytes"] > 0, "the copy is cache again")
+    assert cluster.connect(1).stats()["dataset_primaries"] == 1
+    assert_readable(here, saved)
+    assert read_dataset(here, name) == {"calls": bytes(14 * MIB)}
 
 
 @pytest.mark.parametrize("is_cached", [False, True])
@@ -79,3 +88,57 @@ def test_a_node_whose_disk_is_full_declines_a_primary_at_once(start_cluster, scr
         there.drain(patience=2)
     datasets.open(here, name, timeout=PATIENCE_SECONDS).close()
     assert_readable(here, saved)
+
+
+def test_a_view_does_not_hide_that_the_disk_is_full(start_cluster, scratch):
+    cluster = start_cluster(2, store="64MiB", timeout=20, spill_dir=scratch, spill_limit="64MiB")
+    here, there = cluster.connect(0), cluster.connect(1)
+    name = put_output(there, scratch, 6 * MIB)
+    saved = [here.put(bytes(12 * MIB)) for _ in range(9)]
+    read_dataset(here, name)
+    with here.get(saved[-1]), pytest.raises(plasmid.Timeout):
+        there.drain(patience=2)
+    assert_readable(here, saved)
+
+
+def test_a_node_takes_a_primary_once_its_disk_works_again(start_cluster, scratch):
+    options = {"spill_dir": scratch, "spill_limit": "512MiB", "full_timeout": 3}
+    cluster = start_cluster(2, store="64MiB", timeout=20, **options)
+    here, there, pid = cluster.connect(0), cluster.connect(1), cluster.nodes[0].pid
+    saved = [here.put(bytes(12 * MIB)) for _ in range(7)]
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    with contextlib.suppress(plasmid.StoreFull):
+        while True:
+            saved.append(here.put(bytes(12 * MIB)))
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    output = write_tree(scratch / "output", {"calls": bytes(6 * MIB)})
+
+    def put() -> str | None:
+        with contextlib.suppress(plasmid.StoreFull):  # A busy disk may need over --full-timeout.
+            return datasets.put(there, output, copies=2)
+
+    wait_until(put, "the node takes a primary")
+    assert_readable(here, saved)
+
+
+def test_an_open_does_not_wait_with_a_primary_that_cannot_fit(start_cluster, scratch):
+    """Only the spilling that the order causes shows that the node may not keep the dataset."""
+    options = {"spill_dir": scratch, "spill_limit": "128MiB"}
+    cluster = start_cluster(2, store="64MiB", timeout=20, full_timeout=600, **options)
+    here, there = cluster.connect(0), cluster.connect(1)
+    name = put_output(there, scratch, 30 * MIB)
+    saved = here.put(bytes(36 * MIB))
+    with pytest.raises(plasmid.Timeout):
+        there.drain(patience=2)
+    datasets.open(here, name, timeout=PATIENCE_SECONDS).close()
+    assert_readable(here, [saved])
+
+
+def test_a_put_that_cannot_be_kept_evicts_no_dataset(here, scratch):
+    for _ in range(2):
+        here.put(bytes(20 * MIB))
+    read_dataset(here, write_tree(scratch / "reference", {"genome": bytes(4 * MIB)}))
+    with pytest.raises(plasmid.StoreFull):
+        put_output(here, scratch, 14 * MIB)
+    assert here.stats()["datasets"] == 1

@@ -128,6 +128,32 @@ TEST(DatasetWaits, JobsThatOverlapOnOneDatasetDoNotStarveAnother) {
   }
 }
 
+TEST(DatasetWaits, JobsThatOverlapKeepNoPrimaryFromTheirNode) {
+  for (const bool is_drain : {false, true}) {
+    Cluster cluster(2);
+    OverlappingJobs jobs(cluster, 3 * Cluster::kBeat);
+    const wire::Tag put = cluster[1].load(key_of(is_drain ? 1 : 2), 640 * kKiB);
+    cluster.settle();
+    if (is_drain) cluster[1].set_draining(true);
+    jobs.run_until(Cluster::kFullTimeout, [&] {
+      return is_drain ? cluster[1].poll_drain() : cluster[1].outcome(put).has_value();
+    });
+    EXPECT_EQ(cluster[1].outcome(put), kSuccess);
+    EXPECT_EQ(cluster[0].usage().primaries, 1);
+  }
+}
+
+TEST(DatasetWaits, APrimaryThatALongJobKeepsOutFailsNoSmallerOne) {
+  Cluster cluster(3);
+  ASSERT_EQ(cluster.put(2, key_of(1), 700 * kKiB), kSuccess);
+  cluster[0].load(kPath, OverlappingJobs::kBytes);
+  const wire::Tag large = cluster[1].load(key_of(2, 1), 800 * kKiB);
+  cluster.pass(kTimeout);
+  EXPECT_EQ(cluster.put(2, key_of(2, 2), 280 * kKiB), kSuccess);
+  EXPECT_EQ(cluster.finish(1, large, 2 * Cluster::kFullTimeout), ErrorCode::kStoreFull);
+  EXPECT_EQ(cluster[0].usage().primaries, 1);
+}
+
 TEST(DatasetWaits, JobsOfUnevenLengthsDoNotStarveAnother) {
   for (unsigned seed = 1; seed <= 60; ++seed) {
     Cluster cluster(1);
