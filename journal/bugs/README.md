@@ -367,6 +367,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child with its parent's pid took the connection for its own](client-child-with-its-parents-pid.md)
 - [A scope that was left while its node was paused freed nothing](client-clogged-connection-dropped-a-scopes-free.md)
 - [A detached put that had failed left its objects if the connection was closed at once](client-close-cuts-off-a-failed-puts-free.md)
+- [`close()` in a signal handler could wait for ever during detached `asyncio` puts](client-close-in-a-handler-hung.md)
 - [`close()` during another thread's detached put left its objects for good](client-close-left-a-running-detached-put.md)
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
 - [Collecting the error of a `put_value` could end in SIGSEGV](client-collected-put-value-crashed.md)

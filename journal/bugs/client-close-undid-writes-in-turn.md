@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `test_close_undoes_all_detached_writes_together`.
 
-**Cost.** A thread for each write that is being undone.
+**Cost.** A thread for each write that is being undone. [Since then](client-close-in-a-handler-hung.md), `close()` needs none.
 
 **Review.** An independent review closed 40 stores at random moments of 300 detached writes each, some cancelled, and from two threads at once. Nothing was left or hung.

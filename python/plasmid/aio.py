@@ -82,7 +82,7 @@ class _Waiting:
         # Apart, so that a quick call need not wait while large objects are copied.
         self.writers, self.askers = Pool("plasmid-write"), Pool("plasmid-ask")
         self.runners = Pool("plasmid-run")  # The program's own calls, which may take any time.
-        # close() may be waiting for these, so they queue behind nothing.
+        # A cancelled write may be waiting for these, so they queue behind nothing.
         self._cleaners = Pool("plasmid-undo", in_turns=False)
         self._resumer = Resumer(self.writers)
         self._store = store

@@ -7,6 +7,7 @@ import contextvars
 import functools
 import itertools
 import select
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -14,12 +15,13 @@ from typing import Any
 
 from plasmid import _native, threads
 from plasmid.errors import Error, NodeUnreachable, SystemFailure
-from plasmid.store import Store
+from plasmid.store import Store, Undoing
 
 _THREADS = 8
 _MOST_THREADS = 4096
 _MOST_PAUSED = 65_536  # The node keeps only so many of one worker's requests.
 _WATCH_SECONDS = 0.05
+_SECONDS_BETWEEN_LOOKS = 0.001
 _PATIENCE_SECONDS = 0.02  # A put waits this long for the node before it gives up its thread.
 
 Waiter = asyncio.Future[Error | None]
@@ -30,6 +32,10 @@ def wake(waiter: Waiter, error: Error | None = None) -> None:
     """From any thread."""
     with contextlib.suppress(RuntimeError):  # Its loop is closed.
         waiter.get_loop().call_soon_threadsafe(lambda: waiter.done() or waiter.set_result(error))
+
+
+def _closed() -> Error:
+    return NodeUnreachable("the connection was closed during the call")
 
 
 class Listener:
@@ -76,7 +82,9 @@ class Pool:
     def __init__(self, name: str, *, in_turns: bool = True) -> None:
         self.is_daemon = False
         self._name = name
-        self._changed = threading.Condition()
+        # Entered by itself: a signal handler that raises in Condition.__enter__ leaves it locked.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._queued: collections.deque[_Work] = collections.deque()
         self._running: dict[int, _native.Ticket | None] = {}  # For each busy thread.
         self._threads = 0
@@ -87,7 +95,7 @@ class Pool:
     ) -> None:
         """Raises SystemFailure if there is no thread, and none can be started."""
         threads.check_can_run()  # The exit may have ended a thread that held the lock.
-        with self._changed:
+        with self._lock:
             self._add_threads(len(self._queued) + 1)
             (self._queued.appendleft if first else self._queued.append)((call, ticket))
             self._changed.notify()
@@ -97,7 +105,7 @@ class Pool:
 
         Time in Python code does not count: more threads would only pickle more values at once.
         """
-        with self._changed:
+        with self._lock:
             tickets = filter(None, self._running.values())
             waiting = sum(ticket.seconds_blocked() > 0.8 * _WATCH_SECONDS for ticket in tickets)
             self._most = min(_THREADS + 3 * waiting, _MOST_THREADS)
@@ -125,7 +133,7 @@ class Pool:
             pass
 
     def _run_next(self) -> bool:
-        with self._changed:
+        with self._lock:
             has_work = self._changed.wait_for(lambda: self._queued, _WATCH_SECONDS)
             is_replaced = threading.current_thread().daemon != self.is_daemon and self._add_thread()
             if is_replaced or not has_work or self._threads > self._most:
@@ -134,7 +142,7 @@ class Pool:
                 return False
             call, self._running[threading.get_ident()] = self._queued.popleft()
         call()
-        with self._changed:
+        with self._lock:
             del self._running[threading.get_ident()]
         return True
 
@@ -200,16 +208,25 @@ class Job:
         self._asked_at = time.monotonic()
         self._lock = threading.RLock()
         self._is_prompt = False
-        self._is_claimed = False  # Taken, or given up.
+        self._claims: dict[None, Callable[..., Any]] = {}  # See _claim().
+        self._caller: int | None = None  # The thread that is in the store's call.
+        self._is_cut_off = False  # By close(). It makes no further call.
         self._made: Any = None
         self._error: BaseException | None = None
-        self._is_clean = threading.Event()
-        self._lasting: set[Callable[[], threading.Event]] = set()
+        self._store: Store | None = None  # If that must undo it before it closes.
 
     def undo_before_close(self, store: Store) -> None:
         """For a call whose objects would outlast the connection, and so the means to free them."""
-        self._lasting = store._before_close
-        self._lasting.add(self._give_up_for_close)
+        self._store = store
+        store._before_close.add(self._cut_off)
+
+    def _claim(self, claimant: Callable[..., Any]) -> bool:
+        """Whether that method is the first to decide on the result. It is one atomic step."""
+        return self._claims.setdefault(None, claimant) is claimant
+
+    @property
+    def _is_claimed(self) -> bool:
+        return bool(self._claims)
 
     @property
     def watches_node(self) -> bool:
@@ -241,9 +258,14 @@ class Job:
 
     def _attempt(self, call: Callable[[], Any]) -> None:
         try:
+            self._caller = threading.get_ident()
+            if self._is_cut_off:
+                raise _closed()
             self._made = self._context.run(self.ticket.run, call)
         except BaseException as error:
             self._made, self._error = getattr(error, "results", None), error
+        finally:
+            self._caller = None
         del call
 
     def _end(self) -> None:
@@ -255,10 +277,8 @@ class Job:
 
     def take(self) -> Any:
         """Returns or raises what the call did. It must have ended."""
-        with self._lock:
-            if self._is_claimed:
-                raise NodeUnreachable("the connection was closed during the call")
-            self._is_claimed = True
+        if not self._claim(Job.take):
+            raise _closed()
         try:
             if self._error:
                 raise self._error
@@ -277,9 +297,8 @@ class Job:
     def give_up(self) -> None:
         """Stops the call and undoes it, in the background. It does nothing after take()."""
         with self._lock:
-            if self._is_claimed:
+            if self._is_claimed or not self._claim(Job.give_up):
                 return
-            self._is_claimed = True
             had_ended, never_ran, self._call = self.has_ended, self._call is not None, None
             self.has_ended = had_ended or never_ran
         self.ticket.cancel()
@@ -292,13 +311,24 @@ class Job:
             except SystemFailure:
                 self._clean_up()
 
-    def _give_up_for_close(self) -> threading.Event:
-        if _native.this_process() == self._process:
-            self.give_up()
-        else:  # The parent's call is not a forked child's to undo.
-            self._is_clean = threading.Event()
-            self._is_clean.set()
-        return self._is_clean
+    def _cut_off(self) -> Undoing:
+        """For close(), which may be a signal handler's and have interrupted any other method.
+
+        So this and wait() take no lock, and leave nothing to another thread.
+        """
+        self._claim(Job._cut_off)
+        self._is_cut_off = True
+        self.ticket.cancel()
+        return self
+
+    def wait(self) -> None:
+        """After _cut_off(): starts to free what the job has made. The store's close finishes it."""
+        while self._caller not in (None, threading.get_ident()) and not sys.is_finalizing():
+            time.sleep(_SECONDS_BETWEEN_LOOKS)
+        made = self._made
+        if self._store and self._claims[None] is not Job.take:
+            results = made if isinstance(made, list) else [made]
+            self._store._start_free([each for each in results if isinstance(each, _native.Ref)])
 
     def _clean_up(self) -> None:
         try:
@@ -310,8 +340,8 @@ class Job:
 
     def _forget(self) -> None:
         self._made = self._error = None
-        self._lasting.discard(self._give_up_for_close)
-        self._is_clean.set()
+        if self._store:
+            self._store._before_close.discard(self._cut_off)
 
 
 class Resumer:

@@ -2,11 +2,18 @@
 
 import threading
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, Protocol
 
 from plasmid import _native, values
 from plasmid._native import Ref
 from plasmid.errors import InvalidArgument
+
+
+class Undoing(Protocol):
+    """A call that close() has stopped, and whose objects would outlast the connection."""
+
+    def wait(self) -> object:
+        """Returns once the connection can be closed without leaving any of them."""
 
 
 class Store(_native.Store):
@@ -18,8 +25,7 @@ class Store(_native.Store):
             str(socket_path).encode()
         except UnicodeEncodeError:
             raise InvalidArgument(f"the socket's path is not UTF-8: {socket_path!r}") from None
-        # Each begins to undo a call, and gives an event that is set when that is done.
-        self._before_close: set[Callable[[], threading.Event]] = set()
+        self._before_close: set[Callable[[], Undoing]] = set()
         # One for each process, since a forked child's copy may be held for ever.
         self._closing: dict[int, threading.RLock] = {}
         super().__init__(socket_path, timeout)

@@ -17,11 +17,32 @@ constexpr std::size_t kMostBatchesAsked = 4;
 
 }  // namespace
 
+void Session::add_unclaimed(const void* put, std::span<const Ref> refs) {
+  if (is_inherited()) return;
+  const std::lock_guard lock(mutex_);
+  for (const Ref& ref : refs) unclaimed_[put].push_back(ref.id.number);
+}
+
+Result<> Session::take_unclaimed(const void* put) {
+  if (is_inherited()) return check_usable();
+  const std::lock_guard lock(mutex_);
+  unclaimed_.erase(put);
+  if (is_closing_) return fail(closed_error());
+  return {};
+}
+
+std::vector<std::uint64_t> Session::unclaimed_of(const void* put) const {
+  if (is_inherited()) return {};
+  const std::lock_guard lock(mutex_);
+  const auto found = unclaimed_.find(put);
+  return found != unclaimed_.end() ? found->second : std::vector<std::uint64_t>();
+}
+
+// The free comes first, so that a close() in between knows of the objects one way or the other.
 Unclaimed::~Unclaimed() {
   if (!has_any_) return;
-  if (const auto numbers = session_.take_unclaimed(this)) {
-    start_free(session_, session_.resident(), *numbers);
-  }
+  start_free(session_, session_.resident(), session_.unclaimed_of(this));
+  std::ignore = session_.take_unclaimed(this);
 }
 
 void Unclaimed::add(std::span<const Ref> refs) {

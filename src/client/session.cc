@@ -142,21 +142,6 @@ bool Session::free_if_only_here(OwnerId owner, std::span<const std::uint64_t> nu
   return true;
 }
 
-void Session::add_unclaimed(const void* put, std::span<const Ref> refs) {
-  if (is_inherited()) return;
-  const std::lock_guard lock(mutex_);
-  for (const Ref& ref : refs) unclaimed_[put].push_back(ref.id.number);
-}
-
-Result<std::vector<std::uint64_t>> Session::take_unclaimed(const void* put) {
-  if (is_inherited()) return fail(check_usable().error());
-  const std::lock_guard lock(mutex_);
-  std::vector<std::uint64_t> numbers = std::move(unclaimed_[put]);
-  unclaimed_.erase(put);
-  if (is_closing_) return fail(closed_error());
-  return numbers;
-}
-
 std::vector<Frees::Batch> Session::batches_of(OwnerId owner,
                                               std::span<const std::uint64_t> numbers) const {
   std::vector<Frees::Batch> batches;

@@ -71,7 +71,8 @@ class Session final : private os::ForkObserver {
 
   // For Unclaimed, whose address names the put. Taking fails once close() has taken them.
   void add_unclaimed(const void* put, std::span<const Ref> refs);
-  Result<std::vector<std::uint64_t>> take_unclaimed(const void* put);
+  std::vector<std::uint64_t> unclaimed_of(const void* put) const;
+  Result<> take_unclaimed(const void* put);
   std::vector<Frees::Batch> batches_of(OwnerId owner, std::span<const std::uint64_t> numbers) const;
 
   // Takes over a pin that the node has given, until end_view().

@@ -6,7 +6,7 @@ import threading
 import pytest
 
 import plasmid
-from support import frozen, run, wait_until, wait_until_empty, with_own_shm
+from support import PATIENCE_SECONDS, frozen, run, wait_until, wait_until_empty, with_own_shm
 
 
 @pytest.mark.parametrize("closer", ["thread", "signal"])
@@ -109,6 +109,42 @@ def test_a_close_waits_for_another_that_is_undoing_a_call(cluster):
     store._before_close.add(lambda: pytest.fail("it is too late to undo a call"))
     store.close()
     store._before_close.clear()
+
+
+@pytest.mark.parametrize("handler", ["store.close()", "sys.exit()"])
+def test_a_handler_can_end_a_detached_async_put_at_any_line(start_cluster, start_worker, handler):
+    """A trace function stands in for the signal."""
+    script = f"""
+        import asyncio, contextlib, itertools, linecache, plasmid.aio
+
+        def trace(frame, event, _):
+            global lines_left
+            if not frame.f_code.co_filename.endswith("plasmid/background.py"):
+                return None
+            # No signal is handled between the end of a `with` block and the release of its lock.
+            is_at_with = "with " in linecache.getline(frame.f_code.co_filename, frame.f_lineno)
+            if not is_at_with and (lines_left := lines_left - 1) == 0:
+                {handler}
+            return trace
+
+        async def put():
+            sys.settrace(trace)
+            try:
+                await plasmid.aio.AsyncStore(store).put(b"A", detached=True)
+            finally:
+                sys.settrace(None)
+
+        for line in itertools.count(1):
+            lines_left = line
+            ended = contextlib.suppress(plasmid.NodeUnreachable, SystemExit)
+            with plasmid.connect(sys.argv[1]) as store, ended:
+                asyncio.run(put())
+            if lines_left > 0:
+                break
+        print(line > 50)
+    """
+    worker = start_worker(script, start_cluster(1, timeout="10m").nodes[0].socket)
+    assert (worker.communicate(timeout=PATIENCE_SECONDS)[0], worker.returncode) == ("True\n", 0)
 
 
 def test_a_sweep_removes_a_directory_that_a_node_was_making():
