@@ -8,7 +8,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
-- [A killed worker's forked child keeps the views that the worker took after the fork](client-orphan-pins-its-parents-later-views.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
@@ -397,6 +396,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A finalizer that used a store during the exit could abort the process](client-late-finalizer-aborted-the-exit.md)
 - [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
+- [A killed worker's forked child kept the views that the worker took after the fork](client-orphan-pins-its-parents-later-views.md)
 - [A generator's scope freed its consumer's objects if a context manager had taken its first item](client-peeked-generator-freed-its-consumers-objects.md)
 - [A push or stream that was waited for in short steps never heard that its own node was silent](client-polling-missed-a-silent-node.md)
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)

@@ -11,7 +11,7 @@ Reproducer: `known_forked_childs_view_changes`, `dask_proxy_resolves_to_wrong_da
 
 **Test.** `tests/cluster/test_forks.py`, in which the parent releases, closes, is killed or runs another program, and the reader is a child or a grandchild.
 
-**Cost.** Availability: a child that keeps one inherited view keeps all of them pinned, and after its parent's death also the parent's later ones. Their room comes back up to 250 ms after the child's end. The parent has one descriptor for each such child. No change of protocol.
+**Cost.** Availability: a child that keeps one inherited view keeps all of them pinned, and after its parent's death also [a few of the parent's later ones](client-orphan-pins-its-parents-later-views.md). Their room comes back up to 250 ms after the child's end. The parent has one descriptor for each such child. No change of protocol.
 
 **Wrong guesses.** A pipe as the token: a daemon closes descriptors that it does not know, and goes on reading.
 

@@ -77,7 +77,7 @@ void Session::before_fork() {
       send();
     }
   }
-  memory_.before_fork();
+  memory_.before_fork(greeting_.welcome.self.owner);
 }
 
 // A child that kept the socket would hide from the node that its parent has run another program.

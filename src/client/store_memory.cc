@@ -215,12 +215,12 @@ bool StoreMemory::free_unpinned_pages(bool node_is_ending) {
   return false;
 }
 
-void StoreMemory::before_fork() {
+void StoreMemory::before_fork(OwnerId worker) {
   listing_drafts_.lock();
   viewing_.lock();
   views_.settle();
-  has_locked_loan_ =
-      !views_.is_inherited() && views_.has_views() && os::lock_only(file_.get(), pinned_pages());
+  has_locked_loan_ = !views_.is_inherited() && views_.has_views() &&
+                     os::lock_loan(file_.get(), static_cast<std::uint64_t>(worker), pinned_pages());
 }
 
 void StoreMemory::after_fork_in_parent() {

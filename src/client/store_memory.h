@@ -14,6 +14,7 @@
 #include "os/fd.h"
 #include "os/mapping.h"
 #include "os/store_file.h"
+#include "plasmid/ref.h"
 
 namespace plasmid {
 
@@ -81,7 +82,7 @@ class StoreMemory {
   bool free_unpinned_pages(bool node_is_ending);
 
   // As os::ForkObserver. A child keeps no descriptor, and the mapping only while it has views.
-  void before_fork();
+  void before_fork(OwnerId worker);
   void after_fork_in_parent();
   void after_fork_in_child();
 

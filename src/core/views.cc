@@ -7,6 +7,7 @@ namespace plasmid {
 namespace {
 
 constexpr std::size_t kLargestTableKept = 4096;
+constexpr std::size_t kMostReleasedAtOnce = 65536;
 constexpr std::uint64_t kMostGranules = (1 << 12) - 1;
 
 }  // namespace
@@ -85,6 +86,23 @@ bool Views::release(std::span<const std::uint64_t> offsets) {
   Table& table = tables_.back();
   if (table.empty() && booked_ == 0 && table.bucket_count() > kLargestTableKept) table = Table();
   return true;
+}
+
+bool Views::release_all_but(const std::function<bool(Extent)>& is_read) {
+  std::size_t left = kMostReleasedAtOnce;
+  for (Table& table : tables_) {
+    erase_if(table, [&](const Table::value_type& entry) {
+      const auto& [offset, viewed] = entry;
+      // The length has padding, which no view includes, but spares a look at the copy.
+      if (left == 0 || is_read({offset, viewed.length()}) || is_read({offset, viewed.copy->size})) {
+        return false;
+      }
+      --left;
+      bytes_ -= viewed.length();
+      return true;
+    });
+  }
+  return left > 0;
 }
 
 const Pin* Views::find(std::uint64_t offset) {

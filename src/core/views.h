@@ -2,6 +2,7 @@
 // A copy stays pinned until the worker has released that offset as many times as it was given it.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -42,6 +43,9 @@ class Views {
   std::uint64_t add(Pin copy);
   // False if the worker has no view at one of these.
   bool release(std::span<const std::uint64_t> offsets);
+  // For a worker that has ended: ends each view with bytes that `is_read` does not cover. False if
+  // it has stopped short, to keep the round brief.
+  bool release_all_but(const std::function<bool(Extent)>& is_read);
 
   // Null if the worker has no view there.
   const Pin* find(std::uint64_t offset);

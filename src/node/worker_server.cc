@@ -228,6 +228,16 @@ void WorkerServer::close(Connection& connection) {
   ended_.push_back({id, number, last_ended_at_});
 }
 
+void WorkerServer::release_unlent_views(Ended& ended) {
+  if (ended.has_only_loans) return;
+  const auto lent = store_.last_loan_of(ended.number, static_cast<std::uint64_t>(ended.id));
+  if (!lent) return;
+  ended.has_only_loans = core_.workers().at(ended.id)->views().release_all_but(
+      [&](Extent extent) { return lent->covers(extent); });
+  if (!ended.has_only_loans) last_ended_at_ = os::now();  // So that the next look comes soon.
+  any_closed_ = true;
+}
+
 // Nothing tells of the end of a mapping, so this polls. Most end a moment after their connection.
 void WorkerServer::remove_unmapped_workers(Time now) {
   std::erase_if(ended_, [this](const Ended& ended) {
@@ -236,6 +246,7 @@ void WorkerServer::remove_unmapped_workers(Time now) {
     any_closed_ = true;
     return true;
   });
+  for (Ended& ended : ended_) release_unlent_views(ended);
   if (ended_.empty()) {
     if (forked_ == 0) sweeper_.dismiss();
   } else if (now - ended_.front().at >= kLongestUnswept) {

@@ -61,6 +61,7 @@ class WorkerServer final : public WorkerLinks {
     OwnerId id;
     std::uint64_t number;
     Time at;
+    bool has_only_loans = false;  // Its other views have been released.
   };
 
   // A worker's children can keep its socket open, so its end is watched for separately.
@@ -105,6 +106,7 @@ class WorkerServer final : public WorkerLinks {
   void offer_watch(OwnerId worker, wire::Tag tag);
   void close_after_reading(Connection& connection);
   void close(Connection& connection);
+  void release_unlent_views(Ended& ended);
   void remove_unmapped_workers(Time now);
 
   Options options_;

@@ -91,7 +91,20 @@ std::optional<Extent> find_lock(int file, Extent extent) {
 }
 
 Extent node_mark(std::uint64_t size) { return {size, 1}; }
-Extent worker_mark(std::uint64_t size, std::uint64_t number) { return {size + 1 + number, 1}; }
+Extent worker_mark(std::uint64_t size, std::uint64_t number) {
+  return {size + 1 + (2 * number), 1};
+}
+Extent readers_mark(std::uint64_t size, std::uint64_t number) {
+  return {worker_mark(size, number).end(), 1};
+}
+
+// The bytes that stand for `pages` in a lender's own range: one for each huge page.
+Extent loan_mark(std::uint64_t lender, Extent pages) {
+  constexpr std::uint64_t kStart = std::uint64_t{1} << 62;
+  constexpr std::uint64_t kMostPages = std::uint64_t{1} << 26;
+  const std::uint64_t start = kStart + (lender * kMostPages % (kStart / 2));
+  return {start + (pages.offset / kHugePage), round_up(pages.length, kHugePage) / kHugePage};
+}
 
 }  // namespace
 
@@ -99,6 +112,13 @@ void KeptPages::add(Extent extent) {
   for (std::uint64_t page = extent.offset / kHugePage; page * kHugePage < extent.end(); ++page) {
     kept_[page] = true;
   }
+}
+
+bool KeptPages::covers(Extent extent) const {
+  for (std::uint64_t page = extent.offset / kHugePage; page * kHugePage < extent.end(); ++page) {
+    if (!kept_[page]) return false;
+  }
+  return true;
 }
 
 std::vector<Extent> KeptPages::runs_of(bool kept) const {
@@ -168,7 +188,9 @@ Fd StoreFile::open_without_locks() const {
 
 Fd StoreFile::open_for_worker(std::uint64_t number) const {
   Fd again = open_for_mapping(number);
-  return again && set_lock(again.get(), F_RDLCK, {0, size}) ? std::move(again) : Fd();
+  const bool is_locked = again && set_lock(again.get(), F_RDLCK, {0, size}) &&
+                         set_lock(again.get(), F_RDLCK, readers_mark(size, number));
+  return is_locked ? std::move(again) : Fd();
 }
 
 Fd StoreFile::open_for_mapping(std::uint64_t number) const {
@@ -181,14 +203,34 @@ bool StoreFile::is_open_for_worker(std::uint64_t number) const {
   return find_lock(file.get(), worker_mark(size, number)).has_value();
 }
 
+std::optional<KeptPages> StoreFile::last_loan_of(std::uint64_t number, std::uint64_t lender) const {
+  if (find_lock(file.get(), readers_mark(size, number))) return std::nullopt;
+  KeptPages loan(size);
+  const Extent all = loan_mark(lender, {0, size});
+  for (std::vector<Extent> unknown{all}; !unknown.empty();) {
+    const Extent part = unknown.back();
+    unknown.pop_back();
+    const std::optional<Extent> held = find_lock(file.get(), part);
+    if (!held) continue;
+    const std::uint64_t from = std::max(held->offset, part.offset);
+    const std::uint64_t to = held->length == 0 ? part.end() : std::min(held->end(), part.end());
+    loan.add({(from - all.offset) * kHugePage, (to - from) * kHugePage});
+    if (from > part.offset) unknown.push_back({part.offset, from - part.offset});
+    if (to < part.end()) unknown.push_back({to, part.end() - to});
+  }
+  return loan;
+}
+
 void unlock_except(int file, const KeptPages& kept) {
   for (const Extent& gap : kept.gaps()) set_lock(file, F_UNLCK, gap);
 }
 
-bool lock_only(int file, const KeptPages& kept) {
+bool lock_loan(int file, std::uint64_t lender, const KeptPages& kept) {
   unlock_except(file, kept);
-  return std::ranges::all_of(kept.parts(),
-                             [&](Extent part) { return set_lock(file, F_RDLCK, part); });
+  for (const Extent& gap : kept.gaps()) set_lock(file, F_UNLCK, loan_mark(lender, gap));
+  return std::ranges::all_of(kept.parts(), [&](Extent part) {
+    return set_lock(file, F_RDLCK, part) && set_lock(file, F_RDLCK, loan_mark(lender, part));
+  });
 }
 
 bool is_node_alive(int file, std::uint64_t size) {

@@ -11,7 +11,9 @@
 // children have. So a child that outlives the worker keeps no more than those.
 //
 // Both of a worker's descriptors also lock a byte of its own beyond the node's. That lock lasts for
-// as long as any process maps the store through either.
+// as long as any process maps the store through either. The first locks one more such byte. Once
+// that has gone, the only readers left are children whose views the second has locked. It locks
+// their pages again far past the end, in a range of the worker's own, for the node to read.
 #pragma once
 
 #include <atomic>
@@ -19,6 +21,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "os/fd.h"
@@ -75,6 +78,7 @@ class KeptPages {
 
   std::uint64_t size() const { return size_; }
   void add(Extent extent);
+  bool covers(Extent extent) const;
   std::vector<Extent> parts() const { return runs_of(true); }
   std::vector<Extent> gaps() const { return runs_of(false); }
 
@@ -97,6 +101,8 @@ struct StoreFile {
   Fd open_for_mapping(std::uint64_t number) const;
   // Whether any process still has one of those descriptors, or a mapping that was made with it.
   bool is_open_for_worker(std::uint64_t number) const;
+  // What that worker gave lock_loan(), once no process can be reading anything else through it.
+  std::optional<KeptPages> last_loan_of(std::uint64_t number, std::uint64_t lender) const;
 
   // Both are safe on any thread, and pay the debt as they go. False if there are no pages to be
   // had.
@@ -119,8 +125,9 @@ struct StoreFile {
 // Narrows a worker's lock to what it still reads.
 void unlock_except(int file, const KeptPages& kept);
 
-// Makes the lock cover `kept` and no more. If false, it may cover less.
-bool lock_only(int file, const KeptPages& kept);
+// Makes the lock cover `kept` and no more. If false, it may cover less. Workers whose `lender` is
+// the same merely keep each other's pages too.
+bool lock_loan(int file, std::uint64_t lender, const KeptPages& kept);
 
 bool is_node_alive(int file, std::uint64_t size);
 

@@ -357,7 +357,6 @@ def test_an_orphan_keeps_only_its_views_if_its_node_never_heard_of_the_fork(
         assert allocated(file.fileno()) <= 4 * MIB
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-orphan-pins-its-parents-later-views.md")
 def test_an_orphan_keeps_no_view_that_its_parent_took_after_the_fork(cluster, here, start_worker):
     parent = "later = store.get(store.put(bytes(8 << 20)))"
     script = SCRIPT.format(parent=parent, child="pass")
@@ -365,8 +364,32 @@ def test_an_orphan_keeps_no_view_that_its_parent_took_after_the_fork(cluster, he
     assert worker.stdout.readline() == "ready\n"
     worker.kill()
     worker.wait()
-    time.sleep(0.5)
-    assert here.stats()["store_used_bytes"] < MIB
+    wait_until(lambda: here.stats()["store_used_bytes"] < MIB, "the later view is released")
+    assert ask(worker) == "b'A'"
+
+
+@pytest.mark.parametrize("forks", ["fork fork", "fork bare", "bare fork"])
+def test_orphans_of_two_forks_keep_their_views_bytes(start_cluster, start_worker, forks):
+    """Each view is in huge pages of its own, and the parent has dropped the first by the second."""
+    script = f"""
+        import signal
+        store = plasmid.connect(sys.argv[1])
+        for kind, byte in zip(sys.argv[2].split(), b"AC"):
+            view = store.get(store.put(bytes([byte]) * (5 << 20)))
+            if (os.fork() if kind == "fork" else {BARE_FORK}) == 0:
+                os.read(0, 1)
+                os.write(1, bytes(sorted(set(view))))
+                os._exit(0)
+            del view
+        os.kill(os.getpid(), signal.SIGKILL)
+    """
+    cluster = start_cluster(1, store="32MiB")
+    worker, here = start_worker(script, cluster.nodes[0].socket, forks), cluster.connect(0)
+    worker.wait()
+    for _ in range(20):
+        here.free(here.put_many([b"B" * MIB] * 18))
+    assert sorted(worker.communicate()[0]) == ["A", "C"]
+    wait_until_empty(here)
 
 
 def test_a_sweeper_ends_with_the_worker_that_forked(cluster, here, start_worker):
