@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `test_a_long_scatter_to_a_full_node_waits_once_and_saves_what_fits`. The tester's program passes.
 
-**Cost.** A spare field of `Failure` is now in use. Objects that fit one by one but not together can still cost a further wait. A call that raises may save fewer objects than before, if the destination makes room later.
+**Cost.** A spare field of `Failure` is now in use. Objects that fit one by one but not together cost a further wait, [until a later fix](pushes-scatters-to-a-full-node-renewed-each-other.md). A call that raises may save fewer objects than before, if the destination makes room later.

@@ -211,7 +211,11 @@ void Admission::start_with_new_head(Line& line, bool has_moved_up) {
   request.leads_ = true;
   line.head = {.overdue_at = is_for_workers(line) ? kNever : now_ + kLongestOutranked};
   close(line, kFirstPatience);
-  line.clock.start(store_, progress, obtainable_by_spilling(), now_);
+  if (has_moved_up) {
+    line.clock.start(store_, progress, obtainable_by_spilling(), now_);
+  } else {
+    line.clock.take_over(store_, request.epoch_, progress, obtainable_by_spilling(), now_);
+  }
   changed_ = true;
 }
 

@@ -277,6 +277,8 @@ class Admission {
 
   // Fails the requests that have seen no progress for a whole --full-timeout.
   void expire();
+  // Treats a queued request now as expire() would at the end of its wait.
+  void expire_early(AllocationRequest& request, Rank rank);
   bool idle() const;
   Time deadline() const;
   std::uint64_t waiting() const;

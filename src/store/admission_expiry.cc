@@ -18,6 +18,11 @@ void Admission::expire() {
   if (!expiry_is_due_) fail_expired();
 }
 
+void Admission::expire_early(AllocationRequest& request, Rank rank) {
+  Line& line = lines_[static_cast<std::size_t>(rank)];
+  if (!has_unfinished_ && !store_.mover().is_busy() && !has_lull(line)) meet_or_fail(request, line);
+}
+
 // Requests are in order of age, and a later one has seen all the progress that an earlier one has.
 // So only the head and those that fail are looked at.
 void Admission::fail_expired() {

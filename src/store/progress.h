@@ -53,6 +53,8 @@ class WaitClock {
   };
 
   void start(Store& store, Time last_progress, std::uint64_t available, Time now);
+  // The same for a request that has waited since `epoch` behind a head which has left unmet.
+  void take_over(Store& store, Epoch epoch, Time last_progress, std::uint64_t available, Time now);
   void stop() { newer_.unlink(); }
   Drain follow(const Sight& sight, Time now);
 
@@ -65,6 +67,10 @@ class WaitClock {
 
  private:
   Store::Tally newer_;
+  // Requests that passed earlier heads took newer memory too, which the tally has missed. That is
+  // from this epoch on, and comes to at most so many bytes.
+  Epoch passed_since_ = 0;
+  std::uint64_t passed_bytes_ = 0;
   std::uint64_t newer_seen_ = 0;
   std::uint64_t most_available_ = 0;
   Time last_progress_;

@@ -57,8 +57,11 @@ Allocated Arrivals::OfferQueue::try_allocate() {
 // that will not fit.
 bool Arrivals::OfferQueue::give_up() {
   if (id == wire::QueueId::kPushes) return false;
-  arrivals.peers_.send(peer,
-                       wire::Full{offers[started].offer.number, id, arrivals.store_.obtainable()});
+  const wire::Offer& offer = offers[started].offer;
+  if (offer.keep == wire::Keep::kScattered) {
+    out_of_time_until = arrivals.context_.ticks + kTicksPerTimeout;
+  }
+  arrivals.peers_.send(peer, wire::Full{offer.number, id, arrivals.store_.obtainable()});
   return false;
 }
 
@@ -280,6 +283,9 @@ void Arrivals::start_more(OfferQueue& queue) {
       try_start(queue.offers[queue.started++]);  // It needs no room.
     } else {
       admission_.submit(queue, Admission::Rank::kPush);
+      if (queue.waits_for_room() && context_.ticks < queue.out_of_time_until) {
+        admission_.expire_early(queue, Admission::Rank::kPush);
+      }
     }
   }
 }

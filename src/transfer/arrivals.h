@@ -96,6 +96,9 @@ class Arrivals {
     std::size_t unmonitored = 0;  // How many offers, from the back, have come since the last flush.
     std::pair<ObjectId, std::uint64_t> told{};  // The last Advancing.
     std::optional<std::uint64_t> waited;        // The offer that lacked room at the last tick.
+    // Until this tick, a scatter whose wait for room has just failed begins no other. Its next
+    // offers have sat through the same --full-timeout.
+    Ticks out_of_time_until = 0;
 
     // No push is shown after a refusal until the sender has noted it. Were it lost in a reset, that
     // object would be offered again, and might then arrive out of order.

@@ -129,6 +129,34 @@ TEST_F(Waits, SoAreTheReleasesOfThoseThatWereLetPast) {
   EXPECT_TRUE(large.space);
 }
 
+TEST_F(Waits, OneThatCannotFitGainsNothingFromWhatPassedTheHeadBeforeIt) {
+  const Pin view = primary(24 * kKiB);
+  const Claim& first = ask(60 * kKiB);
+  pass(kTimeout / 4);
+  const Claim& second = ask(60 * kKiB);
+  pass(kTimeout / 4);
+  const Pin arriving = store_.pin_or_add(ref_of(100, 8 * kKiB));
+  pass(kTimeout * 5 / 8);
+  ASSERT_TRUE(first.gave_up && !second.gave_up);
+  store_.note_progress(*arriving);
+  pass(kTimeout / 4);
+  EXPECT_TRUE(second.gave_up);
+}
+
+TEST_F(Waits, OneThatNeedsTheRoomOfWhatPassedTheHeadBeforeItGainsATimeout) {
+  const Pin view = primary(24 * kKiB);
+  const Claim& first = ask(60 * kKiB);
+  pass(kTimeout / 4);
+  const Pin arriving = store_.pin_or_add(ref_of(100, 8 * kKiB));
+  const Claim& second = ask(36 * kKiB);
+  const Pin later = store_.pin_or_add(ref_of(101, 8 * kKiB));
+  pass(kTimeout * 7 / 8);
+  ASSERT_TRUE(first.gave_up && !second.gave_up);
+  store_.note_progress(*later);
+  pass(kTimeout * 3 / 4);
+  EXPECT_FALSE(second.gave_up);
+}
+
 TEST_F(Waits, SoIsReadingSmallObjectsBack) {
   struct Waiter final : RestoreWaiter {
     void on_restored(Restored /*result*/) override {}

@@ -251,5 +251,20 @@ TEST_F(WaitingPush, AScatterThatWaitsIsToldOfOnlyWhenItsLinkIsShortOfOffers) {
   EXPECT_THAT(scatter(wire::kMostOffers - 1), testing::Not(IsEmpty()));
 }
 
+TEST_F(WaitingPush, AScatterWhoseWaitHasFailedDoesNotWaitAgainForItsNextObject) {
+  for (const std::uint64_t size : {3 * kLarge, 5 * kLarge / 2, kKiB}) {
+    const Ref ref = ref_of(100 + offers_, size);
+    hear(2, encoded(wire::Offer{ref, 1, Keep::kScattered, QueueId{1}, offers_++}));
+  }
+  pass_while(kTicksPerTimeout + 1, [] {});
+  ASSERT_EQ(take<wire::Full>(sent_to(2)).at(0).offer, 0);
+  hear(2, encoded(wire::Withdraw{0, QueueId{1}}));
+  const auto full = take<wire::Full>(sent_to(2));
+  ASSERT_THAT(full, SizeIs(1));
+  EXPECT_EQ(full[0].offer, 1);
+  hear(2, encoded(wire::Withdraw{1, QueueId{1}}));
+  EXPECT_EQ(take<wire::Grant>(sent_to(2)).at(0).object.number, 102);
+}
+
 }  // namespace
 }  // namespace plasmid
