@@ -242,9 +242,9 @@ void Handovers::note_gain(std::uint64_t& best, std::uint64_t now) {
 void Handovers::on_advanced(const wire::Advanced& advanced) {
   const ObjectId id{advanced.route.owner, advanced.number};
   if (!context_.draining || store_.find(id) == nullptr) return;
-  const auto [best, is_new] = best_.advanced.try_emplace(id, advanced.bytes);
-  if (!is_new && advanced.bytes <= best->second) return;
-  best->second = advanced.bytes;
+  std::uint64_t& best = best_.advanced[id];
+  if (advanced.bytes <= best) return;
+  best = advanced.bytes;
   ++gains_;
 }
 

@@ -353,5 +353,11 @@ TEST_F(Handover, MovingTheSameBytesAgainIsNoProgress) {
   EXPECT_GT(gains_after(300), before);
 }
 
+TEST_F(Handover, APlacementThatHasBroughtNoByteIsNoProgress) {
+  const std::uint64_t before = drain(wire::Drain::kStart).gains;
+  ASSERT_TRUE(hear(1, encoded(wire::Advanced{{kOwner}, 1, 0})));
+  EXPECT_EQ(drain(wire::Drain::kStart).gains, before);
+}
+
 }  // namespace
 }  // namespace plasmid
