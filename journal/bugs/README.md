@@ -160,6 +160,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain left an object's only primary on a node outside `--peers`](owners-copies-outside-the-list.md)
 - [A drain gave up a sound copy for a damaged one](owners-damaged-copy-counted.md)
 - [A drain turned a reader's whole cache into primaries](owners-drain-filled-a-reader.md)
+- [A placement that brought no byte renewed a drain's patience](owners-drain-gained-from-no-bytes.md)
 - [A drain gave up although everything had moved and was confirmed](owners-drain-gave-up-on-slow-rounds.md)
 - [A drain gave up on a large object that was moving at full speed](owners-drain-gave-up-while-bytes-moved.md)
 - [A drain could succeed, and let go of a copy, just after hearing that it was the last](owners-drain-ignored-news-of-a-last-copy.md)
@@ -226,6 +227,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An object that was scattered twice was unknown to its owner, and never freed](pushes-repeated-scatter-was-never-freed.md)
 - [A push or a repair lost its progress when a link broke](pushes-reset-threw-progress-away.md)
 - [A scatter of two copies took a second timeout for a node that had already failed it](pushes-scatter-of-two-copies-failed-late.md)
+- [Scatters to a full node renewed each other's wait](pushes-scatters-to-a-full-node-renewed-each-other.md)
 - [One destination could get 1.4 times the share of another over a short stretch](pushes-shares-differ-at-one-seed.md)
 - [On a long path, a short cut failed a push or a scatter](pushes-short-cut-on-a-long-path.md)
 - [One stalled destination held up the others for two ticks, or filled the budget](pushes-stalled-destination-delayed-others.md)
