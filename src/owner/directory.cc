@@ -384,6 +384,7 @@ void Directory::on_time(Time now) {
     for (const HolderIndex holder : repairs_.destinations()) holders_.doubt(holder);
   }
   if (beats_.take_tick(now)) beat();
+  if (ticks_.take_tick(now)) holders_.tick();
   apply_news();
   if (repairs_.can_sweep()) repairs_.sweep_some();
   inspections_.flush();
@@ -411,6 +412,7 @@ void Directory::beat() {
 void Directory::schedule(Time now) {
   const bool has_calls = !replications_.idle() || !inspections_.idle();
   if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || has_calls) due_ = now;
+  ticks_.run_if(holders_.needs_tick(), now);
   beats_.run_if(!holders_.idle() || !repairs_.idle() || has_calls, now);
 }
 

@@ -53,7 +53,9 @@ class Directory {
   bool on_message(const wire::Message& message, Time now);
 
   void on_time(Time now);
-  Time deadline() const { return std::min({drops_.deadline(), beats_.deadline(), due_}); }
+  Time deadline() const {
+    return std::min({drops_.deadline(), beats_.deadline(), ticks_.deadline(), due_});
+  }
   std::size_t objects() const { return records_.size(); }
 
  private:
@@ -96,6 +98,7 @@ class Directory {
   Replications replications_;
   Inspections inspections_;
   Ticker beats_;
+  Ticker ticks_{timeout_};
   Ticks beat_count_ = 0;
   bool is_loss_new_ = false;    // A holder has been lost since the last on_time().
   Time lost_at_ = Time::min();  // When the repairs after the latest loss began.

@@ -53,6 +53,8 @@ void Holders::on_heard(HolderIndex index) {
   Holder& holder = holders_[index];
   holder.probe_age = 0;
   holder.refused = false;
+  expected_.erase(index);
+  if (std::exchange(holder.late, false)) has_news_ = true;
   if (!std::exchange(holder.down, false)) return;
   --down_count_;
   has_news_ = true;
@@ -147,6 +149,18 @@ bool Holders::await(HolderIndex index, Turn turn) {
   }
   if (!holder.probing) send_probe(index);
   return false;
+}
+
+void Holders::expect_prompt_answer(HolderIndex index) {
+  if (index == kOwnNode || is_late(index)) return;
+  if (!holders_[index].probing) send_probe(index);
+  expected_.insert(index);
+}
+
+void Holders::tick() {
+  for (const HolderIndex index : std::exchange(expected_, {})) {
+    if (!is_down(index)) holders_[index].late = has_news_ = true;
+  }
 }
 
 void Holders::check_the_dead() {

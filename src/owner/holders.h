@@ -66,6 +66,11 @@ class Holders {
     return holders_[index].answers + (holders_[index].probing ? 2 : 1);
   }
   bool await(HolderIndex index, Turn turn);
+  // Probes it now. If it has not answered by the next tick(), it is late until it does. Both
+  // changes are news.
+  void expect_prompt_answer(HolderIndex index);
+  bool needs_tick() const { return !expected_.empty(); }
+  void tick();
   // Probes the nodes that are next in line after a failing one, eight for each that is known dead.
   // So nodes that fall silent together cost one timeout, and a whole rack a few.
   void scout_beyond(HolderIndex failing);
@@ -84,6 +89,7 @@ class Holders {
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
+  bool is_late(HolderIndex index) const { return holders_[index].late; }
   // One beat of silence may be only a probe that was sent just before it.
   bool is_silent(HolderIndex index) const { return holders_[index].probe_age > 1; }
   // It has answered a probe in this beat or the last.
@@ -148,6 +154,7 @@ class Holders {
     bool wanted = false;   // To be probed at the next beat.
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
+    bool late = false;
     News news = News::kNone;
     Turn answers = 0;              // To probes.
     std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.
@@ -176,6 +183,7 @@ class Holders {
   std::vector<Holder> holders_;
   Map<Address, HolderIndex> indexes_;
   Set<HolderIndex> disconnected_;
+  Set<HolderIndex> expected_;        // To answer by the next tick.
   std::vector<HolderIndex> roster_;  // By address.
   std::size_t stride_ = 1;           // Through the roster, from one node in line to the next.
   std::size_t down_count_ = 0;

@@ -66,12 +66,14 @@ void Repairs::cancel_placements_with_news() {
 void Repairs::interrupt_for_last_copies(std::uint64_t number, Task& task, const Record& record) {
   const bool is_waiting = task.placement != 0 || task.is_parked;
   if (!is_waiting || has_live_primary(record)) return;
-  // A promotion needs no room, so it soon ends by itself.
+  // A promotion needs no room, so it soon ends by itself, unless its node is late.
   const Placement* placement = placements_.find(task.placement);
-  if (task.lacks_primary && placement != nullptr && placement->keep == wire::Keep::kPromoted)
-    return;
+  const bool is_promoting =
+      task.lacks_primary && placement != nullptr && placement->keep == wire::Keep::kPromoted;
+  if (is_promoting && !holders_.is_late(placement->to)) return;
   const auto is_to_ask = [&](const Location& at) {
-    return is_to_promote(at, task.lacks_primary) && !holders_.is_down(at.holder());
+    return is_to_promote(at, task.lacks_primary) && !holders_.is_down(at.holder()) &&
+           !(is_promoting && holders_.is_late(at.holder()));
   };
   if (std::ranges::none_of(record.locations, is_to_ask)) return;
   task.is_parked = false;

@@ -194,6 +194,9 @@ void Repairs::flush(bool follows_loss) {
 
 void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
   follow_primaries(task, record);
+  if (const Location* copy = task.lacks_primary ? copy_past_the_late(task, record) : nullptr) {
+    return promote(number, task, record, *copy);
+  }
   // Which primary gives way depends on their racks, and a last copy is promoted wherever it is.
   const bool has_spare = best_of(record, std::mem_fn(&Location::may_be_surplus)) != nullptr;
   if (has_spare && record.copies > 1 && holders_.have_racks() && !racks_.probe_primaries(record)) {
@@ -223,6 +226,28 @@ void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
   const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
   if (source == nullptr) return give_up(number, why_stuck(number));
   copy_elsewhere(number, task, record, source->holder());
+}
+
+// Nobody probes a node for its cache, so the first holder may long have been silent. The others'
+// copies could be evicted while it is waited for. Null if no holder is late, or all are.
+const Location* Repairs::copy_past_the_late(const Task& task, const Record& record) {
+  constexpr std::size_t kMostProbed = 16;
+  const auto may_be_asked = [&](const Location& at) {
+    return at.role() != Role::kAbsent && !holders_.is_down(at.holder()) &&
+           !task.was_refused_by(at.holder());
+  };
+  const auto is_prompt = [&](const Location& at) { return !holders_.is_late(at.holder()); };
+  const auto is_at_hand = [&](const Location& at) {
+    return may_be_asked(at) && is_prompt(at) && at.has_copy() && !at.is_unreadable();
+  };
+  auto holders = record.locations | std::views::filter(may_be_asked);
+  const Location* copy = best_of(record, is_at_hand);
+  if (copy == nullptr || std::ranges::distance(holders) < 2) return nullptr;
+  for (const Location& at :
+       holders | std::views::filter(is_prompt) | std::views::take(kMostProbed)) {
+    holders_.expect_prompt_answer(at.holder());
+  }
+  return std::ranges::all_of(holders, is_prompt) ? nullptr : copy;
 }
 
 // A primary that was in doubt takes its place again if it is the home, or if its stand-in had to

@@ -118,6 +118,7 @@ class Repairs {
   wire::Keep keep_at(HolderIndex to, const Task& task, const Record& record) const;
   template <class Suitable>
   const Location* best_of(const Record& record, Suitable suitable) const;
+  const Location* copy_past_the_late(const Task& task, const Record& record);
   bool is_wanted_back(const Record& record, const Location& location) const;
   bool has_live_primary(const Record& record) const;
   bool may_promote(const Record& record, const Location& location, const Task& task) const;

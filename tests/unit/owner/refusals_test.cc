@@ -151,6 +151,23 @@ TEST_F(Refusals, RoomForASmallObjectIsNotTakenForRoomForALargeOne) {
   EXPECT_EQ(insisted_on.at(large.size), node(4));
 }
 
+TEST_F(Refusals, ALastCopyWaitsOnlyATickBehindAnyNumberOfSilentHolders) {
+  for (int reader = 5; reader <= 12; ++reader) {
+    hear(encoded(wire::Report{from(reader), 1}, {{1, wire::Change::kHeld}}));
+  }
+  kill(2);
+  kill(1);
+  EXPECT_EQ(take<wire::Place>(outbox_).back().to, node(5));
+  take_probes();
+  answer_probe(node(12), true);
+  ASSERT_LE(directory_.deadline(), now_ + tick_length(kTimeout));
+  directory_.on_time(now_ += tick_length(kTimeout));
+  const wire::Place promotion = placement_on(12);
+  EXPECT_EQ(promotion.keep, wire::Keep::kPromoted);
+  beat({1, 2, 5, 6, 7, 8, 9, 10, 11});
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+}
+
 // Node 7 has refused to keep its cached copy, and the repair is waiting at a full node.
 class WaitingRepair : public Repair {
  protected:
