@@ -65,7 +65,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
     location.set(Role::kAbsent);
     if (!holders_.is_listed(placement.to)) location.set_home(false);
   } else if (placement.keep == wire::Keep::kIfItFits && failure.cause == Cause::kFull) {
-    holders_.on_declined(location, record.size, false);  // It may yet be waited for.
+    return on_no_fit(number, task, record, location);
   } else if (!note_refusal(task, location, record.size, failure) ||
              is_last_and_unreadable(record, location, failure)) {
     return give_up(number, failure);
@@ -73,6 +73,15 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   // Last, since a change of role above would clear it, and the holder would be asked for ever.
   if (failure && placement.keep == wire::Keep::kPromoted)
     location.set_refused_promotion(location.has_copy() && !location.is_unreadable());
+  requeue(number, task);
+}
+
+// The node may yet be waited for. It has no copy, and a record of each that is asked would add up.
+void Repairs::on_no_fit(std::uint64_t number, Task& task, Record& record, const Location& at) {
+  holders_.on_declined(at, record.size, false);
+  holders_.shun(at.holder());
+  if (task.declined < kMostDeclined) ++task.declined;
+  if (!at.has_copy() && !at.is_home()) record.forget(at.holder());
   requeue(number, task);
 }
 
@@ -112,6 +121,7 @@ bool Repairs::note_refusal(Task& task, Location& location, std::uint64_t size, F
   if (task.insists || failure.cause == Cause::kNoRoom) {
     // All the others might be full too, and each would take a --full-timeout to say so.
     holders_.on_full(holder);
+    if (task.insists && failure.cause == Cause::kNoRoom) task.look_for_room(holders_.beats());
     return failure.cause == Cause::kNeverFits || ++task.full < kFewNodes;
   }
   holders_.on_declined(location, size, failure.cause == Cause::kCrowded);

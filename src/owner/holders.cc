@@ -199,12 +199,19 @@ void Holders::shun(HolderIndex index) {
 
 void Holders::on_declined(const Location& location, std::uint64_t size, bool would_fit) {
   if (location.has_copy()) return;
-  std::uint64_t& too_large = holders_[location.holder()].too_large;
-  too_large = would_fit ? std::max(too_large, size + 1) : std::min(too_large, size);
+  Holder& holder = holders_[location.holder()];
+  if (would_fit) {
+    holder.too_large = std::max(holder.too_large, size + 1);
+  } else {
+    const bool is_recent = std::exchange(holder.too_large_at, beats_) == beats_;
+    holder.too_large = is_recent ? std::min(holder.too_large, size) : size;
+  }
 }
 
-bool Holders::lacks_room(HolderIndex index, const Record& record) const {
-  return record.size >= holders_[index].too_large && !record.has_copy_on(index);
+bool Holders::lacks_room(HolderIndex index, const Record& record, Beat since) const {
+  const Holder& holder = holders_[index];
+  return holder.too_large_at >= since && record.size >= holder.too_large &&
+         !record.has_copy_on(index);
 }
 
 void Holders::stop_watching() {
@@ -220,6 +227,7 @@ void Holders::stop_watching() {
 
 void Holders::beat(bool anything_to_guard) {
   idle_ = true;
+  ++beats_;
   for (HolderIndex index = 0; index < holders_.size(); ++index) {
     Holder& holder = holders_[index];
     holder.probed = false;

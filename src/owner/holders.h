@@ -82,10 +82,13 @@ class Holders {
   // however long each refusal takes, retries work their way through the whole line.
   void on_full(HolderIndex index) { holders_[index].found_full = ++times_found_full_; }
   void on_stored(HolderIndex index) { holders_[index].found_full = 0; }
+  using Beat = std::uint32_t;
+  Beat beats() const { return beats_; }
   // What a node's refusals have shown of its room. That a small object would fit says nothing of
   // a larger one, and a copy that the node has already needs no room.
   void on_declined(const Location& location, std::uint64_t size, bool would_fit);
-  bool lacks_room(HolderIndex index, const Record& record) const;
+  // Only the refusals from that beat on count, since room comes and goes.
+  bool lacks_room(HolderIndex index, const Record& record, Beat since) const;
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
@@ -146,6 +149,7 @@ class Holders {
     Address address;
     std::optional<wire::Rack> rack{};
     std::uint64_t too_large = ~std::uint64_t{0};  // The least size that is taken not to fit.
+    Beat too_large_at = 0;
     bool listed = false;
     bool relied_on = false;
     bool guarded = false;
@@ -188,6 +192,7 @@ class Holders {
   std::size_t stride_ = 1;           // Through the roster, from one node in line to the next.
   std::size_t down_count_ = 0;
   std::uint32_t times_found_full_ = 0;
+  Beat beats_ = 0;
   bool has_list_ = false;  // The node has --peers.
   bool has_news_ = false;
   bool idle_ = true;

@@ -11,7 +11,7 @@ bool Repairs::Task::has_history_of(const Task& other) const {
   const auto history = [](const Task& of) {
     return std::tie(of.refused_by, of.last_refusal.code, of.last_refusal.cause,
                     of.last_refusal.node, of.insists, of.declined, of.full, of.unfetched,
-                    of.lacks_primary);
+                    of.lacks_primary, of.looked_at);
   };
   return history(*this) == history(other);
 }

@@ -275,7 +275,8 @@ bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& 
     return !is_up(holder) || !task.may_ask(record, holder);
   });
   if (task.insists && next_with_room(task, record, from)) {
-    std::erase_if(candidates, [&](HolderIndex at) { return holders_.lacks_room(at, record); });
+    std::erase_if(candidates,
+                  [&](HolderIndex at) { return holders_.lacks_room(at, record, task.looked_at); });
   }
   const auto [to, awaits_probe] = racks_.choose(record, candidates);
   if (awaits_probe) choosing_.push_back(number);
@@ -294,6 +295,7 @@ void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, H
   const std::size_t enough = to && holders_.is_shunned(*to) ? kFewNodes : kMostDeclined;
   if (!task.insists && (!to || task.declined >= enough)) {
     task.insists = true;
+    task.look_for_room(holders_.beats());
     task.refused_by.clear();
     task.last_refusal = {};  // To decline is not to be full.
     if (place_in_new_rack(number, task, record)) return;
@@ -310,15 +312,16 @@ void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, H
 std::optional<HolderIndex> Repairs::next_with_room(const Task& task, const Record& record,
                                                    HolderIndex from) const {
   return holders_.choose(from, [&](HolderIndex at) {
-    return task.may_ask(record, at) && !holders_.lacks_room(at, record);
+    return task.may_ask(record, at) && !holders_.lacks_room(at, record, task.looked_at);
   });
 }
 
-// An offer waits for room only at a node that is known to lack it, and such nodes come last. Room
+// An offer waits for room only when all nodes, or very many, have just been found to lack it. Room
 // that would take each of many objects may not take them all.
 wire::Keep Repairs::keep_at(HolderIndex to, const Task& task, const Record& record) const {
   if (!task.insists) return wire::Keep::kIfRoomy;
-  const bool may_wait = holders_.lacks_room(to, record) || record.has_copy_on(to);
+  const bool may_wait = task.declined == kMostDeclined ||
+                        holders_.lacks_room(to, record, task.looked_at) || record.has_copy_on(to);
   return may_wait ? wire::Keep::kReplica : wire::Keep::kIfItFits;
 }
 

@@ -89,16 +89,21 @@ class Repairs {
     wire::Tag placement = 0;  // Zero while it is in the queue, is parked, or waits for a probe.
     std::vector<HolderIndex> refused_by{};
     Failure last_refusal{};
+    Holders::Beat looked_at = 0;  // When it began to insist, or last waited for room in vain.
     bool is_swept = false;
     bool is_parked = false;
     bool insists = false;        // No node had room to spare, so any node with room will do.
     bool lacks_primary = false;  // No primary was live at its last step.
     bool is_overtaken = false;   // The destination of the placement has since begun to drain.
     // Refusals by kind. Nodes that are dead or draining say nothing about the others.
-    std::uint8_t declined = 0;  // By nodes in line, before it insisted.
+    std::uint8_t declined = 0;  // By nodes in line, before it insisted or since `looked_at`.
     std::uint8_t full = 0;
     std::uint8_t unfetched = 0;
 
+    void look_for_room(Holders::Beat now) {
+      looked_at = now;
+      declined = 0;
+    }
     bool has_history_of(const Task& other) const;
     bool has_history() const { return insists || !refused_by.empty(); }
     bool was_refused_by(HolderIndex holder) const {
@@ -134,6 +139,7 @@ class Repairs {
   void demote_spares(std::uint64_t number, Record& record);
   void on_placed_unawaited(std::uint64_t number, HolderIndex holder);
   void settle(std::uint64_t number, const Placement& placement, Failure failure);
+  void on_no_fit(std::uint64_t number, Task& task, Record& record, const Location& at);
   bool is_last_and_unreadable(const Record& record, const Location& location,
                               const Failure& failure) const;
   bool note_refusal(Task& task, Location& location, std::uint64_t size, Failure failure);

@@ -156,6 +156,7 @@ TEST_F(Racked, ARackIsSharedBeforeAFullOneIsWaitedFor) {
   start(41, in_forties);
   refusal_of_ = [](int rack, wire::Keep keep) {
     EXPECT_NE(keep, wire::Keep::kReplica);
+    if (keep == wire::Keep::kPromoted) return Failure{ErrorCode::kObjectLost, Cause::kNoCopy};
     if (rack == 2) return Failure{ErrorCode::kStoreFull, Cause::kFull};
     const bool declines = keep == wire::Keep::kIfRoomy;
     return declines ? Failure{ErrorCode::kStoreFull, Cause::kCrowded} : Failure{};

@@ -41,6 +41,7 @@ class Refusals : public Repair {
       const Failure failure = answer_of(number, places[0].keep);
       for (int i = 0; failure.cause == Cause::kNoRoom && i < 30; ++i) beat({2});
       answer(places[0], failure);
+      if (places[0].keep == wire::Keep::kIfItFits) --step;  // All are asked between two waits.
       if (!failure) return number;
     }
     return std::nullopt;
@@ -122,6 +123,35 @@ TEST_F(Refusals, NoNodeIsWaitedForWhileAnotherMayHaveRoom) {
     return number == 30 && insists(keep) ? Failure{} : full(number, keep);
   };
   EXPECT_EQ(place_with(answer_of), 30);
+}
+
+TEST_F(Refusals, ANodeThatHadNoRoomForAnEarlierObjectIsAskedBeforeAnyIsWaitedFor) {
+  kill(2);
+  const auto at_first = [](int number, wire::Keep keep) {
+    if (number == 3) return insists(keep) ? Failure{} : full(number, keep);
+    return full(number, keep == wire::Keep::kIfRoomy ? wire::Keep::kIfItFits : keep);
+  };
+  ASSERT_EQ(place_with(at_first), 3);
+  beat({2});
+  put_two_copies();
+  const auto later = [](int number, wire::Keep keep) {
+    EXPECT_NE(keep, wire::Keep::kReplica);
+    if (number == 30) return Failure{};
+    return full(number, keep == wire::Keep::kIfRoomy ? wire::Keep::kIfItFits : keep);
+  };
+  EXPECT_EQ(place_with(later), 30);
+}
+
+TEST_F(Refusals, ANodeThatIsEmptiedDuringOneWaitIsAskedBeforeTheNext) {
+  kill(2);
+  int waits = 0;
+  const auto answer_of = [&](int number, wire::Keep keep) {
+    if (number == 30 && waits > 0 && insists(keep)) return Failure{};
+    if (keep == wire::Keep::kReplica) ++waits;
+    return full(number, keep);
+  };
+  EXPECT_EQ(place_with(answer_of), 30);
+  EXPECT_EQ(waits, 1);
 }
 
 TEST_F(Refusals, RoomForASmallObjectIsNotTakenForRoomForALargeOne) {
