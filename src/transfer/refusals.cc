@@ -37,7 +37,8 @@ Failure Arrivals::why_no_room(const wire::Offer& offer, const Copy* copy) const 
   return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
 }
 
-// A cached copy may lie in the room that is kept for reading spilled objects back.
+// A cached copy may lie in the room that is kept for reading spilled objects back, or in the
+// readers' share. A last copy is retained if it is refused, and is taken if it is offered again.
 Failure Arrivals::why_not_primary(const Arrival& arrival) const {
   const Copy& copy = *arrival.copy;
   if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
@@ -45,7 +46,9 @@ Failure Arrivals::why_not_primary(const Arrival& arrival) const {
   if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   const bool may_decline =
       wire::is_placement(arrival.offer.keep) && copy.is_visible() && !copy.host().must_be_kept();
-  if (!may_decline || admission_.leaves_headroom(copy)) return {};
+  const bool crowds_readers = arrival.offer.keep == wire::Keep::kPromoted &&
+                              admission_.obtainable_by_spilling() < admission_.readers_share();
+  if (!may_decline || (!crowds_readers && admission_.leaves_headroom(copy))) return {};
   return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
 }
 

@@ -267,3 +267,15 @@ def test_a_repair_does_not_evict_the_last_copies_of_other_objects(start_cluster)
     cluster.nodes[1].kill()
     wait_until(lambda: primary_bytes(reader) >= 30 * MIB, "the reader has more primaries")
     assert reader.get_many(small) == [bytes(MIB)] * 20
+
+
+def test_last_copies_that_would_fill_a_reader_are_saved_elsewhere(start_cluster):
+    cluster = start_cluster(4, store="64MiB")
+    owner, home, reader, spare = map(cluster.connect, range(4))
+    refs = owner.scatter([bytes(MIB)] * 60, [home.node] * 60)
+    for ref in refs:
+        cache_unpinned(reader, ref)
+    cluster.nodes[1].kill()
+    wait_until(lambda: primary_bytes(owner, reader, spare) >= 60 * MIB, "all are saved")
+    assert primary_bytes(reader) <= 48 * MIB
+    assert reader.get(owner.put(bytes(8 * MIB))) == bytes(8 * MIB)
