@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Repair.ADemotionIsRepeatedAfterEachResetUntilItsHolderHasAskedAboutIt` and `Repair.APrimaryThatIsMadeAfterItsDemotionIsDemotedAgain`.
 
 **Cost.** One more bit of a location, and a pass over the records at the first reset after a demotion.
+
+**Review.** At first any change of role cleared that record, and so did taking the holder for dead. A trial check for surplus primaries in the simulator showed it: `Repair.ADemotionIsRepeatedThoughItsHolderWasTakenForDeadBeforeTheReset`.

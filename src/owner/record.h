@@ -39,7 +39,7 @@ class Location {
     if (role == Role::kSpare) return;
     set_known_primary(role == Role::kKept);
     set_refused_promotion(false);
-    set_demoted(false);
+    if (role == Role::kKept) set_demoted(false);
   }
 
   // Its holder has said that it has a primary. A spare may instead have been only asked to keep

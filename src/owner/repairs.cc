@@ -84,7 +84,9 @@ void Repairs::apply_news_to(std::uint64_t number, Record& record) {
     has_news = true;
     location.set(role_after(news, location.role()));
     location.set_refused_promotion(false);  // The promotion may never have reached it.
-    if (news == Holders::News::kRestarted) unseat_if_unlisted(record, location);
+    if (news != Holders::News::kRestarted) continue;
+    location.set_demoted(false);
+    unseat_if_unlisted(record, location);
   }
   // Last copies do not wait for the sweep, whose earlier repairs could evict them.
   if (!has_news || queue_.size() >= placements_.most() || has_live_primary(record)) return;
@@ -418,7 +420,7 @@ void Repairs::on_link_lost(const Address& address) {
     Location* location = record.find(holder);
     if (location == nullptr || !location->is_demoted()) return;
     location->set_demoted(false);
-    if (location->role() != Role::kKept) location->doubt();
+    location->doubt();
     any = true;
   });
   if (any) start_sweep();

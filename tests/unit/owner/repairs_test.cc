@@ -97,6 +97,17 @@ TEST_F(Repair, ADemotionIsRepeatedAfterEachResetUntilItsHolderHasAskedAboutIt) {
   EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
 }
 
+TEST_F(Repair, ADemotionIsRepeatedThoughItsHolderWasTakenForDeadBeforeTheReset) {
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({2});
+  answer(placement_on(3));
+  beat();
+  ASSERT_THAT(take<wire::Demote>(outbox_), SizeIs(1));
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({2});
+  break_link(2);
+  beat();
+  EXPECT_THAT(take<wire::Demote>(outbox_), SizeIs(1));
+}
+
 TEST_F(Repair, APrimaryThatIsMadeAfterItsDemotionIsDemotedAgain) {
   kill(2);
   const wire::Place slow = placement_on(3);
