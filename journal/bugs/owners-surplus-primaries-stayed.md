@@ -13,3 +13,4 @@ Status: fixed.
 **Cost.** One more bit of a location, and a pass over the records at the first reset after a demotion.
 
 **Review.** At first any change of role cleared that record, and so did taking the holder for dead. A trial check for surplus primaries in the simulator showed it: `Repair.ADemotionIsRepeatedThoughItsHolderWasTakenForDeadBeforeTheReset`.
+It also showed a placement that succeeded after a report of damage had removed its location: `Repair.APrimaryThatReplacesADamagedCopyTooLateIsDemoted`.

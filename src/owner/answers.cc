@@ -36,9 +36,10 @@ bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
 // The repair went on without this placement, and its Demote may have come before the primary.
 void Repairs::on_placed_unawaited(std::uint64_t number, HolderIndex holder) {
   Record* record = records_.find(number);
-  Location* location = record == nullptr ? nullptr : record->find(holder);
-  if (location == nullptr || location->role() == Role::kKept) return;
-  location->doubt();
+  if (record == nullptr) return;
+  Location& location = record->find_or_add(holder);  // A report of damage may have removed it.
+  if (location.role() == Role::kKept) return;
+  location.doubt();
   look_at(number, *record);
 }
 

@@ -108,6 +108,17 @@ TEST_F(Repair, ADemotionIsRepeatedThoughItsHolderWasTakenForDeadBeforeTheReset) 
   EXPECT_THAT(take<wire::Demote>(outbox_), SizeIs(1));
 }
 
+TEST_F(Repair, APrimaryThatReplacesADamagedCopyTooLateIsDemoted) {
+  hear(encoded(wire::Report{from(7), 1}, {{1, wire::Change::kHeld}}));
+  hear(encoded(wire::Report{from(8), 1}, {{1, wire::Change::kHeld}}));
+  kill(2);
+  const wire::Place slow = placement_on(7);
+  hear(encoded(wire::Report{from(7), 2}, {{1, wire::Change::kDamaged}}));
+  answer(placement_on(8));
+  answer(slow);
+  EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(7));
+}
+
 TEST_F(Repair, APrimaryThatIsMadeAfterItsDemotionIsDemotedAgain) {
   kill(2);
   const wire::Place slow = placement_on(3);
