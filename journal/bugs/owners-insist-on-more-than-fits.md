@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** `Offer` has one more kind. In a cluster that is full, a copy is refused once more by each node before it waits.
 
 **Wrong guesses.** To remember which sizes do not fit cured only the case of large objects.
+
+**Review.** A tester found that the only node with room then looked like all the full ones, once it had taken what fitted. The rest of a batch waited at those, though a view was about to end there. A node now says whether only what is in use is in the way, and the owner waits at such nodes first: `Refusals.TheFirstWaitIsAtANodeWhoseRoomIsOnlyInUse`.

@@ -65,7 +65,9 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
     if (!holders_.is_listed(placement.to)) location.set_home(false);
-  } else if (placement.keep == wire::Keep::kIfItFits && failure.cause == Cause::kFull) {
+  } else if (placement.keep == wire::Keep::kIfItFits &&
+             (failure.cause == Cause::kFull || failure.cause == Cause::kCrowded)) {
+    holders_.set_room_may_come(placement.to, failure.cause == Cause::kCrowded);
     return on_no_fit(number, task, record, location);
   } else if (!note_refusal(task, location, record.size, failure) ||
              is_last_and_unreadable(record, location, failure)) {

@@ -80,7 +80,13 @@ class Holders {
   void shun(HolderIndex index);
   // A node that was found full comes after all the others, until it has taken a copy again. So
   // however long each refusal takes, retries work their way through the whole line.
-  void on_full(HolderIndex index) { holders_[index].found_full = ++times_found_full_; }
+  void on_full(HolderIndex index) {
+    holders_[index].found_full = ++times_found_full_;
+    set_room_may_come(index, false);
+  }
+  // It last lacked room only for what was in use, and is worth waiting for more than others.
+  bool room_may_come(HolderIndex index) const { return holders_[index].room_may_come; }
+  void set_room_may_come(HolderIndex index, bool may) { holders_[index].room_may_come = may; }
   void on_stored(HolderIndex index) { holders_[index].found_full = 0; }
   using Beat = std::uint32_t;
   Beat beats() const { return beats_; }
@@ -159,6 +165,7 @@ class Holders {
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
     bool late = false;
+    bool room_may_come = false;
     News news = News::kNone;
     Turn answers = 0;              // To probes.
     std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.

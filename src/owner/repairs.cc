@@ -276,9 +276,9 @@ bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& 
   std::erase_if(candidates, [&](HolderIndex holder) {
     return !is_up(holder) || !task.may_ask(record, holder);
   });
-  if (task.insists && next_with_room(task, record, from)) {
-    std::erase_if(candidates,
-                  [&](HolderIndex at) { return holders_.lacks_room(at, record, task.looked_at); });
+  if (const auto best = task.insists ? next_with_room(task, record, from) : std::nullopt) {
+    const Room room = room_at(*best, task, record);
+    std::erase_if(candidates, [&](HolderIndex at) { return room_at(at, task, record) > room; });
   }
   const auto [to, awaits_probe] = racks_.choose(record, candidates);
   if (awaits_probe) choosing_.push_back(number);
@@ -311,19 +311,31 @@ void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, H
   give_up(number, task.last_refusal ? task.last_refusal : too_few);
 }
 
-std::optional<HolderIndex> Repairs::next_with_room(const Task& task, const Record& record,
-                                                   HolderIndex from) const {
-  return holders_.choose(from, [&](HolderIndex at) {
-    return task.may_ask(record, at) && !holders_.lacks_room(at, record, task.looked_at);
-  });
+// A node may have room until it has just said otherwise, or very many others have.
+Repairs::Room Repairs::room_at(HolderIndex at, const Task& task, const Record& record) const {
+  const bool is_lacking =
+      task.declined == kMostDeclined || holders_.lacks_room(at, record, task.looked_at);
+  if (!is_lacking || record.has_copy_on(at)) return Room::kNow;
+  return holders_.room_may_come(at) ? Room::kSoon : Room::kNone;
 }
 
-// An offer waits for room only when all nodes, or very many, have just been found to lack it. Room
-// that would take each of many objects may not take them all.
+// None if no node is better than any other.
+std::optional<HolderIndex> Repairs::next_with_room(const Task& task, const Record& record,
+                                                   HolderIndex from) const {
+  const auto next_with = [&](Room room) {
+    return holders_.choose(from, [&](HolderIndex at) {
+      return room_at(at, task, record) == room && task.may_ask(record, at);
+    });
+  };
+  const std::optional<HolderIndex> now = next_with(Room::kNow);
+  return now ? now : next_with(Room::kSoon);
+}
+
+// Room that would take each of many objects may not take them all, so an offer waits only at a
+// node that lacks room, and such nodes come last.
 wire::Keep Repairs::keep_at(HolderIndex to, const Task& task, const Record& record) const {
   if (!task.insists) return wire::Keep::kIfRoomy;
-  const bool may_wait = task.declined == kMostDeclined ||
-                        holders_.lacks_room(to, record, task.looked_at) || record.has_copy_on(to);
+  const bool may_wait = room_at(to, task, record) != Room::kNow || record.has_copy_on(to);
   return may_wait ? wire::Keep::kReplica : wire::Keep::kIfItFits;
 }
 

@@ -85,6 +85,8 @@ class Repairs {
   // already has a copy.
   static constexpr std::ptrdiff_t kRefusalsToShareARack = kFewNodes / 2;
 
+  enum class Room : std::uint8_t { kNow, kSoon, kNone };
+
   struct Task {
     wire::Tag placement = 0;  // Zero while it is in the queue, is parked, or waits for a probe.
     std::vector<HolderIndex> refused_by{};
@@ -118,6 +120,7 @@ class Repairs {
   void advance(std::uint64_t number, Task& task, Record& record);
   bool place_in_new_rack(std::uint64_t number, const Task& task, Record& record);
   void copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from);
+  Room room_at(HolderIndex at, const Task& task, const Record& record) const;
   std::optional<HolderIndex> next_with_room(const Task& task, const Record& record,
                                             HolderIndex from) const;
   wire::Keep keep_at(HolderIndex to, const Task& task, const Record& record) const;

@@ -225,6 +225,10 @@ class Admission {
   std::uint64_t obtainable_by_spilling() const {
     return store_.obtainable() + spiller_.spillable();
   }
+  // Whether they could provide so many if nothing were pinned.
+  bool fits_unpinned(std::uint64_t bytes) const {
+    return bytes + (spiller_.can_spill() ? 0 : store_.primary_bytes()) <= store_.capacity();
+  }
   // What a primary that could as well go to another node should leave of that.
   std::uint64_t readers_share() const { return store_.capacity() / 4; }
   std::uint64_t largest_spilled() const { return spiller_.largest(); }

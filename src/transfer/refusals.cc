@@ -29,7 +29,8 @@ Failure Arrivals::why_no_room(const wire::Offer& offer, const Copy* copy) const 
   if (offer.keep == wire::Keep::kReplica) return {};
   const std::uint64_t room = admission_.obtainable_by_spilling();
   if (copy == nullptr && room < admission_.with_headroom(bytes)) {
-    return failure_here(ErrorCode::kStoreFull, Cause::kFull);
+    const bool is_in_use = offer.keep == wire::Keep::kIfItFits && admission_.fits_unpinned(bytes);
+    return failure_here(ErrorCode::kStoreFull, is_in_use ? Cause::kCrowded : Cause::kFull);
   }
   const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
   const bool is_crowded = takes_room && room < bytes + admission_.readers_share();

@@ -142,6 +142,16 @@ TEST_F(Refusals, ANodeThatHadNoRoomForAnEarlierObjectIsAskedBeforeAnyIsWaitedFor
   EXPECT_EQ(place_with(later), 30);
 }
 
+TEST_F(Refusals, TheFirstWaitIsAtANodeWhoseRoomIsOnlyInUse) {
+  kill(2);
+  const auto answer_of = [](int number, wire::Keep keep) {
+    if (keep == wire::Keep::kReplica) return Failure{};
+    return full(number,
+                number == 30 && keep == wire::Keep::kIfItFits ? wire::Keep::kIfRoomy : keep);
+  };
+  EXPECT_EQ(place_with(answer_of), 30);
+}
+
 TEST_F(Refusals, ANodeThatIsEmptiedDuringOneWaitIsAskedBeforeTheNext) {
   kill(2);
   int waits = 0;

@@ -266,6 +266,8 @@ TEST_F(Offered, ANodeTakesAsManyAsFitAndRefusesTheRestAtOnce) {
   offer(ref_of(1, 3 * kLarge / 2), true, Keep::kIfItFits, QueueId{1});
   EXPECT_THAT(take<wire::Refused>(sent_to(2)), IsEmpty());
   offer(ref_of(2, 3 * kLarge / 2), true, Keep::kIfItFits, QueueId{2});
+  EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kCrowded);
+  offer(ref_of(3, 3 * kLarge), true, Keep::kIfItFits, QueueId{3});
   EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kFull);
 }
 
