@@ -166,6 +166,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain could succeed, and let go of a copy, just after hearing that it was the last](owners-drain-ignored-news-of-a-last-copy.md)
 - [A drain did not give up while other nodes refused its objects for their quota](owners-drain-over-quota-never-gave-up.md)
 - [A drain's pauses grew with the square of its objects](owners-drain-paused-by-the-square.md)
+- [A drain waited at full nodes, though another had been emptied](owners-drain-skipped-an-emptied-node.md)
 - [A drain of detached objects stalled their owner's node](owners-drain-stalled-the-node-of-detached-objects.md)
 - [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)
 - [A drained node kept last copies for good, and had no room to read](owners-drained-node-kept-last-copies.md)
@@ -187,6 +188,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
 - [Old damage to a cached copy turned a pause of the sound primary into ObjectCorrupt](owners-old-damage-made-a-pause-corrupt.md)
 - [A holder's pong vouched for primaries that it had dropped as orphans](owners-pong-vouched-for-dropped-orphans.md)
+- [A holder's death turned a reader's whole cache into primaries](owners-promoted-cache-filled-a-reader.md)
 - [A reader outside `--peers` inherited the standing of a home, and relieved the only other primary](owners-reader-took-a-homes-standing.md)
 - [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)
 - [A last copy stayed evictable if its node had refused to keep it earlier](owners-refused-copy-passed-for-a-primary.md)
@@ -197,6 +199,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [After a long cut, the room of freed objects came back up to 15 minutes late](owners-room-late-after-a-long-cut.md)
 - [An owner left a draining node's copy out of a list that it called complete](owners-search-left-out-a-draining-holder.md)
 - [A demoted copy could become cache without having been asked about](owners-second-demotion-let-go-unasked.md)
+- [A last copy was evicted while the owner waited for a silent holder](owners-silent-holder-delayed-a-promotion.md)
 - [The simulator crashed in an ambush whose objects were not saved yet](owners-simulator-freed-nothing.md)
 - [`locations` named one holder just after two copies were made](owners-stale-verdict-hid-a-holder.md)
 - [Two primaries stayed in one rack after an outage](owners-stand-in-shared-a-rack.md)
