@@ -1,17 +1,19 @@
-# Calls that each need over half of the same other node's room can raise StoreFull
+# Calls that each needed over half of the other's node raised StoreFull
 
-Status: open.
+Status: fixed.
 
-**How it showed.** An independent tester of the clients found it. A worker on each of two nodes put 40 MiB with `copies=2`, with stores of 64 MiB, no spill directory and no third node. Both waited for `--full-timeout`. One after the other, they succeed. By the code, two scatters of many objects to one node can do the same. Nothing is lost.
+**How it showed.** An independent tester of the clients found it. A worker on each of two nodes put 40 MiB with `copies=2`, with stores of 64 MiB, no spill directory and no third node. Both waited for `--full-timeout`. One after the other, they succeed. Nothing is lost.
 
 **Cause.** Each call holds primaries that its worker cannot free yet, and waits for the room of the other's.
 
-**Fix.** [Only the case of one node](store-batched-puts-deadlocked.md) is fixed. Here no node sees both waits, and a primary whose call has returned looks like any other. The calls would have to reserve room on all their nodes in one order, or one would have to give its primaries back and be written again. A draft's bytes are gone by then, so neither was built.
+**Fix.** Deadlocks that [the banker's rule](store-batched-puts-deadlocked.md) cannot avoid are broken by preemption. The worker still has the call's buffers, so it frees what the call holds on its own node, and writes it again, behind those who were waiting.
+- If two calls that hold room on a node have waited there for a quarter of `--full-timeout`, and none is being served, the node preempts the youngest. That also covers a `put_many` and a scatter that overfill their own node.
+- A node at which primaries have stalled tells their senders. A sender preempts that call if offers to itself have stalled too, and the room of its own calls would let them in. The node with the higher address does so after a quarter of `--full-timeout`, and the other after half.
 
-A retry in the worker was worked through too. After `--full-timeout` it would double the time of every true `StoreFull`. Any earlier, the worker cannot tell a wait for room from a slow transfer, and the second try can meet the other worker's next call. The full node would have to pick the younger of two calls, so offers and a node's unfinished puts would need ages that compare across machines.
+A call is preempted at most 16 times. [Calls that overfill another node with what they have saved there](store-scatters-to-one-node-deadlock.md) can still deadlock.
 
-**Test.** `test_puts_of_two_copies_that_each_fit_the_stores_all_finish` is expected to fail.
+**Test.** `test_puts_of_two_copies_that_each_fit_the_stores_all_finish`, `tests/cluster/test_preemption.py` and `BatchedPuts.AScatterAndAPutThatOverfillTheirNodeBothFinish`.
 
-**Cost.** None.
+**Cost.** Each deadlock lasts for up to 3/8 of `--full-timeout`, or 5/8 beside a draft. A stall that was no deadlock can cost a call its writing again, and delays a true `StoreFull` by as much. `Scatter` has one more field, and is also sent by a put of several `copies`. `Waiting` is sent for scatters too.
 
-A `put_many` and a scatter that together overfill their own node can deadlock too. To make the put wait was built, and [held it up for as long as a slow scatter ran](store-scatters-deadlocked-on-their-own-node.md). `test_one_of_a_scatter_and_a_put_that_overfill_their_node_finishes` is expected to fail.
+**Wrong guesses.** That the full node would have to compare the ages of calls across machines. The order of the nodes' addresses is enough. To make a put wait for a scatter was built earlier, and [held it up for as long as a slow scatter ran](store-scatters-deadlocked-on-their-own-node.md).

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `test_scatters_that_keep_most_objects_on_their_own_node_all_finish`, and `BatchedPuts.WhatIsStagedIsNoPartOfTheRest`. The tester's program passes.
 
-**Cost.** `Allocate` has one more field. Calls that [overfill another node together](store-puts-to-others-deadlock.md) still wait for each other.
+**Cost.** `Allocate` has one more field. Calls that [overfill another node together](store-scatters-to-one-node-deadlock.md) still wait for each other.
 
-**Review.** Another tester found that a large `put_many` then waited until a slow scatter had ended, or failed, if the scatter kept one byte on its node. A put that stays on its node now ignores scatters, as before: `BatchedPuts.OneThatStaysHereDoesNotWaitForAScatterToEnd`. So those two [can still deadlock](store-puts-to-others-deadlock.md), and a scatter that keeps most of a store's room can wait for a slow one.
+**Review.** Another tester found that a large `put_many` then waited until a slow scatter had ended, or failed, if the scatter kept one byte on its node. A put that stays on its node now ignores scatters, as before: `BatchedPuts.OneThatStaysHereDoesNotWaitForAScatterToEnd`. So those two [can deadlock until one is preempted](store-puts-to-others-deadlock.md), and a scatter that keeps most of a store's room can wait for a slow one.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `test_nodes_that_have_cache_can_scatter_to_each_other`.
 
-**Cost.** Such a scatter evicts more cache. [Larger objects can still deadlock](store-two-large-scatters-deadlock.md).
+**Cost.** Such a scatter evicts more cache. [Larger objects need a preemption](store-two-large-scatters-deadlock.md).

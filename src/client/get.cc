@@ -5,6 +5,7 @@
 #include "client/client_state.h"
 #include "client/getter.h"
 #include "client/session.h"
+#include "client/stream_call.h"
 
 namespace plasmid {
 namespace {
@@ -148,47 +149,40 @@ struct Stream::State {
       : session(std::move(of)), refs(objects.begin(), objects.end()) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
-  ~State() {
-    if (call && received < end) call->cancel();
-  }
 
-  struct Arrived {
-    const Ref& ref;
-    Pinned pinned;
-  };
+  using Arrived = StreamCall::Arrived;
 
   void start_watch() { watch.emplace(*session).send(wire::Verify{}, one_of_each_kind(refs)); }
   void ask_for_part(std::size_t most);
   Result<> receive(Deadline& deadline);
   void take(std::span<const wire::IndexedOutcome> items);
+  bool take_view();
   void look_for_failures(Deadline& deadline);
   Result<> check_next(Deadline& deadline);
-  Item take_first(std::deque<Arrived>& queue);
+  Item yield(Arrived arrived);
 
   std::shared_ptr<Session> session;
   std::vector<Ref> refs;
   // A wire::Verify, so that neither a later part nor a damaged copy starts a new timeout.
   std::optional<Call> watch;
   bool is_in_parts = false;
-  std::unique_ptr<Call> call;
-  std::size_t first = 0;  // The range of `refs` that `call` names.
-  std::size_t end = 0;
-  std::size_t received = 0;
+  std::unique_ptr<StreamCall> call;
+  std::size_t end = 0;       // Of the part of `refs` that `call` names.
+  std::size_t received = 0;  // Objects that `call` has let go of, as views or as failures.
   enum class Asking : std::uint8_t { kNothing, kFailures, kAnything } asking = Asking::kAnything;
   bool verify = true;
-  std::deque<Arrived> ready;
+  std::optional<Arrived> ready;
   std::deque<Arrived> failed;      // These go first, since an error has a deadline.
-  std::optional<Getter> checking;  // Has the pin of the first that is ready.
+  std::optional<Getter> checking;  // Has the pin of the one that is ready.
 };
 
 void Stream::State::ask_for_part(std::size_t most) {
-  first = received;
-  end = std::min(first + most, refs.size());
+  end = std::min(received + most, refs.size());
+  const auto part = std::span<const Ref>(refs).subspan(received, end - received);
   asking = Asking::kAnything;
-  call = std::make_unique<Call>(*session);
+  call = std::make_unique<StreamCall>(session, part);
   // Only a part names the Verify, since the node then charges it to the allowance for parts.
-  call->send(wire::Stream{.verify = is_in_parts && watch ? watch->tag() : 0},
-             std::span<const Ref>(refs).subspan(first, end - first));
+  call->send(wire::Stream{.verify = is_in_parts && watch ? watch->tag() : 0}, part);
 }
 
 // Asks for more only when the caller has taken all that came, which bounds what the node pins for
@@ -214,14 +208,21 @@ Result<> Stream::State::receive(Deadline& deadline) {
 }
 
 void Stream::State::take(std::span<const wire::IndexedOutcome> items) {
-  call->keep_pins();
   asking = Asking::kNothing;
-  session->memory().expect_views(items.size());
-  for (const auto& [index, outcome] : items) {
-    const Ref& ref = refs.at(first + index);
-    (outcome.failure ? failed : ready).push_back({ref, take_pin(session, ref, outcome)});
+  for (Arrived& failure : call->keep_views(items)) {
+    failed.push_back(std::move(failure));
+    ++received;
   }
-  received += items.size();
+}
+
+// Makes one view `ready`, unless a failure goes first. That view can no longer be recalled.
+bool Stream::State::take_view() {
+  if (ready || !call || !failed.empty()) return ready.has_value();
+  if (std::optional<Arrived> next = call->take_view()) {
+    ready.emplace(std::move(*next));
+    ++received;
+  }
+  return ready.has_value();
 }
 
 // Never waits. If the connection has ended, receive() says so once the views at hand are used up.
@@ -229,7 +230,9 @@ void Stream::State::look_for_failures(Deadline& deadline) {
   if (asking == Asking::kFailures && call->is_settled()) {
     if (const auto items = call->wait_for<wire::Streamed>(deadline, std::nullopt)) take(*items);
   }
-  if (asking != Asking::kNothing || received == end || !failed.empty() || ready.size() < 2) return;
+  if (asking != Asking::kNothing || !failed.empty()) return;
+  const std::size_t at_hand = call->views_at_hand();
+  if (at_hand == 0 || received + at_hand == end) return;
   call->send(wire::NextFailures{});
   asking = Asking::kFailures;
 }
@@ -237,7 +240,7 @@ void Stream::State::look_for_failures(Deadline& deadline) {
 // An object is checked as late as can be, just before the caller gets it. If the node refuses to
 // get a damaged one again, that is the object's error, and the stream goes on.
 Result<> Stream::State::check_next(Deadline& deadline) {
-  Arrived& next = ready.front();
+  Arrived& next = *ready;
   if (!checking)
     checking.emplace(session, next.ref, std::move(next.pinned), watch ? watch->tag() : 0);
   Result<> waited = checking->wait(deadline);
@@ -248,11 +251,12 @@ Result<> Stream::State::check_next(Deadline& deadline) {
 }
 
 // The node need not go on probing for a stream that has ended, however long its caller keeps it.
-Stream::Item Stream::State::take_first(std::deque<Arrived>& queue) {
-  Item item{queue.front().ref, std::move(queue.front().pinned).map(to_view)};
-  queue.pop_front();
-  if (received == refs.size() && ready.empty() && failed.empty()) watch.reset();
-  return item;
+Stream::Item Stream::State::yield(Arrived arrived) {
+  if (received == refs.size() && !ready && failed.empty()) {
+    watch.reset();
+    call.reset();
+  }
+  return {arrived.ref, std::move(arrived.pinned).map(to_view)};
 }
 
 Stream::Stream(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -263,16 +267,22 @@ Stream::~Stream() = default;
 Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
   State& stream = *state_;
   Deadline deadline(wait);
-  while (stream.ready.empty() && stream.failed.empty()) {
+  while (!stream.take_view() && stream.failed.empty()) {
     if (stream.received == stream.refs.size()) return std::nullopt;
     if (auto received = stream.receive(deadline); !received) return fail(received.error());
   }
   stream.look_for_failures(deadline);
-  if (!stream.failed.empty()) return stream.take_first(stream.failed);
+  if (!stream.failed.empty()) {
+    State::Arrived failure = std::move(stream.failed.front());
+    stream.failed.pop_front();
+    return stream.yield(std::move(failure));
+  }
   if (auto checked = stream.verify ? stream.check_next(deadline) : Result<>(); !checked) {
     return fail(checked.error());
   }
-  return stream.take_first(stream.ready);
+  State::Arrived next = std::move(*stream.ready);
+  stream.ready.reset();
+  return stream.yield(std::move(next));
 }
 
 Result<Stream> Client::stream(std::span<const Ref> refs, bool verify) {

@@ -188,6 +188,7 @@ void Replicator::ask(std::span<Result<Ref>> part) {
   if (objects.empty()) return;
   Batch& batch = asked_.emplace_back(session_);
   batch.objects = std::move(objects);
+  if (scatter_ != nullptr) batch.call.make_part_of(*scatter_);
   const Duration age = std::min<Duration>(os::now() - deadline_.began(), std::chrono::days(1));
   const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
   batch.call.send(wire::Replicate{{owner_, session_.address()}, 0, copies_, age_ms}, numbers);

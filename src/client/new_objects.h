@@ -85,8 +85,12 @@ Result<> check_copies(const Session& session, std::uint32_t copies);
 class Replicator {
  public:
   Replicator(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
-             Deadline& deadline)
-      : session_(session), unasked_(made), copies_(copies), deadline_(deadline) {}
+             Deadline& deadline, const Call* scatter = nullptr)
+      : session_(session),
+        unasked_(made),
+        copies_(copies),
+        deadline_(deadline),
+        scatter_(scatter) {}
 
   // Gives the call that settle_oldest() would wait for, or null when all is done.
   Call* ask_for_more();
@@ -107,6 +111,7 @@ class Replicator {
   std::span<Result<Ref>> unasked_;
   std::uint32_t copies_;
   Deadline& deadline_;
+  const Call* scatter_;  // That the requests are part of.
   OwnerId owner_{};
   std::deque<Batch> asked_;
   std::vector<std::uint64_t> failed_;

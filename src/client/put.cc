@@ -12,6 +12,7 @@
 #include "client/new_objects.h"
 #include "client/object_writer.h"
 #include "client/scatter_order.h"
+#include "client/sources.h"
 
 namespace plasmid {
 namespace {
@@ -23,35 +24,8 @@ constexpr std::uint64_t kLargestBatch = kMiB;
 constexpr std::uint64_t kLargestReserve = 256 * kMiB;
 // A scatter whose destination has stalled must leave other scatters most of wire::kMostBacklog.
 constexpr std::size_t kMostUnsaved = 64 * kMostInBatch;
-
-// The bytes of one call's objects: a buffer for each, or the parts of a single one.
-class Sources {
- public:
-  static Sources each_of(std::span<const Bytes> buffers) { return {buffers, std::nullopt}; }
-  static Sources joined(std::span<const Bytes> parts) {
-    std::uint64_t size = 0;
-    for (const Bytes part : parts) size += part.size();
-    return {parts, size};
-  }
-
-  std::uint64_t size(std::size_t index) const {
-    return joined_size_ ? *joined_size_ : buffers_[index].size();
-  }
-  std::uint64_t footprint(std::size_t index) const { return Layout(size(index)).footprint(); }
-  void expect(std::size_t index) const { ObjectWriter::expect(buffers_[index]); }
-  // Returns the checksum.
-  std::uint64_t write(std::size_t index, ObjectWriter& writer, std::uint64_t offset) const {
-    return joined_size_ ? writer.add_joined(offset, *joined_size_, buffers_)
-                        : writer.add(offset, buffers_[index]);
-  }
-
- private:
-  Sources(std::span<const Bytes> buffers, std::optional<std::uint64_t> joined_size)
-      : buffers_(buffers), joined_size_(joined_size) {}
-
-  std::span<const Bytes> buffers_;
-  std::optional<std::uint64_t> joined_size_;
-};
+// After so many, a call waits like any other, so that others cannot starve it.
+constexpr int kMostPreemptions = 16;
 
 // Saves one call's buffers a batch at a time. Buffers for other nodes are staged in this node's
 // store and take no more than `reserve_` of it, so a scatter can be larger than the store.
@@ -72,7 +46,7 @@ class BatchWriter {
         results_(homes.size()) {
     if (auto possible = check_copies(session_, options_.copies); !possible)
       stopped_ = possible.error();
-    watch_homes();
+    send_scatter();
   }
 
   std::vector<Result<Ref>> run() { return advance(nullptr).value_or(std::vector<Result<Ref>>()); }
@@ -80,23 +54,9 @@ class BatchWriter {
   // With `patience`, it gives nothing if a wait outlasts that, and can then be called again.
   std::optional<std::vector<Result<Ref>>> advance(const Wait* patience) {
     patience_ = patience;
-    while (ahead_ || !backlog_.empty()) {
-      if (!prepare_without_blocking()) return std::nullopt;
-      while (!ahead_ && !turn_to_a_ready_home()) settle_any();
-      Batch batch = ahead_ ? *std::exchange(ahead_, std::nullopt) : next_batch();
-      if (batch.indexes.empty() || save(batch)) continue;
-      if (ahead_) put_back(*std::exchange(ahead_, std::nullopt));
-      put_back(batch);
-    }
-    while (!sealed_.empty()) {
-      if (must_pause_for(sealed_.front().objects->call())) return std::nullopt;
-      settle(sealed_.begin());
-    }
-    if (!replicator_) replicator_.emplace(session_, results_, options_.copies, deadline_);
-    while (Call* oldest = replicator_->ask_for_more()) {
-      if (must_pause_for(*oldest)) return std::nullopt;
-      replicator_->settle_oldest();
-    }
+    do {
+      if (!save_all()) return std::nullopt;
+    } while (start_again_if_preempted());
     unclaimed_.claim(results_);
     return std::move(results_);
   }
@@ -114,13 +74,60 @@ class BatchWriter {
     bool has_asked = false;
   };
 
+  // False to pause.
+  bool save_all() {
+    while (ahead_ || !backlog_.empty()) {
+      if (!prepare_without_blocking()) return false;
+      while (!ahead_ && !turn_to_a_ready_home()) settle_any();
+      Batch batch = ahead_ ? *std::exchange(ahead_, std::nullopt) : next_batch();
+      if (batch.indexes.empty() || save(batch)) continue;
+      if (ahead_) put_back(*std::exchange(ahead_, std::nullopt));
+      put_back(batch);
+    }
+    while (!sealed_.empty()) {
+      if (must_pause_for(sealed_.front().objects->call())) return false;
+      settle(sealed_.begin());
+    }
+    if (!replicator_) replicator_.emplace(session_, results_, options_.copies, deadline_, &watch_);
+    while (Call* oldest = replicator_->ask_for_more()) {
+      if (must_pause_for(*oldest)) return false;
+      replicator_->settle_oldest();
+    }
+    return true;
+  }
+
+  // A preemption fails all that was unfinished. Of the rest, only what takes no room here is kept.
+  bool start_again_if_preempted() {
+    const auto is_cancelled = [](const Result<Ref>& result) {
+      return !result && result.error().code == ErrorCode::kCancelled;
+    };
+    if (!watch_.is_preempted() || std::ranges::none_of(results_, is_cancelled)) return false;
+    is_saved_.resize(results_.size());
+    std::vector<std::uint64_t> numbers;
+    for (std::size_t index = 0; const Result<Ref>& result : results_) {
+      is_saved_[index] = result && result->home != session_.address() && options_.copies == 1;
+      if (!is_saved_[index++] && result) numbers.push_back(result->id.number);
+    }
+    for_each_part(numbers, wire::kMostItems, [this](auto part) {
+      options_.detached ? start_free(session_, session_.resident(), part) : session_.abandon(part);
+    });
+    ++preemptions_;
+    backlog_ = ScatterOrder(homes_);
+    kept_here_ = 0;
+    stopped_.reset();
+    replicator_.reset();
+    send_scatter();
+    return true;
+  }
+
   // Has the node watch all destinations from the start, so that several failed ones cost one
   // timeout together, even while the store has no room. A put says how much room it will need.
-  void watch_homes() {
+  void send_scatter() {
     std::vector<Address> others = backlog_.homes();
     std::erase(others, session_.address());
     const std::uint64_t bytes_here = bytes_if_several_batches();
-    if (!others.empty() || bytes_here > 0) watch_.send(wire::Scatter{0, bytes_here}, others);
+    if (others.empty() && bytes_here == 0 && options_.copies == 1) return;
+    watch_.send(wire::Scatter{0, bytes_here, preemptions_ < kMostPreemptions ? 1U : 0U}, others);
   }
 
   // The room for the objects that stay here. If some do, the others need room for one batch.
@@ -179,6 +186,7 @@ class BatchWriter {
     batch.indexes.reserve(likely_batch_size_);
     for (; !backlog_.empty() && refs.size() < kMostInBatch; backlog_.pop_front()) {
       const std::size_t index = backlog_.front();
+      if (!is_saved_.empty() && is_saved_[index]) continue;
       const std::uint64_t bytes = sources_.footprint(index);
       if (!refs.empty() && batch.bytes + bytes > largest_batch()) break;
       if (auto worth_trying = check_hopeless(homes_[index], bytes); !worth_trying) {
@@ -192,6 +200,7 @@ class BatchWriter {
     }
     likely_batch_size_ = refs.size() * 9 / 8;
     batch.objects = std::make_unique<NewObjects>(session_, std::move(refs), options_.detached);
+    batch.objects->call().make_part_of(watch_);
     return batch;
   }
 
@@ -361,6 +370,8 @@ class BatchWriter {
   Map<Address, std::pair<std::uint64_t, Error>> full_homes_;
   std::vector<Result<Ref>> results_;
   std::optional<Replicator> replicator_;
+  int preemptions_ = 0;
+  std::vector<bool> is_saved_;  // From before the last preemption, if there has been one.
 };
 
 // Returns nothing if the node declines. The caller then uses Allocate and Seal, which can wait for

@@ -438,6 +438,7 @@ std::shared_ptr<const PeerList> Session::peers() const {
 
 bool Session::on_message(const wire::Message& message) {
   if (message.kind == wire::Pong::kKind) return true;
+  if (message.kind == wire::Recall::kKind) return on_recall();
   if (const auto members = message.as<wire::Members>()) {
     greeting_.peers = std::make_shared<PeerList>(members->items);
     return true;

@@ -32,6 +32,7 @@
 namespace plasmid {
 
 class Call;
+class StreamCall;
 
 class Session final : private os::ForkObserver {
  public:
@@ -84,6 +85,7 @@ class Session final : private os::ForkObserver {
 
  private:
   friend class Call;
+  friend class StreamCall;
 
   static constexpr std::size_t kMostUnsent = 16 * kMiB;
 
@@ -112,6 +114,7 @@ class Session final : private os::ForkObserver {
   bool on_message(const wire::Message& message);
   void on_free_reply(wire::Tag tag, const wire::Message& reply);
   void unpin_all(const wire::Message& reply);
+  bool on_recall();
 
   void serve();
   void free_pages_as_views_end(std::unique_lock<std::mutex>& lock, bool node_is_ending);
@@ -140,6 +143,7 @@ class Session final : private os::ForkObserver {
   Time look_for_returns_at_ = kNever;  // While pins are kept only for forked children.
   Directory directory_;
   Map<wire::Tag, Call*> calls_;
+  Set<StreamCall*> streams_;
   // Wait::ready callbacks that have run. What they have captured may use the session as it is
   // destroyed, so the session's thread drops them, without the lock.
   std::vector<std::function<void()>> spent_listeners_;
@@ -205,6 +209,7 @@ class Call {
     const std::lock_guard lock(session_.mutex_);
     if (!begin()) return;
     request.tag = tag_;
+    is_scatter_ = std::is_same_v<M, wire::Scatter>;
     Buffer& outbox = session_.outbox();
     const std::size_t start = outbox.size();
     wire::append(outbox, request, items...);
@@ -282,9 +287,14 @@ class Call {
   void mark_local() { is_local_ = true; }
   // The caller has taken over the pins of this reply.
   void keep_pins() { kept_pins_ = true; }
+  // This call fails with kCancelled when the node preempts `scatter`, which must outlast it.
+  void make_part_of(const Call& scatter) { whole_ = &scatter; }
+  // For a wire::Scatter. It stays so until it is sent again.
+  bool is_preempted() const;
 
  private:
   friend class Session;
+  friend class StreamCall;
 
   static tl::unexpected<Error> misfit() {
     return fail(ErrorCode::kSystem, "the node's reply does not fit the request");
@@ -298,6 +308,7 @@ class Call {
   };
 
   bool begin();
+  void on_preempted();
   Silence resume_silence() const;
   void settle(Result<Reply> result);
   Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
@@ -314,6 +325,9 @@ class Call {
   bool is_local_ = false;
   bool is_throttled_ = false;
   bool kept_pins_ = false;
+  bool is_scatter_ = false;
+  bool is_preempted_ = false;
+  const Call* whole_ = nullptr;
   std::optional<Result<Reply>> result_;
   // The Wait::ready callbacks to run when the call is settled.
   std::map<Waiter, std::function<void()>> listeners_;

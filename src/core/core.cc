@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "core/owner_request.h"
+#include "core/preemption.h"
 #include "core/store_full.h"
 #include "wire/dataset_messages.h"
 
@@ -88,6 +89,10 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   }
   if (!transfer_.on_message(link, message)) return false;
   if (message.kind == wire::AskAgain::kKind) ask_owners_again(peer);
+  if (const auto waiting = message.as<wire::Waiting>()) {
+    const auto offers = transfer_.pushes().origin_of(peer, *waiting);
+    if (offers) break_deadlock_with(tools_, peer, *offers);
+  }
   if (message.kind == wire::Stored::kKind) {
     for_each_member(find_or_make(tools_.holder_probes, peer), std::mem_fn(&HolderProbe::on_stored));
   }
@@ -264,9 +269,18 @@ bool Core::flush_transfers() {
   const bool admitted = admission_.admit_waiting();
   const std::uint64_t releases = store_.releases();
   if (const auto shortfall = admission_.take_shortfall()) transfer_.give_way(shortfall->lacking);
+  if (const auto stall = admission_.take_stall()) on_stall(*stall);
   restorer_.flush();
   return transfer_.flush() || admitted || store_.releases() != releases ||
          store_.has_freed_spill_ranges();
+}
+
+// Asks for the room that is held by those who may themselves be waiting for the stalled call.
+void Core::on_stall(const Admission::Stall& stall) {
+  if (stall.awaits_pins) for_each_member(tools_.streams, std::mem_fn(&StreamRequest::give_back));
+  break_local_deadlock(tools_);
+  // A node that offers nothing is part of no cycle.
+  if (transfer_.pushes().queued() > 0) transfer_.tell_of_stall();
 }
 
 // A breach of the protocol is ignored: it can come only from a local owner, and harms only that

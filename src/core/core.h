@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "core/stream.h"
 #include "core/worker.h"
 #include "owner/directory.h"
 #include "transfer/transfer.h"
@@ -168,6 +169,7 @@ class Core {
   void ask_owners_again(PeerId node);
   void tick();
   bool flush_transfers();
+  void on_stall(const Admission::Stall& stall);
   bool on_owner_answer(const wire::Message& message);
   void note_incarnation(PeerId peer, const wire::Message& message);
   void send_owners(OwnerId worker, wire::Tag tag);

@@ -42,16 +42,24 @@ void Drafts::start() {
   if (!staged_ && !store_.is_within_quota(worker_.id(), least)) {
     return reject(over_quota(worker_.tools(), worker_.id(), least));
   }
+  if (scatter != nullptr && scatter->has_just_restarted()) {
+    return admission_.queue(*this, Admission::Rank::kStaging);
+  }
   if (staged_) return admission_.submit(*this, Admission::Rank::kStaging);
   admission_.submit_for_worker(*this, needed_);
 }
 
 // Staged drafts must leave as much memory obtainable as staging takes. If staging could fill the
-// store, two nodes that scatter to each other would have no room to receive.
-std::uint64_t Drafts::wanted() const {
+// store, two nodes that scatter to each other would have no room to receive. But stalled calls can
+// take all of that share, so one that is sending nothing need leave only a third for a small batch.
+std::uint64_t Drafts::wanted(const Scatter* scatter) const {
+  constexpr std::uint64_t kSmallShare = 16;
   const std::uint64_t to_save = some_stay_ ? admission_.with_headroom(needed_) : needed_;
   const std::uint64_t staged = store_.staged_bytes();
-  return !staged_ || staged == 0 ? to_save : std::max(to_save, staged + 2 * needed_);
+  if (!staged_ || staged == 0) return to_save;
+  const bool is_favoured =
+      scatter != nullptr && !scatter->is_sending() && needed_ <= store_.capacity() / kSmallShare;
+  return std::max(to_save, (is_favoured ? staged / 3 : staged) + 2 * needed_);
 }
 
 // A large staged object cannot be moved, and must not cut the room that it leaves in two. So cache
@@ -66,7 +74,8 @@ void Drafts::clear_room_to_receive() {
 
 Allocated Drafts::try_allocate() {
   auto* scatter = worker_.find_request<Scatter>(scatter_);
-  const std::uint64_t bytes = std::max(wanted(), scatter != nullptr ? scatter->wanted(needed_) : 0);
+  const std::uint64_t bytes =
+      std::max(wanted(scatter), scatter != nullptr ? scatter->wanted(needed_) : 0);
   if (bytes > store_.obtainable()) return short_of_bytes(bytes - store_.obtainable());
   // The entries are made at the seal. A staged object also takes a place in a push.
   const std::uint64_t for_pushes = staged_ ? sizes_.size() * kBytesInPush : 0;

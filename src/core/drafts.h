@@ -43,7 +43,7 @@ class Drafts final : public Request,
   std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
 
  private:
-  std::uint64_t wanted() const;
+  std::uint64_t wanted(const Scatter* scatter) const;
   void clear_room_to_receive();
 
   std::vector<std::uint64_t> sizes_;

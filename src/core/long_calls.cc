@@ -50,11 +50,17 @@ void Watchlist::take_failed_nodes(std::vector<PeerId>& failed) {
 }
 
 Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter)
-    : Request(worker, tag), left_(scatter.bytes_here), is_local_(scatter.items.empty()) {
+    : Request(worker, tag),
+      left_(scatter.bytes_here),
+      is_local_(scatter.items.empty()),
+      is_preemptible_(scatter.is_preemptible != 0) {
   for (const Address& destination : scatter.items) watchlist_.add_node(destination);
 }
 
-void Scatter::start() { worker_.tools().ticking.push_back(*this); }
+void Scatter::start() {
+  worker_.tools().ticking.push_back(*this);
+  worker_.tools().scatters.push_back(*this);
+}
 
 void Scatter::tick() {
   lapse_if_idle();
@@ -82,7 +88,8 @@ bool Scatter::add(Drafts& drafts) {
 std::uint64_t Scatter::wanted(std::uint64_t batch) const {
   const HalfMetPuts& puts = worker_.tools().half_met_puts;
   // A scatter lasts as long as its links take, which a put that needs no link must not wait for.
-  const auto& rests = is_local_ ? puts.local_rests : puts.rests;
+  // But one that has been preempted would only take the same room again.
+  const auto& rests = is_local_ && !has_restarted_ ? puts.local_rests : puts.rests;
   if (rests.empty() || (is_half_met_ && left_ == *rests.begin())) return 0;
   // The rest can be had later by spilling, as far as the disk has room.
   const std::uint64_t on_disk =
@@ -96,6 +103,8 @@ void Scatter::on_allocated(std::uint64_t bytes) {
   HalfMetPuts& puts = worker_.tools().half_met_puts;
   if (puts.rests.empty()) puts.largest_batch = 0;
   leave_half_met();
+  held_ += bytes;
+  served_at_ = context_.now;
   left_ -= std::min(left_, bytes);
   if (left_ == 0) return;
   is_half_met_ = true;
@@ -103,6 +112,47 @@ void Scatter::on_allocated(std::uint64_t bytes) {
   puts.rests.insert(left_);
   if (is_local_) puts.local_rests.insert(left_);
   puts.largest_batch = std::max(puts.largest_batch, bytes);
+}
+
+void Scatter::on_sent() {
+  if (sending_ > 0 && --sending_ == 0)
+    enlist(worker_.tools().deferred, static_cast<Deferred&>(*this));
+}
+
+// Its next batch needs less room from now on, which Admission cannot tell from the store.
+void Scatter::flush() {
+  const auto next = std::ranges::find_if(drafts_, &Drafts::waits_for_room);
+  if (next != drafts_.end() && admission_.is_clear_for(Admission::Rank::kStaging)) {
+    admission_.retry(*next);
+  }
+}
+
+bool Scatter::waits_for_room() const {
+  return std::ranges::any_of(drafts_, &Drafts::waits_for_room);
+}
+
+bool Scatter::may_have_made(const PushQueues::Origin& offers) const {
+  return owner_ == offers.owner && (offers.scatter == 0 || offers.scatter == tag_);
+}
+
+void Scatter::preempt() {
+  is_preemptible_ = false;
+  is_preempted_ = true;
+  held_ = 0;
+  wire::append(outbox(), wire::Done{tag_});
+}
+
+// Its watchlist goes on, so that a failed destination costs the call no second timeout.
+bool Scatter::restart(const wire::Scatter& scatter) {
+  if (!std::exchange(is_preempted_, false)) return false;
+  leave_half_met();
+  left_ = scatter.bytes_here;
+  is_preemptible_ = scatter.is_preemptible != 0;
+  has_restarted_ = true;
+  held_ = 0;
+  sending_ = 0;
+  served_at_ = Time::min();
+  return true;
 }
 
 // The rule is stricter than need be, and a stopped worker could keep it in force until others fail.

@@ -38,8 +38,8 @@ class Watchlist {
 // A put of several batches is a scatter to this node. Its worker can free nothing until it has had
 // all its room, so two that each held a part could wait for each other. As in the banker's
 // algorithm, a put therefore gets a batch only if all its rest would fit, or if no other that
-// has begun has less left.
-class Scatter final : public Request, public Ticking {
+// has begun has less left. Deadlocks that this cannot avoid are broken: see preemption.h.
+class Scatter final : public Request, public Ticking, public ListHook<Scatter>, private Deferred {
  public:
   Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter);
   ~Scatter() override { leave_half_met(); }
@@ -54,8 +54,30 @@ class Scatter final : public Request, public Ticking {
   std::uint64_t wanted(std::uint64_t batch) const;
   // A batch has had its room, of which `bytes` stay on this node.
   void on_allocated(std::uint64_t bytes);
+  void on_sealed(OwnerId owner) { owner_ = owner; }
+  // A staged batch has been sealed, and has been stored or has failed.
+  void on_sending() { ++sending_; }
+  void on_sent();
+  bool is_sending() const { return sending_ > 0; }
+
+  // The room that it has had for objects that stay on this node.
+  std::uint64_t held() const { return held_; }
+  // When it last had a batch.
+  Time served_at() const { return served_at_; }
+  bool waits_for_room() const;
+  bool is_half_met() const { return is_half_met_; }
+  // Whether these offers may be for its objects.
+  bool may_have_made(const PushQueues::Origin& offers) const;
+  bool is_preemptible() const { return is_preemptible_; }
+  // REQUIRES: is_preemptible()
+  void preempt();
+  // False unless it has been preempted.
+  bool restart(const wire::Scatter& scatter);
+  // Its first batch must then go behind the calls that its room was taken for.
+  bool has_just_restarted() const { return has_restarted_ && served_at_ == Time::min(); }
 
  private:
+  void flush() override;
   void refuse(Drafts& drafts);
   void leave_half_met();
   void lapse_if_idle();
@@ -66,6 +88,13 @@ class Scatter final : public Request, public Ticking {
   std::uint64_t left_;  // The room that a put has yet to get.
   bool is_local_;       // It has no destination but this node.
   bool is_half_met_ = false;
+  bool is_preemptible_;
+  bool is_preempted_ = false;
+  bool has_restarted_ = false;
+  std::uint64_t held_ = 0;
+  std::size_t sending_ = 0;       // Batches.
+  std::optional<OwnerId> owner_;  // Of its objects, once it has any.
+  Time served_at_ = Time::min();
   Time active_at_;  // When it last had a batch, or was waiting for one.
 };
 

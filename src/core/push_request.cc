@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/long_calls.h"
+
 namespace plasmid {
 namespace {
 
@@ -31,6 +33,13 @@ std::vector<wire::Outcome> PushRequest::next_outcomes(std::size_t most) {
   }
   answered_ += count;
   return outcomes;
+}
+
+void PushRequest::on_done() {
+  if (order_->scatter != 0) {
+    if (auto* scatter = worker_.find_request<Scatter>(order_->scatter)) scatter->on_sent();
+  }
+  flush();
 }
 
 void PushRequest::flush() {

@@ -16,7 +16,7 @@ class PushRequest final : public Request, private Deferred {
   PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep,
               Time since, wire::Tag scatter = 0, bool follows_loss = false)
       : Request(worker, tag),
-        order_(std::make_shared<PushOrder>(PushOrder{std::move(items), [this] { flush(); }, keep,
+        order_(std::make_shared<PushOrder>(PushOrder{std::move(items), [this] { on_done(); }, keep,
                                                      since, scatter, follows_loss})) {}
   // For a worker's push that is too long for one round.
   PushRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs, PeerId to);
@@ -43,6 +43,7 @@ class PushRequest final : public Request, private Deferred {
   }
 
  private:
+  void on_done();
   // Answers, in steps if the push is long.
   void flush() override;
   std::vector<wire::Outcome> next_outcomes(std::size_t most);

@@ -28,7 +28,10 @@ StreamRequest::StreamRequest(Worker& worker, wire::Tag tag, const wire::In<wire:
 
 WorkerTools& StreamRequest::tools() { return worker_.tools(); }
 
-void StreamRequest::start() { note_change(); }
+void StreamRequest::start() {
+  tools().streams.push_back(*this);
+  note_change();
+}
 
 // False until the last step.
 bool StreamRequest::watch_all() {
@@ -46,6 +49,7 @@ bool StreamRequest::watch_all() {
 bool StreamRequest::on_next(bool only_failures) {
   if (is_asked_ || is_asked_for_failures_) return false;
   (only_failures ? is_asked_for_failures_ : is_asked_) = true;
+  has_given_back_ = has_given_back_ && only_failures;
   asked_at_ = context_.now;
   note_change();
   return true;
@@ -53,6 +57,31 @@ bool StreamRequest::on_next(bool only_failures) {
 
 void StreamRequest::on_widen() {
   if (std::exchange(is_asked_for_failures_, false)) on_next(false);
+}
+
+bool StreamRequest::on_return(std::span<const std::uint64_t> indexes) {
+  for (const std::uint64_t index : indexes) {
+    if (index >= refs_.size() || !is_taken_[index]) return false;
+    put_back(index);
+    ++unanswered_;
+  }
+  has_given_back_ = !is_asked_;
+  note_change();
+  return true;
+}
+
+// Reads that are under way go on, since their transfers would be wasted.
+void StreamRequest::give_back() {
+  if (is_asked_) return;
+  has_given_back_ = true;
+  std::erase_if(settled_, [this](const Read* read) {
+    if (read->failure) return false;
+    put_back(read->index);
+    forget(*read);
+    return true;
+  });
+  for_views_.reduce_to(begun_);
+  worker_.recall_streamed_views();
 }
 
 void StreamRequest::on_settled(Read& read) {
@@ -70,7 +99,7 @@ void StreamRequest::flush() {
   monitor_later();
   if (next_ == refs_.size()) return;
   if (!is_asked_ || begun_ > 0 || !settled_.empty()) {
-    if (admission_.is_clear_for(Admission::Rank::kWorker)) read_ahead();
+    if (!has_given_back_ && admission_.is_clear_for(Admission::Rank::kWorker)) read_ahead();
   } else if (next_footprint() > store_.capacity()) {
     fail_next(Cause::kNeverFits);
   } else if (is_next_hopeless()) {
@@ -97,6 +126,20 @@ void StreamRequest::take(std::size_t index) {
   upcoming_.erase(index);
   is_taken_[index] = true;
   while (next_ < refs_.size() && is_taken_[next_]) ++next_;
+}
+
+void StreamRequest::put_back(std::size_t index) {
+  is_taken_[index] = false;
+  next_ = std::min(next_, index);
+}
+
+// REQUIRES: it has settled.
+void StreamRequest::forget(const Read& read) {
+  if (reads_.at(&read).has_begun) {
+    --begun_;
+    bytes_ -= Layout(read.ref.size).footprint();
+  }
+  reads_.erase(&read);
 }
 
 // Monitors the next objects while the worker waits, so that their timeouts run together.
@@ -221,20 +264,14 @@ void StreamRequest::answer() {
       settled_.push_back(read);
       continue;
     }
-    const Tracked& tracked = reads_.at(read);
-    const std::size_t index = read->index;
-    items.push_back(
-        {index, {read->copy ? worker_.views().add(std::move(read->copy)) : 0, read->failure}});
-    if (tracked.has_begun) {
-      --begun_;
-      bytes_ -= Layout(refs_[index].size).footprint();
-    }
+    if (read->copy) worker_.note_streamed_view();
+    items.push_back({read->index,
+                     {read->copy ? worker_.views().add(std::move(read->copy)) : 0, read->failure}});
     --unanswered_;
-    reads_.erase(read);
+    forget(*read);
   }
   for_views_.reduce_to(begun_);
   is_asked_ = is_asked_for_failures_ = has_failures_ = false;
-  if (unanswered_ == 0) return reply<wire::Streamed>(items);
   wire::append(outbox(), wire::Streamed{tag_}, items);
 }
 

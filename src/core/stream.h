@@ -5,6 +5,9 @@
 // Objects beyond the window are monitored, some thousands at a time, so that a failure is handed
 // over without waiting for its object's turn. In a longer stream, a HomeSweep says which of them
 // to monitor first.
+//
+// What has been read ahead is only cache, but its pins can keep room from a call that the stream's
+// own caller is waiting for. So it is given back when Admission has stalled.
 #pragma once
 
 #include <vector>
@@ -20,6 +23,7 @@ class StreamRequest final : public Request,
                             public AllocationRequest,
                             public Deferred,
                             public Ticking,
+                            public ListHook<StreamRequest>,
                             private Reader {
  public:
   StreamRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Stream>& stream);
@@ -33,6 +37,10 @@ class StreamRequest final : public Request,
   // False if the worker is already waiting for an answer.
   bool on_next(bool only_failures);
   void on_widen();
+  // False if one of these objects has never been taken.
+  bool on_return(std::span<const std::uint64_t> indexes);
+  // Lets go of what has been read ahead, here and in the worker, until the worker asks for more.
+  void give_back();
   // Answers, and reads on.
   void flush() override;
   void tick() override;
@@ -53,6 +61,8 @@ class StreamRequest final : public Request,
   Allocated begin_next();
   Read& read_at(std::size_t index);
   void take(std::size_t index);
+  void put_back(std::size_t index);
+  void forget(const Read& read);
   void fail_next(Cause cause);
   void read_ahead();
   void answer();
@@ -89,6 +99,7 @@ class StreamRequest final : public Request,
   // The worker is waiting for a reply, or would take one that has only failures.
   bool is_asked_ = true;
   bool is_asked_for_failures_ = false;
+  bool has_given_back_ = false;  // Since the worker last asked for views.
 };
 
 }  // namespace plasmid

@@ -80,9 +80,7 @@ bool Worker::on_request(const wire::Message& message) {
                    start<Drafts>(allocate.tag, allocate);
           },
           [&](const wire::In<wire::Put>& put) { return on_put(put); },
-          [&](const wire::In<wire::Scatter>& scatter) {
-            return start<Scatter>(scatter.tag, scatter);
-          },
+          [&](const wire::In<wire::Scatter>& scatter) { return on_scatter(scatter); },
           [&](const wire::Renew& renew) { return on_renew(renew); },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Verify>& verify) {
@@ -96,6 +94,10 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::NextFailures& next) { return on_next(next.tag, true); },
           [&](const wire::Widen& widen) {
             if (auto* stream = find_request<StreamRequest>(widen.tag)) stream->on_widen();
+          },
+          [&](const wire::In<wire::Return>& returned) {
+            auto* stream = find_request<StreamRequest>(returned.tag);
+            return stream != nullptr && stream->on_return(returned.items);
           },
           [&](const wire::Adopt& adopt) { return on_adopt(adopt); },
           [&](const wire::In<wire::Release>& release) { return views_.release(release.items); },
@@ -187,6 +189,11 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
   return true;
 }
 
+bool Worker::on_scatter(const wire::In<wire::Scatter>& scatter) {
+  auto* preempted = find_request<Scatter>(scatter.tag);
+  return preempted != nullptr ? preempted->restart(scatter) : start<Scatter>(scatter.tag, scatter);
+}
+
 bool Worker::on_renew(const wire::Renew& renew) {
   auto* drafts = find_request<Drafts>(renew.tag);
   return drafts != nullptr && drafts->renew(renew.pages);
@@ -201,6 +208,8 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   const Time since = drafts->since();
   const wire::Tag scatter = drafts->scatter();
   requests_.erase(seal.tag);
+  auto* call = find_request<Scatter>(scatter);
+  if (call != nullptr) call->on_sealed(seal.items.front().id.owner);
 
   const Address& self = tools_.context.settings.self;
   if (refuse_if_draining(seal.tag, copies->size())) return true;
@@ -218,6 +227,7 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
     items.push_back({ref, transfer.peers().id_of(ref.home), {tools_.store, copy}});
     owner_->add_holder(items.back().to);
   }
+  if (call != nullptr) call->on_sending();
   return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since, scatter);
 }
 
@@ -269,6 +279,10 @@ bool Worker::on_free(const wire::In<wire::Free>& free) {
 bool Worker::on_next(wire::Tag tag, bool only_failures) {
   auto* stream = find_request<StreamRequest>(tag);
   return stream != nullptr && stream->on_next(only_failures);
+}
+
+void Worker::recall_streamed_views() {
+  if (std::exchange(has_streamed_views_, false)) wire::append(outbox(), wire::Recall{});
 }
 
 void Worker::on_cancel(wire::Tag tag) {

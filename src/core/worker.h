@@ -53,6 +53,9 @@ struct HalfMetPuts {
   std::uint64_t largest_batch = 0;
 };
 
+class Scatter;
+class StreamRequest;
+
 // The parts of the Core that all Workers and their requests share.
 struct WorkerTools {
   Context& context;
@@ -73,6 +76,8 @@ struct WorkerTools {
   List<Deferred> deferred{};
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
   List<Ticking> ticking{};
+  List<StreamRequest> streams;
+  List<Scatter> scatters;
   HalfMetPuts half_met_puts{};
   Pace pace{context.settings};
 };
@@ -94,6 +99,10 @@ class Worker {
   // These two answer a call that makes new primaries. The first is false if it has not.
   bool refuse_if_draining(wire::Tag tag, std::size_t objects);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
+
+  // Sends wire::Recall, if a stream has handed over a view since the last one.
+  void recall_streamed_views();
+  void note_streamed_view() { has_streamed_views_ = true; }
 
   // Null once the owner has ended.
   OwnerPort* owner() { return owner_ ? &*owner_ : nullptr; }
@@ -135,6 +144,7 @@ class Worker {
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);
   bool on_put(const wire::In<wire::Put>& put);
+  bool on_scatter(const wire::In<wire::Scatter>& scatter);
   bool on_renew(const wire::Renew& renew);
   bool on_seal(const wire::In<wire::Seal>& seal);
   bool on_adopt(const wire::Adopt& adopt);
@@ -152,6 +162,7 @@ class Worker {
   std::optional<OwnerPort> owner_{std::in_place, tools_, id_};
   const bool must_confirm_pushes_ = tools_.transfer.pushes().has_too_many_abandoned();
   wire::Message handling_{};
+  bool has_streamed_views_ = false;
   std::map<std::uint32_t, std::uint64_t> backlogs_;
   Views views_{tools_.pace, tools_.admission};
   GatherReplies gather_replies_{*this};

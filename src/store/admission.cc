@@ -66,6 +66,7 @@ void Admission::queue(AllocationRequest& request, Rank rank) {
     line.gate = {};
     line.head = {};
     line.rest = {};
+    line.awaits_pins = false;
     line.turn_at = now_ + kBetweenTurns;
   }
   line.requests.push_back(request);
@@ -150,6 +151,7 @@ bool Admission::admit_waiting() {
         if (!has_turn && until > now_) line.turn_at = std::min(line.turn_at, until);
       }
     }
+    note_stall_if_due(line);
     changed_ = changed_ || line.requests.empty();
     outranked = outranked || line.is_closed();
   }
@@ -355,6 +357,7 @@ Admission::Attempt Admission::attempt(AllocationRequest& request, Line& line) {
     request.unlink();
   } else {
     request.hopeless_below_ = store_.obtainable() + taken.error().lacking;
+    if (!is_making_room && pins_hold(taken.error().lacking)) line.awaits_pins = true;
   }
   return {taken, is_making_room};
 }
@@ -404,7 +407,7 @@ Time Admission::deadline() const {
   Time deadline = store_.mover().is_busy() ? compactor_.next_step_at() : kNever;
   for (const Line& line : lines_) {
     if (line.requests.empty()) continue;
-    deadline = std::min({deadline, line.turn_at, line.gate.opens_at()});
+    deadline = std::min({deadline, line.turn_at, line.gate.opens_at(), stalls_at(line)});
   }
   return deadline;
 }

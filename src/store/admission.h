@@ -279,6 +279,16 @@ class Admission {
   // What the first worker lacked when its line opened. Pushes are asked to give that much back.
   std::optional<Shortfall> take_shortfall() { return std::exchange(shortfall_, {}); }
 
+  // A line has *stalled* if its head has seen no progress for a while. That is said again after
+  // pauses that double, so that memory which would never be released by itself can be asked for.
+  struct Stall {
+    bool awaits_pins = false;  // The end of some pins might let a request in.
+  };
+  std::optional<Stall> take_stall() { return std::exchange(stall_, {}); }
+  // For how long the head of this line has seen no progress, if `bytes` more would be enough for
+  // it.
+  Duration stalled_for(Rank rank, std::uint64_t bytes) const;
+
   // Fails the requests that have seen no progress for a whole --full-timeout.
   void expire();
   // Treats a queued request now as expire() would at the end of its wait.
@@ -308,6 +318,7 @@ class Admission {
     Time lull_began = kNever;
     Time lull_until = Time::min();
     bool is_lull_draining = false;
+    Time next_stall = Time::min();
   };
 
   struct Line {
@@ -317,6 +328,7 @@ class Admission {
     WaitClock clock;  // The head's. Those behind it wait their turn for as long as this is renewed.
     Backoff rest;     // For one pass over all the requests behind the head.
     Time turn_at;  // When the line is next tried even if it is outranked, or nothing has changed.
+    bool awaits_pins = false;  // Some request's attempt found that, since the last Stall.
 
     bool is_closed() const { return !gate.is_open() && !requests.empty(); }
   };
@@ -346,9 +358,14 @@ class Admission {
   void fail_unless_excused(AllocationRequest& request, Line& line, const Attempt& last);
   // To hold up readers is of no use if spilling and the end of every pin would not give enough.
   bool awaits_pins(const Head& head) const {
-    return head.awaits_bytes() &&
-           head.shortfall.lacking <= store_.pinned_bytes() + spiller_.spillable();
+    return head.awaits_bytes() && pins_hold(head.shortfall.lacking);
   }
+  bool pins_hold(std::uint64_t lacking) const {
+    return lacking <= store_.pinned_bytes() + spiller_.spillable();
+  }
+  Duration longest_stall_pause() const;
+  Time stalls_at(const Line& line) const;
+  void note_stall_if_due(Line& line);
   bool has_lull(const Line& line) const;
   bool begin_lull(Head& head, const Shortfall& shortfall);
   void follow_lull(Head& head);
@@ -370,6 +387,7 @@ class Admission {
   const Time& now_;
   std::array<Line, 3> lines_;
   std::optional<Shortfall> shortfall_;
+  std::optional<Stall> stall_;
   bool shortfall_is_due_ = false;  // The workers' line has opened, and its head is yet to be tried.
   std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
 

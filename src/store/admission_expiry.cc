@@ -1,4 +1,4 @@
-// The part of Admission that ends a wait: the last attempt, the excuses, and the lull.
+// The part of Admission that ends a wait: stalls, the last attempt, the excuses, and the lull.
 #include <algorithm>
 
 #include "store/admission.h"
@@ -10,8 +10,36 @@ namespace {
 constexpr int kMostTimeoutsForSurvey = 4;
 // A lull lasts this long after its last event, so that the head has a turn.
 constexpr Duration kLull = 2 * Admission::kBetweenTurns;
+constexpr Duration kShortestStall = std::chrono::milliseconds(20);
 
 }  // namespace
+
+Duration Admission::longest_stall_pause() const {
+  return std::max(full_timeout_ / 8, kShortestStall);
+}
+
+Time Admission::stalls_at(const Line& line) const {
+  if (line.requests.empty() || !line.requests.front().leads_) return kNever;
+  const Duration least = std::min(kBetweenTurns, longest_stall_pause());
+  return std::max(line.clock.last_progress() + least, line.head.next_stall);
+}
+
+void Admission::note_stall_if_due(Line& line) {
+  if (now_ < stalls_at(line)) return;
+  line.head.next_stall = now_ + std::min(now_ - line.clock.last_progress(), longest_stall_pause());
+  const bool awaits_pins = std::exchange(line.awaits_pins, false);
+  stall_ = Stall{awaits_pins || (stall_ && stall_->awaits_pins)};
+}
+
+Duration Admission::stalled_for(Rank rank, std::uint64_t bytes) const {
+  const Line& line = lines_[static_cast<std::size_t>(rank)];
+  const Shortfall& shortfall = line.head.shortfall;
+  if (stalls_at(line) == kNever || line.head.is_making_room || shortfall.is_of_heap ||
+      shortfall.lacking > bytes + std::min(spiller_.spillable(), spiller_.room_on_disk())) {
+    return {};
+  }
+  return now_ - line.clock.last_progress();
+}
 
 void Admission::expire() {
   expiry_is_due_ = has_unfinished_;

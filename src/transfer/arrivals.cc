@@ -166,17 +166,6 @@ bool Arrivals::answers_promptly(PeerId peer) const {
          !detector_.is_backed_up(peer);
 }
 
-// At every tick, since only the sender knows what has joined the queue beyond its offers.
-void Arrivals::tell_of_wait(OfferQueue& queue) {
-  if (!queue.waits_for_room() || queue.id == wire::QueueId::kPushes) return;
-  const wire::Offer& offer = queue.offers[queue.started].offer;
-  const bool is_short_of_offers = senders_.at(queue.peer)->offers > wire::kMostLastingOffers;
-  if (!wire::is_placement(offer.keep) && !is_short_of_offers) return;
-  if (std::exchange(queue.waited, offer.number) != offer.number) return;
-  peers_.send(queue.peer,
-              wire::Waiting{offer.number, queue.id, admission_.obtainable_by_spilling()});
-}
-
 // A last copy in memory must not wait behind these for its promotion, since it can be evicted.
 // Spilled cache keeps its place, for the sake of its pin.
 void Arrivals::tell_of_stalled_disk(OfferQueue& queue, std::size_t first) {

@@ -44,6 +44,8 @@ class Arrivals {
   // Gives up the room of unfinished pushes, if that comes to `bytes`, and queues them again. For
   // zero, which means that they are merely in the way, it gives up all.
   void give_way(std::uint64_t bytes);
+  // Tells the senders of primaries that have long been waiting for room, who may be in a deadlock.
+  void tell_of_stall();
 
   void tick();
   bool idle() const { return interrupted_.empty() && senders_.empty(); }
@@ -146,6 +148,7 @@ class Arrivals {
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
   void tell_of_progress(OfferQueue& queue);
   void tell_of_wait(OfferQueue& queue);
+  void send_waiting(const OfferQueue& queue);
   void tell_of_stalled_disk(OfferQueue& queue, std::size_t first);
   void tell_of_failures(const OfferQueue& queue);
   bool settle_front(OfferQueue& queue);

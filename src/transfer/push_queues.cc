@@ -268,6 +268,13 @@ void PushQueues::on_waiting(PeerId peer, const wire::Waiting& waiting) {
   erase_void(*queue);
 }
 
+std::optional<PushQueues::Origin> PushQueues::origin_of(PeerId peer,
+                                                        const wire::Waiting& waiting) const {
+  Queue* queue = find_queue(peer, waiting.queue);
+  if (queue == nullptr || find_offer(*queue, waiting.offer) == nullptr) return std::nullopt;
+  return Origin{queue->key.owner, queue->key.scatter};
+}
+
 void PushQueues::give_up_turn(Queue& queue) {
   for (const Entry& entry : queue.offered) withdraw(queue, entry);
   start_over(queue, false);

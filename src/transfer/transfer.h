@@ -77,6 +77,7 @@ class Transfer {
   bool flush();
   // Takes back the room of unfinished pushes, for a read that lacks so many bytes.
   void give_way(std::uint64_t bytes) { arrivals_.give_way(bytes); }
+  void tell_of_stall() { arrivals_.tell_of_stall(); }
   Time deadline() const;
 
   Counts counts() const;

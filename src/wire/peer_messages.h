@@ -239,6 +239,7 @@ struct Full {
 
 // "This offer of a primary is waiting for room." The sender moves the smaller placements behind it
 // that would fit to another queue, offered or not. If it is short of offers, it may take this back.
+// If it is short of room itself, it may preempt the call.
 struct Waiting {
   static constexpr std::uint32_t kKind = 51;
   std::uint64_t offer;

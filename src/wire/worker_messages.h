@@ -56,12 +56,15 @@ struct Allocate {
   std::uint64_t staged_bytes = 0;  // The room of the `staged` ones.
 };
 
-// Items: where the batches that follow will go. It is never answered, and lasts until Cancel.
+// Items: where the batches that follow will go. It lasts until Cancel, and is answered only to
+// preempt the call, by Done with no items. The worker then cancels the call's other requests, frees
+// what the call has saved on this node, and sends the Scatter again under the same tag.
 struct Scatter {
   static constexpr std::uint32_t kKind = 171;
   using Item = Address;
   Tag tag;
   std::uint64_t bytes_here = 0;  // The room that the call needs on this node to finish, or zero.
+  std::uint64_t is_preemptible = 0;
 };
 
 // Under the tag of an Allocate of one draft: replaces some of its whole huge pages with new ones,
@@ -174,7 +177,7 @@ struct Forking {
   static constexpr std::uint32_t kKind = 109;
 };
 
-// Items: objects to be read in bounded memory. Answered as Next is.
+// Items: objects to be read in bounded memory. Answered as Next is. It lasts until Cancel.
 struct Stream {
   static constexpr std::uint32_t kKind = 100;
   using Item = Ref;
@@ -198,6 +201,20 @@ struct NextFailures {
 // Turns an unanswered NextFailures into a Next. It does nothing if the answer is on its way.
 struct Widen {
   static constexpr std::uint32_t kKind = 105;
+  Tag tag;
+};
+
+// Comes unasked: a call lacks room, and what this worker's streams have read ahead may be in its
+// way.
+struct Recall {
+  static constexpr std::uint32_t kKind = 106;
+};
+
+// Under the tag of a Stream. Items: indexes of objects that the worker has been given, and has
+// released unread. They are streamed again.
+struct Return {
+  static constexpr std::uint32_t kKind = 107;
+  using Item = std::uint64_t;
   Tag tag;
 };
 
@@ -230,7 +247,7 @@ struct IndexedOutcome {
   Outcome outcome;
 };
 
-// Items: offsets as in Got, for some of a Stream's objects. The stream ends with the last of them.
+// Items: offsets as in Got, for some of a Stream's objects.
 struct Streamed {
   static constexpr std::uint32_t kKind = 102;
   using Item = IndexedOutcome;
@@ -278,9 +295,9 @@ struct Overview {
 };
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
-using RequestKinds =
-    Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence, Close,
-          Audit, Locate, Free, Stream, Next, NextFailures, Widen, Adopt, Throttle, Verify, Renew>;
+using RequestKinds = Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync,
+                           AskPresence, Close, Audit, Locate, Free, Stream, Next, NextFailures,
+                           Widen, Return, Adopt, Throttle, Verify, Renew>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners, Numbers>;

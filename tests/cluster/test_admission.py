@@ -268,7 +268,6 @@ def test_scatters_that_keep_most_objects_on_their_own_node_all_finish(start_clus
     put_and_free_together(stores, lambda store: store.scatter([bytes(MIB)] * len(homes), homes))
 
 
-@pytest.mark.xfail(raises=plasmid.StoreFull, reason="journal/bugs/store-puts-to-others-deadlock.md")
 def test_puts_of_two_copies_that_each_fit_the_stores_all_finish(start_cluster):
     cluster = start_cluster(2, store="64MiB", full_timeout="2s")
     stores = [cluster.connect(0), cluster.connect(1)]

@@ -10,7 +10,7 @@ from concurrent.futures import wait
 import pytest
 
 import plasmid
-from support import MIB, frozen, wait_until
+from support import MIB, PATIENCE_SECONDS, frozen, wait_until
 
 FULL_TIMEOUT = 20
 
@@ -79,11 +79,6 @@ def test_a_hopeless_put_holds_up_no_workers_that_replace_their_objects(start_clu
     assert longest_step(cluster, background, make_step, read) < FULL_TIMEOUT / 5
 
 
-@pytest.mark.xfail(
-    raises=plasmid.StoreFull,
-    reason="journal/bugs/store-batched-puts-deadlock-beside-a-view.md",
-    strict=False,
-)
 def test_puts_of_many_objects_all_finish_beside_a_view_in_the_middle(start_cluster, background):
     cluster = start_cluster(1, timeout="10m", full_timeout=3)
     here = cluster.connect(0)
@@ -127,11 +122,6 @@ def test_a_long_scatter_to_a_full_node_waits_once_and_saves_what_fits(start_clus
     assert store.get(raised.value.results[-1]) == b"x"
 
 
-@pytest.mark.xfail(
-    raises=plasmid.StoreFull,
-    reason="journal/bugs/store-read-ahead-splits-the-room.md",
-    strict=False,
-)
 def test_a_put_succeeds_in_the_loop_of_a_stream_of_cached_objects(start_cluster):
     cluster = start_cluster(2, timeout=20, full_timeout=1)
     samples = cluster.connect(1).put_many([bytes(16_000)] * 3900)
@@ -144,11 +134,6 @@ def test_a_put_succeeds_in_the_loop_of_a_stream_of_cached_objects(start_cluster)
     store.put(bytes(8 * MIB))
 
 
-@pytest.mark.xfail(
-    raises=plasmid.Timeout,
-    reason="journal/bugs/store-stalled-scatters-hold-the-staging-room.md",
-    strict=False,
-)
 def test_scatters_to_a_frozen_node_hold_up_none_to_another(start_cluster, background):
     cluster = start_cluster(3, timeout="10m", full_timeout="10m")
     store = cluster.connect(0)
@@ -159,7 +144,8 @@ def test_scatters_to_a_frozen_node_hold_up_none_to_another(start_cluster, backgr
         ]
         try:
             wait_until(lambda: store.stats()["waiting_for_room"], "they have staged all they may")
-            store.scatter([bytes(MIB)], [cluster.names[2]], timeout=2)
+            store.scatter([bytes(MIB)], [cluster.names[2]], timeout=PATIENCE_SECONDS)
+            store.scatter([bytes(MIB)] * 40, [cluster.names[2]] * 40, timeout=PATIENCE_SECONDS)
         finally:
             cluster.nodes[1].thaw()
             wait(stalled)

@@ -191,13 +191,18 @@ def test_a_gather_counts_the_pages_of_an_adopted_object_once(start_cluster):
     assert store.get_many([first, store.adopt(first), remote])[2] == b"x"
 
 
-def scatter_to_each_other(cluster, size: int) -> None:
+def scatter_to_each_other(cluster, size: int, *, frees: bool = False) -> None:
     """The second node reads its call and the offer together, and stages its own object first."""
     stores, data = [cluster.connect(0), cluster.connect(1)], bytes(size)
+
+    def scatter(index: int) -> None:
+        refs = stores[index].scatter([data], [stores[1 - index].node])
+        if frees:
+            stores[index].free(refs)
+
     with ThreadPoolExecutor(2) as threads:
         with frozen(cluster.nodes[1]):
-            first = threads.submit(stores[0].scatter, [data], [stores[1].node])
-            second = threads.submit(stores[1].scatter, [data], [stores[0].node])
+            first, second = threads.submit(scatter, 0), threads.submit(scatter, 1)
             wait_until(lambda: stores[0].stats()["queued_pushes"] > 0, "the first is staged")
         first.result(), second.result()
 
@@ -215,9 +220,10 @@ def test_nodes_that_spill_can_scatter_over_half_a_store_to_each_other(start_clus
     scatter_to_each_other(cluster, 27 * MIB)
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-two-large-scatters-deadlock.md", strict=False)
 def test_nodes_that_cannot_spill_can_scatter_over_half_a_store_to_each_other(start_cluster):
-    scatter_to_each_other(start_cluster(2, store="50MiB", timeout=20, full_timeout=1), 27 * MIB)
+    """No store holds both objects, so the second can be staged only once the first is freed."""
+    cluster = start_cluster(2, store="50MiB", timeout=20, full_timeout=8)
+    scatter_to_each_other(cluster, 27 * MIB, frees=True)
 
 
 def test_a_staged_object_is_moved_to_make_room(start_cluster, background):

@@ -40,16 +40,6 @@ def test_a_holder_of_declined_pushed_copies_is_idle():
     run_disabled_unit_test("Declined.DISABLED_TheHolderOfAPushedCopyIsIdle")
 
 
-@is_open("store-resumed-put-can-deadlock")
-def test_one_of_two_batched_puts_finishes_though_the_first_was_stopped_for_a_while():
-    run_disabled_unit_test("BatchedPuts.DISABLED_OneOfTwoFinishesThoughTheFirstWasStoppedForAWhile")
-
-
-@is_open("store-puts-to-others-deadlock")
-def test_one_of_a_scatter_and_a_put_that_overfill_their_node_finishes():
-    run_disabled_unit_test("BatchedPuts.DISABLED_OneOfAScatterAndAPutFinishes")
-
-
 @is_open("pushes-behind-thousands-miss-a-loss")
 def test_a_push_behind_thousands_of_others_hears_of_a_loss():
     run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")

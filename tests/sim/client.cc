@@ -174,7 +174,9 @@ void Client::on_streamed(const wire::In<wire::Streamed>& streamed, Pending pendi
     if (!outcome.failure && !on_got(*object, outcome.value, true)) get({object});
   }
   if (!run_.dice.one_in(4)) release_views(1);
-  if (std::ranges::count(pending.streamed, nullptr) == std::ssize(pending.streamed)) return;
+  if (std::ranges::count(pending.streamed, nullptr) == std::ssize(pending.streamed)) {
+    return wire::append(outbox(), wire::Cancel{streamed.tag});
+  }
   replies_.emplace(streamed.tag, std::move(pending));
   wire::append(outbox(), wire::Next{streamed.tag});
 }

@@ -23,6 +23,39 @@ class BatchedPuts : public CoreFixture {
     return batches;
   }
 
+  void begin_preemptible(wire::Tag put, std::uint64_t batches,
+                         const std::vector<Address>& to = {}) {
+    ASSERT_TRUE(hear_worker(encoded(wire::Scatter{put, batches * kBatch, 1}, to)));
+  }
+
+  // Call 1 has had 12 of its 24 batches, and call 2 takes what it can.
+  void expect_the_second_to_be_preempted_and_both_to_finish() {
+    const wire::Tag second_from = next_tag_;
+    ASSERT_LT(ask(2, 24), 24);
+    const wire::Tag second_to = next_tag_;
+    const int met = ask(1, 12);
+    ASSERT_LT(met, 12);
+    pass(kTicksPerTimeout / 2);
+    const auto answers = take<wire::Done>(replies());
+    ASSERT_THAT(answers, SizeIs(1));
+    ASSERT_EQ(answers[0].tag, 2);
+    cancel(second_from, second_to);
+    ASSERT_THAT(take<wire::Done>(replies()), SizeIs(1));
+    begin_preemptible(2, 24);
+    const wire::Tag again = next_tag_;
+    EXPECT_EQ(ask(2, 24), 0);
+    EXPECT_EQ(ask(1, 11 - met), 11 - met);
+    cancel(100, again);
+    cancel(again + 1, next_tag_);
+    pass(1);
+    ASSERT_THAT(take<wire::Done>(replies()), SizeIs(1));
+    EXPECT_EQ(ask(2, 23), 23);
+  }
+
+  void cancel(wire::Tag from, wire::Tag to) {
+    while (to-- > from) hear_worker(encoded(wire::Cancel{to}));
+  }
+
   wire::Tag next_tag_ = 100;
 };
 
@@ -70,13 +103,27 @@ TEST_F(BatchedPuts, OneWhoseWorkerHasStoppedHoldsUpNoOtherForLong) {
   EXPECT_THAT(take<wire::Done>(replies()), SizeIs(1));
 }
 
-// Expected to fail: see journal/bugs/store-resumed-put-can-deadlock.md.
-TEST_F(BatchedPuts, DISABLED_OneOfTwoFinishesThoughTheFirstWasStoppedForAWhile) {
-  begin(1, 24);
-  begin(2, 24);
+TEST_F(BatchedPuts, BothFinishThoughTheFirstWasStoppedForAWhile) {
+  begin_preemptible(1, 24);
+  begin_preemptible(2, 24);
   ASSERT_EQ(ask(1, 12), 12);
   pass(kTicksPerTimeout / 2);
-  EXPECT_TRUE(ask(2, 24) == 24 || ask(1, 12) == 12);
+  expect_the_second_to_be_preempted_and_both_to_finish();
+}
+
+TEST_F(BatchedPuts, NoneIsPreemptedForOneThatHoldsNothing) {
+  ASSERT_EQ(ask(0, 16), 16);
+  begin_preemptible(1, 24);
+  begin_preemptible(2, 24);
+  ASSERT_LT(ask(1, 24), 24);
+  ASSERT_EQ(ask(2, 24), 0);
+  pass(kTicksPerTimeout / 2);
+  EXPECT_TRUE(take<wire::Done>(replies()).empty());
+}
+
+TEST_F(BatchedPuts, OnlyOneThatWasPreemptedMayBeginAgain) {
+  begin_preemptible(1, 24);
+  EXPECT_FALSE(hear_worker(encoded(wire::Scatter{1, kBatch}, {})));
 }
 
 TEST_F(BatchedPuts, OneThatStaysHereDoesNotWaitForAScatterToEnd) {
@@ -87,12 +134,11 @@ TEST_F(BatchedPuts, OneThatStaysHereDoesNotWaitForAScatterToEnd) {
   EXPECT_EQ(ask(2, 8), 8);
 }
 
-// Expected to fail: see journal/bugs/store-puts-to-others-deadlock.md.
-TEST_F(BatchedPuts, DISABLED_OneOfAScatterAndAPutFinishes) {
-  ASSERT_TRUE(hear_worker(encoded(wire::Scatter{1, 24 * kBatch}, {node(1)})));
-  begin(2, 24);
+TEST_F(BatchedPuts, AScatterAndAPutThatOverfillTheirNodeBothFinish) {
+  begin_preemptible(1, 24, {node(1)});
+  begin_preemptible(2, 24);
   ASSERT_EQ(ask(1, 12), 12);
-  EXPECT_TRUE(ask(2, 24) == 24 || ask(1, 12) == 12);
+  expect_the_second_to_be_preempted_and_both_to_finish();
 }
 
 TEST_F(BatchedPuts, TheOnlyOneTakesWhatThereIs) {

@@ -119,8 +119,10 @@ const Table kOfWorkers{
     {101, {8, 0}},    // Next
     {104, {8, 0}},    // NextFailures
     {105, {8, 0}},    // Widen
+    {106, {0, 0}},    // Recall
+    {107, {8, 8}},    // Return
     {102, {8, 40}},   // Streamed
-    {171, {16, 18}},  // Scatter
+    {171, {24, 18}},  // Scatter
     {103, {96, 0}},   // Adopt
     {109, {0, 0}},    // Forking
     {170, {80, 1}},   // Put

@@ -1,0 +1,101 @@
+"""Calls that each hold room and wait for another's must all finish, and leave nothing behind."""
+
+import asyncio
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import plasmid
+from plasmid.aio import connect
+from support import MIB, frozen, wait_until, wait_until_empty
+
+# A deadlock is broken after a quarter of --full-timeout.
+OPTIONS = {"store": "32MiB", "timeout": 60, "full_timeout": 6}
+
+
+def deadlock(cluster, put) -> None:
+    """Has each node's call take its own room before it hears of the other's."""
+    stores = [cluster.connect(index) for index in range(len(cluster.nodes))]
+
+    def work(index: int) -> None:
+        saved = put(stores[index], stores[index - 1].node)
+        for ref, data in saved.items():
+            with stores[index].get(ref) as view:
+                assert view == data
+        stores[index].free(list(saved))
+
+    with ThreadPoolExecutor(len(stores)) as threads:
+        with frozen(cluster.nodes[1]):
+            calls = [threads.submit(work, index) for index in range(len(stores))]
+            wait_until(lambda: stores[0].stats()["store_used_bytes"] > 12 * MIB, "one has room")
+        for call in calls:
+            call.result()
+    for store in stores:
+        wait_until_empty(store)
+
+
+@pytest.mark.parametrize("detached", [False, True])
+def test_puts_of_two_copies_give_the_right_bytes_after_a_deadlock(start_cluster, detached):
+    def put(store, _):
+        data = os.urandom(20 * MIB)
+        ref = store.put(data, copies=2, detached=detached)
+        assert len(store.locations(ref)) == 2
+        return {ref: data}
+
+    deadlock(start_cluster(2, **OPTIONS), put)
+
+
+def test_scatters_that_keep_half_give_the_right_bytes_after_a_deadlock(start_cluster):
+    def put(store, other):
+        buffers = [os.urandom(size * MIB) for size in (14, 1, 10)]
+        refs = store.scatter(buffers, [store.node, other, other])
+        store.free(refs[2])
+        return dict(zip(refs[:2], buffers[:2], strict=True))
+
+    deadlock(start_cluster(2, **OPTIONS), put)
+
+
+def test_asyncio_puts_of_two_copies_finish_after_a_deadlock(start_cluster):
+    cluster = start_cluster(2, **OPTIONS)
+
+    async def put(socket) -> None:
+        async with await connect(socket) as store:
+            for _ in range(2):
+                await store.free(await store.put(bytes(20 * MIB), copies=2))
+
+    async def both() -> None:
+        await asyncio.gather(*(put(node.socket) for node in cluster.nodes))
+
+    asyncio.run(both())
+
+
+@pytest.mark.parametrize("drafting", [0, 1])
+def test_a_put_is_preempted_for_the_copies_of_a_draft(start_cluster, background, drafting):
+    cluster = start_cluster(2, **OPTIONS)
+    drafter, putter = cluster.connect(drafting), cluster.connect(1 - drafting)
+    draft = drafter.create(20 * MIB, copies=2)
+    put = background(putter.put, bytes(20 * MIB), copies=2)
+    wait_until(lambda: drafter.stats()["waiting_for_room"], "its second copy waits")
+    drafter.free(draft.seal())
+    put.result()
+
+
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull,
+    reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
+    strict=False,
+)
+def test_two_scatters_that_each_fit_a_third_node_both_finish(start_cluster):
+    cluster = start_cluster(3, store="64MiB", timeout=20, full_timeout=2)
+    stores = [cluster.connect(0), cluster.connect(1)]
+
+    def work(store) -> None:
+        store.free(store.scatter([bytes(MIB)] * 40, [cluster.names[2]] * 40))
+
+    with ThreadPoolExecutor(2) as threads:
+        with frozen(cluster.nodes[2]):
+            calls = [threads.submit(work, store) for store in stores]
+            wait_until(lambda: all(s.stats()["queued_pushes"] for s in stores), "both have begun")
+        for call in calls:
+            call.result()
