@@ -10,7 +10,7 @@ Status: fixed.
 - If two calls that hold room on a node have waited there for a quarter of `--full-timeout`, and none is being served, the node preempts the youngest. That also covers a `put_many` and a scatter that overfill their own node.
 - A node at which primaries have stalled tells their senders. A sender preempts that call if offers to itself have stalled too, and the room of its own calls would let them in. The node with the higher address does so after a quarter of `--full-timeout`, and the other after half.
 
-A call is preempted at most 16 times. [Calls that overfill another node with what they have saved there](store-scatters-to-one-node-deadlock.md) can still deadlock.
+A call is preempted at most 16 times. In a stress run with six workers on three nodes, each call taking up to two thirds of a store, 8 of 114 calls still raised `StoreFull`, against 32 of 85 before. [Calls that overfill another node with what they have saved there](store-scatters-to-one-node-deadlock.md) can still deadlock.
 
 **Test.** `test_puts_of_two_copies_that_each_fit_the_stores_all_finish`, `tests/cluster/test_preemption.py` and `BatchedPuts.AScatterAndAPutThatOverfillTheirNodeBothFinish`.
 

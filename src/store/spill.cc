@@ -165,6 +165,14 @@ void Spiller::try_disk_again(std::uint64_t lacking) {
   write_next();
 }
 
+// Beyond a quarter of the store, pinned memory counts toward it. Otherwise each put beside a view
+// of a large spilled object would wait for the disk.
+std::uint64_t Spiller::headroom() const {
+  const std::uint64_t in_use = store_.pinned_bytes() - std::min(store_.pinned_bytes(), queued_);
+  return std::max(std::min(largest(), store_.capacity() / 4),
+                  largest() - std::min(largest(), in_use));
+}
+
 // A primary that is larger than all in the file may be what has to make way. The file must still
 // take it after the spilling that these bytes cause.
 std::uint64_t Spiller::least_headroom(std::uint64_t bytes, std::uint64_t largest_new) const {

@@ -126,8 +126,8 @@ class Spiller {
   std::uint64_t largest() const { return lengths_.empty() ? 0 : lengths_.rbegin()->first; }
 
   // What new primaries should leave obtainable, so that spilled objects can still be read back
-  // when the disk takes no more.
-  std::uint64_t headroom() const { return std::min(largest(), store_.capacity() / 4); }
+  // when the disk takes no more, which others can bring about at any time.
+  std::uint64_t headroom() const;
 
   // What new primaries of so many bytes must leave, even if pins are in the way. It is all that the
   // largest spilled object needs, once the disk could not take enough to make room for it.

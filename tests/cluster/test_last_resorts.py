@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -182,6 +183,29 @@ def test_adopting_more_than_the_spill_file_takes_leaves_room_to_read_back(
     with view, pytest.raises(plasmid.StoreFull):
         store.adopt(remote)
     store.get(spilled).release()
+
+
+def read_the_first_from_a_full_disk(start_cluster, scratch, sizes: list[int]) -> None:
+    cluster = start_cluster(1, store="64MiB", timeout=20, full_timeout=2, spill_dir=scratch)
+    store, pid = cluster.connect(), cluster.nodes[0].pid
+    refs = [store.put(bytes(size * MIB)) for size in sizes]
+    wait_until(lambda: store.stats()["store_pinned_bytes"] == 0, "the spilling has ended")
+    most = resource.prlimit(pid, resource.RLIMIT_FSIZE)[1]
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (store.stats()["spilled_bytes"], most))
+    store.get(refs[0]).release()
+
+
+def test_a_large_spilled_object_can_be_read_after_others_have_filled_the_disk(
+    start_cluster, scratch
+):
+    read_the_first_from_a_full_disk(start_cluster, scratch, [30] + [1] * 80)
+
+
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull, reason="journal/bugs/store-disk-fills-behind-a-large-put.md"
+)
+def test_a_spilled_object_can_be_read_after_a_large_put_and_a_full_disk(start_cluster, scratch):
+    read_the_first_from_a_full_disk(start_cluster, scratch, [40, 40])
 
 
 def test_a_gather_counts_the_pages_of_an_adopted_object_once(start_cluster):

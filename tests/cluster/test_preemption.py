@@ -19,7 +19,7 @@ def deadlock(cluster, put) -> None:
     stores = [cluster.connect(index) for index in range(len(cluster.nodes))]
 
     def work(index: int) -> None:
-        saved = put(stores[index], stores[index - 1].node)
+        saved = put(stores[index])
         for ref, data in saved.items():
             with stores[index].get(ref) as view:
                 assert view == data
@@ -37,7 +37,7 @@ def deadlock(cluster, put) -> None:
 
 @pytest.mark.parametrize("detached", [False, True])
 def test_puts_of_two_copies_give_the_right_bytes_after_a_deadlock(start_cluster, detached):
-    def put(store, _):
+    def put(store):
         data = os.urandom(20 * MIB)
         ref = store.put(data, copies=2, detached=detached)
         assert len(store.locations(ref)) == 2
@@ -46,14 +46,19 @@ def test_puts_of_two_copies_give_the_right_bytes_after_a_deadlock(start_cluster,
     deadlock(start_cluster(2, **OPTIONS), put)
 
 
-def test_scatters_that_keep_half_give_the_right_bytes_after_a_deadlock(start_cluster):
-    def put(store, other):
-        buffers = [os.urandom(size * MIB) for size in (14, 1, 10)]
-        refs = store.scatter(buffers, [store.node, other, other])
-        store.free(refs[2])
-        return dict(zip(refs[:2], buffers[:2], strict=True))
-
-    deadlock(start_cluster(2, **OPTIONS), put)
+def test_a_preempted_scatter_gives_each_object_once(start_cluster, background):
+    cluster = start_cluster(2, **OPTIONS)
+    store, drafter = cluster.connect(0), cluster.connect(1)
+    draft = drafter.create(20 * MIB, copies=2)
+    buffers = [os.urandom(size * MIB) for size in (14, 1, 14)]
+    scatter = background(store.scatter, buffers, [store.node, drafter.node, drafter.node])
+    wait_until(lambda: drafter.stats()["waiting_for_room"], "its last object waits")
+    drafter.free(draft.seal())
+    for ref, data in zip(scatter.result(), buffers, strict=True):
+        with store.get(ref) as view:
+            assert view == data
+        store.free(ref)
+    wait_until_empty(store, drafter)
 
 
 def test_asyncio_puts_of_two_copies_finish_after_a_deadlock(start_cluster):

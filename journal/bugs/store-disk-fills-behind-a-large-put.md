@@ -1,0 +1,13 @@
+# A put that cannot leave room to read back counts on a disk that others may fill
+
+Status: open.
+
+**How it showed.** It is what [the fix for small puts](store-filled-disk-stranded-a-large-object.md) leaves. A store of 64 MiB takes two puts of 40 MiB, and spills the first. If something else then fills the disk, a get of the first raises `StoreFull` on that node until the disk has room or the second is freed (M3). Primaries that were pinned during later puts can do the same. Nothing is lost, and other nodes can read it.
+
+**Cause.** The second object must be spilled to read the first, and the file has not reserved its blocks.
+
+**Fix.** None. To refuse the second put would fail it on every healthy disk. The put could wait until it has been written itself, which makes every such put as slow as the disk and fails it after its seal. Or the file could reserve the blocks beforehand, which a copy-on-write file system does not honour. Neither was built.
+
+**Test.** `test_a_spilled_object_can_be_read_after_a_large_put_and_a_full_disk` is expected to fail.
+
+**Cost.** None. Give `--spill-dir` a disk of its own, or a `--spill-limit` that the disk can keep.
