@@ -271,10 +271,9 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
       if (mkdir(path.c_str(), 0700) != 0) return cannot_make(path);
     } else if (auto made = install_file(image, entry, plan.places[i], path); !made) {
       return fail(made.error());
-    } else if (plan.places[i].part == 0) {
-      image.debt->pay(round_up(entry.size, kPage));
     }
   }
+  image.debt->set(0);
   if (auto finished = finish_tree(image.tree, *manifest, paths); !finished)
     return fail(finished.error());
   if (are_immutable_) {
@@ -473,7 +472,7 @@ Result<> DatasetFiles::remove_files(Extent room) {
   // A look for open files can fail a reader's open, so files that are kept get none.
   const auto is_open = [](const fs::path& tree) { return os::has_open_files(tree, kMostLeftOpen); };
   if (std::ranges::any_of(trees, os::is_kept) || std::ranges::any_of(trees, is_open)) {
-    image.debt->set(image.shape.unpacked_bytes + image.shape.parts.front());  // The pack has gone.
+    image.debt->set(image.shape.parts.front());  // Only the pack has gone.
     return fail(ErrorCode::kStoreFull, "a dataset's files are still open");
   }
   if (image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // Its room paid for the installing.

@@ -245,6 +245,19 @@ def test_a_draft_that_waits_for_memory_takes_none_of_small_files(held_draft_and_
     wait_until(lambda: store.stats()["store_used_bytes"] < 250 * MIB, "the room to come back")
 
 
+@pins_pages
+def test_a_dataset_at_rest_is_owed_no_memory(confine, cgroup, closed_rings, tmp_path):  # noqa: F811
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    store = confine(60 * MIB, store=128 * MIB).connect()
+    for index in range(45_000):
+        (tmp_path / str(index)).touch()
+    plasmid.datasets.put(store, tmp_path)
+    draft = store.create(32 * MIB)
+    pinned = PinnedPages(draft.buffer)
+    draft.seal()
+    pinned.write_zeros_and_let_go()
+
+
 def test_datasets_that_come_and_go_fail_no_seal_in_a_tight_cgroup(confine, cgroup, tmp_path):  # noqa: F811
     next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
     cluster = confine(0, store=512 * MIB)
