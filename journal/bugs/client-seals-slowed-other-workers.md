@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Seals that overlap share half of the loop's time. A call can still wait for one slice, which is several milliseconds.
 
 **What was left alone.** A thread could replace the pages, but a seal that is cancelled would then have to keep its room until that thread had finished.
+
+**Review.** Another tester found the same for drafts that are dropped: beside two workers that dropped 128 MiB in a loop, each small get took 6 ms. Their slices are now followed by such a rest too, so their room comes back half as fast.

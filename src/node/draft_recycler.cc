@@ -23,6 +23,12 @@ std::int64_t free_memory() {
                os::read_kibibytes("/proc/meminfo", "MemAvailable:").value_or(kPlenty)));
 }
 
+// Drafts that overlap always have a slice waiting, so work is followed by a rest that is as long.
+Time end_of_rest(Time began) {
+  const Time ended = os::now();
+  return ended + std::min(ended - began, kLongestRest);
+}
+
 }  // namespace
 
 // It is negative if more is owed than is free.
@@ -55,8 +61,6 @@ void DraftRecycler::add(Reservation room) {
   if (!is_stopped_ && pages.length > 0) ready_.push_back({std::move(room), pages});
 }
 
-// Seals that overlap always have a slice waiting, so they are given at most half of the loop's
-// time.
 void DraftRecycler::renew_some() {
   if (renewals_.empty()) return;
   const Time began = os::now();
@@ -72,8 +76,7 @@ void DraftRecycler::renew_some() {
     spent += pages.length;
     take_front(renewals_).on_renewed(replaced == Replaced::kYes);
   }
-  const Time ended = os::now();
-  renew_at_ = ended + std::min(ended - began, kLongestRest);
+  renew_at_ = end_of_rest(began);
 }
 
 bool DraftRecycler::on_time(Time now) {
@@ -81,6 +84,8 @@ bool DraftRecycler::on_time(Time now) {
     ready_.splice(ready_.end(), stalled_);
     retry_at_ = kNever;
   }
+  if (ready_.empty() || now < recycle_at_) return false;
+  const Time began = os::now();
   bool has_released = false;
   for (std::uint64_t spent = 0; spent < kSlice && !ready_.empty();) {
     Extent& left = ready_.front().left;
@@ -96,12 +101,13 @@ bool DraftRecycler::on_time(Time now) {
     ready_.pop_front();
     has_released = true;
   }
+  recycle_at_ = end_of_rest(began);
   return has_released;
 }
 
 Time DraftRecycler::deadline() const {
-  if (!ready_.empty()) return {};
-  return renewals_.empty() ? retry_at_ : std::min(retry_at_, renew_at_);
+  return std::min(
+      {retry_at_, ready_.empty() ? kNever : recycle_at_, renewals_.empty() ? kNever : renew_at_});
 }
 
 void DraftRecycler::stop() {

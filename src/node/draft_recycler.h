@@ -48,6 +48,7 @@ class DraftRecycler {
   std::list<Job> ready_;
   std::list<Job> stalled_;  // There are no new pages for them.
   Time renew_at_;
+  Time recycle_at_;
   Time retry_at_ = kNever;
   bool is_stopped_ = false;
 };
