@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_puts_of_uneven_sizes_leave_room_to_read_back` and `test_adopting_more_than_the_spill_file_takes_leaves_room_to_read_back`.
 
 **Cost.** Availability: within two large objects of the spill limit, a put, an adoption or a promotion can be refused although a lucky order of spilling would have left room.
+
+**Review.** The same tester found that small puts beside an open draft used up the room that the file needed for it. A draft, and a primary that is still arriving, now count as the primaries that they will be: `test_small_puts_beside_an_open_draft_leave_room_to_read_back`.

@@ -97,6 +97,7 @@ Allocated Drafts::try_allocate() {
     spaces.push_back(std::move(*space));
   }
   spaces_ = std::move(spaces);
+  if (some_stay_) largest_.emplace(store_, Layout(std::ranges::max(sizes_)).footprint());
   if (scatter != nullptr) scatter->on_allocated(needed_ - std::min(needed_, staged_bytes_));
   for_seal_.emplace(worker_.tools().heap.promised(),
                     for_pushes + sizes_.size() * (Store::kCopyBytes + Store::kIndexBytes));

@@ -54,6 +54,7 @@ class Drafts final : public Request,
   bool some_stay_;  // As primaries of this node.
   std::uint64_t needed_ = 0;
   std::vector<Reservation> spaces_;
+  std::optional<ExpectedPrimary> largest_;
   Extent renewing_{};
   std::optional<wire::BacklogShare> for_seal_;
 };

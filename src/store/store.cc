@@ -94,6 +94,13 @@ Staging::~Staging() {
   store_->set_staged(*copy_, false);
 }
 
+ExpectedPrimary::ExpectedPrimary(Store& store, std::uint64_t footprint)
+    : store_(store), footprint_(footprint) {
+  store_.count_footprint(footprint_, 1);
+}
+
+ExpectedPrimary::~ExpectedPrimary() { store_.count_footprint(footprint_, -1); }
+
 Copy& Store::add_to_table(const Ref& ref) {
   Holdings& holdings = owners_[ref.id.owner];
   auto& copy = holdings.copies[ref.id.number];
@@ -151,8 +158,10 @@ void Store::make_primary(const Pin& copy) {
 
 // A dataset does not count, since it is never spilled.
 void Store::count_footprint(const Copy& primary, int change) {
-  const std::uint64_t footprint = primary.layout().footprint();
-  if (primary.is_in_dataset()) return;
+  if (!primary.is_in_dataset()) count_footprint(primary.layout().footprint(), change);
+}
+
+void Store::count_footprint(std::uint64_t footprint, int change) {
   if (footprint < capacity() / kShareOfLarge) {
     small_primaries_bound_ = std::max(small_primaries_bound_, footprint);
   } else if ((large_primaries_[footprint] += change) == 0) {

@@ -112,6 +112,20 @@ class Staging {
   Copy* copy_ = nullptr;
 };
 
+// A primary that has its room, but is still being written or fetched. The spill file must keep room
+// for it as for the others, so it counts in Store::large_primaries().
+class ExpectedPrimary {
+ public:
+  ExpectedPrimary(Store& store, std::uint64_t footprint);
+  ExpectedPrimary(const ExpectedPrimary&) = delete;
+  ExpectedPrimary& operator=(const ExpectedPrimary&) = delete;
+  ~ExpectedPrimary();
+
+ private:
+  Store& store_;
+  std::uint64_t footprint_;
+};
+
 class Store {
  public:
   // Tells Admission whether a wait is getting anywhere. Each field is the oldest epoch in which
@@ -329,6 +343,7 @@ class Store {
   }
 
  private:
+  friend class ExpectedPrimary;
   friend class Reservation;
   friend class Pin;
   friend class Staging;
@@ -351,6 +366,7 @@ class Store {
   void evict(Copy& copy);
   void give_room(Copy& copy, Reservation reservation);
   void count_footprint(const Copy& primary, int change);
+  void count_footprint(std::uint64_t footprint, int change);
   void count_primary(Holdings& holdings, std::int64_t bytes);
   void count_pinned(Epoch held_since, std::int64_t bytes);
   void count_idle(const Copy& copy, std::int64_t bytes);

@@ -24,6 +24,7 @@ void retain_last_copy(Store& store, const ObjectId& id, PeerId owner_node) {
 void Arrivals::Arrival::stop() {
   stop_waiting();
   Detector::Wait::unlink();
+  expected.reset();
 }
 
 void Arrivals::Arrival::on_fetched(const Failure& failure) {
@@ -301,6 +302,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   } else if (arrival.copy->is_whole()) {
     arrival.on_fetched({});
   } else {
+    if (arrival.is_primary()) arrival.expected.emplace(store_, bytes);
     start_fetch(arrival);
   }
   interrupted_.erase(ref.id);

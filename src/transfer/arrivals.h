@@ -74,6 +74,7 @@ class Arrivals {
     wire::Offer offer;
     Time since;  // When its call began.
     Pin copy;
+    std::optional<ExpectedPrimary> expected;  // While a primary is being fetched.
     std::optional<Failure> outcome;
     std::unique_ptr<Recheck> recheck;  // Of a copy that was here already.
     bool gave_way = false;

@@ -185,6 +185,15 @@ def test_adopting_more_than_the_spill_file_takes_leaves_room_to_read_back(
     store.get(spilled).release()
 
 
+def test_small_puts_beside_an_open_draft_leave_room_to_read_back(start_cluster, scratch):
+    options = {"spill_dir": scratch, "spill_limit": "80MiB"}
+    store = start_cluster(1, store="64MiB", timeout=20, full_timeout=1, **options).connect()
+    spilled, draft = store.put(bytes(30 * MIB)), store.create(40 * MIB)
+    fill(store)
+    draft.seal()
+    store.get(spilled).release()
+
+
 def read_the_first_from_a_full_disk(start_cluster, scratch, sizes: list[int]) -> None:
     cluster = start_cluster(1, store="64MiB", timeout=20, full_timeout=2, spill_dir=scratch)
     store, pid = cluster.connect(), cluster.nodes[0].pid
