@@ -24,16 +24,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
 - [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
-- [Puts of many objects can still deadlock if a view splits the store](store-batched-puts-deadlock-beside-a-view.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
+- [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
-- [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
-- [What a stream has read ahead can leave no room for a call in its own loop](store-read-ahead-splits-the-room.md)
-- [A put of many objects that was stopped for a while can deadlock with another](store-resumed-put-can-deadlock.md)
-- [Scatters to one stalled node can hold up those to others](store-stalled-scatters-hold-the-staging-room.md)
+- [Calls that together overfill another node with what they have saved there can raise StoreFull](store-scatters-to-one-node-deadlock.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
-- [Two nodes with no spill directory that scatter over half of their room to each other at once raise StoreFull](store-two-large-scatters-deadlock.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
@@ -247,6 +243,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An adoption lost the room that it had waited for, and heard nothing while it waited](store-adoption-waited-blindly.md)
 - [Small calls starved the one unfinished put that could have finished](store-batched-put-was-starved-behind-another.md)
 - [Puts of many objects waited for each other beside a small spill file](store-batched-puts-counted-on-a-whole-spill-file.md)
+- [Puts of many objects could still deadlock if a view split the store](store-batched-puts-deadlock-beside-a-view.md)
 - [Puts of many objects that each fit the store waited for each other](store-batched-puts-deadlocked.md)
 - [A put of many large objects began by spilling other unfinished ones, and none could finish](store-batched-puts-spilled-each-other-in-vain.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
@@ -260,6 +257,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain got a node that was full of small objects killed](store-drain-killed-a-full-node.md)
 - [The drain of a node with declined pushed copies got their owner's node killed](store-drain-of-declined-pushes-killed-their-owner.md)
 - [A drain got a full node killed if its objects had hundreds of owners](store-drain-of-many-owners-killed-a-full-node.md)
+- [A large spilled object could not be read once others had filled the disk](store-filled-disk-stranded-a-large-object.md)
 - [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
 - [At the spill limit, saved objects could not be read, in three more ways](store-full-disk-left-no-room-to-read-back.md)
 - [A node whose heap was full made no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
@@ -289,10 +287,13 @@ with which an independent review first showed the bug. The README's [known issue
 - [A full node was killed when it returned from a pause in which it missed many frees](store-missed-frees-killed-their-node.md)
 - [Readers whose views of a cached object overlapped kept it from being evicted for a put](store-overlapping-readers-starved-a-put.md)
 - [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)
+- [Calls that each needed over half of the other's node raised StoreFull](store-puts-to-others-deadlock.md)
+- [What a stream had read ahead could leave no room for a call in its own loop](store-read-ahead-splits-the-room.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
 - [The seal of a draft that is registered with io_uring could wait for its own room](store-registered-draft-waited-for-itself.md)
 - [The repair of scattered detached objects got their owner killed](store-repair-steps-got-their-node-killed.md)
 - [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)
+- [A put of many objects that was stopped for a while could deadlock with another](store-resumed-put-can-deadlock.md)
 - [The room for reading back was kept for freed objects, and for a disk that had recovered](store-room-to-read-back-outlasted-its-cause.md)
 - [Scatters that kept most objects on their own node waited for each other](store-scatters-deadlocked-on-their-own-node.md)
 - [A get raised ObjectLost although a live node had a pushed copy that its owner had declined](store-searches-missed-declined-pushes.md)
@@ -304,9 +305,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [At the spill limit, a scatter's staged copy kept a wait for room going for ever](store-staged-copy-kept-a-wait-going.md)
 - [Two nodes with cache could not scatter a third of a store to each other](store-staged-object-split-the-room.md)
 - [Nodes that scattered objects of mixed sizes to each other raised StoreFull in half-empty stores](store-staged-objects-were-pinned.md)
+- [Scatters to one stalled node could hold up those to others](store-stalled-scatters-hold-the-staging-room.md)
 - [A stopped put of many objects made others fail that fit](store-stopped-put-failed-others.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
 - [Detached objects that could not be repaired got their node killed](store-stuck-repairs-got-their-node-killed.md)
+- [Two nodes with no spill directory that scattered over half of their room to each other at once raised StoreFull](store-two-large-scatters-deadlock.md)
 - [A worker that read no replies got its node killed](store-unread-replies-got-their-node-killed.md)
 - [The pause after a fruitless survey failed calls that compaction could have met](store-vain-survey-refuses-calls-that-fit.md)
 - [Kept views, or many connections, still got a node killed in its cgroup](store-views-and-connections-take-heap-unasked.md)
