@@ -89,7 +89,9 @@ class Datasets final : public Layer, private Reclaimer {
   void on_freed(const Address& from, const Key& key);
   void free_everywhere(const Key& key);
   void forget(const Key& key);
-  void take_heap_for_tombstone(std::uint64_t bytes);
+  bool take_heap_to_tell(std::size_t members);
+  void take_heap_for_tombstone();
+  void forget_oldest_told_free();
   void expire_tombstones();
   void repeat_free(const Key& key);
   void finish_frees();

@@ -12,6 +12,8 @@ constexpr std::uint64_t kTombstoneBytes = 150;
 constexpr std::uint64_t kUntoldBytes = 64;  // For each member.
 // No call can take their heap back, so they leave most of it to the calls.
 constexpr std::uint64_t kShareOfHeap = 4;
+// Puts can take all the heap that is open to them, so the first tombstones ask as reads do.
+constexpr std::uint64_t kFirstTombstonesBytes = kMiB;
 // The latest frees always stay, since messages from before them may still be on their way.
 constexpr std::size_t kLeastTombstones = 256;
 
@@ -22,6 +24,14 @@ Error Datasets::freed_error() { return {ErrorCode::kObjectFreed, "it was freed"}
 bool Datasets::on_free(const RequestId& id, const Key& key) {
   if (key.is_path() || frees_.contains(id)) return false;
   const std::vector<Address> all = site_.whom_to_ask();
+  if (!tombstones_.contains(key) && !take_heap_to_tell(all.size())) {
+    site_.reject(id.first, id.second,
+                 {ErrorCode::kStoreFull,
+                  fmt::format("{} has no memory left to remember another free, beside {} that some "
+                              "node in its --peers has missed; free it through another node",
+                              site_.self().to_string(), spared_ends_.size())});
+    return true;
+  }
   frees_.emplace(id, Free{key, site_.beats(), {all.begin(), all.end()}});
   free_everywhere(key);
   return true;
@@ -37,7 +47,6 @@ void Datasets::on_freed(const Address& from, const Key& key) {
 }
 
 void Datasets::free_everywhere(const Key& key) {
-  take_heap_for_tombstone(kUntoldBytes * site_.members().size());
   forget(key);
   Tombstone& tombstone = tombstones_.at(key);
   tombstone.told = site_.beats();
@@ -63,7 +72,7 @@ void Datasets::on_new_roster() {
 void Datasets::forget(const Key& key) {
   if (key.is_path()) return;
   if (!tombstones_.contains(key)) {
-    take_heap_for_tombstone(kTombstoneBytes);
+    take_heap_for_tombstone();
     tombstones_.try_emplace(key);
     tombstone_ends_.emplace_back(site_.now() + site_.settings().orphan_time, key);
   }
@@ -72,25 +81,38 @@ void Datasets::forget(const Key& key) {
   if (auto keeper = keepers_.extract(key)) keeper.mapped().tell_freed();
 }
 
-// A free never fails for lack of heap: two older tombstones make way for its own. Those go last
-// whose free some member is known to have missed.
-void Datasets::take_heap_for_tombstone(std::uint64_t bytes) {
+// Only this node knows who has missed its frees, so it forgets none of those. Once they have begun
+// to pile up, it takes a further one only if that fits.
+bool Datasets::take_heap_to_tell(std::size_t members) {
+  const std::uint64_t bytes = kTombstoneBytes + (kUntoldBytes * members);
+  if (site_.heap().take(bytes, HeapBudget::Use::kReading)) return true;
+  forget_oldest_told_free();
+  return spared_ends_.empty() || tombstones_.at(spared_ends_.front().second).untold.empty();
+}
+
+// Two make way for a new one, so that a heap which has shrunk gets its room back.
+void Datasets::take_heap_for_tombstone() {
   HeapBudget& heap = site_.heap();
-  if (tombstones_.size() * kTombstoneBytes < heap.limit() / kShareOfHeap &&
-      heap.take(bytes, HeapBudget::Use::kSaving)) {
-    return;
-  }
-  for (int left = 2; left > 0; --left) {
-    const auto has_older = [this] { return tombstone_ends_.size() > kLeastTombstones; };
-    while (has_older() && !tombstones_.at(tombstone_ends_.front().second).untold.empty()) {
-      spared_ends_.push_back(tombstone_ends_.front());
-      tombstone_ends_.pop_front();
-    }
-    if (!has_older() && spared_ends_.empty()) return;
-    TombstoneEnds& ends = has_older() ? tombstone_ends_ : spared_ends_;
-    tombstones_.erase(ends.front().second);
-    schedule_.remove(ends.front().second);
+  const std::uint64_t taken = tombstones_.size() * kTombstoneBytes;
+  const auto use =
+      taken < kFirstTombstonesBytes ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
+  if (taken < heap.limit() / kShareOfHeap && heap.take(kTombstoneBytes, use)) return;
+  forget_oldest_told_free();
+  forget_oldest_told_free();
+}
+
+void Datasets::forget_oldest_told_free() {
+  const auto forget_if_told = [this](TombstoneEnds& ends) {
+    const auto oldest = tombstones_.find(ends.front().second);
+    if (!oldest->second.untold.empty()) return false;
+    tombstones_.erase(oldest);
     ends.pop_front();
+    return true;
+  };
+  if (!spared_ends_.empty() && forget_if_told(spared_ends_)) return;
+  while (tombstone_ends_.size() > kLeastTombstones && !forget_if_told(tombstone_ends_)) {
+    spared_ends_.push_back(tombstone_ends_.front());
+    tombstone_ends_.pop_front();
   }
 }
 

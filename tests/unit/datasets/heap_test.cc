@@ -43,9 +43,10 @@ class ShortHeap : public testing::Test, private HeapGauge {
  protected:
   static constexpr std::uint32_t kKeys = 20;
 
-  void free(int number, const Key& key) {
-    cluster_[number].say(wire::FreeDataset{next_tag_++, key});
+  wire::Tag free(int number, const Key& key) {
+    cluster_[number].say(wire::FreeDataset{next_tag_, key});
     cluster_.settle();
+    return next_tag_++;
   }
 
   Reading reading_{0, 400 * kKiB};
@@ -68,6 +69,28 @@ TEST_F(ShortHeap, TheOldestFreesAreForgottenButNotOneThatAHolderHasMissed) {
   EXPECT_EQ(cluster_[0].status(key_of(1, 1)).stage, Status::Stage::kAbsent);
   EXPECT_EQ(cluster_[0].status(key_of(1, 1500)).stage, Status::Stage::kFreed);
   EXPECT_EQ(cluster_[0].status(missed).stage, Status::Stage::kFreed);
+}
+
+TEST_F(ShortHeap, FreesAreRememberedThoughNewPrimariesFindNoHeap) {
+  reading_ = {16 * kMiB, 4 * kMiB};
+  for (std::uint32_t number = 0; number < 2000; ++number) free(1, key_of(1, number));
+  EXPECT_EQ(cluster_[0].status(key_of(1, 0)).stage, Status::Stage::kFreed);
+}
+
+TEST_F(ShortHeap, AFreeIsRefusedRatherThanOneForgottenThatAHolderHasMissed) {
+  const Key missed = key_of(1, 0);
+  ASSERT_EQ(cluster_.put(3, missed), kSuccess);
+  reading_ = {400 * kKiB, 0};
+  cluster_.should_hold = [](const Letter& letter) { return letter.to == 3; };
+  for (std::uint32_t number = 0; number < 1000; ++number) free(0, key_of(1, number));
+  EXPECT_EQ(cluster_[0].status(missed).stage, Status::Stage::kFreed);
+  EXPECT_EQ(cluster_[0].outcome(free(0, key_of(1, 1000))), ErrorCode::kStoreFull);
+  EXPECT_EQ(cluster_[1].status(key_of(1, 1000)).stage, Status::Stage::kAbsent);
+
+  cluster_.should_hold = nullptr;
+  cluster_.pass(kTimeout);
+  EXPECT_EQ(cluster_.primaries(missed), 0);
+  EXPECT_EQ(cluster_[0].outcome(free(0, key_of(1, 1000))), kSuccess);
 }
 
 TEST_F(ShortHeap, ANodeWithNoneDeclinesToBeAKeeperAndLostPrimariesAreStillMade) {
