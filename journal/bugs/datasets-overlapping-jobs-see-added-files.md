@@ -22,6 +22,8 @@ On any node, [no open gives added files](datasets-opens-gave-a-running-jobs-file
 | Hide it in a tree of symbolic links, or of copies | Promise 10e is real files, and one copy on a node. A tool that resolves a link writes to the shared tree again |
 | Fail the job | That [was a bug of its own](commands-added-files-failed-a-run.md): nothing tells whose file it is, or whether the job looked at it. A program that has a path cannot be failed at all |
 
+Turning the option on by itself, wherever a node has the capability, was weighed and not built. That would cover only nodes that root starts by hand. It would also make `rm -rf /dev/shm/*` fail there unasked, and with it a Slurm epilog, which takes its machine out of service.
+
 No tree for each open would be enough either. The jobs of a Snakemake workflow share one link, and those of an engine under `plasmid run` share one open. And root could still overwrite the files' bytes, of which a node has one copy.
 
 **Test.** `test_what_a_tool_adds_to_a_dataset_is_not_seen_by_a_job_that_began_earlier`, expected to fail.

@@ -25,3 +25,5 @@ Such a writer gains nothing that it could not have by writing 0 and 1.
 **Test.** `test_files_whose_writer_keeps_step_with_the_hashing_are_of_one_moment`, expected to fail. `test_a_frozen_writer_keeps_no_path_from_being_opened` is the other half of the argument.
 
 **Cost.** None. It takes a writer that returns to the very same bytes again and again while the path is opened.
+
+**Review.** A second reading found the argument sound for a writer that the caller cannot see. It does not rule out doing better against one that the caller can see, but that would leave the bug open.
