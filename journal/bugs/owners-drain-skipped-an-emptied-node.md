@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Refusals.ANodeThatHadNoRoomForAnEarlierObjectIsAskedBeforeAnyIsWaitedFor` and `Refusals.ANodeThatIsEmptiedDuringOneWaitIsAskedBeforeTheNext`. The tester's program passes.
 
 **Cost.** In a full cluster, up to 64 more round trips before each wait for room.
+
+**Review.** At first every object asked again. A tester's put of 5,000 objects into 200 full nodes then took 39 s of its owner's CPU. After a wait, only 32 objects of each placement now ask, and the others wait next where those found room: `Refusals.OnlyAFewOfManyObjectsLookForRoomAfterAWaitAndTheRestFollow`.

@@ -7,6 +7,10 @@
 namespace plasmid {
 namespace {
 
+// After a wait in vain, so many of a placement's objects ask the other nodes again. The rest follow
+// them to any room that they find.
+constexpr std::size_t kMostScouts = 32;
+
 // Other refusals say nothing of the copy: the offer was lost, or waited too long behind another.
 bool cannot_keep(Cause cause) {
   return cause == Cause::kDraining || cause == Cause::kDiskFailed || cause == Cause::kOverQuota;
@@ -23,8 +27,10 @@ bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
   if (placed.items.size() != found->numbers.size()) return false;
   const Placement placement = placements_.take(placed.tag);
   for (std::size_t i = 0; i < placed.items.size(); ++i) {
-    const Task* task = find_in(tasks_, placement.numbers[i]);
+    Task* task = find_in(tasks_, placement.numbers[i]);
     if (task != nullptr && task->placement == placed.tag) {
+      const bool has_waited = task->insists && placed.items[i].failure.cause == Cause::kNoRoom;
+      if (has_waited && i < kMostScouts) task->look_for_room(holders_.beats());
       settle(placement.numbers[i], placement, placed.items[i].failure);
     } else if (!placed.items[i].failure) {
       on_placed_unawaited(placement.numbers[i], placement.to);
@@ -57,6 +63,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   } else if (!failure) {
     holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
     if (placement.keep != wire::Keep::kPromoted) holders_.on_stored(placement.to);
+    if (placement.keep == wire::Keep::kIfItFits) holders_.set_room_may_come(placement.to, true);
     location.set(Role::kKept);
     record.damaged = false;
     location.set_unreadable(false);
@@ -124,7 +131,6 @@ bool Repairs::note_refusal(Task& task, Location& location, std::uint64_t size, F
   if (task.insists || failure.cause == Cause::kNoRoom) {
     // All the others might be full too, and each would take a --full-timeout to say so.
     holders_.on_full(holder);
-    if (task.insists && failure.cause == Cause::kNoRoom) task.look_for_room(holders_.beats());
     return failure.cause == Cause::kNeverFits || ++task.full < kFewNodes;
   }
   holders_.on_declined(location, size, failure.cause == Cause::kCrowded);

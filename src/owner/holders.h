@@ -84,7 +84,7 @@ class Holders {
     holders_[index].found_full = ++times_found_full_;
     set_room_may_come(index, false);
   }
-  // It last lacked room only for what was in use, and is worth waiting for more than others.
+  // It last had room, or lacked only what was in use. It is worth waiting for more than others.
   bool room_may_come(HolderIndex index) const { return holders_[index].room_may_come; }
   void set_room_may_come(HolderIndex index, bool may) { holders_[index].room_may_come = may; }
   void on_stored(HolderIndex index) { holders_[index].found_full = 0; }
@@ -211,11 +211,11 @@ std::optional<HolderIndex> Holders::choose(HolderIndex after, Acceptable accepta
   std::optional<HolderIndex> last_choice;
   for (std::size_t i = 0; i < roster_.size(); ++i) {
     const HolderIndex index = in_line(first, i);
-    if (is_down(index) || !acceptable(index)) continue;
-    if (misgivings_about(index) == Misgivings()) return index;
-    if (!last_choice || misgivings_about(index) < misgivings_about(*last_choice)) {
-      last_choice = index;
-    }
+    const Misgivings misgivings = misgivings_about(index);
+    const bool is_better = !last_choice || misgivings < misgivings_about(*last_choice);
+    if (is_down(index) || !is_better || !acceptable(index)) continue;  // The last is the dearest.
+    if (misgivings == Misgivings()) return index;
+    last_choice = index;
   }
   return last_choice;
 }

@@ -1,4 +1,5 @@
 // How far an owner goes down the line of candidates when they refuse.
+#include <deque>
 #include <functional>
 
 #include "unit/owner/repair_fixture.h"
@@ -162,6 +163,41 @@ TEST_F(Refusals, ANodeThatIsEmptiedDuringOneWaitIsAskedBeforeTheNext) {
   };
   EXPECT_EQ(place_with(answer_of), 30);
   EXPECT_EQ(waits, 1);
+}
+
+TEST_F(Refusals, OnlyAFewOfManyObjectsLookForRoomAfterAWaitAndTheRestFollow) {
+  constexpr std::size_t kObjects = 1000;
+  hear(encoded(wire::Free{from(0), 3}, {1}));
+  Items<wire::Replicate> numbers;
+  for (Ref ref{.size = 1, .home = node(1)}; numbers.size() < kObjects;) {
+    directory_.issue(ref);
+    numbers.push_back(ref.id.number);
+  }
+  hear(encoded(wire::Replicate{from(0), 10, 2}, numbers));
+  std::size_t asked_again = 0;
+  std::size_t saved = 0;
+  bool has_waited = false;
+  std::deque<std::pair<wire::Place, std::size_t>> open;
+  for (int step = 0; step < 10'000; ++step, open.pop_front()) {
+    for (const auto& place : take<wire::Place>(outbox_))
+      open.emplace_back(place, place.items.size());
+    if (open.empty()) break;
+    // A wait for room ends long after all other answers.
+    std::ranges::stable_partition(
+        open, [](const auto& at) { return at.first.keep != wire::Keep::kReplica; });
+    const auto& [place, count] = open.front();
+    const bool has_room = has_waited && place.to == node(30) && insists(place.keep);
+    if (has_waited && place.keep == wire::Keep::kIfItFits) asked_again += count;
+    if (place.keep == wire::Keep::kReplica && !has_room) {
+      has_waited = true;
+      beat();
+    }
+    if (has_room) saved += count;
+    const Failure failure = has_room ? Failure{} : full(place.to.port - node(0).port, place.keep);
+    hear(encoded(wire::Placed{place.tag}, Items<wire::Placed>(count, {0, failure})));
+  }
+  EXPECT_LT(asked_again, 2 * kObjects);
+  EXPECT_EQ(saved, kObjects);
 }
 
 TEST_F(Refusals, RoomForASmallObjectIsNotTakenForRoomForALargeOne) {
