@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. A path within a few bytes of the limit of 106 has no room for the number, and keeps the 10 s.
 
-**What was left alone.** With a `--timeout` under 10 s, a connect to a frozen node still takes 10 s to fail. A node that is admitting a crowd gives no sign of life to those who wait, so less would risk a false error.
+**What was left alone.** A node that is admitting a crowd gives no sign of life to those who wait, so less than 10 s would risk a false error, [unless it is seen to be frozen](client-connect-to-a-frozen-node-was-late.md).

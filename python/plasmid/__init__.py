@@ -65,7 +65,7 @@ def connect(socket_path: str | os.PathLike | None = None, timeout: float | None 
     """Connects to a node on this machine, by the path of its --socket.
 
     The default is $PLASMID_SOCKET, or else the first node of the cluster of `plasmid up`.
-    A silent node gives NodeUnreachable within its --timeout, but not before 10 s.
+    A silent node gives NodeUnreachable within its --timeout. One that may be busy gets 10 s.
     """
     path = layout.default_socket() if socket_path is None else os.fsdecode(socket_path)
     return Store(path, timeout)

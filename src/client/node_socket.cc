@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/timeouts.h"
 #include "os/accounts.h"
 #include "os/process.h"
 #include "os/tcp.h"
@@ -21,8 +22,31 @@ namespace plasmid {
 namespace {
 
 // A node that is busy with a crowd of new workers gives the later ones no sign of life, so even a
-// short --timeout allows this long.
+// short --timeout allows this long, unless the node is seen not to run at all.
 constexpr Duration kLeastPatience = std::chrono::seconds(10);
+
+// The wait for a node's first answer.
+class Patience {
+ public:
+  explicit Patience(int socket)
+      : node_(os::credentials_of(socket).pid), asked_(os::patience_asked_by_peer(socket)) {
+    ticker_.run_if(asked_ > Duration() && asked_ < kLeastPatience, os::now());
+  }
+
+  Time wake_at() const { return std::min(give_up_, ticker_.deadline()); }
+
+  bool has_run_out(Time now) {
+    if (ticker_.take_tick(now)) halted_ = os::is_halted(node_) ? halted_ + 1 : 0;
+    return now >= give_up_ || halted_ >= kGiveUpAfter;
+  }
+
+ private:
+  pid_t node_;
+  Duration asked_;  // The length of kGiveUpAfter ticks.
+  Time give_up_ = os::now() + std::max(kLeastPatience, asked_);
+  Ticker ticker_{asked_ / Duration::rep{kGiveUpAfter} * Duration::rep{kTicksPerTimeout}};
+  Ticks halted_ = 0;
+};
 
 tl::unexpected<Error> unreachable(const std::string& path, std::string_view why) {
   return fail(ErrorCode::kNodeUnreachable, fmt::format("cannot reach a node at {}: {}", path, why));
@@ -100,13 +124,12 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
   if (auto trusted = check_node_user(greeting.socket.get(), socket_path); !trusted)
     return fail(trusted.error());
   greeting.user = os::credentials_of(greeting.socket.get()).uid;
-  const Time give_up =
-      os::now() + std::max(kLeastPatience, os::patience_asked_by_peer(greeting.socket.get()));
+  Patience patience(greeting.socket.get());
   // Only the first message is read. Others may follow at once, and those are the session's.
   Buffer first(sizeof(wire::Prefix));
   for (std::size_t filled = 0; filled < first.size();) {
     pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
-    poll(&readable, 1, os::milliseconds_until(std::min(give_up, deadline.wake_at())));
+    poll(&readable, 1, os::milliseconds_until(std::min(patience.wake_at(), deadline.wake_at())));
     os::Fd& next = greeting.store_lock ? greeting.store_file : greeting.store_lock;
     const ssize_t count =
         os::receive_with_fd(readable.fd, MutableBytes(first).subspan(filled), next);
@@ -124,7 +147,7 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
       return unreachable(socket_path, "it refused this worker; its log says why");
     }
     if (auto ended = deadline.check()) return fail(gave_up(*ended, socket_path));
-    if (os::now() >= give_up) return unreachable(socket_path, explain(Cause::kSilent));
+    if (patience.has_run_out(os::now())) return unreachable(socket_path, explain(Cause::kSilent));
   }
   return take_greeting(first, socket_path, greeting).map([&] { return std::move(greeting); });
 }

@@ -93,6 +93,13 @@ int milliseconds_until(Time deadline) {
 
 Fd watch_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
 
+bool is_halted(pid_t pid) {
+  std::string status;
+  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), status);
+  const std::string_view rest = std::string_view(status).substr(status.rfind(')') + 1);
+  return rest.starts_with(" T") || rest.starts_with(" t") || rest.starts_with(" D");
+}
+
 std::string process_name(pid_t pid) {
   std::string name;
   std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/comm"), name);

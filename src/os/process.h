@@ -51,6 +51,9 @@ void for_each_in_parallel(std::size_t count, std::size_t helpers,
 // As `ps` shows it, with ? for all but printable ASCII. Empty if it cannot be read.
 std::string process_name(pid_t pid);
 
+// Whether its main thread is stopped, or in an uninterruptible sleep. False if that cannot be told.
+bool is_halted(pid_t pid);
+
 // Makes all threads share malloc's main arena, which is the only one that trim_heap() can shrink.
 void use_one_heap();
 // Gives the heap's free pages back to the system.

@@ -41,11 +41,14 @@ std::optional<std::pair<dev_t, ino_t>> identity_of(const std::string& path) {
   return std::pair(status.st_dev, status.st_ino);
 }
 
-// A socket keeps the name that it was bound to, so that name can carry a number of seconds.
+// A socket keeps the name that it was bound to, so that name can carry a number of seconds. A small
+// one has three decimals.
 std::string unready_name(const std::string& path, Duration patience) {
   std::string plain = path + std::string(kUnreadySuffix);
-  std::string telling =
-      plain + std::to_string(std::chrono::ceil<std::chrono::seconds>(patience).count());
+  const auto millis = std::chrono::ceil<std::chrono::milliseconds>(patience).count();
+  std::string telling = millis < 10'000
+                            ? fmt::format("{}{}.{:03}", plain, millis / 1000, millis % 1000)
+                            : fmt::format("{}{}", plain, (millis + 999) / 1000);
   if (telling.size() >= sizeof(sockaddr_un::sun_path)) return plain;
   return telling;
 }
@@ -82,9 +85,13 @@ Duration patience_asked_by_peer(int socket) {
   const std::size_t suffix = name.rfind(kUnreadySuffix);
   if (suffix == std::string_view::npos) return {};
   const std::string_view digits = name.substr(suffix + kUnreadySuffix.size());
+  const char* begin = std::to_address(digits.begin());
+  const char* end = std::to_address(digits.end());
   std::uint32_t seconds = 0;
-  std::from_chars(digits.data(), digits.data() + digits.size(), seconds);
-  return std::chrono::seconds(seconds);
+  std::uint32_t millis = 0;
+  const char* point = std::from_chars(begin, end, seconds).ptr;
+  if (point != end) std::from_chars(point + 1, end, millis);
+  return std::chrono::seconds(seconds) + std::chrono::milliseconds(millis);
 }
 
 Fd listen_unix(const std::string& path) {

@@ -7,6 +7,7 @@ import time
 import pytest
 
 import plasmid
+from faults import raises_in_time
 from plasmid.aio import AsyncStore
 from plasmid.proxystore import Connector
 from support import PATIENCE_SECONDS, frozen, wait_until, wait_until_empty
@@ -129,6 +130,12 @@ def test_an_asyncio_wait_that_begins_after_a_thaw_is_not_failed_for_the_pause(st
         assert await step == (ref, b"x")
 
     asyncio.run(main())
+
+
+def test_a_connect_to_a_frozen_node_fails_in_time(start_testbed):
+    testbed = start_testbed(1)
+    with frozen(testbed.nodes[0]), raises_in_time(plasmid.NodeUnreachable, testbed):
+        plasmid.connect(testbed.nodes[0].socket)
 
 
 def test_a_connect_outlasts_a_pause_that_is_short_for_its_nodes_timeout(start_cluster, background):
