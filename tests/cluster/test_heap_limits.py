@@ -284,6 +284,21 @@ def test_a_cgroup_with_nothing_to_spare_fails_no_seal(confine):
         wait_until_empty(store)
 
 
+@pytest.mark.xfail(reason="journal/bugs/client-seal-stalls-beside-a-writer.md", run=False)
+def test_a_neighbour_that_writes_files_fails_no_seal(cgroup, scratch):  # noqa: F811
+    """It takes minutes, and writes many gigabytes."""
+    script = "import sys\nwhile 1: open(sys.argv[1], 'wb').writelines([bytes(1 << 20)] * 300)"
+    with plasmid.LocalCluster(1, store=40 * MIB, inflight=64 * MIB, timeout=2) as cluster:
+        restart_under(cluster.nodes[0], *inside(cgroup))
+        store, command = cluster.connect(), [*inside(cgroup), sys.executable, "-S", "-c", script]
+        with subprocess.Popen([*command, scratch / "written"]) as job:
+            try:
+                for _ in range(4000):
+                    store.free(store.create(32 * MIB).seal())
+            finally:
+                job.kill()
+
+
 def test_a_neighbour_that_allocates_fails_no_seal(cgroup):  # noqa: F811
     script = "import sys\nwhile input(): kept = b'x' * (40 << 20); input(); del kept"
     with plasmid.LocalCluster(1, store=40 * MIB, inflight=64 * MIB) as cluster:
