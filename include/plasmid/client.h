@@ -166,6 +166,22 @@ class PendingFree {
   std::unique_ptr<State> state_;
 };
 
+// A call of locations() that is in progress. Only one thread may use it at a time.
+class PendingLocations {
+ public:
+  struct State;
+  explicit PendingLocations(std::unique_ptr<State> state);
+  PendingLocations(PendingLocations&&) noexcept;
+  PendingLocations& operator=(PendingLocations&&) noexcept;
+  ~PendingLocations();
+
+  // After kTimeout, the wait may be repeated.
+  [[nodiscard]] Result<std::vector<Address>> wait(const Wait& wait = {});
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
 // A put or a scatter that can pause, so that it takes a thread only while it has work to do. Only
 // one thread may use it at a time, and its buffers must outlive it. To give it up, advance it with
 // an `interrupted` that gives true, and free what it has made. Destroying it frees only the rest,
@@ -372,6 +388,8 @@ class Client {
 
   // The nodes that the owner has recorded as holders.
   [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});
+  // locations() without blocking.
+  [[nodiscard]] PendingLocations start_locations(const Ref& ref);
 
   // Brings a dataset to this node. `source` is a name from put_dataset(), or else the path of a
   // file or a directory, which one process in the cluster reads unless some node has it already.

@@ -9,6 +9,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
+- [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [A dataset's directory can have an earlier time than its master copy's](datasets-directory-keeps-an-old-time.md)
@@ -381,6 +382,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A program died of SIGSEGV at exit if the collector ran a finalizer inside a daemon thread's call](client-collector-in-a-daemon-thread-crashed-the-exit.md)
 - [A pause of `T/5` failed a connect if `--timeout` was long](client-connect-gave-up-after-ten-seconds.md)
 - [A worker that connected during a drain's survey was told that its node speaks another version](client-connect-met-a-survey.md)
+- [A connect to a frozen node took 10 s to fail, however short `--timeout` was](client-connect-to-a-frozen-node-was-late.md)
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
 - [A program never exited if an event loop on a daemon thread kept using an `AsyncStore`](client-daemon-loop-blocked-the-exit.md)
 - [Under Dask, a result's arrays shared one mapping, which gave wrong bytes and kept dropped results](client-dask-frames-shared-one-mapping.md)

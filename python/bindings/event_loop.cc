@@ -85,6 +85,10 @@ void wait_until_freed(PendingFree& pending, Timeout timeout) {
   unwrap(blocking(timeout, [&](const Wait& wait) { return pending.wait(wait); }, true));
 }
 
+void wait_until_located(PendingLocations& pending, Timeout timeout) {
+  unwrap(blocking(timeout, [&](const Wait& wait) { return pending.wait(wait); }, true));
+}
+
 double seconds_blocked(const Ticket& ticket) {
   const Time since = ticket.blocked_since;
   return since == kNever ? 0 : std::chrono::duration<double>(os::now() - since).count();
@@ -131,6 +135,9 @@ void bind_event_loop(nb::module_& module) {
 
   nb::class_<PendingFree>(module, "PendingFree", "A free in progress. It goes on if dropped.")
       .def("wait", &wait_until_freed, "timeout"_a = nb::none());
+
+  nb::class_<PendingLocations>(module, "PendingLocations", "A call of locations in progress.")
+      .def("wait", &wait_until_located, "timeout"_a = nb::none());
 }
 
 }  // namespace plasmid::python

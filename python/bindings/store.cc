@@ -205,12 +205,20 @@ class Store {
     return client_->start_free(one_or_many_refs(objects));
   }
 
-  std::vector<std::string> locations(nb::handle object, Timeout timeout) {
-    const Ref& ref = to_ref(object);
+  PendingLocations start_locations(nb::handle object) {
+    return client_->start_locations(to_ref(object));
+  }
+
+  std::vector<std::string> finish_locations(PendingLocations& pending, Timeout timeout) {
     const Countdown countdown(timeout);
     const std::vector<Address> holders =
-        unwrap(blocking(timeout, [&](const Wait& wait) { return client_->locations(ref, wait); }));
+        unwrap(blocking(timeout, [&](const Wait& wait) { return pending.wait(wait); }));
     return names_of(*client_, holders, countdown);
+  }
+
+  std::vector<std::string> locations(nb::handle object, Timeout timeout) {
+    PendingLocations pending = start_locations(object);
+    return finish_locations(pending, timeout);
   }
 
   std::map<std::string, std::uint64_t> stats(Timeout timeout) {
@@ -368,6 +376,8 @@ void bind_reading(nb::class_<Store>& store) {
            "Is the object whole on this node now? Fetches nothing.")
       .def("arrived_bytes", &Store::arrived_bytes, "ref"_a, timeout_argument(),
            "How much of the object is on this node now: the progress of a fetch.")
+      .def("_start_locations", &Store::start_locations, "ref"_a)
+      .def("_finish_locations", &Store::finish_locations, "pending"_a, timeout_argument())
       .def("locations", &Store::locations, "ref"_a, timeout_argument(),
            "The nodes that the object's owner has recorded as holding it.");
 }

@@ -190,6 +190,11 @@ class PausablePut:
     def advance(self, patience: float | None = None) -> Ref | list[Ref] | None:
         """Ends as the blocking call does, or gives None if a wait outlasts `patience` seconds."""
 
+class PendingLocations:
+    """A call of locations in progress."""
+
+    def wait(self, timeout: float | None = None) -> None: ...
+
 class PendingFree:
     """A free in progress. It goes on if dropped."""
 
@@ -357,6 +362,10 @@ class Store:
     def arrived_bytes(self, ref: Ref, timeout: float | None = None) -> int:
         """How much of the object is on this node now: the progress of a fetch."""
 
+    def _start_locations(self, ref: Ref) -> PendingLocations: ...
+    def _finish_locations(
+        self, pending: PendingLocations, timeout: float | None = None
+    ) -> list[str]: ...
     def locations(self, ref: Ref, timeout: float | None = None) -> list[str]:
         """The nodes that the object's owner has recorded as holding it."""
 

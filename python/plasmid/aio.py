@@ -25,6 +25,8 @@ if TYPE_CHECKING:
 
 __all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "connect"]
 
+_MOST_LOCATING = 16_384  # The node keeps only so many of one worker's requests.
+
 T = TypeVar("T")
 Pending = Coroutine[Any, Any, T]
 
@@ -159,6 +161,7 @@ class AsyncStore:
     def __init__(self, store: Store) -> None:
         self.store = store
         self._waiting = _Waiting(store)
+        self._locating = 0
 
     def __repr__(self) -> str:
         return repr(self.store).replace("plasmid.Store", "plasmid.aio.AsyncStore", 1)
@@ -331,7 +334,18 @@ class AsyncStore:
 
     async def locations(self, ref: Ref, timeout: float | None = None) -> list[str]:
         """The nodes that the object's owner has recorded as holding it."""
-        return await self._ask(partial(self.store.locations, ref), timeout)
+        if self._locating >= _MOST_LOCATING:
+            return await self._ask(partial(self.store.locations, ref), timeout)
+        async with _limit(timeout, self.store):
+            pending = [self.store._start_locations(ref)]
+            self._locating += 1
+            try:
+                await self._waiting.until(lambda: pending[0].wait(0), None, pending)
+                # On a thread, since the nodes' names may have to be looked up.
+                return await self._ask(partial(self.store._finish_locations, pending[0]))
+            finally:
+                self._locating -= 1
+                pending.clear()  # As in get_many.
 
     async def stats(self, timeout: float | None = None) -> dict[str, int]:
         """This node's counters, by name."""

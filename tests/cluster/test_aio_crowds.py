@@ -110,6 +110,22 @@ def test_a_detached_put_that_its_program_gives_up_leaves_nothing(
     wait_until_empty(here)
 
 
+def test_locations_beyond_any_number_of_threads_hear_of_a_silent_owner_in_time(
+    start_testbed, monkeypatch
+):
+    monkeypatch.setattr(plasmid.background, "_MOST_THREADS", 8)
+    testbed = start_testbed(2)
+    store, there = AsyncStore(testbed.connect(0)), testbed.connect(1)
+    refs = there.put_many([b"AC"] * 20)
+
+    async def main():
+        with raises_in_time(plasmid.OwnerDied, testbed):
+            raise (await asyncio.gather(*map(store.locations, refs), return_exceptions=True))[-1]
+
+    with frozen(testbed.nodes[1]):
+        asyncio.run(main())
+
+
 def test_frees_beyond_any_number_of_threads_hear_of_a_silent_owner_in_time(
     start_testbed, monkeypatch
 ):

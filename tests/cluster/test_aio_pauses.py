@@ -110,7 +110,6 @@ def test_writes_that_pause_at_every_step_are_whole_or_leave_nothing(start_cluste
         wait_until_empty(worker)
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-other-asyncio-calls-take-threads.md")
 def test_other_calls_beyond_the_most_threads_hold_up_no_other(cluster, here, there):
     store, ref = AsyncStore(here), there.put(b"AC")
 
@@ -123,6 +122,27 @@ def test_other_calls_beyond_the_most_threads_hold_up_no_other(cluster, here, the
         return late
 
     assert asyncio.run(main()) is False
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-other-asyncio-calls-take-threads.md")
+def test_creates_beyond_the_most_threads_hold_up_no_other_call(start_cluster):
+    store = AsyncStore(start_cluster(1, store="8MiB", timeout="10m").connect())
+
+    async def create():
+        async with store.create(6 * MIB):
+            pass
+
+    async def main():
+        async with store.create(6 * MIB):
+            others = [asyncio.create_task(create()) for _ in range(8)]
+            await asyncio.sleep(0)
+            [late] = await asyncio.gather(store.put(b"A", 0.5), return_exceptions=True)
+            for other in others:
+                other.cancel()
+            await asyncio.wait(others)
+        return late
+
+    assert not isinstance(asyncio.run(main()), plasmid.Timeout)
 
 
 def test_a_programs_own_calls_hold_up_none_of_the_stores(here, there):
