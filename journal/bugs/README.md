@@ -328,6 +328,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [On a long path, the first answer of a node that had just started gave no time](transfer-first-answer-of-a-new-node-gave-no-time.md)
 - [The first pieces of a broadcast filled a slow link, and a short cut then gave an error](transfer-first-burst-filled-a-slow-link.md)
 - [A pong with an absurd time overflowed a subtraction](transfer-forged-pong-overflowed.md)
+- [A short cut gave an error if the connections had gone silent just before](transfer-forgotten-connection-and-a-short-cut.md)
 - [A search did work in proportion to the square of an object's former holders](transfer-former-holders.md)
 - [A frozen owner was reported late if its node thawed just before the timeout](transfer-frozen-owner-after-a-thaw.md)
 - [A get that waited in line for room reported a failure only at its turn](transfer-gather-in-line-heard-late.md)

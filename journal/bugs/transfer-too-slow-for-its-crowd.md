@@ -20,7 +20,7 @@ Pongs took two thirds of the link, and only about 100 readers a second got their
 
 **A fourth attempt** took back what the readers add themselves. A reader opened no probe link merely because a message had overtaken its ping, and repeated its pings to a slow node only after 11 ticks, on both links.
 With the owner's node slowed to 200 KB/s in 11 broadcasts, the same 2 failed before and after, and so did seeds 561999 and 889999. It was not kept.
-[Waiting for a pong behind a slow answer](transfer-slow-answer-ended-an-owners-time.md) did fix seeds 73999 and 719999. [Of a million seeds](../runs/simulator.md#a-million-seeds-for-version-11), 404999, 561999 and 889999 still fail.
+[Waiting for a pong behind a slow answer](transfer-slow-answer-ended-an-owners-time.md) did fix seeds 73999 and 719999. [Of a million seeds](../runs/simulator.md#a-million-seeds-for-version-11), 404999, 561999 and 889999 still fail. The first two slow the node that is blamed to 138 and 108 KB/s.
 
 **What the link can carry.** Without a cut, one pong of 48 bytes for each of 1,000 readers in `0.8 T` is 30 KB/s, which every one of these seeds has. But a reader's packet waits for one turn of all the connections, and a pong that is split or follows another answer waits for three or four. With 85 KB in a turn, those took over a second at 175 KB/s.
 A cut of `T/2` leaves 0.8 s for two turns of pongs, one before it and one after. That needs 120 KB/s with nothing else sent and no time to reconnect, and the simulator slows links to 102. So no change that keeps these pongs passes every seed.

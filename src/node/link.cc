@@ -37,6 +37,10 @@ void Link::attach(os::PolledFd socket, Connection opened) {
 
 void Link::measure_round_trip() { round_trip_ = os::round_trip(socket_.fd.get()); }
 
+bool Link::is_unacknowledged(Duration silence) const {
+  return os::is_unacknowledged(socket_.fd.get(), silence);
+}
+
 // Retransmissions would show nothing: TCP also probes a peer that merely delays its
 // acknowledgement.
 bool Link::take_path_trouble(Duration long_trip) {

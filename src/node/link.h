@@ -48,6 +48,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   // As TCP saw it when the socket was attached, or when it was last measured.
   Duration round_trip() const { return round_trip_; }
   void measure_round_trip();
+  // See os::is_unacknowledged(). REQUIRES: is_attached()
+  bool is_unacknowledged(Duration silence) const;
   // See Links::take_path_trouble(). REQUIRES: is_attached()
   bool take_path_trouble(Duration long_trip);
 

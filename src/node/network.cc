@@ -78,6 +78,13 @@ bool Network::was_accepted(PeerId peer) const {
   return link != nullptr && link->was_accepted();
 }
 
+bool Network::is_unacknowledged(PeerId link) const {
+  const Link* found = find_stable(links_, link);
+  if (found == nullptr || !found->is_attached() || is_long(found->round_trip())) return false;
+  return !has_spare(peer_at(link)) &&
+         found->is_unacknowledged(tick_length(settings_.timeout) + kDelayedAcknowledgement);
+}
+
 // Loss shows best on the usual link, which carries the payload.
 bool Network::take_path_trouble(PeerId link) {
   const Duration long_trip = std::max(tick_length(settings_.timeout) / 2, kDelayedAcknowledgement);

@@ -28,6 +28,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool was_accepted(PeerId peer) const override;
   bool was_dialed() const override { return name_proof_.holds(os::now()); }
   bool has_spare(PeerId peer) const override { return connected_.contains(spare_link_to(peer)); }
+  bool is_unacknowledged(PeerId link) const override;
   bool take_path_trouble(PeerId link) override;
 
   // Ticks, and allows more dials.

@@ -256,6 +256,11 @@ void stop_keepalives(int socket) {
 
 Duration round_trip(int socket) { return std::chrono::microseconds(info_of(socket).tcpi_rtt); }
 
+bool is_unacknowledged(int socket, Duration silence) {
+  const auto info = info_of(socket);
+  return info.tcpi_unacked > 0 && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= silence;
+}
+
 std::uint32_t packets_out_of_order(int socket) { return info_of(socket).tcpi_rcv_ooopack; }
 
 void persist_through_cuts(int socket, Duration unacknowledged_limit) {

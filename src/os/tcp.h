@@ -39,6 +39,8 @@ Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 
 // Zero if it is not known.
 Duration round_trip(int socket);
+// Whether packets await an acknowledgement, and none has come for this long.
+bool is_unacknowledged(int socket, Duration silence);
 // Those received, which shows loss on the way here. Zero before Linux 5.4.
 std::uint32_t packets_out_of_order(int socket);
 

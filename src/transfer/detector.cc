@@ -388,7 +388,7 @@ void Detector::on_reset(PeerId link, Cause cause) {
 }
 
 // Only if traffic may be queued ahead of the usual ping, which is true of few peers at a time. Or
-// once any pause or cut should be over, since the usual connection alone may have stalled.
+// if the usual connection alone may have stalled: TCP says so, or any pause or cut should be over.
 bool Detector::needs_probe_link(const Record& record) const {
   const PeerId node = record.party.node;
   if (node == kSelf || (is_swamped() && !peers_.is_exchanging(node))) return false;
@@ -396,6 +396,7 @@ bool Detector::needs_probe_link(const Record& record) const {
   const bool may_be_queued = peers_.is_exchanging(node) || record.node.heard > usual ||
                              record.node.link.is_overtaken(context_.ticks);
   if (may_be_queued) return overdue(record) > 1 || is_late(usual);
+  if (overdue(record) > 1 && may_be_dead(record.node, node)) return true;
   return overdue(record) > kTicksPerTimeout / 2 && !is_unreachable(node) &&
          !is_newly_connected(record.node);
 }
@@ -451,10 +452,14 @@ void Detector::fail_expired_waits(Record& record) {
 }
 
 // A node that is watched only through its owners is never suspect, so nothing else would reset its
-// links if both had stalled.
+// links if both had stalled. A dead probe link is replaced while a cut could still be sat out.
 void Detector::look_for_stall(const Record& record, std::vector<PeerId>& links) const {
   const PeerId node = record.party.node;
   const LinkHealth& link = record.node.link;
+  if (overdue(record) == kAskAfter && may_be_dead(record.node, probe_link_to(node)) &&
+      std::ranges::count(links, probe_link_to(node)) == 0) {
+    links.push_back(probe_link_to(node));
+  }
   const bool is_mute = node != kSelf && !record.node.record.is_linked() &&
                        overdue(record) == kPatience &&
                        link.read_at() + kPatience <= context_.ticks &&

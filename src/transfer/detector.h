@@ -201,6 +201,11 @@ class Detector {
     return record.lapsed_at >= record.due + kPatience;
   }
   bool has_failed(const Record& record, const Wait& wait) const;
+  // Only a new connection can tell a cut from one that silently drops its packets. On a slow link
+  // the acknowledgements may merely be queued, and a dial would lengthen that queue.
+  bool may_be_dead(const Node& node, PeerId link) const {
+    return node.round_trip == 0 && peers_.links().is_unacknowledged(link);
+  }
   bool needs_probe_link(const Record& record) const;
   bool needs_spare(const Record& record) const;
   void look_for_stall(const Record& record, std::vector<PeerId>& links) const;

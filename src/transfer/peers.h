@@ -52,6 +52,9 @@ class Links {
   virtual bool was_dialed() const { return true; }
   // Whether the peer's spare link is connected. The network opens it when it finds the path long.
   virtual bool has_spare(PeerId /*peer*/) const { return false; }
+  // Whether the link's path is short, and yet the peer's kernel has stopped acknowledging what is
+  // sent on it. That is a cut or a connection that a firewall has forgotten, and never a pause.
+  virtual bool is_unacknowledged(PeerId /*link*/) const { return false; }
   // Whether TCP finds the round trip long, or has seen loss from the peer since the last call.
   // If not, a late answer was held up by a process at one end, and not by the network.
   virtual bool take_path_trouble(PeerId /*link*/) { return true; }

@@ -67,6 +67,11 @@ void Shell::finish_reading(PeerId peer) {
   if (Link* link = find_stable(links_, peer); link != nullptr && link->read) fill(*link);
 }
 
+bool Shell::is_unacknowledged(PeerId peer) const {
+  const Link* link = find_stable(links_, peer);
+  return link != nullptr && link->line && link->line->socket->is_unacknowledged();
+}
+
 bool Shell::was_accepted(PeerId peer) const {
   const Link* link = find_stable(links_, peer);
   return link != nullptr && link->line && link->line->was_accepted;

@@ -27,6 +27,7 @@ class Shell final : public Links {
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
+  bool is_unacknowledged(PeerId peer) const override;
   bool was_dialed() const override { return name_proof_.holds(world_.run.now()); }
 
   // Serves the sockets that are ready.

@@ -62,6 +62,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   // As sendfile: the bytes are taken from `memory` only when the far end reads them.
   void write(const Memory& memory, Extent extent);
 
+  bool is_unacknowledged() const { return is_unacknowledged_; }
   bool has_hung_up() const { return far_closed_; }
   bool is_readable() const { return !unread_.empty(); }
   // Fills `place` as far as it can, and says how far.

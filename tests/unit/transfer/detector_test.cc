@@ -252,5 +252,32 @@ TEST_F(Detection, WordOfAnOwnersEndFailsItsCallsAtOnceAndNoOthers) {
   EXPECT_FALSE(call_.failure);
 }
 
+// A firewall has forgotten the connections to node 1, and lets new ones pass.
+class ForgottenConnections : public Detection {
+ protected:
+  // Gives the ticks until a ping goes on a new connection.
+  Ticks ticks_until_dial(const Set<PeerId>& links) {
+    accepted_ = links;  // The fixture takes out those that are closed.
+    Ticks ticks = 0;
+    for (; ticks < kTicksPerTimeout; ++ticks, pass(1)) {
+      if (!probes_to(1).empty() && !accepted_.contains(probe_link_to(peer(1)))) break;
+    }
+    return ticks;
+  }
+
+  bool is_unacknowledged(PeerId link) const override { return accepted_.contains(link); }
+
+  // A cut of half a timeout may begin just before the dial, which is then tried at each tick.
+  static constexpr Ticks kLatest = kProbeAfter + kPatience - (kTicksPerTimeout / 2) - 2;
+};
+
+TEST_F(ForgottenConnections, AProbeLinkIsDialedWhileACutCouldStillBeSatOut) {
+  EXPECT_LE(ticks_until_dial({peer(1)}), kLatest);
+}
+
+TEST_F(ForgottenConnections, SoIsANewOneIfTheProbeLinkIsAmongThem) {
+  EXPECT_LE(ticks_until_dial({peer(1), probe_link_to(peer(1))}), kLatest);
+}
+
 }  // namespace
 }  // namespace plasmid
