@@ -16,6 +16,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
+- [A repair can evict the last copy of a dataset](datasets-repair-evicts-a-last-copy.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
@@ -190,6 +191,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)
 - [A last copy stayed evictable if its node had refused to keep it earlier](owners-refused-copy-passed-for-a-primary.md)
 - [A repair evicted the last copies of other objects](owners-repair-evicted-last-copies.md)
+- [A repair evicted last copies whose owner had yet to hear of the loss](owners-repair-outran-other-owners.md)
 - [A repair that was stuck on a quota sent its objects again and again](owners-repair-over-quota-resent-for-ever.md)
 - [A drain moved a primary to a node outside `--peers` that had once been its home](owners-restarted-home-outside-the-list.md)
 - [A put with copies waited for ever on a node that kept restarting](owners-restarting-node-kept-a-put-waiting.md)

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `test_a_repair_does_not_evict_the_last_copies_of_other_objects`, `Offered.ANewCopyAfterALossEvictsNothingWhileLastCopiesAreBeingPromoted`, `Repair.OnlyThePlacementsStraightAfterALossSaySo` and `Repair.ALastCopyIsPromotedBeforeALongSweepHasReachedIt`.
 
-**Cost.** `Place` and `Offer` have one more field, in the same size. A repair begins up to half a second later, and further copies of puts and drains wait for promotions too. An owner that is stopped, or that hears of the loss later, can still find its cached copy evicted, as by any reader.
+**Cost.** `Place` and `Offer` have one more field, in the same size. A repair begins up to half a second later, and further copies of puts and drains wait for promotions too. This fix missed [owners that hear of the loss later](owners-repair-outran-other-owners.md).

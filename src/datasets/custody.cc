@@ -19,9 +19,20 @@ void Dataset::on_keep(const Address& from, const wire::KeepDataset& order) {
     search_.laps = 0;
     if (is_whole()) image_->ask_for_check();
   }
-  order_ = {from, is_provisional_order};
+  order_ = {from, is_provisional_order, order_ ? order_->since : site_.now()};
+  if (!is_provisional_order && !image_) {
+    site_.core().transfer().promotion_gate().on_repair(order_->since);
+  }
   account();
   from == keeper_ ? report(true) : turn_to(from);
+}
+
+// The room for a repair may be that of objects' last copies. A reader does not wait for them.
+bool Dataset::awaits_promotions() const {
+  if (image_ || !order_ || order_->is_provisional || !waiters_.empty()) return false;
+  const std::uint64_t bytes = Layout(search_.source->shape.room()).footprint(kPage);
+  PromotionGate& gate = site_.core().transfer().promotion_gate();
+  return gate.closed_until(bytes, order_->since, kPage) > site_.now();
 }
 
 // Gives up a primary on which nobody can have counted yet, since it is not whole or not final.

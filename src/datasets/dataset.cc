@@ -237,7 +237,7 @@ void Dataset::note_failure(const Ref& source) {
 // A path's shape is known from the start, so its files are made while another node reads it.
 void Dataset::start_fetch_or_load() {
   Use* loader = find_loader();
-  if (!search_.source && loader == nullptr) return;
+  if (search_.source ? awaits_promotions() : loader == nullptr) return;
   const wire::Shape& shape = search_.source ? search_.source->shape : loader->shape;
   if (!image_ || image_->shape() != shape) {
     image_ = images_.make(key_, shape, is_primary_);

@@ -142,6 +142,7 @@ class Dataset {
   struct Order {
     Address keeper;
     bool is_provisional = false;
+    Time since;  // When it was first given.
   };
 
   // Another node's request that this one vouch for its primary.
@@ -165,6 +166,7 @@ class Dataset {
   void watch_load();
   void watch_fetch();
   void note_failure(const Ref& source);
+  bool awaits_promotions() const;
   void start_fetch_or_load();
   void watch_blockage();
   void end_lap();

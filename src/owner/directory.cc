@@ -118,6 +118,7 @@ bool Directory::on_request(const wire::Message& message, Time now) {
       [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving); },
       [&](const wire::In<wire::AskSaved>& request) { inspections_.add(request); },
       [&](const wire::Advancing& advancing) { on_advancing(advancing); },
+      [&](const wire::CheckHolders& request) { holder_checks_.add(request); },
       [&](const wire::AskCensus& request) { on_census(request); },
   };
   return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
@@ -391,6 +392,7 @@ void Directory::on_time(Time now) {
   if (std::exchange(is_loss_new_, false)) lost_at_ = now;
   repairs_.flush(now < lost_at_ + promotion_grace(timeout_));
   replications_.flush();
+  holder_checks_.flush();
   schedule(now);
   due_ = repairs_.can_sweep() || repairs_.has_work() ? now + kBetweenSweepSteps : kNever;
 }
@@ -410,7 +412,7 @@ void Directory::beat() {
 }
 
 void Directory::schedule(Time now) {
-  const bool has_calls = !replications_.idle() || !inspections_.idle();
+  const bool has_calls = !replications_.idle() || !inspections_.idle() || !holder_checks_.idle();
   if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || has_calls) due_ = now;
   ticks_.run_if(holders_.needs_tick(), now);
   beats_.run_if(!holders_.idle() || !repairs_.idle() || has_calls, now);

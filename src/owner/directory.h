@@ -14,6 +14,7 @@
 
 #include "base/random.h"
 #include "owner/drops.h"
+#include "owner/holder_checks.h"
 #include "owner/holders.h"
 #include "owner/inspections.h"
 #include "owner/record.h"
@@ -97,6 +98,7 @@ class Directory {
   Repairs repairs_;
   Replications replications_;
   Inspections inspections_;
+  HolderChecks holder_checks_{holders_, outbox_};
   Ticker beats_;
   Ticker ticks_{timeout_};
   Ticks beat_count_ = 0;

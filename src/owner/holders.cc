@@ -128,6 +128,14 @@ void Holders::clear_news() {
   has_news_ = false;
 }
 
+std::vector<HolderIndex> Holders::relied_on() const {
+  std::vector<HolderIndex> found;
+  for (HolderIndex index = 0; index < holders_.size(); ++index) {
+    if (holders_[index].relied_on) found.push_back(index);
+  }
+  return found;
+}
+
 void Holders::check(HolderIndex index) {
   if (index == kOwnNode) return;
   Holder& holder = holders_[index];

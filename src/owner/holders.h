@@ -55,6 +55,7 @@ class Holders {
 
   // It has been given a primary, so its fate matters.
   void rely_on(HolderIndex index) { holders_[index].relied_on = true; }
+  std::vector<HolderIndex> relied_on() const;
   // Has it probed now, or at the next beat if it has been probed in this one.
   void check(HolderIndex index);
   void check_the_dead();

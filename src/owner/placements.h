@@ -47,6 +47,7 @@ class Placements {
   std::size_t most() const { return most_; }
   // For what is sent from now on. See wire::Place.
   void set_follows_loss(bool follows) { follows_loss_ = follows; }
+  void on_loss() { told_of_loss_.emplace(); }
 
   bool has_room(const Flow& flow) const;
   // Returns the tag of the placement that the object has joined. REQUIRES: has_room(flow).
@@ -96,7 +97,8 @@ class Placements {
   std::size_t placing_ = 0;
   std::size_t parked_ = 0;
   bool follows_loss_ = false;
-  wire::Tag next_tag_ = wire::Tag{1} << 63U;  // Clear of the tags of the worker's own calls.
+  std::optional<Set<HolderIndex>> told_of_loss_;  // The destinations since the latest, if any.
+  wire::Tag next_tag_ = wire::Tag{1} << 63U;      // Clear of the tags of the worker's own calls.
 };
 
 }  // namespace plasmid

@@ -68,6 +68,7 @@ void Repairs::apply_news() {
   cancel_placements_with_news();
   stuck_.clear();
   if (holders_.has_bad_news()) {
+    placements_.on_loss();
     records_.for_each(
         [this](std::uint64_t number, Record& record) { apply_news_to(number, record); });
   }

@@ -91,6 +91,7 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   const std::chrono::milliseconds age(offer.age_ms);
   Arrival& arrival = queue.offers.emplace_back(queue, offer, context_.now - age);
   ++queue.unmonitored;
+  if (offer.follows_loss != 0) promotion_gate_.on_repair(arrival.since);
   if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
@@ -253,9 +254,12 @@ bool Arrivals::awaits_dial(Arrival& arrival) {
 bool Arrivals::awaits_promotions(const Arrival& arrival) {
   const wire::Offer& offer = arrival.offer;
   if (arrival.outcome || !wire::is_placement(offer.keep) || store_.cache_bytes() == 0) return false;
-  const Time latest = std::max(promoted_at_, offer.follows_loss != 0 ? arrival.since : Time::min());
-  const Time until = latest + promotion_grace(context_.settings.timeout);
-  if (until <= context_.now || store_.find(offer.ref.id) != nullptr) return false;
+  if (store_.find(offer.ref.id) != nullptr) return false;
+  Time until = promotion_gate_.closed_until(Layout(offer.ref.size).footprint(), arrival.since);
+  if (offer.follows_loss != 0) {
+    until = std::max(until, arrival.since + promotion_grace(context_.settings.timeout));
+  }
+  if (until <= context_.now) return false;
   resume_at_ = std::min(resume_at_, until);
   return true;
 }
@@ -401,7 +405,7 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
 bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   if (!arrival.is_primary() || !arrival.copy || !arrival.copy->is_visible()) return true;
   if (arrival.offer.keep == wire::Keep::kPromoted && !arrival.copy->must_be_kept()) {
-    promoted_at_ = context_.now;
+    promotion_gate_.on_promoting();
   }
   if (!arrival.recheck) {
     arrival.recheck = std::make_unique<Recheck>(store_, leases_, spill_buffers_, restorer_,

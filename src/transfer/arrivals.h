@@ -14,6 +14,7 @@
 #include "transfer/dialbacks.h"
 #include "transfer/fetcher.h"
 #include "transfer/handovers.h"
+#include "transfer/promotion_gate.h"
 #include "transfer/recheck.h"
 
 namespace plasmid {
@@ -22,7 +23,8 @@ class Arrivals {
  public:
   Arrivals(const Context& context, Peers& peers, Detector& detector, Dialbacks& dialbacks,
            Store& store, Admission& admission, Fetcher& fetcher, Leases& leases,
-           Handovers& handovers, SpillBuffers& spill_buffers, Restorer& restorer)
+           Handovers& handovers, PromotionGate& promotion_gate, SpillBuffers& spill_buffers,
+           Restorer& restorer)
       : context_(context),
         peers_(peers),
         detector_(detector),
@@ -32,6 +34,7 @@ class Arrivals {
         fetcher_(fetcher),
         leases_(leases),
         handovers_(handovers),
+        promotion_gate_(promotion_gate),
         spill_buffers_(spill_buffers),
         restorer_(restorer) {}
 
@@ -176,16 +179,16 @@ class Arrivals {
   Fetcher& fetcher_;
   Leases& leases_;
   Handovers& handovers_;
+  PromotionGate& promotion_gate_;
   SpillBuffers& spill_buffers_;
   Restorer& restorer_;
   StableMap<PeerId, FromPeer> senders_;
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;
   bool any_awaits_dial_ = false;
-  Time promoted_at_ = Time::min();  // When a cached copy was last being promoted.
-  Time resume_at_ = kNever;         // For the offers that await promotions.
-  Map<PeerId, Time> undialed_at_;   // The last refusal of each sender for want of a dial.
-  List<OfferQueue> checking_;       // Their hashing goes on at the next flush.
+  Time resume_at_ = kNever;        // For the offers that await promotions.
+  Map<PeerId, Time> undialed_at_;  // The last refusal of each sender for want of a dial.
+  List<OfferQueue> checking_;      // Their hashing goes on at the next flush.
   std::map<ObjectId, Interrupted> interrupted_;
 };
 

@@ -60,6 +60,14 @@ std::optional<PeerId> Leases::node_of(OwnerId owner) const {
   return lease == nullptr ? std::nullopt : std::optional(lease->node);
 }
 
+std::vector<Party> Leases::owners() const {
+  std::vector<Party> owners;
+  for (const auto& [owner, lease] : leases_) {
+    if (store_.holds_any_of(owner)) owners.push_back({lease->node, owner});
+  }
+  return owners;
+}
+
 bool Leases::are_homes_with(OwnerId owner) const {
   const Lease* lease = find_stable(leases_, owner);
   return lease == nullptr || !lease->has_home_elsewhere;

@@ -58,6 +58,8 @@ class Leases {
 
   // Known for as long as a copy of that owner's is visible.
   std::optional<PeerId> node_of(OwnerId owner) const;
+  // All that have a copy here.
+  std::vector<Party> owners() const;
 
   // Whether each of that owner's objects that has come here was first saved on the owner's node.
   bool are_homes_with(OwnerId owner) const;

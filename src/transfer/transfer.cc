@@ -22,6 +22,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, detector_, store_),
       handovers_(context, peers_, detector_, store_, leases_),
+      promotion_gate_(context, peers_, detector_, store_, leases_),
       spill_buffers_(context, memory.bytes, store_, memory.spill_file, leases_),
       receiver_(context, peers_, detector_, budget_),
       sender_(context, peers_, detector_, budget_, memory.heap, store_, memory.admission, leases_,
@@ -33,7 +34,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       expected_(peers_, detector_),
       monitors_(context, peers_, detector_, store_, fetcher_),
       arrivals_(context, peers_, detector_, dialbacks_, store_, memory.admission, fetcher_, leases_,
-                handovers_, spill_buffers_, restorer_) {}
+                handovers_, promotion_gate_, spill_buffers_, restorer_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (const auto gone = message.as<wire::OwnerGone>()) return on_owner_gone(link, *gone);
@@ -205,8 +206,9 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
 }
 
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
-  using ToHolder = wire::Kinds<wire::Confirm, wire::Drop, wire::Found, wire::Listed, wire::Demote,
-                               wire::Saved, wire::Advanced, wire::AskAgain>;
+  using ToHolder =
+      wire::Kinds<wire::Confirm, wire::Drop, wire::Found, wire::Listed, wire::Demote, wire::Saved,
+                  wire::Advanced, wire::HolderLost, wire::HoldersChecked, wire::AskAgain>;
   const wire::Cases cases{
       [&](const wire::In<wire::Confirm>& confirm) {
         if (confirm.declined > confirm.items.size()) return false;
@@ -233,6 +235,8 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
       },
       [&](const wire::In<wire::Saved>& saved) { handovers_.on_saved(peer, saved); },
       [&](const wire::Advanced& advanced) { handovers_.on_advanced(advanced); },
+      [&](const wire::HolderLost&) { promotion_gate_.on_repair(context_.now); },
+      [&](const wire::HoldersChecked& checked) { promotion_gate_.on_checked(checked); },
       [&](const wire::AskAgain&) {
         leases_.ask_again(peer);
         handovers_.ask_again(peer);
@@ -304,6 +308,7 @@ std::vector<PeerId> Transfer::tick() {
   arrivals_.tick();
   monitors_.tick();
   handovers_.tick();
+  promotion_gate_.tick();
   spill_buffers_.tick();
   receiver_.tick();
   sender_.tick();

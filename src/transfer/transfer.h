@@ -44,6 +44,7 @@ class Transfer {
   Dialbacks& dialbacks() { return dialbacks_; }
   Leases& leases() { return leases_; }
   Handovers& handovers() { return handovers_; }
+  PromotionGate& promotion_gate() { return promotion_gate_; }
   Fetcher& fetcher() { return fetcher_; }
   Sweeps& sweeps() { return sweeps_; }
   PushQueues& pushes() { return pushes_; }
@@ -111,6 +112,7 @@ class Transfer {
   Budget budget_;
   Leases leases_;
   Handovers handovers_;
+  PromotionGate promotion_gate_;
   SpillBuffers spill_buffers_;
   Receiver receiver_;
   Sender sender_;

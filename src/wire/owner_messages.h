@@ -158,10 +158,10 @@ struct OwnerGone {
 };
 
 using ToOwnerKinds = Kinds<Report, Dropped, Locate, Lookup, Free, Leaving, Replicate, AskCensus,
-                           AskSaved, Advancing>;
+                           AskSaved, Advancing, CheckHolders>;
 // From an owner's own node, and never from a peer.
 using NoticeKinds = Kinds<Ping, Probed, LinkLost, Restarted, Roster, Placed>;
 using FromOwnerKinds = Kinds<Confirm, Drop, Located, Found, Listed, Freed, Demote, Replicated,
-                             Census, Saved, Advanced>;
+                             Census, Saved, Advanced, HolderLost, HoldersChecked>;
 
 }  // namespace plasmid::wire

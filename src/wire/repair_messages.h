@@ -132,6 +132,27 @@ struct Advanced {
   std::uint64_t bytes;
 };
 
+// An owner to a node, ahead of its first placement there since a loss, if that comes too late to
+// say so itself.
+struct HolderLost {
+  static constexpr std::uint32_t kKind = 140;
+  Route route;
+};
+
+// A holder to an owner: "A repair is about to evict cache here. Have you lost any holder?"
+struct CheckHolders {
+  static constexpr std::uint32_t kKind = 138;
+  Route route;
+  std::uint64_t round;
+};
+
+// Each has answered a new probe or is taken for dead, and the promotions have been begun.
+struct HoldersChecked {
+  static constexpr std::uint32_t kKind = 139;
+  Route route;
+  std::uint64_t round;
+};
+
 // "Keep this many primaries of each of these from now on." Answered once there are.
 struct Replicate {
   static constexpr std::uint32_t kKind = 129;

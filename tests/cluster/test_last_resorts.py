@@ -11,6 +11,7 @@ import pytest
 
 import plasmid
 from load import primary_bytes
+from plasmid import datasets
 from support import MIB, PATIENCE_SECONDS, cache_on, frozen, in_parallel, spill_file, wait_until
 
 
@@ -318,3 +319,60 @@ def test_last_copies_that_would_fill_a_reader_are_saved_elsewhere(start_cluster)
     wait_until(lambda: primary_bytes(owner, reader, spare) >= 60 * MIB, "all are saved")
     assert primary_bytes(reader) <= 48 * MIB
     assert reader.get(owner.put(bytes(8 * MIB))) == bytes(8 * MIB)
+
+
+@pytest.mark.parametrize("kind", ["object", "dataset"])
+def test_a_repair_after_a_silence_spares_the_last_copies_of_an_owner_on_another_node(
+    start_cluster, tmp_path, kind
+):
+    cluster = start_cluster(3, store="64MiB", timeout=4)
+    stores = list(map(cluster.connect, range(3)))
+    if kind == "object":
+        stores[0].put(bytes(36 * MIB), copies=2)
+    else:
+        (tmp_path / "file").write_bytes(os.urandom(36 * MIB))
+        datasets.put(stores[0], tmp_path / "file", copies=2)
+    spare, dying = sorted([1, 2], key=lambda index: stores[index].stats()["store_used_bytes"])
+    reader = stores[spare]
+    small = reader.scatter([bytes(MIB)] * 20, [cluster.names[dying]] * 20)
+    for ref in small:
+        cache_unpinned(reader, ref)
+    reader.put(bytes(10 * MIB))
+    received = reader.stats()["received_bytes"]
+    with frozen(cluster.nodes[dying]):
+        wait_until(
+            lambda: (
+                primary_bytes(reader) >= 30 * MIB or reader.stats()["received_bytes"] > received
+            ),
+            "the copies are promoted, or the repair has begun",
+        )
+        assert reader.get_many(small) == [bytes(MIB)] * 20
+
+
+def test_a_repair_that_must_evict_is_made_though_the_owner_of_the_cache_is_silent(start_cluster):
+    cluster = start_cluster(3, store="64MiB", timeout=2)
+    owner, dying, reader = map(cluster.connect, range(3))
+    large = owner.put(bytes(36 * MIB), copies=2)
+    assert dying.node in owner.locations(large)
+    for _ in range(2):
+        cache_unpinned(reader, dying.put(bytes(10 * MIB)))
+    cache_unpinned(reader, owner.put(bytes(10 * MIB)))
+    with frozen(cluster.nodes[1]):
+        wait_until(lambda: primary_bytes(reader) >= 36 * MIB, "the repair is made")
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-repair-evicts-a-last-copy.md", strict=False)
+def test_a_repair_does_not_evict_the_last_copy_of_a_dataset(start_cluster, tmp_path):
+    cluster = start_cluster(3, store="64MiB", timeout=4)
+    owner, dying, reader = map(cluster.connect, range(3))
+    large = owner.put(bytes(36 * MIB), copies=2)
+    assert dying.node in owner.locations(large)
+    (tmp_path / "file").write_bytes(os.urandom(20 * MIB))
+    name = datasets.put(dying, tmp_path / "file", copies=1)
+    with datasets.open(reader, name):
+        pass
+    reader.put(bytes(10 * MIB))
+    cluster.nodes[1].kill()
+    wait_until(lambda: primary_bytes(reader) >= 30 * MIB, "the reader has more primaries")
+    with datasets.open(reader, name):
+        pass

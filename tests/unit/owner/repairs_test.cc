@@ -66,6 +66,30 @@ TEST_F(Repair, OnlyThePlacementsStraightAfterALossSaySo) {
   EXPECT_EQ(placement_on(4).follows_loss, 0);
 }
 
+TEST_F(Repair, ADestinationThatIsChosenLongAfterALossIsToldOfIt) {
+  kill(2);
+  const wire::Place first = placement_on(3);
+  beat({2});
+  EXPECT_THAT(take<wire::HolderLost>(outbox_), IsEmpty());
+  answer(first, {ErrorCode::kStoreFull, Cause::kCrowded, node(3)});
+  EXPECT_EQ(take<wire::HolderLost>(outbox_).at(0).route.node, node(4));
+}
+
+TEST_F(Repair, ACheckProbesUnwatchedHoldersAndIsAnsweredAfterThePromotions) {
+  Ref last{.size = 1, .home = node(7)};
+  directory_.issue(last);
+  hear(encoded(wire::Report{from(8), 1}, {{last.id.number, wire::Change::kHeld}}));
+  hear(encoded(wire::CheckHolders{from(8), 5}));
+  EXPECT_THAT(take_probes(), UnorderedElementsAre(node(1), node(2), node(7)));
+  answer_probe(node(1), true);
+  answer_probe(node(2), true);
+  EXPECT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
+  answer_probe(node(7), false);
+  EXPECT_THAT(take<wire::Place>(outbox_),
+              testing::Contains(testing::Field(&wire::Place::to, node(8))));
+  EXPECT_EQ(take<wire::HoldersChecked>(outbox_).at(0).round, 5U);
+}
+
 TEST_F(Repair, ALastCopyIsPromotedBeforeALongSweepHasReachedIt) {
   Ref last{.size = 1, .home = node(2)};
   for (int count = 0; count < 100'000; ++count) directory_.issue(last);

@@ -284,6 +284,8 @@ TEST_F(Offered, ANewCopyAfterALossEvictsNothingWhileLastCopiesAreBeingPromoted) 
                               .keep = Keep::kIfRoomy,
                               .queue = QueueId{1},
                               .follows_loss = 1}));
+  hear(1,
+       encoded(wire::HoldersChecked{{kOwner}, take<wire::CheckHolders>(sent_to(1)).at(0).round}));
   for (std::uint64_t number = 1; number <= 4; ++number) {
     pass_time(3 * promotion_grace(kTimeout) / 4);
     answer_pings(2);

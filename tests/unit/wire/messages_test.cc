@@ -96,6 +96,9 @@ const Table kOfOwners{
     {135, {16, 0}},   // AskNumbers
     {136, {8, 0}},    // Sync
     {137, {24, 0}},   // Renew
+    {138, {40, 0}},   // CheckHolders
+    {139, {40, 0}},   // HoldersChecked
+    {140, {32, 0}},   // HolderLost
     {150, {32, 0}},   // Throttle
 };
 
