@@ -97,21 +97,24 @@ class BatchWriter {
   }
 
   // A preemption fails all that was unfinished. Of the rest, only what takes no room here is kept.
+  // A call that has had its StoreFull neither waits for that room again, nor begins a third time.
   bool start_again_if_preempted() {
     const auto is_cancelled = [](const Result<Ref>& result) {
       return !result && result.error().code == ErrorCode::kCancelled;
     };
     if (!watch_.is_preempted() || std::ranges::none_of(results_, is_cancelled)) return false;
-    is_saved_.resize(results_.size());
+    const bool was_full = stopped_ && stopped_->code == ErrorCode::kStoreFull;
+    is_final_.resize(results_.size());
     std::vector<std::uint64_t> numbers;
     for (std::size_t index = 0; const Result<Ref>& result : results_) {
-      is_saved_[index] = result && result->home != session_.address() && options_.copies == 1;
-      if (!is_saved_[index++] && result) numbers.push_back(result->id.number);
+      is_final_[index] = result ? result->home != session_.address() && options_.copies == 1
+                                : was_full && result.error().code == ErrorCode::kStoreFull;
+      if (!is_final_[index++] && result) numbers.push_back(result->id.number);
     }
     for_each_part(numbers, wire::kMostItems, [this](auto part) {
       options_.detached ? start_free(session_, session_.resident(), part) : session_.abandon(part);
     });
-    ++preemptions_;
+    preemptions_ = was_full ? kMostPreemptions : preemptions_ + 1;
     backlog_ = ScatterOrder(homes_);
     kept_here_ = 0;
     stopped_.reset();
@@ -186,7 +189,7 @@ class BatchWriter {
     batch.indexes.reserve(likely_batch_size_);
     for (; !backlog_.empty() && refs.size() < kMostInBatch; backlog_.pop_front()) {
       const std::size_t index = backlog_.front();
-      if (!is_saved_.empty() && is_saved_[index]) continue;
+      if (!is_final_.empty() && is_final_[index]) continue;
       const std::uint64_t bytes = sources_.footprint(index);
       if (!refs.empty() && batch.bytes + bytes > largest_batch()) break;
       if (auto worth_trying = check_hopeless(homes_[index], bytes); !worth_trying) {
@@ -371,7 +374,7 @@ class BatchWriter {
   std::vector<Result<Ref>> results_;
   std::optional<Replicator> replicator_;
   int preemptions_ = 0;
-  std::vector<bool> is_saved_;  // From before the last preemption, if there has been one.
+  std::vector<bool> is_final_;  // Results that outlast the last preemption, if there was one.
 };
 
 // Returns nothing if the node declines. The caller then uses Allocate and Seal, which can wait for

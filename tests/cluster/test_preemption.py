@@ -86,6 +86,36 @@ def test_a_put_is_preempted_for_the_copies_of_a_draft(start_cluster, background,
     put.result()
 
 
+def test_a_preempted_put_does_not_wait_again_for_room_that_it_was_refused(start_cluster):
+    """Without preemption they take 2.5 times --full-timeout, and with sixteen over 30 times."""
+    cluster = start_cluster(2, store="64MiB", timeout=20, full_timeout=2)
+    stores = [cluster.connect(0), cluster.connect(1)]
+    for store in stores:
+        store.put_many([bytes(MIB)] * 20)
+
+    def work(store) -> None:
+        with pytest.raises(plasmid.StoreFull):
+            store.put_many([bytes(MIB)] * 50, copies=2, timeout=25)
+
+    with ThreadPoolExecutor(2) as threads:
+        list(threads.map(work, stores))
+
+
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull,
+    reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
+    strict=False,
+)
+def test_a_put_and_a_scatter_to_its_node_both_finish(start_cluster):
+    cluster = start_cluster(2, store="240MiB", timeout=20, full_timeout=2)
+
+    def work(store) -> None:
+        store.free(store.scatter([bytes(MIB)] * 200, [cluster.names[1]] * 200))
+
+    with ThreadPoolExecutor(2) as threads:
+        list(threads.map(work, [cluster.connect(0), cluster.connect(1)]))
+
+
 @pytest.mark.xfail(
     raises=plasmid.StoreFull,
     reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
