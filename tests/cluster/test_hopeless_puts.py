@@ -144,7 +144,7 @@ def test_scatters_to_a_frozen_node_hold_up_none_to_another(start_cluster, backgr
         ]
         try:
             wait_until(lambda: store.stats()["waiting_for_room"], "they have staged all they may")
-            store.scatter([bytes(MIB)], [cluster.names[2]], timeout=PATIENCE_SECONDS)
+            store.scatter([bytes(MIB)], [cluster.names[2]], timeout=2)
             store.scatter([bytes(MIB)] * 40, [cluster.names[2]] * 40, timeout=PATIENCE_SECONDS)
         finally:
             cluster.nodes[1].thaw()

@@ -256,7 +256,7 @@ def test_nodes_that_spill_can_scatter_over_half_a_store_to_each_other(start_clus
 
 def test_nodes_that_cannot_spill_can_scatter_over_half_a_store_to_each_other(start_cluster):
     """No store holds both objects, so the second can be staged only once the first is freed."""
-    cluster = start_cluster(2, store="50MiB", timeout=20, full_timeout=8)
+    cluster = start_cluster(2, store="50MiB", timeout=20, full_timeout=1)
     scatter_to_each_other(cluster, 27 * MIB, frees=True)
 
 
