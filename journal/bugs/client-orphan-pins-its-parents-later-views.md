@@ -12,6 +12,8 @@ An orphan still keeps what its parent had pinned at its last fork, and later vie
 
 **Test.** `test_an_orphan_keeps_no_view_that_its_parent_took_after_the_fork`. `test_orphans_of_two_forks_keep_their_views_bytes` guards against releasing too much.
 
-**Cost.** A fork with views sets twice as many locks. No message has changed, but worker and node must both have this fix.
+**Cost.** A fork with views sets twice as many locks. No message has changed.
+
+**Review.** A tester ran a worker of an earlier build on a node with the fix. The node took its lack of locks for an empty loan, and its orphan read other objects' bytes. A loan now counts only if its worker has locked a mark that says so: `KnowsALoanOnlyIfItsWorkerHasLockedOne`.
 
 **Wrong guesses.** The worker could tell the node of each fork. But a fork must not wait for the node, so that message can die with the worker. And the locks had seemed useless to the node, since the kernel does not say whose lock covers a range.

@@ -98,12 +98,19 @@ Extent readers_mark(std::uint64_t size, std::uint64_t number) {
   return {worker_mark(size, number).end(), 1};
 }
 
+constexpr std::uint64_t kMostPages = std::uint64_t{1} << 26;
+
 // The bytes that stand for `pages` in a lender's own range: one for each huge page.
 Extent loan_mark(std::uint64_t lender, Extent pages) {
   constexpr std::uint64_t kStart = std::uint64_t{1} << 62;
-  constexpr std::uint64_t kMostPages = std::uint64_t{1} << 26;
   const std::uint64_t start = kStart + (lender * kMostPages % (kStart / 2));
   return {start + (pages.offset / kHugePage), round_up(pages.length, kHugePage) / kHugePage};
+}
+
+// The last byte of that range. Without it, an empty range could be that of a worker of an older
+// build, which lends views and does not say so.
+Extent lenders_mark(std::uint64_t lender) {
+  return {loan_mark(lender, {}).offset + kMostPages - 1, 1};
 }
 
 }  // namespace
@@ -205,6 +212,7 @@ bool StoreFile::is_open_for_worker(std::uint64_t number) const {
 
 std::optional<KeptPages> StoreFile::last_loan_of(std::uint64_t number, std::uint64_t lender) const {
   if (find_lock(file.get(), readers_mark(size, number))) return std::nullopt;
+  if (!find_lock(file.get(), lenders_mark(lender))) return std::nullopt;
   KeptPages loan(size);
   const Extent all = loan_mark(lender, {0, size});
   for (std::vector<Extent> unknown{all}; !unknown.empty();) {
@@ -227,6 +235,7 @@ void unlock_except(int file, const KeptPages& kept) {
 
 bool lock_loan(int file, std::uint64_t lender, const KeptPages& kept) {
   unlock_except(file, kept);
+  if (!set_lock(file, F_RDLCK, lenders_mark(lender))) return false;
   for (const Extent& gap : kept.gaps()) set_lock(file, F_UNLCK, loan_mark(lender, gap));
   return std::ranges::all_of(kept.parts(), [&](Extent part) {
     return set_lock(file, F_RDLCK, part) && set_lock(file, F_RDLCK, loan_mark(lender, part));
