@@ -13,6 +13,8 @@ The first case is left, and is late by at most `0.1 T`. A real node opens up to 
 
 **Two ways were worked through, and not built.** The owner's last proof is from tick 4 at the latest, so 16 ticks instead of 18 would be in time. But that takes half the time to reconnect from an owner that was only cut off, and the object may have a second holder. Or the sweep could ask the home about each object and then the owner, both within the first two ticks. It would then declare losses on lists that are not final, since reports may be held back for three.
 
+**An attempt** probed the owner at once with each lookup, so that its 16 ticks began with the question for the final list. The unit test's error then came after exactly `T` instead of `1.05 T`, which leaves no time to deliver it. Seed 1000023615 was still late, so the change was not kept.
+
 **Test.** `LostWithTheirOwner.*` for what is mended. `test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile` is expected to fail. It runs a unit test that needs no seed. Seed 175900 fails at commit 3c3fd5c, and later changes have shifted it.
 
 **Cost.** An owner is asked for the holders of all of a long gather's objects on a node that is suspect, at each tick for which the gather stands still. Before, that began after 0.7 of a timeout.
