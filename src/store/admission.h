@@ -225,9 +225,15 @@ class Admission {
   std::uint64_t obtainable_by_spilling() const {
     return store_.obtainable() + spiller_.spillable();
   }
-  // Whether they could provide so many if nothing were pinned.
+  // The part of that which the spill file has room for.
+  std::uint64_t obtainable_within_limit() const {
+    return store_.obtainable() + std::min(spiller_.spillable(), spiller_.room_on_disk());
+  }
+  // Whether so many could be had if nothing were pinned.
   bool fits_unpinned(std::uint64_t bytes) const {
-    return bytes + (spiller_.can_spill() ? 0 : store_.primary_bytes()) <= store_.capacity();
+    return spiller_.can_spill()
+               ? with_headroom(bytes) <= obtainable_within_limit() + store_.pinned_bytes()
+               : bytes + store_.primary_bytes() <= store_.capacity();
   }
   // What a primary that could as well go to another node should leave of that.
   std::uint64_t readers_share() const { return store_.capacity() / 4; }

@@ -27,7 +27,7 @@ Failure Arrivals::why_no_room(const wire::Offer& offer, const Copy* copy) const 
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   if (offer.keep == wire::Keep::kReplica) return {};
-  const std::uint64_t room = admission_.obtainable_by_spilling();
+  const std::uint64_t room = admission_.obtainable_within_limit();
   if (copy == nullptr && room < admission_.with_headroom(bytes)) {
     const bool is_in_use = offer.keep == wire::Keep::kIfItFits && admission_.fits_unpinned(bytes);
     return failure_here(ErrorCode::kStoreFull, is_in_use ? Cause::kCrowded : Cause::kFull);

@@ -376,3 +376,14 @@ def test_a_repair_does_not_evict_the_last_copy_of_a_dataset(start_cluster, tmp_p
     wait_until(lambda: primary_bytes(reader) >= 30 * MIB, "the reader has more primaries")
     with datasets.open(reader, name):
         pass
+
+
+def test_a_drain_passes_over_a_node_that_is_at_its_spill_limit(start_cluster, tmp_path):
+    options = {"spill_dir": tmp_path, "spill_limit": "8MiB", "full_timeout": 60}
+    cluster = start_cluster(3, store="16MiB", **options)
+    leaving, full, owner = map(cluster.connect, range(3))
+    owner.scatter([bytes(MIB)], [leaving.node])
+    with contextlib.suppress(plasmid.Timeout):
+        while True:
+            full.put(bytes(MIB), timeout=1)
+    leaving.drain(patience=20)
