@@ -32,17 +32,20 @@ class Refusals : public Repair {
 
   // Answers placements until one succeeds, and gives its node. A full node takes six timeouts.
   std::optional<int> place_with(const Answer& answer_of) {
-    for (int step = 0; step < 1000; ++step) {
+    // Between two waits each node may be asked once whether the object fits, which is no step.
+    for (int step = 0, asked = 0; step < 1000 && asked <= 41;) {
       const auto places = take<wire::Place>(outbox_);
       if (places.empty()) {
         beat({2});
+        ++step;
         continue;
       }
       const int number = places[0].to.port - node(0).port;
       const Failure failure = answer_of(number, places[0].keep);
       for (int i = 0; failure.cause == Cause::kNoRoom && i < 30; ++i) beat({2});
       answer(places[0], failure);
-      if (places[0].keep == wire::Keep::kIfItFits) --step;  // All are asked between two waits.
+      asked = places[0].keep == wire::Keep::kIfItFits ? asked + 1 : 0;
+      if (asked == 0) ++step;
       if (!failure) return number;
     }
     return std::nullopt;
