@@ -183,6 +183,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`locations` named a dead holder for too long if a cut delayed its refusal](owners-late-refusal-kept-a-holder-named.md)
 - [A drained node kept a former last copy if one message was lost](owners-lost-demote-left-a-copy-retained.md)
 - [A node whose address had been taken away still took primaries](owners-name-stayed-proved-after-its-address-moved.md)
+- [Copies waited at a node whose store and spill file were both full](owners-node-at-its-spill-limit-looked-roomy.md)
 - [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
 - [Old damage to a cached copy turned a pause of the sound primary into ObjectCorrupt](owners-old-damage-made-a-pause-corrupt.md)
 - [A holder's pong vouched for primaries that it had dropped as orphans](owners-pong-vouched-for-dropped-orphans.md)
