@@ -13,6 +13,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [A dataset's directory can have an earlier time than its master copy's](datasets-directory-keeps-an-old-time.md)
+- [A holder that missed a free keeps its copy if the free's node restarts and the others are short of heap](datasets-free-forgotten-after-a-restart.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
@@ -55,6 +56,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain gave up while a large dataset was moving](datasets-drain-gave-up-while-bytes-moved.md)
 - [A drain succeeded on the node that had a dataset's last copy, if that copy was cache](datasets-drain-overlooked-cached-copies.md)
 - [In a cluster of mixed versions a dataset was reported as lost, with no word of the cause](datasets-error-hid-a-refused-handshake.md)
+- [One crash made every reader of a dataset retain its copy](datasets-every-reader-retained-a-last-copy.md)
 - [A directory above a master copy that kept changing places made a dataset of two versions](datasets-exchanged-directory-mixed-versions.md)
 - [A put that raised left its dataset behind](datasets-failed-put-stayed.md)
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)

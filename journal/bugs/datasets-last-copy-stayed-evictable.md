@@ -11,7 +11,7 @@ Ordinary jobs then evicted the copy, and the name gave `ObjectLost`.
 
 **Test.** `LastCachedCopies.AreNotEvictedBeyondTheQuota`, `LastCachedCopies.AreNotEvictedFromADrainedNode`.
 
-**Cost.** Retained copies take room beyond the quota, on every node that has the dataset cached. A copy is retained for a moment if its keeper is new. `DatasetAdvice` has a new field.
+**Cost.** Retained copies take room beyond the quota, at first [on every node that had the dataset cached](datasets-every-reader-retained-a-last-copy.md). A copy is retained for a moment if its keeper is new. `DatasetAdvice` has a new field.
 A last copy is still cache [until the keeper knows of the loss](datasets-last-cached-copy-was-promoted-late.md).
 
 **Wrong guesses.** None.

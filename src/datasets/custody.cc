@@ -5,7 +5,7 @@ namespace plasmid::datasets {
 
 Role Dataset::role() const {
   if (is_putting()) return Role::kPutting;
-  if (!is_primary_) return Role::kCache;
+  if (!is_primary_) return is_kept() ? Role::kRetained : Role::kCache;
   return is_provisional() ? Role::kProvisional : Role::kPrimary;
 }
 

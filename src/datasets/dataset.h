@@ -83,9 +83,9 @@ class Dataset {
   bool is_whole() const { return image_ && image_->stage() == Image::Stage::kWhole; }
   bool is_damaged() const { return is_whole() && image_->is_damaged(); }
   bool is_primary() const { return is_primary_; }
-  // Whether it may not be evicted. A cached copy is *retained* while its keeper knows of no
-  // primary.
-  bool is_kept() const { return is_primary_ || (is_whole() && count_.has_no_primary != 0); }
+  // Whether it may not be evicted. A cached copy is *retained* while its keeper takes it for one
+  // of the last.
+  bool is_kept() const { return is_primary_ || (is_whole() && count_.must_retain != 0); }
   bool is_gone() const { return !image_ && !is_wanted() && put_ == Put::kNone; }
   bool is_in_use() const { return image_.use_count() > 1 || !waiters_.empty(); }
   bool is_awaited() const { return !waiters_.empty(); }

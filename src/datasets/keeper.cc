@@ -36,7 +36,7 @@ Keeper::Keeper(Site& site, const Key& key)
 // lasts as long as its dataset, and nothing bounds how many datasets the other nodes have.
 bool Keeper::take_heap(Site& site, const Address& from, const wire::In<Status>& status) {
   const bool is_at_rest = status.asks == Asks::kCount && status.is_leaving == 0 &&
-                          (status.role == Role::kCache || status.role == Role::kPrimary);
+                          (!status.is_primary() || status.role == Role::kPrimary);
   const auto use = from == site.self() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
   return !is_at_rest ||
          site.heap().take(kHeapBytes + (status.items.size() * sizeof(Status::Item)), use);
@@ -136,8 +136,8 @@ void Keeper::on_beat() {
   poll_members();
 }
 
-// A primary is first given the time to answer a poll, since this keeper may be behind with its
-// work.
+// A watched member is first given the time to answer a poll, since this keeper may be behind with
+// its work.
 void Keeper::forget_silent_members() {
   const Beats now = site_.beats();
   std::erase_if(sources_, [&](const Address& node) { return !is_fresh(members_.at(node)); });
@@ -145,9 +145,9 @@ void Keeper::forget_silent_members() {
   const bool is_polling = is_asked();
   std::erase_if(members_, [&](const auto& entry) {
     const auto& [node, member] = entry;
-    const bool is_primary = member.status.role != Role::kCache;
-    if (now - member.heard <= (is_primary ? site_.patience() : kAnswerWithin)) return false;
-    if (is_primary && is_polling && now - member.polled.value_or(now) < kAskEvery) return false;
+    const bool is_watched = member.is_watched();
+    if (now - member.heard <= (is_watched ? site_.patience() : kAnswerWithin)) return false;
+    if (is_watched && is_polling && now - member.polled.value_or(now) < kAskEvery) return false;
     if (short_since_ && orders_.contains(node))
       short_since_ = std::max(*short_since_, member.heard);
     return true;
@@ -165,7 +165,7 @@ void Keeper::poll_members() {
                             (is_primary && is_changing_primaries_) ||
                             std::ranges::count(first_sources, node) > 0;
     const Beats silence = now - member.heard;
-    const bool is_overdue = member.status.role != Role::kCache && silence >= kBetweenCalmPolls;
+    const bool is_overdue = member.is_watched() && silence >= kBetweenCalmPolls;
     if ((is_awaited && silence >= kAskEvery) || is_overdue) {
       member.polled = member.polled.value_or(now);
       poll(node);
@@ -179,8 +179,8 @@ Beats Keeper::next_beat() const {
   Beats next = retry_at_ >= soon ? std::min(retry_at_, poll_successors_at_) : poll_successors_at_;
   for (const Member& member : std::views::values(members_)) {
     if (wants_source(member.status) || member.status.stage == Stage::kLoading) return soon;
-    const bool is_primary = member.status.role != Role::kCache;
-    next = std::min(next, member.heard + (is_primary ? kBetweenCalmPolls : kAnswerWithin + 1));
+    next = std::min(next,
+                    member.heard + (member.is_watched() ? kBetweenCalmPolls : kAnswerWithin + 1));
   }
   return std::max(next, soon);
 }
@@ -241,7 +241,7 @@ void Keeper::advance() {
 
 Advice Keeper::advise(const Address& asker, const Member& member) {
   Advice advice{.key = key_, .primaries = primaries_, .stuck = stuck_};
-  advice.has_no_primary = !key_.is_path() && !has_whole_primary_ ? 1 : 0;
+  advice.must_retain = must_retain(asker) ? 1 : 0;
   if (!wants_source(member.status)) return advice;
   for (const Address& node : sources_) {
     const Status& source = members_.at(node).status;

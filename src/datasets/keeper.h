@@ -57,6 +57,8 @@ class Keeper {
     std::uint64_t most_arrived = 0;
 
     bool is_whole() const { return status.stage == Status::Stage::kWhole; }
+    // The keeper counts on its copy, and so has to notice its death.
+    bool is_watched() const { return status.role != Role::kCache; }
   };
 
   // A KeepDataset. The node may miss it, and is then told again.
@@ -105,6 +107,8 @@ class Keeper {
   void send_order(const Address& node, bool is_provisional);
   void count_primaries();
   void make_final();
+  std::optional<Rank> find_last_to_retain() const;
+  bool must_retain(const Address& node) const;
   bool has_census_for_repair();
   std::vector<Address> find_candidates() const;
   void add_primaries(std::size_t count, std::size_t waiting_for_room);
@@ -131,7 +135,8 @@ class Keeper {
   Beats poll_successors_at_;
 
   std::uint32_t primaries_ = 0;
-  bool has_whole_primary_ = false;  // Whether it counts or not.
+  bool has_whole_primary_ = false;      // Whether it counts or not.
+  std::optional<Rank> last_to_retain_;  // Empty while too few copies are retained.
   bool is_changing_primaries_ = false;
   std::map<Address, Order> orders_;
   std::optional<Beats> short_since_;

@@ -32,7 +32,7 @@ bool Keeper::is_lately_ordered(const Address& node) const {
 
 // A status may have crossed an order, and is then no sign that the node has missed the order.
 bool Keeper::is_to_be_primary(const Address& node, const Member& member) const {
-  if (member.status.role == Role::kCache) return is_lately_ordered(node);
+  if (!member.status.is_primary()) return is_lately_ordered(node);
   return member.status.role != Role::kProvisional || is_putting();
 }
 
@@ -90,7 +90,7 @@ void Keeper::count_primaries() {
   for (const auto& [node, member] : members_) {
     const Status& status = member.status;
     is_count_asked = is_count_asked || status.asks == Status::Asks::kCount;
-    if (member.is_whole() && status.role != Role::kCache) has_whole_primary_ = true;
+    if (member.is_whole() && status.is_primary()) has_whole_primary_ = true;
     if (!counts(node, member)) {
       has_surplus = has_surplus || status.is_leaving != 0 || is_to_be_primary(node, member);
     } else if (has_waited_for_room(member)) {
@@ -98,12 +98,13 @@ void Keeper::count_primaries() {
       orders_[node].is_passed_over = true;
     } else {
       ++counted;
-      if (!member.is_whole() || status.role == Role::kCache) continue;
+      if (!member.is_whole() || !status.is_primary()) continue;
       ++whole;
       if (status.role != Role::kProvisional) sound.push_back(node);
     }
   }
   primaries_ = static_cast<std::uint32_t>(sound.size());
+  last_to_retain_ = find_last_to_retain();
   is_changing_primaries_ =
       has_surplus || primaries_ != key_.copies || counted + waiting_for_room != key_.copies;
   if (counted >= key_.copies || !is_count_asked) turn_.unlink();
@@ -129,6 +130,27 @@ void Keeper::make_final() {
     if (member.status.role != Role::kProvisional || !member.is_whole()) continue;
     if (!std::exchange(member.is_told_to_stay, true)) send_order(node, false);
   }
+}
+
+// Retained copies stand in for primaries, so `copies` of them are enough. Only a node's own word
+// makes it one of those. And it relieves only nodes that rank after it, so that two keepers with
+// old news cannot each let a copy go in favour of the other.
+std::optional<Rank> Keeper::find_last_to_retain() const {
+  std::vector<Rank> ranks;
+  for (const auto& [node, member] : members_) {
+    const Status& status = member.status;
+    if (status.role == Role::kRetained && status.is_draining == 0 && site_.is_member(node)) {
+      ranks.push_back(rank_of(key_, node));
+    }
+  }
+  if (ranks.size() < key_.copies) return std::nullopt;
+  std::ranges::sort(ranks);
+  return ranks[key_.copies - 1];
+}
+
+bool Keeper::must_retain(const Address& node) const {
+  if (key_.is_path() || has_whole_primary_) return false;
+  return !last_to_retain_ || rank_of(key_, node) <= *last_to_retain_;
 }
 
 bool Keeper::has_census_for_repair() {
@@ -242,7 +264,7 @@ void Keeper::spread(const std::set<wire::Rack>& used) {
   if (site_.beats() < spread_at_ || std::ranges::any_of(members_, is_under_way)) return;
   for (const auto& [node, member] : members_) {
     const Status& status = member.status;
-    if (!would_spread(member, used) || !is_fresh(member) || status.role != Role::kCache ||
+    if (!would_spread(member, used) || !is_fresh(member) || status.is_primary() ||
         status.is_draining != 0 || status.room > Room::kTight || !site_.is_member(node)) {
       continue;
     }
@@ -271,7 +293,7 @@ void Keeper::release_surplus(std::vector<Address> sound) {
   sound.resize(key_.copies);
   const std::set<wire::Rack> used = racks_of(sound);
   for (auto& [node, member] : members_) {
-    const bool is_concerned = member.status.role != Role::kCache || member.status.is_leaving != 0;
+    const bool is_concerned = member.status.is_primary() || member.status.is_leaving != 0;
     if (!is_concerned || !is_fresh(member) || std::ranges::count(sound, node) > 0) continue;
     if (!member.is_whole() && is_spreading(node, member, used)) continue;
     if (member.witnesses == sound && site_.beats() - member.released < kAskEvery) continue;

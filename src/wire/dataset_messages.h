@@ -47,6 +47,7 @@ struct DatasetStatus {
     kProvisional,  // A primary for an unfinished put. It lasts only while the put's node answers.
     kPutting,      // The primary on the node of an unfinished put.
     kPrimary,
+    kRetained,  // A cached copy that may not be evicted, since no primary is left.
   };
 
   DatasetKey key;
@@ -62,6 +63,7 @@ struct DatasetStatus {
   std::uint8_t is_leaving = 0;  // It wants a ReleaseDataset, to know whom to ask to vouch.
   Rack rack{};
 
+  bool is_primary() const { return role != Role::kCache && role != Role::kRetained; }
   bool operator==(const DatasetStatus&) const = default;
 };
 
@@ -107,8 +109,7 @@ struct DatasetAdvice {
   ErrorCode stuck{};  // If there are too few and no member can take another, why not.
   std::uint8_t is_declined =
       0;  // The node has no heap to be the keeper. The rest then says nothing.
-  std::uint8_t has_no_primary =
-      0;  // Not even on a draining node, so a cached copy may be the last.
+  std::uint8_t must_retain = 0;  // If the node's copy is cached, it may be one of the last.
 
   bool operator==(const DatasetAdvice&) const = default;
 };

@@ -93,6 +93,31 @@ TEST_F(ShortHeap, AFreeIsRefusedRatherThanOneForgottenThatAHolderHasMissed) {
   EXPECT_EQ(cluster_[0].outcome(free(0, key_of(1, 1000))), kSuccess);
 }
 
+// Node 1 frees a dataset while its holder is away, and restarts. Only node 0 then knows of the
+// free.
+class MissedFree : public ShortHeap {
+ protected:
+  int primaries_after(std::uint32_t later_frees) {
+    const Key missed = key_of(1, 0);
+    EXPECT_EQ(cluster_.put(3, missed), kSuccess);
+    cluster_.should_hold = [](const Letter& letter) { return letter.to == 3; };
+    free(1, missed);
+    for (std::uint32_t number = 1; number <= later_frees; ++number) free(1, key_of(1, number));
+    cluster_.restart(1);
+    cluster_.restart(2);
+    cluster_.should_hold = nullptr;
+    cluster_.pass(3 * kTimeout);
+    return cluster_.primaries(missed);
+  }
+};
+
+TEST_F(MissedFree, OutlastsItsNodesRestart) { EXPECT_EQ(primaries_after(10), 0); }
+
+// Expected to fail: journal/bugs/datasets-free-forgotten-after-a-restart.md.
+TEST_F(MissedFree, DISABLED_OutlastsItsNodesRestartOnShortHeaps) {
+  EXPECT_EQ(primaries_after(2000), 0);
+}
+
 TEST_F(ShortHeap, ANodeWithNoneDeclinesToBeAKeeperAndLostPrimariesAreStillMade) {
   reading_ = {400 * kKiB, 0};
   for (std::uint32_t number = 0; number < kKeys; ++number) {

@@ -62,6 +62,81 @@ TEST(LastCachedCopies, AreNotEvictedFromADrainedNode) {
   }
 }
 
+// Every reader is at its quota, and the nodes that had the primaries are dead.
+struct Readers {
+  static constexpr int kCount = 4;
+
+  explicit Readers(const Key& key) : cluster(kCount + key.copies, {.quota_bytes = kSize * 3 / 2}) {
+    for (int reader = 0; reader < kCount; ++reader) {
+      EXPECT_EQ(cluster.put(reader, key_of(1, 100 + reader), kSize), kSuccess);
+    }
+    EXPECT_EQ(cluster.put(kCount, key, kSize), kSuccess);
+    for (const int reader : alive) EXPECT_EQ(cluster.read(reader, key), kSuccess);
+    for (int holder = kCount; holder < cluster.size(); ++holder) cluster.kill(holder);
+    cluster.pass(2 * kTimeout);
+  }
+
+  std::vector<int> retaining() {
+    std::vector<int> found = alive;
+    std::erase_if(found, [&](int reader) { return cluster[reader].usage().evictable_bytes > 0; });
+    return found;
+  }
+
+  Cluster cluster;
+  std::vector<int> alive{0, 1, 2, 3};
+};
+
+TEST(LastCachedCopies, AreRetainedByAsManyReadersAsThereShouldBePrimaries) {
+  for (std::uint32_t number = 0; number < 8; ++number) {
+    const Key key = key_of(1 + (number % 2), number);
+    Readers readers(key);
+    const std::vector<int> chosen = readers.retaining();
+    ASSERT_EQ(chosen.size(), key.copies) << "key " << number;
+    EXPECT_FALSE(
+        readers.cluster.pass_until(3 * kTimeout, [&] { return readers.retaining() != chosen; }));
+  }
+}
+
+// The limits are those for the promotion of a last copy.
+void expect_another_to_retain_within(Duration limit,
+                                     const std::function<void(Cluster&, int)>& lose) {
+  for (std::uint32_t number = 0; number < 10; ++number) {
+    Readers readers(key_of(1, number));
+    while (readers.alive.size() > 1) {
+      readers.cluster.pass(Cluster::kBeat * number);
+      const std::vector<int> chosen = readers.retaining();
+      ASSERT_EQ(chosen.size(), 1) << "key " << number;
+      lose(readers.cluster, chosen.front());
+      std::erase(readers.alive, chosen.front());
+      ASSERT_TRUE(readers.cluster.pass_until(limit, [&] { return !readers.retaining().empty(); }))
+          << "key " << number;
+      ASSERT_FALSE(
+          readers.cluster.pass_until(2 * kTimeout, [&] { return readers.retaining().empty(); }))
+          << "key " << number;
+    }
+  }
+}
+
+TEST(LastCachedCopies, AreRetainedInTurnAsTheirNodesCrash) {
+  expect_another_to_retain_within(kTimeout, [](Cluster& cluster, int at) { cluster.kill(at); });
+}
+
+TEST(LastCachedCopies, AreRetainedInTurnAsTheirNodesFallSilent) {
+  expect_another_to_retain_within(kTimeout * 3 / 2,
+                                  [](Cluster& cluster, int at) { cluster[at].is_paused = true; });
+}
+
+TEST(LastCachedCopies, AreNotLeftToADrainingNodeAlone) {
+  for (std::uint32_t number = 0; number < 8; ++number) {
+    Readers readers(key_of(1, number));
+    const int first = readers.retaining().at(0);
+    readers.cluster[first].set_draining(true);
+    readers.cluster.pass(2 * kTimeout);
+    std::erase(readers.alive, first);
+    EXPECT_EQ(readers.retaining().size(), 1) << "key " << number;
+  }
+}
+
 TEST(LastCachedCopies, LeaveTheirNodeAQuarterOfItsStoreWhileOthersHaveRoom) {
   Cluster cluster(3, {.store_bytes = 4 * kMiB});
   for (std::uint32_t number = 0; number < 18; ++number) {
