@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Two new messages, and a stream now lasts until its `Cancel`. Each such call in the loop waits for 250 ms first. Objects that were given back may be evicted and fetched again, or fail if they are freed or lost meanwhile. The worker takes a lock for each object that it yields.
 
 **Wrong guesses.** To read ahead only in one part of the store does not help, since objects that are fetched land wherever the coldest cache was. To give up only the node's pins leaves the worker's, which cut the store as finely. It also seemed that the worker would have to cancel its stream and ask for the rest anew.
+
+**Review.** A tester found that after a fork the recalled views stayed pinned, since nothing woke the thread that looks whether the child has ended. A recall now wakes it: `test_a_stream_gives_way_after_a_fork_whose_child_has_ended`.

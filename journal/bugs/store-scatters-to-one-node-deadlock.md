@@ -10,6 +10,6 @@ A tester found that one such call is enough. A `put_many` deadlocks with a scatt
 
 **Fix.** None. The full node could have all senders but one free what their calls have saved there. That was not built: it cannot tell this from a node that is truly full, where hundreds of scatters of a shuffle would throw away what they had saved, and still fail. To preempt the local call of such a pair would not be enough: its node does not know how much the other has yet to send, so the call would take the room again.
 
-**Test.** `test_two_scatters_that_each_fit_a_third_node_both_finish` and `test_a_put_and_a_scatter_to_its_node_both_finish` are expected to fail.
+**Test.** `test_two_scatters_that_each_fit_a_third_node_both_finish` and `test_a_put_and_a_scatter_to_its_node_both_finish` are expected to fail. So is `test_scatters_that_keep_half_give_the_right_bytes_after_a_deadlock` with its larger sizes.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ namespace plasmid {
 bool Session::on_recall() {
   if (ended_) return true;
   for (StreamCall* stream : streams_) stream->give_back();
+  release_soon();  // Views that a fork has lent are released by the session's thread.
   return true;
 }
 

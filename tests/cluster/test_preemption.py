@@ -19,7 +19,7 @@ def deadlock(cluster, put) -> None:
     stores = [cluster.connect(index) for index in range(len(cluster.nodes))]
 
     def work(index: int) -> None:
-        saved = put(stores[index])
+        saved = put(stores[index], stores[index - 1].node)
         for ref, data in saved.items():
             with stores[index].get(ref) as view:
                 assert view == data
@@ -37,11 +37,35 @@ def deadlock(cluster, put) -> None:
 
 @pytest.mark.parametrize("detached", [False, True])
 def test_puts_of_two_copies_give_the_right_bytes_after_a_deadlock(start_cluster, detached):
-    def put(store):
+    def put(store, _):
         data = os.urandom(20 * MIB)
         ref = store.put(data, copies=2, detached=detached)
         assert len(store.locations(ref)) == 2
         return {ref: data}
+
+    deadlock(start_cluster(2, **OPTIONS), put)
+
+
+@pytest.mark.parametrize(
+    "sizes",
+    [
+        (14, 1, 10),
+        pytest.param(
+            (18, 1, 7, 7),
+            marks=pytest.mark.xfail(
+                raises=plasmid.StoreFull,
+                reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
+                strict=False,
+            ),
+        ),
+    ],
+)
+def test_scatters_that_keep_half_give_the_right_bytes_after_a_deadlock(start_cluster, sizes):
+    def put(store, other):
+        buffers = [os.urandom(size * MIB) for size in sizes]
+        refs = store.scatter(buffers, [store.node] + [other] * (len(sizes) - 1))
+        store.free(refs[2:])
+        return dict(zip(refs[:2], buffers[:2], strict=True))
 
     deadlock(start_cluster(2, **OPTIONS), put)
 

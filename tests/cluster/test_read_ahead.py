@@ -1,6 +1,7 @@
 """What a stream has read ahead must keep no room from other calls, nor be lost by giving way."""
 
 import asyncio
+import os
 import random
 
 import pytest
@@ -61,6 +62,15 @@ def test_an_object_that_is_freed_after_it_was_given_back_is_that_objects_error(s
         with pytest.raises(plasmid.ObjectFreed):
             next(stream)
     assert next(stream, None) is None
+
+
+def test_a_stream_gives_way_after_a_fork_whose_child_has_ended(start_cluster):
+    cluster = start_cluster(2, store="64MiB", timeout=20, full_timeout=10)
+    samples, store = cached_samples(cluster, 300), cluster.connect(0)
+    stream = store.stream(list(samples))
+    next(stream)[1].release()
+    os.waitpid(os.fork() or os._exit(0), 0)
+    cluster.connect(0).put(bytes(63 * MIB))
 
 
 def test_a_put_succeeds_in_the_loop_of_an_asyncio_stream(start_cluster):
