@@ -5,7 +5,7 @@ Reproducer: `known_overlapping_faults_make_an_error_late`
 
 **How it showed.** Both holders of an object are frozen, and its owner's node is frozen for the first 0.45 `T` of a get. `ObjectLost` comes after 1.25 `T`, where `T` is `--timeout`. Likewise a get whose own node is frozen for 0.6 `T` hears of a silent owner after 1.5 `T`.
 
-**Cause.** Promises 2b and 3a conflict. Let the owner be away until `a`, so that the reader first learns of the second holder at `a`. That holder may have been dead from the start, and 3a then wants an error by `T`. Or it may have been cut off at `a` for a time `b`, and 2b then forbids an error if `a` and `b` are under `T/2`. The reader sees the same in both cases until `a + b`, plus the time to reconnect. For `a` and `b` near `T/2` that is after `T`. The same holds if the reader's own node is away until `a`, since it can probe nobody. And it holds if a pong gets through between two faults and the answer to a question does not, as at the simulator's seed 248517 in version 1.0. The reader has then just heard from the owner, and the second fault may yet be short.
+**Cause.** Promises 2b and 3a conflict. Let the owner be away until `a`, so that the reader first learns of the second holder at `a`. That holder may have been dead from the start, and 3a then wants an error by `T`. Or it may have been cut off at `a` for a time `b`, and 2b then forbids an error if `a` and `b` are under `T/2`. The reader sees the same in both cases until `a + b`, plus the time to reconnect. For `a` and `b` near `T/2` that is after `T`. The same holds if the reader's own node is away until `a`, since it can probe nobody. And it holds if a pong gets through between two faults and the answer to a question does not, as at the simulator's seed 248517 in version 1.0, and at seed 150808 now. The reader has then just heard from the owner, and the second fault may yet be short.
 
 **Fix.** None is possible while both promises stand, so the answer stays right and the error is late, by the length of the first pause. Giving a late-named holder only 12 ticks would meet 3a for pauses of up to 0.35 `T`, but would leave a cut holder no time to reconnect, so it was not done. The reproducer's second case [is fixed](transfer-error-waited-behind-payload.md).
 
