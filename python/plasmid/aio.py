@@ -117,6 +117,8 @@ class _Waiting:
         call: Callable[[], Any],
         scope: Scope | None = None,
         undo: Callable[[Any], None] | None = None,
+        *,
+        detached: bool = False,
     ) -> Job:
         """What the call puts goes to `scope`, unless this task has entered a later one."""
         if _native.this_process() != self._process:
@@ -129,7 +131,13 @@ class _Waiting:
             job: Job = PutJob(call, scope, undo, self._cleaners, self._resumer)
         else:  # No request has the number 0.
             job = Job(call, _native.Ticket(self._listen().bell, 0, scope), undo, self._cleaners)
-        pool.submit(job.run, job.ticket)
+        try:
+            if detached:
+                job.undo_before_close(self._store)
+            pool.submit(job.run, job.ticket)
+        except BaseException:
+            job.give_up()
+            raise
         return job
 
     async def finish(self, job: Job) -> Any:
@@ -413,14 +421,13 @@ class AsyncStore:
         inputs: object = None,
     ) -> T:
         async with _limit(timeout, self.store):
-            job = self._waiting.start(pool, call, scope, self._undo)
+            detached = bool(options.get("detached"))
+            job = self._waiting.start(pool, call, scope, self._undo, detached=detached)
             del call  # Or an error's traceback would keep the caller's buffers.
-            if options.get("detached"):
-                job.undo_before_close(self.store)
             try:
                 await self._waiting.until_ended(job, inputs)
                 # After its first error, gather lets the other writes run on, unclaimed.
-                if scope and scope._has_failed and not options.get("detached"):
+                if scope and scope._has_failed and not detached:
                     raise _for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
                 return job.take()
             except (Error, asyncio.CancelledError):

@@ -216,9 +216,14 @@ class Job:
         self._store: Store | None = None  # If that must undo it before it closes.
 
     def undo_before_close(self, store: Store) -> None:
-        """For a call whose objects would outlast the connection, and so the means to free them."""
+        """For a call whose objects would outlast the connection, and so the means to free them.
+
+        It must precede run(). Then either close() sees the job, or the job sees close().
+        """
         self._store = store
         store._before_close.add(self._cut_off)
+        if store._is_undoing:
+            self._cut_off()
 
     def _claim(self, claimant: Callable[..., Any]) -> bool:
         """Whether that method is the first to decide on the result. It is one atomic step."""

@@ -26,6 +26,7 @@ class Store(_native.Store):
         except UnicodeEncodeError:
             raise InvalidArgument(f"the socket's path is not UTF-8: {socket_path!r}") from None
         self._before_close: set[Callable[[], Undoing]] = set()
+        self._is_undoing = False  # A call that joins `_before_close` now may be missed.
         # One for each process, since a forked child's copy may be held for ever.
         self._closing: dict[int, threading.RLock] = {}
         super().__init__(socket_path, timeout)
@@ -38,12 +39,14 @@ class Store(_native.Store):
         # One at a time, or this could end the connection while another caller's undo needs it.
         with self._closing.setdefault(_native.this_process(), threading.RLock()):
             try:
+                self._is_undoing = True
                 # Once nothing can be freed, a call that has succeeded must give its refs.
                 undos = () if self._has_ended() else self._before_close.copy()
                 for undone in [undo() for undo in undos]:
                     undone.wait()
             finally:
                 super().close()
+                self._is_undoing = False
 
     def put_value(
         self,

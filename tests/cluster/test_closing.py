@@ -1,11 +1,13 @@
 """Connecting and closing while other calls are under way."""
 
+import asyncio
 import sys
 import threading
 
 import pytest
 
 import plasmid
+import plasmid.aio
 from support import PATIENCE_SECONDS, frozen, run, wait_until, wait_until_empty, with_own_shm
 
 
@@ -109,6 +111,26 @@ def test_a_close_waits_for_another_that_is_undoing_a_call(cluster):
     store._before_close.add(lambda: pytest.fail("it is too late to undo a call"))
     store.close()
     store._before_close.clear()
+
+
+def test_a_detached_async_put_that_begins_during_a_close_makes_nothing(cluster, here):
+    store, has_begun, undone = cluster.connect(), threading.Event(), threading.Event()
+
+    def undo() -> threading.Event:
+        has_begun.set()
+        return undone
+
+    store._before_close.add(undo)
+    closer = threading.Thread(target=store.close)
+    closer.start()
+    has_begun.wait()
+    try:
+        with pytest.raises(plasmid.NodeUnreachable):
+            asyncio.run(plasmid.aio.AsyncStore(store).put(b"A", detached=True))
+    finally:
+        undone.set()
+        closer.join()
+    assert here.stats()["detached_objects"] == 0
 
 
 @pytest.mark.parametrize("handler", ["store.close()", "sys.exit()"])
