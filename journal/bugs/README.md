@@ -383,6 +383,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A detached put that had failed left its objects if the connection was closed at once](client-close-cuts-off-a-failed-puts-free.md)
 - [`close()` in a signal handler could wait for ever during detached `asyncio` puts](client-close-in-a-handler-hung.md)
 - [`close()` during another thread's detached put left its objects for good](client-close-left-a-running-detached-put.md)
+- [`close()` missed a detached `asyncio` put that was just beginning](client-close-missed-a-starting-detached-put.md)
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
 - [Collecting the error of a `put_value` could end in SIGSEGV](client-collected-put-value-crashed.md)
 - [A program died of SIGSEGV at exit if the collector ran a finalizer inside a daemon thread's call](client-collector-in-a-daemon-thread-crashed-the-exit.md)
