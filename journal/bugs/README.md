@@ -397,6 +397,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Closing a dataset while another thread read its path gave garbage, or a crash](client-dataset-closed-under-a-reader.md)
 - [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)
 - [A direct read into a dropped draft landed in another worker's objects](client-direct-read-into-a-dropped-draft.md)
+- [A call that waited for the room of a large dropped draft raised StoreFull](client-dropped-draft-was-no-progress.md)
 - [Under `ulimit -f`, the seal of a draft with an empty end failed](client-empty-write-failed-a-seal.md)
 - [A C++ event loop never heard that its own node was silent](client-event-loop-missed-a-silent-node.md)
 - [A program died of SIGSEGV at exit if a daemon thread was passing a generator to a store](client-exit-in-a-daemon-thread.md)

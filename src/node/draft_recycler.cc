@@ -96,6 +96,7 @@ bool DraftRecycler::on_time(Time now) {
       retry_at_ = std::min(retry_at_, now + kRetryAfter);
       continue;
     }
+    ready_.front().room.note_progress();
     left = {slice.end(), left.length - slice.length};
     if (left.length > 0) continue;
     ready_.pop_front();

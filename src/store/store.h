@@ -46,6 +46,8 @@ class Reservation {
   ~Reservation();
 
   Extent extent() const { return extent_; }
+  // Tells Admission that work has been done after which it will be released.
+  void note_progress() const;
 
  private:
   friend class Store;
@@ -416,6 +418,10 @@ class Store {
 
 inline Reservation::~Reservation() {
   if (store_ != nullptr && extent_.length > 0) store_->release(*this);
+}
+
+inline void Reservation::note_progress() const {
+  store_->news_.progressed = std::min(store_->news_.progressed, held_since_);
 }
 
 inline Pin::Pin(Store& store, Copy& copy) : store_(&store), copy_(&copy) {

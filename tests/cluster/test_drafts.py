@@ -1,5 +1,7 @@
 """Writing in place."""
 
+import shutil
+
 import pytest
 
 import plasmid
@@ -54,3 +56,11 @@ def test_a_draft_cannot_be_sealed_after_its_store_is_closed(here):
     draft.buffer[:5] = b"quiet"
     with pytest.raises(plasmid.Error):
         draft.seal()
+
+
+@pytest.mark.skipif(shutil.disk_usage("/dev/shm").free < 8192 * MIB, reason="it takes 2 GiB")
+def test_a_call_waits_for_as_long_as_a_dropped_draft_is_given_new_pages(start_cluster):
+    """That takes seconds in all, and a few milliseconds for each slice."""
+    store = start_cluster(1, store="2100MiB", timeout=10, full_timeout=1).connect()
+    store.create(2000 * MIB).discard()
+    store.create(2000 * MIB)
