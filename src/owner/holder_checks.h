@@ -28,6 +28,8 @@ class HolderChecks {
 
   // REQUIRES: the promotions that the news so far calls for have been begun.
   void flush() {
+    // They may have gone to a silent holder. The next tick sends those to another, maybe the asker.
+    if (holders_.needs_tick()) return;
     for (auto next = checks_.begin(); next != checks_.end();) {
       auto& [asker, check] = *next;
       std::erase_if(check.awaited, [this](const auto& probe) {

@@ -90,6 +90,27 @@ TEST_F(Repair, ACheckProbesUnwatchedHoldersAndIsAnsweredAfterThePromotions) {
   EXPECT_EQ(take<wire::HoldersChecked>(outbox_).at(0).round, 5U);
 }
 
+TEST_F(Repair, ACheckIsAnsweredOnlyAfterASilentReaderHasBeenPassedOver) {
+  Ref last{.size = 1, .home = node(7)};
+  directory_.issue(last);
+  hear(encoded(wire::Report{from(8), 1}, {{last.id.number, wire::Change::kHeld}}));
+  hear(encoded(wire::Report{from(9), 1}, {{last.id.number, wire::Change::kHeld}}));
+  hear(encoded(wire::CheckHolders{from(9), 5}));
+  take_probes();
+  answer_probe(node(1), true);
+  answer_probe(node(2), true);
+  answer_probe(node(7), false);
+  EXPECT_EQ(placement_on(8).keep, Keep::kPromoted);
+  take_probes();
+  answer_probe(node(9), true);
+  ASSERT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
+  directory_.on_time(now_ += tick_length(kTimeout));
+  EXPECT_EQ(placement_on(9).keep, Keep::kPromoted);
+  take_probes();
+  answer_probe(node(9), true);
+  EXPECT_THAT(take<wire::HoldersChecked>(outbox_), SizeIs(1));
+}
+
 TEST_F(Repair, ALastCopyIsPromotedBeforeALongSweepHasReachedIt) {
   Ref last{.size = 1, .home = node(2)};
   for (int count = 0; count < 100'000; ++count) directory_.issue(last);
