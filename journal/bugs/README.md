@@ -92,6 +92,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free that no other node had heard succeeded if dials were refused for a moment](datasets-refused-free-succeeded-unheard.md)
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
 - [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
+- [A dataset's repair evicted last copies that were in use when it was ordered](datasets-repair-passed-the-gate-beside-views.md)
 - [Root's jobs and cleaners could change the datasets of a node that runs as a service](datasets-root-could-change-a-services-datasets.md)
 - [Two commands that loaded from a slow filesystem unseated each other for ever](datasets-slow-loaders.md)
 - [On a `/dev/shm` with `huge=always`, each small file of a dataset took 2 MiB](datasets-small-files-took-huge-pages.md)

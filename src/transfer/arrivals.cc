@@ -253,10 +253,10 @@ bool Arrivals::awaits_dial(Arrival& arrival) {
 // one. Only its owner can tell which cached copies those are, so all owners get their time first.
 bool Arrivals::awaits_promotions(const Arrival& arrival) {
   const wire::Offer& offer = arrival.offer;
-  if (arrival.outcome || !wire::is_placement(offer.keep) || store_.cache_bytes() == 0) return false;
+  if (arrival.outcome || !wire::is_placement(offer.keep)) return false;
   if (store_.find(offer.ref.id) != nullptr) return false;
   Time until = promotion_gate_.closed_until(Layout(offer.ref.size).footprint(), arrival.since);
-  if (offer.follows_loss != 0) {
+  if (offer.follows_loss != 0 && store_.cache_bytes() > 0) {
     until = std::max(until, arrival.since + promotion_grace(context_.settings.timeout));
   }
   if (until <= context_.now) return false;

@@ -12,7 +12,8 @@ constexpr Ticks kLongestRound = kTicksPerTimeout * 3 / 2;
 
 // A round that began after the copy was ordered will do, so later losses cannot starve that copy.
 Time PromotionGate::closed_until(std::uint64_t bytes, Time since, std::uint64_t alignment) {
-  if (store_.cache_bytes() == 0) return Time::min();
+  // Pinned memory may be cache too: a copy that is in use, or a dataset.
+  if (store_.cache_bytes() == 0 && store_.pinned_bytes() == 0) return Time::min();
   const Duration grace = promotion_grace(context_.settings.timeout);
   const bool is_over = ends_at_ <= context_.now;
   if (is_over) checked_at_ = began_;

@@ -387,3 +387,27 @@ def test_a_drain_passes_over_a_node_that_is_at_its_spill_limit(start_cluster, tm
         while True:
             full.put(bytes(MIB), timeout=1)
     leaving.drain(patience=20)
+
+
+def test_a_repair_of_a_dataset_spares_last_copies_that_were_in_use_at_the_loss(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(4, store="64MiB", timeout=2)
+    putter, owner = cluster.connect(0), cluster.connect(3)
+    owner.put(bytes(40 * MIB))  # It leaves no room for the dataset on its node.
+    cluster.nodes[2].kill()
+    (tmp_path / "file").write_bytes(os.urandom(36 * MIB))
+    datasets.put(putter, tmp_path / "file", copies=2)
+    cluster.nodes[2].restart()
+    time.sleep(1)
+    reader = cluster.connect(2)
+    refs = owner.scatter([bytes(100_000)] * 200, [cluster.names[1]] * 200)
+    views = reader.get_many(refs)
+    reader.put(bytes(10 * MIB))
+    wait_until(lambda: all(reader.node in owner.locations(ref) for ref in refs), "all are reported")
+    cluster.nodes[1].freeze()
+    time.sleep(10)  # The repair has long been ordered by then.
+    for view in views:
+        view.release()
+    time.sleep(2)
+    assert len(reader.get_many(refs)) == len(refs)

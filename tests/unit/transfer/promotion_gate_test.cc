@@ -48,6 +48,17 @@ TEST_F(Gated, AnOwnerThatNeverAnswersOnlyDelaysARepair) {
   EXPECT_FALSE(is_cache_here());
 }
 
+TEST_F(Gated, TheOwnersAreAskedThoughAllCacheIsPinned) {
+  const Pin view = store_.pin({kOwner, 8});
+  hear(2, encoded(wire::Offer{.ref = ref_of(9, 2 * kLarge),
+                              .held = 1,
+                              .keep = wire::Keep::kReplica,
+                              .queue = wire::QueueId{1},
+                              .follows_loss = 1}));
+  pass_with_live_owner(2);
+  EXPECT_FALSE(take<wire::CheckHolders>(sent_to(1)).empty());
+}
+
 TEST_F(Gated, NobodyIsAskedForARepairThatEvictsNothing) {
   offer(kKiB, true);
   pass_with_live_owner(2);
