@@ -48,3 +48,18 @@ The two do not differ measurably, and none of these runs had an error. False err
 | `wide`, warm: seconds until it has its arguments | 3.36, 3.13, 3.16 | 3.64, 3.79, 3.78 | 1.20 |
 | Local get of 1 KB, median in µs | 15.0, 14.1, 11.8 | 19.1, 18.5, 16.5 | 1.31 |
 | Local get of 3 GB, median | 47, 54, 54 µs | 168, 169, 165 ms | |
+
+## The last fixes, and the seal
+28e99c7 and 4482437f ran in turn on the same kind of machine, three times each. No run had an error. Every seal of a draft now [moves it to new pages](../bugs/client-sealed-draft-under-a-device.md).
+
+| | 28e99c7 | 4482437f | Ratio of the medians |
+|---|---|---|---|
+| Seconds for which the cores waited for their host, in all | 10, 4, 30 | 6, 29, 2 | |
+| `rack`, cold: seconds until it has the index | 2.92, 2.88, 2.83 | 3.45, 3.48, 3.62 | 1.21 |
+| `rack`, warm: seconds until it has its arguments | 1.05, 1.06, 1.06 | 1.26, 1.45, 1.40 | 1.32 |
+| `wide`, cold: seconds until it has the index | 10.69, 10.28, 10.64 | 10.88, 11.42, 10.79 | 1.02 |
+| `wide`, warm: seconds until its last worker is done | 3.16, 3.19, 3.15 | 3.68, 3.73, 3.69 | 1.17 |
+| Local get of 1 KB, median in µs | 12.6, 14.5, 11.0 | 15.0, 23.3, 18.8 | 1.49 |
+| Local get of 3 GB, median | 29, 28, 31 µs | 160, 167, 169 ms | |
+| `put` of 1 GB, median in ms | 33, 32, 36 | 40, 38, 40 | 1.22 |
+| Seal of a draft of 1 GB, median in ms | 55, 52, 58 | 359, 493, 506 | 9.0 |

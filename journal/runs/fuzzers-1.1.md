@@ -20,3 +20,6 @@ They ran on 2027-01-06, on three shared cores. The fuzzers were built again four
 | `units` | 25 | 2,500,000 | 0 | 0 |
 
 With the seed of `make test`, all nine passed at 7520aec8, and `core`, `datasets` and `directory` at 2d756c7e.
+
+## The sanitizers
+`make soak-sanitized` passed at b991199e, with no report: 1,619 cluster tests under ASan and UBSan, the same under TSan, and 141 with the Python module under ASan.

@@ -4,7 +4,7 @@
 **Runs that were starved of CPU gave false and late errors, even with no fault.** A node needs over 1% of a core to answer 500 new readers in time.
 
 These are all the runs of [`plasmid bench storm`](../../docs/fault-test.md#the-main-job-under-faults) on 600 nodes, with links of 100 Mbit/s and the default timeout `T` of 10 s.
-The machine's 32 cores were shared with builds and other tests, and the kernel gave each run the same share as any one of those.
+In seeds 1 to 6, the machine's 32 cores were shared with builds and other tests, and the kernel gave each run the same share as any one of those.
 
 | Seed | Commit | Index, and arguments a task | Cores that the run got | Faults | Result |
 |---|---|---|---|---|---|
@@ -14,12 +14,13 @@ The machine's 32 cores were shared with builds and other tests, and the kernel g
 | 4 | 61ce796 | 16 MB, 24 | 3 to 5 | 195 | `brief` and `headless` had no finding. `calm` and `harsh` had 2,279 noisy ones |
 | 5 | 0ab46cf | 16 MB, 24 | 4 to 6 | 192 | `brief` and `headless` had no finding. `calm` and `harsh` had 1,041 noisy ones |
 | 6 | 0ab46cf | 48 MB, 128 | 5 to 7 | 0 judged | `calm` had 958 noisy findings, and [took four times as long as at seed 3](#a-starved-job-can-do-three-times-the-work). The run was stopped in its second round, for want of time |
+| 11 | 33be5b7c | 48 MB, 128 | most of the 32 | 193 | **passed all four rounds**, in 162 s |
 
     .venv/bin/plasmid bench storm --seed 1
     .venv/bin/plasmid bench storm --seed 3 --index 48MB
     .venv/bin/plasmid bench storm --seed 4 --index 16MB --arguments 24
 
-**No run has yet passed all four rounds.** That needs a machine with its cores free.
+Only seed 11 had a machine with most of its cores free, and its processes had a higher priority than the others there. Its faults were 50 kills, 67 pauses and 76 cuts.
 
 ## Seed 1
 The counts are of objects, and include second tries and the audit. The run's stalls were recorded on the wrong clock, so they excused nothing.

@@ -636,12 +636,12 @@ The kernel had no netem, so no packet was delayed or reordered.
 | Violations | Cause |
 |---|---|
 | 2,848 `path_read_once` | [Pinned pages](../bugs/datasets-tmpfs-master-with-a-writer-is-hashed.md), which other tests held for 80% of the sampled time. They were not sampled in the standard pass. No run with its master copy on a disk had this violation |
-| 18 `no_hang`, of scatters | Their destination was full, and their errors came after several `--full-timeout` |
+| 18 `no_hang`, of scatters | Their destination was full, and [each renewed the others' waits](../bugs/pushes-scatters-to-a-full-node-renewed-each-other.md) |
 | 3 `no_hang`, of drains | They took 28 to 34 s, and kept moving primaries as quota was freed |
-| 1 `no_hang`, of a drain | It moved no primary for 10 s amid cuts and kills, with a patience of 4 s, and then succeeded |
-| 58 false or late errors | A storm of resets overlapped a link that was slowed to 10 or 30 Mbit/s, with a queue of 8 MiB |
-| 7 false errors | One node's connections were silenced, and a long cut began `0.52 T` later |
-| 1 `lost_in_time[push]` | The error came after `2.17 T`, probably while the push's sound object was still travelling |
+| 1 `no_hang`, of a drain | It moved no primary for 10 s amid cuts and kills, with a patience of 4 s, and then succeeded. That was not reproduced. Repairs of objects that it had cached probably counted as its progress |
+| 58 false or late errors | A storm of resets overlapped a link that was slowed to 10 or 30 Mbit/s, with a queue of 8 MiB. In a repeat, a plain TCP client could not finish two exchanges for `1.9 T` either, so 56 are allowed. [Two were late](../bugs/transfer-frozen-owner-behind-a-cut-dial.md) |
+| 7 false errors | One node's connections were silenced, and a long cut began `0.52 T` later. [Such connections were replaced too late](../bugs/transfer-forgotten-connection-and-a-short-cut.md) |
+| 1 `lost_in_time[push]` | The error came after `2.17 T`, while the push's sound object was still arriving, which is allowed |
 | 5 `full_cause`, 4 `unreachable_cause`, 4 `error_type[scatter]` | The promises allow these errors: a full reader, too few nodes for three copies, and a truncated spill file |
 | 1 `right_bytes` | The tester's own rule was wrong: the get passed `verify=False` after a bit had flipped on its node |
 
