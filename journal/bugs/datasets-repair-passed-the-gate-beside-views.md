@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** `test_a_repair_of_a_dataset_spares_last_copies_that_were_in_use_at_the_loss` and `Gated.TheOwnersAreAskedThoughAllCacheIsPinned`.
 
 **Cost.** A node with pinned memory or datasets now holds a round too, before a repair or a drain's dataset that does not fit in its free memory. That takes a tick, or half a second at most, and about `0.9 T` if an owner or one of its holders is silent. One such drain took 0.3 s instead of 0.1 s, with `--timeout 4`.
+
+**Review.** Another tester found no loss, but [a drain that this wait makes fail](datasets-drain-waits-for-a-silent-owner.md).

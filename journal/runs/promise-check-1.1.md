@@ -648,3 +648,12 @@ The kernel had no netem, so no packet was delayed or reordered.
 In the unfinished run, four drains had filled a node with primaries, and each of the audit's reads there waited for `--full-timeout`.
 
 Of the 127 reproducers, 126 were sound. `known_overlapping_faults_make_an_error_late` showed its bug, at `1.25 T`.
+
+## Three standard passes at a360f78
+Another independent tester ran each once, on a machine that was nearly idle and where no test pinned pages. **All three passed,** with 17 runs each. The notes were not traced.
+
+| Seed | Faults | Flipped bits | Calls | Notes |
+|---|---|---|---|---|
+| 3301 | 610 | 1,898 | 851,863 | 192 `[choke]`, 4 `owner_in_time[across faults]` |
+| 3302 | 592 | 1,829 | 816,657 | 180 `[choke]`, 9 `owner_in_time[across faults]`, 2 `gather_in_time`, 1 `failed_put_leaves_nothing[dataset]` |
+| 3303 | 599 | 1,811 | 786,505 | 202 `[choke]`, 12 `owner_in_time[across faults]`, 2 `gather_in_time` |

@@ -118,5 +118,6 @@ still demanded `StoreFull` at once. The check now also accepts the wait, but onl
 **At b991199e, 13 of the million seeds' runs failed,** in two sweeps that overlapped by a few thousand seeds. The six above were among them. The other seven were new, and have been fixed:
 three waits that hung (217717, 558551 and 563759), and four answers of `locations` that named a dead holder for too long (2000015851, 2000016386, 2000037328 and 2000093845).
 Seed 1000023615 has been fixed too, and 150808 [has failed since](../bugs/transfer-holder-named-late.md). The million have not been run again.
+At 33be5b7c, the first 200,000 seeds failed only at 150808 and 163627, so the 100,000 of `make soak` pass.
 
 At 73b001e1, `tools/plant_bugs.py` caught all 76 planted bugs, and no seed of the first 10,000 failed with nothing planted.

@@ -7,7 +7,7 @@ import pytest
 
 import plasmid
 from plasmid import datasets
-from support import MIB, PATIENCE_SECONDS, read_dataset, wait_until, write_tree
+from support import MIB, PATIENCE_SECONDS, frozen, read_dataset, wait_until, write_tree
 
 
 @pytest.fixture
@@ -142,3 +142,19 @@ def test_a_put_that_cannot_be_kept_evicts_no_dataset(here, scratch):
     with pytest.raises(plasmid.StoreFull):
         put_output(here, scratch, 14 * MIB)
     assert here.stats()["datasets"] == 1
+
+
+@pytest.mark.xfail(
+    raises=plasmid.Timeout,
+    reason="journal/bugs/datasets-drain-waits-for-a-silent-owner.md",
+    strict=False,
+)
+def test_a_drain_of_datasets_does_not_wait_for_an_unrelated_silent_owner(start_cluster, scratch):
+    cluster = start_cluster(3, store="64MiB", timeout=20, spill_dir=scratch, spill_limit="512MiB")
+    leaving, target, owner = (cluster.connect(index) for index in range(3))
+    with target.get(owner.put(bytes(MIB))):
+        target.put_many([bytes(MIB // 16)] * 1100)
+        for more in range(4):
+            put_output(leaving, scratch, 6 * MIB + more)
+        with frozen(cluster.nodes[2]):
+            leaving.drain(patience=16)
