@@ -131,6 +131,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A file that `plasmid get -o` replaced could be read by more users than the old one](commands-replaced-file-was-opened-to-others.md)
 - [A restart of the node between two outputs of `plasmid run` left the first saved](commands-restart-between-outputs.md)
 - [`plasmid run` saved an output that a descendant of the command was still writing](commands-run-saved-an-unfinished-output.md)
+- [`plasmid run` saved its own temporary files with an output that linked to `$TMPDIR`](commands-run-saved-its-own-mirror.md)
 - [A signal while `plasmid run` saved its outputs left some of them saved and unnamed](commands-signal-left-some-outputs.md)
 - [A signal just before a later output failed left the earlier outputs of `plasmid run` saved](commands-signal-with-a-failure-left-outputs.md)
 - [Ctrl-C and `kill -9` of its group missed a command of `plasmid run` that had a group of its own](commands-signals-missed-other-groups.md)

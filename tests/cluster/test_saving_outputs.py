@@ -134,6 +134,14 @@ def test_a_run_that_cannot_copy_a_linked_input_says_so(here, spool, monkeypatch,
     assert done.returncode == 125 and "$TMPDIR" in done.stderr and puts_on(here) == []
 
 
+@pytest.mark.parametrize("link", ["out/tmp", "other/tmp"], ids=["mirrored", "other"])
+def test_a_run_makes_no_mirror_where_an_output_links_to(here, spool, link):
+    script = LARGE_OUTPUT + f"ln -s $REF/index out/index; mkdir other; ln -s $TMPDIR {link}"
+    done = run(PROGRAM, "run", "-iREF=ref", "-oOTHER=other", "-oOUT=out", "sh", "-c", script)
+    assert done.returncode == 125 and f"{spool} is part of an output" in done.stderr, done.stderr
+    assert puts_on(here) == []
+
+
 @pytest.mark.parametrize(
     ("step", "script"), [("put_into", "mkdir out; "), ("mirror", LARGE_OUTPUT)], ids=["put", "copy"]
 )

@@ -179,7 +179,9 @@ def _make_mirrors(
 ) -> int:
     places = [os.path.realpath(each.path) for each in linked.values()]
     try:
-        if any(spool.resolve().is_relative_to(os.path.realpath(path)) for path in paths):
+        # A put follows links, so it would save the mirrors with any output that leads to them.
+        above = {os.fspath(each) for each in spool.resolve().parents}
+        if any(above & link_targets(path) for path in paths):
             raise plasmid.InvalidArgument(f"{spool.parent} is part of an output")
         spool.mkdir(0o700)
         for path, copy in mirrors.items():
