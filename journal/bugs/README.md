@@ -14,7 +14,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [A dataset's directory can have an earlier time than its master copy's](datasets-directory-keeps-an-old-time.md)
 - [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
-- [A holder that missed a free keeps its copy if the free's node restarts and the others are short of heap](datasets-free-forgotten-after-a-restart.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
@@ -62,6 +61,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put that raised left its dataset behind](datasets-failed-put-stayed.md)
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
 - [A link that was moved and moved back during a load made a dataset of two versions](datasets-flipped-link-mixed-versions.md)
+- [A holder that missed a free kept its copy if the free's node restarted and the others were short of heap](datasets-free-forgotten-after-a-restart.md)
 - [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
 - [Records of frees, and of other nodes' datasets, got a node killed for lack of memory](datasets-frees-and-keepers-exhausted-the-heap.md)
 - [Files under a writer that went back and forth were given as they had never been together](datasets-hashed-files-of-several-moments.md)

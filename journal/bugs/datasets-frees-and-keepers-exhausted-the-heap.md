@@ -13,7 +13,7 @@ A node without heap declines to become the keeper for a holder at rest, which is
 
 **Test.** `test_frees_of_datasets_leave_the_heap_to_other_calls`, `ShortHeap.TheOldestFreesAreForgottenButNotOneThatAHolderHasMissed`, `ShortHeap.ANodeWithNoneDeclinesToBeAKeeperAndLostPrimariesAreStillMade`.
 
-**Cost.** A node that is short of heap remembers a free for less than `--orphan-time`, though always the latest 256. So a holder that was away [keeps its copy](datasets-free-forgotten-after-a-restart.md) if the free's own node has restarted, and all others who could tell it have forgotten.
+**Cost.** A node that is short of heap remembers a free for less than `--orphan-time`, though always the latest 256. That let a holder that was away [keep its copy](datasets-free-forgotten-after-a-restart.md), which has since been fixed.
 A dataset's free can raise `StoreFull`, and has then done nothing.
 Holders that are their own keepers take more censuses. One that has no heap even to read keeps no count of the primaries meanwhile. `DatasetAdvice` has a new field.
 

@@ -50,8 +50,9 @@ def put(
 def free(store: Store, name: str, timeout: float | None = None) -> None:
     """Removes every copy of a dataset that was put. Whoever has it open keeps its files.
 
-    Raises NodeUnreachable if no other node answers, even if all have stopped. This node goes on
-    telling them.
+    Raises NodeUnreachable if no other node answers, even if all have stopped, and StoreFull if
+    one has missed the free and others lack the heap to remember that. This node goes on telling
+    them.
     """
     _native.free_dataset(store, name, timeout)
 

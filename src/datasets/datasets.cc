@@ -43,6 +43,7 @@ bool Datasets::on_peer_message(const Address& from, const wire::Message& message
           [&](const wire::AskIfFreed& request) { answer_if_freed(from, request.key); },
           [&](const wire::In<Advice>& advice) {
             Dataset* dataset = find_dataset(advice.key);
+            if (dataset != nullptr && advice.is_declined != 0) ask_if_freed(advice.key);
             return dataset == nullptr || dataset->on_advice(from, advice);
           },
           [&](const wire::KeepDataset& keep) { on_keep(from, keep); },
@@ -59,10 +60,9 @@ bool Datasets::on_peer_message(const Address& from, const wire::Message& message
           [&](const wire::Vouch& answer) {
             if (Dataset* dataset = find_dataset(answer.key)) dataset->on_vouch(from, answer);
           },
-          [&](const wire::ForgetDataset& request) {
-            forget(request.key);
-            answer_if_freed(from, request.key);
-          },
+          [&](const wire::ForgetDataset& request) { on_forget(from, request); },
+          [&](const wire::DatasetForgotten& answer) { on_forgotten(from, answer); },
+          [&](const wire::FreeSettled& settled) { unpin(settled.key); },
           [&](const wire::ListDatasets& request) { listings_.send_page(from, request); },
           [&](const wire::In<wire::DatasetCopy>& copy) { listings_.on_copy(from, copy); },
           [&](const wire::In<wire::DatasetList>& end) { listings_.on_end_of_page(from, end); },
@@ -79,7 +79,7 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
   const Key& key = status.key;
   if (status.stage == Status::Stage::kFreed) {
     if (key.is_path()) return false;
-    on_freed(from, key);
+    forget(key);
     return true;
   }
   if (answer_if_freed(from, key)) return true;
@@ -160,7 +160,7 @@ void Datasets::on_reset(const Address& peer, Cause cause) {
     if (is_refused && free.awaited.erase(peer) > 0 && site_.is_member(peer)) {
       free.refusing.insert(peer);
     }
-    if (free.awaited.contains(peer)) site_.send(peer, wire::ForgetDataset{free.key});
+    if (free.awaited.contains(peer)) tell_of_free(free.key, {peer});
   }
   listings_.on_reset(peer, is_refused);
 }
@@ -426,9 +426,7 @@ void Datasets::beat() {
   next_beat_ = kNever;
   if (!broken_.empty()) tell_the_rest_of_broken_links();
   for (const Key& key : awaited_) visit(key);
-  for (const Free& free : std::views::values(frees_)) {
-    for (const Address& node : free.refusing) site_.send(node, wire::ForgetDataset{free.key});
-  }
+  for (const Free& free : std::views::values(frees_)) tell_of_free(free.key, free.refusing);
   for (const Key& key : site_.census_turns().begin_beat(site_.members().size())) visit(key);
   expire_tombstones();
 }

@@ -36,14 +36,18 @@ class Datasets final : public Layer, private Reclaimer {
   std::vector<Wait> waits() const override;
 
  private:
-  // Every member remembers a free for --orphan-time, and tells whoever speaks of that key.
+  // Every member remembers a free for --orphan-time, and tells whoever speaks of that key. A node
+  // that is short of heap forgets the oldest, but none that has a Telling or is pinned.
   struct Tombstone {
+    Time end;
     bool is_ours = false;  // This node was asked to free it, and so tells the others.
+  };
+
+  // A free of ours that some member has yet to confirm.
+  struct Telling {
     std::set<Address> untold;
     Beats told = 0;
   };
-
-  using TombstoneEnds = std::deque<std::pair<Time, Key>>;  // The oldest first.
 
   // A worker's free, which every member is asked to confirm.
   struct Free {
@@ -52,6 +56,7 @@ class Datasets final : public Layer, private Reclaimer {
     std::set<Address> awaited;
     std::set<Address> refusing{};  // Members that are dead, or briefly behind a firewall.
     std::size_t answers = 0;
+    std::optional<Address> declining{};  // A recorder that has no heap to pin the tombstone.
   };
 
   bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
@@ -86,14 +91,23 @@ class Datasets final : public Layer, private Reclaimer {
   // These are in frees.cc.
   static Error freed_error();
   bool on_free(const RequestId& id, const Key& key);
-  void on_freed(const Address& from, const Key& key);
+  void on_forget(const Address& from, const wire::ForgetDataset& request);
+  void on_forgotten(const Address& from, const wire::DatasetForgotten& answer);
   void free_everywhere(const Key& key);
+  std::vector<Address> other_recorders(const Key& key) const;
+  void tell_of_free(const Key& key, const std::set<Address>& nodes) const;
+  void ask_if_freed(const Key& key) const;
   void forget(const Key& key);
   bool take_heap_to_tell(std::size_t members);
-  void take_heap_for_tombstone();
-  void forget_oldest_told_free();
+  bool take_heap_for_one_more(std::size_t tombstones);
+  bool pin(const Key& key);
+  void unpin(const Key& key);
+  bool is_needed(const Key& key) const { return tellings_.contains(key) || pinned_.contains(key); }
+  void forget_oldest_unneeded_free();
+  void forget_if_only_spared(const Key& key);
   void expire_tombstones();
   void repeat_free(const Key& key);
+  Error unsafe_free_error(const Free& free, bool is_alone) const;
   void finish_frees();
 
   void beat();
@@ -114,8 +128,10 @@ class Datasets final : public Layer, private Reclaimer {
   std::map<RequestId, Turn> turns_;  // Of the uses that have not joined their Dataset yet.
   std::map<Key, Keeper> keepers_;
   std::map<Key, Tombstone> tombstones_;
-  TombstoneEnds tombstone_ends_;
-  TombstoneEnds spared_ends_;  // Of those that were due to make way, but had members to tell.
+  std::deque<Key> oldest_tombstones_;  // In the order of their ends, but for those in `spared_`.
+  std::set<std::pair<Time, Key>> spared_;  // They were due to make way, but are needed.
+  std::map<Key, Telling> tellings_;
+  std::set<Key> pinned_;  // Other nodes' frees that some member may have missed.
   std::map<RequestId, Free> frees_;
   Listings listings_{site_, datasets_};
   Drains drains_{site_, datasets_};

@@ -15,7 +15,6 @@ constexpr Beats kCensusLasts = 3;
 constexpr std::size_t kCensusesThatProveLoss = 2;
 constexpr Beats kBetweenCalmPolls = 12;  // A primary reports by itself more often than this.
 constexpr std::size_t kSourcesPolled = 3;
-constexpr std::size_t kSuccessorsPolled = 3;
 constexpr std::size_t kMostFetchesThatGain = 2;
 constexpr std::uint64_t kHeapBytes = kKiB;
 
@@ -197,7 +196,7 @@ void Keeper::tell_freed() const {
 void Keeper::poll_successors() {
   const std::vector<Address> all = ranked(key_, site_.members());
   const std::size_t self = std::ranges::find(all, site_.self()) - all.begin();
-  for (std::size_t step = 1; step <= kSuccessorsPolled && step < all.size(); ++step) {
+  for (std::size_t step = 1; step < kRecordersOfFree && step < all.size(); ++step) {
     site_.send(all[(self + step) % all.size()], wire::AskIfFreed{key_});
   }
 }

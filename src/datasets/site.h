@@ -157,6 +157,16 @@ inline std::vector<Address> ranked(const Key& key, std::vector<Address> nodes) {
   return nodes;
 }
 
+// The nodes from which a holder that has missed a free hears of it, even if the free's node has
+// restarted: the keeper and its successors.
+inline constexpr std::size_t kRecordersOfFree = 4;
+
+inline std::vector<Address> recorders_of_free(const Key& key, const std::vector<Address>& nodes) {
+  std::vector<Address> first = ranked(key, nodes);
+  first.resize(std::min(first.size(), kRecordersOfFree));
+  return first;
+}
+
 inline Address first_ranked(const Key& key, const std::vector<Address>& nodes) {
   const auto rank = [&](const Address& node) { return rank_of(key, node); };
   return std::ranges::min(std::views::transform(nodes, rank)).second;

@@ -161,9 +161,23 @@ struct Vouch {
   std::uint64_t is_given;
 };
 
-// Answered by a DatasetStatus of kFreed.
+// Answered by DatasetForgotten.
 struct ForgetDataset {
   static constexpr std::uint32_t kKind = 224;
+  DatasetKey key;
+  // Not zero: "Pin your record of this free until FreeSettled, however short of heap you become."
+  std::uint64_t asks_for_pin = 0;
+};
+
+struct DatasetForgotten {
+  static constexpr std::uint32_t kKind = 218;
+  DatasetKey key;
+  std::uint64_t declines_pin = 0;
+};
+
+// "Every member has heard of this free." If it is lost, the pin ends with --orphan-time.
+struct FreeSettled {
+  static constexpr std::uint32_t kKind = 219;
   DatasetKey key;
 };
 
@@ -203,7 +217,8 @@ struct DatasetList {
 
 using DatasetPeerKinds =
     Kinds<DatasetStatus, DatasetPoll, DatasetAdvice, KeepDataset, ForgetDataset, ListDatasets,
-          DatasetCopy, DatasetList, AskIfFreed, DeclineDataset, ReleaseDataset, AskToVouch, Vouch>;
+          DatasetCopy, DatasetList, AskIfFreed, DeclineDataset, ReleaseDataset, AskToVouch, Vouch,
+          DatasetForgotten, FreeSettled>;
 
 // Between a worker and its node.
 

@@ -40,11 +40,6 @@ def test_a_holder_of_declined_pushed_copies_is_idle():
     run_disabled_unit_test("Declined.DISABLED_TheHolderOfAPushedCopyIsIdle")
 
 
-@is_open("datasets-free-forgotten-after-a-restart")
-def test_a_missed_free_outlasts_its_nodes_restart_on_short_heaps():
-    run_disabled_unit_test("MissedFree.DISABLED_OutlastsItsNodesRestartOnShortHeaps")
-
-
 @is_open("pushes-behind-thousands-miss-a-loss")
 def test_a_push_behind_thousands_of_others_hears_of_a_loss():
     run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")

@@ -49,6 +49,8 @@ class ShortHeap : public testing::Test, private HeapGauge {
     return next_tag_++;
   }
 
+  HeapGauge* gauge() { return this; }
+
   Reading reading_{0, 400 * kKiB};
   Cluster cluster_{4, {.gauge = this}};
 
@@ -62,7 +64,10 @@ class ShortHeap : public testing::Test, private HeapGauge {
 TEST_F(ShortHeap, TheOldestFreesAreForgottenButNotOneThatAHolderHasMissed) {
   const Key missed = key_of(1, 0);
   ASSERT_EQ(cluster_.put(3, missed), kSuccess);
-  cluster_.should_hold = [](const Letter& letter) { return letter.to == 3; };
+  cluster_.should_hold = [&](const Letter& letter) {
+    const auto forget = first_in(letter.bytes).as<wire::ForgetDataset>();
+    return letter.to == 3 && (!forget || forget->key == missed);
+  };
   free(0, missed);
   for (std::uint32_t number = 1; number <= 2000; ++number) free(1, key_of(1, number));
 
@@ -113,9 +118,73 @@ class MissedFree : public ShortHeap {
 
 TEST_F(MissedFree, OutlastsItsNodesRestart) { EXPECT_EQ(primaries_after(10), 0); }
 
-// Expected to fail: journal/bugs/datasets-free-forgotten-after-a-restart.md.
-TEST_F(MissedFree, DISABLED_OutlastsItsNodesRestartOnShortHeaps) {
+TEST_F(MissedFree, OutlastsItsNodesRestartOnShortHeaps) { EXPECT_EQ(primaries_after(2000), 0); }
+
+TEST_F(MissedFree, OutlastsItsNodesRestartOnFullHeaps) {
+  reading_ = {400 * kKiB, 0};
   EXPECT_EQ(primaries_after(2000), 0);
+}
+
+TEST_F(MissedFree, IsNoSuccessOnceARecorderHasNoHeapToPinIt) {
+  constexpr std::uint32_t kFrees = 2000;
+  cluster_.should_hold = [](const Letter& letter) { return letter.to == 3; };
+  std::vector<wire::Tag> tags;
+  tags.reserve(kFrees);
+  for (std::uint32_t number = 0; number < kFrees; ++number) {
+    tags.push_back(free(1, key_of(1, number)));
+  }
+  cluster_.pass(kTimeout);
+  std::uint32_t remembered = 0;
+  for (std::uint32_t number = 0; number < kFrees; ++number) {
+    const bool is_remembered = cluster_[0].status(key_of(1, number)).stage == Status::Stage::kFreed;
+    remembered += is_remembered ? 1 : 0;
+    const auto outcome = cluster_[1].outcome(tags[number]);
+    ASSERT_TRUE(outcome == ErrorCode::kStoreFull || (outcome == kSuccess && is_remembered));
+  }
+  EXPECT_EQ(cluster_[1].outcome(tags[500]), kSuccess);
+  EXPECT_LT(remembered, 1000);
+
+  // Once the member has heard them all, the recorder has room for pins again.
+  cluster_.should_hold = nullptr;
+  cluster_.pass(kTimeout);
+  cluster_.should_hold = [](const Letter& letter) { return letter.to == 3; };
+  EXPECT_EQ(cluster_.finish(1, free(1, key_of(1, kFrees))), kSuccess);
+}
+
+// The pins stay until --orphan-time, since the node that would have settled them has restarted.
+TEST_F(MissedFree, PinsThatFillAHeapFailNoFreeThatAllHearInTime) {
+  reading_ = {400 * kKiB, 0};
+  ASSERT_EQ(primaries_after(2000), 0);
+  EXPECT_EQ(cluster_[0].outcome(free(0, key_of(2, 0))), kSuccess);
+  EXPECT_EQ(cluster_[1].outcome(free(1, key_of(2, 1))), kSuccess);
+
+  cluster_[3].is_paused = true;
+  const wire::Tag tag = free(1, key_of(2, 2));
+  cluster_.pass(kTimeout / 2);
+  cluster_[3].is_paused = false;
+  EXPECT_EQ(cluster_.finish(1, tag), kSuccess);
+}
+
+// Node 0 ranks first, and the holder so far down that its successors are no recorders.
+TEST_F(MissedFree, IsHeardOfThoughTheKeeperHasRestartedAndDeclines) {
+  Cluster cluster(8, {.gauge = gauge()});
+  std::vector<Address> order;
+  for (int number = 0; number < cluster.size(); ++number) order.push_back(node(number));
+  std::uint32_t number = 0;
+  while (first_ranked(key_of(1, number), order) != node(0)) ++number;
+  const Key key = key_of(1, number);
+  order = ranked(key, order);
+  const auto at = [&](std::size_t place) { return order[place].port - node(0).port; };
+
+  ASSERT_EQ(cluster.put(at(4), key), kSuccess);
+  cluster.should_hold = [&](const Letter& letter) { return letter.to == at(4); };
+  cluster[0].say(wire::FreeDataset{1000, key});
+  ASSERT_EQ(cluster.finish(0, 1000), kSuccess);
+  reading_ = {400 * kKiB, 0};
+  for (const std::size_t place : {0, 5, 6, 7}) cluster.restart(at(place));
+  cluster.should_hold = nullptr;
+  cluster.pass(3 * kTimeout);
+  EXPECT_EQ(cluster.primaries(key), 0);
 }
 
 TEST_F(ShortHeap, ANodeWithNoneDeclinesToBeAKeeperAndLostPrimariesAreStillMade) {

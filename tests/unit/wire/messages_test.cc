@@ -140,11 +140,13 @@ const Table kOfWorkers{
 };
 
 const Table kOfDatasets{
+    {218, {24, 0}},   // DatasetForgotten
+    {219, {16, 0}},   // FreeSettled
     {220, {176, 8}},  // DatasetStatus
     {221, {32, 0}},   // DatasetPoll
     {222, {104, 8}},  // DatasetAdvice
     {223, {40, 0}},   // KeepDataset
-    {224, {16, 0}},   // ForgetDataset
+    {224, {24, 0}},   // ForgetDataset
     {225, {32, 0}},   // ListDatasets
     {226, {64, 1}},   // DatasetCopy
     {227, {16, 1}},   // DatasetList
