@@ -16,4 +16,4 @@ Two more cases turned up during the fix. A held draft took the memory of a datas
 **Wrong guesses.** That a seal which heeds the debts must be refused, and could lose its draft. It can simply wait.
 That a dataset could give up its memory a few MiB at a time, and need no count. The readings would still be disturbed, and the pages of small files cannot be exchanged that way.
 
-**Review.** A tester found that the part of the debt for inodes was never paid. Beside a dataset of 60,000 files, a neighbour's growth then failed healthy seals with 80 MiB free. An installed dataset now owes nothing: `test_a_dataset_at_rest_is_owed_no_memory`. What its inodes take less than their estimate is therefore not guarded.
+**Review.** A tester found that the part of the debt for inodes was never paid. Beside a dataset of 60,000 files, a neighbour's growth then failed healthy seals with 80 MiB free. An installed dataset now owes only [what its inodes take less than their estimate](store-heap-took-a-datasets-memory.md): `test_a_dataset_at_rest_is_owed_no_memory`.

@@ -4,12 +4,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cstring>
-#include <thread>
 #include <utility>
 
 #include "node/image_hashing.h"
 #include "os/fd.h"
+#include "os/file_contents.h"
 #include "os/immutable.h"
 #include "os/open_files.h"
 #include "os/process.h"
@@ -22,7 +21,6 @@ using Access = os::Mapping::Access;
 
 // A forgotten descriptor of a small file is not worth keeping all of a dataset's room.
 constexpr std::uint64_t kMostLeftOpen = 64 * kKiB;
-constexpr Duration kRestAfterFailure = std::chrono::milliseconds(50);
 constexpr mode_t kReadable = 0444;
 constexpr mode_t kExecutable = 0555;
 
@@ -75,23 +73,6 @@ bool is_finished(const struct stat& status, const wire::Manifest::Entry& entry) 
 // Whoever takes the name of a removed home must not be able to guess the paths that are in use.
 fs::path name_a_tree(const os::DatasetHome& home) {
   return home.own_path() / std::to_string(os::unpredictable<std::uint64_t>());
-}
-
-// A lack of descriptors proves nothing against a copy, which may be the last, so it is waited out.
-bool differs(const fs::path& path, Bytes bytes) {
-  os::Fd file;
-  while (!(file = os::Fd(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)))) {
-    if (!os::is_out_of_descriptors()) return true;
-    std::this_thread::sleep_for(kRestAfterFailure);
-  }
-  std::array<std::byte, 4 * kPage> piece;
-  while (true) {
-    const ssize_t count = read(file.get(), piece.data(), piece.size());
-    if (count <= 0) return count < 0 || !bytes.empty();
-    if (count > std::ssize(bytes) || std::memcmp(piece.data(), bytes.data(), count) != 0)
-      return true;
-    bytes = bytes.subspan(count);
-  }
 }
 
 // Zeros if there is no such file.
@@ -151,14 +132,6 @@ void empty_parts(const fs::path& directory, std::size_t count) {
   }
 }
 
-bool can_spare_memory(std::uint64_t bytes) {
-  constexpr std::uint64_t kMargin = 16 * kMiB;
-  const auto limit = os::tightest_memory_limit();
-  const auto available = os::read_kibibytes("/proc/meminfo", "MemAvailable:");
-  return (!limit || limit->free() >= bytes + kMargin) &&
-         (!available || *available >= bytes + kMargin);
-}
-
 }  // namespace
 
 template <class T, class Work>
@@ -167,6 +140,18 @@ void DatasetFiles::run(Work work, Done<T> done) {
     thread.hand_back([done, result = work()] { done(result); });
   });
   if (!taken) thread_->hand_back([done, taken] { done(fail(taken.error())); });
+}
+
+// The image's slack pays for the heap that its manifest takes, but only while the work lasts.
+template <class T, class Work>
+void DatasetFiles::run_on(Extent room, Work work, Done<T> done) {
+  const auto work_and_trim = [=, this] {
+    Placed& image = by_offset_.at(room.offset);
+    Result<T> result = work(image);
+    if (image.shape.unpacked_bytes >= 16 * kMiB) os::trim_heap();
+    return result;
+  };
+  run(work_and_trim, std::move(done));
 }
 
 void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::string> done) {
@@ -187,12 +172,13 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
   os::sweep_datasets();
   Placed placed;
   placed.shape = shape;
-  placed.debt = std::make_unique<os::Debt>(*store_.owed);
+  placed.debt = std::make_unique<os::Debt>(store_.owed->moving);
+  placed.slack = std::make_unique<os::Debt>(store_.owed->slack);
   if (auto given = give_directories(placed); !given) return fail(given.error());
   Placed& image = by_offset_[room.offset] = std::move(placed);
   if (!make_directory(image.parts)) return cannot_make(image.parts);
 
-  const std::lock_guard changing(store_.owed->changing);
+  const auto changing = store_.owed->begin_change();
   image.debt->set(shape.unpacked_bytes);
   store_.lent->add(room);
   if (const std::uint64_t unpacked = shape.unpacked_bytes; unpacked > 0) {
@@ -221,26 +207,25 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
 }
 
 void DatasetFiles::copy(Extent from, Extent to, Done<void> done) {
-  const auto work = [=, this]() -> Result<> {
-    const Placed& image = by_offset_.at(from.offset);
+  const auto work = [=, this](const Placed& image) -> Result<> {
     if (has_truncated_file(image)) {
       return fail(ErrorCode::kObjectCorrupt, "this node's copy has been changed");
     }
     copy_bytes(from.of(store_.bytes()).first(image.shape.image_size()), to.of(store_.bytes()));
     return {};
   };
-  run(work, std::move(done));
+  run_on(from, work, std::move(done));
 }
 
 void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Contents> done) {
-  const auto work = [=, this] {
-    return install_tree(room).map([&](datasets::Contents contents) {
-      const std::uint64_t size = by_offset_.at(room.offset).shape.image_size();
+  const auto work = [=, this](const Placed& image) {
+    return install_tree(image).map([&](datasets::Contents contents) {
+      const std::uint64_t size = image.shape.image_size();
       if (add_checksums) contents.checksum = hash_image(room.of(store_.bytes()), size);
       return contents;
     });
   };
-  run(work, std::move(done));
+  run_on(room, work, std::move(done));
 }
 
 Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
@@ -248,9 +233,10 @@ Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
       image.pages.front().of(store_.bytes()).first(image.shape.parts.front()));
 }
 
-Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
-  const Placed& image = by_offset_.at(room.offset);
-  const std::lock_guard changing(store_.owed->changing);
+Result<datasets::Contents> DatasetFiles::install_tree(const Placed& image) {
+  // The slack pays for the manifest's heap, and only the manifest says how much that may be.
+  image.slack->set(image.shape.unpacked_bytes);
+  image.debt->set(0);
   const auto manifest = manifest_of(image);
   // A loader that finds the pack unlinked stops, and leaves no manifest.
   if (!manifest && status_of(image.parts / "0").st_ino != image.inodes.front()) {
@@ -264,16 +250,7 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
   }
   if (!make_directory(image.tree)) return cannot_make(image.tree);
   const std::vector<std::string> paths = manifest->paths();
-  for (std::size_t i = 0; i < paths.size(); ++i) {
-    const wire::Manifest::Entry& entry = manifest->entries[i];
-    const fs::path path = image.tree / paths[i];
-    if (entry.is_directory) {
-      if (mkdir(path.c_str(), 0700) != 0) return cannot_make(path);
-    } else if (auto made = install_file(image, entry, plan.places[i], path); !made) {
-      return fail(made.error());
-    }
-  }
-  image.debt->set(0);
+  if (auto made = install_entries(image, *manifest, plan, paths); !made) return fail(made.error());
   if (auto finished = finish_tree(image.tree, *manifest, paths); !finished)
     return fail(finished.error());
   if (are_immutable_) {
@@ -286,6 +263,29 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
                             manifest->file_bytes(),
                             paths.size(),
                             wire::digest_of_paths(paths)};
+}
+
+// What an inode takes depends on the kernel, so the slack is measured. Its bound is for a neighbour
+// that shrinks meanwhile.
+Result<> DatasetFiles::install_entries(const Placed& image, const wire::Manifest& manifest,
+                                       const wire::Manifest::Plan& plan,
+                                       const std::vector<std::string>& paths) {
+  image.debt->set(image.shape.unpacked_bytes - plan.most_slack);
+  image.slack->set(plan.most_slack);
+  const auto changing = store_.owed->begin_change();
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    const wire::Manifest::Entry& entry = manifest.entries[i];
+    const fs::path path = image.tree / paths[i];
+    if (entry.is_directory) {
+      if (mkdir(path.c_str(), 0700) != 0) return cannot_make(path);
+    } else if (auto made = install_file(image, entry, plan.places[i], path); !made) {
+      return made;
+    }
+  }
+  image.debt->set(0);
+  const auto most = static_cast<std::int64_t>(plan.most_slack);
+  image.slack->set(std::clamp<std::int64_t>(most + store_.owed->gain_in_change(), 0, most));
+  return {};
 }
 
 // The kernel refuses to run a program that anyone has mapped for writing.
@@ -308,15 +308,14 @@ Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::E
 }
 
 void DatasetFiles::check(Extent room, std::uint64_t checksum, Done<void> done) {
-  const auto work = [=, this]() -> Result<> {
-    const Placed& image = by_offset_.at(room.offset);
+  const auto work = [=, this](const Placed& image) -> Result<> {
     if (!has_truncated_file(image) &&
         is_image_intact(room.of(store_.bytes()), image.shape.image_size(), checksum)) {
       return {};
     }
     return fail(ErrorCode::kObjectCorrupt, "this node's copy has been changed");
   };
-  run(work, std::move(done));
+  run_on(room, work, std::move(done));
 }
 
 // Reading its pages would raise SIGBUS. The manifest itself has not been checked yet.
@@ -339,7 +338,7 @@ bool DatasetFiles::has_truncated_file(const Placed& image) const {
 }
 
 void DatasetFiles::mend(Extent room, Done<std::string> done) {
-  run([=, this] { return mend_tree(by_offset_.at(room.offset)); }, std::move(done));
+  run_on(room, [this](Placed& image) { return mend_tree(image); }, std::move(done));
 }
 
 // Added files stay where they are, since their tool may still need them. Later opens get a new
@@ -357,7 +356,7 @@ Result<> DatasetFiles::choose_tree(Placed& image, const wire::Manifest& manifest
   if (os::is_mount_point(image.tree)) return fail(ErrorCode::kSystem, "something is mounted on it");
   if (has_been_added_to(image.tree, manifest, paths)) {
     // No budget counts the new names.
-    if (!can_spare_memory(paths.size() * kKiB)) {
+    if (!os::can_spare_memory((paths.size() * kKiB) + store_.owed->bytes())) {
       return fail(ErrorCode::kStoreFull,
                   "a job has added files to it, and this machine lacks the memory to give it "
                   "without them; other nodes can still open it");
@@ -414,7 +413,8 @@ bool DatasetFiles::is_in_order(const Placed& image, const wire::Manifest::Entry&
   if (entry.is_directory) return S_ISDIR(status.st_mode);
   if (!S_ISREG(status.st_mode) || std::cmp_not_equal(status.st_size, entry.size)) return false;
   if (place.part != 0) return status.st_ino == image.inodes[place.part];
-  return !differs(path, image.pages.front().of(store_.bytes()).subspan(place.offset, entry.size));
+  return !os::file_differs(
+      path, image.pages.front().of(store_.bytes()).subspan(place.offset, entry.size));
 }
 
 // Unless a former tree has the file, a large one's bytes take their memory twice, until the new
@@ -426,11 +426,13 @@ Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& e
     const fs::path same = former / name;
     if (is_in_order(image, entry, place, same) && link(same.c_str(), path.c_str()) == 0) return {};
   }
-  const std::lock_guard changing(store_.owed->changing);
-  os::Debt twice(*store_.owed);
+  // Small files can be too many for a reading of the free memory each.
+  const auto changing =
+      place.part == 0 ? std::unique_lock(store_.owed->changing) : store_.owed->begin_change();
+  os::Debt twice(store_.owed->moving);
   twice.set(entry.size);
   if (place.part == 0) return install_file(image, entry, place, path);
-  if (!can_spare_memory(entry.size)) {
+  if (!os::can_spare_memory(entry.size)) {
     return fail(ErrorCode::kStoreFull,
                 "something has removed its files from /dev/shm, and this machine lacks the memory "
                 "to make them again; other nodes can still open it");
@@ -460,7 +462,7 @@ void DatasetFiles::remove(Extent room, Done<void> done) {
 Result<> DatasetFiles::remove_files(Extent room) {
   if (!by_offset_.contains(room.offset)) return {};  // Its creation failed at the outset.
   const Placed& image = by_offset_.at(room.offset);
-  const std::lock_guard changing(store_.owed->changing);
+  const auto changing = store_.owed->begin_change();
   image.debt->set(room.length);
   if (!os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite)) {
     return os::last_error("map a dataset's room again");
@@ -475,11 +477,10 @@ Result<> DatasetFiles::remove_files(Extent room) {
     image.debt->set(image.shape.parts.front());  // Only the pack has gone.
     return fail(ErrorCode::kStoreFull, "a dataset's files are still open");
   }
-  if (image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // Its room paid for the installing.
-  if (!std::ranges::all_of(trees, os::remove_unless_kept) ||
-      !store_.commit(room, image.debt.get())) {
+  const bool is_removed = std::ranges::all_of(trees, os::remove_unless_kept);
+  if (is_removed && image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // The slack is due now.
+  if (!is_removed || !store_.commit(room, image.debt.get()))
     return os::last_error("take back a dataset's room");
-  }
   by_offset_.erase(room.offset);
   return {};
 }

@@ -39,9 +39,10 @@ class DatasetFiles final : public datasets::FileHost {
  private:
   struct Placed {
     wire::Shape shape;
-    std::unique_ptr<os::Debt> debt;  // What its room has given up, and its files do not take.
-    std::vector<Extent> pages;       // Of each part, in the store.
-    std::vector<ino_t> inodes;       // Of the file that is mapped there.
+    std::unique_ptr<os::Debt> debt;   // What its room has given up, and its files have yet to take.
+    std::unique_ptr<os::Debt> slack;  // What they will never take.
+    std::vector<Extent> pages;        // Of each part, in the store.
+    std::vector<ino_t> inodes;        // Of the file that is mapped there.
     // The paths below lead through its descriptor.
     std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.
@@ -57,9 +58,13 @@ class DatasetFiles final : public datasets::FileHost {
 
   template <class T, class Work>
   void run(Work work, Done<T> done);
+  template <class T, class Work>
+  void run_on(Extent room, Work work, Done<T> done);
   Result<> give_directories(Placed& image);
   Result<std::string> create_parts(Extent room, const wire::Shape& shape);
-  Result<datasets::Contents> install_tree(Extent room);
+  Result<datasets::Contents> install_tree(const Placed& image);
+  Result<> install_entries(const Placed& image, const wire::Manifest& manifest,
+                           const wire::Manifest::Plan& plan, const std::vector<std::string>& paths);
   Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,
                         wire::Manifest::Place place, const std::filesystem::path& path) const;
   Result<wire::Manifest> manifest_of(const Placed& image) const;

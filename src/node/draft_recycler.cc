@@ -17,10 +17,7 @@ constexpr std::int64_t kNoise = kHugePage / 2;  // Between two readings of the f
 
 std::int64_t free_memory() {
   constexpr std::uint64_t kPlenty = std::uint64_t{1} << 62;
-  const auto group = os::tightest_memory_limit();
-  return static_cast<std::int64_t>(
-      std::min(group ? group->free() : kPlenty,
-               os::read_kibibytes("/proc/meminfo", "MemAvailable:").value_or(kPlenty)));
+  return static_cast<std::int64_t>(os::free_memory().value_or(kPlenty));
 }
 
 // Drafts that overlap always have a slice waiting, so work is followed by a rest that is as long.
@@ -33,9 +30,9 @@ Time end_of_rest(Time began) {
 
 // It is negative if more is owed than is free.
 std::int64_t DraftRecycler::spare_memory() const {
-  const std::uint64_t owed_before = store_.owed->bytes;
+  const std::uint64_t owed_before = store_.owed->bytes();
   const std::int64_t free = free_memory();
-  return free - static_cast<std::int64_t>(std::max(owed_before, store_.owed->bytes.load()));
+  return free - static_cast<std::int64_t>(std::max(owed_before, store_.owed->bytes()));
 }
 
 // Old pages that a device holds stay charged to the node, and the kernel does not refuse new ones:
@@ -50,7 +47,7 @@ DraftRecycler::Replaced DraftRecycler::replace(Extent pages) {
       floors_.try_emplace(pages.offset, std::min(kReserve, before - kNoise)).first->second;
   if (!store_.remove_pages(pages)) return Replaced::kNo;
   const std::int64_t needed =
-      length + std::max(floor, -static_cast<std::int64_t>(store_.owed->bytes.load()));
+      length + std::max(floor, -static_cast<std::int64_t>(store_.owed->bytes()));
   if ((before < needed && spare_memory() < needed) || !store_.commit(pages)) return Replaced::kNo;
   floors_.erase(pages.offset);
   return Replaced::kYes;

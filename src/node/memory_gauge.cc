@@ -18,8 +18,9 @@ std::uint64_t less(std::uint64_t bytes, std::uint64_t by) { return bytes - std::
 
 }  // namespace
 
-MemoryGauge::MemoryGauge(const Settings& settings, std::uint64_t store_bytes)
-    : for_buffers_(settings.inflight_bytes + settings.spill_buffer_bytes),
+MemoryGauge::MemoryGauge(const Settings& settings, std::uint64_t store_bytes, os::OwedMemory& owed)
+    : owed_(owed),
+      for_buffers_(settings.inflight_bytes + settings.spill_buffer_bytes),
       for_page_tables_(store_bytes / 256),
       last_{0, kLeastHeap} {}
 
@@ -27,9 +28,8 @@ MemoryGauge::MemoryGauge(const Settings& settings, std::uint64_t store_bytes)
 HeapGauge::Reading MemoryGauge::read() {
   const auto heap = os::read_kibibytes("/proc/self/status", "RssAnon:");
   const auto tables = os::read_kibibytes("/proc/self/status", "VmPTE:");
-  auto free = os::read_kibibytes("/proc/meminfo", "MemAvailable:");
+  const auto free = owed_.free_for_heap();
   if (!heap || !free) return last_;
-  if (const auto group = os::tightest_memory_limit()) free = std::min(*free, group->free());
   const std::uint64_t for_holes = *heap / 15;  // Between objects that are freed.
   // The kernel's index of the store's pages is about as large as their page tables.
   const std::uint64_t kept =
@@ -38,7 +38,9 @@ HeapGauge::Reading MemoryGauge::read() {
   os::keep_address_space_in_reserve();
   // These limits also count what a table has reserved and not yet touched, and allow no least heap.
   if (const auto left = os::address_space_left()) spare = std::min(spare, less(*left / 2, kMargin));
-  return last_ = {*heap, spare};
+  const std::uint64_t lasting =
+      std::min(spare, std::max(less(*free, kept + owed_.slack), less(kLeastHeap, *heap)));
+  return last_ = {*heap, lasting, spare - lasting};
 }
 
 void MemoryGauge::trim() { os::trim_heap(); }

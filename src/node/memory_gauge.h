@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "os/owed_memory.h"
 #include "store/heap_budget.h"
 #include "transfer/context.h"
 
@@ -10,12 +11,13 @@ namespace plasmid {
 
 class MemoryGauge final : public HeapGauge {
  public:
-  MemoryGauge(const Settings& settings, std::uint64_t store_bytes);
+  MemoryGauge(const Settings& settings, std::uint64_t store_bytes, os::OwedMemory& owed);
 
   Reading read() override;
   void trim() override;
 
  private:
+  os::OwedMemory& owed_;
   std::uint64_t for_buffers_;      // What the kernel may take at any moment for sockets and disk.
   std::uint64_t for_page_tables_;  // At the most. A store with huge pages has not taken them yet.
   Reading last_;

@@ -61,7 +61,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
         reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
         dataset_files_(poller_, resources.store, os::find_group(options.group),
                        resources.are_datasets_immutable),
-        gauge_(resources.settings, options.store_bytes),
+        gauge_(resources.settings, options.store_bytes, *resources.store.owed),
         core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get(),
               &gauge_),
         datasets_(core_, dataset_files_) {}

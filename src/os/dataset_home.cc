@@ -44,14 +44,15 @@ fs::path path_through(const Fd& directory) {
   return fs::path("/proc/self/fd") / std::to_string(directory.get());
 }
 
-std::vector<fs::directory_entry> entries_of(const fs::path& directory) {
-  std::vector<fs::directory_entry> entries;
+// Whole paths would take more heap than a dataset's room allows for.
+std::vector<std::string> names_in(const fs::path& directory) {
+  std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator next(directory, error); !error && next != end(next);
        next.increment(error)) {
-    entries.push_back(*next);
+    names.push_back(next->path().filename());
   }
-  return entries;
+  return names;
 }
 
 // Repeats a change to `path` that failed because the entry was immutable. False, with errno, if the
@@ -65,8 +66,8 @@ bool change_even_if_immutable(const fs::path& path, Change change) {
 void remove_tree(const fs::path& directory) {
   if (is_mount_point(directory)) return;
   change_even_if_immutable(directory, [&] { return chmod(directory.c_str(), S_IRWXU); });
-  for (const fs::directory_entry& entry : entries_of(directory)) {
-    const fs::path& path = entry.path();
+  for (const std::string& name : names_in(directory)) {
+    const fs::path path = directory / name;
     const bool is_gone = change_even_if_immutable(path, [&] { return unlink(path.c_str()); });
     if (!is_gone && errno == EISDIR) remove_tree(path);
   }
@@ -86,8 +87,9 @@ fs::path give_up_name(const fs::path& tree) {
 }
 
 void remove_home(const fs::path& path, const Fd& directory) {
-  for (const fs::directory_entry& entry : entries_of(path_through(directory))) {
-    if (unlink(entry.path().c_str()) != 0) remove_unless_kept(entry.path());
+  for (const std::string& name : names_in(path_through(directory))) {
+    const fs::path entry = path_through(directory) / name;
+    if (unlink(entry.c_str()) != 0) remove_unless_kept(entry);
   }
   if (is_named(path, directory)) rmdir(path.c_str());
 }
@@ -97,12 +99,12 @@ constexpr std::size_t kRandomLetters = 6;
 
 // Those of nodes that were killed while making theirs. They are empty, and no other is removed.
 void sweep_unready_homes() {
-  for (const fs::directory_entry& entry : entries_of(kParent)) {
-    const std::string name = entry.path().filename();
+  for (const std::string& name : names_in(kParent)) {
+    const fs::path path = fs::path(kParent) / name;
     const std::string_view prefix = kUnready.substr(0, kUnready.size() - kRandomLetters);
     if (name.size() != kUnready.size() || !name.starts_with(prefix)) continue;
-    const Fd ended = lock_directory(entry.path(), LOCK_SH);
-    if (ended && is_changed_only_by(geteuid(), ended)) rmdir(entry.path().c_str());
+    const Fd ended = lock_directory(path, LOCK_SH);
+    if (ended && is_changed_only_by(geteuid(), ended)) rmdir(path.c_str());
   }
 }
 
@@ -154,8 +156,9 @@ Result<DatasetHome> DatasetHome::open(const fs::path& path, uid_t user) {
 
 std::vector<fs::path> DatasetHome::list() {
   std::vector<fs::path> homes;
-  for (const fs::directory_entry& entry : entries_of(kParent)) {
-    if (is_named_as_home(entry.path())) homes.push_back(entry.path());
+  for (const std::string& name : names_in(kParent)) {
+    const fs::path path = fs::path(kParent) / name;
+    if (is_named_as_home(path)) homes.push_back(path);
   }
   return homes;
 }

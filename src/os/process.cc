@@ -209,6 +209,12 @@ std::optional<MemoryLimit> tightest_memory_limit(const fs::path& root) {
   return tightest;
 }
 
+std::optional<std::uint64_t> free_memory() {
+  const auto available = read_kibibytes("/proc/meminfo", "MemAvailable:");
+  const auto group = tightest_memory_limit();
+  return available && group ? std::min(*available, group->free()) : available;
+}
+
 void notify_supervisor(std::string_view state) {
   const char* given = std::getenv("NOTIFY_SOCKET");
   const std::string_view path = given != nullptr ? given : "";

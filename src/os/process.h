@@ -96,6 +96,9 @@ struct MemoryLimit {
 // Of this process's cgroup and those above it, the one with the least left.
 std::optional<MemoryLimit> tightest_memory_limit(const std::filesystem::path& root = "/");
 
+// What this process's cgroups and its machine have left. Nothing if it is out of descriptors.
+std::optional<std::uint64_t> free_memory();
+
 // Tells systemd "READY=1" or the like, if it started this process and is listening. This is one
 // datagram (see sd_notify(3)), for which libsystemd would bring five libraries into every node.
 void notify_supervisor(std::string_view state);

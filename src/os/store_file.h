@@ -16,7 +16,6 @@
 // their pages again far past the end, in a range of the worker's own, for the node to read.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -26,6 +25,7 @@
 
 #include "os/fd.h"
 #include "os/mapping.h"
+#include "os/owed_memory.h"
 
 namespace plasmid::os {
 
@@ -39,34 +39,6 @@ class LentRanges {
  private:
   mutable std::mutex mutex_;
   std::map<std::uint64_t, std::uint64_t> starts_by_end_;
-};
-
-// Memory that looks free only because the datasets' thread has given it up, and will take it again.
-struct OwedMemory {
-  // Held while that thread frees or takes memory. Readings of the free memory cannot be compared
-  // then, and `bytes` may be far too high.
-  std::mutex changing;
-  std::atomic<std::uint64_t> bytes = 0;  // Never too low. It grows only under the lock.
-};
-
-// One dataset's part of the OwedMemory. It is raised before memory is given up, and paid after.
-class Debt {
- public:
-  explicit Debt(OwedMemory& owed) : owed_(owed) {}
-  Debt(const Debt&) = delete;
-  Debt& operator=(const Debt&) = delete;
-  ~Debt() { set(0); }
-
-  void set(std::uint64_t bytes) { owed_.bytes += bytes - bytes_.exchange(bytes); }
-  // It is safe on any thread. REQUIRES: so much is owed.
-  void pay(std::uint64_t bytes) {
-    bytes_ -= bytes;
-    owed_.bytes -= bytes;
-  }
-
- private:
-  OwedMemory& owed_;
-  std::atomic<std::uint64_t> bytes_ = 0;
 };
 
 // The parts of a store that someone still reads. They are kept in whole huge pages, which also

@@ -18,14 +18,15 @@ constexpr std::uint64_t kMostOnOneReading = 8 * kMiB;
 std::uint64_t HeapBudget::left_by(Use use) const {
   const std::uint64_t all = reading_.used + reading_.spare;
   const std::uint64_t by_saving = std::min(all / 4, (4 * kMiB) + (all / 32));
-  if (use == Use::kCalls) return 0;
+  if (use == Use::kViews || use == Use::kCalls) return 0;
   if (use == Use::kOptional) return all / 2;
   if (use == Use::kKeepingCache) return all / 4;
   return use == Use::kSaving ? by_saving : by_saving / 2;
 }
 
 bool HeapBudget::fits(std::uint64_t bytes, Use use) const {
-  return taken_ + promised_ + bytes + left_by(use) <= reading_.spare;
+  const std::uint64_t spare = reading_.spare + (use == Use::kCalls ? reading_.for_calls : 0);
+  return taken_ + promised_ + bytes + left_by(use) <= spare;
 }
 
 std::uint64_t HeapBudget::limit() const {

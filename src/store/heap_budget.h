@@ -18,6 +18,8 @@ class HeapGauge {
   struct Reading {
     std::uint64_t used = 0;   // The node's private memory.
     std::uint64_t spare = 0;  // How much more it can safely take.
+    // What calls may have beyond that, since they end: memory that datasets will want back one day.
+    std::uint64_t for_calls = 0;
   };
 
   virtual Reading read() = 0;
@@ -33,7 +35,7 @@ class HeapBudget {
   // Each use leaves a share of the heap to those after it. So a node that refuses new primaries can
   // still read them, and one that fetches all it can still takes calls. kOptional is for
   // what only saves time, and cannot be taken back as cache can.
-  enum class Use : std::uint8_t { kOptional, kKeepingCache, kSaving, kReading, kCalls };
+  enum class Use : std::uint8_t { kOptional, kKeepingCache, kSaving, kReading, kViews, kCalls };
 
   // For an object that is being fetched, and how much more if its fetch has to search.
   static constexpr std::uint64_t kFetchBytes = 1000;

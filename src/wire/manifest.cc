@@ -20,6 +20,7 @@ constexpr std::uint64_t kSmallestPart = 4 * kPage;
 // inode, its name and the index of its pages. Installing it takes heap too, mostly for its path.
 constexpr std::uint64_t kBytesForEntry = 1280;
 constexpr std::uint64_t kBytesForIndex = 768;  // Only if it has several pages.
+constexpr std::uint64_t kLeastForEntry = 768;  // Its inode and its name take more on any kernel.
 
 struct Header {
   std::uint32_t entries;
@@ -183,9 +184,11 @@ Manifest::Plan Manifest::plan() const {
   for (std::size_t i = 0; i < entries.size(); ++i) {
     const Entry& entry = entries[i];
     path_lengths[i] = (i == 0 ? 0 : path_lengths[entry.parent] + 1) + entry.name.size();
-    plan.shape.unpacked_bytes += kBytesForEntry + (entry.size > kPage ? kBytesForIndex : 0) +
-                                 (2 * (entry.name.size() + path_lengths[i]));
+    const std::uint64_t estimate = kBytesForEntry + (entry.size > kPage ? kBytesForIndex : 0) +
+                                   (2 * (entry.name.size() + path_lengths[i]));
+    plan.shape.unpacked_bytes += estimate;
     if (plan.places[i].part != 0) continue;
+    plan.most_slack += estimate - kLeastForEntry;
     plan.places[i].offset = std::exchange(pack_size, pack_size + entries[i].size);
     plan.shape.unpacked_bytes += round_up(entries[i].size, kPage);
   }

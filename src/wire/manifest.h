@@ -75,6 +75,8 @@ struct Manifest {
   struct Plan {
     Shape shape;
     std::vector<Place> places;  // For each entry.
+    // Of `unpacked_bytes`, what the small files and the directories may turn out not to take.
+    std::uint64_t most_slack = 0;
   };
 
   std::vector<Entry> entries;

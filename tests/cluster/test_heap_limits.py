@@ -1,6 +1,7 @@
 """A node's heap in a cgroup: the documented size is enough, and no work takes more than is left."""
 
 import contextlib
+import signal
 import socket
 import struct
 import subprocess
@@ -256,6 +257,84 @@ def test_a_dataset_at_rest_is_owed_no_memory(confine, cgroup, closed_rings, tmp_
     pinned = PinnedPages(draft.buffer)
     draft.seal()
     pinned.write_zeros_and_let_go()
+
+
+@pytest.fixture
+def deep_files(tmp_path):
+    """A dataset whose room, of 75 MiB, is about 55 MiB more than its files take."""
+    directory = tmp_path.joinpath(*["d" * 250] * 5)
+    directory.mkdir(parents=True)
+    for index in range(20_000):
+        (directory / str(index)).touch()
+    return tmp_path
+
+
+def free_and_wait_for_room(store, name: str) -> None:
+    plasmid.datasets.free(store, name)
+    wait_until(lambda: store.stats()["store_used_bytes"] < 60 * MIB, "the room to come back")
+
+
+def test_the_heap_leaves_a_dataset_the_unused_part_of_its_room(confine, cgroup, deep_files):  # noqa: F811
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    store = confine(170 * 100_000, store=160 * MIB).connect()
+    name = plasmid.datasets.put(store, deep_files)
+    fill(store)
+    free_and_wait_for_room(store, name)
+
+
+@pins_pages
+@pytest.mark.usefixtures("closed_rings")
+def test_held_pages_leave_a_dataset_the_unused_part_of_its_room(confine, cgroup, deep_files):  # noqa: F811
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    store = confine(20 * MIB, store=160 * MIB).connect()
+    name = plasmid.datasets.put(store, deep_files)
+    time.sleep(1.5)  # An idle node gives back the heap that the installing took.
+    draft = store.create(58 * MIB)
+    pinned = PinnedPages(draft.buffer)
+    draft.discard()
+    time.sleep(1)
+    free_and_wait_for_room(store, name)
+    pinned.write_zeros_and_let_go()
+    wait_until_empty(store)
+
+
+def test_the_heap_takes_none_of_the_memory_of_a_dataset_that_is_loading(confine, cgroup, tmp_path):  # noqa: F811
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    cluster = confine(170 * 100_000, store=256 * MIB)
+    store = cluster.connect()
+    for index in range(6000):
+        with open(tmp_path / str(index), "wb") as file:
+            file.truncate(12 * KIB)
+    script = "import plasmid, sys; plasmid.datasets.put(plasmid.connect(sys.argv[1]), sys.argv[2])"
+    with subprocess.Popen([sys.executable, "-c", script, cluster.nodes[0].socket, tmp_path]) as job:
+        while store.stats()["store_used_bytes"] == 0 and job.poll() is None:
+            pass
+        job.send_signal(signal.SIGSTOP)
+        try:
+            fill(store)
+        finally:
+            job.send_signal(signal.SIGCONT)
+    assert cluster.nodes[0].running
+    store.stats()
+
+
+def test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup(confine, cgroup, deep_files):  # noqa: F811
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    cluster = confine(170 * 150_000, store=256 * MIB)
+    store, loader = cluster.connect(), cluster.connect()
+    refs = [ref for _ in range(20) for ref in store.put_many([b"x"] * 5000)]
+    with open(deep_files / "large", "wb") as file:
+        file.truncate(100 * MIB)
+
+    def load() -> None:
+        for _ in range(2):
+            plasmid.datasets.free(loader, plasmid.datasets.put(loader, deep_files))
+
+    with futures.ThreadPoolExecutor(1) as pool:
+        loading = pool.submit(load)
+        while not loading.done():
+            store.get_many(refs[:5000])
+        loading.result()
 
 
 def test_datasets_that_come_and_go_fail_no_seal_in_a_tight_cgroup(confine, cgroup, tmp_path):  # noqa: F811
