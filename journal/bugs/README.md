@@ -274,6 +274,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather counted the pages of an adopted object twice](store-gather-counted-shared-pages-twice.md)
 - [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)
 - [Gathers and small objects took heap without limit, until the kernel killed the node](store-heap-gets-a-node-killed.md)
+- [The heap took memory that a dataset had given up, and the node was killed when the dataset took it again](store-heap-took-a-datasets-memory.md)
 - [The records of detached objects grew with their readers, whatever heap was left](store-holders-of-detached-objects-take-heap-unasked.md)
 - [Freeing objects made a node's heap grow past its documented size](store-holes-take-more-heap-than-objects.md)
 - [A put that could never fit stalled workers that replace their objects](store-hopeless-put-stalls-workers.md)
