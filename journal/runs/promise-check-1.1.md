@@ -657,3 +657,5 @@ Another independent tester ran each once, on a machine that was nearly idle and 
 | 3301 | 610 | 1,898 | 851,863 | 192 `[choke]`, 4 `owner_in_time[across faults]` |
 | 3302 | 592 | 1,829 | 816,657 | 180 `[choke]`, 9 `owner_in_time[across faults]`, 2 `gather_in_time`, 1 `failed_put_leaves_nothing[dataset]` |
 | 3303 | 599 | 1,811 | 786,505 | 202 `[choke]`, 12 `owner_in_time[across faults]`, 2 `gather_in_time` |
+
+Of the 127 reproducers, 126 were sound at that commit. `known_overlapping_faults_make_an_error_late` showed its bug.
