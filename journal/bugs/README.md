@@ -94,6 +94,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
 - [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
 - [A dataset's repair evicted last copies that were in use when it was ordered](datasets-repair-passed-the-gate-beside-views.md)
+- [A restart under another user's job left its input in `/dev/shm`](datasets-restart-under-a-job-left-its-files.md)
 - [Root's jobs and cleaners could change the datasets of a node that runs as a service](datasets-root-could-change-a-services-datasets.md)
 - [Two commands that loaded from a slow filesystem unseated each other for ever](datasets-slow-loaders.md)
 - [On a `/dev/shm` with `huge=always`, each small file of a dataset took 2 MiB](datasets-small-files-took-huge-pages.md)
@@ -477,6 +478,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that was killed while it made its directory of datasets left it for good](node-killed-while-making-its-directory.md)
 - [A node took its own host name in `--peers` for another node that was down](node-own-host-name-was-a-phantom.md)
 - [A node's own reset hid that its peer had a different secret](node-own-reset-hid-a-wrong-secret.md)
+- [Another user's link on the way to a socket or a secret went unseen](node-path-only-passed-through-tmp.md)
 - [Peers stayed unknown after an outage of DNS, and an empty list of them was accepted](node-peers-file.md)
 - [Probe links were never closed, so a test that counts descriptors failed now and then](node-probe-links-stay-open.md)
 - [A node refused every dial that came through root's proxy on the node's own port](node-refused-roots-proxy.md)
@@ -489,6 +491,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that stopped removed its successor's socket](node-successors-socket.md)
 - [A node without a secret believed another user's program in a survey](node-survey-of-another-user.md)
 - [Each survey made a node take a new snapshot](node-surveys-bypass-the-cache.md)
+- [In a user namespace, another user passed for root](node-user-namespace-hid-the-stranger.md)
 
 ## The tests themselves
 - [The test of a cancelled Dask transfer raced with the fallback to Dask's sockets](check-cancelled-transfer-raced-a-fallback.md)

@@ -7,6 +7,7 @@ import pwd
 import stat
 from pathlib import Path
 
+from plasmid._native import stands_for_many_users
 from plasmid.errors import ClusterError, NodeUnreachable
 
 
@@ -26,7 +27,7 @@ def cluster_directory() -> str:
     path = state_directory()
     os.lstat(path)  # If there is none, its parents do not matter.
     for parent in reversed(Path(path).parents):
-        if not _keeps_its_entries(os.lstat(parent)):
+        if not _keeps_its_entries(os.lstat(parent)) or _may_be_planted(parent):
             raise ClusterError(
                 f"another user could replace {path}, by way of {parent}: "
                 "set PLASMID_STATE_DIR to a directory elsewhere"
@@ -38,6 +39,12 @@ def cluster_directory() -> str:
             "remove it, or set PLASMID_STATE_DIR to one that is"
         )
     return os.path.join(path, "plasmid-cluster")
+
+
+def _may_be_planted(directory: Path) -> bool:
+    """Whether anyone could have made it, and a user namespace hides who did."""
+    is_in_public = bool(os.lstat(directory.parent).st_mode & stat.S_IWOTH)
+    return is_in_public and stands_for_many_users(os.lstat(directory).st_uid)
 
 
 def _keeps_its_entries(directory: os.stat_result) -> bool:

@@ -13,6 +13,7 @@
 
 #include "base/timeouts.h"
 #include "os/accounts.h"
+#include "os/paths.h"
 #include "os/process.h"
 #include "os/tcp.h"
 #include "os/unix_socket.h"
@@ -98,16 +99,18 @@ bool could_be_planted(const std::string& path, const ucred& node) {
 Result<> check_node_user(int socket, const std::string& path) {
   const ucred node = os::credentials_of(socket);
   const uid_t user = node.uid;
-  if (user == geteuid() || user == 0 || !could_be_planted(path, node)) return {};
+  const bool is_unknown = os::stands_for_many_users(user);
+  if ((user == geteuid() && !is_unknown) || user == 0 || !could_be_planted(path, node)) return {};
   // The variable lets a worker use another user's node in a public directory such as /tmp (no gain
   // was measured). Unset by default, because that user could then run code in the worker. Set it
   // only for a user who is trusted. See journal/bugs/node-root-trusted-any-socket.md.
   const char* trusted = std::getenv("PLASMID_NODE_UID");
   if (trusted != nullptr && trusted == std::to_string(user)) return {};
+  const std::string_view whom = is_unknown ? "every user outside this user namespace" : "that user";
   return unreachable(path,
                      fmt::format("it is another user's, in a directory where anyone could have "
-                                 "put it; if you trust that user, set PLASMID_NODE_UID={}",
-                                 user));
+                                 "put it; if you trust {}, set PLASMID_NODE_UID={}",
+                                 whom, user));
 }
 
 bool control(const os::Fd& epoll, int operation, const os::Fd& fd, std::uint32_t events) {

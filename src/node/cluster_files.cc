@@ -7,13 +7,13 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
-#include <filesystem>
 #include <sstream>
 
 #include "node/log.h"
+#include "os/accounts.h"
+#include "os/paths.h"
 #include "os/process.h"
 #include "os/tcp.h"
-#include "os/unix_socket.h"
 
 namespace plasmid {
 namespace {
@@ -31,36 +31,39 @@ tl::unexpected<Error> bad_file(std::string_view option, std::string_view path,
   return fail(ErrorCode::kInvalidArgument, fmt::format("in {} {}: {}", option, path, why));
 }
 
-std::filesystem::path directory_of(const std::string& path) {
-  return std::filesystem::path(path).parent_path() / ".";
-}
-
-bool belongs_to(const Users& users, const os::Fd& file) {
-  struct stat status{};
-  return users.empty() || (fstat(file.get(), &status) == 0 && users.contains(status.st_uid));
-}
-
 // A cleaner of /tmp may remove the file of a running node, and anyone can then put another there.
 Users who_may_replace(const std::string& path) {
   if (path.empty() || !os::is_in_public_directory(path)) return {};
   Users users{0, geteuid()};
-  for (const std::filesystem::path& each : {directory_of(path), std::filesystem::path(path)}) {
-    if (struct stat status{}; stat(each.c_str(), &status) == 0) users.insert(status.st_uid);
-  }
+  for (const os::PathEntry& entry : os::entries_on_the_way(path)) users.insert(entry.status.st_uid);
   return users;
+}
+
+// Whether only `users` have had a hand in the path leading to this very file. A hard link has its
+// file's owner, whoever made it.
+bool was_placed_by(const Users& users, const std::string& path, const os::Fd& file) {
+  const auto is_theirs = [&](const os::PathEntry& entry) {
+    const struct stat& status = entry.status;
+    const bool hides_its_maker = (!S_ISDIR(status.st_mode) && status.st_nlink > 1) ||
+                                 os::stands_for_many_users(status.st_uid);
+    return users.contains(status.st_uid) && !(entry.is_in_public && hides_its_maker);
+  };
+  const std::vector<os::PathEntry> way = os::entries_on_the_way(path);
+  struct stat opened{};
+  return !way.empty() && std::ranges::all_of(way, is_theirs) && fstat(file.get(), &opened) == 0 &&
+         opened.st_dev == way.back().status.st_dev && opened.st_ino == way.back().status.st_ino;
 }
 
 // Without the white space at their ends.
 Result<std::vector<std::string>> read_lines(const std::string& path, std::string_view option,
                                             const Users& owners) {
   const auto cannot_read = [&] { return os::last_error(fmt::format("read {} {}", option, path)); };
-  const os::Fd directory(open(directory_of(path).c_str(), O_PATH | O_CLOEXEC));
-  if (!directory) return cannot_read();
-  const std::filesystem::path name = "." / std::filesystem::path(path).filename();
-  const os::Fd file(openat(directory.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return cannot_read();
-  if (!belongs_to(owners, directory) || !belongs_to(owners, file)) {
-    return bad_file(option, path, "it or its directory has become another user's");
+  if (!owners.empty() && !was_placed_by(owners, path, file)) {
+    return bad_file(option, path,
+                    "something on the way to it has become another user's, is a hard link that "
+                    "anyone could have made, or changed as it was read");
   }
   std::string text;
   std::array<char, 4 * kKiB> part{};

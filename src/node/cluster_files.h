@@ -13,7 +13,7 @@
 
 namespace plasmid {
 
-// Those whom a file and its directory may belong to. If it is empty, anyone.
+// Those whom a file and all on the way to it may belong to. If it is empty, anyone.
 using Users = std::set<uid_t>;
 
 // A key for each secret in the file, in order. There is at least one.

@@ -486,6 +486,7 @@ Result<> DatasetFiles::remove_files(Extent room) {
 }
 
 void DatasetFiles::close() {
+  sweeper_ = {};
   thread_ = nullptr;
   by_offset_.clear();
   home_.reset();

@@ -11,6 +11,7 @@
 #include "datasets/image.h"
 #include "node/guarded_home.h"
 #include "node/job_thread.h"
+#include "node/leftover_sweeper.h"
 #include "os/dataset_home.h"
 #include "os/store_file.h"
 
@@ -24,7 +25,8 @@ class DatasetFiles final : public datasets::FileHost {
         group_(group),
         are_immutable_(are_immutable),
         home_(std::in_place, group),
-        thread_(std::make_unique<JobThread>(poller)) {}
+        thread_(std::make_unique<JobThread>(poller)),
+        sweeper_(group || are_immutable ? start_leftover_sweeper() : std::jthread()) {}
 
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
   void copy(Extent from, Extent to, Done<void> done) override;
@@ -85,6 +87,7 @@ class DatasetFiles final : public datasets::FileHost {
   std::optional<GuardedHome> home_;
   std::map<std::uint64_t, Placed> by_offset_;
   std::unique_ptr<JobThread> thread_;
+  std::jthread sweeper_;
 };
 
 }  // namespace plasmid

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <cstdint>
 #include <fstream>
+#include <limits>
 #include <string>
 
 namespace plasmid::os {
@@ -18,6 +20,19 @@ bool was_started_here(const ucred& process) {
     if (line.starts_with(fmt::format("Uid:\t{}\t", process.uid))) return is_ours;
   }
   return false;
+}
+
+bool stands_for_many_users(uid_t user) {
+  uid_t overflow = 65534;  // The kernel's default.
+  if (uid_t set = 0; std::ifstream("/proc/sys/kernel/overflowuid") >> set) overflow = set;
+  if (user != overflow) return false;
+  std::ifstream map("/proc/self/uid_map");
+  if (!map) return false;  // The kernel has no user namespaces.
+  std::uint64_t mapped = 0;
+  for (std::uint64_t inside = 0, outside = 0, count = 0; map >> inside >> outside >> count;) {
+    mapped += count;
+  }
+  return mapped < std::numeric_limits<uid_t>::max();
 }
 
 }  // namespace plasmid::os

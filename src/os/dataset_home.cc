@@ -234,10 +234,13 @@ void sweep_datasets() {
   sweep_unready_homes();
 }
 
-void sweep_datasets(const fs::path& home) {
-  if (!is_named_as_home(home)) return;
+bool sweep_datasets(const fs::path& home) {
+  if (!is_named_as_home(home)) return false;
   const Fd ended = lock_directory(home, LOCK_SH);
-  if (ended && is_changed_only_by(geteuid(), ended)) remove_home(home, ended);
+  if (!ended) return is_out_of_descriptors();
+  if (!is_changed_only_by(geteuid(), ended)) return false;
+  remove_home(home, ended);
+  return is_named(home, ended);
 }
 
 }  // namespace plasmid::os

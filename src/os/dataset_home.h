@@ -72,7 +72,7 @@ bool remove_unless_kept(const std::filesystem::path& path);
 
 // Removes all that nobody keeps from the homes of this user's nodes that have ended.
 void sweep_datasets();
-// The same for one home. It does nothing with any other path.
-void sweep_datasets(const std::filesystem::path& home);
+// The same for one home. It does nothing with any other path. True if some of it is still left.
+bool sweep_datasets(const std::filesystem::path& home);
 
 }  // namespace plasmid::os

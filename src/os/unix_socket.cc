@@ -151,21 +151,6 @@ Result<Fd> SocketFile::listen(const std::string& group, Duration patience) {
   return error;
 }
 
-// Checks the path both as written and as resolved, since a symbolic link may lead into a public
-// directory or out of one.
-bool is_in_public_directory(const std::string& path) {
-  namespace fs = std::filesystem;
-  std::error_code ignored;  // The permissions are then unknown, which has every bit.
-  for (fs::path step : {fs::absolute(path, ignored), fs::canonical(path, ignored)}) {
-    while (step.has_relative_path()) {
-      step = step.parent_path();
-      const fs::perms allowed = fs::status(step, ignored).permissions();
-      if ((allowed & fs::perms::others_write) != fs::perms::none) return true;
-    }
-  }
-  return false;
-}
-
 ucred credentials_of(int socket) {
   ucred credentials{.pid = 0, .uid = static_cast<uid_t>(-1), .gid = static_cast<gid_t>(-1)};
   socklen_t length = sizeof credentials;

@@ -45,9 +45,6 @@ class SocketFile {
 // even while that process is frozen.
 Duration patience_asked_by_peer(int socket);
 
-// Whether every user can write to some directory on the way to it.
-bool is_in_public_directory(const std::string& path);
-
 ucred credentials_of(int socket);
 bool peer_is_in_group(int socket, gid_t group);
 std::optional<gid_t> find_group(const std::string& name);

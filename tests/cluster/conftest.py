@@ -194,3 +194,10 @@ def command(scratch, monkeypatch):
     monkeypatch.delenv("PLASMID_SOCKET", raising=False)
     yield lambda *arguments: run(PROGRAM, *arguments)
     run(PROGRAM, "down")
+
+
+@pytest.fixture
+def user_namespaces():
+    stranger = {"user": 60002, "cwd": "/"}
+    if os.geteuid() != 0 or run("unshare", "--map-root-user", "true", **stranger).returncode != 0:
+        pytest.skip("users cannot make user namespaces")

@@ -29,6 +29,7 @@ measures_memory = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer has memor
 plain_and_encrypted = pytest.mark.parametrize("encrypt", [False, True], ids=["plain", "encrypted"])
 pins_pages = pytest.mark.usefixtures("turn_at_pins")
 acts_as_others = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+needs_user_namespaces = pytest.mark.usefixtures("user_namespaces")
 
 
 def random_buffers(count: int, largest: int = 20 * KIB) -> list[bytes]:

@@ -4,25 +4,40 @@ import contextlib
 import os
 import re
 import shutil
+import signal
 import stat
 import struct
 import subprocess
+import sys
+import tempfile
 from hashlib import blake2b
 from socket import (
     AF_INET6,
+    AF_UNIX,
     MSG_WAITALL,
     SO_BINDTODEVICE,
+    SO_PEERCRED,
     SOL_SOCKET,
     create_connection,
     create_server,
 )
+from socket import socket as Socket
 
 import pytest
 
 import plasmid
 from plasmid import machine
 from relay import ANSWER_BYTES, HELLO_BYTES, Relays, split_name
-from support import PATIENCE_SECONDS, ROOT, acts_as_others, build_preload, wait_until
+from support import (
+    PATIENCE_SECONDS,
+    PROGRAM,
+    ROOT,
+    acts_as_others,
+    build_preload,
+    needs_user_namespaces,
+    run,
+    wait_until,
+)
 from watching import events, running
 
 DAEMON, VICTIM, INTRUDER = 1, 60001, 60002
@@ -241,3 +256,52 @@ def test_a_survey_without_a_secret_believes_no_other_users_node(start_node, scra
     with plasmid.connect(start_node("ours", f"--peers={scratch}/peers")[0]) as store:
         shown = store.overview(name)
     assert shown["state"] == "down" and "another user's" in shown["note"]
+
+
+@acts_as_others
+def test_a_socket_whose_path_only_passes_through_a_public_directory_is_not_trusted(
+    start_node, scratch
+):
+    with tempfile.TemporaryDirectory(dir="/run") as homes:
+        os.chmod(homes, 0o755)
+        os.mkdir(intruders := f"{homes}/intruder")
+        os.chown(intruders, INTRUDER, INTRUDER)
+        (scratch / "planted").symlink_to(intruders)
+        os.symlink(scratch / "planted", f"{homes}/scratch")
+        socket, _ = start_node("planted/squatter", user=INTRUDER, start_new_session=True)
+        connect = [sys.executable, "-c", "import sys, plasmid; plasmid.connect(sys.argv[1])"]
+        assert "another user's" in run(*connect, f"{homes}/scratch/{socket.name}").stderr
+        assert run(*connect, f"{intruders}/{socket.name}").returncode == 0
+
+
+@acts_as_others
+@needs_user_namespaces
+@pytest.mark.parametrize("mapping", [["--map-root-user"], []], ids=["as root", "unmapped"])
+def test_a_worker_in_a_user_namespace_takes_no_stranger_for_a_known_user(start_node, mapping):
+    socket, _ = start_node("squatter", user=INTRUDER)
+    socket.chmod(0o666)
+    complaint = run("unshare", "--user", *mapping, PROGRAM, "ls", f"--socket={socket}").stderr
+    assert "every user outside" in complaint
+
+
+def process_behind(path) -> int:
+    with Socket(AF_UNIX) as probe:
+        probe.connect(str(path))
+        return struct.unpack("i", probe.getsockopt(SOL_SOCKET, SO_PEERCRED, 4))[0]
+
+
+@acts_as_others
+def test_a_node_removes_its_predecessors_files_once_another_users_job_has_ended(
+    start_node, scratch, monkeypatch
+):
+    service = {"user": 60003, "group": "daemon"}  # No other test's node sweeps this user's files.
+    monkeypatch.setenv("PLASMID_NODE_UID", str(service["user"]))
+    (index := scratch / "index").write_bytes(b"ACGT")
+    socket, log = start_node("first", "--group=daemon", **service)
+    with plasmid.connect(socket) as store, plasmid.datasets.open(store, index) as dataset:
+        home = dataset.path.parents[1]
+        os.kill(process_behind(socket), signal.SIGTERM)
+        wait_until(lambda: "event=stopped" in log.read_text(), "it has stopped")
+        start_node("second", "--group=daemon", **service)
+        assert dataset.path.read_bytes() == b"ACGT"
+    wait_until(lambda: not home.exists(), "the files have gone")

@@ -6,7 +6,7 @@ import stat
 import pytest
 
 from plasmid import datasets
-from support import PROGRAM, acts_as_others, run, write_tree
+from support import PROGRAM, acts_as_others, needs_user_namespaces, run, write_tree
 
 INTRUDER = 60002
 
@@ -49,3 +49,35 @@ def test_another_users_file_gets_no_data(write_to, scratch, kind):
     with open(os.open(out, os.O_RDONLY | os.O_NONBLOCK), "rb") as intruders:
         assert "another user's" in write_to(out).stderr
         assert not intruders.read() and out.stat().st_size == 0
+
+
+@acts_as_others
+@needs_user_namespaces
+@pytest.mark.parametrize("own_id", ["0", "65534"], ids=["as root", "as nobody"])
+def test_a_user_namespace_does_not_pass_a_planted_link_off_as_the_directorys_owners(
+    cluster, here, scratch, own_id
+):
+    thesis = write_tree(scratch, {"thesis": b"years of work", "calls": b"private"}) / "thesis"
+    (public := scratch / "public").mkdir()
+    public.chmod(0o1777)
+    (public / "out").symlink_to(thesis)
+    os.chown(public, INTRUDER + 1, INTRUDER + 1)
+    os.lchown(public / "out", INTRUDER, INTRUDER)
+    get = ["unshare", f"--map-user={own_id}", "env", f"PLASMID_NODE_UID={own_id}", PROGRAM, "get"]
+    get += [datasets.put(here, scratch / "calls"), f"--socket={cluster.nodes[0].socket}", "-o"]
+    assert "another user's" in run(*get, public / "out").stderr
+    assert thesis.read_bytes() == b"years of work"
+    assert run(*get, public / "new").returncode == 0
+
+
+@acts_as_others
+@needs_user_namespaces
+def test_a_user_namespace_does_not_pass_a_planted_directory_off_as_roots(scratch):
+    (state := scratch / "planted/state").mkdir(0o700, parents=True)
+    scratch.chmod(0o1777)
+    os.chown(state.parent, INTRUDER, INTRUDER)
+    # Only for a user other than root do / and the planted directory seem to have one owner.
+    for own in (scratch, state):
+        os.chown(own, INTRUDER + 1, INTRUDER + 1)
+    down = ["unshare", "--map-root-user", "env", f"PLASMID_STATE_DIR={state}", PROGRAM, "down"]
+    assert f"by way of {state.parent}:" in run(*down, user=INTRUDER + 1, cwd="/").stderr

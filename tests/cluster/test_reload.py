@@ -310,3 +310,24 @@ def test_a_secret_in_tmp_that_has_become_another_users_is_not_read(cluster, take
     verdict = reload(cluster.nodes[0])[0]
     os.chown(cluster.directory / taken, 0, 0)
     assert verdict["event"] == "reload_failed" and "another user's" in verdict["error"]
+
+
+@acts_as_others
+@pytest.mark.parametrize("kind", ["symbolic", "hard"])
+def test_a_link_that_has_taken_the_place_of_a_secret_in_tmp_is_not_read(cluster, kind):
+    (known := cluster.directory / "roots-public-file").write_text(secrets.token_hex(16))
+    (secret := cluster.directory / "secret").unlink()
+    cluster.directory.chmod(0o1777)
+    if kind == "hard":
+        secret.hardlink_to(known)
+    else:
+        secret.symlink_to(known)
+        os.lchown(secret, 60002, 60002)
+    verdict = reload(cluster.nodes[0])[0]
+    assert verdict["event"] == "reload_failed" and "another user" in verdict["error"]
+
+
+def test_a_secret_in_tmp_may_be_replaced_by_its_owners_link(cluster):
+    (secret := cluster.directory / "secret").rename(cluster.directory / "first")
+    secret.symlink_to("first")
+    assert reload(cluster.nodes[0])[0]["event"] != "reload_failed"

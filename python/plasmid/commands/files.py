@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TextIO
 
+from plasmid._native import stands_for_many_users
 from plasmid.janitor import janitor
 
 CHUNK_BYTES = 4 << 20
@@ -165,7 +166,8 @@ def _refuse_if_planted(path: str, found: os.stat_result) -> None:
     """Linux has this rule for open() in directories like /tmp, but not for a rename."""
     directory = os.stat(os.path.dirname(path))
     is_public = directory.st_mode & stat.S_ISVTX and directory.st_mode & stat.S_IWOTH
-    if is_public and found.st_uid not in (0, os.geteuid(), directory.st_uid):
+    trusted = (0, os.geteuid(), directory.st_uid)
+    if is_public and (found.st_uid not in trusted or stands_for_many_users(found.st_uid)):
         why = "it is another user's, in a directory where anyone could have put it"
         raise OSError(errno.EACCES, why, path)
 

@@ -1,0 +1,15 @@
+# In a user namespace, another user passed for root
+
+Status: fixed.
+
+**How it showed.** A tester ran `plasmid get -o /tmp/out` and `plasmid run --names` under bubblewrap. They followed another user's link, replaced the caller's own file, and exited with 0.
+By reading, the same mistake let `down` and `connect()` use a state directory inside a stranger's, and let a worker that is itself unmapped trust a stranger's socket.
+
+**Cause.** A user namespace shows every user that it does not map as 65534. So the link seemed to belong to the owner of `/tmp`.
+
+**Fix.** That id names nobody unless the namespace maps all users. What it owns in a public directory is another user's, for outputs, state directories, sockets and reloads.
+A worker's checks of a service's directory of datasets cannot tell users apart there either. That is a part of [a path after a cleaning](node-path-after-cleaning.md), which `--immutable-datasets` closes.
+
+**Test.** `test_a_user_namespace_does_not_pass_a_planted_link_off_as_the_directorys_owners`, `test_a_user_namespace_does_not_pass_a_planted_directory_off_as_roots` and `test_a_worker_in_a_user_namespace_takes_no_stranger_for_a_known_user`. The reload's case has no test.
+
+**Cost.** Inside such a namespace, root's own entries in `/tmp` are refused too. So are the caller's, if it runs as 65534.

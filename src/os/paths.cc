@@ -1,0 +1,57 @@
+#include "os/paths.h"
+
+#include <algorithm>
+#include <deque>
+
+namespace plasmid::os {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_public(const fs::path& directory) {
+  std::error_code ignored;  // The permissions are then unknown, which has every bit.
+  return (fs::status(directory, ignored).permissions() & fs::perms::others_write) !=
+         fs::perms::none;
+}
+
+}  // namespace
+
+std::vector<PathEntry> entries_on_the_way(const fs::path& path) {
+  constexpr int kMostLinks = 40;  // As many as the kernel follows.
+  std::error_code ignored;
+  const fs::path whole = fs::absolute(path, ignored);
+  std::deque<fs::path> names(whole.begin(), whole.end());
+  std::vector<PathEntry> entries;
+  fs::path reached;  // It has no links in it.
+  for (int links = 0; !names.empty() && links <= kMostLinks;) {
+    const fs::path name = std::move(names.front());
+    names.pop_front();
+    if (name.empty() || name == ".") continue;
+    if (name == "/" || name == "..") {
+      reached = name == "/" ? name : reached.parent_path();
+      continue;
+    }
+    PathEntry& entry = entries.emplace_back(PathEntry{.is_in_public = is_public(reached)});
+    if (lstat((reached / name).c_str(), &entry.status) != 0) break;
+    if (S_ISLNK(entry.status.st_mode)) {
+      const fs::path target = fs::read_symlink(reached / name, ignored);
+      names.insert(names.begin(), target.begin(), target.end());
+      ++links;
+    } else {
+      reached /= name;
+    }
+  }
+  return entries;
+}
+
+// The path is also checked as it is written, since a link in /proc may not lead where it says.
+bool is_in_public_directory(const fs::path& path) {
+  std::error_code ignored;
+  for (fs::path step = fs::absolute(path, ignored); step.has_relative_path();) {
+    step = step.parent_path();
+    if (is_public(step)) return true;
+  }
+  return std::ranges::any_of(entries_on_the_way(path), &PathEntry::is_in_public);
+}
+
+}  // namespace plasmid::os

@@ -1,0 +1,23 @@
+// Who could have had a hand in where a path leads.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <vector>
+
+namespace plasmid::os {
+
+struct PathEntry {
+  struct stat status{};       // Of a link itself.
+  bool is_in_public = false;  // Every user can write to the directory that it is in.
+};
+
+// Each directory, link and file that the kernel meets as it resolves the path, in that order. The
+// last has zeros for its status if it is missing.
+std::vector<PathEntry> entries_on_the_way(const std::filesystem::path& path);
+
+// Whether every user can write to some directory on the way to it.
+bool is_in_public_directory(const std::filesystem::path& path);
+
+}  // namespace plasmid::os
