@@ -96,7 +96,11 @@ class Connector:
         try:
             return [Key(str(ref)) for ref in store.put_many(objs, **self._options)]
         except plasmid.Error as error:
-            store.free([ref for ref in error.results or () if isinstance(ref, Ref)])
+            saved = [ref for ref in error.results or () if isinstance(ref, Ref)]
+            if isinstance(error, plasmid.NodeUnreachable):
+                store._start_free(saved)  # To wait for a silent node would take a second timeout.
+            else:
+                store.free(saved)
             raise
 
     def get(self, key: Key) -> memoryview | None:

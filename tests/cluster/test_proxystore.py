@@ -13,6 +13,7 @@ from proxystore.store import Store
 
 import plasmid
 from dask_programs import VALUES, describe
+from faults import raises_in_time
 from plasmid.proxystore import Connector
 from support import MIB, frozen, random_buffers, wait_until, wait_until_empty
 
@@ -67,6 +68,25 @@ def test_a_batch_that_does_not_fit_leaves_nothing(connectors, here):
     with pytest.raises(plasmid.StoreFull):
         connectors[0].put_batch([bytes(40 * MIB)] * 2)
     wait_until_empty(here)
+
+
+def test_a_batch_whose_node_falls_silent_waits_only_one_timeout_and_leaves_nothing(start_testbed):
+    testbed = start_testbed(1)
+    saved = testbed.connect(0).put(b"AC", detached=True)
+
+    def save_one_and_hear_no_more(*_, **__):
+        try:
+            store.stats()
+        except plasmid.NodeUnreachable as error:
+            error.results = [saved, plasmid.NodeUnreachable(*error.args)]
+            raise
+
+    with Connector(testbed.nodes[0].socket) as connector:
+        store = connector._connected()
+        store.put_many = save_one_and_hear_no_more
+        with frozen(testbed.nodes[0]), raises_in_time(plasmid.NodeUnreachable, testbed):
+            connector.put_batch([b"AC", b"GT"])
+        wait_until_empty(testbed.connect(0))
 
 
 def test_the_connector_refuses_a_buffer_of_python_objects(connectors):
