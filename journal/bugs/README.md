@@ -27,6 +27,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
 - [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
+- [A link that a Snakemake rule makes to a put dangles after an eviction](snakemake-link-to-a-put-dangles.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
@@ -139,6 +140,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid put -` raised `StoreFull` just after a large dataset had been freed](commands-stream-was-refused-after-a-free.md)
 - [`plasmid run` refused too many `--copies` only after its command had run](commands-too-many-copies-were-refused-late.md)
 - [The Snakemake plugin deleted a file of the master copy, and gave rules empty stand-ins](snakemake-deleted-the-master-copy.md)
+- [The documented way to copy a Snakemake input failed for every user but root](snakemake-documented-copy-was-read-only.md)
 - [A workflow failed with `StoreFull` because the input of a job that had ended stayed in the store](snakemake-finished-job-kept-its-room.md)
 - [A Snakemake rule with more than 336 inputs failed with "Too many open files"](snakemake-gather-ran-out-of-descriptors.md)
 - [A workflow failed with `StoreFull` if the inputs of jobs that were selected together did not fit together](snakemake-jobs-of-one-round.md)
@@ -150,6 +152,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Snakemake kept old results after a link was pointed at another release](snakemake-repointed-link-was-missed.md)
 - [A node's restart, or a holder's short pause, failed a Snakemake workflow](snakemake-restart-or-pause-failed-a-workflow.md)
 - [After its node had restarted, a Snakemake workflow started no job until its long jobs had ended](snakemake-restart-passed-for-a-change.md)
+- [Snakemake kept outdated outputs while the holder of a put was silent](snakemake-silent-holder-kept-old-outputs.md)
+- [A link that a Snakemake rule made to its input dangled after an eviction](snakemake-staged-link-dangled.md)
 - [Snakemake compared a changed input with a killed run's copy, and kept old results](snakemake-trusted-a-killed-runs-link.md)
 - [`plasmid run` reported success for a command whose inputs had been cleaned away](tools-run-after-cleaning.md)
 
@@ -463,6 +467,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An idle ProxyStore connector failed its first call after its node had restarted](proxystore-first-call-after-a-restart-failed.md)
 - [A deferred ProxyStore key could be set twice, come back after an evict, or stop being done](proxystore-key-was-set-twice.md)
 - [A pause of its node made a ProxyStore connector close its connection, and end its objects](proxystore-pause-closed-a-live-connection.md)
+- [ProxyStore's `put_batch` took two timeouts if its node fell silent](proxystore-put-batch-took-two-timeouts.md)
 
 ## The node and its security
 - [A node under `ulimit -v` or `-d` aborted with `bad_alloc`](node-address-space.md)

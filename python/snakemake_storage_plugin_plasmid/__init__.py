@@ -30,14 +30,22 @@ import plasmid
 from plasmid import datasets
 from snakemake_storage_plugin_plasmid.jobs import SECONDS_BETWEEN_LOOKS, RunningJobs
 from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
+from snakemake_storage_plugin_plasmid.outputs import redirect_links
 
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
 
 _SECONDS_BETWEEN_OPENS = 0.5
 
+
+def _redirect_links(outputs: list[Path], inputs: list[Any]) -> None:
+    ours = [each for each in inputs if isinstance(each, StorageObject)]
+    links = {each.local_path(): each.query for each in ours if each.local_path().is_symlink()}
+    redirect_links(outputs, {link.resolve(): query for link, query in links.items()})
+
+
 _links = Links()
-_jobs = RunningJobs()
+_jobs = RunningJobs(after_success=_redirect_links)
 
 
 class StorageProvider(StorageProviderBase):
@@ -45,6 +53,7 @@ class StorageProvider(StorageProviderBase):
 
     def __post_init__(self) -> None:
         self._sizes_by_name: dict[str, int] = {}
+        self._missing: set[str] = set()
         self._store: plasmid.Store | None = None
 
     @property
@@ -58,7 +67,7 @@ class StorageProvider(StorageProviderBase):
         return self._store
 
     def size_of(self, name: str) -> int | None:
-        """None if there is no such dataset. A rule may have put it since the last listing."""
+        """None if no node answers with it. A rule may have put it since the last listing."""
         if name not in self._sizes_by_name:
             self._list_sizes()
         if name not in self._sizes_by_name:
@@ -69,6 +78,12 @@ class StorageProvider(StorageProviderBase):
             ):
                 self._list_sizes()
         return self._sizes_by_name.get(name)
+
+    def warn_if_missing(self, name: str) -> None:
+        """Only once, since each search waits out a silent node."""
+        if name not in self._missing and self.size_of(name) is None:
+            self._missing.add(name)
+            get_logger().warning(f"No node answers with a copy of {name}: its jobs may fail.")
 
     def _list_sizes(self) -> None:
         listed = datasets.ls(self.store)
@@ -133,9 +148,14 @@ class StorageObject(StorageObjectRead):
         return f"{hashlib.sha256(os.fsencode(path.parent)).hexdigest()[:32]}/{path.name}"
 
     def exists(self) -> bool:
+        """A put always does, since its holders may only be silent. Its retrieval can still fail.
+
+        Snakemake keeps the old outputs of a rule that lacks an input, though its others are newer.
+        """
         self._check_local_path()
         if self._is_name():
-            return self.provider.size_of(self.query) is not None
+            self.provider.warn_if_missing(self.query)
+            return True
         return os.path.exists(self.query)
 
     def mtime(self) -> float:

@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +12,10 @@ SECONDS_BETWEEN_LOOKS = 0.1
 class RunningJobs:
     """Those that Snakemake has selected, from before it retrieves their inputs until they end."""
 
-    def __init__(self) -> None:
+    def __init__(self, after_success: Callable[[list[Path], list[Any]], None]) -> None:
+        """`after_success` is given a job's outputs and the storage objects of its inputs."""
+        self._after_success = after_success
+        self._watched_scheduler: Any = None
         self.workflow: Any = None  # Known once any rule has an input of this plugin.
         self._submitted: dict[Any, set[object]] = {}  # The storage objects of each cluster job.
         self._admitted: dict[tuple[Any, int], set[Path]] = {}  # The links of each job's attempt.
@@ -37,6 +40,7 @@ class RunningJobs:
         """
         if threading.current_thread() is not self._schedulers_thread:
             return False
+        self._watch_for_successes()
         attempts = [(job, job.attempt) for job in self._jobs()]
         if any(each not in self._admitted for each in attempts):
             self._started = {each for each in attempts if self._admitted.get(each)}
@@ -45,6 +49,25 @@ class RunningJobs:
         for each in [each for each in new if each[0].is_local] or new:
             admitted[each].add(link)
         return bool(new)
+
+    def _watch_for_successes(self) -> None:
+        """Until an executor has reported a job, its links are kept and no later job can start."""
+        scheduler = self.workflow.scheduler
+        if scheduler is None or scheduler is self._watched_scheduler:
+            return
+        self._watched_scheduler, report = scheduler, scheduler.finish_callback
+
+        def finish(job: Any) -> None:
+            try:
+                for each in job if job.is_group() else [job]:
+                    outputs = [Path(each.shadowed_path(file)) for file in each.output]
+                    self._after_success(
+                        outputs, [f.storage_object for f in _storage_inputs([each])]
+                    )
+            finally:
+                report(job)
+
+        scheduler.finish_callback = finish
 
     def is_any_running(self, jobs: set[Any]) -> bool:
         """A retrieval holds up the scheduler, but the executors' threads queue finished jobs."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -94,6 +95,14 @@ rule back_up:
     assert "Nothing to be done" in run(*SNAKEMAKE, cwd=work).stderr
 
 
+def test_the_documented_copy_of_an_input_can_be_written(work):
+    """Otherwise Snakemake can neither finish the job nor run it again, unless it is root."""
+    page = (Path(__file__).parents[2] / "docs/datasets.md").read_text()
+    command = re.search(r"`(cp -rL \{input\} [^`]*)`", page)[1]
+    stage(write_tree(work, {"ref/sub/a": b"AC"}), "ref", 'directory("out")', f'shell: "{command}"')
+    assert all((work / each).stat().st_mode & 0o200 for each in ("out", "out/sub", "out/sub/a"))
+
+
 def test_two_puts_of_one_name_are_not_merged_by_a_copy(work, here, scratch):
     trees = [{"a.vcf": sample} for sample in (b"first", b"second")]
     puts = [write_tree(scratch / str(n) / "calls", tree) for n, tree in enumerate(trees)]
@@ -120,6 +129,66 @@ rule stage:
     shell: "mkdir staged; ln -sr {input} staged/"
 """
     snakemake(write_tree(work, {"Snakefile": rules.encode(), "calls": b"GATTACA", "ref": b"x"}))
+    assert (work / "out").read_text() == "GATTACA"
+
+
+def stage(work: Path, query: object, output: str, command: str, *options: str) -> str:
+    """Runs a rule that links to its input, and returns what Snakemake says."""
+    (work / "Snakefile").write_text(f"""
+rule stage:
+    input: storage.plasmid("{query}")
+    output: {output}
+    {command}
+""")
+    done = run(*SNAKEMAKE, *options, cwd=work)
+    assert done.returncode == 0, done.stderr
+    return done.stderr
+
+
+@pytest.mark.parametrize(
+    ("output", "command"),
+    [
+        ('directory("out")', 'shell: "mkdir out; ln -sr {input}/* out/"'),
+        (
+            'directory("out")',
+            'run: shell("mkdir out; ln -s $PWD/{input} out/all; ln -s all/calls out/")',
+        ),
+        ('"out/calls"', 'shadow: "minimal"\n    shell: "ln -sr {input}/calls out/"'),
+    ],
+    ids=["files", "directory", "shadow"],
+)
+def test_a_link_that_a_rule_makes_to_its_input_outlasts_the_copy(
+    cluster, work, scratch, output, command
+):
+    master = write_tree(scratch / "master", tree := {"calls": b"GATTACA"})
+    stage(work, master, output, command)
+    cluster.nodes[0].restart()
+    assert (work / "out/calls").read_text() == "GATTACA"
+    assert "Nothing to be done" in stage(work, master, output, command)
+    stage(work, master, output, command, "--forceall")
+    stage(work, master, output, command, "--delete-all-output")
+    assert contents_of(master) == tree
+
+
+def test_a_link_to_an_input_is_not_redirected_to_another_version(work, scratch):
+    master = write_tree(scratch, {"calls": b"GATTACA"}) / "calls"
+    command = f'shell: "ln -sr {{input}} out; echo >>{master}"'
+    assert "the master copy has changed" in stage(work, master, '"out"', command)
+    assert (work / "out").resolve() != master
+
+
+def test_a_rule_that_links_to_a_put_is_warned(work, here, scratch):
+    name = datasets.put(here, write_tree(scratch, {"calls": b"GATTACA"}) / "calls")
+    assert "will dangle" in stage(work, name, '"out"', 'shell: "ln -sr {input} out"')
+
+
+@pytest.mark.xfail(reason="journal/bugs/snakemake-link-to-a-put-dangles.md", strict=False)
+def test_a_link_that_a_rule_makes_to_a_put_outlasts_the_copy(start_cluster, work, monkeypatch):
+    cluster = start_cluster(2, store="8MiB", timeout="10m")
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    name = datasets.put(cluster.connect(1), write_tree(work, {"calls": b"GATTACA"}) / "calls")
+    stage(work, name, '"out"', 'shell: "ln -sr {input} out"')
+    cluster.nodes[0].restart()
     assert (work / "out").read_text() == "GATTACA"
 
 

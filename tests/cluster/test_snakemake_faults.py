@@ -12,7 +12,7 @@ import pytest
 
 from plasmid import datasets
 from snakemake_storage_plugin_plasmid import StorageProvider
-from support import PATIENCE_SECONDS, frozen, wait_until, write_tree
+from support import PATIENCE_SECONDS, frozen, run, wait_until, write_tree
 
 
 def test_a_workflow_goes_on_after_its_node_has_restarted(start_cluster, scratch, monkeypatch):
@@ -129,3 +129,28 @@ def test_a_put_is_not_missing_while_its_holder_pauses(
     datasets.free(provider.store, name)
     assert provider.size_of("dataset-01" + "0" * 30) is None
     provider.store.close()
+
+
+def test_a_rule_is_not_skipped_because_the_holder_of_its_put_is_silent(
+    start_cluster, scratch, monkeypatch
+):
+    cluster = start_cluster(2, store="8MiB", timeout=4)
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    write_tree(scratch, {"index": b"index ", "reads": b"old", "aligned": b"index old"})
+    name = datasets.put(cluster.connect(1), scratch / "index")
+    (scratch / "Snakefile").write_text(f"""
+rule align:
+    input: storage.plasmid("{name}"), "reads"
+    output: "aligned"
+    shell: "cat {{input}} >{{output}}"
+""")
+    command = [Path(sys.executable).with_name("snakemake"), "--cores=1"]
+    with frozen(cluster.nodes[1]):
+        os.utime(scratch / "reads", (1000, 1000))
+        finished = run(*command, cwd=scratch)
+        (scratch / "reads").write_text("new")
+        os.utime(scratch / "aligned", (2000, 2000))
+        outdated = run(*command, cwd=scratch)
+    assert finished.returncode == 0 and "Nothing to be done" in finished.stderr, finished.stderr
+    assert outdated.returncode != 0 and "ObjectLost" in outdated.stderr, outdated.stderr
