@@ -12,7 +12,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
-- [A dataset's directory can have an earlier time than its master copy's](datasets-directory-keeps-an-old-time.md)
+- [A dataset's directory can have an earlier time than its master copy's, while another job has it open](datasets-directory-keeps-an-old-time.md)
 - [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)

@@ -9,8 +9,11 @@ After the dataset had gone, that directory stayed under a name that begins with 
 
 **What is closed.** With [`--immutable-datasets`](datasets-root-could-change-a-services-datasets.md), as under the systemd unit, root cannot make the directory.
 
-**Why no fix is left.** A node without that capability can neither refuse the directory nor empty it. By reading, a default access list would give the node's user the right only if the tool's own mode allowed the group to write,
-which that of `mkdtemp` does not. `cp -a` would also copy that list into users' directories.
+**What was tried.** We gave a directory of an ordinary user a default access list with all rights for that user, and root made a directory with a file in it in four ways.
+The user could remove the one from a plain `mkdir`. Those from `mkdir -m 700` (as by `mkdtemp`), `cp -r` and `tar -x` gave "Permission denied", since a mode without the group's write bit masks the list.
+A user namespace of the user's own changed nothing, since root's files are not mapped there. And `cp -a` copied the list out, so it would give the node's user rights in other users' directories.
+
+**Why no fix is left.** A node without that capability can neither refuse the directory nor empty it. A worker that is root could, but the tool's root is usually a container's, and the worker an ordinary user's.
 
 **Test.** `test_a_directory_that_root_has_added_goes_with_the_dataset`, expected to fail.
 

@@ -9,6 +9,7 @@
 #include "client/source_tree.h"
 #include "os/dataset_home.h"
 #include "os/direct_io.h"
+#include "os/file_times.h"
 #include "os/process.h"
 #include "wire/dataset_messages.h"
 
@@ -115,6 +116,10 @@ class Opener {
       Result<Opened> opened = ask(key, tree);
       const bool is_put = tree != nullptr && !key.is_path();
       if (!opened || !*opened || is_put) return opened;  // A put's files are not needed.
+      if (tree != nullptr) {
+        const Result<> updated = update_directory_times(**opened, tree->manifest());
+        if (!updated) return fail(about(source_, updated.error()));
+      }
       const Result<> kept = keep(**opened);
       if (kept) return opened;
       if (tries == kMostTriesToKeep) return fail(blame_node_if_gone(kept.error()));
@@ -150,6 +155,25 @@ class Opener {
       if (!is_sound) return fail(blame_node_if_gone(is_sound.error()));
       if (!*is_sound) return nullptr;
     }
+  }
+
+  // The key leaves out directories' times, so a copy may have those of an earlier scan. This comes
+  // before keep(), since the node changes no tree that is locked.
+  Result<> update_directory_times(Dataset::State& dataset, const wire::Manifest& manifest) {
+    const std::filesystem::path tree = dataset.root.parent_path();
+    const std::vector<std::string> paths = manifest.paths();
+    std::vector<std::int64_t> times;
+    bool is_current = true;
+    for (std::size_t i = 0; i < paths.size(); ++i) {
+      if (!manifest.entries[i].is_directory) continue;
+      times.push_back(manifest.entries[i].modified_ns);
+      struct stat status{};
+      is_current = is_current && lstat((tree / paths[i]).c_str(), &status) == 0 &&
+                   os::has_mtime(status, times.back());
+    }
+    if (is_current) return {};
+    dataset.call.send(wire::SetDirectoryTimes{}, times);
+    return dataset.call.wait_for<wire::Done>(deadline_, 0).map([](auto /*nothing*/) {});
   }
 
   // The node's success may be on its way. A node that has died cannot take that back.

@@ -179,6 +179,11 @@ bool Image::is_damaged() const {
          (own_->is_dropped() || (fetched_ && fetched_->dropped == ErrorCode::kObjectCorrupt));
 }
 
+void Image::set_directory_times(std::span<const std::int64_t> times, FileHost::Done<void> done) {
+  images_.files_.set_directory_times(room_->own.extent, {times.begin(), times.end()},
+                                     std::move(done));
+}
+
 void Image::set_primary(bool is_primary) {
   if (own_->is_dropped()) return;
   is_primary ? images_.store().make_primary(own_) : images_.store().make_cache(own_->id);

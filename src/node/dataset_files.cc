@@ -9,6 +9,7 @@
 #include "node/image_hashing.h"
 #include "os/fd.h"
 #include "os/file_contents.h"
+#include "os/file_times.h"
 #include "os/immutable.h"
 #include "os/open_files.h"
 #include "os/process.h"
@@ -49,25 +50,12 @@ mode_t mode_of(const wire::Manifest::Entry& entry) {
   return entry.is_directory || entry.is_executable ? kExecutable : kReadable;
 }
 
-timespec time_of(const wire::Manifest::Entry& entry) {
-  const std::chrono::nanoseconds modified(entry.modified_ns);
-  return {std::chrono::floor<std::chrono::seconds>(modified).count(),
-          ((entry.modified_ns % 1'000'000'000) + 1'000'000'000) % 1'000'000'000};
-}
-
 bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
-  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, time_of(entry)}};
-  return chmod(path.c_str(), mode_of(entry)) == 0 &&
-         utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
-}
-
-bool has_its_time(const struct stat& status, const wire::Manifest::Entry& entry) {
-  const timespec time = time_of(entry);
-  return status.st_mtim.tv_sec == time.tv_sec && status.st_mtim.tv_nsec == time.tv_nsec;
+  return chmod(path.c_str(), mode_of(entry)) == 0 && os::set_mtime(path, entry.modified_ns);
 }
 
 bool is_finished(const struct stat& status, const wire::Manifest::Entry& entry) {
-  return (status.st_mode & ALLPERMS) == mode_of(entry) && has_its_time(status, entry);
+  return (status.st_mode & ALLPERMS) == mode_of(entry) && os::has_mtime(status, entry.modified_ns);
 }
 
 // Whoever takes the name of a removed home must not be able to guess the paths that are in use.
@@ -96,7 +84,8 @@ bool has_been_added_to(const fs::path& tree, const wire::Manifest& manifest,
     const auto found = unseen.extract(next->path().lexically_relative(tree).native());
     if (!found) return true;
     const wire::Manifest::Entry& entry = *found.mapped();
-    if (entry.is_directory && !has_its_time(status_of(next->path()), entry)) has_other_time = true;
+    has_other_time |=
+        entry.is_directory && !os::has_mtime(status_of(next->path()), entry.modified_ns);
   }
   return has_other_time && unseen.empty();
 }
@@ -226,11 +215,6 @@ void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Conte
     });
   };
   run_on(room, work, std::move(done));
-}
-
-Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
-  return wire::Manifest::decode(
-      image.pages.front().of(store_.bytes()).first(image.shape.parts.front()));
 }
 
 Result<datasets::Contents> DatasetFiles::install_tree(const Placed& image) {
@@ -449,6 +433,15 @@ Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& e
   auto error = cannot_make(path);
   unlink(path.c_str());
   return error;
+}
+
+void DatasetFiles::set_directory_times(Extent room, std::vector<std::int64_t> times,
+                                       Done<void> done) {
+  const auto work = [this, times = std::move(times)](Placed& image) {
+    retime_tree(image, times);
+    return Result<>();
+  };
+  run_on(room, work, std::move(done));
 }
 
 void DatasetFiles::remove(Extent room, Done<void> done) {

@@ -33,6 +33,7 @@ class DatasetFiles final : public datasets::FileHost {
   void install(Extent room, bool add_checksums, Done<datasets::Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
   void mend(Extent room, Done<std::string> done) override;
+  void set_directory_times(Extent room, std::vector<std::int64_t> times, Done<void> done) override;
   void remove(Extent room, Done<void> done) override;
 
   // For a node that has stopped: removes all the files that no command is using.
@@ -51,6 +52,8 @@ class DatasetFiles final : public datasets::FileHost {
     std::filesystem::path tree;   // Has the dataset's root.
     // Those to which a tool has added files. They share the dataset's own with `tree`.
     std::vector<std::filesystem::path> former_trees;
+    // Unless it is empty, it takes the place of the times in the image's manifest.
+    std::vector<std::int64_t> directory_times;
 
     // The name by which workers find `parts` or `tree`.
     std::filesystem::path name_of(const std::filesystem::path& own) const {
@@ -69,7 +72,6 @@ class DatasetFiles final : public datasets::FileHost {
                            const wire::Manifest::Plan& plan, const std::vector<std::string>& paths);
   Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,
                         wire::Manifest::Place place, const std::filesystem::path& path) const;
-  Result<wire::Manifest> manifest_of(const Placed& image) const;
   bool has_truncated_file(const Placed& image) const;
   Result<> choose_tree(Placed& image, const wire::Manifest& manifest,
                        const std::vector<std::string>& paths);
@@ -79,6 +81,10 @@ class DatasetFiles final : public datasets::FileHost {
   Result<> remake_file(Placed& image, const wire::Manifest::Entry& entry,
                        wire::Manifest::Place place, const std::filesystem::path& name);
   Result<> remove_files(Extent room);
+
+  // These are in directory_times.cc.
+  Result<wire::Manifest> manifest_of(const Placed& image) const;
+  void retime_tree(Placed& image, const std::vector<std::int64_t>& times);
 
   const os::StoreFile& store_;
   std::optional<gid_t> group_;

@@ -181,7 +181,7 @@ bool DatasetHome::admits_the_same_as(const DatasetHome& other) const {
          ((ours.st_mode & S_IXGRP) == 0 || ours.st_gid == theirs.st_gid);
 }
 
-// is_kept() takes the lock for a moment.
+// The node takes lock_unless_kept() for a moment.
 Fd DatasetHome::keep(const fs::path& name) const {
   constexpr int kMostTries = 500;
   Fd lock = lock_directory(name, LOCK_SH, directory_.get());
@@ -221,10 +221,12 @@ bool is_mount_point(const fs::path& path) {
          (own.stx_dev_major != above.stx_dev_major || own.stx_dev_minor != above.stx_dev_minor);
 }
 
-bool is_kept(const fs::path& path) { return !lock_directory(path, LOCK_EX) && errno != ENOENT; }
+Fd lock_unless_kept(const fs::path& path) { return lock_directory(path, LOCK_EX); }
+
+bool is_kept(const fs::path& path) { return !lock_unless_kept(path) && errno != ENOENT; }
 
 bool remove_unless_kept(const fs::path& path) {
-  const Fd lock = lock_directory(path, LOCK_EX);
+  const Fd lock = lock_unless_kept(path);
   if (lock) remove_tree(give_up_name(path));
   return lock || errno == ENOENT;
 }

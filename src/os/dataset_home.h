@@ -64,6 +64,9 @@ bool is_named(const std::filesystem::path& path, const Fd& directory);
 // What root has mounted in a dataset is somebody's own, and must be left as it is.
 bool is_mount_point(const std::filesystem::path& path);
 
+// No worker can begin to keep the dataset's directory while the descriptor is open. Empty, with
+// errno, if one keeps it already.
+Fd lock_unless_kept(const std::filesystem::path& path);
 // Whether a worker has this dataset's directory open.
 bool is_kept(const std::filesystem::path& path);
 // Removes a tree, read-only and immutable entries too, but no mounts. What cannot be removed is

@@ -257,6 +257,14 @@ struct DatasetOpened {
   std::uint64_t digest;   // Of their paths, by digest_of_paths().
 };
 
+// Under the tag of an open path, at most once: its master copy's directories have other times than
+// the node's. Answered by Done, with no items. Items: their mtimes, in the order of the manifest.
+struct SetDirectoryTimes {
+  static constexpr std::uint32_t kKind = 217;
+  using Item = std::int64_t;
+  Tag tag;
+};
+
 // Answered by Done, with no items.
 struct FreeDataset {
   static constexpr std::uint32_t kKind = 232;
@@ -291,8 +299,8 @@ struct WatchOffered {
   Tag tag;
 };
 
-using DatasetRequestKinds =
-    Kinds<OpenDataset, DatasetProgress, FreeDataset, ListDatasets, WithdrawPut, DrainDatasets>;
+using DatasetRequestKinds = Kinds<OpenDataset, DatasetProgress, FreeDataset, ListDatasets,
+                                  WithdrawPut, DrainDatasets, SetDirectoryTimes>;
 using DatasetReplyKinds = Kinds<LoadDataset, DatasetOpened, DatasetList, WatchOffered>;
 
 }  // namespace plasmid::wire

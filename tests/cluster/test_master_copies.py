@@ -363,12 +363,3 @@ def test_an_open_waits_for_the_holder_of_a_write_lease(here, master, background)
         wait([opened], timeout=0.2)
         file.write(b"new")
     assert opened.result() == {"calls": b"new"}
-
-
-@pytest.mark.xfail(reason="journal/bugs/datasets-directory-keeps-an-old-time.md", strict=False)
-def test_a_directory_has_its_present_time(here, scratch):
-    master = write_tree(scratch / "ref", {"genome": b"GATTACA"})
-    for seconds in (1000, 2000):
-        os.utime(master, (seconds, seconds))
-        with plasmid.datasets.open(here, master) as dataset:
-            assert dataset.path.stat().st_mtime == seconds

@@ -140,6 +140,7 @@ const Table kOfWorkers{
 };
 
 const Table kOfDatasets{
+    {217, {8, 8}},    // SetDirectoryTimes
     {218, {24, 0}},   // DatasetForgotten
     {219, {16, 0}},   // FreeSettled
     {220, {176, 8}},  // DatasetStatus
