@@ -14,4 +14,7 @@ The second replaces a test that asked for the promotion itself. It asks that the
 
 **Cost.** A last copy on a tight node is copied to a roomy one, where a promotion moved nothing. A reader with room may still be given primaries for up to three quarters of its store, as by any repair.
 
+**Review.** A holder's long pause has that effect too. The repair makes primaries on the reader, and when the holder returns, the key's ranking decides which of the two stays.
+A reader was left with 12 to 24 MiB of primaries in a store of 64 MiB. Opens of 30 MiB worked in 4 of 4 runs, and one of 44 MiB raised `StoreFull` in 3. That breaks no promise, so it was left.
+
 **Wrong guesses.** That a last copy [had to be promoted](datasets-primaries-took-the-readers-room.md) to be safe.

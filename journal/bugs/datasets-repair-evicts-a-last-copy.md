@@ -1,15 +1,25 @@
-# A repair can evict the last copy of a dataset
+# A repair could evict the last copy of a dataset
 
-Status: open.
+Status: fixed.
 
 **How it showed.** It was found while [the same loss of objects](owners-repair-outran-other-owners.md) was being fixed. A killed node had the only primary of a 20 MiB dataset, which another node had cached, and one of the two copies of a 36 MiB object. The object was repaired onto that other node, and the dataset gave `ObjectLost`, though nobody had read or written.
 
-**Cause.** A cached dataset is retained only once its keeper knows of no primary, which can take over a timeout. A repair that needs its room comes sooner. `PromotionGate` asks the owners of objects, and not the keepers of datasets.
+**Cause.** A cached dataset is retained only once its keeper knows of no primary, which can take over a timeout. A repair that needs its room comes sooner. `PromotionGate` asked the owners of objects, and not the keepers of datasets.
+[Holding a round on every node with datasets](datasets-repair-passed-the-gate-beside-views.md) made the loss rare, since the keeper usually won that race.
+A second way had no round at all: a repair that fitted in a hole still evicted datasets, to leave room for reading spilled objects back.
 
-**What has helped.** Since [the gate takes pinned memory for cache](datasets-repair-passed-the-gate-beside-views.md), a repair on a node with datasets waits for a round, and so for at least a tick or half a second. With `--timeout 4`, losses after a kill fell from 4 of 6 runs to 0 of 6. After a freeze there were none in 6 runs, before or since. But nothing makes the round wait for a keeper, so one that is slower than the round can still lose the race.
+**Fix.** The beginning of a round puts every cached copy of a put *in doubt*, and such a copy is not evicted. Its keeper polls the primaries, and clears the doubt when one answers a poll that was sent after the doubt came.
+A copy whose primaries do not answer stays in doubt until it is retained. So a slow keeper delays an eviction, and cannot cause a loss. The round itself waits for no keeper.
+A repair now also needs a round if only its headroom would evict, on a node with cached puts.
 
-**Failed attempt.** A prototype made every round last `1.5 T` on a node with evictable datasets. It lost nothing in the same 12 runs. But a node cannot tell a drain's order from a repair's, so a healthy drain waited too: with `--timeout 4 --patience 4` it failed with `Timeout`, where it otherwise takes 0.3 s. A put's further copy could also wait for longer than the one timeout that promise 6a allows it. It was not kept.
+**Test.** `test_a_repair_evicts_no_last_copy_to_leave_room_to_read_back`, `LastCachedCopies.AreNotEvictedOnALateWordFromTheLostPrimary` and `test_a_repair_does_not_evict_the_last_copy_of_a_dataset`.
+The `CachedCopies` tests guard the other side. In 30 random cases on real processes, datasets were lost in 2 before the fix, and in none since.
 
-**What is left to try.** A round could ask the keeper of each cached dataset for a count of primaries that have answered a new poll. More `--copies` avoid the loss.
+**Cost.** `DatasetStatus`, `DatasetPoll` and `DatasetAdvice` have new fields. Each round costs four messages for each cached put on that node, and two for each of its primaries. A drain onto a node with 4,000 cached puts took 1.13 s instead of 1.05 s.
+A doubt keeps the copy from readers' evictions too: for two round trips, four beats more if the keeper is silent, or as long as all its primaries are paused. A call with a shorter `--full-timeout` than that can raise `StoreFull`.
 
-**Test.** `test_a_repair_does_not_evict_the_last_copy_of_a_dataset`. It now usually passes, and stays marked as expected to fail because it depends on that race.
+**What it does not cover.** A last copy is still cache to a reader [until the keeper knows of the loss](datasets-last-cached-copy-was-promoted-late.md). If neither the keeper nor the holder has heap to keep count of a dataset, nobody could clear its doubt, so it has none.
+
+**Failed attempt.** A prototype made every round last `1.5 T` on a node with evictable datasets. It lost nothing in 12 runs. But a healthy drain waited too: with `--timeout 4 --patience 4` it failed with `Timeout`, where it otherwise takes 0.3 s. A put's further copy could also wait for longer than the one timeout that promise 6a allows it.
+
+**Not chosen.** Making the round wait for the keepers' answers. Every round must end, so a keeper that was slower still would lose the copy, and one silent primary would hold up a repair that could have evicted something else.

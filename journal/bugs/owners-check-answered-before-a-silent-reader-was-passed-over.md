@@ -10,4 +10,6 @@ Status: fixed.
 
 **Test.** `Repair.ACheckIsAnsweredOnlyAfterASilentReaderHasBeenPassedOver`.
 
+**Review.** The owner probes sixteen readers in a tick, so it was suspected of answering early if more are silent. It does not: `Repair.ACheckIsAnsweredOnlyAfterFortySilentReadersHaveBeenPassedOver`.
+
 **Cost.** A repair that must evict begins a round trip later if last copies have several holders, and a tick later if one of those is silent.

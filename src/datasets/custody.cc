@@ -21,18 +21,27 @@ void Dataset::on_keep(const Address& from, const wire::KeepDataset& order) {
   }
   order_ = {from, is_provisional_order, order_ ? order_->since : site_.now()};
   if (!is_provisional_order && !image_) {
-    site_.core().transfer().promotion_gate().on_repair(order_->since);
+    PromotionGate& gate = site_.core().transfer().promotion_gate();
+    order.follows_loss != 0 ? gate.on_repair(order_->since) : gate.on_move(order_->since);
   }
   account();
   from == keeper_ ? report(true) : turn_to(from);
 }
 
-// The room for a repair may be that of objects' last copies. A reader does not wait for them.
+// The room for a repair may be that of last copies. A reader does not wait for them.
 bool Dataset::awaits_promotions() const {
   if (image_ || !order_ || order_->is_provisional || !waiters_.empty()) return false;
   const std::uint64_t bytes = Layout(search_.source->shape.room()).footprint(kPage);
   PromotionGate& gate = site_.core().transfer().promotion_gate();
   return gate.closed_until(bytes, order_->since, kPage) > site_.now();
+}
+
+// A doubt begins anew, since the answer to an earlier one may be from before this loss.
+bool Dataset::doubt() {
+  if (!is_cached_put()) return false;
+  doubt_ = site_.next_serial();
+  account();
+  return true;
 }
 
 // Gives up a primary on which nobody can have counted yet, since it is not whole or not final.
@@ -61,6 +70,10 @@ bool Dataset::is_leaving() const {
   if (!handover_) return false;
   const Serial wanted = site_.drain_marks().ask_after;
   return is_primary_ || (wanted != 0 && !handover_->is_confirmed_since(wanted));
+}
+
+bool Dataset::is_at_rest() const {
+  return is_whole() && !is_putting() && !is_provisional() && !is_leaving();
 }
 
 // A copy that is being installed needs no other node, so it may be the last. One whose bytes came
@@ -96,6 +109,7 @@ bool Dataset::holds_up_a_reader() const {
 
 void Dataset::review_custody() {
   if (key_.is_path()) return;
+  if (!is_cached_put()) doubt_ = 0;
   if (holds_up_a_reader()) resign(true);
   const bool is_final = is_whole() && !is_provisional();
   if (is_final) order_.reset();
@@ -146,11 +160,12 @@ void Dataset::account() {
   Ledger::Amounts& amounts = entry.amounts;
   amounts.whole = is_whole() ? 1 : 0;
   amounts.bytes = room_bytes();
+  amounts.cached_puts = is_cached_put() ? 1 : 0;
   if (is_primary_) {
     amounts.primaries = 1;
     amounts.quota_bytes = need_.quota;
     amounts.promised_bytes = amounts.bytes == 0 ? need_.room : 0;
-  } else if (is_whole() && !is_kept() && !is_in_use()) {
+  } else if (is_whole() && !is_kept() && !is_in_use() && !is_in_doubt()) {
     amounts.evictable_bytes = amounts.bytes;
     entry.last_use = last_use_;
   }

@@ -73,6 +73,8 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
   }
   unanswered_since_.reset();
   refusals_ = 0;
+  // A copy without any keeper is never retained either, and its eviction gives heap back.
+  if (advice.cleared == doubt_ || advice.is_declined != 0) doubt_ = 0;
   if (advice.is_declined != 0) return true;
   count_ = static_cast<const Advice&>(advice);
   search_.step = advice.step;
@@ -347,6 +349,7 @@ Status Dataset::status() const {
   if (is_primary_ && is_in(Stage::kFetching)) status.arrived_bytes = search_.arrived_bytes;
   if (is_whole()) {
     status.stage = Status::Stage::kWhole;
+    status.doubt = doubt_;
     status.unpacked_bytes = image_->shape().unpacked_bytes;
   } else if (is_in(Stage::kInstalling) || (search_.is_loading && !has_load_stalled())) {
     status.stage = Status::Stage::kLoading;
@@ -357,8 +360,9 @@ Status Dataset::status() const {
 }
 
 // Only the keeper is asked anything. Others that poll are only told.
-void Dataset::send_status(const Address& to, Room room) {
+void Dataset::send_status(const Address& to, Room room, Serial poll) {
   Status said = status();
+  said.poll = poll;
   said.room = room;
   if (to != keeper_) said.asks = Asks::kNothing;
   site_.send(to, said, is_whole() ? image_->shape().parts : std::vector<std::uint64_t>());
@@ -466,13 +470,9 @@ void Dataset::watch_holder() {
   }
 }
 
-bool Dataset::is_at_rest() const {
-  return is_whole() && !is_putting() && !is_provisional() && !is_leaving();
-}
-
 Beats Dataset::next_report() const {
   if (reported_.asks == Asks::kNothing) return kNoBeat;
-  if (!is_at_rest()) return reported_at_ + kAskEvery;
+  if (!is_at_rest() || is_in_doubt()) return reported_at_ + kAskEvery;
   return reported_at_ + kHolderReportsEvery;
 }
 

@@ -74,10 +74,13 @@ class Dataset {
   // Acts on all that has happened since the last call.
   void advance();
   void touch();
+  // Some node has been lost, so a cached copy of a put may be the last. The copy is *in doubt*, and
+  // is not evicted, until its keeper has heard from a primary anew. False if it is no such copy.
+  bool doubt();
 
   // Fails the waiters and lets go of the image. Workers that are using the image keep it.
   void drop(const Error& why);
-  void send_status(const Address& to, Room room = Room::kAmple);
+  void send_status(const Address& to, Room room = Room::kAmple, Serial poll = 0);
   // In listings.cc. Gives the bytes that it has sent.
   std::size_t send_copy(const Address& to, wire::Tag tag) const;
 
@@ -178,6 +181,8 @@ class Dataset {
 
   Role role() const;
   bool is_provisional() const { return order_ && order_->is_provisional; }
+  bool is_cached_put() const { return image_ && !is_primary_ && !key_.is_path(); }
+  bool is_in_doubt() const { return doubt_ != 0 && !is_kept(); }
   bool is_leaving() const;
   bool can_vouch() const;
   bool holds_up_a_reader() const;
@@ -208,7 +213,8 @@ class Dataset {
   List<Use> waiters_;
   Time last_use_ = site_.now();
   Search search_;
-  Advice count_;  // What the keeper last said about the primaries.
+  Advice count_;      // What the keeper last said about the primaries.
+  Serial doubt_ = 0;  // It outlasts a retention, which may end on news from before the loss.
 
   bool is_primary_ = false;
   Need need_;  // While it is a primary.

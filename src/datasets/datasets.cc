@@ -105,7 +105,7 @@ void Datasets::on_poll(const Address& from, const wire::DatasetPoll& poll) {
   if (const auto found = datasets_.find(poll.key); found != datasets_.end()) {
     // The store drops a copy that a peer has found damaged, and tells this layer nothing.
     if (found->second.is_damaged()) changed_.insert(poll.key);
-    return found->second.send_status(from, room);
+    return found->second.send_status(from, room, poll.number);
   }
   site_.send(from, Status{.key = poll.key,
                           .is_draining = site_.is_draining(),
@@ -362,6 +362,14 @@ bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least) {
   return true;
 }
 
+void Datasets::doubt_after_a_loss() {
+  const std::uint64_t round = site_.core().transfer().promotion_gate().round();
+  if (std::exchange(round_, round) == round) return;
+  for (auto& [key, dataset] : datasets_) {
+    if (dataset.doubt()) schedule_.add(key, site_.beats());
+  }
+}
+
 // Admission asks again when a slice has come back.
 void Datasets::evict() {
   const std::uint64_t wanted = std::exchange(bytes_to_reclaim_, 0);
@@ -381,6 +389,7 @@ bool Datasets::flush() {
     if (!was_draining_) drains_.end_all();
     schedule_all_datasets();
   }
+  doubt_after_a_loss();
   if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();
   if (const std::optional<Key> moving = relocator_.begin_move()) changed_.insert(*moving);

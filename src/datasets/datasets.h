@@ -61,6 +61,8 @@ class Datasets final : public Layer, private Reclaimer {
 
   bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
   bool make_way() override { return relocator_.ask_for_move(); }
+  bool may_have_last_copies() const override { return ledger_.totals().cached_puts > 0; }
+  void doubt_after_a_loss();
   void evict();
 
   // These are in room.cc.
@@ -142,6 +144,8 @@ class Datasets final : public Layer, private Reclaimer {
   Time next_beat_ = kNever;
   Time next_slice_ = Time::min();
   std::uint64_t bytes_to_reclaim_ = 0;
+  // The latest of the PromotionGate's that has put the cached copies in doubt.
+  std::uint64_t round_ = site_.core().transfer().promotion_gate().round();
   std::uint64_t read_bytes_ = 0;
   bool was_draining_ = false;
 };

@@ -48,6 +48,8 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   if (is_whole) need_ = need_of(shape);
   Member& member = members_[from];
   if (member.status.stage != Stage::kWaitingForRoom) member.waiting_since = site_.beats();
+  if (member.status.doubt != status.doubt) member.doubt_began = site_.next_serial();
+  if (status.poll != 0) member.answered = status.poll;
   member.status = static_cast<const Status&>(status);
   member.shape = std::move(shape);
   member.heard = site_.beats();
@@ -68,6 +70,8 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
     census_->awaited.erase(from);
     census_->has_seen_copy = census_->has_seen_copy || is_whole;
   }
+  // Not for an answer, or two members in doubt would have each other polled for ever.
+  if (status.doubt != 0 && status.poll == 0) poll_to_clear(from);
   return true;
 }
 
@@ -201,7 +205,9 @@ void Keeper::poll_successors() {
   }
 }
 
-void Keeper::poll(const Address& node) { site_.send(node, wire::DatasetPoll{key_, need_}); }
+void Keeper::poll(const Address& node) {
+  site_.send(node, wire::DatasetPoll{key_, need_, site_.next_serial()});
+}
 
 // Starts one if there is none.
 bool Keeper::has_census() {
@@ -241,6 +247,7 @@ void Keeper::advance() {
 Advice Keeper::advise(const Address& asker, const Member& member) {
   Advice advice{.key = key_, .primaries = primaries_, .stuck = stuck_};
   advice.must_retain = must_retain(asker) ? 1 : 0;
+  if (member.status.doubt != 0 && is_cleared(asker)) advice.cleared = member.status.doubt;
   if (!wants_source(member.status)) return advice;
   for (const Address& node : sources_) {
     const Status& source = members_.at(node).status;

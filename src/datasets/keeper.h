@@ -55,6 +55,8 @@ class Keeper {
     std::vector<Address> witnesses;  // In the latest ReleaseDataset.
     Beats released = 0;
     std::uint64_t most_arrived = 0;
+    Serial answered = 0;     // The last poll that it has answered.
+    Serial doubt_began = 0;  // When this keeper first heard of the doubt in its status.
 
     bool is_whole() const { return status.stage == Status::Stage::kWhole; }
     // The keeper counts on its copy, and so has to notice its death.
@@ -104,11 +106,15 @@ class Keeper {
   bool counts(const Address& node, const Member& member) const;
   bool has_waited_for_room(const Member& member) const;
   Room room_of(const Address& node, const Member& member) const;
+  bool is_primary_missing() const;
   void send_order(const Address& node, bool is_provisional);
   void count_primaries();
   void make_final();
   std::optional<Rank> find_last_to_retain() const;
   bool must_retain(const Address& node) const;
+  bool can_clear(const Address& holder, const Member& member, const Address& doubter) const;
+  bool is_cleared(const Address& doubter) const;
+  void poll_to_clear(const Address& doubter);
   bool has_census_for_repair();
   std::vector<Address> find_candidates() const;
   void add_primaries(std::size_t count, std::size_t waiting_for_room);

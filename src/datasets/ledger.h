@@ -18,6 +18,7 @@ class Ledger {
     std::uint64_t promised_bytes = 0;  // Room that primaries are yet to take.
     std::uint64_t bytes = 0;
     std::uint64_t evictable_bytes = 0;
+    std::uint64_t cached_puts = 0;  // Whole or not.
 
     bool operator==(const Amounts&) const = default;
   };
@@ -33,7 +34,7 @@ class Ledger {
     if (old == latest) return;
     for (const auto field :
          {&Amounts::whole, &Amounts::primaries, &Amounts::quota_bytes, &Amounts::promised_bytes,
-          &Amounts::bytes, &Amounts::evictable_bytes}) {
+          &Amounts::bytes, &Amounts::evictable_bytes, &Amounts::cached_puts}) {
       totals_.*field += latest.amounts.*field - old.amounts.*field;
     }
     if (old.amounts.evictable_bytes > 0) evictable_.erase({old.last_use, key});

@@ -55,10 +55,19 @@ Room Keeper::room_of(const Address& node, const Member& member) const {
   return std::max(member.status.room, order == orders_.end() ? Room::kAmple : order->second.room);
 }
 
+// One on a draining node is not missing.
+bool Keeper::is_primary_missing() const {
+  const auto has_primary = [](const Member& member) {
+    return member.is_whole() && member.status.is_primary();
+  };
+  return std::ranges::count_if(std::views::values(members_), has_primary) < key_.copies;
+}
+
 // Other keepers may have filled the node since it answered, so an order takes no worse room than
 // the node was chosen with.
 void Keeper::send_order(const Address& node, bool is_provisional) {
   wire::KeepDataset order{key_, need_, static_cast<std::uint8_t>(is_provisional)};
+  order.follows_loss = is_primary_missing() ? 1 : 0;
   if (const auto member = members_.find(node); member != members_.end()) {
     order.worst_room = room_of(node, member->second);
   }
@@ -151,6 +160,28 @@ std::optional<Rank> Keeper::find_last_to_retain() const {
 bool Keeper::must_retain(const Address& node) const {
   if (key_.is_path() || has_whole_primary_) return false;
   return !last_to_retain_ || rank_of(key_, node) <= *last_to_retain_;
+}
+
+// Those for whose sake must_retain() would let the copy go.
+bool Keeper::can_clear(const Address& holder, const Member& member, const Address& doubter) const {
+  if (member.status.role == Role::kRetained) return rank_of(key_, holder) < rank_of(key_, doubter);
+  return member.is_whole() && member.status.is_primary();
+}
+
+// Any other word from a holder may have been on its way since before the loss.
+bool Keeper::is_cleared(const Address& doubter) const {
+  const Serial began = members_.at(doubter).doubt_began;
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    const auto& [node, member] = entry;
+    return member.answered > began && can_clear(node, member, doubter);
+  });
+}
+
+void Keeper::poll_to_clear(const Address& doubter) {
+  if (is_cleared(doubter)) return;
+  for (const auto& [node, member] : members_) {
+    if (can_clear(node, member, doubter)) poll(node);
+  }
 }
 
 bool Keeper::has_census_for_repair() {

@@ -171,6 +171,8 @@ class Reclaimer {
   // True if it will move some of its memory out of the way of holes. Until that is done, reclaim()
   // counts the memory as on its way back. It too must not touch the store at once.
   virtual bool make_way() = 0;
+  // Whether it has cache, in use or not, that a loss could turn into a last copy.
+  virtual bool may_have_last_copies() const = 0;
 
  protected:
   ~Reclaimer() = default;
@@ -245,6 +247,11 @@ class Admission {
                     std::min(bytes + spiller_.headroom(), obtainable_by_spilling()));
   }
   std::uint64_t with_headroom(std::uint64_t bytes) const { return with_headroom(bytes, bytes); }
+  // The Reclaimer is asked for that headroom even if the primary itself fits in a hole.
+  bool headroom_may_take_last_copies(std::uint64_t bytes) const {
+    return reclaimer_ != nullptr && reclaimer_->may_have_last_copies() &&
+           with_headroom(bytes) > store_.obtainable();
+  }
 
   // Whether this pinned copy may become a primary, as by an adoption, and still leave room to read.
   // Unlike a put, that waits for no spilling: it is enough that the disk is sure to have room.

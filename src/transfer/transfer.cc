@@ -22,7 +22,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, detector_, store_),
       handovers_(context, peers_, detector_, store_, leases_),
-      promotion_gate_(context, peers_, detector_, store_, leases_),
+      promotion_gate_(context, peers_, detector_, store_, memory.admission, leases_),
       spill_buffers_(context, memory.bytes, store_, memory.spill_file, leases_),
       receiver_(context, peers_, detector_, budget_),
       sender_(context, peers_, detector_, budget_, memory.heap, store_, memory.admission, leases_,

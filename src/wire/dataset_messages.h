@@ -54,6 +54,8 @@ struct DatasetStatus {
   Ref image{};  // If it is whole, the node's own object. Otherwise the one that is being fetched.
   std::uint64_t unpacked_bytes = 0;
   std::uint64_t arrived_bytes = 0;         // Of a primary that is being fetched.
+  std::uint64_t poll = 0;                  // The number of the DatasetPoll that it answers, if any.
+  std::uint64_t doubt = 0;                 // Not zero: "is this cached copy the last?"
   std::array<std::uint32_t, 16> failed{};  // Hashes of the ids of images that it could not fetch.
   Stage stage = Stage::kAbsent;
   Asks asks = Asks::kNothing;
@@ -78,6 +80,7 @@ struct DatasetPoll {
   static constexpr std::uint32_t kKind = 221;
   DatasetKey key;
   DatasetNeed need{};
+  std::uint64_t number = 0;  // Not zero if it is a keeper's.
 };
 
 // Answered by a DatasetStatus of kFreed, or not at all.
@@ -104,6 +107,7 @@ struct DatasetAdvice {
   DatasetKey key;
   Ref image{};
   std::uint64_t unpacked_bytes = 0;
+  std::uint64_t cleared = 0;    // The node's `doubt`, once a holder has answered a later poll.
   std::uint32_t primaries = 0;  // That are whole and final, on nodes that are not draining.
   Step step = Step::kWait;
   ErrorCode stuck{};  // If there are too few and no member can take another, why not.
@@ -120,8 +124,9 @@ struct KeepDataset {
   DatasetKey key;
   DatasetNeed need{};
   std::uint8_t is_provisional = 0;
-  DatasetRoom worst_room{};  // A node whose room is worse declines.
-  std::array<std::uint8_t, 6> unused{};
+  DatasetRoom worst_room{};       // A node whose room is worse declines.
+  std::uint8_t follows_loss = 0;  // A primary is missing, and not only being moved.
+  std::array<std::uint8_t, 5> unused{};
 };
 
 // "I cannot become a primary", at once or after trying.

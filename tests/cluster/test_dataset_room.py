@@ -144,11 +144,6 @@ def test_a_put_that_cannot_be_kept_evicts_no_dataset(here, scratch):
     assert here.stats()["datasets"] == 1
 
 
-@pytest.mark.xfail(
-    raises=plasmid.Timeout,
-    reason="journal/bugs/datasets-drain-waits-for-a-silent-owner.md",
-    strict=False,
-)
 def test_a_drain_of_datasets_does_not_wait_for_an_unrelated_silent_owner(start_cluster, scratch):
     cluster = start_cluster(3, store="64MiB", timeout=20, spill_dir=scratch, spill_limit="512MiB")
     leaving, target, owner = (cluster.connect(index) for index in range(3))
@@ -158,3 +153,18 @@ def test_a_drain_of_datasets_does_not_wait_for_an_unrelated_silent_owner(start_c
             put_output(leaving, scratch, 6 * MIB + more)
         with frozen(cluster.nodes[2]):
             leaving.drain(patience=16)
+
+
+def test_a_repair_evicts_no_last_copy_to_leave_room_to_read_back(start_cluster, scratch):
+    cluster = start_cluster(4, store="64MiB", timeout=4, spill_dir=scratch, spill_limit="128MiB")
+    owner, dying, reader, silent = map(cluster.connect, range(4))
+    ref = owner.put(bytes(6 * MIB), copies=2)
+    assert dying.node in owner.locations(ref)
+    reader.free([reader.put(bytes(12 * MIB)) for _ in range(6)][1:])  # The first is spilled.
+    name = put_output(silent, scratch, 20 * MIB)
+    datasets.open(reader, name).close()
+    reader.put(bytes(30 * MIB))  # The repair fits, but leaves less than 12 MiB.
+    cluster.nodes[3].freeze()
+    cluster.nodes[1].kill()
+    wait_until(lambda: reader.node in owner.locations(ref), "the repair is made")
+    datasets.open(reader, name).close()

@@ -361,7 +361,6 @@ def test_a_repair_that_must_evict_is_made_though_the_owner_of_the_cache_is_silen
         wait_until(lambda: primary_bytes(reader) >= 36 * MIB, "the repair is made")
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-repair-evicts-a-last-copy.md", strict=False)
 def test_a_repair_does_not_evict_the_last_copy_of_a_dataset(start_cluster, tmp_path):
     cluster = start_cluster(3, store="64MiB", timeout=4)
     owner, dying, reader = map(cluster.connect, range(3))

@@ -149,5 +149,89 @@ TEST(LastCachedCopies, LeaveTheirNodeAQuarterOfItsStoreWhileOthersHaveRoom) {
   EXPECT_EQ(cluster.put(1, key_of(0), 900 * kKiB), kSuccess);
 }
 
+// Nodes 0 and 2 have the primaries of `large`. Node 1 can take one only by evicting `cached`.
+struct Crowded {
+  Crowded(std::uint32_t number, int home, std::uint8_t copies = 1)
+      : cached(key_of(copies, number)), large(key_of(2, 1000 + number)) {
+    cluster.kill(1);
+    EXPECT_EQ(cluster.put(2, large, 3 * kSize), kSuccess);
+    cluster.pass(Cluster::kBeat * (number % 10));  // The two keys report in different beats.
+    EXPECT_EQ(cluster.put(home, cached, 3 * kSize / 2), kSuccess);
+    cluster.restart(1);
+    cluster.pass(kTimeout);
+    EXPECT_EQ(cluster.read(1, cached), kSuccess);
+    EXPECT_EQ(cluster.put(1, key_of(1, 2000), kSize), kSuccess);
+    cluster.pass(kTimeout + (Cluster::kBeat * (number / 4)));
+  }
+
+  bool has_survived() {
+    return cluster[1].status(cached).stage == Status::Stage::kWhole ||
+           cluster[2].has_primary(cached);
+  }
+
+  // As for a repair after the loss of some node that has no part in this.
+  void begin_round() {
+    PromotionGate& gate = cluster[1].core().transfer().promotion_gate();
+    gate.on_repair(cluster.now());
+    EXPECT_GT(gate.closed_until(kMiB, cluster.now()), cluster.now());
+  }
+
+  bool is_evictable_within(Duration limit) {
+    return cluster.pass_until(limit, [this] { return cluster[1].usage().evictable_bytes > 0; });
+  }
+
+  Cluster cluster{3};
+  Key cached;
+  Key large;
+};
+
+// The keeper hears from the primary after the repair was ordered, but that is old news.
+TEST(LastCachedCopies, AreNotEvictedOnALateWordFromTheLostPrimary) {
+  for (std::uint32_t number = 0; number < 12; ++number) {
+    Crowded crowded(number, 0);
+    Cluster& cluster = crowded.cluster;
+    const Buffer late = encoded(cluster[0].status(crowded.cached), Items<Status>{3 * kSize / 2});
+    cluster[0].is_paused = true;
+    for (int beat = 0; beat < 60; ++beat) {
+      for (const int keeper : {1, 2}) cluster.deliver({0, keeper, late});
+      cluster.pass(Cluster::kBeat);
+    }
+    EXPECT_TRUE(crowded.has_survived()) << "key " << number;
+  }
+}
+
+TEST(CachedCopies, GiveWayToARepairIfTheirPrimaryAnswers) {
+  for (std::uint32_t number = 0; number < 20; ++number) {
+    Crowded crowded(number, 2);
+    crowded.cluster[0].is_paused = true;
+    const auto is_repaired = [&] { return crowded.cluster[1].has_primary(crowded.large); };
+    EXPECT_TRUE(crowded.cluster.pass_until(2 * kTimeout, is_repaired)) << "key " << number;
+  }
+}
+
+// The paused node is the keeper of some of the keys.
+TEST(CachedCopies, AreNotInDoubtForLongWhileAnyPrimaryAnswers) {
+  for (std::uint32_t number = 0; number < 20; ++number) {
+    Crowded crowded(number, 2, 2);
+    crowded.begin_round();
+    EXPECT_TRUE(crowded.is_evictable_within(Cluster::kBeat / 4)) << "key " << number;
+    crowded.cluster[0].is_paused = true;
+    crowded.cluster.pass(2 * Cluster::kBeat);
+    crowded.begin_round();
+    EXPECT_TRUE(crowded.is_evictable_within(6 * Cluster::kBeat)) << "key " << number;
+  }
+}
+
+TEST(CachedCopies, AreInDoubtWhileTheirPrimaryIsPaused) {
+  for (std::uint32_t number = 0; number < 12; ++number) {
+    Crowded crowded(number, 0);
+    crowded.cluster[0].is_paused = true;
+    crowded.begin_round();
+    EXPECT_FALSE(crowded.is_evictable_within(3 * Cluster::kBeat)) << "key " << number;
+    crowded.cluster[0].is_paused = false;
+    EXPECT_TRUE(crowded.is_evictable_within(Cluster::kBeat)) << "key " << number;
+  }
+}
+
 }  // namespace
 }  // namespace plasmid::datasets

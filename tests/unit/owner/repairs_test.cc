@@ -111,6 +111,30 @@ TEST_F(Repair, ACheckIsAnsweredOnlyAfterASilentReaderHasBeenPassedOver) {
   EXPECT_THAT(take<wire::HoldersChecked>(outbox_), SizeIs(1));
 }
 
+// Only sixteen are probed in a tick.
+TEST_F(Repair, ACheckIsAnsweredOnlyAfterFortySilentReadersHaveBeenPassedOver) {
+  constexpr int kAsker = 48;
+  Ref last{.size = 1, .home = node(7)};
+  directory_.issue(last);
+  for (int reader = 8; reader <= kAsker; ++reader) {
+    hear(encoded(wire::Report{from(reader), 1}, {{last.id.number, wire::Change::kHeld}}));
+  }
+  hear(encoded(wire::CheckHolders{from(kAsker), 5}));
+  take_probes();
+  answer_probe(node(1), true);
+  answer_probe(node(2), true);
+  answer_probe(node(7), false);
+  bool is_promoted = false;
+  for (int tick = 0; tick < 4 && !is_promoted; ++tick) {
+    ASSERT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
+    if (std::ranges::count(take_probes(), node(kAsker)) > 0) answer_probe(node(kAsker), true);
+    directory_.on_time(now_ += tick_length(kTimeout));
+    is_promoted = std::ranges::any_of(take<wire::Place>(outbox_),
+                                      [](const auto& place) { return place.to == node(kAsker); });
+  }
+  EXPECT_TRUE(is_promoted);
+}
+
 TEST_F(Repair, ALastCopyIsPromotedBeforeALongSweepHasReachedIt) {
   Ref last{.size = 1, .home = node(2)};
   for (int count = 0; count < 100'000; ++count) directory_.issue(last);

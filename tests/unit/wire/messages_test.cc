@@ -143,9 +143,9 @@ const Table kOfDatasets{
     {217, {8, 8}},    // SetDirectoryTimes
     {218, {24, 0}},   // DatasetForgotten
     {219, {16, 0}},   // FreeSettled
-    {220, {176, 8}},  // DatasetStatus
-    {221, {32, 0}},   // DatasetPoll
-    {222, {104, 8}},  // DatasetAdvice
+    {220, {192, 8}},  // DatasetStatus
+    {221, {40, 0}},   // DatasetPoll
+    {222, {112, 8}},  // DatasetAdvice
     {223, {40, 0}},   // KeepDataset
     {224, {24, 0}},   // ForgetDataset
     {225, {32, 0}},   // ListDatasets
