@@ -13,11 +13,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [A dataset's directory can have an earlier time than its master copy's, while another job has it open](datasets-directory-keeps-an-old-time.md)
-- [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
-- [A repair can evict the last copy of a dataset](datasets-repair-evicts-a-last-copy.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
@@ -56,6 +54,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain never gave up if its only target fetched a dataset and failed, again and again](datasets-drain-gained-from-failing-fetches.md)
 - [A drain gave up while a large dataset was moving](datasets-drain-gave-up-while-bytes-moved.md)
 - [A drain succeeded on the node that had a dataset's last copy, if that copy was cache](datasets-drain-overlooked-cached-copies.md)
+- [A drain of datasets waited for a silent owner that had nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [In a cluster of mixed versions a dataset was reported as lost, with no word of the cause](datasets-error-hid-a-refused-handshake.md)
 - [One crash made every reader of a dataset retain its copy](datasets-every-reader-retained-a-last-copy.md)
 - [A directory above a master copy that kept changing places made a dataset of two versions](datasets-exchanged-directory-mixed-versions.md)
@@ -94,6 +93,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free that no other node had heard succeeded if dials were refused for a moment](datasets-refused-free-succeeded-unheard.md)
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
 - [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
+- [A repair could evict the last copy of a dataset](datasets-repair-evicts-a-last-copy.md)
 - [A dataset's repair evicted last copies that were in use when it was ordered](datasets-repair-passed-the-gate-beside-views.md)
 - [A restart under another user's job left its input in `/dev/shm`](datasets-restart-under-a-job-left-its-files.md)
 - [Root's jobs and cleaners could change the datasets of a node that runs as a service](datasets-root-could-change-a-services-datasets.md)
