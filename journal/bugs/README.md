@@ -105,6 +105,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Some thousands of datasets stalled every node](datasets-thousands-stalled-every-node.md)
 - [A path gave old or torn bytes for good, because a change had left the file's times as they were](datasets-times-missed-a-change.md)
 - [A master copy in tmpfs was read at each open, although a node had it](datasets-tmpfs-master-is-read-again.md)
+- [Two quick resets of a connection made a listing leave out a healthy node](datasets-two-resets-hid-a-node-from-a-listing.md)
 - [A change that was undone during a load was kept as the file's contents](datasets-undone-change-was-kept.md)
 - [A tree with a link to a very deep file "kept changing"](datasets-very-deep-link-kept-changing.md)
 - [`plasmid status` and the metrics left out calls on datasets](datasets-waits-were-not-shown.md)

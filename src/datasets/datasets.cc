@@ -149,13 +149,22 @@ void Datasets::tell_the_rest_of_broken_links() {
 
 // A broken link says nothing about the node: two nodes that dial each other at once break one. So
 // what it may have lost is sent again, though only once in a beat, since a dial can fail at once.
+// After a further reset, keys repeat their messages by themselves, but frees and listings would
+// not.
 void Datasets::on_reset(const Address& peer, Cause cause) {
   const bool is_refused = cause == Cause::kRefused;
   if (is_refused) site_.on_refused(peer);
-  if (!is_refused && !asked_again_.insert(peer).second) return;
+  if (!is_refused && !asked_again_.insert(peer).second) {
+    reset_again_.insert(peer);
+    return;
+  }
   broken_[peer] = is_refused;
   const BrokenLinks link{{peer, is_refused}};
   for (const Key& key : awaited_) tell_of_broken(link, key);
+  tell_frees_and_listings_of_reset(peer, is_refused);
+}
+
+void Datasets::tell_frees_and_listings_of_reset(const Address& peer, bool is_refused) {
   for (Free& free : std::views::values(frees_)) {
     if (is_refused && free.awaited.erase(peer) > 0 && site_.is_member(peer)) {
       free.refusing.insert(peer);
@@ -450,6 +459,9 @@ void Datasets::beat() {
   asked_again_.clear();
   next_beat_ = kNever;
   if (!broken_.empty()) tell_the_rest_of_broken_links();
+  for (const Address& peer : std::exchange(reset_again_, {})) {
+    tell_frees_and_listings_of_reset(peer, false);
+  }
   for (const Key& key : awaited_) visit(key);
   for (const Free& free : std::views::values(frees_)) tell_of_free(free.key, free.refusing);
   for (const Key& key : site_.census_turns().begin_beat(site_.members().size())) visit(key);

@@ -79,6 +79,7 @@ class Datasets final : public Layer, private Reclaimer {
   void on_ask_to_vouch(const Address& from, const wire::AskToVouch& request);
   void tell_of_broken(const BrokenLinks& links, const Key& key);
   void tell_the_rest_of_broken_links();
+  void tell_frees_and_listings_of_reset(const Address& peer, bool is_refused);
 
   bool on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open);
   bool on_progress(OwnerId worker, const wire::DatasetProgress& progress);
@@ -140,7 +141,8 @@ class Datasets final : public Layer, private Reclaimer {
   Drains drains_{site_, datasets_};
   Relocator relocator_{site_, datasets_};
   std::set<Address> asked_again_;  // In this beat.
-  BrokenLinks broken_;             // The same. Only the awaited keys have been told.
+  std::set<Address> reset_again_;  // Since they were asked again.
+  BrokenLinks broken_;             // In this beat. Only the awaited keys have been told.
   Time next_beat_ = kNever;
   Time next_slice_ = Time::min();
   std::uint64_t bytes_to_reclaim_ = 0;

@@ -232,6 +232,12 @@ Cluster::Cluster(int nodes, const Options& options) : options_(options), nodes_(
   for (int number = 0; number < nodes; ++number) restart(number);
 }
 
+void Cluster::reset_link(int one, int other) {
+  for (const auto& [from, to] : {std::pair(one, other), std::pair(other, one)}) {
+    (*this)[from].on_reset((*this)[from].link_to(to, false), Cause::kReset);
+  }
+}
+
 void Cluster::kill(int number) {
   if (!std::exchange(nodes_.at(number), nullptr)) return;
   for (const auto& other : nodes_) {

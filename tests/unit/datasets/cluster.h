@@ -165,6 +165,7 @@ class Cluster {
   bool drain(int number, Duration limit = 4 * kTimeout);
   int primaries(const Key& key);
 
+  void reset_link(int one, int other);
   void kill(int number);
   // Without `has_dns`, the node finds none of the hosts in its --peers.
   void restart(int number, bool has_dns = true);

@@ -80,6 +80,22 @@ TEST_F(DatasetListing, WaitsOutAShortPauseOfAMemberThatWasLeftOutLongAgo) {
   EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
 }
 
+TEST_F(DatasetListing, AsksAgainAfterTwoResetsInOneBeat) {
+  cluster_.should_hold = [](const Letter& letter) { return letter.to == 1; };
+  cluster_[0].say(wire::ListDatasets{1000});
+  cluster_[0].say(wire::FreeDataset{1001, key_of(1, 0)});
+  for (int resets = 0; resets < 2; ++resets) {
+    cluster_.settle();
+    cluster_.reset_link(0, 1);
+  }
+  cluster_.settle();
+  cluster_.should_hold = nullptr;
+  cluster_.pass(2 * Cluster::kBeat);
+  while (read_parts()) continue;
+  EXPECT_THAT(listed_[1000], SizeIs(kDatasets - 1));
+  EXPECT_EQ(cluster_[0].outcome(1001), kSuccess);
+}
+
 // Node 1's link carries 500 copies in a beat.
 TEST_F(DatasetListing, WaitsForAMemberThatIsAnsweringOtherListings) {
   constexpr wire::Tag kListings = 8;
