@@ -201,7 +201,10 @@ void Compactor::plan(std::uint64_t wanted, std::uint64_t least) {
     }
   }
   if_fruitless_.least = std::min(least, most_free + 1);
-  if (best.free > 0) to_slide_ = {best.extent};
+  if (best.free == 0) return;
+  // A hole that shrank during the survey has been counted twice, so a run can seem to pass the end.
+  best.extent.length = std::min(best.extent.length, store_.capacity() - best.extent.offset);
+  to_slide_ = {best.extent};
 }
 
 // Of the runs whose holes add up to `wanted`, the one with the fewest bytes to move. Empty if none.

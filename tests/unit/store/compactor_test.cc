@@ -43,6 +43,15 @@ class Compaction : public testing::Test {
   Compactor compactor_{store_};
 };
 
+TEST_F(Compaction, AHoleThatIsSurveyedTwiceLeadsNoSlidePastTheEnd) {
+  constexpr std::uint64_t kCount = 3000;  // So many use up the effort of a step.
+  for (std::uint64_t number = 0; number < kCount; ++number) add(number, 64);
+  for (int steps = 0; steps < 2; ++steps) ASSERT_EQ(step(kCapacity), Progress::kNotYet);
+  add(kCount, kMiB);
+  for (int steps = 0; steps < 5; ++steps) step(kCapacity);
+  EXPECT_TRUE(is_intact(kCount));
+}
+
 TEST_F(Compaction, ManySmallCopiesTakeManySteps) {
   constexpr std::uint64_t kCount = kCapacity / 256;
   for (std::uint64_t number = 0; number < kCount; ++number) add(number, 256);
