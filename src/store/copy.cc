@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/check.h"
 #include "base/containers.h"
 #include "base/units.h"
 
@@ -32,6 +33,16 @@ Copy* LruList::oldest() {
   return unindexed_.empty() ? nullptr : &unindexed_.front();
 }
 
+Copy* LruList::oldest_within(std::uint64_t bytes, std::size_t most) {
+  for (std::size_t region = first_in_use_; region <= regions_.size(); ++region) {
+    for (Copy& copy : region < regions_.size() ? regions_[region] : unindexed_) {
+      if (most-- == 0) return nullptr;
+      if (copy.layout().footprint() <= bytes) return &copy;
+    }
+  }
+  return nullptr;
+}
+
 std::uint64_t LruList::index_oldest(std::uint64_t most) {
   std::uint64_t indexed = 0;
   for (; indexed < most && !unindexed_.empty(); ++indexed) index(unindexed_.front());
@@ -47,6 +58,7 @@ void LruList::index(Copy& copy) {
 }
 
 void LruList::collect_from(std::uint64_t offset, std::vector<Copy*>& copies) {
+  check(offset <= capacity_, "copies are sought only within the store");
   if (regions_.empty()) return;
   for (Copy& copy : regions_[offset >> shift_]) {
     if (copy.own.extent.offset >= offset) copies.push_back(&copy);

@@ -191,6 +191,8 @@ class LruList {
   // A copy leaves by unlinking itself.
   void add(Copy& copy) { unindexed_.push_back(copy); }
   Copy* oldest();  // Null if there is none.
+  // The oldest whose footprint is at most `bytes`. Null if none of the first `most` is.
+  Copy* oldest_within(std::uint64_t bytes, std::size_t most);
 
   // Indexes at most so many, and says how many.
   std::uint64_t index_oldest(std::uint64_t most);

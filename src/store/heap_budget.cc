@@ -54,6 +54,12 @@ void HeapBudget::reclaim() {
   trim_unless_fits(0, Use::kReading);
 }
 
+bool HeapBudget::is_ample() {
+  if (gauge_ == nullptr) return true;
+  if (read_at_ + kReadingLasts <= now_) read();
+  return fits(0, Use::kOptional);
+}
+
 bool HeapBudget::take(std::uint64_t bytes, Use use) {
   if (gauge_ == nullptr || bytes == 0) return true;
   const bool is_old = read_at_ + kReadingLasts <= now_;

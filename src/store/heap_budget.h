@@ -46,6 +46,8 @@ class HeapBudget {
 
   // Whether `bytes` may be allocated now. If so, they count as taken.
   bool take(std::uint64_t bytes, Use use);
+  // Whether the heap is far from where cache gives way. It takes nothing.
+  bool is_ample();
   // Trims a heap that has grown into its reserve without asking. Short-lived allocations do that,
   // by touching pages that a trim had given back. Cheap enough for every round of the loop.
   void reclaim();

@@ -214,8 +214,9 @@ void Spiller::queue_some() {
 }
 
 // A copy that the file has no room for goes to the back, so that a smaller one is tried next time.
+// With nothing queued, the next time may be a whole turn of Admission away, so that one is sought.
 bool Spiller::queue_next() {
-  Pin copy = store_.pin_idlest();
+  Pin copy = store_.pin_idlest(entries_.empty() ? file_.room() : UINT64_MAX);
   if (!copy) return false;
   const std::uint64_t length = copy->layout().footprint();
   const std::optional<std::uint64_t> in_file = file_.allocate(length);

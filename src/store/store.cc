@@ -258,8 +258,10 @@ void Store::evict(Copy& copy) {
   remove_from_table(copy, ErrorCode::kObjectLost);
 }
 
-Pin Store::pin_idlest() {
-  Copy* idlest = idle_.oldest();
+Pin Store::pin_idlest(std::uint64_t longest) {
+  constexpr std::size_t kMostPassedOver = 1024;
+  Copy* idlest = idle_.oldest_within(longest, kMostPassedOver);
+  if (idlest == nullptr) idlest = idle_.oldest();
   return idlest == nullptr || is_moving(*idlest) ? Pin() : Pin(*this, *idlest);
 }
 

@@ -169,6 +169,8 @@ class Store {
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
   bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);
+  // Whether a few more copies are sure to get their entries without evicting.
+  bool has_ample_heap() const { return heap_ == nullptr || heap_->is_ample(); }
   // Takes heap for work that can be done without, so it evicts nothing.
   bool take_spare_heap(std::uint64_t bytes) {
     return heap_ == nullptr || heap_->take(bytes, HeapBudget::Use::kSaving);
@@ -260,8 +262,9 @@ class Store {
   // Drops an owner's oldest copies first, which keeps the holes few. True if any are left.
   bool drop_up_to(std::size_t count, OwnerId owner, ErrorCode why);
 
-  // The next primary to spill, if any: the one least recently used.
-  Pin pin_idlest();
+  // The next primary to spill, if any: the one least recently used. One with a footprint of over
+  // `longest` is passed over, if a shorter one is not far behind.
+  Pin pin_idlest(std::uint64_t longest);
   // Gives a copy that is only on disk an extent to be read into. False if none is free.
   bool find_room_for(const Pin& copy);
   // REQUIRES: the copy is spilled, and nothing reads its memory.

@@ -26,7 +26,7 @@ Time PromotionGate::closed_until(std::uint64_t bytes, Time since, std::uint64_t 
 bool PromotionGate::needs_round(std::uint64_t bytes, Time since, std::uint64_t alignment) const {
   if (std::min(lost_at_, since) <= checked_at_ && std::min(moved_at_, since) <= asked_at_)
     return false;
-  return !store_.allocator().best_fit(bytes, alignment) ||
+  return !store_.allocator().best_fit(bytes, alignment) || !store_.has_ample_heap() ||
          admission_.headroom_may_take_last_copies(bytes);
 }
 

@@ -43,5 +43,19 @@ TEST_F(SpillFiles, ANodeThatWasFrozenDoesNotBlameItsDisk) {
   EXPECT_TRUE(file_.is_stuck());
 }
 
+// The file has room for small objects only.
+class SmallSpillFile : public SpillingFixture {
+ protected:
+  SmallSpillFile() : SpillingFixture(4 * kKiB, (200 * 8 * kKiB) + (4 * kKiB)) {}
+};
+
+TEST_F(SmallSpillFile, ObjectsThatAreTooLargeForItDoNotHoldUpSmallerOnes) {
+  for (int count = 0; count < 200; ++count) primary(8 * kKiB);
+  primary(4 * kKiB);
+  const Claim& claim = ask(4 * kKiB);
+  pass(2 * kTimeout);
+  EXPECT_TRUE(claim.space);
+}
+
 }  // namespace
 }  // namespace plasmid

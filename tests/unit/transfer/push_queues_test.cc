@@ -297,6 +297,20 @@ TEST_F(Offered, ANewCopyAfterALossEvictsNothingWhileLastCopiesAreBeingPromoted) 
   EXPECT_NE(store_.find({kOwner, 9}), nullptr);
 }
 
+TEST_F(Offered, ANewCopyAfterALossWaitsForOwnersIfItMayEvictForHeap) {
+  add_copy(ref_of(1, kKiB), false);
+  gauge_.reading = {90 * kMiB, 10 * kMiB};
+  pass_time(kTimeout / 4);
+  hear(2, encoded(wire::Offer{.ref = ref_of(9, kKiB),
+                              .held = 1,
+                              .keep = Keep::kIfRoomy,
+                              .queue = QueueId{1},
+                              .follows_loss = 1}));
+  EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), SizeIs(1));
+  pass_time(promotion_grace(kTimeout));
+  EXPECT_EQ(store_.find({kOwner, 9}), nullptr);
+}
+
 TEST_F(Offered, APlacementThatWaitsForRoomIsToldOfAndAPushIsNot) {
   const Pin in_the_way = add_copy(ref_of(9, 2 * kLarge), true);
   offer(ref_of(1, 3 * kLarge), true, Keep::kCache);
