@@ -203,6 +203,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A reader outside `--peers` inherited the standing of a home, and relieved the only other primary](owners-reader-took-a-homes-standing.md)
 - [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)
 - [A last copy stayed evictable if its node had refused to keep it earlier](owners-refused-copy-passed-for-a-primary.md)
+- [A repair evicted last copies for their heap, without waiting for their promotion](owners-repair-evicted-last-copies-for-heap.md)
 - [A repair evicted the last copies of other objects](owners-repair-evicted-last-copies.md)
 - [A repair evicted last copies whose owner had yet to hear of the loss](owners-repair-outran-other-owners.md)
 - [A repair that was stuck on a quota sent its objects again and again](owners-repair-over-quota-resent-for-ever.md)
@@ -262,6 +263,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Puts of many objects could still deadlock if a view split the store](store-batched-puts-deadlock-beside-a-view.md)
 - [Puts of many objects that each fit the store waited for each other](store-batched-puts-deadlocked.md)
 - [A put of many large objects began by spilling other unfinished ones, and none could finish](store-batched-puts-spilled-each-other-in-vain.md)
+- [A node crashed in its compactor, with no fault at all](store-compactor-slid-past-the-end.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
 - [`contains` stayed true of a freed object whose copy had been declined](store-declined-copy-is-said-to-be-here.md)
 - [Many declined pushed copies starved each other's reports](store-declined-pushes-starved-their-reports.md)
@@ -303,7 +305,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that was full of second copies was killed when they were all demoted](store-mass-demotion-killed-its-node.md)
 - [A full node was killed when it returned from a pause in which it missed many frees](store-missed-frees-killed-their-node.md)
 - [Readers whose views of a cached object overlapped kept it from being evicted for a put](store-overlapping-readers-starved-a-put.md)
+- [A placement that joined a fetch of cache could take the room to read spilled objects back](store-placement-that-joined-a-fetch-left-no-headroom.md)
 - [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)
+- [A put_many deadlocked with a call that was saving objects on its node, and both raised StoreFull](store-put-deadlocked-with-another-nodes-call.md)
 - [Calls that each needed over half of the other's node raised StoreFull](store-puts-to-others-deadlock.md)
 - [What a stream had read ahead could leave no room for a call in its own loop](store-read-ahead-splits-the-room.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
@@ -319,6 +323,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of small spilled objects on a healthy hard disk raised ObjectLost](store-slow-seeks-were-taken-for-a-hang.md)
 - [Small puts near the spill limit left a spilled object unreadable](store-small-puts-took-the-room-to-read-back.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
+- [A call raised StoreFull though the spill file had room for the objects that it needed out of the way](store-spiller-waited-behind-large-objects.md)
 - [At the spill limit, a scatter's staged copy kept a wait for room going for ever](store-staged-copy-kept-a-wait-going.md)
 - [Two nodes with cache could not scatter a third of a store to each other](store-staged-object-split-the-room.md)
 - [Nodes that scattered objects of mixed sizes to each other raised StoreFull in half-empty stores](store-staged-objects-were-pinned.md)

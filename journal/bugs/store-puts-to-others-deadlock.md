@@ -18,4 +18,4 @@ A call is preempted at most 16 times. In a stress run with six workers on three 
 
 **Wrong guesses.** That the full node would have to compare the ages of calls across machines. The order of the nodes' addresses is enough. To make a put wait for a scatter was built earlier, and [held it up for as long as a slow scatter ran](store-scatters-deadlocked-on-their-own-node.md).
 
-**Review.** A tester found that two `put_many` with `copies=2` which did not fit raised `StoreFull` only after 34 times `--full-timeout`, since each preemption repeated a wait that had failed. Objects that were refused room now stay failed, and their call is not preempted again: `test_a_preempted_put_does_not_wait_again_for_room_that_it_was_refused`. The tester also found that puts of many objects with `copies=2` [can still deadlock](store-scatters-to-one-node-deadlock.md).
+**Review.** A tester found that two `put_many` with `copies=2` which did not fit raised `StoreFull` only after 34 times `--full-timeout`, since each preemption repeated a wait that had failed. Objects that were refused room now stay failed, and their call is not preempted again: `test_a_preempted_put_does_not_wait_again_for_room_that_it_was_refused`. The tester also found that puts of many objects with `copies=2` [could still deadlock](store-put-deadlocked-with-another-nodes-call.md).

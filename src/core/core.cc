@@ -279,6 +279,7 @@ bool Core::flush_transfers() {
 void Core::on_stall(const Admission::Stall& stall) {
   if (stall.awaits_pins) for_each_member(tools_.streams, std::mem_fn(&StreamRequest::give_back));
   break_local_deadlock(tools_);
+  if (transfer_.has_calls_waiting_for_room()) yield_to_senders(tools_);
   // A node that offers nothing is part of no cycle.
   if (transfer_.pushes().queued() > 0) transfer_.tell_of_stall();
 }

@@ -90,13 +90,18 @@ std::uint64_t Scatter::wanted(std::uint64_t batch) const {
   // A scatter lasts as long as its links take, which a put that needs no link must not wait for.
   // But one that has been preempted would only take the same room again.
   const auto& rests = is_local_ && !has_restarted_ ? puts.local_rests : puts.rests;
-  if (rests.empty() || (is_half_met_ && left_ == *rests.begin())) return 0;
-  // The rest can be had later by spilling, as far as the disk has room.
-  const std::uint64_t on_disk =
-      worker_.tools().spiller.sure_room_on_disk(std::max(batch, puts.largest_batch));
-  const std::uint64_t in_memory = left_ - std::min(left_, on_disk);
+  const bool goes_first = is_half_met_ ? left_ == *rests.begin() : rests.empty() && !has_yielded_;
+  if (goes_first) return 0;
+  const std::uint64_t in_memory = left_in_memory(batch);
   // It may be more than the store has. To spill the other puts would then not let this one finish.
   return in_memory == 0 ? 0 : admission_.with_headroom(std::min(in_memory, store_.capacity() + 1));
+}
+
+// The rest can be had later by spilling, as far as the disk has room.
+std::uint64_t Scatter::left_in_memory(std::uint64_t batch) const {
+  const WorkerTools& tools = worker_.tools();
+  const std::uint64_t largest = std::max(batch, tools.half_met_puts.largest_batch);
+  return left_ - std::min(left_, tools.spiller.sure_room_on_disk(largest));
 }
 
 void Scatter::on_allocated(std::uint64_t bytes) {
@@ -111,6 +116,8 @@ void Scatter::on_allocated(std::uint64_t bytes) {
   active_at_ = context_.now;
   puts.rests.insert(left_);
   if (is_local_) puts.local_rests.insert(left_);
+  // Offers that wait for a booking need a way to end it, should the put stall again.
+  if (has_yielded_ && is_preemptible_) booking_.emplace(admission_.booked(), left_in_memory(bytes));
   puts.largest_batch = std::max(puts.largest_batch, bytes);
 }
 
@@ -142,6 +149,12 @@ void Scatter::preempt() {
   wire::append(outbox(), wire::Done{tag_});
 }
 
+void Scatter::yield() {
+  has_yielded_ = true;
+  booking_.reset();
+  preempt();
+}
+
 // Its watchlist goes on, so that a failed destination costs the call no second timeout.
 bool Scatter::restart(const wire::Scatter& scatter) {
   if (!std::exchange(is_preempted_, false)) return false;
@@ -167,6 +180,7 @@ void Scatter::lapse_if_idle() {
 
 void Scatter::leave_half_met() {
   if (!std::exchange(is_half_met_, false)) return;
+  booking_.reset();
   HalfMetPuts& puts = worker_.tools().half_met_puts;
   puts.rests.erase(puts.rests.find(left_));
   if (is_local_) puts.local_rests.erase(puts.local_rests.find(left_));

@@ -6,6 +6,7 @@
 
 #include "core/drafts.h"
 #include "core/request.h"
+#include "wire/backlog.h"
 
 namespace plasmid {
 
@@ -65,12 +66,16 @@ class Scatter final : public Request, public Ticking, public ListHook<Scatter>, 
   // When it last had a batch.
   Time served_at() const { return served_at_; }
   bool waits_for_room() const;
+  bool is_local() const { return is_local_; }
   bool is_half_met() const { return is_half_met_; }
   // Whether these offers may be for its objects.
   bool may_have_made(const PushQueues::Origin& offers) const;
   bool is_preemptible() const { return is_preemptible_; }
   // REQUIRES: is_preemptible()
   void preempt();
+  // The same for a local put, in favour of other nodes' calls. Its node cannot tell how much those
+  // have yet to send, so the put begins again only when all of it fits, and then books its rest.
+  void yield();
   // False unless it has been preempted.
   bool restart(const wire::Scatter& scatter);
   // Its first batch must then go behind the calls that its room was taken for.
@@ -79,6 +84,7 @@ class Scatter final : public Request, public Ticking, public ListHook<Scatter>, 
  private:
   void flush() override;
   void refuse(Drafts& drafts);
+  std::uint64_t left_in_memory(std::uint64_t batch) const;
   void leave_half_met();
   void lapse_if_idle();
 
@@ -91,6 +97,8 @@ class Scatter final : public Request, public Ticking, public ListHook<Scatter>, 
   bool is_preemptible_;
   bool is_preempted_ = false;
   bool has_restarted_ = false;
+  bool has_yielded_ = false;
+  std::optional<wire::BacklogShare> booking_;  // While it is half met, if it has yielded.
   std::uint64_t held_ = 0;
   std::size_t sending_ = 0;       // Batches.
   std::optional<OwnerId> owner_;  // Of its objects, once it has any.

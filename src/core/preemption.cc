@@ -25,6 +25,27 @@ void break_local_deadlock(WorkerTools& tools) {
   if (!is_any_served && stalled >= patience) youngest->preempt();
 }
 
+// It is the last resort, since it also costs the put its turn if the stall was no deadlock. The two
+// lines may have stalled at different times, and the first to do so is the first to fail.
+void yield_to_senders(WorkerTools& tools) {
+  const Duration patience = tools.context.settings.full_timeout / 2;
+  Scatter* youngest = nullptr;
+  for (Scatter& call : tools.scatters) {
+    if (call.is_half_met() && call.served_at() + (patience / 4) > tools.context.now) return;
+    if (call.is_local() && call.held() > 0 && call.waits_for_room() && call.is_preemptible())
+      youngest = &call;
+  }
+  if (youngest == nullptr) return;
+  const Admission& admission = tools.admission;
+  const std::uint64_t all = 2 * tools.store.capacity();
+  const Duration puts = std::max(admission.stalled_for(Admission::Rank::kWorker, all),
+                                 admission.stalled_for(Admission::Rank::kStaging, all));
+  const Duration offers =
+      admission.stalled_for(Admission::Rank::kPush, youngest->held() + admission.booked());
+  if (std::max(puts, offers) >= patience && std::min(puts, offers) >= patience / 4)
+    youngest->yield();
+}
+
 // The lower node goes too in the end, since the higher one's call may be the seal of a draft.
 void break_deadlock_with(WorkerTools& tools, PeerId peer, const PushQueues::Origin& offers) {
   const Settings& settings = tools.context.settings;

@@ -275,6 +275,11 @@ class Admission {
            store_.make_entries(1, HeapBudget::Use::kSaving);
   }
 
+  // The room that other nodes' calls must leave to puts here which have yielded to them once. This
+  // is the account for a wire::BacklogShare.
+  std::uint64_t& booked() { return booked_; }
+  std::uint64_t booked() const { return booked_; }
+
   // Takes a step of an unfinished attempt, if there is one.
   void begin_round();
   // Meets the queued requests that have come to fit. True if that may have made more work.
@@ -403,6 +408,7 @@ class Admission {
   std::optional<Stall> stall_;
   bool shortfall_is_due_ = false;  // The workers' line has opened, and its head is yet to be tried.
   std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
+  std::uint64_t booked_ = 0;
 
   std::size_t met_in_round_ = 0;  // Objects.
   std::uint16_t closings_ = 0;

@@ -289,7 +289,8 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   if (store_.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = Layout(ref.size).footprint();
-  const std::uint64_t wanted = arrival.is_primary() ? admission_.with_headroom(bytes) : bytes;
+  const std::uint64_t wanted = (arrival.is_primary() ? admission_.with_headroom(bytes) : bytes) +
+                               (arrival.may_be_for_a_call() ? admission_.booked() : 0);
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
     return short_of_bytes(wanted - store_.obtainable());
   }
@@ -297,6 +298,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   if (store_.find(ref.id) == nullptr && !store_.make_entries(1, use, HeapBudget::kFetchBytes)) {
     return short_of_heap();
   }
+  arrival.has_joined = store_.find(ref.id) != nullptr && !interrupted_.contains(ref.id);
   arrival.copy = store_.pin_or_add(ref);
   if (!arrival.copy) return short_of_holes(bytes, bytes);
   if (arrival.offer.is_detached != 0) store_.mark_detached(*arrival.copy);

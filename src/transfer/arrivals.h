@@ -49,6 +49,8 @@ class Arrivals {
   void give_way(std::uint64_t bytes);
   // Tells the senders of primaries that have long been waiting for room, who may be in a deadlock.
   void tell_of_stall();
+  // Whether a primary that may belong to an unfinished put or scatter waits for room.
+  bool has_calls_waiting_for_room() const;
 
   void tick();
   bool idle() const { return interrupted_.empty() && senders_.empty(); }
@@ -66,6 +68,10 @@ class Arrivals {
     void on_party_failed(const Failure& failure) override { on_fetched(failure); }
     void stop();
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
+    // A drain's placements look the same as the further copies of a put.
+    bool may_be_for_a_call() const {
+      return is_primary() && offer.keep != wire::Keep::kPromoted && offer.follows_loss == 0;
+    }
     // An orphan may have been dropped just as its owner came back. The next fetch finds out.
     bool must_start_again() const {
       return copy &&
@@ -81,6 +87,7 @@ class Arrivals {
     std::optional<Failure> outcome;
     std::unique_ptr<Recheck> recheck;  // Of a copy that was here already.
     bool gave_way = false;
+    bool has_joined = false;  // Its copy had its room already, which may have left no headroom.
     bool needs_disk = false;  // Its sender has been told so.
   };
 

@@ -22,6 +22,15 @@ void Arrivals::tell_of_stall() {
   }
 }
 
+bool Arrivals::has_calls_waiting_for_room() const {
+  for (const auto& [peer, sender] : senders_) {
+    for (const auto& [id, queue] : sender->queues) {
+      if (queue.waits_for_room() && queue.offers[queue.started].may_be_for_a_call()) return true;
+    }
+  }
+  return false;
+}
+
 void Arrivals::send_waiting(const OfferQueue& queue) {
   peers_.send(queue.peer, wire::Waiting{queue.offers[queue.started].offer.number, queue.id,
                                         admission_.obtainable_by_spilling()});

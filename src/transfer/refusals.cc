@@ -45,8 +45,8 @@ Failure Arrivals::why_not_primary(const Arrival& arrival) const {
   if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
   if (copy.is_unreadable()) return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
-  const bool may_decline =
-      wire::is_placement(arrival.offer.keep) && copy.is_visible() && !copy.host().must_be_kept();
+  const bool may_decline = wire::is_placement(arrival.offer.keep) &&
+                           (copy.is_visible() || arrival.has_joined) && !copy.host().must_be_kept();
   const bool crowds_readers = arrival.offer.keep == wire::Keep::kPromoted &&
                               admission_.obtainable_by_spilling() < admission_.readers_share();
   if (!may_decline || (!crowds_readers && admission_.leaves_headroom(copy))) return {};

@@ -78,6 +78,7 @@ class Transfer {
   bool flush();
   // Takes back the room of unfinished pushes, for a read that lacks so many bytes.
   void give_way(std::uint64_t bytes) { arrivals_.give_way(bytes); }
+  bool has_calls_waiting_for_room() const { return arrivals_.has_calls_waiting_for_room(); }
   void tell_of_stall() { arrivals_.tell_of_stall(); }
   Time deadline() const;
 

@@ -125,11 +125,6 @@ def test_a_preempted_put_does_not_wait_again_for_room_that_it_was_refused(start_
         list(threads.map(work, stores))
 
 
-@pytest.mark.xfail(
-    raises=plasmid.StoreFull,
-    reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
-    strict=False,
-)
 def test_a_put_and_a_scatter_to_its_node_both_finish(start_cluster):
     cluster = start_cluster(2, store="240MiB", timeout=20, full_timeout=2)
 

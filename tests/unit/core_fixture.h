@@ -34,8 +34,12 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   static constexpr std::uint64_t kLarge = 2 * kMiB;
 
   explicit CoreFixture(std::uint64_t store_bytes = 4 * kLarge,
-                       std::uint64_t inflight_bytes = 8 * kMiB)
-      : memory_(store_bytes), inflight_bytes_(inflight_bytes) {
+                       std::uint64_t inflight_bytes = 8 * kMiB, Disk* disk = nullptr,
+                       std::uint64_t spill_bytes = 0)
+      : memory_(store_bytes),
+        inflight_bytes_(inflight_bytes),
+        spill_disk_(disk),
+        spill_bytes_(spill_bytes) {
     core_.set_time(now_);
   }
 
@@ -149,6 +153,8 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   Time now_{std::chrono::hours(1)};
   Buffer memory_;
   const std::uint64_t inflight_bytes_;
+  Disk* const spill_disk_;
+  const std::uint64_t spill_bytes_;
   std::map<PeerId, Buffer> to_peers_;
   Set<PeerId> accepted_;  // The links that their far ends have dialed.
   bool was_dialed_ = true;
@@ -160,11 +166,12 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
               .inflight_bytes = inflight_bytes_,
               .timeout = kTimeout,
               .full_timeout = kTimeout,
-              .orphan_time = kOrphanTime},
+              .orphan_time = kOrphanTime,
+              .spill_bytes = spill_bytes_},
              memory_,
              *this,
              *this,
-             nullptr,
+             spill_disk_,
              &gauge_};
   Transfer& transfer_ = core_.transfer();
   Store& store_ = core_.store();

@@ -141,6 +141,35 @@ TEST_F(BatchedPuts, AScatterAndAPutThatOverfillTheirNodeBothFinish) {
   expect_the_second_to_be_preempted_and_both_to_finish();
 }
 
+TEST_F(BatchedPuts, OneYieldsToAnotherNodesCallAndBeginsAgainOnlyWhenItFits) {
+  const auto offer = [this](std::uint64_t number, std::uint64_t batches) {
+    const Ref ref = ref_of(number, batches * kBatch);
+    hear(2, encoded(wire::Offer{ref, 1, wire::Keep::kScattered, wire::QueueId{number}}));
+    return ref.id;
+  };
+  const auto pass_with_live_sender = [this](Ticks ticks) {
+    for (; ticks > 0; --ticks, pass(1)) answer_as_holder(2, wire::Holds::kWhole);
+  };
+  Pin saved = add_copy(ref_of(9, 16 * kBatch), true);
+  begin_preemptible(1, 24);
+  ASSERT_LT(ask(1, 24), 24);
+  const ObjectId rest = offer(1, 2);
+  pass_with_live_sender(3 * kTicksPerTimeout / 4);
+  ASSERT_EQ(take<wire::Done>(replies()).at(0).tag, 1);
+  cancel(100, next_tag_);
+  begin_preemptible(1, 24);
+  EXPECT_EQ(ask(1, 1), 0);
+  EXPECT_NE(store_.find(rest), nullptr);
+
+  store_.drop(*saved, ErrorCode::kObjectFreed);
+  saved = {};
+  pass_with_live_sender(1);
+  ASSERT_THAT(take<wire::Done>(replies()), SizeIs(1));
+  const ObjectId next_call = offer(2, 16);
+  EXPECT_EQ(store_.find(next_call), nullptr);
+  EXPECT_EQ(ask(1, 23), 23);
+}
+
 TEST_F(BatchedPuts, TheOnlyOneTakesWhatThereIs) {
   ASSERT_EQ(ask(0, 16), 16);
   begin(1, 24);
