@@ -63,6 +63,8 @@ class Layer {
   virtual Usage usage() const = 0;
   // A sample of bounded size.
   virtual std::vector<Wait> waits() const = 0;
+  // What the worker pins with the datasets that it has open, by a sample of bounded size.
+  virtual std::uint64_t open_bytes(OwnerId worker) const = 0;
 
  protected:
   ~Layer() = default;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "core/core.h"
+
 namespace plasmid {
 namespace {
 
@@ -39,8 +41,13 @@ std::string holders(const WorkerTools& tools) {
     primaries.emplace_back(share.primary_bytes, share.owner);
   }
   Shares views;
-  for (const auto& [id, worker] : tools.workers) views.emplace_back(worker->views().bytes(), id);
-  return list(tools, "Most primary copies", primaries) + list(tools, "Most views", views);
+  Shares datasets;
+  for (const auto& [id, worker] : tools.workers) {
+    views.emplace_back(worker->views().bytes(), id);
+    if (tools.layer != nullptr) datasets.emplace_back(tools.layer->open_bytes(id), id);
+  }
+  return list(tools, "Most primary copies", primaries) + list(tools, "Most views", views) +
+         list(tools, "Most open datasets", datasets);
 }
 
 std::string state_of_disk(const WorkerTools& tools) {

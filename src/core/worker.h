@@ -22,6 +22,8 @@
 
 namespace plasmid {
 
+class Layer;
+
 // Pages of an open draft that wait to be replaced. Destroying it withdraws them.
 class Renewal : public ListHook<Renewal> {
  public:
@@ -69,6 +71,7 @@ struct WorkerTools {
   WorkerLinks& links;
   Directory& resident;
   const StableMap<OwnerId, Worker>& workers;
+  Layer* const& layer;  // Null until one is attached.
   Map<std::uint64_t, OwnerRequest*> owner_requests{};
   std::uint64_t next_owner_request = 0;
   StableMap<PeerId, List<OwnerRequest>> requests_by_node{};

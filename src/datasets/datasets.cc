@@ -364,6 +364,17 @@ std::vector<Layer::Wait> Datasets::waits() const {
   return waits;
 }
 
+std::uint64_t Datasets::open_bytes(OwnerId worker) const {
+  Set<const Image*> counted;
+  std::uint64_t bytes = 0;
+  const std::ranges::subrange from_its_first(uses_.lower_bound({worker, 0}), uses_.end());
+  for (const auto& [id, use] : from_its_first | std::views::take(kMostSampled)) {
+    if (id.first != worker) break;
+    if (use.image && counted.insert(use.image.get()).second) bytes += use.image->room_bytes();
+  }
+  return bytes;
+}
+
 bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least) {
   const std::uint64_t available = images_.returning_bytes() + ledger_.totals().evictable_bytes;
   if (available == 0 || available < least) return false;

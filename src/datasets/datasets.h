@@ -34,6 +34,7 @@ class Datasets final : public Layer, private Reclaimer {
   Time deadline() const override;
   Usage usage() const override;
   std::vector<Wait> waits() const override;
+  std::uint64_t open_bytes(OwnerId worker) const override;
 
  private:
   // Every member remembers a free for --orphan-time, and tells whoever speaks of that key. A node

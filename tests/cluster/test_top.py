@@ -280,3 +280,29 @@ def test_the_page_in_a_browser(start_cluster, start_worker, background, tmp_path
     assert "&lt;img src=//x&gt;" in page and "<img" not in page
     page = browse(f"#{cluster.names[1]}")
     assert "Nothing is waiting" in page and "No objects are held" in page
+
+
+def test_a_process_that_has_a_dataset_open_is_named(start_cluster, scratch):
+    cluster = start_cluster(1, store="16MiB", full_timeout=1)
+    (index := scratch / "index").write_bytes(bytes(12 * MIB))
+    store, other = cluster.connect(), cluster.connect()
+    with plasmid.datasets.open(store, index), plasmid.datasets.open(store, index):
+        [pin] = other.overview()["pins"]
+        assert pin["pid"] == os.getpid() and pin["view_bytes"] // MIB == 12
+        with pytest.raises(plasmid.StoreFull, match=f"Most open datasets: .*{os.getpid()}"):
+            other.put(bytes(8 * MIB))
+
+
+@pytest.mark.parametrize("in_handshake", [True, False], ids=["in the handshake", "after it"])
+def test_one_broken_connection_does_not_make_a_node_seem_down(start_testbed, in_handshake):
+    testbed, broken = start_testbed(2), []
+
+    def break_once(chunk: bytes, offset: int) -> bytes:
+        if not broken and (offset == 0) == in_handshake:
+            broken.append(offset)
+            raise ConnectionResetError
+        return chunk
+
+    testbed.wires[1][1].tamper = break_once  # Only a survey uses this wire.
+    nodes = testbed.connect(0).overview()["nodes"]
+    assert broken and [node["state"] for node in nodes] == ["ok", "ok"]

@@ -69,7 +69,9 @@ void add_worker(const Core& core, const Worker& worker, Snapshot& snapshot) {
     snapshot.dataset_owner = worker.id();
     return;
   }
-  snapshot.workers.push_back({worker.id(), worker.process(), worker.views().bytes(), draft_bytes});
+  std::uint64_t view_bytes = worker.views().bytes();
+  if (const Layer* datasets = core.layer()) view_bytes += datasets->open_bytes(worker.id());
+  snapshot.workers.push_back({worker.id(), worker.process(), view_bytes, draft_bytes});
 }
 
 std::string_view trouble_with(const Detector& detector, PeerId peer) {

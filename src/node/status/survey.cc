@@ -19,6 +19,8 @@ constexpr std::string_view kSilence = "it did not answer within 3 s";
 constexpr std::string_view kHangUp = "it hung up";
 constexpr std::string_view kOtherUser = "it is another user's; give both the same --secret-file";
 constexpr int kPollMilliseconds = 50;
+// Few, since a proxy with nobody behind it breaks every connection.
+constexpr int kMostBreaks = 3;
 
 // The handshake, and then a report that ends with the connection.
 class Visit {
@@ -53,17 +55,28 @@ class Visit {
       end(explain(os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused));
   }
 
+  bool dial_again() {
+    if (!dials_again_ || os::now() > began_ + kPatience) return false;
+    answer_.report.clear();
+    connection_ = Connection::dial(keyring_, wire::kVisitor, node_);
+    connect();
+    return true;
+  }
+
+  // One broken connection says nothing about the node.
+  void on_break(std::string_view failure) {
+    if (++breaks_ >= kMostBreaks || !dial_again()) end(failure);
+  }
+
   void shake_hands() {
     const Cause failure = connection_.shake_hands(socket_.get(), !connection_.awaits_writable());
-    if (failure == Cause::kReset && dials_again_ && os::now() <= began_ + kPatience) {
-      connection_ = Connection::dial(keyring_, wire::kVisitor, node_);
-      return connect();
-    }
+    if (failure == Cause::kReset && dial_again()) return;
+    if (failure == Cause::kUnreachable) return on_break(explain(failure));
     if (failure != Cause::kNone) return end(explain(failure));
     if (!connection_.is_open()) return;
     // As in Greeter::is_trusted(). The other end cannot have closed yet, since it awaits the Proof.
     if (sockets_ && sockets_->user_at_other_end(socket_.get()) != geteuid()) return end(kOtherUser);
-    if (!connection_.finish_handshake(socket_.get(), false)) end(kHangUp);
+    if (!connection_.finish_handshake(socket_.get(), false)) on_break(kHangUp);
   }
 
   void read_report() {
@@ -72,7 +85,8 @@ class Visit {
     for (os::Received got{.more = true}; got.more;) {
       got = connection_.receive(socket_.get(), places);
       if (got.count < 0 && os::would_block()) return;
-      if (got.count <= 0) return end(got.count == 0 ? "" : kHangUp);
+      if (got.count == 0 && !answer_.report.empty()) return end("");
+      if (got.count <= 0) return on_break(kHangUp);
       answer_.report.append(text.data(), got.count);
       if (answer_.report.size() > kLongestReport) return end("its report is too long");
     }
@@ -90,6 +104,7 @@ class Visit {
   Answer& answer_;
   Time began_ = os::now();
   bool dials_again_ = true;  // After a reset.
+  int breaks_ = 0;
   Connection connection_;
   os::Fd socket_;
 };
