@@ -81,6 +81,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [One unlucky scan could pass an earlier version of files in tmpfs for the current one](datasets-one-scan-found-an-earlier-version.md)
 - [An open could give a former tree that had none of the dataset's files](datasets-open-gave-an-emptied-tree.md)
 - [An open raised `StoreFull` early because another's wait for the same dataset ran out](datasets-open-inherited-a-wait-for-room.md)
+- [Nothing named a process that pinned a store with an open dataset](datasets-open-ones-named-no-process.md)
 - [An open gave the files that a running job had added to the dataset](datasets-opens-gave-a-running-jobs-files.md)
 - [Short jobs that overlapped on one dataset starved the open of another, or a put](datasets-overlapping-jobs-starved-an-open.md)
 - [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
@@ -487,6 +488,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`PlasmidStoreNearlyFull` was silent for a store that was full of datasets](node-full-alert-missed-datasets.md)
 - [A failing `epoll_ctl` aborted a node, and `ENOBUFS` ended an owner](node-kernel-short-of-memory.md)
 - [A node that was killed while it made its directory of datasets left it for good](node-killed-while-making-its-directory.md)
+- [One broken connection made a healthy node seem down](node-one-reset-showed-a-node-down.md)
 - [A node took its own host name in `--peers` for another node that was down](node-own-host-name-was-a-phantom.md)
 - [A node's own reset hid that its peer had a different secret](node-own-reset-hid-a-wrong-secret.md)
 - [Another user's link on the way to a socket or a secret went unseen](node-path-only-passed-through-tmp.md)
