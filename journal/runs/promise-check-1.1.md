@@ -659,3 +659,36 @@ Another independent tester ran each once, on a machine that was nearly idle and 
 | 3303 | 599 | 1,811 | 786,505 | 202 `[choke]`, 12 `owner_in_time[across faults]`, 2 `gather_in_time` |
 
 Of the 127 reproducers, 126 were sound at that commit. `known_overlapping_faults_make_an_error_late` showed its bug.
+
+## The passes at df9ec2a
+Another independent tester ran them, at loads of 10 to 83. None showed lost data, wrong bytes, a crash, a broken budget or a leftover.
+The standard pass first ended with status 2, because other work had filled the disk. Five profiles had passed by then, and the other twelve were run again with the same seed. No run that had a verdict was repeated.
+
+| Runs | Seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| The standard pass | 4001 | 607 | 794,993 | passed |
+| The seven added profiles | 4005 | 453 | 85,569 | passed |
+| 58 runs of the tester's own profiles, one of them unfinished | 4002 to 4004, 4006 to 4008 | 2,718 | 2,555,458 | **failed**: 1,390 violations |
+
+This time the standard pass's 247 notes were read.
+
+| Notes | What the record shows |
+|---|---|
+| 13 `owner_in_time[across faults]` | The path was open for 40 to 90 ms between two cuts. Counted from that gap, each error is in time |
+| 1 `gather_in_time` | A sound object was still arriving |
+| 233 `[choke]` | The path dropped large packets. Calls on objects failed after about `5 T`, and those on datasets after `0.7 T`. Three on the choked node failed sooner, after 0.4 to `2.3 T`, which is not explained |
+
+The tester's profiles added delay, reordering and duplicates through a cable in user space, removal from `--peers` and full spill disks. As requests they added `asyncio`, tiny timeouts, `plasmid run`, `close()` under calls and `overview()`.
+
+| Violations | Cause |
+|---|---|
+| 19 `overview[down]` | [One broken connection showed a node as down](../bugs/node-one-reset-showed-a-node-down.md) |
+| 3 `node_in_time` | A bug: `asyncio` waits with short timeouts never saw that their node was silent |
+| Incomplete listings in 6 runs, by a further checker, and not in the total | In 4 runs a bug: a second reset in one beat was dropped. One run had forgotten connections, and one a stalled link |
+| 1 `dataset_lasts` | A false `ObjectLost` with 2% loss and round trips of up to `0.1 T`. Not repeated, and not traced |
+| 1 `unreachable_cause`, 2 `dataset_call_cause` | Several faults overlapped. Not repeated, and not traced |
+| 2 `no_hang` | Drains under `--quota` raised `Timeout` after 24 and 28 s, with a patience of 4 s, on a starved machine. Not traced |
+| 1,303 of several rules | Each overlapped resets that came faster than a handshake on a delayed path, which amounts to a cut. They were not traced singly |
+| 44 `copies_in_time` | A host was stalled for over 90% of each call |
+| 9 `error_type[scatter]`, 2 `full_cause` | The promises allow these: a truncated spill file, and a reader that was full of primaries |
+| 2 `copies_repaired`, 1 `dataset_in_time`, 1 `owner_in_time` | The tester's own harness or rule was wrong |
