@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A connection counted as fruitless unless it had carried a block. A read that waits for room asks for none.
 
-**Fix.** A connection that goes on bringing bytes for over 2 ticks has worked too. Whatever stalled the last connection is sent again at once, so a path that drops large packets is still given up.
+**Fix.** A connection that goes on bringing bytes for over 2 ticks has worked too. Whatever stalled the last connection is sent again at once, so a path that drops large packets is still given up. That held only for gets: see [the fix for sends](transfer-lost-blocks-hang-sends.md).
 
 **Test.** `BriefTroubles.ConnectionsThatWorkBeforeTheyStallDoNotFailAReadThatWaitsForRoom`.
 

@@ -43,18 +43,25 @@ inline Duration unacknowledged_limit(Duration timeout) {
   return ticks_length(timeout, kConnectWithin);
 }
 
-// Ends a transfer with a peer that always answers and never delivers. At most one try counts in
-// each tick, so a burst of broken connections fails nothing.
+// Ends a transfer with a peer that always answers and never delivers. A try counts for one tick, or
+// for as long as its connection was seen to stall, up to a timeout. No tick counts twice, so a
+// burst of broken connections fails nothing.
 class FruitlessTries {
  public:
   // True if it is time to give up, which takes five timeouts at least.
-  bool count(Ticks now) { return std::exchange(last_, now) != now && ++tries_ % kMost == 0; }
+  bool count(Ticks now, Ticks stalled_for = 0) {
+    const Ticks since_last = now - std::exchange(last_, now);
+    counted_ += std::min(std::clamp<Ticks>(stalled_for, 1, kTicksPerTimeout), since_last);
+    if (counted_ < kMost) return false;
+    counted_ = 0;
+    return true;
+  }
 
  private:
-  static constexpr std::uint32_t kMost = 100;
+  static constexpr Ticks kMost = 5 * kTicksPerTimeout;
 
   Ticks last_ = 0;
-  std::uint32_t tries_ = 0;
+  Ticks counted_ = 0;
 };
 
 // Says when the next tick is due. It runs only while there is something to watch, so that an idle

@@ -114,6 +114,11 @@ class Detector {
   bool was_overtaken(PeerId node) const;
   // Whether the present connection on that link has carried anything.
   bool has_carried(PeerId node) const;
+  // See LinkHealth::stalled_for().
+  Ticks stalled_for(PeerId node) const {
+    const Node* known = find_node(node);
+    return known == nullptr ? 0 : known->link.stalled_for(context_.ticks);
+  }
   // Whether a ping is open on that link.
   bool is_probing(PeerId link) const;
   // Says why a party does not answer.

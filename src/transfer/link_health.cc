@@ -16,7 +16,7 @@ void LinkHealth::on_read(std::uint64_t bytes, Ticks now) {
   overtaken_since_.reset();
   // What stalled the last connection is sent again at once, so one that lasts has got past that.
   if (!has_carried()) began_at_ = now;
-  if (now - began_at_ > kBriefly) has_worked_ = true;
+  if (now - began_at_ > kBriefly) has_lasted_ = has_worked_ = true;
   on_carried(bytes);
 }
 
@@ -40,8 +40,12 @@ void LinkHealth::on_reset(Ticks now) {
     fruitless_at_ = now;
   }
   carried_ = 0;
-  has_worked_ = false;
+  has_lasted_ = has_worked_ = false;
   reset_at_ = now;
+}
+
+Ticks LinkHealth::stalled_for(Ticks now) const {
+  return is_overtaken(now) && !has_lasted_ ? now - std::max(*overtaken_since_, reset_at_) : 0;
 }
 
 // A second try gets twice as long, in case the link is only very slow to take a long message.

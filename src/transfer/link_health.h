@@ -30,16 +30,19 @@ class LinkHealth {
   }
   // It has been overtaken for so long that a new connection is worth a try.
   bool is_stalled(Ticks now) const;
+  // For how long the present connection has been overtaken, if it fell silent as soon as it began.
+  Ticks stalled_for(Ticks now) const;
   bool is_hopeless(Ticks now) const {
     return fruitless_since_ && fruitless_at_ - *fruitless_since_ >= kHopelessAfter &&
            now - fruitless_at_ <= kTicksPerTimeout;
   }
 
  private:
-  // These three are of the present connection.
+  // These four are of the present connection.
   std::uint64_t carried_ = 0;
   Ticks began_at_ = 0;       // Its first read.
-  bool has_worked_ = false;  // It has carried a block, or has gone on bringing bytes for a while.
+  bool has_lasted_ = false;  // It has gone on bringing bytes for a while.
+  bool has_worked_ = false;  // It has lasted, or has carried a block in either direction.
   Ticks read_at_ = 0;
   Ticks reset_at_ = 0;
   std::optional<Ticks> overtaken_since_;

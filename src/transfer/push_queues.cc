@@ -351,17 +351,17 @@ void PushQueues::on_progress(PeerId peer) {
 // While some offers get through, only the queues whose objects do not are given up. Another may
 // just be waiting for room. Only a push may do that for ever, so it alone outlasts the others if
 // none gets through. They would each take their turn to fail, at five timeouts a turn.
-void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed) {
+void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_for) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
-  const bool is_hopeless = to->restarts.count(context_.ticks);
+  const bool is_hopeless = to->restarts.count(context_.ticks, stalled_for);
   const auto is_owed = [&](const Entry& entry) {
     return !entry.is_void() && owed.contains(entry.item().ref.id);
   };
   for (auto& [id, queue] : to->queues) {
     const bool is_cut_off = std::ranges::any_of(queue.offered, is_owed);
     if (!owed.empty()) queue.is_bystander = id == wire::QueueId::kPushes && !is_cut_off;
-    const bool is_choked = is_cut_off && queue.restarts.count(context_.ticks);
+    const bool is_choked = is_cut_off && queue.restarts.count(context_.ticks, stalled_for);
     start_over(queue, (is_hopeless && !std::exchange(queue.is_bystander, false)) || is_choked);
     queued_ -= queue.offered.size();
     queue.offered.clear();

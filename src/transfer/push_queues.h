@@ -108,8 +108,9 @@ class PushQueues {
   void on_needs_disk(PeerId peer, const wire::NeedsDisk& needs);
   // The connection that has just ended kept up with all that was sent on it.
   void on_progress(PeerId peer);
-  // `owed` are the objects that the peer had asked for on it, and had not acknowledged.
-  void on_reset(PeerId peer, const Set<ObjectId>& owed);
+  // `owed` are the objects that the peer had asked for on it, and had not acknowledged. See
+  // Sender::stalled_for().
+  void on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_for);
 
   // Fails what waits for silent destinations, and returns them: their links must be reset.
   std::vector<PeerId> tick();

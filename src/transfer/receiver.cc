@@ -115,8 +115,9 @@ Receiver::Yield Receiver::yield_of(PeerId peer) const {
   const Inlet* inlet = find_stable(inlets_, peer);
   if (inlet == nullptr) return {};
   const auto has_wants = [](const Queue& queue) { return !queue.wants.empty(); };
-  return {inlet->sound_bytes,
-          inlet->granted.empty() && std::ranges::any_of(inlet->queues, has_wants)};
+  const bool owes = !inlet->granted.empty();
+  return {inlet->sound_bytes, !owes && std::ranges::any_of(inlet->queues, has_wants),
+          owes ? detector_.stalled_for(peer) : 0};
 }
 
 // A higher limit takes effect when the next piece lands.

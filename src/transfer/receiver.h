@@ -158,6 +158,7 @@ class Receiver {
   struct Yield {
     std::uint64_t sound_bytes = 0;  // Of pieces that matched their checksums.
     bool is_held_back = false;      // It owes nothing, since its wants are waiting for the budget.
+    Ticks stalled_for = 0;          // While it owed pieces.
   };
   Yield yield_of(PeerId peer) const;
   void note_sound_piece(PeerId peer, std::uint64_t length) {

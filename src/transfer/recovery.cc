@@ -99,7 +99,7 @@ void Fetcher::forget_claim(Fetch& fetch, PeerId peer, const Receiver::Yield& yie
     fetch.recovery->resets = {};
   }
   const bool was_owed = fetch.download && !yield.is_held_back;
-  if (!was_owed || !fetch.recovery->resets.count(context_.ticks)) return;
+  if (!was_owed || !fetch.recovery->resets.count(context_.ticks, yield.stalled_for)) return;
   on_denial(fetch, peer,
             {Download::Setback::Kind::kUseless, detector_.blame(ErrorCode::kObjectLost, peer),
              context_.now});

@@ -201,6 +201,12 @@ bool Sender::has_kept_up_with(PeerId peer) const {
          });
 }
 
+Ticks Sender::stalled_for(PeerId peer) const {
+  if (has_kept_up_with(peer) || !detector_.was_overtaken(peer)) return 0;
+  const Time sent = outlets_.at(peer)->unacknowledged.front().charge.since();
+  return context_.ticks - context_.tick_at(sent);
+}
+
 Set<ObjectId> Sender::owed_to(PeerId peer) const {
   Set<ObjectId> owed;
   const Outlet* outlet = find_stable(outlets_, peer);

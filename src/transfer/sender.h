@@ -113,6 +113,9 @@ class Sender final : private Server {
   bool is_serving(PeerId peer) const;
   // Whether the present connection has delivered as many bytes as any piece that it still owes.
   bool has_kept_up_with(PeerId peer) const;
+  // For how long a connection that has not kept up has owed its oldest piece. Zero unless the probe
+  // link is getting through, since the piece may otherwise only be in a long queue.
+  Ticks stalled_for(PeerId peer) const;
   // The objects of the peer's waiting grants and unacknowledged pieces.
   Set<ObjectId> owed_to(PeerId peer) const;
 

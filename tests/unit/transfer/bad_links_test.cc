@@ -152,6 +152,97 @@ TEST_F(BadLinks, APushEndsIfNoConnectionBringsAnything) {
   EXPECT_THAT(take<wire::Done>(replies()), SizeIs(1));
 }
 
+// Node 2 asks for a block on each connection, and keeps talking, but the block never reaches it.
+class LostBlocks : public BadLinks {
+ protected:
+  static constexpr Ticks kUntilTcpGivesUp = 12;
+
+  LostBlocks() { hear_worker(encoded(wire::Push{1, node(2)}, {ref_})); }
+
+  void ask_for_block() {
+    hear(2, encoded(wire::Grant{ref_.id, 0, 50 * kKiB}));
+    answer_pings(2);
+    ASSERT_THAT(std::exchange(pieces_[peer(2)], {}), SizeIs(1));
+  }
+
+  // The pings on the usual link are behind the block, and are lost with it.
+  void lose_block(Ticks ticks, bool answers_on_probe_link = true) {
+    ask_for_block();
+    for (; ticks > 0; --ticks) {
+      pass(1);
+      transfer_.detector().on_read(peer(2), 30);
+      answer_as_owner({node(0)});
+      sent_to(2).clear();
+      if (answers_on_probe_link) answer_pings(2);
+    }
+  }
+
+  void deliver_block() {
+    ask_for_block();
+    ASSERT_TRUE(hear(2, encoded(wire::Ack{1})));
+  }
+
+  bool has_ended() { return !take<wire::Done>(replies()).empty(); }
+
+  const Ref ref_ = ref_of(1, 50 * kKiB);
+  const Pin copy_ = add_copy(ref_, true);
+};
+
+TEST_F(LostBlocks, EndAPushAfterFiveTimeouts) {
+  Ticks ticks = 0;
+  for (; ticks < 20 * kTicksPerTimeout && !has_ended(); ticks += kUntilTcpGivesUp) {
+    lose_block(kUntilTcpGivesUp);
+    reset(2);
+  }
+  EXPECT_GE(ticks, 5 * kTicksPerTimeout);
+  EXPECT_LE(ticks, 6 * kTicksPerTimeout);
+}
+
+TEST_F(LostBlocks, DoNotEndAPushWhileSomeConnectionsDeliverOne) {
+  for (int connection = 1; connection < 60; ++connection) {
+    if (connection % 6 == 0) deliver_block();
+    lose_block(kUntilTcpGivesUp);
+    reset(2);
+  }
+  EXPECT_FALSE(has_ended());
+}
+
+TEST_F(LostBlocks, DoNotEndAPushIfOneVerySlowConnectionBreaks) {
+  lose_block(10 * kTicksPerTimeout);
+  reset(2);
+  EXPECT_FALSE(has_ended());
+}
+
+// The probes wait in the same queue as the block, so the link may only be slow.
+TEST_F(LostBlocks, CountOnceForEachBreakIfNoPongOvertakesThem) {
+  for (int connection = 0; connection < 40; ++connection) {
+    lose_block(kUntilTcpGivesUp, false);
+    reset(2);
+    answer_pings(2);
+  }
+  EXPECT_FALSE(has_ended());
+}
+
+TEST_F(BadLinks, AGetEndsIfEveryConnectionStallsThoughItDeliversBlocksTheOtherWay) {
+  hear_worker(encoded(wire::Get{1}, {on_node_2(1, kKiB)}));
+  Ticks ticks = 0;
+  while (ticks < 20 * kTicksPerTimeout && replies().empty()) {
+    transfer_.detector().on_read(peer(2), 30);
+    transfer_.detector().on_acknowledged(peer(2), kMiB);
+    answer_as_holder(2, Holds::kWhole);
+    for (Ticks age = 0; age < 14 && replies().empty(); ++age, ++ticks) {
+      pass(1);
+      sent_to(2).clear();
+      answer_pings(2);
+      answer_as_owner({node(2)});
+    }
+    reset(2);
+  }
+  EXPECT_GE(ticks, 5 * kTicksPerTimeout);
+  EXPECT_LE(ticks, 8 * kTicksPerTimeout);
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
 TEST_F(BadLinks, LoneReadsThatAreAlwaysOverdueDoNotStarveAGather) {
   std::uint64_t tag = 1;
   const auto read_alone = [&] {
