@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "datasets/failed_sources.h"
-
 namespace plasmid::datasets {
 namespace {
 
@@ -162,9 +160,12 @@ void Keeper::poll_members() {
   const auto all = std::views::values(members_);
   const bool is_sought = std::ranges::any_of(all, wants_source, &Member::status);
   const auto first_sources = sources_ | std::views::take(is_sought ? kSourcesPolled : 0);
+  std::size_t lasting_sources = 0;
   for (auto& [node, member] : members_) {
     const bool is_primary = is_to_be_primary(node, member);
-    const bool is_awaited = member.status.stage == Stage::kLoading ||
+    const bool is_fallback =
+        is_sought && member.is_lasting_source() && ++lasting_sources <= kSourcesPolled;
+    const bool is_awaited = member.status.stage == Stage::kLoading || is_fallback ||
                             (is_primary && is_changing_primaries_) ||
                             std::ranges::count(first_sources, node) > 0;
     const Beats silence = now - member.heard;
@@ -244,17 +245,29 @@ void Keeper::advance() {
   }
 }
 
+// Everyone is sent to the first source, so that there is one swarm. But a peer's fetch does not
+// keep a cached copy from being evicted, and a slow reader could lose one after another. So a
+// reader that has failed once is sent to a copy that lasts, if there is one.
+const Status* Keeper::find_source(const FailedSources& failed) const {
+  const Status* first = nullptr;
+  for (const Address& node : sources_) {
+    const Member& source = members_.at(node);
+    if (failed.is_barred(source.status.image)) continue;
+    if (failed.count() == 0 || source.is_lasting_source()) return &source.status;
+    if (first == nullptr) first = &source.status;
+  }
+  return first;
+}
+
 Advice Keeper::advise(const Address& asker, const Member& member) {
   Advice advice{.key = key_, .primaries = primaries_, .stuck = stuck_};
   advice.must_retain = must_retain(asker) ? 1 : 0;
   if (member.status.doubt != 0 && is_cleared(asker)) advice.cleared = member.status.doubt;
   if (!wants_source(member.status)) return advice;
-  for (const Address& node : sources_) {
-    const Status& source = members_.at(node).status;
-    if (FailedSources(member.status.failed).is_barred(source.image)) continue;
+  if (const Status* source = find_source(FailedSources(member.status.failed))) {
     advice.step = Step::kFetch;
-    advice.image = source.image;
-    advice.unpacked_bytes = source.unpacked_bytes;
+    advice.image = source->image;
+    advice.unpacked_bytes = source->unpacked_bytes;
     return advice;
   }
   if (loader_ != asker && (is_being_loaded_by_other_than(asker) || !has_census())) return advice;

@@ -13,6 +13,7 @@
 #include <set>
 #include <vector>
 
+#include "datasets/failed_sources.h"
 #include "datasets/schedule.h"
 #include "datasets/site.h"
 
@@ -61,6 +62,8 @@ class Keeper {
     bool is_whole() const { return status.stage == Status::Stage::kWhole; }
     // The keeper counts on its copy, and so has to notice its death.
     bool is_watched() const { return status.role != Role::kCache; }
+    // No eviction can end a fetch from it.
+    bool is_lasting_source() const { return is_whole() && is_watched(); }
   };
 
   // A KeepDataset. The node may miss it, and is then told again.
@@ -94,6 +97,7 @@ class Keeper {
   void on_refused(const Address& peer);
   void ask_again(const Address& peer);
 
+  const Status* find_source(const FailedSources& failed) const;
   Advice advise(const Address& asker, const Member& member);
   bool is_loss_proved();
   bool is_being_loaded_by_other_than(const Address& asker) const;
@@ -131,8 +135,7 @@ class Keeper {
   Site& site_;
   Key key_;
   std::map<Address, Member> members_;
-  // The members that have lately said that they are whole. Everyone is sent to the first, so that
-  // there is one swarm.
+  // The members that have lately said that they are whole. See find_source().
   std::vector<Address> sources_;
   std::optional<Address> loader_;
   std::optional<Census> census_;

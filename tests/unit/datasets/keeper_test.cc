@@ -1,5 +1,6 @@
 #include "datasets/keeper.h"
 
+#include "datasets/failed_sources.h"
 #include "unit/core_fixture.h"
 
 namespace plasmid::datasets {
@@ -68,6 +69,58 @@ TEST_F(Keepers, APutHearsWhenTheOnlyCandidateHasFailed) {
     hear_status(1, kPrimary);
   }
   EXPECT_EQ(last_said_stuck(), ErrorCode::kStoreFull);
+}
+
+// Nodes 3 to 8 have cached copies, and node 2 wants one.
+class Sources : public Keepers {
+ protected:
+  static Status whole_on(int number) {
+    Status status = kPrimary;
+    status.image.id.number = number;
+    status.image.home = node(number);
+    if (number != 1) status.role = Role::kCache;
+    return status;
+  }
+
+  Sources() {
+    for (const int number : {3, 4, 5, 6, 7, 8, 1}) hear_status(number, whole_on(number));
+  }
+
+  Address ask_for_source() {
+    hear_status(2, {.key = kKey, .failed = failed_.marks(), .asks = Status::Asks::kSource});
+    return take<Advice>(sent_to(2)).back().image.home;
+  }
+
+  // The primary speaks only when it is polled.
+  void seek_for(Beats beats) {
+    for (; beats > 0; --beats) {
+      pass_beats(1);
+      for (const int number : {3, 4, 5, 6, 7, 8}) hear_status(number, whole_on(number));
+      if (!take<wire::DatasetPoll>(sent_to(1)).empty()) hear_status(1, whole_on(1));
+      ask_for_source();
+    }
+  }
+
+  FailedSources failed_;
+};
+
+TEST_F(Sources, AReaderWhoseFetchHasFailedIsSentToACopyThatCannotBeEvicted) {
+  EXPECT_EQ(ask_for_source(), node(3));
+  failed_.add(whole_on(3).image);
+  for (Beats beat = 0; beat < 40; ++beat) {
+    seek_for(1);
+    ASSERT_EQ(ask_for_source(), node(1)) << "in beat " << beat;
+  }
+}
+
+TEST_F(Sources, ACachedCopyStillServesIfThePrimaryFailsOrIsSilent) {
+  failed_.add(whole_on(1).image);
+  EXPECT_EQ(ask_for_source(), node(3));
+  failed_ = {};
+  failed_.add(whole_on(3).image);
+  pass_beats(kAnswerWithin);
+  hear_status(4, whole_on(4));
+  EXPECT_EQ(ask_for_source(), node(4));
 }
 
 }  // namespace
