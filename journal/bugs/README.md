@@ -57,6 +57,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain of datasets waited for a silent owner that had nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [In a cluster of mixed versions a dataset was reported as lost, with no word of the cause](datasets-error-hid-a-refused-handshake.md)
 - [One crash made every reader of a dataset retain its copy](datasets-every-reader-retained-a-last-copy.md)
+- [A slow reader lost one cached source after another, and was told that the dataset was lost](datasets-evicted-sources-gave-object-lost.md)
 - [A directory above a master copy that kept changing places made a dataset of two versions](datasets-exchanged-directory-mixed-versions.md)
 - [A put that raised left its dataset behind](datasets-failed-put-stayed.md)
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
@@ -363,6 +364,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Small reads from a holder starved a large get from it](transfer-lone-reads-starved-a-get.md)
 - [A long put of several copies failed at one refused dial](transfer-long-put-believed-a-refusal.md)
 - [A long stream found out late that an object far down its list was lost](transfer-long-stream-finds-a-loss-late.md)
+- [On a path that drops large packets, sends and repairs stood still for 64 timeouts](transfer-lost-blocks-hang-sends.md)
 - [A get was told that a living owner had closed](transfer-orphan-blamed-on-a-living-owner.md)
 - [After a passing fault, gets failed for as long as a node's readers overlapped](transfer-overlapping-readers-never-recovered.md)
 - [A node filled its own slow link until it seemed dead](transfer-own-payload-made-a-node-seem-dead.md)
