@@ -165,6 +165,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A moment of refused dials made `locations` leave out a holder](owners-brief-refusal-hid-a-holder.md)
 - [A drain that was cancelled went on, and succeeded over objects that would die](owners-cancelled-drain-went-on.md)
 - [A repair evicted last copies while their owner waited for a silent reader](owners-check-answered-before-a-silent-reader-was-passed-over.md)
+- [A repair evicted last copies that their owner's sweep had yet to reach](owners-check-answered-before-the-sweep.md)
 - [An owner waited for the check of an object that had been freed](owners-check-of-a-freed-object-awaited.md)
 - [A lease did not run out while its machine was suspended](owners-clock-stopped-in-suspend.md)
 - [A second node with a copied name took primaries that were meant for the first](owners-copied-name-takes-primaries.md)

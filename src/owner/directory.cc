@@ -392,7 +392,7 @@ void Directory::on_time(Time now) {
   if (std::exchange(is_loss_new_, false)) lost_at_ = now;
   repairs_.flush(now < lost_at_ + promotion_grace(timeout_));
   replications_.flush();
-  holder_checks_.flush();
+  holder_checks_.flush(repairs_.has_begun_promotions());
   schedule(now);
   due_ = repairs_.can_sweep() || repairs_.has_work() ? now + kBetweenSweepSteps : kNever;
 }

@@ -26,8 +26,8 @@ class HolderChecks {
     }
   }
 
-  // REQUIRES: the promotions that the news so far calls for have been begun.
-  void flush() {
+  // Probes go out at once, but no answer before the promotions that the news so far calls for.
+  void flush(bool has_begun_promotions) {
     // They may have gone to a silent holder. The next tick sends those to another, maybe the asker.
     if (holders_.needs_tick()) return;
     for (auto next = checks_.begin(); next != checks_.end();) {
@@ -35,7 +35,7 @@ class HolderChecks {
       std::erase_if(check.awaited, [this](const auto& probe) {
         return holders_.await(probe.first, probe.second);
       });
-      if (check.awaited.empty()) {
+      if (check.awaited.empty() && has_begun_promotions) {
         wire::append(outbox_, wire::HoldersChecked{holders_.route_to(asker), check.round});
         next = checks_.erase(next);
       } else {

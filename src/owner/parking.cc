@@ -25,8 +25,9 @@ void Repairs::park(std::uint64_t number, Record& record, const Flow& flow) {
       record.is_parked || (placements_.parked() >= Placements::kMost && !task.has_history());
   if (is_short && can_do_without) {
     tasks_.erase(number);
-    if (!record.is_parked) start_sweep();
-    return;
+    if (record.is_parked) return;
+    if (has_last_copy_in_cache(record)) leave_last_copy_to_sweep();
+    return start_sweep();
   }
   const Placements::Parked parked{number, task.is_swept};
   // Among many tasks, even one with a history is let go.

@@ -90,10 +90,14 @@ void Repairs::apply_news_to(std::uint64_t number, Record& record) {
     unseat_if_unlisted(record, location);
   }
   // Last copies do not wait for the sweep, whose earlier repairs could evict them.
-  if (!has_news || queue_.size() >= placements_.most() || has_live_primary(record)) return;
-  const auto is_cached = [](const Location& at) { return at.role() == Role::kCached; };
-  if (best_of(record, is_cached) != nullptr) look_at(number, record, true);
+  if (!has_news || !has_last_copy_in_cache(record)) return;
+  if (queue_.size() >= placements_.most()) return leave_last_copy_to_sweep();
+  sweeps_to_last_copies_ = sweeps_to_last_copies_.value_or(0);
+  look_at(number, record, true);
 }
+
+// A sweep that is under way may have passed it. REQUIRES: start_sweep() is called next.
+void Repairs::leave_last_copy_to_sweep() { sweeps_to_last_copies_ = sweep_from_ ? 2 : 1; }
 
 void Repairs::start_sweep() {
   sweeps_again_ = sweep_from_.has_value();
@@ -119,7 +123,9 @@ void Repairs::sweep_some() {
   sweep_from_ = records_.for_some(
       *sweep_from_, step_for(records_.size()),
       [this](std::uint64_t number, const Record& record) { look_at(number, record, true); });
-  if (!sweep_from_ && std::exchange(sweeps_again_, false)) sweep_from_ = 0;
+  if (sweep_from_) return;
+  if (sweeps_to_last_copies_ > 0) --*sweeps_to_last_copies_;
+  if (std::exchange(sweeps_again_, false)) sweep_from_ = 0;
 }
 
 bool Repairs::is_working_on(std::uint64_t number) const {
@@ -173,7 +179,11 @@ Failure Repairs::why_stuck(std::uint64_t number) const {
 }
 
 void Repairs::flush(bool follows_loss) {
-  if (!has_work()) return;
+  if (has_work()) advance_some(follows_loss);
+  if (sweeps_to_last_copies_ == 0 && queue_.empty()) sweeps_to_last_copies_.reset();
+}
+
+void Repairs::advance_some(bool follows_loss) {
   placements_.set_follows_loss(follows_loss);
   static_assert(kSweptInStep == Placements::kMost);
   placements_.limit(step_for(tasks_.size() + placements_.parked()));
@@ -197,7 +207,7 @@ void Repairs::flush(bool follows_loss) {
 
 void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
   follow_primaries(task, record);
-  if (const Location* copy = task.lacks_primary ? copy_past_the_late(task, record) : nullptr) {
+  if (const Location* copy = task.lacks_primary ? copy_to_promote_first(task, record) : nullptr) {
     return promote(number, task, record, *copy);
   }
   // Which primary gives way depends on their racks, and a last copy is promoted wherever it is.
@@ -231,9 +241,10 @@ void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
   copy_elsewhere(number, task, record, source->holder());
 }
 
-// Nobody probes a node for its cache, so the first holder may long have been silent. The others'
-// copies could be evicted while it is waited for. Null if no holder is late, or all are.
-const Location* Repairs::copy_past_the_late(const Task& task, const Record& record) {
+// Last copies could be evicted while another holder is waited for. Nobody probes a node for its
+// cache, so the first may long have been silent. And a restarted one is asked about all that it
+// had, which may be millions of objects. Null if the holders can be asked in their usual order.
+const Location* Repairs::copy_to_promote_first(const Task& task, const Record& record) {
   constexpr std::size_t kMostProbed = 16;
   const auto may_be_asked = [&](const Location& at) {
     return at.role() != Role::kAbsent && !holders_.is_down(at.holder()) &&
@@ -241,16 +252,19 @@ const Location* Repairs::copy_past_the_late(const Task& task, const Record& reco
   };
   const auto is_prompt = [&](const Location& at) { return !holders_.is_late(at.holder()); };
   const auto is_at_hand = [&](const Location& at) {
-    return may_be_asked(at) && is_prompt(at) && at.has_copy() && !at.is_unreadable();
+    return may_be_asked(at) && at.has_copy() && !at.is_unreadable();
   };
   auto holders = record.locations | std::views::filter(may_be_asked);
-  const Location* copy = best_of(record, is_at_hand);
-  if (copy == nullptr || std::ranges::distance(holders) < 2) return nullptr;
+  const Location* copy =
+      best_of(record, [&](const Location& at) { return is_at_hand(at) && is_prompt(at); });
+  const bool all_have_copies = std::ranges::all_of(holders, &Location::has_copy);
+  if (copy == nullptr) return all_have_copies ? nullptr : best_of(record, is_at_hand);
+  if (std::ranges::distance(holders) < 2) return nullptr;
   for (const Location& at :
        holders | std::views::filter(is_prompt) | std::views::take(kMostProbed)) {
     holders_.expect_prompt_answer(at.holder());
   }
-  return std::ranges::all_of(holders, is_prompt) ? nullptr : copy;
+  return all_have_copies && std::ranges::all_of(holders, is_prompt) ? nullptr : copy;
 }
 
 // A primary that was in doubt takes its place again if it is the home, or if its stand-in had to
@@ -357,6 +371,11 @@ bool Repairs::has_live_primary(const Record& record) const {
     return at.is_known_primary() && !at.is_unreadable();
   };
   return best_of(record, is_primary) != nullptr;
+}
+
+bool Repairs::has_last_copy_in_cache(const Record& record) const {
+  const auto is_cached = [](const Location& at) { return at.role() == Role::kCached; };
+  return !has_live_primary(record) && best_of(record, is_cached) != nullptr;
 }
 
 // A shunned holder's copy will do as a source, unless it is unreadable: then only asking finds out

@@ -68,6 +68,10 @@ class Repairs {
            !placements_.has_parked();
   }
 
+  // Every cached copy that the news so far has made the last is being promoted, or is in line
+  // behind other promotions on its node.
+  bool has_begun_promotions() const { return !sweeps_to_last_copies_; }
+
   // The holders that have yet to answer a placement.
   std::vector<HolderIndex> destinations() const;
 
@@ -117,6 +121,7 @@ class Repairs {
   void apply_news_to(std::uint64_t number, Record& record);
   void unseat_if_unlisted(const Record& record, Location& home) const;
   bool needs_work(const Record& record) const;
+  void advance_some(bool follows_loss);
   void advance(std::uint64_t number, Task& task, Record& record);
   bool place_in_new_rack(std::uint64_t number, const Task& task, Record& record);
   void copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from);
@@ -126,9 +131,10 @@ class Repairs {
   wire::Keep keep_at(HolderIndex to, const Task& task, const Record& record) const;
   template <class Suitable>
   const Location* best_of(const Record& record, Suitable suitable) const;
-  const Location* copy_past_the_late(const Task& task, const Record& record);
+  const Location* copy_to_promote_first(const Task& task, const Record& record);
   bool is_wanted_back(const Record& record, const Location& location) const;
   bool has_live_primary(const Record& record) const;
+  bool has_last_copy_in_cache(const Record& record) const;
   bool may_promote(const Record& record, const Location& location, const Task& task) const;
   void promote(std::uint64_t number, const Task& task, Record& record, const Location& copy);
   void place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
@@ -137,6 +143,7 @@ class Repairs {
   std::size_t step_for(std::size_t count) const;
   void park(std::uint64_t number, Record& record, const Flow& flow);
   void start_sweep();
+  void leave_last_copy_to_sweep();
   std::uint8_t share_history(const Task& task);
   void resume(const Placements::Parked& parked);
   void demote_spares(std::uint64_t number, Record& record);
@@ -167,6 +174,8 @@ class Repairs {
   Stuck stuck_;
   std::optional<std::uint64_t> sweep_from_;  // The records from this number on are yet to be swept.
   bool sweeps_again_ = false;                // There has been news since this sweep began.
+  // So many sweeps must end, and then the queue empty, before every last copy has had its turn.
+  std::optional<int> sweeps_to_last_copies_;
 
   Set<HolderIndex> interrupters_;  // Their restarts have ended placements since it was last idle.
   Set<HolderIndex> demoted_;       // These have been sent a Demote on their present links.

@@ -91,5 +91,26 @@ TEST_F(ScatteredShortOfHeap, RepairsGoInShortSteps) {
   EXPECT_THAT(lose_the_home(), testing::AllOf(testing::Gt(0), testing::Le(2048)));
 }
 
+TEST_F(ScatteredShortOfHeap, ACheckWaitsForTheLastCopiesThatFindNoPlaceInLine) {
+  for (std::size_t count = 0; count < 2 * Placements::kMost; ++count) {
+    Ref ref{.size = 8, .home = node(1)};
+    directory_.issue(ref);
+    hear(encoded(wire::Report{{kOwner, node(2)}, 1}, {{ref.id.number, wire::Change::kHeld}}));
+  }
+  has_heap_ = false;
+  hear(encoded(wire::CheckHolders{{kOwner, node(2)}, 5}));
+  hear(encoded(wire::Probed{{kOwner, node(1)}, 0}));
+  hear(encoded(wire::Probed{{kOwner, node(2)}, 1}));
+  const auto step = [&] { directory_.on_time(now_ += std::chrono::milliseconds(1)); };
+  for (int count = 0; count < 100; ++count) step();
+  EXPECT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
+  for (int count = 0; count < 100; ++count, step()) {
+    for (const auto& place : take<wire::Place>(outbox_)) {
+      hear(encoded(wire::Placed{place.tag}, Items<wire::Placed>(place.items.size())));
+    }
+  }
+  EXPECT_THAT(take<wire::HoldersChecked>(outbox_), SizeIs(1));
+}
+
 }  // namespace
 }  // namespace plasmid

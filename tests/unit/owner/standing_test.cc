@@ -38,8 +38,8 @@ TEST_F(Standing, AHomeThatLostItsCopyAndThenLeftTheListIsAReaderLikeAnyOther) {
   put_on(5);
   cache_on(6);
   hear(encoded(wire::Restarted{from(5)}));
-  answer(placement_on(5), {ErrorCode::kObjectLost, Cause::kNoCopy, node(5)});
   answer(placement_on(6));
+  answer(placement_on(5), {ErrorCode::kObjectLost, Cause::kNoCopy, node(5)});
   cache_on(5);
   hear(encoded(wire::Roster{}, {node(1), node(2), node(6), node(7)}));
   hear(encoded(wire::Leaving{from(6)}, {2}));
