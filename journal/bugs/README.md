@@ -431,6 +431,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [`Scope.keep` of an iterator returned it exhausted](client-keep-returned-a-spent-iterator.md)
 - [A running worker kept a peer's old address after the machine had been replaced](client-kept-a-replaced-nodes-address.md)
+- [A large draft could not be mapped if its store had no room for whole pages](client-large-draft-in-a-tight-store.md)
 - [A finalizer that used a store during the exit could abort the process](client-late-finalizer-aborted-the-exit.md)
 - [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)

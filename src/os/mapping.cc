@@ -81,10 +81,11 @@ Result<Mapping> Mapping::scratch(std::uint64_t length) {
 }
 
 Result<Mapping> Mapping::map_part(int file, Extent extent, Extent shared) {
+  // Mere scratch need not line up with the file, where it may begin in the middle of a page.
+  if (shared.length == 0) shared.offset = extent.offset = 0;
   extent.length = round_up(extent.length, page_size());
   std::byte* start = reserve_aligned(extent);
   if (start == nullptr) return last_error("find addresses for the store");
-  if (shared.length == 0) shared.offset = extent.offset;
   Mapping mapping({start, extent.length}, shared.length == 0 ? 1 : 3);
   const MutableBytes head = mapping.bytes().first(shared.offset - extent.offset);
   const MutableBytes tail = mapping.bytes().last(extent.end() - shared.end());

@@ -116,6 +116,15 @@ def test_a_draft_fits_where_a_put_of_its_size_does(start_cluster):
         store.create(KIB)
 
 
+def test_a_large_draft_fits_where_a_put_of_its_size_does(start_cluster):
+    store = start_cluster(1, store="8MiB", full_timeout=0.2).connect()
+    neighbour = store.put(b"n" * 1000)
+    data = b"GATTACA\n" * (MIB - 525)  # With its checksums, it leaves less than a page.
+    with store.create(len(data)) as draft:
+        draft.buffer[:] = data
+    assert store.get_many([draft.ref, neighbour]) == [data, b"n" * 1000]
+
+
 @pytest.mark.soak
 def test_a_gather_of_millions_never_stops_its_node_for_long(start_cluster):
     cluster = start_cluster(2, store="256MiB", timeout=0.5)
