@@ -8,6 +8,9 @@ Status: open.
 
 **Fix.** In part. Making an exception no longer imports its module, and the exceptions in `results` are now made only when the caller first looks at it. With 300 gathers on a busy machine, the loop's thread works for 0.7 s instead of 1.8 s, and the last error comes after 1.35 timeouts instead of 1.6. A profile now has 70% of the work in the node, most of that in `Fetcher::judge`. Turning off the collector changed little. To be in time, the node would have to fail a whole gather at once, without visiting its objects.
 
+A cheaper `Fetcher::judge` was then built, and not kept. Once one waiter's deadline had not come, it skipped the later waiters but the last. In two runs of 300 gathers, the node worked for 1.8 and 2.2 s instead of 2.5 and 2.9 s, and the last error came after `1.06 T` and `1.14 T` instead of `1.17 T` and `1.25 T`.
+That is still late, and the skipped waiters no longer prompt their search's questions, on which every verdict rests.
+
 **Test.** `test_many_gathers_that_fail_together_all_hear_in_time`, which is expected to fail.
 
 **Cost.** None.

@@ -14,4 +14,7 @@ A handler that raises can still hang `asyncio.run` itself, with or without Plasm
 
 **Test.** `test_a_handler_can_end_a_detached_async_put_at_any_line`. The tester's program then returned in 1,500 of 1,500 runs.
 
+**Review.** With `sys.exit` in the handler of a real SIGTERM, none of 1,200 programs hung in `close()` or at the interpreter's exit. 14 hung while `asyncio.run` cancelled its tasks, as did 17 of 300 that only called `asyncio.to_thread`.
+A `close()` that interrupted another at a random line, beside 16 tasks' detached puts, left no object in 2,332 rounds.
+
 **Cost.** An object may be freed twice.

@@ -8,7 +8,12 @@ Reproducer: none; an independent review of [the windows of frees](store-many-fre
 
 **Fix.** In part. `exit()` now waits for the frees of its node's detached objects, [as `close()` does](client-close-cuts-off-a-failed-puts-free.md). That covers the end of a script and a return from `main`. The wait looks only at atomic counters (`ExitDelay`), since a signal handler may call `exit()` on a thread that holds the session's lock.
 
-What is left: a process that is killed, or that calls `_exit` as a forked `multiprocessing` child does, before the free has ended. To wait in the put would make its error late. That wait was timed with `close()`, which makes it: with a frozen holder and `T` of 10 s it takes 1 s, so a `timeout=1` would end after 2.1 s, and a scatter's `NodeUnreachable` would come after 10.4 s, against 3c. A list of ranges that the node frees by itself can be stuck behind a seal in a full socket.
+What is left: a process that is killed, or that calls `_exit` as a forked `multiprocessing` child does, before the free has ended. To wait in the put would make its error late. That wait was timed with `close()`, which makes it: with a frozen holder and `T` of 10 s it takes 1 s, so a `timeout=1` would end after 2.1 s, and a scatter's `NodeUnreachable` would come after 10.4 s, against 3c.
+
+A message that names a range of objects, which the node frees by itself, was built and not kept. In 20 runs that timed out and called `_exit`, it left no object. Without it, 15 of 20 runs left from 16,000 to 173,000 of 300,000.
+But the node then freed them all at a stroke, and answered nobody for up to 136 ms instead of 45 ms. That grows with the put, and takes heap unasked, which is [the bug that the windows mended](store-many-frees-take-heap-unasked.md).
+The node would need a bounded, paced queue of ranges that outlasts their worker. A range can also be stuck behind a seal in a full socket, and nothing helps a process that is killed before its put has failed.
+
 The node could keep detached objects provisional until their put confirms them. But a put that has timed out has no time to confirm the refs that it does give, and a confirmation that is lost would turn this leak into a loss.
 
 **Test.** `test_an_exit_lets_a_failed_detached_put_free_its_objects` and `test_an_exit_does_not_wait_for_ever_for_a_frozen_nodes_free`. `test_an_abrupt_exit_lets_a_failed_detached_put_free_its_objects` is expected to fail.
