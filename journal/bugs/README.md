@@ -25,7 +25,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
 - [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
-- [A link that a Snakemake rule makes to a put dangles after an eviction](snakemake-link-to-a-put-dangles.md)
+- [A link that a Snakemake rule makes to its input dangles after an eviction](snakemake-staged-link-dangles.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
@@ -156,7 +156,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node's restart, or a holder's short pause, failed a Snakemake workflow](snakemake-restart-or-pause-failed-a-workflow.md)
 - [After its node had restarted, a Snakemake workflow started no job until its long jobs had ended](snakemake-restart-passed-for-a-change.md)
 - [Snakemake kept outdated outputs while the holder of a put was silent](snakemake-silent-holder-kept-old-outputs.md)
-- [A link that a Snakemake rule made to its input dangled after an eviction](snakemake-staged-link-dangled.md)
 - [Snakemake compared a changed input with a killed run's copy, and kept old results](snakemake-trusted-a-killed-runs-link.md)
 - [`plasmid run` reported success for a command whose inputs had been cleaned away](tools-run-after-cleaning.md)
 
@@ -392,6 +391,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Some asyncio calls did not end as the blocking ones do](client-asyncio-calls-differed.md)
 - [Thousands of asyncio frees heard late of a silent owner](client-asyncio-frees-heard-late.md)
 - [An asyncio gather had no results when its own node failed](client-asyncio-gather-had-no-results.md)
+- [An asyncio push or stream that was waited for in short steps never heard that its own node was silent](client-asyncio-polling-missed-a-silent-node.md)
 - [An AsyncStore pickled hundreds of values at once](client-asyncio-pool-grew-for-pickling.md)
 - [An AsyncStore hung in a new loop or child, held small puts behind waiting ones, and heard late of a silent node](client-asyncio-threads.md)
 - [An asyncio write still held its buffers after it had ended](client-asyncio-write-kept-its-buffers.md)

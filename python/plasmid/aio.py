@@ -99,13 +99,16 @@ class _Waiting:
         """
         listener, number = self._listen(), id(request)
         ticket = _native.Ticket(listener.bell, number)
-        async with _limit(timeout, self._store):
-            while True:
-                with contextlib.suppress(Timeout):
-                    return ticket.run(attempt)
-                with listener.expect(number) as waiter:
-                    if error := await self._watch.wait(waiter):
-                        raise _copy_of(error)
+        with contextlib.suppress(Timeout):
+            async with _limit(timeout, self._store):
+                while True:
+                    with contextlib.suppress(Timeout):
+                        return ticket.run(attempt)
+                    with listener.expect(number) as waiter:
+                        if error := await self._watch.wait(waiter):
+                            raise _copy_of(error)
+        # The watch misses short waits. With no ticket, the request counts its node's silence.
+        return attempt()
 
     def wake(self, request: object) -> None:
         """Has all who wait for the request make another attempt."""

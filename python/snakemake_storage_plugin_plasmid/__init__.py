@@ -30,7 +30,7 @@ import plasmid
 from plasmid import datasets
 from snakemake_storage_plugin_plasmid.jobs import SECONDS_BETWEEN_LOOKS, RunningJobs
 from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
-from snakemake_storage_plugin_plasmid.outputs import redirect_links
+from snakemake_storage_plugin_plasmid.outputs import warn_of_links
 
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
@@ -38,14 +38,14 @@ TIME_OF_A_PUT = 1.0
 _SECONDS_BETWEEN_OPENS = 0.5
 
 
-def _redirect_links(outputs: list[Path], inputs: list[Any]) -> None:
+def _warn_of_links(outputs: list[Path], inputs: list[Any]) -> None:
     ours = [each for each in inputs if isinstance(each, StorageObject)]
     links = {each.local_path(): each.query for each in ours if each.local_path().is_symlink()}
-    redirect_links(outputs, {link.resolve(): query for link, query in links.items()})
+    warn_of_links(outputs, {link.resolve(): query for link, query in links.items()})
 
 
 _links = Links()
-_jobs = RunningJobs(after_success=_redirect_links)
+_jobs = RunningJobs(after_success=_warn_of_links)
 
 
 class StorageProvider(StorageProviderBase):

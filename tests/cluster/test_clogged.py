@@ -114,6 +114,23 @@ def test_a_wait_that_goes_on_after_a_thaw_is_not_failed_for_the_pause(start_clus
     push.wait()
 
 
+@pytest.mark.parametrize("call", ["push", "stream"])
+def test_asyncio_waits_in_short_steps_hear_that_their_node_is_silent(start_cluster, call):
+    cluster = start_cluster(2, timeout=1)
+    store = AsyncStore(cluster.connect(0))
+    ref = store.store.put(b"x")
+
+    async def poll() -> None:
+        push, stream = await store.push(ref, cluster.names[1]), store.stream([ref], timeout=0)
+        for _ in range(30):
+            with contextlib.suppress(plasmid.Timeout):
+                await (push.wait(0) if call == "push" else anext(stream))
+            await asyncio.sleep(0.2)
+
+    with frozen(cluster.nodes[0]), pytest.raises(plasmid.NodeUnreachable):
+        asyncio.run(poll())
+
+
 def test_an_asyncio_wait_that_begins_after_a_thaw_is_not_failed_for_the_pause(start_cluster):
     cluster = start_cluster(1, timeout=4)
     store = AsyncStore(cluster.connect())

@@ -132,7 +132,7 @@ rule stage:
     assert (work / "out").read_text() == "GATTACA"
 
 
-def stage(work: Path, query: object, output: str, command: str, *options: str) -> str:
+def stage(work: Path, query: object, output: str, command: str) -> str:
     """Runs a rule that links to its input, and returns what Snakemake says."""
     (work / "Snakefile").write_text(f"""
 rule stage:
@@ -140,56 +140,29 @@ rule stage:
     output: {output}
     {command}
 """)
-    done = run(*SNAKEMAKE, *options, cwd=work)
+    done = run(*SNAKEMAKE, cwd=work)
     assert done.returncode == 0, done.stderr
     return done.stderr
 
 
-@pytest.mark.parametrize(
-    ("output", "command"),
-    [
-        ('directory("out")', 'shell: "mkdir out; ln -sr {input}/* out/"'),
-        (
-            'directory("out")',
-            'run: shell("mkdir out; ln -s $PWD/{input} out/all; ln -s all/calls out/")',
-        ),
-        ('"out/calls"', 'shadow: "minimal"\n    shell: "ln -sr {input}/calls out/"'),
-    ],
-    ids=["files", "directory", "shadow"],
-)
-def test_a_link_that_a_rule_makes_to_its_input_outlasts_the_copy(
-    cluster, work, scratch, output, command
-):
-    master = write_tree(scratch / "master", tree := {"calls": b"GATTACA"})
-    stage(work, master, output, command)
-    cluster.nodes[0].restart()
-    assert (work / "out/calls").read_text() == "GATTACA"
-    assert "Nothing to be done" in stage(work, master, output, command)
-    stage(work, master, output, command, "--forceall")
-    stage(work, master, output, command, "--delete-all-output")
-    assert contents_of(master) == tree
-
-
-def test_a_link_to_an_input_is_not_redirected_to_another_version(work, scratch):
+@pytest.mark.xfail(reason="journal/bugs/snakemake-staged-link-dangles.md", strict=False)
+def test_a_link_that_a_rule_makes_to_its_input_outlasts_the_copy(cluster, work, scratch):
     master = write_tree(scratch, {"calls": b"GATTACA"}) / "calls"
-    command = f'shell: "ln -sr {{input}} out; echo >>{master}"'
-    assert "the master copy has changed" in stage(work, master, '"out"', command)
-    assert (work / "out").resolve() != master
+    stage(work, master, '"out"', 'shell: "ln -sr {input} out"')
+    cluster.nodes[0].restart()
+    assert (work / "out").read_text() == "GATTACA"
+
+
+def test_what_a_rule_takes_for_its_own_copy_never_leads_to_the_master_copy(work, scratch):
+    master = write_tree(scratch / "master", {"calls": b"GATTACA"})
+    script = "mkdir out; cp -r {input} out/copy; cd out; ln -s copy/calls a; ln -sr copy/calls b"
+    assert "will dangle" in stage(work, master, 'directory("out")', f'shell: "{script}"')
+    assert not any(link.resolve().is_relative_to(master) for link in (work / "out").iterdir())
 
 
 def test_a_rule_that_links_to_a_put_is_warned(work, here, scratch):
     name = datasets.put(here, write_tree(scratch, {"calls": b"GATTACA"}) / "calls")
     assert "will dangle" in stage(work, name, '"out"', 'shell: "ln -sr {input} out"')
-
-
-@pytest.mark.xfail(reason="journal/bugs/snakemake-link-to-a-put-dangles.md", strict=False)
-def test_a_link_that_a_rule_makes_to_a_put_outlasts_the_copy(start_cluster, work, monkeypatch):
-    cluster = start_cluster(2, store="8MiB", timeout="10m")
-    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
-    name = datasets.put(cluster.connect(1), write_tree(work, {"calls": b"GATTACA"}) / "calls")
-    stage(work, name, '"out"', 'shell: "ln -sr {input} out"')
-    cluster.nodes[0].restart()
-    assert (work / "out").read_text() == "GATTACA"
 
 
 @pytest.mark.parametrize("shadow", ["", 'shadow: "minimal"'])
