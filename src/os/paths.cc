@@ -19,16 +19,15 @@ bool is_public(const fs::path& directory) {
 std::vector<PathEntry> entries_on_the_way(const fs::path& path) {
   constexpr int kMostLinks = 40;  // As many as the kernel follows.
   std::error_code ignored;
-  const fs::path whole = fs::absolute(path, ignored);
-  std::deque<fs::path> names(whole.begin(), whole.end());
+  std::deque<fs::path> names(path.begin(), path.end());
   std::vector<PathEntry> entries;
-  fs::path reached;  // It has no links in it.
+  fs::path reached = ".";  // It has no links in it. What is above "." may be closed to this user.
   for (int links = 0; !names.empty() && links <= kMostLinks;) {
     const fs::path name = std::move(names.front());
     names.pop_front();
     if (name.empty() || name == ".") continue;
     if (name == "/" || name == "..") {
-      reached = name == "/" ? name : reached.parent_path();
+      reached /= name;
       continue;
     }
     PathEntry& entry = entries.emplace_back(PathEntry{.is_in_public = is_public(reached)});

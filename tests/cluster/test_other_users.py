@@ -305,3 +305,18 @@ def test_a_node_removes_its_predecessors_files_once_another_users_job_has_ended(
         start_node("second", "--group=daemon", **service)
         assert dataset.path.read_bytes() == b"ACGT"
     wait_until(lambda: not home.exists(), "the files have gone")
+
+
+@acts_as_others
+def test_relative_files_are_reloaded_below_a_directory_that_the_node_cannot_search(
+    start_node, scratch
+):
+    (directory := scratch / "home/cluster").mkdir(parents=True)
+    directory.parent.chmod(0o700)
+    (directory / "secret").write_text(os.urandom(16).hex())
+    for own in (directory, directory / "secret"):
+        os.chown(own, VICTIM, VICTIM)
+    socket, log = start_node("node", "--secret-file=secret", user=VICTIM, cwd=directory)
+    os.kill(process_behind(socket), signal.SIGHUP)
+    wait_until(lambda: "reload" in log.read_text(), "it has read the file")
+    assert "event=secrets_reloaded" in log.read_text()
