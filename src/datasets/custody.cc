@@ -21,8 +21,7 @@ void Dataset::on_keep(const Address& from, const wire::KeepDataset& order) {
   }
   order_ = {from, is_provisional_order, order_ ? order_->since : site_.now()};
   if (!is_provisional_order && !image_) {
-    PromotionGate& gate = site_.core().transfer().promotion_gate();
-    order.follows_loss != 0 ? gate.on_repair(order_->since) : gate.on_move(order_->since);
+    site_.core().transfer().promotion_gate().on_repair(order_->since);
   }
   account();
   from == keeper_ ? report(true) : turn_to(from);

@@ -110,7 +110,6 @@ class Keeper {
   bool counts(const Address& node, const Member& member) const;
   bool has_waited_for_room(const Member& member) const;
   Room room_of(const Address& node, const Member& member) const;
-  bool is_primary_missing() const;
   void send_order(const Address& node, bool is_provisional);
   void count_primaries();
   void make_final();

@@ -55,19 +55,10 @@ Room Keeper::room_of(const Address& node, const Member& member) const {
   return std::max(member.status.room, order == orders_.end() ? Room::kAmple : order->second.room);
 }
 
-// One on a draining node is not missing.
-bool Keeper::is_primary_missing() const {
-  const auto has_primary = [](const Member& member) {
-    return member.is_whole() && member.status.is_primary();
-  };
-  return std::ranges::count_if(std::views::values(members_), has_primary) < key_.copies;
-}
-
 // Other keepers may have filled the node since it answered, so an order takes no worse room than
 // the node was chosen with.
 void Keeper::send_order(const Address& node, bool is_provisional) {
   wire::KeepDataset order{key_, need_, static_cast<std::uint8_t>(is_provisional)};
-  order.follows_loss = is_primary_missing() ? 1 : 0;
   if (const auto member = members_.find(node); member != members_.end()) {
     order.worst_room = room_of(node, member->second);
   }

@@ -15,8 +15,7 @@ Time PromotionGate::closed_until(std::uint64_t bytes, Time since, std::uint64_t 
   if (store_.cache_bytes() == 0 && store_.pinned_bytes() == 0) return Time::min();
   const Duration grace = promotion_grace(context_.settings.timeout);
   const bool is_over = ends_at_ <= context_.now;
-  if (is_over) asked_at_ = began_;
-  if (is_over && follows_loss_) checked_at_ = began_;
+  if (is_over) checked_at_ = began_;
   if (!needs_round(bytes, since, alignment)) return promoted_at_ + grace;
   if (is_over) begin_round();
   return std::min(ends_at_, context_.now + grace);
@@ -24,8 +23,7 @@ Time PromotionGate::closed_until(std::uint64_t bytes, Time since, std::uint64_t 
 
 // A round that began after the copy was ordered will do, so later losses cannot starve that copy.
 bool PromotionGate::needs_round(std::uint64_t bytes, Time since, std::uint64_t alignment) const {
-  if (std::min(lost_at_, since) <= checked_at_ && std::min(moved_at_, since) <= asked_at_)
-    return false;
+  if (std::min(lost_at_, since) <= checked_at_) return false;
   return !store_.allocator().best_fit(bytes, alignment) || !store_.has_ample_heap() ||
          admission_.headroom_may_take_last_copies(bytes);
 }
@@ -33,7 +31,6 @@ bool PromotionGate::needs_round(std::uint64_t bytes, Time since, std::uint64_t a
 void PromotionGate::begin_round() {
   ++round_;
   began_ = context_.now;
-  follows_loss_ = lost_at_ > checked_at_;
   age_ = 0;
   ends_at_ = kNever;
   for (const Party& owner : leases_.owners()) awaited_.try_emplace(*owner.owner, detector_, owner);
@@ -58,8 +55,7 @@ void PromotionGate::tick() {
   ++age_;
   std::erase_if(awaited_, [this](const auto& entry) {
     const auto& [owner, watch] = entry;
-    const bool is_patient = follows_loss_ && !detector_.is_unreachable(watch.node());
-    const Ticks patience = is_patient ? Detector::kPatience : kBriefly;
+    const Ticks patience = detector_.is_unreachable(watch.node()) ? kBriefly : Detector::kPatience;
     return age_ >= kLongestRound || detector_.overdue(watch) >= patience || !leases_.node_of(owner);
   });
   end_round_if_answered();

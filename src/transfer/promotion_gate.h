@@ -34,9 +34,6 @@ class PromotionGate {
 
   // A repair was ordered at `since`, so some node may have been lost by then.
   void on_repair(Time since) { lost_at_ = std::max(lost_at_, since); }
-  // A dataset's primary was ordered at `since` only to move it. Its keeper knows nothing of the
-  // holders of objects, so that takes a round too, but not one that waits for a silent owner.
-  void on_move(Time since) { moved_at_ = std::max(moved_at_, since); }
   void on_promoting() { promoted_at_ = context_.now; }
   void on_checked(const wire::HoldersChecked& checked);
 
@@ -63,14 +60,11 @@ class PromotionGate {
   const Leases& leases_;
   Time promoted_at_ = Time::min();  // When a cached copy was last being promoted.
   Time lost_at_ = Time::min();
-  Time moved_at_ = Time::min();
-  Time asked_at_ = Time::min();    // When the last round that is over began.
-  Time checked_at_ = Time::min();  // The same, of those that followed a loss.
+  Time checked_at_ = Time::min();  // When the last round that is over began.
 
   // The latest round.
   std::uint64_t round_ = context_.settings.incarnation;  // No earlier life's answer matches.
   Time began_ = Time::min();
-  bool follows_loss_ = false;
   Ticks age_ = 0;
   std::map<OwnerId, Detector::Watch> awaited_;
   Time ends_at_ = Time::min();  // When the promotions that its answers started have had their time.

@@ -124,9 +124,8 @@ struct KeepDataset {
   DatasetKey key;
   DatasetNeed need{};
   std::uint8_t is_provisional = 0;
-  DatasetRoom worst_room{};       // A node whose room is worse declines.
-  std::uint8_t follows_loss = 0;  // A primary is missing, and not only being moved.
-  std::array<std::uint8_t, 5> unused{};
+  DatasetRoom worst_room{};  // A node whose room is worse declines.
+  std::array<std::uint8_t, 6> unused{};
 };
 
 // "I cannot become a primary", at once or after trying.

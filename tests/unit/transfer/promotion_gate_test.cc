@@ -48,24 +48,6 @@ TEST_F(Gated, AnOwnerThatNeverAnswersOnlyDelaysARepair) {
   EXPECT_FALSE(is_cache_here());
 }
 
-TEST_F(Gated, AMoveWaitsForAnOwnerThatIsCheckingButNotForOneThatIsSilent) {
-  PromotionGate& gate = transfer_.promotion_gate();
-  const Time since = now_;
-  const auto is_open = [&] { return gate.closed_until(2 * kLarge, since) <= now_; };
-  gate.on_move(since);
-  ASSERT_FALSE(is_open());
-  pass_with_live_owner(kTicksPerTimeout / 2);
-  ASSERT_FALSE(is_open());
-  pass(kAWhile);
-  EXPECT_TRUE(is_open());
-
-  // Such a round does not do for a repair, even one that was ordered before it.
-  gate.on_repair(since);
-  ASSERT_FALSE(is_open());
-  pass(kBriefly + 2);
-  EXPECT_FALSE(is_open());
-}
-
 TEST_F(Gated, TheOwnersAreAskedThoughAllCacheIsPinned) {
   const Pin view = store_.pin({kOwner, 8});
   hear(2, encoded(wire::Offer{.ref = ref_of(9, 2 * kLarge),
