@@ -13,6 +13,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [A dataset's directory can have an earlier time than its master copy's, while another job has it open](datasets-directory-keeps-an-old-time.md)
+- [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
@@ -54,7 +55,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain never gave up if its only target fetched a dataset and failed, again and again](datasets-drain-gained-from-failing-fetches.md)
 - [A drain gave up while a large dataset was moving](datasets-drain-gave-up-while-bytes-moved.md)
 - [A drain succeeded on the node that had a dataset's last copy, if that copy was cache](datasets-drain-overlooked-cached-copies.md)
-- [A drain of datasets waited for a silent owner that had nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [In a cluster of mixed versions a dataset was reported as lost, with no word of the cause](datasets-error-hid-a-refused-handshake.md)
 - [One crash made every reader of a dataset retain its copy](datasets-every-reader-retained-a-last-copy.md)
 - [A slow reader lost one cached source after another, and was told that the dataset was lost](datasets-evicted-sources-gave-object-lost.md)
