@@ -160,6 +160,20 @@ def test_what_a_rule_takes_for_its_own_copy_never_leads_to_the_master_copy(work,
     assert not any(link.resolve().is_relative_to(master) for link in (work / "out").iterdir())
 
 
+@pytest.mark.xfail(reason="journal/bugs/snakemake-missing-put-stops-the-run.md", strict=False)
+def test_keep_going_makes_what_does_not_need_a_missing_put(work):
+    (work / "Snakefile").write_text(f"""
+rule lost:
+    input: storage.plasmid("dataset-01{"0" * 30}")
+    output: touch("lost")
+
+rule healthy:
+    output: touch("healthy")
+""")
+    run(*SNAKEMAKE, "--keep-going", "lost", "healthy", cwd=work)
+    assert (work / "healthy").exists()
+
+
 def test_a_rule_that_links_to_a_put_is_warned(work, here, scratch):
     name = datasets.put(here, write_tree(scratch, {"calls": b"GATTACA"}) / "calls")
     assert "will dangle" in stage(work, name, '"out"', 'shell: "ln -sr {input} out"')
