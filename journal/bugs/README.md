@@ -26,7 +26,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
 - [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
-- [One missing put stops a whole Snakemake run, even with `--keep-going`](snakemake-missing-put-stops-the-run.md)
+- [One missing put stops a whole Snakemake run, even with `snakemake --keep-going`](snakemake-missing-put-stops-the-run.md)
 - [A link that a Snakemake rule makes to its input dangles after an eviction](snakemake-staged-link-dangles.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)

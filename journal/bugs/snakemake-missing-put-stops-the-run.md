@@ -1,8 +1,8 @@
-# One missing put stops a whole Snakemake run, even with `--keep-going`
+# One missing put stops a whole Snakemake run, even with `snakemake --keep-going`
 
 Status: open.
 
-**How it showed.** An independent tester found it in [the fix for outdated outputs](snakemake-silent-holder-kept-old-outputs.md). One of three samples' puts was freed, and an input that all share had changed. The run failed before any job began, and so did `--touch`.
+**How it showed.** An independent tester found it in [the fix for outdated outputs](snakemake-silent-holder-kept-old-outputs.md). One of three samples' puts was freed, and an input that all share had changed. The run failed before any job began, and so did `snakemake --touch`.
 Before that fix, the run made the other two, and wrongly exited with 0 with the third one's old output.
 
 **Cause.** The scheduler asks for the inputs' sizes while it selects jobs. An error there is no job's failure.
