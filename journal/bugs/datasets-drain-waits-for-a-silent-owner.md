@@ -9,7 +9,7 @@ With `--timeout 4 --patience 4` it raised `Timeout` in 3 of 3 runs. Nothing is l
 
 **Failed attempt.** A keeper's order said whether a primary was missing. If none was, the round passed over an owner that had been silent for two ticks. The drain then took 3.9 s with the defaults, and 1.5 s with `--timeout 4`.
 But a keeper knows nothing of the holders of objects. With their home killed and their owner paused for `0.6 T`, the drain evicted the last copies of all 20 objects, in 3 of 3 runs. Without the change it lost none in 3, so it was undone.
-Holding no round at all for such an order would lose the same copies.
+A tester found the same loss, and `test_a_drain_evicts_no_last_copy_of_an_owner_that_is_only_paused` now guards against it. Holding no round at all for such an order would lose the same copies.
 
 **What is left to try.** The drain could count the round as progress, which would end the `Timeout` and leave the delay. Or the target could hold back only the silent owner's copies, as it does [datasets in doubt](datasets-repair-evicts-a-last-copy.md), and make room from the rest.
 

@@ -99,14 +99,14 @@ bool could_be_planted(const std::string& path, const ucred& node) {
 Result<> check_node_user(int socket, const std::string& path) {
   const ucred node = os::credentials_of(socket);
   const uid_t user = node.uid;
-  const bool is_unknown = os::stands_for_many_users(user);
-  if ((user == geteuid() && !is_unknown) || user == 0 || !could_be_planted(path, node)) return {};
+  if (os::is_same_user(node) || user == 0 || !could_be_planted(path, node)) return {};
   // The variable lets a worker use another user's node in a public directory such as /tmp (no gain
   // was measured). Unset by default, because that user could then run code in the worker. Set it
   // only for a user who is trusted. See journal/bugs/node-root-trusted-any-socket.md.
   const char* trusted = std::getenv("PLASMID_NODE_UID");
   if (trusted != nullptr && trusted == std::to_string(user)) return {};
-  const std::string_view whom = is_unknown ? "every user outside this user namespace" : "that user";
+  const std::string_view whom =
+      os::stands_for_many_users(user) ? "every user outside this user namespace" : "that user";
   return unreachable(path,
                      fmt::format("it is another user's, in a directory where anyone could have "
                                  "put it; if you trust {}, set PLASMID_NODE_UID={}",

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdint>
 #include <fstream>
 #include <limits>
@@ -33,6 +34,12 @@ bool stands_for_many_users(uid_t user) {
     mapped += count;
   }
   return mapped < std::numeric_limits<uid_t>::max();
+}
+
+// The kernel's check for a signal compares the users themselves.
+bool is_same_user(const ucred& process) {
+  if (process.uid != geteuid()) return false;
+  return !stands_for_many_users(process.uid) || (process.pid > 0 && kill(process.pid, 0) == 0);
 }
 
 }  // namespace plasmid::os

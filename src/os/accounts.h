@@ -14,4 +14,7 @@ bool was_started_here(const ucred& process);
 // in particular.
 bool stands_for_many_users(uid_t user);
 
+// Whether that process runs as this one's user, though their ids may stand for many.
+bool is_same_user(const ucred& process);
+
 }  // namespace plasmid::os

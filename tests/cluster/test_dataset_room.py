@@ -173,3 +173,16 @@ def test_a_repair_evicts_no_last_copy_to_leave_room_to_read_back(start_cluster, 
     cluster.nodes[1].kill()
     wait_until(lambda: reader.node in owner.locations(ref), "the repair is made")
     datasets.open(reader, name).close()
+
+
+def test_a_drain_evicts_no_last_copy_of_an_owner_that_is_only_paused(start_cluster, scratch):
+    cluster = start_cluster(4, store="64MiB", timeout=40)
+    leaving, target, owner, holder = map(cluster.connect, range(4))
+    refs = owner.scatter([bytes(2 * MIB)] * 20, [holder.node] * 20)
+    target.get_many(refs)
+    put_output(leaving, scratch, 30 * MIB)
+    owner.put(bytes(50 * MIB))  # So only the target could take the dataset.
+    cluster.nodes[3].kill()
+    with frozen(cluster.nodes[2]), contextlib.suppress(plasmid.Timeout):
+        leaving.drain(patience=12)
+    assert all(map(target.contains, refs))

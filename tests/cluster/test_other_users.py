@@ -320,3 +320,10 @@ def test_relative_files_are_reloaded_below_a_directory_that_the_node_cannot_sear
     os.kill(process_behind(socket), signal.SIGHUP)
     wait_until(lambda: "reload" in log.read_text(), "it has read the file")
     assert "event=secrets_reloaded" in log.read_text()
+
+
+@needs_user_namespaces
+def test_nobody_in_a_user_namespace_can_use_a_cluster_of_its_own():
+    script = "import plasmid\nwith plasmid.LocalCluster(1, store='8MiB') as own: own.connect()"
+    ran = run("unshare", "--map-user=65534", "--map-group=65534", sys.executable, "-c", script)
+    assert ran.returncode == 0, ran.stderr
