@@ -283,14 +283,17 @@ void Dataset::end_lap() {
   if (++search_.laps >= kMostLaps) resign(false);
 }
 
-// Silence fails a waiter only if that waiter has sat through it.
+// Silence fails a waiter only if that waiter has sat through it. A holder may have been polled
+// only some beats into the call, so a dead connection to it is given time to be replaced.
 void Dataset::fail_if_lost() {
   if (!search_.has_found_none || is_in(Stage::kInstalling)) return;
   const auto has_waited_out = [&](Beats since) {
     return (search_.step == Step::kNoneExists && !is_in(Stage::kFetching)) ||
            site_.beats() - std::max(since, search_.last_seen) >= site_.patience();
   };
+  const bool may_hear_more = search_.step != Step::kNoneExists && site_.has_found_dead_link();
   for_each_member(waiters_, [&](Use& use) {
+    if (may_hear_more && site_.now() - use.asked_at < site_.longest_patience()) return;
     if (has_waited_out(use.since)) reject(use, lost_error());
   });
   if (has_waited_out(0)) resign(false);

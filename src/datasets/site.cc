@@ -37,6 +37,16 @@ void Site::on_heard(const Address& node) {
   }
 }
 
+bool Site::has_found_dead_link() {
+  Peers& peers = core_.transfer().peers();
+  const auto is_dead = [&](const Address& node) {
+    return peers.links().is_unacknowledged(peers.id_of(node));
+  };
+  const bool is_due = std::exchange(links_checked_at_, beats_) != beats_;
+  if (is_due && std::ranges::any_of(members_, is_dead)) dead_link_until_ = beats_ + kAnswerWithin;
+  return beats_ < dead_link_until_;
+}
+
 std::string Site::note_on_misfit() const {
   Transfer& transfer = core_.transfer();
   for (const Address& node : members_) {

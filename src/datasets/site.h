@@ -73,6 +73,8 @@ class Site {
   }
   // How long a silence must last to be called a failure. The rest of --timeout is for noticing it.
   Beats patience() const { return settings().timeout * 7 / 10 / beat_length(); }
+  // The latest that a call may wait for a new connection, and still fail within --timeout.
+  Duration longest_patience() const { return settings().timeout * 9 / 10; }
 
   Serial next_serial() { return ++serial_; }
   DrainMarks& drain_marks() { return drain_marks_; }
@@ -94,6 +96,10 @@ class Site {
   std::vector<Address> whom_to_ask();
   void on_heard(const Address& node);
   void on_refused(const Address& node) { former_members_.erase(node); }
+
+  // A firewall may have forgotten a member's connection, which only TCP's limit will replace. The
+  // answer is true for a few beats more, in which a new connection can bring that member's word.
+  bool has_found_dead_link();
 
   // For the end of an error: a member that runs but cannot be talked to, and why. Usually empty.
   std::string note_on_misfit() const;
@@ -134,6 +140,8 @@ class Site {
   std::vector<Address> members_;
   Map<Address, wire::Rack> racks_;  // Of members, as each last told a keeper here.
   Beats ask_for_racks_at_ = 0;
+  std::optional<Beats> links_checked_at_;
+  Beats dead_link_until_ = 0;
   std::map<Address, std::optional<Beats>> former_members_;  // Since when each owes an answer.
 };
 

@@ -65,5 +65,32 @@ TEST_F(DatasetCensus, ProvesALossAtOnceIfAllMembersAnswer) {
   EXPECT_EQ(cluster_.finish(0, cluster_[0].open(key_), Duration()), ErrorCode::kObjectLost);
 }
 
+// A firewall has forgotten the connections of node 2, which opens the dataset.
+class ForgottenReader : public DatasetCensus {
+ protected:
+  ForgottenReader() {
+    cluster_.should_hold = [](const Letter& letter) {
+      return (letter.from == 2) != (letter.to == 2);
+    };
+    cluster_[2].has_dead_links = true;
+    open_ = cluster_[2].open(key_);
+  }
+
+  wire::Tag open_ = 0;
+};
+
+// The holder is polled at beat 4, and TCP gives up 8 ticks and a retransmission timeout later.
+TEST_F(ForgottenReader, WaitsForTheConnectionToTheHolderToBeReplaced) {
+  cluster_.pass(14 * Cluster::kBeat);
+  cluster_[2].has_dead_links = false;
+  cluster_.pass(2 * Cluster::kBeat);
+  cluster_.release();
+  EXPECT_EQ(cluster_.finish(2, open_), kSuccess);
+}
+
+TEST_F(ForgottenReader, StillFailsWithinATimeoutIfNoNewConnectionPasses) {
+  EXPECT_EQ(cluster_.finish(2, open_, kTimeout - Cluster::kBeat), ErrorCode::kObjectLost);
+}
+
 }  // namespace
 }  // namespace plasmid::datasets

@@ -91,6 +91,7 @@ class TestNode final : private Links, private WorkerLinks {
 
   bool is_paused = false;
   bool are_loaders_slow = false;
+  bool has_dead_links = false;        // So its TCP says. The test holds back the messages itself.
   bool has_bad_network_card = false;  // It damages all the payload that it receives.
 
  private:
@@ -100,6 +101,7 @@ class TestNode final : private Links, private WorkerLinks {
   Buffer& outbox(OwnerId /*worker*/) override { return replies_; }
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId link) override;
+  bool is_unacknowledged(PeerId /*link*/) const override { return has_dead_links; }
 
   bool run(Time now);
   bool read_replies();
