@@ -361,6 +361,19 @@ def test_a_repair_that_must_evict_is_made_though_the_owner_of_the_cache_is_silen
         wait_until(lambda: primary_bytes(reader) >= 36 * MIB, "the repair is made")
 
 
+@pytest.mark.xfail(reason="journal/bugs/owners-gate-doubles-a-silent-nodes-cost.md", strict=False)
+def test_a_silent_node_costs_a_put_one_timeout_though_the_next_must_evict(start_cluster):
+    timeout = 2
+    cluster = start_cluster(3, store="64MiB", timeout=timeout)
+    owner, silent, reader = map(cluster.connect, range(3))
+    for _ in range(3):
+        cache_unpinned(reader, silent.put(bytes(12 * MIB)))
+    with frozen(cluster.nodes[1]):
+        began = time.monotonic()
+        owner.put(bytes(36 * MIB), copies=2)
+        assert time.monotonic() - began < 1.3 * timeout
+
+
 def test_a_repair_does_not_evict_the_last_copy_of_a_dataset(start_cluster, tmp_path):
     cluster = start_cluster(3, store="64MiB", timeout=4)
     owner, dying, reader = map(cluster.connect, range(3))
