@@ -20,6 +20,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
+- [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
@@ -63,6 +64,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put that raised left its dataset behind](datasets-failed-put-stayed.md)
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
 - [A link that was moved and moved back during a load made a dataset of two versions](datasets-flipped-link-mixed-versions.md)
+- [An open gave ObjectLost if a firewall had forgotten its node's connections](datasets-forgotten-connections-gave-object-lost.md)
 - [A holder that missed a free kept its copy if the free's node restarted and the others were short of heap](datasets-free-forgotten-after-a-restart.md)
 - [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
 - [Records of frees, and of other nodes' datasets, got a node killed for lack of memory](datasets-frees-and-keepers-exhausted-the-heap.md)
