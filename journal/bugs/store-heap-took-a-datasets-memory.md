@@ -17,8 +17,10 @@ The removal lists only names. The heap is trimmed after it, and after any work o
 **Test.** `test_the_heap_takes_none_of_the_memory_of_a_dataset_that_is_loading`, `test_the_heap_leaves_a_dataset_the_unused_part_of_its_room` and `test_held_pages_leave_a_dataset_the_unused_part_of_its_room`. Without the fix the node is killed in each. `test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup` guards against counting too much.
 
 **Cost.** Four readings of the cgroup for each dataset, and a trim at each open of one whose small files and inodes take 16 MiB.
-While the node reads a manifest, its heap counts twice, at about 250 bytes a file. In a cgroup with less than that to spare, puts wait meanwhile, and a detached put can raise `StoreFull`.
-A neighbour that grows during an installing hides as much of the slack. Workers that connect to a node whose heap is full can take it too.
+While the node reads a manifest, its heap counts twice, at about 250 bytes a file. In a cgroup with less than that to spare, puts and reads that need more heap wait meanwhile.
+A neighbour that grows during an installing hides as much of the slack. On a node whose heap is full, new workers can take it too, and so can fetches and the records of detached objects while a large manifest is read.
+
+**Review.** A tester found that 76 to 96% of detached puts raised `StoreFull` at once while a dataset of 80,000 files was opened in such a cgroup. Reads and the records of detached objects may now use the slack during such work: `test_an_open_of_many_files_fails_no_detached_put`. To let them use it always was tried first. The records of 1.2 million detached objects then took it, and the node was killed at the free.
 
 **Wrong guesses.** That the debts were all. With them counted, two of the tests still failed, which showed the removal's heap.
 To owe the whole estimate for a dataset's life [had failed healthy seals](client-held-seal-takes-a-datasets-memory.md).

@@ -136,8 +136,10 @@ template <class T, class Work>
 void DatasetFiles::run_on(Extent room, Work work, Done<T> done) {
   const auto work_and_trim = [=, this] {
     Placed& image = by_offset_.at(room.offset);
+    store_.owed->is_manifest_read = image.shape.unpacked_bytes >= 16 * kMiB;
     Result<T> result = work(image);
-    if (image.shape.unpacked_bytes >= 16 * kMiB) os::trim_heap();
+    if (store_.owed->is_manifest_read) os::trim_heap();
+    store_.owed->is_manifest_read = false;
     return result;
   };
   run(work_and_trim, std::move(done));

@@ -26,6 +26,7 @@ MemoryGauge::MemoryGauge(const Settings& settings, std::uint64_t store_bytes, os
 
 // A node that is out of descriptors cannot open the kernel's files, and goes by what it last saw.
 HeapGauge::Reading MemoryGauge::read() {
+  const bool was_manifest_read = owed_.is_manifest_read;
   const auto heap = os::read_kibibytes("/proc/self/status", "RssAnon:");
   const auto tables = os::read_kibibytes("/proc/self/status", "VmPTE:");
   const auto free = owed_.free_for_heap();
@@ -40,7 +41,7 @@ HeapGauge::Reading MemoryGauge::read() {
   if (const auto left = os::address_space_left()) spare = std::min(spare, less(*left / 2, kMargin));
   const std::uint64_t lasting =
       std::min(spare, std::max(less(*free, kept + owed_.slack), less(kLeastHeap, *heap)));
-  return last_ = {*heap, lasting, spare - lasting};
+  return last_ = {*heap, lasting, spare - lasting, was_manifest_read || owed_.is_manifest_read};
 }
 
 void MemoryGauge::trim() { os::trim_heap(); }

@@ -28,6 +28,7 @@ class OwedMemory {
   std::atomic<std::uint64_t> moving = 0;
   // What installed files take less than their room has given up. It is due at their removal.
   std::atomic<std::uint64_t> slack = 0;
+  std::atomic<bool> is_manifest_read = false;  // A large one, whose heap the slack pays for.
 
  private:
   static constexpr std::int64_t kUnknown = std::numeric_limits<std::int64_t>::max();

@@ -25,7 +25,9 @@ std::uint64_t HeapBudget::left_by(Use use) const {
 }
 
 bool HeapBudget::fits(std::uint64_t bytes, Use use) const {
-  const std::uint64_t spare = reading_.spare + (use == Use::kCalls ? reading_.for_calls : 0);
+  const bool is_for_call =
+      use == Use::kCalls || (use == Use::kReading && reading_.is_manifest_read);
+  const std::uint64_t spare = reading_.spare + (is_for_call ? reading_.for_calls : 0);
   return taken_ + promised_ + bytes + left_by(use) <= spare;
 }
 

@@ -35,9 +35,9 @@ def confine(cgroup):  # noqa: F811
     """Starts a cluster. Its first node has `spare` bytes for the rows that are its heap."""
     with contextlib.ExitStack() as stack:
 
-        def start(spare: int, store: int = 16 * MIB, nodes: int = 1):
+        def start(spare: int, store: int = 16 * MIB, nodes: int = 1, full_timeout: float = 0.5):
             limit = next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max")
-            options = {"store": store, "inflight": MIB, "full_timeout": 0.5}
+            options = {"store": store, "inflight": MIB, "full_timeout": full_timeout}
             cluster = stack.enter_context(plasmid.LocalCluster(nodes, **options))
             restart_under(cluster.nodes[0], *inside(cgroup))
             limit.write_text(str(store + store // 256 + 17 * MIB + spare))
@@ -316,6 +316,18 @@ def test_the_heap_takes_none_of_the_memory_of_a_dataset_that_is_loading(confine,
             job.send_signal(signal.SIGCONT)
     assert cluster.nodes[0].running
     store.stats()
+
+
+def test_an_open_of_many_files_fails_no_detached_put(confine, cgroup, deep_files):  # noqa: F811
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    cluster = confine(0, store=160 * MIB, full_timeout=60)
+    store, reader = cluster.connect(), cluster.connect()
+    name = plasmid.datasets.put(store, deep_files)
+    with futures.ThreadPoolExecutor(1) as pool:
+        opens = pool.submit(lambda: [plasmid.datasets.open(reader, name).close() for _ in range(2)])
+        while not opens.done():
+            store.free(store.put(b"x", detached=True))
+        opens.result()
 
 
 def test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup(confine, cgroup, deep_files):  # noqa: F811
