@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A survey dialed again only if its connection was older than its own node's listener. Any other break was its verdict.
 
-**Fix.** A visit has three connections, within its 3 s.
+**Fix.** A visit has three connections, within its 3 s. Another tester found that the first fix missed a clean end in the middle of a report.
 
 **Test.** `test_one_broken_connection_does_not_make_a_node_seem_down`.
 

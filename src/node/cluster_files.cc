@@ -35,6 +35,8 @@ tl::unexpected<Error> bad_file(std::string_view option, std::string_view path,
 Users who_may_replace(const std::string& path) {
   if (path.empty() || !os::is_in_public_directory(path)) return {};
   Users users{0, geteuid()};
+  if (struct stat start{}; !path.starts_with('/') && stat(".", &start) == 0)
+    users.insert(start.st_uid);
   for (const os::PathEntry& entry : os::entries_on_the_way(path)) users.insert(entry.status.st_uid);
   return users;
 }

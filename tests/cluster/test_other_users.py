@@ -314,9 +314,9 @@ def test_relative_files_are_reloaded_below_a_directory_that_the_node_cannot_sear
     (directory := scratch / "home/cluster").mkdir(parents=True)
     directory.parent.chmod(0o700)
     (directory / "secret").write_text(os.urandom(16).hex())
-    for own in (directory, directory / "secret"):
-        os.chown(own, VICTIM, VICTIM)
+    os.chown(directory, DAEMON, DAEMON)
     socket, log = start_node("node", "--secret-file=secret", user=VICTIM, cwd=directory)
+    os.chown(directory / "secret", DAEMON, DAEMON)  # As if the directory's owner had replaced it.
     os.kill(process_behind(socket), signal.SIGHUP)
     wait_until(lambda: "reload" in log.read_text(), "it has read the file")
     assert "event=secrets_reloaded" in log.read_text()

@@ -11,6 +11,7 @@ import pytest
 
 import plasmid
 from plasmid.commands.top_screen import View, draw
+from relay import HELLO_BYTES
 from support import (
     KIB,
     MIB,
@@ -293,15 +294,17 @@ def test_a_process_that_has_a_dataset_open_is_named(start_cluster, scratch):
             other.put(bytes(8 * MIB))
 
 
-@pytest.mark.parametrize("in_handshake", [True, False], ids=["in the handshake", "after it"])
-def test_one_broken_connection_does_not_make_a_node_seem_down(start_testbed, in_handshake):
+@pytest.mark.parametrize("at", [0, HELLO_BYTES, 200], ids=["handshake", "after it", "report"])
+def test_one_broken_connection_does_not_make_a_node_seem_down(start_testbed, at):
     testbed, broken = start_testbed(2), []
 
     def break_once(chunk: bytes, offset: int) -> bytes:
-        if not broken and (offset == 0) == in_handshake:
-            broken.append(offset)
+        if broken or offset + len(chunk) <= at:
+            return chunk
+        broken.append(offset)
+        if offset == at:
             raise ConnectionResetError
-        return chunk
+        return chunk[: at - offset]  # The node then closes the connection.
 
     testbed.wires[1][1].tamper = break_once  # Only a survey uses this wire.
     nodes = testbed.connect(0).overview()["nodes"]

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <list>
+#include <nlohmann/json.hpp>
 
 #include "base/units.h"
 #include "os/process.h"
@@ -85,7 +86,10 @@ class Visit {
     for (os::Received got{.more = true}; got.more;) {
       got = connection_.receive(socket_.get(), places);
       if (got.count < 0 && os::would_block()) return;
-      if (got.count == 0 && !answer_.report.empty()) return end("");
+      if (got.count == 0 && !answer_.report.empty()) {
+        // A proxy may end a broken connection cleanly. The last try's text is left to its reader.
+        return nlohmann::json::accept(answer_.report) ? end("") : on_break("");
+      }
       if (got.count <= 0) return on_break(kHangUp);
       answer_.report.append(text.data(), got.count);
       if (answer_.report.size() > kLongestReport) return end("its report is too long");
