@@ -27,7 +27,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
 - [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
-- [One missing put stops a whole Snakemake run, even with `snakemake --keep-going`](snakemake-missing-put-stops-the-run.md)
 - [A link that a Snakemake rule makes to its input dangles after an eviction](snakemake-staged-link-dangles.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
@@ -153,6 +152,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A Snakemake job could read two versions of an input that changed while it ran](snakemake-link-moves-under-a-running-job.md)
 - [A workflow failed with `StoreFull` if a job of the same round had the previous job's input](snakemake-link-of-an-unserved-job-kept-its-room.md)
 - [The Snakemake plugin did not find a dataset that a checkpoint had put](snakemake-missed-a-new-name.md)
+- [One missing put stopped a whole Snakemake run, even with `snakemake --keep-going`](snakemake-missing-put-stops-the-run.md)
 - [The package allowed versions of Snakemake with which the plugin fails](snakemake-old-versions-were-allowed.md)
 - [The Snakemake plugin kept every input in the store until the workflow ended](snakemake-pinned-every-input.md)
 - [Snakemake kept old results after a link was pointed at another release](snakemake-repointed-link-was-missed.md)

@@ -1,14 +1,17 @@
-# One missing put stops a whole Snakemake run, even with `snakemake --keep-going`
+# One missing put stopped a whole Snakemake run, even with `snakemake --keep-going`
 
-Status: open.
+Status: fixed.
 
 **How it showed.** An independent tester found it in [the fix for outdated outputs](snakemake-silent-holder-kept-old-outputs.md). One of three samples' puts was freed, and an input that all share had changed. The run failed before any job began, and so did `snakemake --touch`.
 Before that fix, the run made the other two, and wrongly exited with 0 with the third one's old output.
 
 **Cause.** The scheduler asks for the inputs' sizes while it selects jobs. An error there is no job's failure.
 
-**What was tried.** Nothing was built. By reading, a size of zero would let a cluster job remove its old outputs before it fails, and they could never be made again. The job must be failed or left out before that. To undo the fix would bring back a wrong answer. Leave that sample out of the targets.
+**Fix.** The plugin asks for the puts' sizes just before the scheduler does. A job that would have ended the run is counted as failed and is never selected, so nothing removes its outputs. The jobs that depend on it do not run, and the exit status is 1.
 
-**Test.** `test_keep_going_makes_what_does_not_need_a_missing_put`, expected to fail.
+**Test.** `test_keep_going_makes_what_does_not_need_a_missing_put` and `test_a_job_whose_put_is_missing_fails_and_keeps_its_outputs`.
 
-**Cost.** None.
+**Cost.** The plugin wraps one more method of Snakemake's scheduler. `snakemake --retries` does not repeat such a job, a group fails as a whole, and `snakemake --touch` fails the job too.
+The plugin remembers sizes, so a put that goes after the run has seen it still fails only when it is retrieved, as before. By then Snakemake may have removed a cluster job's old outputs, as it does for any job that it submits.
+
+**Wrong guesses.** Neither was built. A size of zero would let a cluster job remove its old outputs before it fails, and they could never be made again. To undo the earlier fix would bring back a wrong answer.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `test_a_rule_is_not_skipped_because_the_holder_of_its_put_is_silent`.
 
-**Cost.** A name that is mistyped, lost or freed gives a warning when the workflow is planned, and the error only when a job needs it. That error [stops the whole run](snakemake-missing-put-stops-the-run.md). Snakemake no longer chooses another rule for lack of it.
+**Cost.** A name that is mistyped, lost or freed gives a warning when the workflow is planned, and the error only when a job needs it. At first that error [stopped the whole run](snakemake-missing-put-stops-the-run.md). Snakemake no longer chooses another rule for lack of it.
 
 **Wrong guesses.** To raise while planning would fail a finished workflow whose put has gone. An open cannot tell that from a silent holder while any node is down.

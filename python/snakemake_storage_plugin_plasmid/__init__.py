@@ -31,6 +31,7 @@ from plasmid import datasets
 from snakemake_storage_plugin_plasmid.jobs import SECONDS_BETWEEN_LOOKS, RunningJobs
 from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
 from snakemake_storage_plugin_plasmid.outputs import warn_of_links
+from snakemake_storage_plugin_plasmid.selection import fail_jobs_before_selection
 
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
@@ -42,6 +43,15 @@ def _warn_of_links(outputs: list[Path], inputs: list[Any]) -> None:
     ours = [each for each in inputs if isinstance(each, StorageObject)]
     links = {each.local_path(): each.query for each in ours if each.local_path().is_symlink()}
     warn_of_links(outputs, {link.resolve(): query for link, query in links.items()})
+
+
+def _obstacle_of(storage_object: Any) -> str | None:
+    if isinstance(storage_object, StorageObject) and datasets.is_name(storage_object.query):
+        try:
+            storage_object.size()
+        except plasmid.Error as error:
+            return f"{type(error).__name__}: {error}"
+    return None
 
 
 _links = Links()
@@ -122,6 +132,7 @@ class StorageObject(StorageObjectRead):
     def __setattr__(self, name: str, value: Any) -> None:
         if name == "_iofile" and value.rule is not None:  # The only way to the workflow.
             _jobs.belong_to(value.rule.workflow)
+            fail_jobs_before_selection(_obstacle_of)
         super().__setattr__(name, value)
 
     @property

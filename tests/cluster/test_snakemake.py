@@ -160,7 +160,6 @@ def test_what_a_rule_takes_for_its_own_copy_never_leads_to_the_master_copy(work,
     assert not any(link.resolve().is_relative_to(master) for link in (work / "out").iterdir())
 
 
-@pytest.mark.xfail(reason="journal/bugs/snakemake-missing-put-stops-the-run.md", strict=False)
 def test_keep_going_makes_what_does_not_need_a_missing_put(work):
     (work / "Snakefile").write_text(f"""
 rule lost:
@@ -172,6 +171,38 @@ rule healthy:
 """)
     run(*SNAKEMAKE, "--keep-going", "lost", "healthy", cwd=work)
     assert (work / "healthy").exists()
+
+
+@pytest.mark.parametrize(
+    "executor",
+    [[], ["--executor=cluster-generic", "--cluster-generic-submit-cmd=echo 1; sh >&2", "--jobs=1"]],
+    ids=["local", "cluster"],
+)
+def test_a_job_whose_put_is_missing_fails_and_keeps_its_outputs(work, executor):
+    (work / "Snakefile").write_text(f"""
+rule merge:
+    input: "lost", "healthy"
+    output: "merged"
+    shell: "cat {{input}} >{{output}}"
+
+rule lost:
+    input: storage.plasmid("dataset-01{"0" * 30}"), "reads"
+    output: "lost"
+    shell: "cat {{input}} >{{output}}"
+
+rule healthy:
+    input: "reads"
+    output: "healthy"
+    shell: "cat {{input}} >{{output}}"
+""")
+    outputs = ["lost", "healthy", "merged"]
+    write_tree(work, dict.fromkeys(outputs, b"old") | {"reads": b"new"})
+    for each in outputs:
+        os.utime(work / each, (1000, 1000))
+    options = ["--keep-going", "--retries=1", "--seconds-between-status-checks=1", *executor]
+    done = run(*SNAKEMAKE, *options, cwd=work)
+    assert done.returncode != 0 and "ObjectLost" in done.stderr, done.stderr
+    assert [(work / each).read_text() for each in outputs] == ["old", "new", "old"]
 
 
 def test_a_rule_that_links_to_a_put_is_warned(work, here, scratch):
