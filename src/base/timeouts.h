@@ -43,25 +43,28 @@ inline Duration unacknowledged_limit(Duration timeout) {
   return ticks_length(timeout, kConnectWithin);
 }
 
-// Ends a transfer with a peer that always answers and never delivers. A try counts for one tick, or
-// for as long as its connection was seen to stall, up to a timeout. No tick counts twice, so a
-// burst of broken connections fails nothing.
+// Ends a transfer with a peer that always answers and never delivers: after 100 broken connections,
+// or sooner if they have been seen to stall for 100 ticks. No tick counts twice, so a burst of
+// breaks fails nothing, and no connection counts for more than a timeout.
 class FruitlessTries {
  public:
   // True if it is time to give up, which takes five timeouts at least.
   bool count(Ticks now, Ticks stalled_for = 0) {
     const Ticks since_last = now - std::exchange(last_, now);
-    counted_ += std::min(std::clamp<Ticks>(stalled_for, 1, kTicksPerTimeout), since_last);
-    if (counted_ < kMost) return false;
-    counted_ = 0;
+    if (since_last == 0) return false;
+    stalled_ += std::min({stalled_for, kTicksPerTimeout, since_last});
+    if (++tries_ < kMost && stalled_ < kMost) return false;
+    tries_ = stalled_ = 0;
     return true;
   }
+  void forget_stalls() { stalled_ = 0; }
 
  private:
   static constexpr Ticks kMost = 5 * kTicksPerTimeout;
 
   Ticks last_ = 0;
-  Ticks counted_ = 0;
+  Ticks tries_ = 0;
+  Ticks stalled_ = 0;
 };
 
 // Says when the next tick is due. It runs only while there is something to watch, so that an idle

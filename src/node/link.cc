@@ -41,6 +41,10 @@ bool Link::is_unacknowledged(Duration silence) const {
   return os::is_unacknowledged(socket_.fd.get(), silence);
 }
 
+bool Link::has_passed_large_packets() const {
+  return os::has_passed_large_packets(socket_.fd.get());
+}
+
 // Retransmissions would show nothing: TCP also probes a peer that merely delays its
 // acknowledgement.
 bool Link::take_path_trouble(Duration long_trip) {

@@ -62,6 +62,11 @@ void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
 void Network::disconnect(PeerId peer) {
   stale_before(peer);
   greeter_.hang_up(endpoint_of(peer));
+  const Link* link = find_stable(links_, peer);
+  ended_moving_.erase(peer);
+  if (link != nullptr && link->is_attached() && link->has_passed_large_packets()) {
+    ended_moving_.insert(peer);
+  }
   links_.erase(peer);
   connected_.erase(peer);
   name_proof_.on_closed(peer, os::now());

@@ -29,6 +29,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool was_dialed() const override { return name_proof_.holds(os::now()); }
   bool has_spare(PeerId peer) const override { return connected_.contains(spare_link_to(peer)); }
   bool is_unacknowledged(PeerId link) const override;
+  bool has_passed_large_packets(PeerId link) const override { return ended_moving_.contains(link); }
   bool take_path_trouble(PeerId link) override;
 
   // Ticks, and allows more dials.
@@ -99,6 +100,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Set<PeerId> connected_;
   Set<PeerId> probe_links_;    // Those that are connected, and are closed when idle.
   Set<PeerId> resting_;        // The next dial to these waits for a tick.
+  Set<PeerId> ended_moving_;   // See has_passed_large_packets().
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;
   bool any_reset_ = false;

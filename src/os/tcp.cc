@@ -261,6 +261,11 @@ bool is_unacknowledged(int socket, Duration silence) {
   return info.tcpi_unacked > 0 && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= silence;
 }
 
+bool has_passed_large_packets(int socket) {
+  const auto info = info_of(socket);
+  return info.tcpi_bytes_acked >= 2 * std::uint64_t{info.tcpi_snd_mss};
+}
+
 std::uint32_t packets_out_of_order(int socket) { return info_of(socket).tcpi_rcv_ooopack; }
 
 void persist_through_cuts(int socket, Duration unacknowledged_limit) {

@@ -41,6 +41,9 @@ Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 Duration round_trip(int socket);
 // Whether packets await an acknowledgement, and none has come for this long.
 bool is_unacknowledged(int socket, Duration silence);
+// Whether the peer's kernel has acknowledged two full packets' worth, which is more than a
+// connection's first messages. It still answers once the connection has broken.
+bool has_passed_large_packets(int socket);
 // Those received, which shows loss on the way here. Zero before Linux 5.4.
 std::uint32_t packets_out_of_order(int socket);
 

@@ -55,6 +55,8 @@ class Links {
   // Whether the link's path is short, and yet the peer's kernel has stopped acknowledging what is
   // sent on it. That is a cut or a connection that a firewall has forgotten, and never a pause.
   virtual bool is_unacknowledged(PeerId /*link*/) const { return false; }
+  // Whether the connection that has just ended got large packets through to the peer.
+  virtual bool has_passed_large_packets(PeerId /*link*/) const { return false; }
   // Whether TCP finds the round trip long, or has seen loss from the peer since the last call.
   // If not, a late answer was held up by a process at one end, and not by the network.
   virtual bool take_path_trouble(PeerId /*link*/) { return true; }

@@ -348,6 +348,13 @@ void PushQueues::on_progress(PeerId peer) {
   for (auto& [id, queue] : to->queues) queue.restarts = {};
 }
 
+void PushQueues::forget_stalls(PeerId peer) {
+  Destination* to = find_stable(destinations_, peer);
+  if (to == nullptr) return;
+  to->restarts.forget_stalls();
+  for (auto& [id, queue] : to->queues) queue.restarts.forget_stalls();
+}
+
 // While some offers get through, only the queues whose objects do not are given up. Another may
 // just be waiting for room. Only a push may do that for ever, so it alone outlasts the others if
 // none gets through. They would each take their turn to fail, at five timeouts a turn.

@@ -108,6 +108,8 @@ class PushQueues {
   void on_needs_disk(PeerId peer, const wire::NeedsDisk& needs);
   // The connection that has just ended kept up with all that was sent on it.
   void on_progress(PeerId peer);
+  // It got large packets through, so the path is slow or lossy at worst.
+  void forget_stalls(PeerId peer);
   // `owed` are the objects that the peer had asked for on it, and had not acknowledged. See
   // Sender::stalled_for().
   void on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_for);

@@ -262,7 +262,9 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   receiver_.on_reset(link);
   if (detector_.has_carried(link) && sender_.has_kept_up_with(link)) pushes_.on_progress(link);
   const Set<ObjectId> owed = sender_.owed_to(link);
-  const Ticks stalled_for = sender_.stalled_for(link);
+  const bool was_moving = peers_.links().has_passed_large_packets(link);
+  if (was_moving) pushes_.forget_stalls(link);
+  const Ticks stalled_for = was_moving ? 0 : sender_.stalled_for(link);
   sender_.on_reset(link);
   pushes_.on_reset(link, owed, stalled_for);
   questions_.ask_again(link);

@@ -182,8 +182,10 @@ class LostBlocks : public BadLinks {
     ASSERT_TRUE(hear(2, encoded(wire::Ack{1})));
   }
 
+  bool has_passed_large_packets(PeerId /*link*/) const override { return is_moving_; }
   bool has_ended() { return !take<wire::Done>(replies()).empty(); }
 
+  bool is_moving_ = false;
   const Ref ref_ = ref_of(1, 50 * kKiB);
   const Pin copy_ = add_copy(ref_, true);
 };
@@ -201,6 +203,16 @@ TEST_F(LostBlocks, EndAPushAfterFiveTimeouts) {
 TEST_F(LostBlocks, DoNotEndAPushWhileSomeConnectionsDeliverOne) {
   for (int connection = 1; connection < 60; ++connection) {
     if (connection % 6 == 0) deliver_block();
+    lose_block(kUntilTcpGivesUp);
+    reset(2);
+  }
+  EXPECT_FALSE(has_ended());
+}
+
+// As on a slow or lossy link, where pongs overtake a block that is on its way.
+TEST_F(LostBlocks, DoNotEndAPushWhileSomeConnectionsPassPartsOfOne) {
+  for (int connection = 1; connection < 60; ++connection) {
+    is_moving_ = connection % 6 == 0;
     lose_block(kUntilTcpGivesUp);
     reset(2);
   }
