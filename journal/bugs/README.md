@@ -382,6 +382,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The simulator missed a scattered copy that was saved and dropped in one step](transfer-simulator-missed-a-scattered-copy.md)
 - [A large gather's error came late if its own node had lost the objects](transfer-slices-add-up-their-waits-at-home.md)
 - [A node's slow answer took away the time that its owner's pong needed](transfer-slow-answer-ended-an-owners-time.md)
+- [A push failed on a slow or lossy link whose blocks were still moving](transfer-slow-block-counted-as-a-stall.md)
 - [A source with slow answers took back every block before it arrived](transfer-slow-peers-were-reset-for-ever.md)
 - [A get hung for ever while pongs passed on the probe link](transfer-stalled-connection.md)
 - [A stopped worker stalled gets and pushes of other workers' objects on its node](transfer-stopped-bystander-stalled-a-swarm.md)
