@@ -477,11 +477,6 @@ std::uint32_t PushQueues::age_ms(const PushOrder& order) const {
   return static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
 }
 
-bool PushQueues::holds(const Ref& ref) const {
-  const Copy* copy = store_.find(ref.id);
-  return copy != nullptr && copy->is_whole();
-}
-
 void PushQueues::forecast(PushOrder& order) {
   std::set<Need> needs(order.needs.begin(), order.needs.end());
   const std::size_t first = std::exchange(order.forecast, order.items.size());

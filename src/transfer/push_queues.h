@@ -207,7 +207,10 @@ class PushQueues {
   void offer_more(Queue& queue);
   void serve_starved(Destination& to);
   void give_up_turn(Queue& queue);
-  bool holds(const Ref& ref) const;
+  bool holds(const Ref& ref) const {
+    const Copy* copy = store_.find(ref.id);
+    return copy != nullptr && copy->is_whole();
+  }
   void forecast(PushOrder& order);
   void retract(PushOrder& order);
   bool takes_us_for_dead(const Entry& entry, const Failure& why) const;
