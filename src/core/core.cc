@@ -252,7 +252,9 @@ void Core::tick() {
   for (const PeerId link : transfer_.tick()) on_reset(link, Cause::kSilent);
   spill_file_.tick(context_.length_of(2));
   restorer_.tick();
-  admission_.expire();
+  // A put that yields has until the next tick to free its room.
+  const bool has_yielded = transfer_.has_calls_waiting_for_room() && yield_to_senders(tools_);
+  if (!has_yielded) admission_.expire();
   for (Ticking& request : tools_.ticking) request.tick();
 }
 
@@ -273,7 +275,6 @@ bool Core::flush_transfers() {
 void Core::on_stall(const Admission::Stall& stall) {
   if (stall.awaits_pins) for_each_member(tools_.streams, std::mem_fn(&StreamRequest::give_back));
   break_local_deadlock(tools_);
-  if (transfer_.has_calls_waiting_for_room()) yield_to_senders(tools_);
   // A node that offers nothing is part of no cycle.
   if (transfer_.pushes().queued() > 0) transfer_.tell_of_stall();
 }

@@ -25,25 +25,30 @@ void break_local_deadlock(WorkerTools& tools) {
   if (!is_any_served && stalled >= patience) youngest->preempt();
 }
 
-// It is the last resort, since it also costs the put its turn if the stall was no deadlock. The two
-// lines may have stalled at different times, and the first to do so is the first to fail.
-void yield_to_senders(WorkerTools& tools) {
-  const Duration patience = tools.context.settings.full_timeout / 2;
+// Both may be waiting for a third party's free, and the put would then lose its turn for nothing.
+// So it yields only when one of the two lines is about to run out of time. The margin is for the
+// sender, whose next batch may have been waiting just as long for room on its own node.
+bool yield_to_senders(WorkerTools& tools) {
+  const Duration full_timeout = tools.context.settings.full_timeout;
+  const Duration least_stall = full_timeout / 8;
+  const Duration margin = std::min(tools.context.length_of(2), full_timeout / 8);
+  const Duration patience = full_timeout - margin;
   Scatter* youngest = nullptr;
   for (Scatter& call : tools.scatters) {
-    if (call.is_half_met() && call.served_at() + (patience / 4) > tools.context.now) return;
+    if (call.is_half_met() && call.served_at() + least_stall > tools.context.now) return false;
     if (call.is_local() && call.held() > 0 && call.waits_for_room() && call.is_preemptible())
       youngest = &call;
   }
-  if (youngest == nullptr) return;
+  if (youngest == nullptr) return false;
   const Admission& admission = tools.admission;
   const std::uint64_t all = 2 * tools.store.capacity();
   const Duration puts = std::max(admission.stalled_for(Admission::Rank::kWorker, all),
                                  admission.stalled_for(Admission::Rank::kStaging, all));
   const Duration offers =
       admission.stalled_for(Admission::Rank::kPush, youngest->held() + admission.booked());
-  if (std::max(puts, offers) >= patience && std::min(puts, offers) >= patience / 4)
-    youngest->yield();
+  if (std::max(puts, offers) < patience || std::min(puts, offers) < least_stall) return false;
+  youngest->yield();
+  return true;
 }
 
 // The lower node goes too in the end, since the higher one's call may be the seal of a draft.

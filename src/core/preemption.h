@@ -14,8 +14,9 @@ void break_local_deadlock(WorkerTools& tools);
 
 // If a put holds room here and waits for more, and so do the primaries of a call on another node,
 // preempts the put. The other call keeps what it has saved here, so only the put can give way.
+// True if it has, and its room is therefore about to be released.
 // REQUIRES: such primaries are waiting.
-void yield_to_senders(WorkerTools& tools);
+bool yield_to_senders(WorkerTools& tools);
 
 // These offers wait for room at `peer`. Preempts their call, if offers to this node wait for the
 // room that calls here hold. Any cycle of nodes has one whose address is higher than the next

@@ -1,10 +1,11 @@
 """Datasets that were put do not cut a store into pieces that nothing large fits."""
 
+import contextlib
 import os
 
 import pytest
 
-from plasmid import datasets
+from plasmid import StoreFull, datasets
 from support import KIB, MIB, random_bytes, read_dataset, write_tree
 
 
@@ -41,3 +42,17 @@ def test_a_primary_that_is_larger_than_every_hole_makes_way(start_cluster, scrat
     open_an_input(store, scratch / "sample", 9 * MIB)
     datasets.put(store, write_tree(scratch, {"out": bytes(14 * MIB)}) / "out")
     store.put(bytes(16 * MIB))
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-primary-splits-the-headroom.md", strict=False)
+def test_a_spilled_object_is_read_back_beside_a_primary_at_the_spill_limit(start_cluster, scratch):
+    options = {"spill_dir": scratch, "spill_limit": "32MiB", "full_timeout": 1}
+    store = start_cluster(1, store="32MiB", **options).connect(0)
+    first = store.put(bytes(8 * MIB))
+    for _ in range(7):
+        store.put(bytes(MIB))
+    datasets.put(store, write_tree(scratch, {"out": bytes(5 * MIB)}) / "out")
+    with contextlib.suppress(StoreFull):
+        while True:
+            store.put(bytes(MIB))
+    assert store.get(first) == bytes(8 * MIB)

@@ -56,6 +56,16 @@ class BatchedPuts : public CoreFixture {
     while (to-- > from) hear_worker(encoded(wire::Cancel{to}));
   }
 
+  ObjectId offer(std::uint64_t number, std::uint64_t batches) {
+    const Ref ref = ref_of(number, batches * kBatch);
+    hear(2, encoded(wire::Offer{ref, 1, wire::Keep::kScattered, wire::QueueId{number}}));
+    return ref.id;
+  }
+
+  void pass_with_live_sender(Ticks ticks) {
+    for (; ticks > 0; --ticks, pass(1)) answer_as_holder(2, wire::Holds::kWhole);
+  }
+
   wire::Tag next_tag_ = 100;
 };
 
@@ -142,20 +152,14 @@ TEST_F(BatchedPuts, AScatterAndAPutThatOverfillTheirNodeBothFinish) {
 }
 
 TEST_F(BatchedPuts, OneYieldsToAnotherNodesCallAndBeginsAgainOnlyWhenItFits) {
-  const auto offer = [this](std::uint64_t number, std::uint64_t batches) {
-    const Ref ref = ref_of(number, batches * kBatch);
-    hear(2, encoded(wire::Offer{ref, 1, wire::Keep::kScattered, wire::QueueId{number}}));
-    return ref.id;
-  };
-  const auto pass_with_live_sender = [this](Ticks ticks) {
-    for (; ticks > 0; --ticks, pass(1)) answer_as_holder(2, wire::Holds::kWhole);
-  };
   Pin saved = add_copy(ref_of(9, 16 * kBatch), true);
   begin_preemptible(1, 24);
   ASSERT_LT(ask(1, 24), 24);
   const ObjectId rest = offer(1, 2);
-  pass_with_live_sender(3 * kTicksPerTimeout / 4);
-  ASSERT_EQ(take<wire::Done>(replies()).at(0).tag, 1);
+  pass_with_live_sender(kTicksPerTimeout - 3);  // The put has waited for one tick already.
+  const auto answers = take<wire::Done>(replies());
+  ASSERT_THAT(answers, SizeIs(1));
+  ASSERT_EQ(answers[0].tag, 1);
   cancel(100, next_tag_);
   begin_preemptible(1, 24);
   EXPECT_EQ(ask(1, 1), 0);
@@ -168,6 +172,22 @@ TEST_F(BatchedPuts, OneYieldsToAnotherNodesCallAndBeginsAgainOnlyWhenItFits) {
   const ObjectId next_call = offer(2, 16);
   EXPECT_EQ(store_.find(next_call), nullptr);
   EXPECT_EQ(ask(1, 23), 23);
+}
+
+TEST_F(BatchedPuts, OneKeepsItsRoomAndItsTurnWhileAFreeCanStillComeInTime) {
+  Pin saved = add_copy(ref_of(9, 16 * kBatch), true);
+  begin_preemptible(1, 18);
+  const int met = ask(1, 18);
+  ASSERT_LT(met, 18);
+  offer(1, 15);
+  pass_with_live_sender(kTicksPerTimeout - 4);
+  ASSERT_TRUE(take<wire::Done>(replies()).empty());
+
+  store_.drop(*saved, ErrorCode::kObjectFreed);
+  saved = {};
+  pass_with_live_sender(1);
+  ASSERT_THAT(take<wire::Done>(replies()), SizeIs(1));
+  EXPECT_EQ(ask(1, 17 - met), 17 - met);
 }
 
 TEST_F(BatchedPuts, TheOnlyOneTakesWhatThereIs) {
