@@ -140,6 +140,28 @@ def test_a_put_and_a_scatter_to_its_node_both_finish(start_cluster):
     reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
     strict=False,
 )
+def test_a_put_that_fits_finishes_beside_a_scatter_that_does_not(start_cluster, background):
+    cluster = start_cluster(2, store="240MiB", timeout=6, full_timeout=2)
+    sender, putter = cluster.connect(0), cluster.connect(1)
+
+    def scatter() -> None:
+        try:
+            sender.scatter([bytes(MIB)] * 300, [putter.node] * 300)
+        except plasmid.StoreFull as error:
+            sender.free([ref for ref in error.results if isinstance(ref, plasmid.Ref)])
+
+    scattered = background(scatter)
+    try:
+        putter.free(putter.put_many([bytes(MIB)] * 230))
+    finally:
+        scattered.result()
+
+
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull,
+    reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
+    strict=False,
+)
 def test_two_scatters_that_each_fit_a_third_node_both_finish(start_cluster):
     cluster = start_cluster(3, store="64MiB", timeout=20, full_timeout=2)
     stores = [cluster.connect(0), cluster.connect(1)]
