@@ -43,6 +43,11 @@ struct Wait {
   // then notice that silence with a blocking call. Turn it on if it does, as plasmid.aio does. See
   // journal/bugs/client-event-loop-missed-a-silent-node.md.
   bool caller_watches_node = false;
+  // With this, the timeout also ends the verifying of an object, as it does with `ready`, and the
+  // next wait goes on from there. Off because a get with a short timeout could then never succeed.
+  // Turn it on to poll a Stream from an event loop, which 2 GiB would otherwise hold for 0.7 s. See
+  // journal/bugs/client-asyncio-timeout-hashed-on-the-loop.md.
+  bool timeout_ends_verifying = false;
 };
 
 struct PutOptions {

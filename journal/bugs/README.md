@@ -401,6 +401,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An asyncio push or stream that was waited for in short steps never heard that its own node was silent](client-asyncio-polling-missed-a-silent-node.md)
 - [An AsyncStore pickled hundreds of values at once](client-asyncio-pool-grew-for-pickling.md)
 - [An AsyncStore hung in a new loop or child, held small puts behind waiting ones, and heard late of a silent node](client-asyncio-threads.md)
+- [An asyncio stream whose timeout passed hashed the rest of an object on the event loop](client-asyncio-timeout-hashed-on-the-loop.md)
 - [An asyncio write still held its buffers after it had ended](client-asyncio-write-kept-its-buffers.md)
 - [The views of a child that ran no fork handlers turned into other objects' bytes](client-bare-clones-views.md)
 - [A cancelled asyncio put left detached objects if its program then ended](client-cancelled-async-put.md)

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** `plasmid.aio` has one watch for all who wait. It looks for them every 50 ms, and gives its verdict only to those who wait at that instant.
 
-**Fix.** A wait whose timeout has passed ends with one blocking attempt of no length. So the request counts the silence, [as for blocking calls](client-polling-missed-a-silent-node.md). The tester's cases now fail after 0.81 to `0.89 T`.
+**Fix.** A wait whose timeout has passed ends with one blocking attempt of no length, which at first [held up the loop](client-asyncio-timeout-hashed-on-the-loop.md). So the request counts the silence, [as for blocking calls](client-polling-missed-a-silent-node.md). The tester's cases now fail after 0.81 to `0.89 T`.
 
 **Test.** `test_asyncio_waits_in_short_steps_hear_that_their_node_is_silent`.
 

@@ -63,6 +63,7 @@ struct Ticket {
   Bell bell;
   std::uint64_t number;
   nb::object scope;
+  bool is_muted = false;
   std::atomic<bool> cancelled = false;
   std::atomic<Time> blocked_since = kNever;
 };
@@ -103,6 +104,10 @@ TicketUse::~TicketUse() {
 TicketUse::TicketUse(Wait& wait) {
   Ticket* ticket = current_ticket;
   if (ticket == nullptr) return;
+  if (ticket->is_muted) {
+    wait.timeout_ends_verifying = true;
+    return;
+  }
   ticket->blocked_since = os::now();
   wait.interrupted = [ticket] { return ticket->cancelled.load(); };
   wait.ready = [bell = ticket->bell, number = ticket->number] { bell.ring(number); };
@@ -124,6 +129,9 @@ void bind_event_loop(nb::module_& module) {
            "scope"_a = nb::none())
       .def("run", &run, "call"_a,
            "Returns call(). A wait in it that raises Timeout rings the bell when it would not.")
+      .def(
+          "mute", [](Ticket& ticket) { ticket.is_muted = true; },
+          "Later waits in run() ask for no ring, and count their node's silence themselves.")
       .def("seconds_blocked", &seconds_blocked,
            "How long run() has been in its current blocking call of the store, or 0.")
       .def(

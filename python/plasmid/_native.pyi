@@ -174,6 +174,9 @@ class Ticket:
     def run(self, call: Callable[[], _T]) -> _T:
         """Returns call(). A wait in it that raises Timeout rings the bell when it would not."""
 
+    def mute(self) -> None:
+        """Later waits in run() ask for no ring, and count their node's silence themselves."""
+
     def seconds_blocked(self) -> float:
         """How long run() has been in its current blocking call of the store, or 0."""
 

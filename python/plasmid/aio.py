@@ -107,8 +107,8 @@ class _Waiting:
                     with listener.expect(number) as waiter:
                         if error := await self._watch.wait(waiter):
                             raise _copy_of(error)
-        # The watch misses short waits. With no ticket, the request counts its node's silence.
-        return attempt()
+        ticket.mute()  # The watch misses short waits, so the request counts its node's silence.
+        return ticket.run(attempt)
 
     def wake(self, request: object) -> None:
         """Has all who wait for the request make another attempt."""

@@ -36,6 +36,7 @@ class Deadline {
 
   const std::function<void()>& ready() const { return wait_.ready; }
   bool caller_watches_node() const { return wait_.caller_watches_node; }
+  bool timeout_ends_verifying() const { return wait_.ready || wait_.timeout_ends_verifying; }
   Waiter waiter() const { return waiter_; }
 
   // The node's silence costs a call one timeout, however many of its requests are open. `reads`

@@ -128,7 +128,7 @@ Result<> Getter::check(Deadline& deadline) {
       effort = 0;
       const std::optional<ErrorCode> ended = deadline.check();
       if (ended && deadline.ready()) deadline.ready()();
-      if (ended && (deadline.ready() || ended != ErrorCode::kTimeout)) {
+      if (ended && (deadline.timeout_ends_verifying() || ended != ErrorCode::kTimeout)) {
         return fail(gave_up(*ended, session_->node()));
       }
     }

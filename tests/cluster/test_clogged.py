@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 
 import pytest
@@ -129,6 +130,22 @@ def test_asyncio_waits_in_short_steps_hear_that_their_node_is_silent(start_clust
 
     with frozen(cluster.nodes[0]), pytest.raises(plasmid.NodeUnreachable):
         asyncio.run(poll())
+
+
+def test_an_asyncio_stream_that_times_out_does_not_hash_the_rest_on_the_loop(start_cluster):
+    store = AsyncStore(start_cluster(1, store="160MiB", timeout="10m").connect())
+    ref = store.store.put(bytes(128 << 20))
+
+    async def main() -> int:
+        stream = store.stream([ref], timeout=0)
+        for timeouts in itertools.count():
+            with contextlib.suppress(plasmid.Timeout):
+                assert (await anext(stream))[0] == ref
+                return timeouts
+            await asyncio.sleep(0.05)
+
+    # The hashing has about 15 steps, and a wait of no length makes at most three attempts.
+    assert asyncio.run(main()) >= 4
 
 
 def test_an_asyncio_wait_that_begins_after_a_thaw_is_not_failed_for_the_pause(start_cluster):
