@@ -82,6 +82,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A listing left out healthy nodes if other listings were ahead of it](datasets-listing-left-out-healthy-nodes.md)
 - [A put raised StoreFull among empty nodes](datasets-missed-order.md)
 - [A node removed a user's files that were mounted in a dataset](datasets-mounted-files-were-removed.md)
+- [New times for one directory made concurrent opens of a very large tree slow, and failed some](datasets-new-times-failed-concurrent-opens.md)
 - [A put or a drain waited a whole --full-timeout on each node that turned out to have no room](datasets-one-full-node-after-another.md)
 - [One unlucky scan could pass an earlier version of files in tmpfs for the current one](datasets-one-scan-found-an-earlier-version.md)
 - [An open could give a former tree that had none of the dataset's files](datasets-open-gave-an-emptied-tree.md)

@@ -34,3 +34,5 @@ A link changes the ctime of a file that the first job is reading, and a mount ta
 
 **Cost.** `SetDirectoryTimes` is new. Each open of a path takes one more `stat` for each directory. If a time differs, the open waits for one more job of the node's thread for files, even with `verify=False`, and that job may be queued behind a hash.
 With 20,000 directories that had all been touched, an open took 0.53 s instead of 0.43 s. The node then keeps 8 bytes for each directory, which no budget counts.
+
+**Review.** A tester found that [the first version failed concurrent opens of a very large tree](datasets-new-times-failed-concurrent-opens.md).

@@ -75,6 +75,19 @@ def test_nothing_changes_under_a_job_when_another_brings_new_times(here, master)
         assert times_of(dataset.path) == times
 
 
+def test_the_node_looks_only_at_the_directories_whose_times_are_new(here, master):
+    """It locks the tree meanwhile, so a look at every directory would fail other jobs' opens."""
+    for first in (1000, 2000):
+        touch_directories(master, first)
+        with datasets.open(here, master) as dataset:
+            path = dataset.path
+    os.utime(path / "void", (5, 5))  # A node that looked would put this right.
+    os.utime(master / "more", (3000, 3000))
+    with datasets.open(here, master, verify=False) as dataset:
+        assert (dataset.path / "more").stat().st_mtime == 3000
+        assert (dataset.path / "void").stat().st_mtime == 5
+
+
 @pytest.mark.xfail(reason="journal/bugs/datasets-directory-keeps-an-old-time.md")
 def test_a_directory_has_its_present_time_though_an_earlier_job_has_it_open(here, master):
     touch_directories(master, 1000)
