@@ -25,8 +25,8 @@ std::uint64_t HeapBudget::left_by(Use use) const {
 }
 
 bool HeapBudget::fits(std::uint64_t bytes, Use use) const {
-  const bool is_for_call =
-      use == Use::kCalls || (use == Use::kReading && reading_.is_manifest_read);
+  const bool is_for_read = use == Use::kReading || use == Use::kViews;
+  const bool is_for_call = use == Use::kCalls || (is_for_read && reading_.is_manifest_read);
   const std::uint64_t spare = reading_.spare + (is_for_call ? reading_.for_calls : 0);
   return taken_ + promised_ + bytes + left_by(use) <= spare;
 }

@@ -20,8 +20,8 @@ class HeapGauge {
     std::uint64_t spare = 0;  // How much more it can safely take.
     // What calls may have beyond that, since they end: memory that datasets will want back one day.
     std::uint64_t for_calls = 0;
-    // A manifest's heap then counts twice, so kReading, whose refusal can fail a call, has that
-    // too.
+    // A manifest's heap then counts twice, so kReading and kViews, whose refusal can fail a call,
+    // have that too.
     bool is_manifest_read = false;
   };
 

@@ -38,6 +38,19 @@ TEST_F(DatasetHeap, APutIsRefusedAndTheOthersCanStillBeOpened) {
   EXPECT_EQ(cluster_.read(0, key_of(1, 0)), kSuccess);
 }
 
+TEST(DatasetSlack, ViewsMayHaveItOnlyWhileAManifestIsRead) {
+  struct Gauge final : HeapGauge {
+    Reading read() override { return {40 * kMiB, 0, 30 * kMiB, is_manifest_read}; }
+    void trim() override {}
+    bool is_manifest_read = false;
+  } gauge;
+  const Time now;
+  HeapBudget heap(&gauge, now);
+  EXPECT_FALSE(heap.take(kMiB, HeapBudget::Use::kViews));
+  gauge.is_manifest_read = true;
+  EXPECT_TRUE(HeapBudget(&gauge, now).take(kMiB, HeapBudget::Use::kViews));
+}
+
 // Node 0 has a heap of its own, whatever it does.
 class ShortHeap : public testing::Test, private HeapGauge {
  protected:
