@@ -18,9 +18,17 @@ The removal lists only names. The heap is trimmed after it, and after any work o
 
 **Cost.** Four readings of the cgroup for each dataset, and a trim at each open of one whose small files and inodes take 16 MiB.
 While the node reads a manifest, its heap counts twice, at about 250 bytes a file. In a cgroup with less than that to spare, puts and reads that need more heap wait meanwhile.
-A neighbour that grows during an installing hides as much of the slack. On a node whose heap is full, new workers can take it too, and so can fetches and the records of detached objects while a large manifest is read.
+A neighbour that grows during an installing hides as much of the slack.
+
+**The slack could still be taken.** On a node whose heap is full, new workers and calls may have the slack, and so may fetches and the records of detached objects while a large manifest is read. We reproduced it with workers: 1,000 idle ones took 18 MiB of a slack of about 60, and the free killed the node.
+Detached puts on that node, during 20 s of opens, were all refused and did no harm. Fetches and other nodes' detached objects were not tried.
+Now the removal of an installed dataset begins only if its slack is free, whatever has taken it, and is otherwise tried again at each beat. It does not wait if the heap is under 8 MiB, since [cached inodes](store-cached-inodes-count-as-used.md) could then hold the room for ever.
+The test is `test_a_freed_dataset_waits_for_memory_that_workers_have_taken`, in which the node is killed without this.
+The cost is that the room and the files stay until workers leave or objects are freed. Such a node already refuses new primaries for want of heap. Each removal takes one more reading of the cgroup.
+By reading, the look does not cover memory that is taken during the removal itself, and it takes for free what another dataset that is loading has yet to take.
 
 **Review.** A tester found that 76 to 96% of detached puts raised `StoreFull` at once while a dataset of 80,000 files was opened in such a cgroup. Reads and the records of detached objects may now use the slack during such work: `test_an_open_of_many_files_fails_no_detached_put`. To let them use it always was tried first. The records of 1.2 million detached objects then took it, and the node was killed at the free.
+The table of a worker's views had been left out, so a `get_many` could raise `StoreFull` during such work. `test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup` failed in 5 of 42 runs for that reason. Views may now use the slack as reads do: `DatasetSlack.ViewsMayHaveItOnlyWhileAManifestIsRead`.
 
 **Wrong guesses.** That the debts were all. With them counted, two of the tests still failed, which showed the removal's heap.
 To owe the whole estimate for a dataset's life [had failed healthy seals](client-held-seal-takes-a-datasets-memory.md).

@@ -209,8 +209,9 @@ void DatasetFiles::copy(Extent from, Extent to, Done<void> done) {
 }
 
 void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Contents> done) {
-  const auto work = [=, this](const Placed& image) {
+  const auto work = [=, this](Placed& image) {
     return install_tree(image).map([&](datasets::Contents contents) {
+      image.is_installed = true;
       const std::uint64_t size = image.shape.image_size();
       if (add_checksums) contents.checksum = hash_image(room.of(store_.bytes()), size);
       return contents;
@@ -453,10 +454,13 @@ void DatasetFiles::remove(Extent room, Done<void> done) {
 }
 
 // The room stays taken for as long as a command keeps the files, a process has them open or mapped,
-// or /dev/shm has no pages for it.
+// /dev/shm has no pages for it, or the heap has its slack.
 Result<> DatasetFiles::remove_files(Extent room) {
   if (!by_offset_.contains(room.offset)) return {};  // Its creation failed at the outset.
   const Placed& image = by_offset_.at(room.offset);
+  const std::uint64_t for_pack = std::min(image.debt->bytes(), image.shape.parts.front());
+  if (image.is_installed && os::has_heap_taken(image.slack->bytes() + for_pack))
+    return fail(ErrorCode::kStoreFull, "the heap has memory that a dataset's room needs");
   const auto changing = store_.owed->begin_change();
   image.debt->set(room.length);
   if (!os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite)) {

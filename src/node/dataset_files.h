@@ -54,6 +54,7 @@ class DatasetFiles final : public datasets::FileHost {
     std::vector<std::filesystem::path> former_trees;
     // Unless it is empty, it takes the place of the times in the image's manifest.
     std::vector<std::int64_t> directory_times;
+    bool is_installed = false;  // Until then `slack` is only a bound.
 
     // The name by which workers find `parts` or `tree`.
     std::filesystem::path name_of(const std::filesystem::path& own) const {

@@ -8,9 +8,8 @@
 namespace plasmid {
 namespace {
 
-// The heap's part of the 16 MiB that the check at the start counts for the process. A node can have
-// this much whatever else fills its cgroup.
-constexpr std::uint64_t kLeastHeap = 8 * kMiB;
+using os::kLeastHeap;
+
 // For what grows without asking, such as connections.
 constexpr std::uint64_t kMargin = 4 * kMiB;
 

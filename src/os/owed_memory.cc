@@ -49,4 +49,15 @@ bool can_spare_memory(std::uint64_t bytes) {
   return free_memory().value_or(UINT64_MAX) >= bytes + kMargin;
 }
 
+bool has_heap_taken(std::uint64_t bytes) {
+  constexpr std::uint64_t kMargin = kMiB;
+  const auto is_taken = [&] {
+    return read_heap().value_or(0) > kLeastHeap &&
+           free_memory().value_or(UINT64_MAX) < bytes + kMargin;
+  };
+  if (!is_taken()) return false;
+  trim_heap();
+  return is_taken();
+}
+
 }  // namespace plasmid::os

@@ -8,7 +8,13 @@
 #include <mutex>
 #include <optional>
 
+#include "base/units.h"
+
 namespace plasmid::os {
+
+// The heap's part of the 16 MiB that the check at the start counts for the process. A node can have
+// this much whatever else fills its cgroup.
+inline constexpr std::uint64_t kLeastHeap = 8 * kMiB;
 
 class OwedMemory {
  public:
@@ -42,6 +48,10 @@ class OwedMemory {
 
 // Whether so many bytes are free, with a margin.
 bool can_spare_memory(std::uint64_t bytes);
+// Whether so many bytes are not free, even after a trim, and the heap has something to give back.
+// With a small heap, what looks taken may be a neighbour's cached inodes, which only a demand
+// frees.
+bool has_heap_taken(std::uint64_t bytes);
 
 // One dataset's part of an account of the OwedMemory. It is raised before memory is given up, and
 // paid after.
@@ -52,6 +62,7 @@ class Debt {
   Debt& operator=(const Debt&) = delete;
   ~Debt() { set(0); }
 
+  std::uint64_t bytes() const { return bytes_; }
   void set(std::uint64_t bytes) { account_ += bytes - bytes_.exchange(bytes); }
   // It is safe on any thread. REQUIRES: so much is owed.
   void pay(std::uint64_t bytes) {

@@ -1,6 +1,7 @@
 """A node's heap in a cgroup: the documented size is enough, and no work takes more than is left."""
 
 import contextlib
+import resource
 import signal
 import socket
 import struct
@@ -280,6 +281,33 @@ def test_the_heap_leaves_a_dataset_the_unused_part_of_its_room(confine, cgroup, 
     name = plasmid.datasets.put(store, deep_files)
     fill(store)
     free_and_wait_for_room(store, name)
+
+
+@pytest.fixture
+def many_descriptors():
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard < 16_384:
+        pytest.skip("it needs 16,384 descriptors")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, 16_384), hard))
+    yield
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
+
+
+@pytest.mark.usefixtures("many_descriptors")
+def test_a_freed_dataset_waits_for_memory_that_workers_have_taken(confine, cgroup, deep_files):  # noqa: F811
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    cluster = confine(170 * 100_000, store=160 * MIB)
+    store = cluster.connect()
+    name = plasmid.datasets.put(store, deep_files)
+    refs = fill(store)
+    with contextlib.ExitStack() as workers:
+        for _ in range(1000):
+            workers.enter_context(cluster.connect()).stats()
+        plasmid.datasets.free(store, name)
+        time.sleep(3)
+        assert cluster.nodes[0].running
+    store.free(refs)
+    wait_until(lambda: store.stats()["store_used_bytes"] < 60 * MIB, "the room to come back")
 
 
 @pins_pages
