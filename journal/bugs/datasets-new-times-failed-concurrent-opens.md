@@ -7,7 +7,7 @@ It was a regression of the change that [gives directories their present times](d
 
 **Cause.** The node held the tree's lock while it decoded the manifest and looked at every directory, though one had changed. A worker waits half a second for that lock. It then asked again with a full check, and failed after five tries.
 
-**Fix.** The node compares the new times with its own record before it takes the lock. Under the lock it looks only at the directories that differ, and at those above them. The tester's case now takes 2.2 to 2.7 s at the worst.
+**Fix.** The node compares the new times with its own record before it takes the lock. Under the lock it looks only at the directories that differ, and at those above them. In three of four runs, the tester's case now takes 2.2 to 2.7 s at the worst. In the other, beside other tests of datasets, it took 31 s and an open raised "kept changing", for which we did not find the cause.
 
 **Test.** `test_the_node_looks_only_at_the_directories_whose_times_are_new`, which fails without the fix. The tester's case is too large for the suite.
 
