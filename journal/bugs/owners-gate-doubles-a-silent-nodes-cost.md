@@ -4,6 +4,7 @@ Status: open.
 
 **How it showed.** A tester froze one node. The next in line was full of cache, of which one object had its owner on the frozen node. A put with `copies=2` took `1.85 T`, and a scatter with `copies=2`
 raised `NodeUnreachable` after as long, in 4 of 4 runs. With room on the next node both took `0.95 T`. That breaks 3c and 6a. Nothing is lost.
+Since [the fix for evictions for heap](owners-repair-evicted-last-copies-for-heap.md), it also shows on a nearly empty store once half of the heap is used, as another tester found. That fix prevents a loss, so it stays.
 
 **Cause.** The owner finds the node silent after `0.95 T`, and turns to the next. Only then does that node's [`PromotionGate`](owners-repair-outran-other-owners.md) begin its round, which waits `0.9 T` for the same silent node.
 

@@ -119,6 +119,7 @@ void bind_datasets(nb::module_& module) {
   module.def(
       "is_dataset_name",
       [](const std::filesystem::path& text) { return is_dataset_name(text.native()); }, "text"_a);
+  module.def("inode_if_own", &os::inode_if_own, "path"_a);
   module.def("stands_for_many_users", &os::stands_for_many_users, "user"_a);
   module.def("sweep_datasets", [] { os::sweep_datasets(); }, nb::call_guard<Unlocked>());
 }

@@ -7,7 +7,7 @@ import pwd
 import stat
 from pathlib import Path
 
-from plasmid._native import stands_for_many_users
+from plasmid._native import inode_if_own, stands_for_many_users
 from plasmid.errors import ClusterError, NodeUnreachable
 
 
@@ -44,7 +44,12 @@ def cluster_directory() -> str:
 def _may_be_planted(directory: Path) -> bool:
     """Whether anyone could have made it, and a user namespace hides who did."""
     is_in_public = bool(os.lstat(directory.parent).st_mode & stat.S_IWOTH)
-    return is_in_public and stands_for_many_users(os.lstat(directory).st_uid)
+    return is_in_public and has_hidden_owner(directory, os.lstat(directory))
+
+
+def has_hidden_owner(path: str | Path, found: os.stat_result) -> bool:
+    """Whether a user namespace hides whose it is, and it is not this user's."""
+    return stands_for_many_users(found.st_uid) and inode_if_own(path) != found.st_ino
 
 
 def _keeps_its_entries(directory: os.stat_result) -> bool:

@@ -99,7 +99,7 @@ bool could_be_planted(const std::string& path, const ucred& node) {
 Result<> check_node_user(int socket, const std::string& path) {
   const ucred node = os::credentials_of(socket);
   const uid_t user = node.uid;
-  if (os::is_same_user(node) || user == 0 || !could_be_planted(path, node)) return {};
+  if (os::is_same_user(node, path) || user == 0 || !could_be_planted(path, node)) return {};
   // The variable lets a worker use another user's node in a public directory such as /tmp (no gain
   // was measured). Unset by default, because that user could then run code in the worker. Set it
   // only for a user who is trusted. See journal/bugs/node-root-trusted-any-socket.md.

@@ -46,8 +46,9 @@ Users who_may_replace(const std::string& path) {
 bool was_placed_by(const Users& users, const std::string& path, const os::Fd& file) {
   const auto is_theirs = [&](const os::PathEntry& entry) {
     const struct stat& status = entry.status;
-    const bool hides_its_maker = (!S_ISDIR(status.st_mode) && status.st_nlink > 1) ||
-                                 os::stands_for_many_users(status.st_uid);
+    const bool hides_its_maker =
+        (!S_ISDIR(status.st_mode) && status.st_nlink > 1) ||
+        (os::stands_for_many_users(status.st_uid) && os::inode_if_own(entry.path) != status.st_ino);
     return users.contains(status.st_uid) && !(entry.is_in_public && hides_its_maker);
   };
   const std::vector<os::PathEntry> way = os::entries_on_the_way(path);

@@ -1,6 +1,8 @@
 #include "os/accounts.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -8,6 +10,8 @@
 #include <fstream>
 #include <limits>
 #include <string>
+
+#include "os/fd.h"
 
 namespace plasmid::os {
 
@@ -36,10 +40,24 @@ bool stands_for_many_users(uid_t user) {
   return mapped < std::numeric_limits<uid_t>::max();
 }
 
-// The kernel's check for a signal compares the users themselves.
-bool is_same_user(const ucred& process) {
+// Only an owner may ask for O_NOATIME. The kernel checks that before it finds that a socket cannot
+// be opened.
+std::optional<ino_t> inode_if_own(const std::filesystem::path& path) {
+  const Fd entry(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status{};
+  if (!entry || fstat(entry.get(), &status) != 0 || status.st_uid != geteuid()) return {};
+  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISSOCK(status.st_mode)) return {};
+  const std::string again = fmt::format("/proc/self/fd/{}", entry.get());
+  const Fd opened(open(again.c_str(), O_RDONLY | O_NOATIME | O_NONBLOCK | O_CLOEXEC));
+  return opened || errno == ENXIO ? std::optional(status.st_ino) : std::nullopt;
+}
+
+// The kernel's check for a signal compares the users themselves. But the process's number may have
+// been reused, and the path may lead elsewhere by now, so neither is enough alone.
+bool is_same_user(const ucred& process, const std::filesystem::path& socket) {
   if (process.uid != geteuid()) return false;
-  return !stands_for_many_users(process.uid) || (process.pid > 0 && kill(process.pid, 0) == 0);
+  if (!stands_for_many_users(process.uid)) return true;
+  return process.pid > 0 && kill(process.pid, 0) == 0 && inode_if_own(socket);
 }
 
 }  // namespace plasmid::os

@@ -4,6 +4,9 @@
 #include <sys/socket.h>
 #include <sys/types.h>
 
+#include <filesystem>
+#include <optional>
+
 namespace plasmid::os {
 
 // Whether that process still runs as that user, and is this one's child or in its session. No
@@ -14,7 +17,11 @@ bool was_started_here(const ucred& process);
 // in particular.
 bool stands_for_many_users(uid_t user);
 
-// Whether that process runs as this one's user, though their ids may stand for many.
-bool is_same_user(const ucred& process);
+// Of a regular file, a directory or a socket that this user owns and may read, though his id may
+// stand for many.
+std::optional<ino_t> inode_if_own(const std::filesystem::path& path);
+
+// Likewise, whether the process that listens at `socket` runs as this user.
+bool is_same_user(const ucred& process, const std::filesystem::path& socket);
 
 }  // namespace plasmid::os

@@ -30,10 +30,11 @@ std::vector<PathEntry> entries_on_the_way(const fs::path& path) {
       reached /= name;
       continue;
     }
-    PathEntry& entry = entries.emplace_back(PathEntry{.is_in_public = is_public(reached)});
-    if (lstat((reached / name).c_str(), &entry.status) != 0) break;
+    PathEntry& entry =
+        entries.emplace_back(PathEntry{.path = reached / name, .is_in_public = is_public(reached)});
+    if (lstat(entry.path.c_str(), &entry.status) != 0) break;
     if (S_ISLNK(entry.status.st_mode)) {
-      const fs::path target = fs::read_symlink(reached / name, ignored);
+      const fs::path target = fs::read_symlink(entry.path, ignored);
       names.insert(names.begin(), target.begin(), target.end());
       ++links;
     } else {

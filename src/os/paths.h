@@ -9,6 +9,7 @@
 namespace plasmid::os {
 
 struct PathEntry {
+  std::filesystem::path path;
   struct stat status{};       // Of a link itself.
   bool is_in_public = false;  // Every user can write to the directory that it is in.
 };

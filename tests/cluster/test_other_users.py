@@ -327,3 +327,20 @@ def test_nobody_in_a_user_namespace_can_use_a_cluster_of_its_own():
     script = "import plasmid\nwith plasmid.LocalCluster(1, store='8MiB') as own: own.connect()"
     ran = run("unshare", "--map-user=65534", "--map-group=65534", sys.executable, "-c", script)
     assert ran.returncode == 0, ran.stderr
+
+
+@needs_user_namespaces
+def test_a_reused_process_id_passes_no_stranger_off_as_nobody(start_worker, scratch):
+    """The worker listens while it is the stranger, so it has the listener's id itself."""
+    scratch.chmod(0o1777)
+    script = f"""
+        import ctypes, socket
+        os.seteuid({INTRUDER})
+        (planted := socket.socket(socket.AF_UNIX)).bind(sys.argv[1])
+        planted.listen()
+        os.chmod(sys.argv[1], 0o666)
+        os.seteuid(0); os.setuid({VICTIM})
+        assert ctypes.CDLL(None).unshare(0x10000000) == 0  # CLONE_NEWUSER
+        plasmid.connect(sys.argv[1], 1)
+    """
+    assert "every user outside" in start_worker(script, scratch / "socket").communicate()[1]

@@ -67,7 +67,10 @@ def test_a_user_namespace_does_not_pass_a_planted_link_off_as_the_directorys_own
     get += [datasets.put(here, scratch / "calls"), f"--socket={cluster.nodes[0].socket}", "-o"]
     assert "another user's" in run(*get, public / "out").stderr
     assert thesis.read_bytes() == b"years of work"
-    assert run(*get, public / "new").returncode == 0
+    assert [run(*get, public / "new").returncode for _ in range(2)] == [0, 0]
+    (public / "theirs").touch(0o666)
+    os.chown(public / "theirs", INTRUDER, INTRUDER)
+    assert "another user's" in run(*get, public / "theirs").stderr
 
 
 @acts_as_others

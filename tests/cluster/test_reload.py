@@ -18,6 +18,7 @@ from support import (
     PATIENCE_SECONDS,
     PROGRAM,
     acts_as_others,
+    needs_user_namespaces,
     plain_and_encrypted,
     random_bytes,
     restart_under,
@@ -331,3 +332,9 @@ def test_a_secret_in_tmp_may_be_replaced_by_its_owners_link(cluster):
     (secret := cluster.directory / "secret").rename(cluster.directory / "first")
     secret.symlink_to("first")
     assert reload(cluster.nodes[0])[0]["event"] != "reload_failed"
+
+
+@needs_user_namespaces
+def test_nobody_in_a_user_namespace_reloads_a_secret_of_its_own(cluster):
+    restart_under(node := cluster.nodes[0], "unshare", "--map-user=65534", "--map-group=65534")
+    assert "reload_failed" not in [verdict["event"] for verdict in reload(node)]

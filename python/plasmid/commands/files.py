@@ -12,8 +12,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TextIO
 
-from plasmid._native import stands_for_many_users
 from plasmid.janitor import janitor
+from plasmid.layout import has_hidden_owner
 
 CHUNK_BYTES = 4 << 20
 ACCESS_LIST = "system.posix_acl_access"
@@ -167,7 +167,7 @@ def _refuse_if_planted(path: str, found: os.stat_result) -> None:
     directory = os.stat(os.path.dirname(path))
     is_public = directory.st_mode & stat.S_ISVTX and directory.st_mode & stat.S_IWOTH
     trusted = (0, os.geteuid(), directory.st_uid)
-    if is_public and (found.st_uid not in trusted or stands_for_many_users(found.st_uid)):
+    if is_public and (found.st_uid not in trusted or has_hidden_owner(path, found)):
         why = "it is another user's, in a directory where anyone could have put it"
         raise OSError(errno.EACCES, why, path)
 
