@@ -15,6 +15,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [A dataset's directory can have an earlier time than its master copy's, while another job has it open](datasets-directory-keeps-an-old-time.md)
 - [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
+- [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [At the spill limit, a dataset's primary can split the room to read a spilled object back](datasets-primary-splits-the-headroom.md)
@@ -29,6 +30,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
 - [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
+- [A Snakemake job on a cluster loses its old outputs if its put goes during the run](snakemake-put-goes-under-a-cluster-job.md)
 - [A link that a Snakemake rule makes to its input dangles after an eviction](snakemake-staged-link-dangles.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
@@ -162,6 +164,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node's restart, or a holder's short pause, failed a Snakemake workflow](snakemake-restart-or-pause-failed-a-workflow.md)
 - [After its node had restarted, a Snakemake workflow started no job until its long jobs had ended](snakemake-restart-passed-for-a-change.md)
 - [Snakemake kept outdated outputs while the holder of a put was silent](snakemake-silent-holder-kept-old-outputs.md)
+- [`snakemake --touch` failed because a put was missing, though it reads no input](snakemake-touch-failed-for-a-missing-put.md)
 - [Snakemake compared a changed input with a killed run's copy, and kept old results](snakemake-trusted-a-killed-runs-link.md)
 - [`plasmid run` reported success for a command whose inputs had been cleaned away](tools-run-after-cleaning.md)
 

@@ -12,6 +12,6 @@ first three, so the primary had dropped out of that list. Sixteen failures bar e
 
 **Test.** `Sources.AReaderWhoseFetchHasFailedIsSentToACopyThatCannotBeEvicted`. In the tester's case, 12 of 12 opens now succeed in 3.1 to 3.5 s, with at most one failed fetch each.
 
-**Cost.** Up to three more polls in two beats while a dataset is being fetched. A path has no primary, so its slow reader can still lose sixteen sources, and then reads the master copy.
+**Cost.** Up to three more polls in two beats while a dataset is being fetched. A path has no primary, so its slow reader can still lose sixteen sources, and then [reads the master copy](datasets-evicted-sources-reread-a-master.md).
 
 **Not chosen.** Counting a peer's fetch as a use would let one slow reader keep the room from the jobs of every node that it reads from.

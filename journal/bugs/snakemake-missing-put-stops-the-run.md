@@ -11,7 +11,7 @@ Before that fix, the run made the other two, and wrongly exited with 0 with the 
 
 **Test.** `test_keep_going_makes_what_does_not_need_a_missing_put` and `test_a_job_whose_put_is_missing_fails_and_keeps_its_outputs`.
 
-**Cost.** The plugin wraps one more method of Snakemake's scheduler. `snakemake --retries` does not repeat such a job, a group fails as a whole, and `snakemake --touch` fails the job too.
-The plugin remembers sizes, so a put that goes after the run has seen it still fails only when it is retrieved, as before. By then Snakemake may have removed a cluster job's old outputs, as it does for any job that it submits.
+**Cost.** The plugin wraps one more method of Snakemake's scheduler. `snakemake --retries` does not repeat such a job, and a group fails as a whole. `snakemake --touch` failed the job too, which [is fixed](snakemake-touch-failed-for-a-missing-put.md).
+The plugin remembers sizes, so a put that goes after the run has seen it still fails only when it is retrieved, as before. A cluster job then [loses its old outputs](snakemake-put-goes-under-a-cluster-job.md).
 
 **Wrong guesses.** Neither was built. A size of zero would let a cluster job remove its old outputs before it fails, and they could never be made again. To undo the earlier fix would bring back a wrong answer.

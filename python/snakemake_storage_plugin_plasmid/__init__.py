@@ -95,6 +95,10 @@ class StorageProvider(StorageProviderBase):
             self._missing.add(name)
             get_logger().warning(f"No node answers with a copy of {name}: its jobs may fail.")
 
+    def has_been_missing(self, name: str) -> bool:
+        self.warn_if_missing(name)
+        return name in self._missing
+
     def _list_sizes(self) -> None:
         listed = datasets.ls(self.store)
         self._sizes_by_name = {each["name"]: each["size"] for each in listed if each["name"]}
@@ -187,6 +191,9 @@ class StorageObject(StorageObjectRead):
 
     def size(self) -> int:
         if self._is_name():
+            only_touches = _jobs.workflow is not None and _jobs.workflow.touch
+            if only_touches and self.provider.has_been_missing(self.query):
+                return 0  # `snakemake --touch` reads no input and removes no output.
             if (size := self.provider.size_of(self.query)) is None:
                 raise plasmid.ObjectLost(f"no node answers with a copy of {self.query}")
             return size

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import random
 import signal
 import subprocess
@@ -287,3 +288,31 @@ def test_random_faults_under_load_fail_no_bystander_and_give_no_old_or_mixed_byt
     stores = list(map(chaos.testbed.connect, range(6)))
     datasets.free(stores[0], chaos.name)
     wait_until(lambda: total_of("store_pinned_bytes", stores) == 0, "only cache is left")
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-evicted-sources-reread-a-master.md", strict=False)
+def test_a_reader_that_loses_many_sources_does_not_read_a_master_that_is_open(
+    start_testbed, scratch, background
+):
+    """Whichever cached copy the reader is sent to is evicted before its fetch can end."""
+    testbed = start_testbed(20, timeout="10m", store="5MiB")
+    wanted, other = (write_tree(scratch / name, {"genome": os.urandom(3 * MIB)}) for name in "ab")
+    reader, holder, *caches = map(testbed.connect, range(20))
+    for index, cache in enumerate(caches, 2):
+        datasets.open(cache, wanted).close()
+        testbed.wires[index][0].bytes_a_second = MIB
+    sent_before = {cache: cache.stats()["sent_bytes"] for cache in caches}
+
+    def evict_sources_until(copies_left: int) -> bool:
+        for cache, before in list(sent_before.items()):
+            if cache.stats()["sent_bytes"] > before:
+                datasets.open(cache, other).close()
+                del sent_before[cache]
+        return len(sent_before) <= copies_left or opened.done()
+
+    opened = background(datasets.open, reader, wanted)
+    wait_until(lambda: evict_sources_until(10), "eight sources are evicted")
+    with datasets.open(holder, wanted):  # Only now, so that it is the last that the reader tries.
+        wait_until(lambda: evict_sources_until(0), "the reader has the dataset")
+        opened.result(PATIENCE_SECONDS).close()
+    assert reader.stats()["dataset_read_bytes"] == 0

@@ -12,7 +12,7 @@ import pytest
 
 from plasmid import datasets
 from snakemake_storage_plugin_plasmid import StorageProvider
-from support import PATIENCE_SECONDS, frozen, run, wait_until, write_tree
+from support import PATIENCE_SECONDS, PROGRAM, frozen, run, wait_until, write_tree
 
 
 def test_a_workflow_goes_on_after_its_node_has_restarted(start_cluster, scratch, monkeypatch):
@@ -154,3 +154,61 @@ rule align:
         outdated = run(*command, cwd=scratch)
     assert finished.returncode == 0 and "Nothing to be done" in finished.stderr, finished.stderr
     assert outdated.returncode != 0 and "ObjectLost" in outdated.stderr, outdated.stderr
+
+
+CLUSTER = [
+    "--executor=cluster-generic",
+    "--cluster-generic-submit-cmd=echo 1; sh >&2",
+    "--jobs=1",
+    "--seconds-between-status-checks=1",
+]
+
+
+@pytest.mark.parametrize("executor", [[], CLUSTER], ids=["local", "cluster"])
+def test_touch_needs_no_put(start_cluster, scratch, monkeypatch, executor):
+    monkeypatch.setenv("PLASMID_SOCKET", start_cluster(1, timeout="10m").nodes[0].socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    write_tree(scratch, {"reads": b"new", "aligned": b"old"})
+    os.utime(scratch / "aligned", (1000, 1000))
+    os.utime(scratch / "reads", (2000, 2000))
+    (scratch / "Snakefile").write_text(f"""
+rule align:
+    input: storage.plasmid("dataset-01{"0" * 30}"), "reads"
+    output: "aligned"
+    resources: mem_mb=lambda wildcards, input: 100 + int(input.size_mb)
+    shell: "cat {{input}} >{{output}}"
+""")
+    command = [Path(sys.executable).with_name("snakemake"), "--cores=1", *executor]
+    touched = run(*command, "--touch", cwd=scratch)
+    assert touched.returncode == 0, touched.stderr
+    later = run(*command, cwd=scratch)
+    assert later.returncode == 0 and "Nothing to be done" in later.stderr, later.stderr
+    assert (scratch / "aligned").read_text() == "old"
+
+
+@pytest.mark.xfail(reason="journal/bugs/snakemake-put-goes-under-a-cluster-job.md", strict=False)
+def test_a_cluster_job_keeps_its_outputs_if_its_put_goes_while_it_is_queued(
+    start_cluster, scratch, monkeypatch
+):
+    cluster = start_cluster(1, timeout="10m")
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    write_tree(scratch, {"index": b"index", "aligned": b"old"})
+    name = datasets.put(cluster.connect(), scratch / "index")
+    (scratch / "Snakefile").write_text(f"""
+rule align:
+    input: storage.plasmid("{name}")
+    output: "aligned"
+    shell: "cat {{input}} >{{output}}"
+""")
+    done = run(
+        Path(sys.executable).with_name("snakemake"),
+        "--forceall",
+        *CLUSTER,
+        f"--cluster-generic-submit-cmd=echo 1; {PROGRAM} free {name} >&2; sh >&2",
+        *["--shared-fs-usage", "persistence", "software-deployment", "input-output", "sources"],
+        f"--remote-job-local-storage-prefix={scratch}/jobs",
+        cwd=scratch,
+    )
+    assert done.returncode != 0 and "ObjectLost" in done.stderr, done.stderr
+    assert (scratch / "aligned").exists()
