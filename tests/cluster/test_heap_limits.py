@@ -24,6 +24,7 @@ from support import (
     run,
     wait_until,
     wait_until_empty,
+    write_tree,
 )
 from test_memory_limits import cgroup, inside  # noqa: F401
 from test_stray_writes import PinnedPages, closed_rings  # noqa: F401
@@ -122,6 +123,24 @@ def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):  # noq
     run(*inside(cgroup), sys.executable, "-c", touch)
     for _ in range(20):
         store.put_many([b"x"] * 5000)
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-cached-inodes-keep-a-datasets-room.md", strict=False)
+def test_a_freed_dataset_gives_its_room_back_beside_cached_inodes(confine, cgroup, scratch):  # noqa: F811
+    if not (limit := cgroup / "memory.limit_in_bytes").exists():
+        pytest.skip("only a cgroup of version 1 counts cached inodes as used")
+    limit.write_text(str(600 * MIB))
+    store = confine(170 * 200_000, store=200 * MIB, full_timeout=10).connect()
+    for _ in range(16):
+        store.put_many([b"x"] * 5000)
+    images = {f"class{n // 1000:04}/image_{n:08}.jpg": b"" for n in range(40_000)}
+    name = plasmid.datasets.put(store, write_tree(scratch / "images", images))
+    for first in range(0, 60_000, 2000):
+        if int(limit.read_text()) - int((cgroup / "memory.usage_in_bytes").read_text()) < 12 * MIB:
+            break
+        run(*inside(cgroup), "touch", *map(str, range(first, first + 2000)), cwd=scratch)
+    plasmid.datasets.free(store, name)
+    store.put(bytes(150 * MIB))
 
 
 def test_frees_for_many_owners_do_not_make_a_node_grow(start_cluster):
