@@ -44,6 +44,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A gather's error can be late if an owner dies before a later slice has begun](transfer-later-slice-meets-a-second-failure.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
+- [On a link that loses a third of its large packets, a get can raise `ObjectLost` though bytes arrive](transfer-lossy-get-counts-as-a-stall.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)

@@ -13,5 +13,6 @@ With 42% of large packets lost and no resets, 17 of 30 pushes failed. All had su
 A path that drops all large packets is still given up after `5.1 T`.
 
 **Cost.** If each new connection passes 3 kB of small messages before its first large packet, or a proxy acknowledges what the path then drops, a push again waits for 100 breaks.
+Only the sender was mended: [a get can still fail on such a link](transfer-lossy-get-counts-as-a-stall.md).
 
 **Wrong guess.** That pongs on the probe link tell a stalled link from a slow one. They share the network's queues with the payload, but not the socket's buffer.

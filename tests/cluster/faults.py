@@ -126,6 +126,14 @@ class NamespacedTestbed(Testbed):
     def speed_up(self, sender: int) -> None:
         self._cap(sender, GIB)  # Removing the cap would drop the packets that wait for it.
 
+    def lose_large_packets(self, percent: int) -> None:
+        rule = f"meta length > 1200 numgen random mod 100 < {percent} drop"
+        table = f"table ip loss {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
+        for index in range(len(self.nodes)):
+            with self._network.inside(index):
+                run("ip", "link", "set", "eth0", "mtu", "1500", "gso_max_segs", "1", check=True)
+                run("nft", table, check=True)
+
     def cut(self, index: int, fault: str) -> Callable[[], None]:
         self._network.cut(index, **DROPS[fault])
         return lambda: self._network.heal(index)
