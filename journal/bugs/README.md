@@ -37,6 +37,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
+- [A gather can raise `StoreFull` for an object whose first read from disk failed](store-read-loses-its-room-after-a-disk-error.md)
 - [A call that has saved a part on another node can deadlock with a second call there, and raise StoreFull](store-scatters-to-one-node-deadlock.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
@@ -47,6 +48,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [On a link that loses a third of its large packets, a get can raise `ObjectLost` though bytes arrive](transfer-lossy-get-counts-as-a-stall.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
+- [A stream's error is late if an object is freed before its turn, and its owner then dies](transfer-stream-misses-a-free-before-a-failure.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets

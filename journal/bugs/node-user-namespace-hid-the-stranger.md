@@ -12,8 +12,8 @@ A worker's checks of a service's directory of datasets cannot tell users apart t
 
 The first fix also refused the worker's own node. Another tester found that `LocalCluster` then hung in a container that runs as `nobody`. A node was then taken for the worker's own user's if the worker may send it a signal.
 A third tester beat that by reusing a dead listener's process id, and found that `nobody` was still refused its own secret, outputs and state directory. Only an owner may open a file with `O_NOATIME`, so that now tells the caller's own entries, and a socket must pass both checks.
-To beat them a stranger would need the reused id, a socket of the worker's user under the same name, and a race between the two checks. That was not tried.
+To beat them a stranger would need the reused id, a socket of the worker's user, and a race between the two checks. That was not tried. A fourth tester found that a link to the worker's own socket was refused, so that path is now resolved first.
 
 **Test.** `test_nobody_in_a_user_namespace_can_use_a_cluster_of_its_own`, `test_a_user_namespace_does_not_pass_a_planted_link_off_as_the_directorys_owners`, `test_a_user_namespace_does_not_pass_a_planted_directory_off_as_roots` and `test_a_worker_in_a_user_namespace_takes_no_stranger_for_a_known_user`. For `nobody`'s own files, `test_nobody_in_a_user_namespace_reloads_a_secret_of_its_own`, and for the reused id, `test_a_reused_process_id_passes_no_stranger_off_as_nobody`. A reload's refusal there has no test.
 
-**Cost.** Inside such a namespace, root's own entries in `/tmp` are refused too. So are the caller's own links and pipes there, if it runs as 65534.
+**Cost.** Inside such a namespace, root's own entries in `/tmp` are refused too. So are the caller's own links, pipes and unreadable files there, if it runs as 65534.

@@ -63,3 +63,16 @@ The two do not differ measurably, and none of these runs had an error. False err
 | Local get of 3 GB, median | 29, 28, 31 µs | 160, 167, 169 ms | |
 | `put` of 1 GB, median in ms | 33, 32, 36 | 40, 38, 40 | 1.22 |
 | Seal of a draft of 1 GB, median in ms | 55, 52, 58 | 359, 493, 506 | 9.0 |
+
+## The final code
+28e99c7 and 24ecd65a ran in turn on the same kind of machine, three times each. No run had an error. Nothing on these paths has changed since.
+
+| | 28e99c7 | 24ecd65a | Ratio of the medians |
+|---|---|---|---|
+| Seconds for which the cores waited for their host, in all | 20, 72, 64 | 33, 53, 1 | |
+| `rack`, cold: seconds until it has the index | 2.86, 2.84, 2.83 | 3.52, 3.59, 3.48 | 1.24 |
+| `rack`, warm: seconds until its last worker is done | 1.06, 1.08, 1.10 | 1.28, 1.42, 1.33 | 1.23 |
+| `wide`, cold: seconds until it has the index | 10.43, 10.78, 10.80 | 11.06, 11.81, 10.61 | 1.03 |
+| `wide`, warm: seconds until its last worker is done | 3.16, 3.35, 3.41 | 3.79, 3.61, 3.67 | 1.10 |
+| Local get of 1 KB, median in µs | 12.4, 9.5, 15.9 | 21.9, 15.3, 20.6 | 1.66 |
+| Local get of 3 GB, median | 29, 49, 24 µs | 163, 161, 152 ms | |

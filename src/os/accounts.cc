@@ -57,7 +57,8 @@ std::optional<ino_t> inode_if_own(const std::filesystem::path& path) {
 bool is_same_user(const ucred& process, const std::filesystem::path& socket) {
   if (process.uid != geteuid()) return false;
   if (!stands_for_many_users(process.uid)) return true;
-  return process.pid > 0 && kill(process.pid, 0) == 0 && inode_if_own(socket);
+  std::error_code ignored;
+  return process.pid > 0 && kill(process.pid, 0) == 0 && inode_if_own(canonical(socket, ignored));
 }
 
 }  // namespace plasmid::os

@@ -28,6 +28,16 @@ def test_a_frozen_owner_is_reported_in_time_though_its_node_is_back_only_just_be
     simulate(163627)
 
 
+@is_open("store-read-loses-its-room-after-a-disk-error")
+def test_a_gather_that_fits_outlasts_an_error_of_the_disk():
+    simulate(295719)
+
+
+@is_open("transfer-stream-misses-a-free-before-a-failure")
+def test_a_stream_hears_in_time_of_a_free_before_its_owners_death():
+    simulate(567653)
+
+
 def run_disabled_unit_test(name: str) -> None:
     flags = ["--gtest_also_run_disabled_tests", f"--gtest_filter={name}"]
     command = [ROOT / "build/release/tests/unit_tests", *flags]

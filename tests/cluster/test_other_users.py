@@ -330,6 +330,13 @@ def test_nobody_in_a_user_namespace_can_use_a_cluster_of_its_own():
 
 
 @needs_user_namespaces
+def test_nobody_in_a_user_namespace_reaches_its_node_through_a_link(start_node, scratch):
+    (link := scratch / "link").symlink_to(start_node("own")[0])
+    ran = run("unshare", "--map-user=65534", PROGRAM, "ls", f"--socket={link}")
+    assert ran.returncode == 0, ran.stderr
+
+
+@needs_user_namespaces
 def test_a_reused_process_id_passes_no_stranger_off_as_nobody(start_worker, scratch):
     """The worker listens while it is the stranger, so it has the listener's id itself."""
     scratch.chmod(0o1777)
