@@ -34,6 +34,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A link that a Snakemake rule makes to its input dangles after an eviction](snakemake-staged-link-dangles.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)
+- [In a tight cgroup, a few detached puts raise `StoreFull` while a dataset of many files is put](store-dataset-put-fails-detached-puts.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)

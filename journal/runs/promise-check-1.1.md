@@ -683,8 +683,8 @@ The tester's profiles added delay, reordering and duplicates through a cable in 
 | Violations | Cause |
 |---|---|
 | 19 `overview[down]` | [One broken connection showed a node as down](../bugs/node-one-reset-showed-a-node-down.md) |
-| 3 `node_in_time` | A bug: `asyncio` waits with short timeouts never saw that their node was silent |
-| Incomplete listings in 6 runs, by a further checker, and not in the total | In 4 runs a bug: a second reset in one beat was dropped. One run had forgotten connections, and one a stalled link |
+| 3 `node_in_time` | [`asyncio` waits with short timeouts missed a silent node](../bugs/client-asyncio-polling-missed-a-silent-node.md) |
+| Incomplete listings in 6 runs, by a further checker, and not in the total | In 4 runs, [a second reset in one beat was dropped](../bugs/datasets-two-resets-hid-a-node-from-a-listing.md). One run had forgotten connections, and one a stalled link |
 | 1 `dataset_lasts` | A false `ObjectLost` with 2% loss and round trips of up to `0.1 T`. Not repeated, and not traced |
 | 1 `unreachable_cause`, 2 `dataset_call_cause` | Several faults overlapped. Not repeated, and not traced |
 | 2 `no_hang` | Drains under `--quota` raised `Timeout` after 24 and 28 s, with a patience of 4 s, on a starved machine. Not traced |

@@ -121,3 +121,15 @@ Seed 1000023615 has been fixed too, and 150808 [has failed since](../bugs/transf
 At 33be5b7c, the first 200,000 seeds failed only at 150808 and 163627, so the 100,000 of `make soak` pass.
 
 At 73b001e1, `tools/plant_bugs.py` caught all 76 planted bugs, and no seed of the first 10,000 failed with nothing planted.
+
+**At d3c29227, 11 of the million seeds' 1,150,000 runs failed,** over 5.7 billion events. None was of bytes, copies, the budget, leases, leaks or a hang. Five had not failed in the last sweep, but all five fail at df9ec2a4 too.
+
+| Seeds | What happens |
+|---|---|
+| 404999, 561999, 889999 | a false `OwnerDied` for [a very slow source](../bugs/transfer-too-slow-for-its-crowd.md) |
+| 163627, 857098, and by their faults 257491 and 689370 | a late error: [an owner's node is paused during a dial, and cut off](../bugs/transfer-frozen-owner-behind-a-cut-dial.md) |
+| 150808, and perhaps 929966 | a late error: [an owner pauses just when holders must be probed](../bugs/transfer-holder-named-late.md). At 929966 a holder is cut off and the owner's node then pauses, which was not traced further |
+| 295719 | a false `StoreFull` [after an error of the disk](../bugs/store-read-loses-its-room-after-a-disk-error.md) |
+| 567653 | a late error for [a stream's freed object](../bugs/transfer-stream-misses-a-free-before-a-failure.md) |
+
+At 24ecd65a, `tools/plant_bugs.py` caught all 76 planted bugs.

@@ -377,6 +377,37 @@ def test_an_open_of_many_files_fails_no_detached_put(confine, cgroup, deep_files
         opens.result()
 
 
+@pytest.mark.xfail(reason="journal/bugs/store-dataset-put-fails-detached-puts.md", run=False)
+def test_a_put_of_many_files_fails_no_detached_put(confine, cgroup, scratch):  # noqa: F811
+    for number in range(80_000):
+        if number % 1000 == 0:
+            (directory := scratch / f"images/class{number // 1000:04}").mkdir(parents=True)
+        (directory / f"image_{number:08}.jpg").touch()
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(1024 * MIB))
+    cluster = confine(MIB + 170 * 100_000, store=512 * MIB, full_timeout=60)
+    keeper, end = cluster.connect(), time.monotonic() + 75
+    refs = [ref for _ in range(20) for ref in keeper.put_many([b"x"] * 5000)]
+
+    def cycle(store: plasmid.Store) -> None:
+        plasmid.datasets.open(store, name := plasmid.datasets.put(store, directory.parent)).close()
+        plasmid.datasets.free(store, name)
+
+    def repeat(call) -> None:
+        store = cluster.connect()
+        while time.monotonic() < end:
+            call(store)
+            time.sleep(0.01)
+
+    calls = [
+        lambda store: store.free(store.put(b"x", detached=True)),
+        lambda store: store.free(store.put_many([b"x"] * 100)),
+        lambda store: store.get_many(refs[:1000]),
+        cycle,
+    ]
+    with futures.ThreadPoolExecutor(len(calls)) as pool:
+        list(pool.map(repeat, calls))
+
+
 def test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup(confine, cgroup, deep_files):  # noqa: F811
     next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
     cluster = confine(170 * 150_000, store=256 * MIB)
