@@ -17,9 +17,20 @@ So plain Snakemake gives no such protection either. On a cluster it keeps the ou
 **Cause.** The submitting process remembers a put's size, so it does not notice that the put has gone. The job's own process notices, and fails before it touches anything.
 But the submitting process cannot tell that failure from any other, and removes the outputs of every failed job as possibly corrupt.
 
-**What was tried.** No fix was built. To look for the put before each submission would cost a listing in every round of the scheduler, and would not help a job that is queued.
-A whole fix must keep Snakemake from removing outputs that the job never touched. A mistake in that would keep half-written ones.
+**What was tried.** Three fixes were built in the plugin and run on real processes, once for each case. None was kept, since each did harm of its own.
 
-**Workaround.** With `snakemake --keep-incomplete` the old outputs stayed in both cases, but so would those of a job that fails halfway. Do not free a put while a workflow needs it, and give it several `--copies`.
+1. *Ask for the put again in every round, just before jobs are selected.* The outputs stayed if the put went before the submission, but were still removed if it went while the job was queued.
+   It also failed a healthy workflow. With `T` = 4 s, the only holder paused for 10 s while a job was selected, and was back before that job would have left the queue. The run failed with `ObjectLost`, and succeeded without the change.
+   And with one of three nodes paused, the listing that every round would need took 2 s, and 7 s the first time.
+2. *When a cluster job fails and its put is missing, do not remove its outputs.* They stayed, but that gave a wrong answer. Snakemake records a failed job's parameters as if it had finished.
+   The job was due because a parameter had changed, and the next run said "Nothing to be done" and exited with 0, with the old parameter's output.
+3. *In that same case, skip all that Snakemake does after a failure,* so that the outputs stay marked as incomplete. This came closest: a queued job's old outputs stayed, and no later run took them for new.
+   But a job that was killed halfway, with its put missing, now left its half-written output, which is otherwise removed. After either, the next run refused to start, with `IncompleteFilesException`.
+   By reading, it also skips restoring outputs that are flagged `update`, waits for a silent node under the scheduler's lock, and saves nothing if a silent holder is back when the failure is noticed.
 
-**Test.** `test_a_cluster_job_keeps_its_outputs_if_its_put_goes_while_it_is_queued`, expected to fail.
+A missing put does not prove that the job never started. Not tried: the job's own process could leave word that it has touched nothing, and the third fix could then apply to that attempt alone, and clear the mark.
+
+**Workaround.** Do not free a put while a workflow needs it, and give it several `--copies`. With `snakemake --keep-incomplete` the old outputs stayed in both cases, but so would those of a job that fails halfway.
+It also has the second fix's fault: after a change of a parameter, the next run took the old outputs for up to date.
+
+**Test.** `test_a_cluster_job_keeps_its_outputs_if_its_put_goes_while_it_is_queued` and `test_a_cluster_job_keeps_its_outputs_if_an_earlier_rule_frees_its_put`, both expected to fail.

@@ -212,3 +212,35 @@ rule align:
     )
     assert done.returncode != 0 and "ObjectLost" in done.stderr, done.stderr
     assert (scratch / "aligned").exists()
+
+
+@pytest.mark.xfail(reason="journal/bugs/snakemake-put-goes-under-a-cluster-job.md", strict=False)
+def test_a_cluster_job_keeps_its_outputs_if_an_earlier_rule_frees_its_put(
+    start_cluster, scratch, monkeypatch
+):
+    cluster = start_cluster(1, timeout="10m")
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    write_tree(scratch, {"index": b"index", "aligned": b"old"})
+    name = datasets.put(cluster.connect(), scratch / "index")
+    (scratch / "Snakefile").write_text(f"""
+rule align:
+    input: storage.plasmid("{name}"), "freed"
+    output: "aligned"
+    shell: "cat {{input}} >{{output}}"
+
+rule free:
+    output: touch("freed")
+    localrule: True
+    shell: "{PROGRAM} free {name}"
+""")
+    done = run(
+        Path(sys.executable).with_name("snakemake"),
+        "--forceall",
+        *CLUSTER,
+        *["--shared-fs-usage", "persistence", "software-deployment", "input-output", "sources"],
+        f"--remote-job-local-storage-prefix={scratch}/jobs",
+        cwd=scratch,
+    )
+    assert done.returncode != 0 and "ObjectLost" in done.stderr, done.stderr
+    assert (scratch / "aligned").exists()
