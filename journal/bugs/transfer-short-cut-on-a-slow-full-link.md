@@ -4,6 +4,7 @@ Status: open.
 
 **How it showed.** In the promise check's profile `slow`, [with seed 2830](../runs/promise-check-1.1.md#the-violations-at-3889bf4), a gather raised `OwnerDied` for 25 of its 50 objects, whose owner was healthy. The owner's node had been cut off for `0.47 T`, where `T` is `--timeout`. The error came `0.8 T` after the cut began, and 1.16 s after it healed.
 The owner's link of 5 Mbit/s was full before and after the cut, and no host stalled. It was the only violation in that run's 28 faults. Nothing was lost.
+It showed again [with seed 4103](../runs/promise-check-1.1.md#the-final-code), at the same times, when the reader's node was the one that was cut off. That run was not traced.
 
 **Cause.** The profile was run with every ping, pong and dial traced, and with single cuts of `0.47 T` as its only fault. In 538 cuts a healthy party failed four times, in three ways.
 1. The path was short until the cut healed, so it had no spare. A new probe link's `Hello` then took 3 ticks behind all that had waited, and no time was left for its ping.

@@ -9,6 +9,7 @@ Each of these was seen once, or found only by reading. None has a test. The conf
 | Last copies | A repair waits for owners for `1.5 T` at most. [An owner's sweep](../bugs/owners-check-answered-before-the-sweep.md) could take longer, and so could about 190 silent readers | By reading. A million objects took 0.6 s |
 | A last copy | A cached dataset stays evictable if neither its keeper nor its holder has heap | By reading |
 | Security | A worker that runs as `nobody` in a user namespace might be [fooled by a reused process id together with a race](../bugs/node-user-namespace-hid-the-stranger.md) | By reading |
+| A hang | Calls in a scarce store took up to 31 s, [in the fault test](soak-1.1.md#faults) | Two rounds, on starved hosts. Not seen on an idle machine |
 | A false error | A dataset's open gave `ObjectLost` with 2% loss on a long path, and once under a partial cut | Once each, before [the fix for forgotten connections](../bugs/datasets-forgotten-connections-gave-object-lost.md) |
 | A false error | An open of 120,000 directories, whose top was being touched, said that they kept changing | Once, on a busy machine |
 | A late error | An `asyncio` wait that `wait_for` keeps cancelling does not see that its node is silent | By reading |

@@ -15,12 +15,13 @@ In seeds 1 to 6, the machine's 32 cores were shared with builds and other tests,
 | 5 | 0ab46cf | 16 MB, 24 | 4 to 6 | 192 | `brief` and `headless` had no finding. `calm` and `harsh` had 1,041 noisy ones |
 | 6 | 0ab46cf | 48 MB, 128 | 5 to 7 | 0 judged | `calm` had 958 noisy findings, and [took four times as long as at seed 3](#a-starved-job-can-do-three-times-the-work). The run was stopped in its second round, for want of time |
 | 11 | 33be5b7c | 48 MB, 128 | most of the 32 | 193 | **passed all four rounds**, in 162 s |
+| 12 | 943977c4 | 48 MB, 128 | most of the 32 | 195 | **passed all four rounds**, in 162 s |
 
     .venv/bin/plasmid bench storm --seed 1
     .venv/bin/plasmid bench storm --seed 3 --index 48MB
     .venv/bin/plasmid bench storm --seed 4 --index 16MB --arguments 24
 
-Only seed 11 had a machine with most of its cores free, and its processes had a higher priority than the others there. Its faults were 50 kills, 67 pauses and 76 cuts.
+Only seeds 11 and 12 had a machine with most of its cores free, and their processes had a higher priority than the others there. Seed 11's faults were 50 kills, 67 pauses and 76 cuts.
 
 ## Seed 1
 The counts are of objects, and include second tries and the audit. The run's stalls were recorded on the wrong clock, so they excused nothing.

@@ -692,3 +692,18 @@ The tester's profiles added delay, reordering and duplicates through a cable in 
 | 44 `copies_in_time` | A host was stalled for over 90% of each call |
 | 9 `error_type[scatter]`, 2 `full_cause` | The promises allow these: a truncated spill file, and a reader that was full of primaries |
 | 2 `copies_repaired`, 1 `dataset_in_time`, 1 `owner_in_time` | The tester's own harness or rule was wrong |
+
+## The final code
+Another independent tester ran each once at 943977c4, after the last change to the source, at loads of 17 to 50. None showed lost data, wrong bytes, a crash or a hang.
+
+| Runs | Seed | Faults | Calls | Notes | Result |
+|---|---|---|---|---|---|
+| The standard pass | 4101 | 601 | 808,236 | 237 | passed |
+| The standard pass | 4102 | 558 | 818,827 | 206 | passed |
+| The standard pass | 4103 | 628 | 812,691 | 227 | **failed**: 1 `owner_died_cause` |
+| The seven added profiles | 4104 | 508 | 82,699 | 0 | passed |
+
+The violation was in `slow`: a gather raised `OwnerDied` for a healthy owner, `0.79 T` after the start of a cut of `0.47 T`. Its trigger and times are those of [a known issue](../bugs/transfer-short-cut-on-a-slow-full-link.md).
+The notes were 626 `[choke]`, 38 `owner_in_time[across faults]` and 6 `gather_in_time`. They were counted, and not traced.
+
+Of the 127 reproducers, 126 were sound, as at 08af2aaa. `known_overlapping_faults_make_an_error_late` showed its bug, at `1.25 T`.

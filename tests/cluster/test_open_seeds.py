@@ -66,6 +66,21 @@ def test_a_short_cut_on_a_slow_and_full_link_gives_no_error():
     subprocess.run([*check, "--profile", "slow", "--seed", "2830"], check=True)
 
 
+def run_faults(seed: int) -> None:
+    command = [sys.executable, "-m", "plasmid", "bench", "faults", "--seed", str(seed)]
+    subprocess.run(command, check=True)
+
+
+@pytest.mark.xfail(reason="journal/bugs/pushes-owner-is-told-that-it-has-died.md", run=False)
+def test_a_push_of_a_healthy_workers_own_objects_gives_no_owner_died():
+    run_faults(12)
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-holder-freezes-as-it-restarts.md", run=False)
+def test_an_error_is_in_time_though_a_holder_freezes_as_it_restarts():
+    run_faults(3)
+
+
 def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():
     simulate(502664)
 
