@@ -5,7 +5,8 @@ install(TARGETS plasmid COMPONENT command)
 include(CMakePackageConfigHelpers)
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/plasmid)
-write_basic_package_version_file(plasmidConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# A program that asks for an earlier version still builds with this one.
+write_basic_package_version_file(plasmidConfigVersion.cmake COMPATIBILITY AnyNewerVersion)
 
 install(TARGETS plasmid_base plasmid_wire plasmid_owner plasmid_os plasmid_client
         EXPORT plasmidTargets COMPONENT client)

@@ -6,6 +6,6 @@
 cmake_minimum_required(VERSION 3.25)
 project(reverse LANGUAGES CXX)
 
-find_package(plasmid 1.1 REQUIRED)
+find_package(plasmid 2.0 REQUIRED)
 add_executable(reverse reverse.cc)
 target_link_libraries(reverse PRIVATE plasmid::client)
