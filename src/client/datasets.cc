@@ -4,6 +4,7 @@
 #include <map>
 
 #include "client/client_state.h"
+#include "client/dataset_state.h"
 #include "client/new_objects.h"
 #include "client/session.h"
 #include "client/source_tree.h"
@@ -14,25 +15,6 @@
 #include "wire/dataset_messages.h"
 
 namespace plasmid {
-
-// The node keeps the dataset until the call is cancelled. The lock keeps it if the node dies.
-struct Dataset::State {
-  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {}
-  State(const State&) = delete;
-  State& operator=(const State&) = delete;
-  ~State() {
-    const bool was_kept = static_cast<bool>(std::exchange(lock, {}));
-    call.cancel();
-    if (was_kept) os::sweep_datasets(root.parent_path().parent_path());
-  }
-
-  std::shared_ptr<Session> session;
-  Call call;
-  std::filesystem::path root;
-  std::uint64_t entries = 0;
-  std::uint64_t digest = 0;
-  os::Fd lock;  // On the directory that has the root.
-};
 
 namespace {
 
@@ -82,7 +64,9 @@ class Opener {
       if (!*opened) continue;
       const Result<bool> is_current = has_loaded_ ? true : tree->confirm(step);
       if (!is_current) return fail(is_current.error());
-      if (*is_current) return std::pair(std::move(*opened), key);
+      if (!*is_current) continue;
+      if (copies == 0) (*opened)->master = std::move(*tree);
+      return std::pair(std::move(*opened), key);
     }
     return fail(ErrorCode::kInvalidArgument,
                 fmt::format("{} kept changing while it was being read", source_));
@@ -257,25 +241,6 @@ void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
 }
 
 }  // namespace
-
-Dataset::Dataset(std::unique_ptr<State> state) : state_(std::move(state)) {}
-Dataset::Dataset(Dataset&&) noexcept = default;
-Dataset& Dataset::operator=(Dataset&&) noexcept = default;
-Dataset::~Dataset() = default;
-
-// Once a cleaner has removed the directory, its name may be another user's. A descriptor cannot
-// always serve instead, since containers cannot follow it.
-std::string Dataset::path() const {
-  const std::filesystem::path& root = state_->root;
-  if (os::is_named(root.parent_path(), state_->lock)) return root;
-  return fmt::format("/proc/{}/fd/{}/{}", getpid(), state_->lock.get(), root.filename().string());
-}
-
-std::uint64_t Dataset::entries() const { return state_->entries; }
-
-bool Dataset::has_exactly(const std::vector<std::string>& paths) const {
-  return paths.size() == state_->entries && wire::digest_of_paths(paths) == state_->digest;
-}
 
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
 

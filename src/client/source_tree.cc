@@ -328,6 +328,8 @@ Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step,
   if (!resolved) return fail(resolved.error());
   SourceTree tree;
   tree.watch_ = std::move(watch);
+  std::error_code ignored;
+  tree.given_ = fs::absolute(path, ignored);
   tree.path_ = std::move(*resolved);
   tree.manifest_.label = tree.path_.string().substr(0, wire::kLongestLabel);
   tree.manifest_.user = geteuid();

@@ -27,6 +27,8 @@ class SourceTree {
   // Any change to any file gives another key.
   const wire::DatasetKey& key() const { return key_; }
   const wire::Manifest& manifest() const { return manifest_; }
+  // The path as it was given, made absolute. Its links are not resolved.
+  const std::filesystem::path& given() const { return given_; }
   // Whether the key stands for some file's bytes only by its epoch.
   bool relies_on_watch() const { return watch_->found.has_value(); }
   void set_label(std::string label) { manifest_.label = std::move(label); }
@@ -62,6 +64,7 @@ class SourceTree {
   Result<bool> copy_files(const os::DatasetHome& home, const std::filesystem::path& directory,
                           const Step& step) const;
 
+  std::filesystem::path given_;
   std::filesystem::path path_;
   std::shared_ptr<Watch> watch_;
   wire::Manifest manifest_;

@@ -1,0 +1,33 @@
+// What an open dataset holds.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/session.h"
+#include "client/source_tree.h"
+#include "os/fd.h"
+#include "plasmid/client.h"
+
+namespace plasmid {
+
+// The node keeps the dataset until the call is cancelled. The lock keeps it if the node dies.
+struct Dataset::State {
+  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State();
+
+  std::shared_ptr<Session> session;
+  Call call;
+  std::optional<SourceTree> master;  // For a path: the scan that the copy matches.
+  std::filesystem::path root;        // Of the node's copy. Empty if there is none.
+  std::string why_no_copy;
+  std::uint64_t entries = 0;
+  std::uint64_t digest = 0;
+  os::Fd lock;  // On the directory that has the root.
+};
+
+}  // namespace plasmid
