@@ -18,7 +18,7 @@ These were chosen by reasoning.
 
 ## The decision
 We built the first column. Each object is a slice of one block of noise, and stores' pages are reused between seeds, so a seed took about 9 ms of one core before replicas and spilling were added.
-The cost is `tests/sim/shell.cc`, which repeats the rules of `Network` and `Greeter`, and has been out of step with them once.
+The cost is `tests/sim/cluster/shell.cc`, which repeats the rules of `Network` and `Greeter`, and has been out of step with them once.
 
 [The long runs](runs/simulator.md) list every failing seed. The counts do not fall steadily, because the checks became stricter and the workload grew:
 

@@ -11,8 +11,8 @@
 #include <map>
 
 #include "base/check.h"
-#include "sim/scenario.h"
-#include "sim/simulation.h"
+#include "sim/engine/scenario.h"
+#include "sim/seeds/simulation.h"
 
 namespace plasmid::sim {
 namespace {

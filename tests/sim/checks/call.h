@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "sim/catalog.h"
+#include "sim/truth/catalog.h"
 
 namespace plasmid::sim {
 

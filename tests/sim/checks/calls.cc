@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "sim/describe.h"
+#include "sim/engine/describe.h"
 #include "wire/backlog.h"
 
 namespace plasmid::sim {

@@ -1,6 +1,6 @@
 #include "sim/checks/census.h"
 
-#include "sim/describe.h"
+#include "sim/engine/describe.h"
 
 namespace plasmid::sim {
 

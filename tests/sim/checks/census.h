@@ -2,7 +2,7 @@
 // nothing goes without a reason (1b, 2a, 2c). What it has seen, it leaves in the Catalog.
 #pragma once
 
-#include "sim/catalog.h"
+#include "sim/truth/catalog.h"
 #include "store/store.h"
 #include "wire/owner_messages.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "sim/describe.h"
+#include "sim/engine/describe.h"
 
 namespace plasmid::sim {
 namespace {

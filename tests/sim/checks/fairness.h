@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/machine.h"
+#include "sim/cluster/machine.h"
 
 namespace plasmid::sim {
 

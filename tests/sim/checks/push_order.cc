@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sim/describe.h"
+#include "sim/engine/describe.h"
 
 namespace plasmid::sim {
 

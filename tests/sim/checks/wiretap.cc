@@ -1,6 +1,6 @@
 #include "sim/checks/wiretap.h"
 
-#include "sim/describe.h"
+#include "sim/engine/describe.h"
 #include "wire/repair_messages.h"
 
 namespace plasmid::sim {

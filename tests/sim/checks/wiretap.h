@@ -7,8 +7,8 @@
 #include <list>
 #include <vector>
 
-#include "sim/catalog.h"
-#include "sim/memory.h"
+#include "sim/cluster/memory.h"
+#include "sim/truth/catalog.h"
 #include "wire/frame.h"
 #include "wire/peer_messages.h"
 

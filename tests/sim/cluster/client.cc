@@ -1,0 +1,337 @@
+#include "sim/cluster/client.h"
+
+#include "sim/engine/describe.h"
+
+namespace plasmid::sim {
+namespace {
+
+using Outcomes = std::span<const wire::Outcome>;
+
+std::vector<Ref> refs_of(const std::vector<Object*>& objects) {
+  std::vector<Ref> refs;
+  for (const Object* object : objects) refs.push_back(object->ref);
+  return refs;
+}
+
+std::vector<std::uint64_t> numbers_of(const std::vector<Object*>& objects) {
+  std::vector<std::uint64_t> numbers;
+  for (const Object* object : objects) numbers.push_back(object->ref.id.number);
+  return numbers;
+}
+
+wire::Route route_to_owner(const Object& object) {
+  return {object.ref.id.owner, object.ref.owner_node};
+}
+
+}  // namespace
+
+// A third of the owners are mostly short of memory, as a node's resident may be.
+MayGrow Client::memory_of(OwnerId id) {
+  if (static_cast<std::uint64_t>(id) % 3 != 0) return {};
+  return [asked = 0](std::uint64_t /*bytes*/, bool is_optional) mutable {
+    return !is_optional || ++asked % 4 == 0;
+  };
+}
+
+Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
+               Process& node_process)
+    : Process(world.run),
+      world_(world),
+      id_(id),
+      resident_(resident),
+      node_(node),
+      memory_(std::move(memory)),
+      node_process_(node_process),
+      owner_(world.catalog.add_owner(id, node)),
+      directory_({id, address_of(node)}, world.run.scenario.timeout, to_node, memory_of(id)) {}
+
+Buffer& Client::outbox() {
+  node_process_.wake();
+  return to_node;
+}
+
+wire::Tag Client::expect(Pending pending) {
+  replies_.emplace(next_tag_, std::move(pending));
+  return next_tag_++;
+}
+
+void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved) {
+  std::vector<Ref> refs;
+  for (const auto& [size, home] : objects) {
+    refs.push_back({.size = size, .owner_node = address_of(node_), .home = address_of(home)});
+  }
+  if (!saving.detached) return allocate(refs, saving.copies, on_saved);
+  const wire::Tag tag = expect_answer<wire::Numbers>([=, this](wire::Numbers numbers) mutable {
+    for (std::uint64_t number = numbers.first; Ref & ref : refs) ref.id = {resident_, number++};
+    allocate(refs, saving.copies, on_saved);
+  });
+  wire::append(outbox(), wire::AskNumbers{tag, refs.size()});
+}
+
+void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved) {
+  std::vector<std::uint64_t> sizes;
+  for (const Ref& ref : refs) sizes.push_back(ref.size);
+  std::vector<Address> others;
+  for (const Ref& ref : refs) {
+    if (ref.home != address_of(node_)) others.push_back(ref.home);
+  }
+  const wire::Tag scatter = others.empty() ? 0 : next_tag_++;
+  if (scatter != 0) wire::append(outbox(), wire::Scatter{scatter}, others);
+  const auto end_scatter = [=, this] {
+    if (scatter != 0) wire::append(outbox(), wire::Cancel{scatter});
+  };
+  const wire::Tag tag = next_tag_;
+  const auto on_offsets = [=, this](Outcomes offsets) {
+    if (const Failure& failure = offsets.front().failure) {
+      std::vector<Ref> rest = refs;
+      std::erase_if(rest, [&](const Ref& ref) { return ref.home == failure.node; });
+      if (!rest.empty()) allocate(rest, copies, on_saved);
+    } else {
+      const std::vector<Object*> sealed = write(refs, offsets);
+      replies_[tag] = expect_saved(sealed, copies, on_saved);
+      wire::append(outbox(), wire::Seal{tag}, refs_of(sealed));
+    }
+    end_scatter();
+  };
+  expect({on_offsets, end_scatter});
+  wire::append(outbox(),
+               wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, others.size(), scatter},
+               sizes);
+}
+
+std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {
+  std::vector<Object*> written;
+  for (Ref& ref : refs) {
+    Content content(ref.size, run_.dice);
+    content.write_to(memory_->subspan(offsets[written.size()].value));
+    ref.checksum = content.checksum();
+    if (ref.id.owner != resident_) directory_.issue(ref);
+    written.push_back(&world_.catalog.add(ref, std::move(content)));
+  }
+  return written;
+}
+
+// `copies` are still to be asked for.
+Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
+                                     const OnSaved& on_saved) {
+  const auto on_outcomes = [=, this](Outcomes outcomes) {
+    std::vector<Object*> saved;
+    std::vector<Object*> failed;
+    for (std::size_t i = 0; i < objects.size(); ++i) {
+      (outcomes[i].failure ? failed : saved).push_back(objects[i]);
+    }
+    abandon(failed);
+    for (Object* object : saved) {
+      object->is_saved = true;
+      if (copies == 1) on_saved(*object);
+    }
+    if (copies == 1 || saved.empty()) return;
+    const wire::Tag tag = expect(expect_saved(saved, 1, on_saved));
+    wire::append(
+        outbox(),
+        wire::Replicate{route_to_owner(*saved[0]), tag, static_cast<std::uint32_t>(copies)},
+        numbers_of(saved));
+  };
+  return {on_outcomes, [=, this] { abandon(objects); }};
+}
+
+void Client::abandon(const std::vector<Object*>& objects) {
+  for (Object* object : objects) object->is_free_asked = true;
+  if (!objects.empty() && objects[0]->owner.is_resident) return free(objects);
+  directory_.abandon(numbers_of(objects), run_.now());
+  wake();
+}
+
+void Client::get(const std::vector<Object*>& objects, bool verify) {
+  const wire::Tag tag = verify ? next_tag_++ : 0;
+  if (verify) wire::append(outbox(), wire::Verify{tag}, refs_of(objects));
+  gather(objects, tag);
+}
+
+void Client::gather(const std::vector<Object*>& objects, wire::Tag verify) {
+  const auto end_verify = [=, this] {
+    if (verify != 0) wire::append(outbox(), wire::Cancel{verify});
+  };
+  const auto on_outcomes = [=, this](Outcomes outcomes) {
+    std::vector<Object*> damaged;
+    for (std::size_t i = 0; i < objects.size(); ++i) {
+      if (outcomes[i].failure || on_got(*objects[i], outcomes[i].value, verify != 0)) continue;
+      damaged.push_back(objects[i]);
+    }
+    damaged.empty() ? end_verify() : gather(damaged, verify);
+  };
+  wire::append(outbox(), wire::Get{expect({on_outcomes, end_verify}), verify}, refs_of(objects));
+}
+
+void Client::stream(const std::vector<Object*>& objects) {
+  wire::append(outbox(), wire::Stream{expect({.streamed = objects})}, refs_of(objects));
+}
+
+void Client::on_streamed(const wire::In<wire::Streamed>& streamed, Pending pending) {
+  for (const auto& [index, outcome] : streamed.items) {
+    Object* object = std::exchange(pending.streamed.at(index), nullptr);
+    if (object == nullptr) return run_.violate("9b once", "{} is sent one twice", short_name(id_));
+    if (!outcome.failure && !on_got(*object, outcome.value, true)) get({object});
+  }
+  if (!run_.dice.one_in(4)) release_views(1);
+  if (std::ranges::count(pending.streamed, nullptr) == std::ssize(pending.streamed)) {
+    return wire::append(outbox(), wire::Cancel{streamed.tag});
+  }
+  replies_.emplace(streamed.tag, std::move(pending));
+  wire::append(outbox(), wire::Next{streamed.tag});
+}
+
+void Client::adopt(const OnSaved& on_saved) {
+  if (views_.empty()) return;
+  const auto [source, offset] = run_.dice.any_of(views_);
+  Ref ref{.size = source->ref.size, .checksum = source->ref.checksum, .home = address_of(node_)};
+  directory_.issue(ref);
+  Object& mine = world_.catalog.add(ref, source->content);
+  Presence& presence = world_.catalog.presence(mine, node_);
+  presence.was_damaged = source->presences.at(node_).was_damaged;
+  presence.may_look_wrong = source->presences.at(node_).may_look_wrong;
+  wire::append(outbox(), wire::Adopt{expect(expect_saved({&mine}, 1, on_saved)), offset, ref});
+}
+
+bool Client::on_got(Object& object, std::uint64_t offset, bool verify) {
+  check_bytes({&object, offset}, "1a right bytes");
+  const Layout layout(object.ref.size);
+  for (std::uint32_t block = verify ? layout.all_blocks() : 0; block-- > 0;) {
+    if (layout.is_intact(memory_->subspan(offset), object.ref.checksum, block)) continue;
+    wire::append(outbox(), wire::Audit{object.ref.id, block});
+    wire::append(outbox(), wire::Release{}, std::span(&offset, 1));
+    return false;
+  }
+  if (verify && !object.content.is_at(memory_->subspan(offset))) {
+    run_.violate("1c checked", "{} on n{} is given damaged bytes for {}", short_name(id_), node_,
+                 short_name(object.ref.id));
+  }
+  views_.push_back({&object, offset});
+  return true;
+}
+
+void Client::check_bytes(const View& view, std::string_view rule) {
+  if (view.object->presences.at(node_).may_look_wrong) return;
+  if (view.object->content.is_at(memory_->subspan(view.offset))) return;
+  run_.violate(rule, "{} on n{} sees the wrong bytes for {}", short_name(id_), node_,
+               short_name(view.object->ref.id));
+}
+
+void Client::release_views(std::size_t keep) {
+  std::vector<std::uint64_t> offsets;
+  for (; views_.size() > keep; views_.pop_back()) {
+    std::swap(run_.dice.any_of(views_), views_.back());
+    check_bytes(views_.back(), "1d view unchanged");
+    offsets.push_back(views_.back().offset);
+  }
+  if (!offsets.empty()) wire::append(outbox(), wire::Release{}, offsets);
+}
+
+void Client::push(const std::vector<Object*>& objects, NodeId to) {
+  wire::append(outbox(), wire::Push{expect({}), address_of(to)}, refs_of(objects));
+}
+
+void Client::throttle(NodeId to) {
+  wire::append(outbox(), wire::Throttle{expect({}), address_of(to)});
+}
+
+void Client::free(const std::vector<Object*>& objects) {
+  wire::append(outbox(), wire::Free{route_to_owner(*objects.front()), expect({})},
+               numbers_of(objects));
+}
+
+void Client::locate(const Object& object) {
+  wire::append(outbox(), wire::Locate{route_to_owner(object), expect({}), object.ref.id.number});
+}
+
+void Client::drain(std::uint64_t ticks) {
+  wire::append(outbox(), wire::Drain{expect({}), wire::Drain::kStart});
+  poll_drain(ticks);
+}
+
+void Client::poll_drain(std::uint64_t ticks) {
+  next_drain_ = kNever;
+  const wire::Tag tag = expect_answer<wire::Undrained>([=, this](wire::Undrained remaining) {
+    if (remaining.objects == 0)
+      wire::append(outbox(), wire::Drain{expect({}), wire::Drain::kFinish});
+    if (remaining.objects == 0 || ticks == 0) return;
+    drain_ticks_ = ticks - 1;
+    next_drain_ = run_.now() + run_.scenario.tick();
+  });
+  wire::append(outbox(), wire::Drain{tag, wire::Drain::kPoll});
+}
+
+void Client::end_drain() { wire::append(outbox(), wire::Drain{expect({}), wire::Drain::kStop}); }
+
+void Client::cancel_any() {
+  if (replies_.empty()) return;
+  auto call = replies_.extract(std::next(replies_.begin(), run_.dice.below(replies_.size())));
+  wire::append(outbox(), wire::Cancel{call.key()});
+  call.mapped().on_cancelled();
+}
+
+void Client::close() {
+  is_closed_ = true;
+  replies_.clear();
+  wire::append(outbox(), wire::Close{});
+}
+
+void Client::die() {
+  for (const View& view : std::exchange(views_, {})) check_bytes(view, "1d view unchanged");
+  is_dead_ = true;
+  replies_.clear();
+  outbox().resize(run_.dice.one_in(2) ? to_node.size() : run_.dice.below(to_node.size() + 1));
+}
+
+Time Client::step() {
+  const Buffer received = std::exchange(from_node, {});
+  if (is_dead_) return kNever;
+  for (Bytes unread = received; const auto message = wire::take_message(unread);) {
+    if (!Directory::takes(*message)) {
+      on_reply(*message);
+    } else if (!is_closed_) {
+      on_owner_message(*message);
+    }
+  }
+  if (is_closed_) return kNever;
+  if (next_drain_ <= run_.now()) poll_drain(drain_ticks_);
+  if (next_put_step_ <= run_.now()) take_put_step();
+  directory_.on_time(run_.now());
+  if (!to_node.empty()) node_process_.wake();
+  return std::min({directory_.deadline(), next_drain_, next_put_step_});
+}
+
+void Client::on_owner_message(const wire::Message& message) {
+  if (const auto report = message.as<wire::Report>()) world_.census.on_report(*report);
+  const std::size_t said = to_node.size();
+  if (!directory_.on_message(message, run_.now())) {
+    run_.violate("protocol", "{} refuses {}", short_name(id_), describe(message));
+  }
+  Bytes answers = Bytes(to_node).subspan(said);
+  while (const auto answer = wire::take_message(answers)) {
+    if (const auto confirm = answer->as<wire::Confirm>()) world_.census.on_confirm(*confirm);
+  }
+}
+
+void Client::on_reply(const wire::Message& message) {
+  wire::ReplyKinds::dispatch(message, [&]<class M>(const wire::In<M>& reply) {
+    auto call = replies_.extract(reply.tag);
+    if constexpr (!wire::HasItems<M>) {
+      if (!call.empty()) return call.mapped().on_answer(message);
+    } else if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
+      if (!call.empty()) return call.mapped().on_outcomes(reply.items);
+    }
+    if (std::is_same_v<M, wire::Rejected> && !call.empty()) call.mapped().on_cancelled();
+    const auto release = [&](const wire::Outcome& crossed_cancel) {
+      if (crossed_cancel.failure) return;
+      wire::append(outbox(), wire::Release{}, std::span(&crossed_cancel.value, 1));
+    };
+    if constexpr (std::is_same_v<M, wire::Got>) std::ranges::for_each(reply.items, release);
+    if constexpr (std::is_same_v<M, wire::Streamed>) {
+      if (!call.empty()) return on_streamed(reply, std::move(call.mapped()));
+      std::ranges::for_each(reply.items, release, &wire::IndexedOutcome::outcome);
+    }
+  });
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,131 @@
+// A worker: it speaks to its node as src/client does, owns objects through a real Directory, and
+// checks that its views stay as they should (1a, 1d).
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "owner/directory.h"
+#include "sim/cluster/world.h"
+#include "sim/engine/process.h"
+
+namespace plasmid::sim {
+
+class Client final : public Process {
+ public:
+  struct NewObject {
+    std::uint64_t size;
+    NodeId home;
+  };
+  struct Saving {
+    std::uint64_t copies = 1;
+    bool detached = false;
+  };
+  using OnSaved = std::function<void(Object&)>;
+
+  Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
+         Process& node_process);
+
+  OwnerId id() const { return id_; }
+  NodeId node() const { return node_; }
+  Owner& owner() { return owner_; }
+  bool is_usable() const { return !is_closed_ && !is_dead_ && !is_paused(); }
+  bool is_dead() const { return is_dead_; }
+  bool is_idle() const { return replies_.empty() && !put_run_; }
+
+  // A put, or a scatter if any home is another node.
+  void save(const std::vector<NewObject>& objects, OnSaved on_saved) {
+    save(objects, {}, std::move(on_saved));
+  }
+  void save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved);
+  // Small ones, one at a time, unless it is in such a run already.
+  void put_in_a_run(std::vector<std::uint64_t> sizes, OnSaved on_saved);
+  void get(const std::vector<Object*>& objects, bool verify = true);
+  void stream(const std::vector<Object*>& objects);
+  // Whatever it has a view of, if anything.
+  void adopt(const OnSaved& on_saved);
+  void push(const std::vector<Object*>& objects, NodeId to);
+  void throttle(NodeId to);
+  // REQUIRES: they have one owner.
+  void free(const std::vector<Object*>& objects);
+  void locate(const Object& object);
+  // Asks again each tick until nothing remains, for so many ticks at most.
+  void drain(std::uint64_t ticks);
+  void end_drain();
+  void cancel_any();
+  void release_views(std::size_t keep);
+  void close();
+  // The end of what it had written may be lost.
+  void die();
+
+  // The two halves of its socket.
+  Buffer to_node;
+  Buffer from_node;
+
+ private:
+  struct View {
+    Object* object;
+    std::uint64_t offset;
+  };
+  struct Pending {
+    std::function<void(std::span<const wire::Outcome>)> on_outcomes = [](auto) {};
+    std::function<void()> on_cancelled = [] {};
+    std::vector<Object*> streamed{};  // Null once it has come.
+    // For a reply that has no items.
+    std::function<void(const wire::Message&)> on_answer = [](const wire::Message&) {};
+  };
+
+  struct PutRun {
+    std::vector<std::uint64_t> sizes;  // The next is the last.
+    OnSaved on_saved;
+  };
+
+  Time step() override;
+  void take_put_step();
+  void schedule_put_step();
+  static MayGrow memory_of(OwnerId id);
+  void on_owner_message(const wire::Message& message);
+  void on_reply(const wire::Message& message);
+  void poll_drain(std::uint64_t ticks);
+  Buffer& outbox();
+  wire::Tag expect(Pending pending);
+  template <class M, class Handle>
+  wire::Tag expect_answer(Handle handle, std::function<void()> on_cancelled = [] {}) {
+    return expect({.on_cancelled = std::move(on_cancelled),
+                   .on_answer = [handle](const wire::Message& reply) mutable {
+                     handle(reply.as<M>().value());
+                   }});
+  }
+  // The refs of detached objects have their ids.
+  void allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved);
+  std::vector<Object*> write(std::vector<Ref> refs, std::span<const wire::Outcome> offsets);
+  Pending expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
+                       const OnSaved& on_saved);
+  void abandon(const std::vector<Object*>& objects);
+  void on_streamed(const wire::In<wire::Streamed>& streamed, Pending pending);
+  void gather(const std::vector<Object*>& objects, wire::Tag verify);
+  // False if it is found damaged.
+  bool on_got(Object& object, std::uint64_t offset, bool verify);
+  void check_bytes(const View& view, std::string_view rule);
+
+  World& world_;
+  OwnerId id_;
+  OwnerId resident_;
+  NodeId node_;
+  Memory memory_;
+  Process& node_process_;
+  Owner& owner_;
+  Directory directory_;
+  wire::Tag next_tag_ = 1;
+  std::map<wire::Tag, Pending> replies_;
+  std::vector<View> views_;
+  std::optional<PutRun> put_run_;
+  Time next_put_step_ = kNever;
+  std::uint64_t drain_ticks_ = 0;
+  Time next_drain_ = kNever;
+  bool is_closed_ = false;
+  bool is_dead_ = false;
+};
+
+}  // namespace plasmid::sim

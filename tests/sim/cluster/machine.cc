@@ -1,0 +1,158 @@
+#include "sim/cluster/machine.h"
+
+#include <algorithm>
+
+#include "node/status/report.h"
+#include "sim/engine/describe.h"
+
+namespace plasmid::sim {
+namespace {
+
+std::uint64_t spill_buffer_bytes(const Scenario& scenario) {
+  return scenario.spill_bytes == 0 ? 0 : SpillBuffers::bytes_for(scenario.store_bytes);
+}
+
+wire::Rack rack_of(NodeId id, const Scenario& scenario) {
+  return wire::rack_named(scenario.racks.empty() ? "" : std::to_string(scenario.racks[id]));
+}
+
+Settings settings_for(NodeId id, Run& run) {
+  std::vector<Address> roster;
+  for (NodeId node = 0; node < run.scenario.nodes; ++node) roster.push_back(address_of(node));
+  return {.self = address_of(id),
+          .incarnation = run.dice.below(~std::uint64_t{0}),
+          .inflight_bytes = run.scenario.inflight_bytes,
+          .timeout = run.scenario.timeout,
+          .full_timeout = run.scenario.full_timeout,
+          .orphan_time = run.scenario.orphan_time,
+          .rack = rack_of(id, run.scenario),
+          .roster = std::move(roster),
+          .quota_bytes = run.scenario.quota_bytes,
+          .spill_bytes = run.scenario.spill_bytes,
+          .spill_buffer_bytes = spill_buffer_bytes(run.scenario),
+          .drops_in_step = 1 + (run.scenario.calls % 8),
+          .reads_in_slice = run.scenario.calls % 7 < 3 ? 3U : 8192U,
+          .most_open_reads = run.scenario.calls % 7 < 1 ? 6U : 1U << 18,
+          .first_grants = run.scenario.calls % 5 == 0 ? 16U : 128U,
+          .grants_from_all = run.scenario.calls % 5 == 1 ? 64U : 1U << 21,
+          .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB,
+          .shared_swarm_bytes = run.scenario.calls % 5 < 3 ? 4 * kKiB : kMiB,
+          .throttle_bytes = Scenario::kThrottleBytes};
+}
+
+}  // namespace
+
+Machine::Machine(World& world, NodeId id)
+    : Process(world.run),
+      world_(world),
+      id_(id),
+      memory_(new_memory(world.run.scenario.store_bytes + spill_buffer_bytes(world.run.scenario))),
+      shell_(world, id, memory_, core_, [this] { wake(); }),
+      drive_(world.run, memory_),
+      core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_) {
+  drive_.on_failed_read = [this] {
+    for (Presence* presence : world_.catalog.presences_on(id_)) {
+      const Copy* copy = core_.store().find(presence->object.ref.id);
+      if (copy != nullptr && copy->storage().is_spilled()) presence->was_damaged = true;
+    }
+  };
+  world.catalog.add_owner(core_.resident(), id).is_resident = true;
+}
+
+Machine::~Machine() {
+  for (const auto& client : clients_) on_owner_ended(*client);
+  world_.catalog.owner(core_.resident()).ended = run_.now();
+  world_.primaries.on_node_died(id_);
+  world_.census.on_node_died(id_);
+  world_.calls.on_step(id_, false);
+}
+
+Client& Machine::add_client() {
+  const OwnerId id = core_.add_worker();
+  return *clients_.emplace_back(
+      std::make_unique<Client>(world_, id, core_.resident(), id_, memory_, *this));
+}
+
+Client* Machine::find_client(OwnerId id) const {
+  const auto found = std::ranges::find(clients_, id, &Client::id);
+  return found == clients_.end() ? nullptr : found->get();
+}
+
+Time Machine::step() {
+  core_.set_time(run_.now());
+  drive_.dispatch(core_);
+  const bool peers_first = run_.dice.one_in(2);
+  if (peers_first) shell_.dispatch();
+  for (const auto& client : clients_) read_from(*client);
+  std::erase_if(clients_, [](const auto& client) { return client->is_dead(); });
+  if (!peers_first) shell_.dispatch();
+  do {
+    core_.flush();
+  } while (shell_.flush());
+
+  world_.primaries.take(id_, core_.store(), core_.context().draining);
+  world_.census.take(id_, core_.store());
+  // An operator may look at any moment.
+  if (++steps_ % 32 == 0) status::take_snapshot(core_);
+  world_.calls.on_step(id_, !core_.admission().idle());
+  if (core_.transfer().counts().inflight_peak_bytes > run_.scenario.inflight_bytes) {
+    run_.violate("4a budget", "n{} admits to a peak over its budget", id_);
+  }
+  if (core_.spill_file().used() > run_.scenario.spill_bytes) {
+    run_.violate("9h spill limit", "n{} has spilled more than its limit", id_);
+  }
+  send_replies();
+  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline()});
+}
+
+void Machine::read_from(Client& client) {
+  const Buffer received = std::exchange(client.to_node, {});
+  for (Bytes unread = received; const auto message = wire::take_message(unread);) {
+    if (run_.prints_trace() && !wire::FromOwnerKinds::include(*message)) {
+      run_.note("n{} < {} {}", id_, short_name(client.id()), describe(*message));
+    }
+    world_.calls.on_request(id_, client.id(), *message);
+    if (message->kind == wire::Close::kKind) on_owner_ended(client);
+    const std::size_t replied = replies_[client.id()].size();
+    if (!core_.on_worker_message(client.id(), *message)) {
+      run_.violate("protocol", "n{} refuses {}", id_, describe(*message));
+    } else if (const auto drain = message->as<wire::Drain>(); drain && core_.context().draining) {
+      on_drain_answer(drain->step, Bytes(replies_[client.id()]).subspan(replied));
+    }
+  }
+  if (!client.is_dead()) return;
+  on_owner_ended(client);
+  core_.remove_worker(client.id());
+}
+
+void Machine::on_drain_answer(wire::Drain::Step step, Bytes reply) {
+  const Store& store = core_.store();
+  world_.primaries.take(id_, store, true);
+  if (step == wire::Drain::kStart) return world_.primaries.on_drain_started(id_);
+  if (wire::take_message(reply)->as<wire::Undrained>()->objects == 0)
+    world_.primaries.judge_drained(id_, store);
+}
+
+void Machine::on_owner_ended(Client& client) {
+  client.owner().ended = std::min(client.owner().ended, run_.now());
+  world_.calls.on_worker_ended(client.id());
+}
+
+void Machine::send_replies() {
+  for (const auto& [worker, bytes] : std::exchange(replies_, {})) {
+    Client* client = find_client(worker);
+    if (client == nullptr || bytes.empty()) continue;
+    run_.hash(checksum_of(bytes));
+    for (Bytes unread = bytes; const auto message = wire::take_message(unread);) {
+      if (run_.prints_trace() &&
+          (wire::ReplyKinds::include(*message) || wire::NoticeKinds::include(*message))) {
+        run_.note("n{} > {} {}", id_, short_name(worker), describe(*message));
+      }
+      world_.calls.on_reply(worker, *message);
+    }
+    extend(client->from_node, bytes);
+    client->wake();
+  }
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,50 @@
+// One life of one node: the real Core, driven as node/node.cc drives it, and the workers beside it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "sim/cluster/client.h"
+#include "sim/cluster/drive.h"
+#include "sim/cluster/shell.h"
+
+namespace plasmid::sim {
+
+class Machine final : public Process, private WorkerLinks {
+ public:
+  Machine(World& world, NodeId id);
+  ~Machine();
+
+  NodeId id() const { return id_; }
+  Core& core() { return core_; }
+  Shell& shell() { return shell_; }
+  Drive& drive() { return drive_; }
+  MutableBytes memory() const { return *memory_; }
+
+  Client& add_client();
+  const std::vector<std::unique_ptr<Client>>& clients() const { return clients_; }
+  Client* find_client(OwnerId id) const;
+
+ private:
+  Time step() override;
+  Buffer& outbox(OwnerId worker) override { return replies_[worker]; }
+  void read_from(Client& client);
+  void on_drain_answer(wire::Drain::Step step, Bytes reply);
+  void on_owner_ended(Client& client);
+  void send_replies();
+
+  World& world_;
+  NodeId id_;
+  Memory memory_;
+  std::vector<std::unique_ptr<Client>> clients_;
+  std::map<OwnerId, Buffer> replies_;
+  Shell shell_;
+  Drive drive_;
+  std::uint64_t steps_ = 0;
+  Core core_;  // Last, since its requests may still say something as they are destroyed.
+};
+
+// A node that is down is null.
+using Machines = std::vector<std::unique_ptr<Machine>>;
+
+}  // namespace plasmid::sim

@@ -1,0 +1,31 @@
+// All that a simulated node or worker lives in, and is watched by.
+#pragma once
+
+#include "sim/checks/calls.h"
+#include "sim/checks/census.h"
+#include "sim/checks/durability.h"
+#include "sim/checks/primaries.h"
+#include "sim/checks/spread.h"
+#include "sim/checks/wiretap.h"
+#include "sim/cluster/tcp.h"
+#include "sim/truth/catalog.h"
+
+namespace plasmid::sim {
+
+struct World {
+  World(std::uint64_t seed, bool prints_trace) : run(seed, prints_trace) {}
+
+  Run run;
+  Outages outages{run};
+  Fabric fabric{run, outages};
+  Catalog catalog{run.scenario.nodes};
+
+  Census census{run, outages, catalog};
+  Primaries primaries{run, outages, catalog};
+  Durability durability{run, outages, catalog, primaries};
+  Spread spread{run, outages, primaries};
+  Wiretap wiretap{run, catalog};
+  Calls calls{run, outages, catalog, primaries, durability, spread};
+};
+
+}  // namespace plasmid::sim

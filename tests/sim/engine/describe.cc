@@ -1,0 +1,117 @@
+#include "sim/engine/describe.h"
+
+#include <fmt/core.h>
+
+#include <boost/core/demangle.hpp>
+
+#include "all_messages.h"
+#include "sim/engine/run.h"
+#include "sim/engine/scenario.h"
+
+namespace plasmid::sim {
+namespace {
+
+constexpr std::size_t kMostItemsShown = 12;
+
+std::string words(const Ref& ref) {
+  return fmt::format("{}({}B,n{})", short_name(ref.id), ref.size, node_at(ref.home));
+}
+std::string words(const Address& address) { return fmt::format("n{}", node_at(address)); }
+std::string words(const ObjectId& id) { return short_name(id); }
+std::string words(OwnerId owner) { return short_name(owner); }
+std::string words(const wire::Route& route) { return short_name(route.owner); }
+std::string words(const Failure& failure) { return describe(failure); }
+std::string words(const wire::Outcome& outcome) {
+  return outcome.failure ? describe(outcome.failure) : std::to_string(outcome.value);
+}
+std::string words(const wire::IndexedOutcome& item) {
+  return fmt::format("{}:{}", item.index, words(item.outcome));
+}
+std::string words(const wire::Reported& reported) {
+  return fmt::format("{}{}", "+-!*"[static_cast<int>(reported.change)], reported.number);
+}
+std::string words(const wire::Introduction& other) { return words(other.node); }
+std::string words(const wire::Sought& sought) { return std::to_string(sought.number); }
+
+std::string words(const wire::Listing& listing) {
+  return fmt::format("{}{}", "LDF"[static_cast<int>(listing.fate)], listing.is_complete ? "" : "+");
+}
+
+// Numbers that count on from an incarnation are told apart by their last digits.
+std::string words(auto number) {
+  return std::to_string(static_cast<std::uint64_t>(number) % 100'000'000);
+}
+
+#define SHOW(field) \
+  if constexpr (requires { message.field; }) text += " " #field "=" + words(message.field)
+
+template <class M>
+std::string show(const wire::In<M>& message) {
+  std::string text = boost::core::demangle(typeid(M).name());
+  text.erase(0, text.rfind(':') + 1);
+  SHOW(tag);
+  SHOW(route);
+  SHOW(owner);
+  SHOW(object);
+  SHOW(ref);
+  SHOW(to);
+  SHOW(relay);
+  SHOW(block);
+  SHOW(pieces);
+  SHOW(holds);
+  SHOW(swarm);
+  SHOW(first);
+  SHOW(holder);
+  SHOW(is_alive);
+  SHOW(rack);
+  SHOW(has_slot);
+  SHOW(first_word);
+  SHOW(held);
+  SHOW(keep);
+  SHOW(copies);
+  SHOW(step);
+  SHOW(inspects);
+  SHOW(offer);
+  SHOW(offers);
+  SHOW(failure);
+  SHOW(round);
+  SHOW(renews);
+  SHOW(number);
+  SHOW(is_freed);
+  SHOW(code);
+  if constexpr (requires { message.sent; })
+    text += fmt::format(" {:.3f}", seconds(Time(Duration(message.sent))));
+  if constexpr (wire::HasItems<M> && !std::is_same_v<M, wire::Rejected> &&
+                !std::is_same_v<M, wire::Stats> && !std::is_same_v<M, wire::Put>) {
+    for (const auto& item : message.items.first(std::min(message.items.size(), kMostItemsShown))) {
+      text += " " + words(item);
+    }
+  }
+  return text;
+}
+
+#undef SHOW
+
+}  // namespace
+
+std::string short_name(OwnerId owner) {
+  return fmt::format("w{:04x}", static_cast<std::uint64_t>(owner) & 0xffff);
+}
+
+std::string short_name(const ObjectId& id) {
+  return fmt::format("{}.{}", short_name(id.owner), id.number);
+}
+
+std::string describe(const Failure& failure) {
+  return fmt::format("{}(n{}: {:.28})", name_of(failure.code), node_at(failure.node),
+                     explain(failure.cause));
+}
+
+std::string describe(const wire::Message& message) {
+  std::string text = fmt::format("kind {}", message.kind);
+  const auto keep = [&](const auto& decoded) { text = show(decoded); };
+  wire::AllKinds::dispatch(message, keep);
+  return text;
+}
+
+}  // namespace plasmid::sim

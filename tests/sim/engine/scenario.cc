@@ -1,0 +1,141 @@
+#include "sim/engine/scenario.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <array>
+
+#include "base/timeouts.h"
+
+namespace plasmid::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using Shape = Scenario::Shape;
+
+void draw_mixed(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.between(2, 7));
+  scenario.calls = dice.between(15, 70);
+  scenario.largest_object = dice.spread(128 * kKiB, dice.one_in(8) ? 6 * kMiB : kMiB);
+  if (dice.one_in(3)) scenario.store_bytes = scenario.largest_object * dice.between(4, 16) / 4;
+}
+
+void draw_crumbs(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.between(2, 6));
+  scenario.calls = dice.between(6, 20);
+  scenario.largest_object = dice.spread(64, 8 * kKiB);
+  if (dice.one_in(3)) scenario.store_bytes = scenario.largest_object * dice.between(32, 256);
+}
+
+void draw_swarm(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.spread(8, 40));
+  scenario.calls = dice.between(4, 12);
+  scenario.largest_object = std::max(300 * kKiB, dice.between(4, 16) * kMiB / scenario.nodes);
+  if (dice.one_in(6)) scenario.store_bytes = scenario.largest_object * dice.between(5, 12) / 4;
+}
+
+void draw_backlog(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.between(3, 5));
+  scenario.faults = 0;
+  scenario.largest_object = kMiB;
+  // The sender's link must be what binds, and not the round trip.
+  scenario.bytes_per_second = dice.spread(8 * kMiB, 200 * kMiB);
+  scenario.latency = dice.spread(20us, 100us);
+}
+
+void draw_ambush(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.between(4, 6));
+  scenario.calls = dice.between(2, 16);
+  scenario.faults = dice.between(1, 3);
+  scenario.largest_object = dice.spread(16 * kKiB, kMiB);
+  if (dice.one_in(3)) scenario.store_bytes = scenario.largest_object * 4;
+}
+
+// The addresses follow the racks, alternate between them, or have nothing to do with them.
+void draw_racks(Scenario& scenario, Dice& dice) {
+  scenario.shape = dice.among({Shape::kAmbush, Shape::kMixed, Shape::kMixed, Shape::kSwarm});
+  scenario.shape == Shape::kSwarm ? draw_swarm(scenario, dice) : draw_mixed(scenario, dice);
+  if (scenario.shape != Shape::kSwarm) scenario.nodes = static_cast<NodeId>(dice.spread(4, 24));
+  if (scenario.shape == Shape::kAmbush) scenario.store_bytes = Scenario::kRoomyStore;
+  const std::uint64_t count = dice.between(2, 4);
+  const std::uint64_t layout = dice.below(3);
+  for (NodeId node = 0; node < scenario.nodes; ++node) {
+    const std::array racks{node * count / scenario.nodes, node % count, dice.below(count)};
+    scenario.racks.push_back(static_cast<RackId>(racks.at(layout)));
+  }
+}
+
+void draw_thousand(Scenario& scenario, Dice& dice) {
+  scenario.nodes = 1000;
+  scenario.calls = 40;
+  scenario.faults = dice.between(0, 60);
+  scenario.largest_object = dice.between(300, 600) * kKiB;
+}
+
+}  // namespace
+
+Address address_of(NodeId node) { return Address::from_ipv4(0x0a000000 + node, 7000); }
+
+NodeId node_at(const Address& address) { return (address.ip[14] << 8) + address.ip[15]; }
+
+Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
+  Scenario scenario;
+  scenario.timeout = dice.among<Duration>({2s, 2s, 10s});
+  scenario.full_timeout = scenario.timeout * dice.among({1, 3});
+  scenario.orphan_time = scenario.timeout * dice.among({6, 360, 360});
+  scenario.inflight_bytes = dice.among({kMiB, kMiB, 4 * kMiB, 64 * kMiB});
+  scenario.bytes_per_second = dice.spread(2 * kMiB, 2 * kGiB);
+  scenario.latency = dice.spread(20us, 4ms);
+  scenario.socket_bytes = dice.spread(32 * kKiB, 4 * kMiB);
+  scenario.storm = dice.spread(scenario.timeout / 16, 4 * scenario.timeout);
+  scenario.faults = dice.one_in(10) ? 0 : dice.spread(1, 12);
+  scenario.traffic_bytes = 10 * kMiB;
+  const std::uint64_t roll = dice.below(100);
+  if (seed >= kFirstRackSeed) {
+    draw_racks(scenario, dice);
+  } else if (seed >= kFirstExtraSeed) {
+    scenario.shape = Shape::kAmbush;
+    scenario.is_extra = true;
+    draw_ambush(scenario, dice);
+  } else if (seed % 1000 == 999) {
+    scenario.shape = Shape::kSwarm;
+    draw_thousand(scenario, dice);
+  } else if (roll < 15) {
+    scenario.shape = Shape::kSwarm;
+    draw_swarm(scenario, dice);
+  } else if (roll < 16) {
+    scenario.shape = Shape::kBacklog;
+    draw_backlog(scenario, dice);
+  } else if (roll < 24) {
+    scenario.shape = Shape::kCrumbs;
+    draw_crumbs(scenario, dice);
+  } else if (roll < 32) {
+    scenario.shape = Shape::kAmbush;
+    draw_ambush(scenario, dice);
+  } else {
+    draw_mixed(scenario, dice);
+  }
+  scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;
+  if (scenario.is_thrifty) scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});
+  if (!scenario.is_roomy() && seed % 5 == 0) scenario.quota_bytes = scenario.store_bytes / 2;
+  return scenario;
+}
+
+Duration Scenario::tick() const { return tick_length(timeout); }
+
+std::string Scenario::to_string() const {
+  constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog", "ambush"};
+  const auto ms = [](Duration length) { return std::chrono::duration<double, std::milli>(length); };
+  return fmt::format(
+      "{}: {} nodes{}, store {}, spill {}, quota {}, inflight {}, timeout {}, full-timeout {}, "
+      "orphan-time {}; "
+      "links of "
+      "{}/s and {}; {} calls and {} faults in {}",
+      kShapes.at(static_cast<std::size_t>(shape)), nodes,
+      racks.empty() ? "" : fmt::format(" in racks {}", fmt::join(racks, "")),
+      format_size(store_bytes), format_size(spill_bytes), format_size(quota_bytes),
+      format_size(inflight_bytes), ms(timeout), ms(full_timeout), ms(orphan_time),
+      format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,71 @@
+// What one seed is about: its cluster, its network, and how much work and harm come its way.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/layout.h"
+#include "plasmid/ref.h"
+#include "sim/engine/dice.h"
+
+namespace plasmid::sim {
+
+using NodeId = std::uint32_t;
+using RackId = std::uint32_t;
+
+Address address_of(NodeId node);
+NodeId node_at(const Address& address);
+
+struct Scenario {
+  enum class Shape : std::uint8_t {
+    kMixed,    // A few nodes do a little of everything.
+    kCrumbs,   // Hundreds of tiny objects in each call.
+    kSwarm,    // Broadcasts and gathers among dozens of nodes, or a thousand.
+    kBacklog,  // One node pushes much to several, to see how it shares its link.
+    kAmbush,   // It begins with one of the Ambushes.
+  };
+
+  static constexpr std::uint64_t kRoomyStore = 64 * kMiB;
+  static constexpr std::uint64_t kLargestObject = 6 * kMiB;
+  static constexpr std::uint64_t kThrottleBytes = kKiB;  // A push of a few objects is more.
+
+  // From here on, each seed is one of the extra ambushes. An ambush that is added among these
+  // leaves the ordinary seeds as they were.
+  static constexpr std::uint64_t kFirstExtraSeed = 1'000'000'000;
+  // From here on, the nodes are labelled with racks.
+  static constexpr std::uint64_t kFirstRackSeed = 2'000'000'000;
+
+  // One ordinary seed in each thousand, the last, has 1,000 nodes.
+  static Scenario draw(std::uint64_t seed, Dice& dice);
+
+  // Nothing is ever evicted from a roomy store, and nothing waits for it.
+  bool is_roomy() const { return store_bytes == kRoomyStore; }
+  Duration tick() const;
+  std::string to_string() const;
+
+  Shape shape = Shape::kMixed;
+  NodeId nodes = 0;
+  std::vector<RackId> racks;  // Of each node. Empty if they have no labels.
+  std::uint64_t store_bytes = kRoomyStore;
+  bool is_extra = false;
+  bool is_thrifty = false;  // Its workers stream and adopt, and its nodes may spill.
+  std::uint64_t spill_bytes = 0;
+  std::uint64_t quota_bytes = 0;
+  std::uint64_t inflight_bytes = 0;
+  Duration timeout{};
+  Duration full_timeout{};
+  Duration orphan_time{};
+
+  std::uint64_t bytes_per_second = 0;  // Of each node's link.
+  Duration latency{};
+  std::uint64_t socket_bytes = 0;
+
+  Duration storm{};  // For how long calls and faults keep coming.
+  std::uint64_t calls = 0;
+  std::uint64_t faults = 0;
+  std::uint64_t largest_object = 0;
+  std::uint64_t traffic_bytes = 0;  // Beyond this much, only small objects are asked for.
+};
+
+}  // namespace plasmid::sim

@@ -1,0 +1,300 @@
+#include "sim/seeds/ambushes.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/timeouts.h"
+
+namespace plasmid::sim {
+namespace {
+
+constexpr NodeId kOwner = 0;
+constexpr NodeId kHome = 1;
+constexpr NodeId kSecond = 2;  // It follows the home, so that is where a second copy goes.
+constexpr NodeId kReader = 3;
+
+using Objects = std::vector<Object*>;
+
+class Ambushes {
+ public:
+  Ambushes(World& world, Machines& machines, Faults& faults, Workload& workload)
+      : world_(world), machines_(machines), faults_(faults), workload_(workload) {}
+
+  // The home fails, and the holder that a reader turns to is away for under half a timeout.
+  void second_holder_stumbles() {
+    const std::uint64_t copies = dice_.between(1, 2);
+    const Objects objects = save(2, any_size(), copies);
+    cache_on(kSecond, objects);
+    fail(kHome, kForGood);
+    run_.advance(dice_.up_to(tick_));
+    worker_on(kReader).get(objects);
+    run_.advance(dice_.up_to(timeout_ / 3));
+    silence(kSecond, timeout_ / 2 - dice_.up_to(timeout_ / 10) - Duration(1));
+    run_.advance(timeout_);
+  }
+
+  // The owner loses touch with the home for a while, or the home is drained. Then the home needs
+  // room, and the only other copy, which was cache, turns out to be bad or out of reach.
+  void cache_is_no_stand_in() {
+    const Objects objects = save(1, any_size(), 1);
+    save(1, 1, 2);  // So that the owner keeps an eye on the home.
+    cache_on(kSecond, objects);
+    const bool is_damaged = dice_.one_in(2);
+    for (Object* object : is_damaged ? objects : Objects()) {
+      faults_.damage(object->presences.at(kSecond));
+    }
+    const Duration away = timeout_ + dice_.up_to(timeout_);
+    dice_.one_in(4) ? worker_on(kHome).drain(kTicksPerTimeout)
+                    : silence(dice_.among({kOwner, kHome}), away);
+    run_.advance(away + timeout_ + dice_.up_to(timeout_));
+    crowd(kHome);
+    if (!is_damaged) fail(kSecond, kForGood);
+    worker_on(kReader).get(objects);
+  }
+
+  // Objects are freed while their new primaries wait in line, and the home is slow to hear of it.
+  void free_overtakes_a_repair() {
+    const bool drains = dice_.one_in(2);
+    Objects objects = save(dice_.between(50, 200), 100, drains ? 1 : 2);
+    faults_.pause(drains ? kSecond : kReader, dice_.up_to(timeout_ / 3));
+    drains ? worker_on(kHome).drain(0) : faults_.kill(kSecond, kForGood);
+    run_.advance(dice_.up_to(timeout_ / 5));
+    faults_.separate(kOwner, kHome, dice_.up_to(timeout_));
+    std::erase_if(objects, [this](Object* /*object*/) { return dice_.one_in(2); });
+    if (!objects.empty()) worker_on(kOwner).free(objects);
+    run_.advance(timeout_);
+  }
+
+  // A reader is told of a second holder, which obeys a free before it is asked. The owner's silence
+  // then leaves nobody else to say so.
+  void free_overtakes_a_search() {
+    const Objects objects = save(2, any_size(), 2);
+    fail(kHome, kForGood);
+    worker_on(kReader).get(objects);
+    run_.advance(dice_.up_to(timeout_ / 4));
+    faults_.separate(kReader, kSecond, timeout_ / 3);
+    run_.advance(dice_.up_to(timeout_ / 4));
+    if (!objects.empty()) owner_.free(objects);
+    run_.advance(dice_.up_to(tick_));
+    silence(kOwner, dice_.up_to(2 * timeout_));
+    run_.advance(timeout_);
+  }
+
+  // The home has spilled its copy, and cannot read it when its own worker asks.
+  void readers_own_disk_fails() {
+    const Objects objects = save(2, any_size(), 2);
+    crowd(kHome);
+    faults_.fail_disk(kHome, &Drive::reads_to_fail, UINT64_MAX, timeout_);
+    worker_on(kHome).get(objects);
+    run_.advance(timeout_);
+  }
+
+  // The home thaws and answers an old ping, when nothing has reached it for a third of a timeout.
+  void old_answer_arrives() {
+    const Objects objects = save(1, run_.scenario.largest_object, 1);
+    cache_on(kReader, save(1, 1, 1));  // So that the two are connected.
+    const Duration cut_after = timeout_ / 4 + dice_.up_to(timeout_ / 10);
+    faults_.pause(kHome, cut_after + timeout_ / 3);
+    worker_on(kReader).get(objects);
+    run_.advance(cut_after);
+    faults_.separate(kReader, kHome, kForGood);
+    run_.advance(2 * timeout_);
+  }
+
+  // The reader can reach nobody but the owner, who names a new holder halfway through the timeout.
+  void new_holder_is_out_of_reach_too() {
+    const Objects objects = save(1, any_size(), 1);
+    for (const NodeId node : {kHome, kSecond}) faults_.separate(kReader, node, kForGood);
+    worker_on(kReader).get(objects);
+    run_.advance(timeout_ / 4 + dice_.up_to(timeout_ / 3));
+    worker_on(kSecond).get(objects);
+    run_.advance(2 * timeout_);
+  }
+
+  // The reader loses both holders at once. If the object is large, nothing has been granted yet,
+  // so no stall warns the reader.
+  void holders_fall_silent_together() {
+    const Objects objects = save(1, run_.scenario.largest_object, 1);
+    cache_on(kSecond, objects);
+    for (const NodeId node : {kHome, kSecond}) silence(node, kForGood);
+    worker_on(kReader).get(objects);
+    run_.advance(2 * timeout_);
+  }
+
+  // The home falls silent, and the only other candidate is slow to say that it has no copy.
+  void denial_comes_late() {
+    const Objects objects = save_with_false_lead();
+    silence(kHome, kForGood);
+    faults_.pause(kSecond, dice_.up_to(timeout_));
+    worker_on(kReader).get(objects);
+    run_.advance(2 * timeout_);
+  }
+
+  // A node tells a search that it has no copy, and then gets one. It is away for a moment when the
+  // home dies and a second call joins that search.
+  void denial_goes_stale() {
+    const Objects objects = save_with_false_lead();
+    const Duration denied_by = 5 * tick_ + dice_.up_to(4 * tick_);
+    faults_.separate(kReader, kHome, denied_by + tick_);
+    worker_on(kReader).get(objects);
+    run_.advance(denied_by);
+    worker_on(kSecond).get(objects);
+    run_.advance(tick_);
+    faults_.kill(kHome, kForGood);
+    faults_.pause(kSecond, timeout_ / 2 - dice_.up_to(timeout_ / 10) - Duration(1));
+    worker_on(kReader).get(objects);
+    run_.advance(timeout_);
+  }
+
+  // The reader dials a dead node, and is paused before the refusal comes. It wakes to that refusal,
+  // and to a call for an object of the node's next life.
+  void refusal_goes_stale() {
+    const Objects of_last_life = save(1, 1, 1);
+    Client& reader = worker_on(kReader);
+    faults_.kill(kHome, tick_);
+    reader.get(of_last_life);
+    run_.advance(dice_.up_to(2 * run_.scenario.latency));
+    faults_.pause(kReader, timeout_ / 3);
+    run_.advance(2 * tick_);
+    worker_on(kHome).save({{any_size(), kHome}}, [&workload = workload_, &reader](Object& object) {
+      workload.remember(object);
+      reader.get({&object});
+    });
+    run_.advance(timeout_);
+  }
+
+  // A holder dies while every node that could replace it is draining. Nothing tells the owner when
+  // those drains end.
+  void repair_has_nowhere_to_go() {
+    save(1, any_size(), 2);
+    for (NodeId node = 0; node < run_.scenario.nodes; ++node) {
+      if (node != kHome && node != kSecond) worker_on(node).drain(0);
+    }
+    run_.advance(tick_);
+    faults_.kill(kSecond, kForGood);
+    run_.advance(2 * timeout_);
+    worker_on(kReader).end_drain();
+    run_.advance(2 * timeout_);
+  }
+
+  // A whole rack fails, and the copies must spread over the others, although some are cached next
+  // to a primary. A rack that was only cut off gets its copies back if it would otherwise be left
+  // out.
+  void rack_fails() {
+    const std::vector<RackId>& racks = run_.scenario.racks;
+    const std::set<RackId> all(racks.begin(), racks.end());
+    const Objects objects = save(dice_.between(1, 3), any_size(), dice_.between(2, 3));
+    const auto require = [&](std::size_t count) {
+      for (const Object* object : objects) world_.spread.require(*object, count);
+    };
+    require(all.size());
+    for (int i = 0; i < 3; ++i) cache_on(static_cast<NodeId>(dice_.below(racks.size())), objects);
+    const RackId lost = dice_.any_of(racks);
+    if (lost == racks[kOwner]) return;
+    const bool kills = dice_.one_in(2);
+    faults_.fail_rack(lost, kills, 5 * timeout_);
+    run_.advance(5 * timeout_ - tick_);
+    require(all.size() - 1);
+    run_.advance(3 * timeout_);
+    if (!kills) require(all.size());
+  }
+
+  // The home has spilled its copies, and they go bad on the disk before its own worker asks.
+  void spilled_copy_rots() {
+    const Objects objects = save(2, any_size(), dice_.between(1, 2));
+    crowd(kHome);
+    for (Object* object : objects) faults_.damage(object->presences.at(kHome));
+    worker_on(kHome).get(objects);
+    run_.advance(timeout_);
+  }
+
+ private:
+  static constexpr Duration kForGood = std::chrono::hours(10);
+
+  Client& worker_on(NodeId node) { return machines_[node]->add_client(); }
+  std::uint64_t any_size() { return dice_.spread(1, run_.scenario.largest_object); }
+
+  void await_answers() {
+    run_.advance(tick_);
+    run_.advance_until([this] { return world_.calls.unanswered() == nullptr; }, 10 * timeout_);
+  }
+
+  Objects save(std::size_t count, std::uint64_t size, std::uint64_t copies) {
+    const auto saved = std::make_shared<Objects>();
+    owner_.save(std::vector(count, Client::NewObject{size, kHome}), {copies},
+                [&workload = workload_, saved](Object& object) {
+                  workload.remember(object);
+                  saved->push_back(&object);
+                });
+    await_answers();
+    // The node may have answered a step of the call that the worker has yet to read.
+    run_.advance_until([this] { return owner_.is_idle(); }, 10 * timeout_);
+    if (saved->empty()) run_.violate("ambush", "its objects were not saved");
+    return *saved;
+  }
+
+  void cache_on(NodeId node, const Objects& objects) {
+    Client& reader = worker_on(node);
+    reader.get(objects);
+    await_answers();
+    reader.close();
+  }
+
+  // The second node loses its cached copy in a restart, and the owner goes on naming it.
+  Objects save_with_false_lead() {
+    Objects objects = save(1, dice_.spread(1, 16 * kKiB), 1);
+    cache_on(kSecond, objects);
+    faults_.kill(kSecond, tick_);
+    run_.advance(timeout_);
+    return objects;
+  }
+
+  // With primaries, until one more does not fit.
+  void crowd(NodeId node) {
+    const std::uint64_t size = run_.scenario.store_bytes / 10;
+    for (int i = 0; i < 10; ++i) worker_on(node).save({{size, node}}, [](Object& /*filler*/) {});
+    await_answers();
+  }
+
+  void silence(NodeId node, Duration length) {
+    dice_.one_in(2) ? faults_.pause(node, length) : faults_.isolate(node, length);
+  }
+
+  void fail(NodeId node, Duration length) {
+    dice_.one_in(3) ? faults_.kill(node, length) : silence(node, length);
+  }
+
+  World& world_;
+  Machines& machines_;
+  Faults& faults_;
+  Workload& workload_;
+  Run& run_ = world_.run;
+  Dice& dice_ = run_.dice;
+  Duration timeout_ = run_.scenario.timeout;
+  Duration tick_ = run_.scenario.tick();
+  Client& owner_ = worker_on(kOwner);
+};
+
+}  // namespace
+
+void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& workload) {
+  Ambushes ambushes(world, machines, faults, workload);
+  const Scenario& scenario = world.run.scenario;
+  Dice& dice = world.run.dice;
+  if (!scenario.racks.empty()) return ambushes.rack_fails();
+  if (scenario.is_extra) {
+    if (scenario.spill_bytes > 0 && dice.one_in(2)) return ambushes.spilled_copy_rots();
+    const auto ambush = dice.among(
+        {&Ambushes::new_holder_is_out_of_reach_too, &Ambushes::holders_fall_silent_together,
+         &Ambushes::denial_comes_late, &Ambushes::denial_goes_stale, &Ambushes::refusal_goes_stale,
+         &Ambushes::repair_has_nowhere_to_go});
+    return (ambushes.*ambush)();
+  }
+  if (scenario.spill_bytes > 0 && dice.one_in(3)) return ambushes.readers_own_disk_fails();
+  if (!scenario.is_roomy()) return ambushes.cache_is_no_stand_in();
+  if (scenario.calls % 5 == 0) return ambushes.old_answer_arrives();
+  if (dice.one_in(4)) return ambushes.free_overtakes_a_search();
+  dice.one_in(2) ? ambushes.second_holder_stumbles() : ambushes.free_overtakes_a_repair();
+}
+
+}  // namespace plasmid::sim

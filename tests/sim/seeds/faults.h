@@ -1,0 +1,56 @@
+// What goes wrong. Most faults end by themselves; some last until heal().
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "sim/cluster/machine.h"
+#include "sim/engine/menu.h"
+
+namespace plasmid::sim {
+
+class Faults {
+ public:
+  Faults(World& world, Machines& machines);
+
+  void strike() { menu_.do_any(); }
+  // The next fault is likely to hit this node.
+  void aim_at(NodeId node) { target_ = node; }
+  void heal();
+
+  void pause(NodeId node, Duration length);
+  void kill(NodeId node, Duration length);
+  void isolate(NodeId node, Duration length);
+  void separate(NodeId one, NodeId other, Duration length);
+  // Kills all its nodes, or cuts its uplink.
+  void fail_rack(RackId rack, bool kills, Duration length);
+  void damage(Presence& presence);
+  void fail_disk(NodeId node, std::uint64_t Drive::* which, std::uint64_t jobs, Duration length);
+
+ private:
+  NodeId victim();
+  Duration any_length();
+  void until_healed(Duration length, std::function<void()> undo);
+  void suffer(Outage outage, Duration length, std::function<void()> undo = [] {});
+  Outage isolation_of(NodeId node) const;
+
+  void reset_connection();
+  void cut();
+  void cut_any_way(Outage outage, Duration length);
+  void pause_owner();
+  void slow_down();
+  void damage_wire();
+  void damage_copy();
+  void fail_disk();
+
+  World& world_;
+  Run& run_;
+  Dice& dice_;
+  Machines& machines_;
+  Menu menu_;
+  NodeId target_ = 0;
+  std::map<std::uint64_t, std::function<void()>> to_undo_;
+  std::uint64_t next_fault_ = 0;
+};
+
+}  // namespace plasmid::sim

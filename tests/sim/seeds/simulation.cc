@@ -1,0 +1,138 @@
+#include "sim/seeds/simulation.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "sim/checks/fairness.h"
+#include "sim/checks/leftovers.h"
+#include "sim/seeds/ambushes.h"
+#include "sim/seeds/faults.h"
+#include "sim/seeds/workload.h"
+
+namespace plasmid::sim {
+namespace {
+
+using std::chrono::microseconds;
+
+class Simulation {
+ public:
+  Simulation(std::uint64_t seed, bool prints_trace) : world_(seed, prints_trace) {
+    for (NodeId node = 0; node < scenario_.nodes; ++node) {
+      machines_.push_back(std::make_unique<Machine>(world_, node));
+    }
+    workload_.on_involved = [this](NodeId node) { faults_.aim_at(node); };
+  }
+
+  Outcome play() {
+    run_.note("{}", scenario_.to_string());
+    if (scenario_.shape == Scenario::Shape::kAmbush)
+      lay_ambush(world_, machines_, faults_, workload_);
+    scenario_.shape == Scenario::Shape::kBacklog ? check_fairness(world_, machines_) : storm();
+    run_.note("PHASE the lasting faults persist");
+    for (std::uint64_t i = 0; i < scenario_.calls / 8; ++i) workload_.make_call();
+    await_answers("2b progress under faults");
+    await_repairs("6b repair under faults");
+    if (!run_.violation().empty()) return outcome();
+    run_.note("PHASE healed");
+    faults_.heal();
+    run_.advance(run_.dice.spread(microseconds(1), 2 * scenario_.timeout));
+    workload_.read_back();
+    await_answers("2c progress after healing");
+    await_repairs("6b repair", [this] { return workload_.end_drains(); });
+    run_.note("PHASE clean-up");
+    await_nothing_left();
+    return outcome();
+  }
+
+ private:
+  Outcome outcome() const {
+    const auto& landed = world_.wiretap.landed_bytes();
+    return {run_.violation(),      run_.trace_hash(),
+            run_.events(),         world_.calls.answers(),
+            world_.calls.errors(), std::reduce(landed.begin(), landed.end())};
+  }
+
+  // Calls come in bursts, and faults follow closely on calls, when there is most to break.
+  void storm() {
+    Dice& dice = run_.dice;
+    workload_.begin();
+    std::vector<Time> times{run_.now()};
+    for (std::uint64_t i = 0; i < scenario_.calls; ++i) {
+      times.push_back(dice.one_in(2)
+                          ? run_.now() + dice.up_to(scenario_.storm)
+                          : times.back() + dice.spread(microseconds(1), scenario_.tick()));
+      run_.at(times.back(), [this] { workload_.make_call(); });
+    }
+    for (std::uint64_t i = 0; i < scenario_.faults; ++i) {
+      const Time call = dice.one_in(4) ? times.front() : dice.any_of(times);
+      times.push_back(call + dice.spread(microseconds(10), 2 * scenario_.tick()));
+      run_.at(times.back(), [this] { faults_.strike(); });
+      run_.at(times.back() + Durability::time_to_learn(scenario_) + microseconds(1),
+              [this] { workload_.locate_replicated(); });
+    }
+    run_.advance(*std::ranges::max_element(times) + scenario_.tick() - run_.now());
+  }
+
+  // Time for all the traffic to pass the slowest link, and for claims on a full store to expire one
+  // after another.
+  Duration patience() const {
+    const Duration slowest = std::chrono::seconds(scenario_.traffic_bytes / (50 * kKiB));
+    return 10 * scenario_.timeout + 20 * scenario_.full_timeout + slowest;
+  }
+
+  void await_answers(std::string_view rule) {
+    run_.advance(scenario_.tick());
+    if (run_.dice.one_in(2)) workload_.release_views();
+    if (run_.advance_until([this] { return world_.calls.unanswered() == nullptr; }, patience())) {
+      return;
+    }
+    run_.violate(rule, "{} hangs", world_.calls.unanswered()->name);
+  }
+
+  void await_repairs(
+      std::string_view rule, const std::function<bool()>& is_busy = [] { return false; }) {
+    world_.durability.check_homes();
+    const auto is_repaired = [&] { return !is_busy() && world_.durability.unrepaired().empty(); };
+    if (!run_.advance_until(is_repaired, patience())) {
+      return run_.violate(rule, "{}", world_.durability.unrepaired());
+    }
+    for (const Object& object : world_.catalog.objects()) world_.spread.judge(object);
+  }
+
+  std::string leftovers() {
+    for (const auto& machine : machines_) {
+      const std::string left = leftovers_in(machine->core());
+      if (!left.empty()) return fmt::format("n{} still has{}", machine->id(), left);
+    }
+    return {};
+  }
+
+  // Twice, since calls that were still going may bring more views and objects.
+  void await_nothing_left() {
+    for (int pass = 0; pass < 2 && run_.violation().empty(); ++pass) {
+      workload_.release_views();
+      workload_.clean_up();
+      run_.advance(2 * scenario_.timeout);
+    }
+    workload_.release_views();
+    // News of an owner's end can be lost with a connection, which only a keepalive then reveals.
+    const Duration limit = (scenario_.faults == 0 ? 1 : 8) * scenario_.timeout;
+    if (run_.advance_until([this] { return leftovers().empty(); }, limit)) return;
+    run_.violate("4c back to zero", "{}", leftovers());
+  }
+
+  World world_;
+  Run& run_ = world_.run;
+  const Scenario& scenario_ = run_.scenario;
+  Machines machines_;
+  Workload workload_{world_, machines_};
+  Faults faults_{world_, machines_};
+};
+
+}  // namespace
+
+Outcome simulate(std::uint64_t seed, bool prints_trace) {
+  return Simulation(seed, prints_trace).play();
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,115 @@
+// The truth about every owner and object, kept apart from the code under test.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/containers.h"
+#include "base/layout.h"
+#include "sim/truth/outages.h"
+
+namespace plasmid::sim {
+
+// The bytes of an object as a store holds them.
+class Content {
+ public:
+  Content(std::uint64_t size, Dice& dice);
+
+  std::uint64_t size() const { return data_.size(); }
+  std::uint64_t checksum() const;
+  Bytes block(std::uint32_t block) const;
+
+  bool is_same_as(const Content& other) const { return data_.data() == other.data_.data(); }
+  void write_to(MutableBytes stored) const;
+  // Leaves out the list of checksums, which no reader sees.
+  bool is_at(Bytes stored) const;
+
+ private:
+  Bytes data_;
+  std::vector<std::uint64_t> sums_;  // Of a large object.
+};
+
+struct Owner {
+  NodeId node;
+  bool is_resident = false;
+  Time ended = kNever;  // When its node knew, or died.
+};
+
+struct Object;
+
+// What has been seen of one object on one node, through all of that node's lives.
+struct Presence {
+  struct Stay {
+    Time begin;
+    Time end = kNever;
+  };
+
+  bool is_visible() const { return !stays.empty() && stays.back().end == kNever; }
+
+  Object& object;
+  NodeId node;
+  std::vector<Stay> stays{};  // While it was visible.
+  Time whole_until{};         // kNever while it is whole, visible or not.
+  Time recorded = kNever;     // Since when the owner has known of it.
+  Time freed_since = kNever;  // The same, of a copy that only a free has taken since.
+  Time last_block{};          // When any of it last landed.
+  bool was_declined = false;  // The owner has told its node to evict it, and not recorded it since.
+  Time primary_until{};       // kNever while its node keeps it as a primary.
+  bool is_primary = false;    // Of the current stay.
+  bool was_demoted = false;   // That is how it last ceased to be a primary.
+  bool was_damaged = false;   // By a flipped bit in this node's memory or file, or a failed read.
+  bool may_look_wrong = false;  // The bit was in memory, where only a read's check finds it.
+  std::uint32_t offers = 0;     // Of it to this node. A reset has one made again.
+  Time placement_offered{};     // The last time. Such an offer has a visible copy hashed.
+  bool was_read = false;        // A worker here has asked for it.
+  bool is_original = false;     // One of the primaries when its copies were confirmed.
+  bool was_let_go = false;      // Its node has been drained, or has given up on the owner.
+  Time node_died = kNever;      // For the first time.
+};
+
+struct Object {
+  Path path_to_owner(NodeId from) const { return {from, owner.node, ref.id.owner}; }
+  bool is_live() const { return is_saved && !is_free_asked && owner.ended == kNever; }
+  // It is live, and its home has at most been paused or cut off, which must not cost it.
+  bool is_home_unharmed() const;
+  std::uint64_t count_holders(auto counts) const {
+    return std::ranges::count_if(presences, [&](const auto& at) { return counts(at.second); });
+  }
+
+  Ref ref;
+  Content content;
+  const Owner& owner;
+  bool is_saved = false;     // Its ref has been handed out.
+  std::uint64_t copies = 1;  // As confirmed to a caller.
+  Time replicated = kNever;  // When they were.
+  Time first_asked{};        // When they were asked for.
+  bool is_free_asked = false;
+  Time freed = kNever;  // When the first free returned.
+  std::map<NodeId, Presence> presences{};
+};
+
+class Catalog {
+ public:
+  explicit Catalog(NodeId nodes) : by_node_(nodes) {}
+
+  Owner& add_owner(OwnerId id, NodeId node) { return owners_[id] = {node}; }
+  Owner& owner(OwnerId id) { return owners_.at(id); }
+  Object& add(const Ref& ref, Content content);
+  Object& at(const ObjectId& id) { return *by_id_.at(id); }
+  std::deque<Object>& objects() { return objects_; }
+
+  // The checks look for an object on a node from when this is first called.
+  Presence& presence(Object& object, NodeId node);
+  const std::vector<Presence*>& presences_on(NodeId node) const { return by_node_[node]; }
+
+ private:
+  std::map<OwnerId, Owner> owners_;
+  std::deque<Object> objects_;
+  Map<ObjectId, Object*> by_id_;
+  std::vector<std::vector<Presence*>> by_node_;
+};
+
+}  // namespace plasmid::sim

@@ -1,0 +1,80 @@
+#include "sim/truth/outages.h"
+
+#include <algorithm>
+
+namespace plasmid::sim {
+namespace {
+
+bool cuts(const Outage& outage, NodeId from, NodeId to) {
+  return outage.kind == Outage::Kind::kCut && from != to && outage.from[from] && outage.to[to];
+}
+
+bool breaks(const Outage& outage, const Path& path) {
+  if (outage.kind == Outage::Kind::kOwnerStopped) return outage.owner == path.owner;
+  if (outage.kind == Outage::Kind::kStopped) {
+    return outage.node == path.near || outage.node == path.far;
+  }
+  return cuts(outage, path.near, path.far) || cuts(outage, path.far, path.near);
+}
+
+}  // namespace
+
+Outage& Outages::begin(Outage outage) {
+  outage.begin = run_.now();
+  current_.push_back(&all_.emplace_back(std::move(outage)));
+  return all_.back();
+}
+
+void Outages::end(Outage& outage) {
+  outage.end = std::min(outage.end, run_.now());
+  std::erase(current_, &outage);
+}
+
+bool Outages::is_cut(NodeId from, NodeId to) const {
+  return std::ranges::any_of(current_, [&](const Outage* each) { return cuts(*each, from, to); });
+}
+
+Time Outages::broken_since(const Path& path) const {
+  for (const Outage* outage : current_) {
+    if (breaks(*outage, path)) return outage->begin;
+  }
+  return kNever;
+}
+
+Time Outages::severed_since(const Path& path) const {
+  for (const Outage* outage : current_) {
+    if (breaks(*outage, path) && !outage->has_detour) return outage->begin;
+  }
+  return kNever;
+}
+
+Time Outages::last_broken(const Path& path, Time until) const {
+  Time last;
+  for (const Outage& outage : all_) {
+    if (outage.begin > until || !breaks(outage, path)) continue;
+    last = std::max(last, std::min(outage.end, until));
+  }
+  return last;
+}
+
+bool Outages::was_sidestepped(const Path& path, Time since) const {
+  return std::ranges::any_of(all_, [&](const Outage& outage) {
+    return outage.has_detour && outage.end >= since && breaks(outage, path);
+  });
+}
+
+Duration Outages::longest_break(const Path& path, Time since) const {
+  const Duration recovery = run_.scenario.timeout / 2;
+  Duration longest{};
+  Time begin;
+  Time end;
+  for (const Outage& outage : all_) {
+    if (!breaks(outage, path)) continue;
+    if (outage.begin > end + recovery) begin = outage.begin;
+    end = std::max(end, std::min(outage.end, run_.now()));
+    if (end >= since) longest = std::max(longest, end - begin);
+  }
+  return longest;
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,71 @@
+// The record of who could not reach whom, and when. The network obeys it; the checks consult it.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "plasmid/ref.h"
+#include "sim/engine/run.h"
+
+namespace plasmid::sim {
+
+struct Outage {
+  enum class Kind : std::uint8_t {
+    kStopped,       // The node is paused or dead, and its machine still answers.
+    kOwnerStopped,  // One worker is paused.
+    kCut,           // Packets from `from` to `to` are lost.
+  };
+
+  Kind kind;
+  NodeId node = 0;
+  OwnerId owner{};
+  std::vector<bool> from{};
+  std::vector<bool> to{};
+  bool has_detour = false;  // Some node can still talk to both sides of the cut.
+  Time begin{};
+  Time end = kNever;
+};
+
+// From a node to another, or on to a worker there.
+struct Path {
+  NodeId near;
+  NodeId far;
+  std::optional<OwnerId> owner{};
+};
+
+class Outages {
+ public:
+  explicit Outages(const Run& run) : run_(run), last_backlog_(run.scenario.nodes) {}
+
+  Outage& begin(Outage outage);
+  void end(Outage& outage);
+
+  bool is_cut(NodeId from, NodeId to) const;
+
+  // Since when one outage has broken the path. kNever if it works now.
+  Time broken_since(const Path& path) const;
+  // The same, counting only outages that no third node can get around.
+  Time severed_since(const Path& path) const;
+
+  // The last moment, up to `until`, at which the path was broken.
+  Time last_broken(const Path& path, Time until) const;
+  // Whether, after `since`, a cut that a third node could get around has broken the path.
+  bool was_sidestepped(const Path& path, Time since) const;
+
+  // The longest break in the path that reaches past `since`, with breaks that leave no time to
+  // recover in between counted as one.
+  Duration longest_break(const Path& path, Time since) const;
+
+  // Not an outage: a connection of this node is moving, but what it sends has waited for a tick.
+  void note_backlog(NodeId node) { last_backlog_[node] = run_.now(); }
+  Time last_backlog(NodeId node) const { return last_backlog_[node]; }
+
+ private:
+  const Run& run_;
+  std::deque<Outage> all_;  // Oldest first, as are these.
+  std::vector<const Outage*> current_;
+  std::vector<Time> last_backlog_;
+};
+
+}  // namespace plasmid::sim
