@@ -1,13 +1,40 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <chrono>
+#include <cstdint>
 #include <string_view>
 
 #include "base/units.h"
 #include "bindings/bindings.h"
 #include "bindings/errors.h"
 #include "os/process.h"
+
+namespace {
+
+long or_os_error(long result) {
+  if (result >= 0) return result;
+  PyErr_SetFromErrno(PyExc_OSError);
+  throw nanobind::python_error();
+}
+
+// A Python that was built with old kernel headers, as conda's are, lacks these two.
+void bind_pidfds(nanobind::module_& module) {
+  using namespace nanobind::literals;
+  module.def(
+      "pidfd_open", [](pid_t pid) { return or_os_error(syscall(SYS_pidfd_open, pid, 0)); }, "pid"_a,
+      "As os.pidfd_open, which some builds of Python lack.");
+  module.def(
+      "pidfd_send_signal",
+      [](int pidfd, int number) {
+        or_os_error(syscall(SYS_pidfd_send_signal, pidfd, number, nullptr, 0));
+      },
+      "pidfd"_a, "number"_a, "As signal.pidfd_send_signal, which some builds of Python lack.");
+}
+
+}  // namespace
 
 NB_MODULE(_native, module) {
   using namespace plasmid;
@@ -28,6 +55,10 @@ NB_MODULE(_native, module) {
       },
       "Seconds, from a duration as the node's options take it.");
   module.def("this_process", &os::this_process, "A number that differs in each forked child.");
+  module.def(
+      "free_memory", [] { return os::free_memory().value_or(UINT64_MAX); },
+      "The bytes that the machine and the cgroups of this process have left.");
+  bind_pidfds(module);
   bind_errors(module);
   bind_ref(module);
   bind_memory(module);

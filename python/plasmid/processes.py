@@ -9,6 +9,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from plasmid import _native
+
 STOP_SECONDS = 30
 
 
@@ -25,7 +27,7 @@ class Process(NamedTuple):
     def send(self, number: int) -> None:
         with self._open() as pidfd, contextlib.suppress(ProcessLookupError):
             if pidfd is not None:
-                signal.pidfd_send_signal(pidfd, number)
+                _native.pidfd_send_signal(pidfd, number)
 
     def has_ended(self, within: float | None = 0) -> bool:
         with self._open() as pidfd:
@@ -40,7 +42,7 @@ class Process(NamedTuple):
         """A pidfd, or None if the process is gone. Checked after opening, so it cannot go stale."""
         with contextlib.ExitStack() as cleanup:
             try:
-                pidfd = os.pidfd_open(self.pid)
+                pidfd = _native.pidfd_open(self.pid)
                 cleanup.callback(os.close, pidfd)
                 is_same = Process.of(self.pid) == self
             except OSError:  # No such process, or the pid is now a thread's.

@@ -157,3 +157,20 @@ def test_a_local_cluster_leaves_nothing_however_its_process_ends(start_worker, e
     directory, *pids = output.split()
     wait_until(lambda: not any(map(is_running, pids)), "the nodes have ended")
     wait_until(lambda: not os.path.exists(directory), "the files are gone")
+
+
+def test_the_commands_and_a_local_cluster_work_on_a_python_without_pidfd_functions(
+    command, scratch, monkeypatch, start_worker
+):
+    """Conda's builds of Python lack them."""
+    (scratch / "sitecustomize.py").write_text(
+        "import os, signal\n"
+        "vars(os).pop('pidfd_open', None), vars(signal).pop('pidfd_send_signal', None)\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(scratch))
+    local = start_worker("plasmid.LocalCluster(1, store='8MiB').close()")
+    assert (*local.communicate(), local.returncode) == ("", "", 0)
+    pids = up(command, "--nodes", 1, "--store", "8MiB")
+    for arguments in (["run", "--", "true"], ["down"]):
+        assert (ran := command(*arguments)).returncode == 0, ran.stderr
+    assert_nothing_left(pids)

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 import plasmid
-from plasmid import launch
+from plasmid import _native, launch
 from plasmid_bench import machine
 from plasmid_bench.faults.cut import Cutter
 from plasmid_bench.hosts import Hosts
@@ -182,7 +182,7 @@ class _Host:
             said = "\n".join(node.log.read_text(errors="replace").splitlines()[-3:])
             raise BenchError(f"the node ended with status {node.process.wait()}\n{said}".strip())
 
-        ended = os.pidfd_open(node.pid)
+        ended = _native.pidfd_open(node.pid)
         self._cleanup.callback(os.close, ended)
         self._cleanup.enter_context(self._meeting.watching(ended, report_end))
         return node

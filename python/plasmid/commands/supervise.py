@@ -19,6 +19,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NoReturn
 
+from plasmid import _native
+
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 ORPHANED = signal.SIGRTMAX
 LOOK = signal.SIGURG  # From the kernel, it has supervise() ask whether the command must end.
@@ -66,7 +68,7 @@ def supervise(
         os.close(tells_pid)
         if not (pid := os.read(hears_pid, 32)):
             return _wait_for(guard_pid)
-        descriptors.callback(os.close, pidfd := os.pidfd_open(int(pid)))
+        descriptors.callback(os.close, pidfd := _native.pidfd_open(int(pid)))
         if must_end():
             return _kill_all(guard_pid, pidfd)
         os.write(opens_gate, b"\n")
@@ -196,7 +198,7 @@ def _is_running(child: int) -> bool:
 def _kill_all(guard: int, pidfd: int) -> int:
     """The guard must first find them. If the command died meanwhile, it would spare the rest."""
     with contextlib.suppress(ProcessLookupError, PermissionError):
-        signal.pidfd_send_signal(pidfd, signal.SIGSTOP)
+        _native.pidfd_send_signal(pidfd, signal.SIGSTOP)
     os.kill(guard, ORPHANED)
     return _wait_for(guard)
 
@@ -248,7 +250,7 @@ def _pass_on(info: signal.struct_siginfo, command: int, pidfd: int) -> None:
     if group == command and is_from_terminal:
         os.killpg(group, info.si_signo)
     elif not is_from_terminal or is_leaders_hang_up or group != os.getpgrp():
-        signal.pidfd_send_signal(pidfd, info.si_signo)
+        _native.pidfd_send_signal(pidfd, info.si_signo)
 
 
 def _guard(command: int, runner: int, waits_for_all: bool) -> int:
