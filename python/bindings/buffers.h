@@ -18,6 +18,12 @@ namespace plasmid::python {
 class Buffer {
  public:
   explicit Buffer(nb::handle object) {
+    if (PyObject_CheckBuffer(object.ptr()) == 0) {
+      PyErr_Format(PyExc_TypeError,
+                   "expected a bytes-like object, not %s (put_value() takes anything that pickles)",
+                   Py_TYPE(object.ptr())->tp_name);
+      throw nb::python_error();
+    }
     if (!acquire(object, PyBUF_RECORDS_RO)) {
       // NumPy has no format for some types, such as times, but still gives their bytes.
       PyErr_Clear();
@@ -63,7 +69,11 @@ class Buffer {
 
   const char* why_unusable() const {
     if (buffer_.format != nullptr && has_object_code(buffer_.format)) return kHoldsObjects;
-    if (PyBuffer_IsContiguous(&buffer_, 'A') != 0) return nullptr;
+    if (PyBuffer_IsContiguous(&buffer_, 'C') != 0) return nullptr;
+    if (PyBuffer_IsContiguous(&buffer_, 'F') != 0) {
+      return "the array is in Fortran order, so its bytes would be read back as other rows: use "
+             "put_value(), which keeps shape and order, or copy it with ascontiguousarray()";
+    }
     return "the buffer is not contiguous: copy it first, with bytes() or ascontiguousarray()";
   }
 

@@ -70,15 +70,21 @@ void add_property(const char* name, Function get, const char* doc) {
 
 const Ref& to_ref(nb::handle object) {
   if (!is_ref(object)) {
-    PyErr_Format(PyExc_TypeError,
-                 "expected a plasmid.Ref, not %s (Ref.parse reads text, and Ref.from_bytes bytes)",
-                 Py_TYPE(object.ptr())->tp_name);
+    const bool is_text = PyUnicode_Check(object.ptr()) || PyObject_CheckBuffer(object.ptr()) != 0;
+    const bool is_many = !is_text && nb::hasattr(object, "__iter__");
+    PyErr_Format(PyExc_TypeError, "expected a plasmid.Ref, not %s (%s)",
+                 Py_TYPE(object.ptr())->tp_name,
+                 is_many ? "get_many and get_values take a flat list of refs"
+                         : "Ref.parse reads text, and Ref.from_bytes bytes");
     throw nb::python_error();
   }
   return *RefType::find_in(object);
 }
 
 std::vector<Ref> to_refs(nb::handle iterable) {
+  if (is_ref(iterable)) {
+    throw nb::type_error("expected a list of refs, not a plasmid.Ref (get and get_value take one)");
+  }
   const nb::tuple items = to_tuple(iterable);
   std::vector<Ref> refs;
   refs.reserve(items.size());

@@ -305,7 +305,7 @@ void bind_writing(nb::class_<Store>& store) {
   store
       .def("put", &Store::put, "buffer"_a, timeout_argument(), nb::kw_only(), copies, detached,
            "Copies a contiguous buffer into the store, and returns its ref once it is saved.\n\n"
-           "The bytes keep their order in memory, also those of an array in Fortran order.\n"
+           "An array must be in C order. put_value takes any, and keeps its shape and type.\n"
            "With `copies`, it is saved on that many nodes, and copied again when one is lost.\n"
            "If `detached`, this node owns it, and it outlives this connection and any scope.")
       .def("put_many", &Store::put_many, "buffers"_a, timeout_argument(), nb::kw_only(), copies,

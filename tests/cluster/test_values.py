@@ -1,5 +1,6 @@
 """Python values, whose arrays are used where they lie."""
 
+import asyncio
 import ctypes
 import os
 import pickle
@@ -108,6 +109,40 @@ def test_a_buffer_of_python_objects_is_refused(here, objects):
     with pytest.raises(plasmid.InvalidArgument, match="put_value"):
         here.put(objects)
     wait_until_empty(here)
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        GRID.T,
+        memoryview(GRID.T),
+        pickle.PickleBuffer(GRID.T),
+        GRID.astype("datetime64[s]").T,
+        pd.DataFrame({"start": [1, 2, 3], "end": [10, 20, 30]}).to_numpy(),
+    ],
+    ids=["array", "view", "pickle buffer", "times", "frame"],
+)
+def test_a_buffer_in_fortran_order_is_refused_by_every_call(here, columns):
+    def calls(store) -> list:
+        return [
+            lambda: store.put(columns),
+            lambda: store.put_many([b"sound", columns]),
+            lambda: store.put_joined([b"sound", columns]),
+            lambda: store.scatter([b"sound", columns], [here.node] * 2),
+        ]
+
+    for call in calls(here):
+        with pytest.raises(plasmid.InvalidArgument, match=r"Fortran order.*put_value"):
+            call()
+    for call in calls(plasmid.aio.AsyncStore(here)):
+        with pytest.raises(plasmid.InvalidArgument, match=r"Fortran order.*put_value"):
+            asyncio.run(call())
+    wait_until_empty(here)
+
+
+def test_an_array_that_is_in_both_orders_is_put(here):
+    for array in (GRID[:1].T, np.asfortranarray(GRID[:, :1]), np.empty((0, 3), order="F")):
+        assert here.get(here.put(array)) == array.tobytes()
 
 
 def test_buffers_that_only_resemble_those_of_python_objects_are_put(here):
