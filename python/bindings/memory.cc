@@ -3,12 +3,14 @@
 #include <nanobind/stl/string.h>
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <utility>
 
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
 #include "bindings/errors.h"
+#include "bindings/interpreter.h"
 #include "os/mapping.h"
 #include "os/process.h"
 
@@ -23,34 +25,35 @@ nb::object memoryview_of(nb::handle exporter) {
   return view;
 }
 
-// A Draft, and what became of it. The GIL guards `open_`, so only one thread ever ends it.
+// Exports a draft's memory, which stays mapped for as long as this lives. Some consumers, such as
+// numpy.ndarray, give their export back at once, and keep only the address and the exporter.
+struct DraftPages {
+  std::shared_ptr<Draft> draft;
+};
+
+template <class Exporter>
+nb::object export_by(Exporter exporter) {
+  return memoryview_of(result_of(PlainType<Exporter>::make(std::move(exporter))));
+}
+
+// A Draft, and what became of it. The GIL guards `draft_`, so only one thread ever ends it.
 class PythonDraft {
  public:
   PythonDraft(Draft draft, Client& client, bool detached)
       : size_(draft.buffer().size()),
-        draft_(std::move(draft)),
+        draft_(std::make_shared<Draft>(std::move(draft))),
         client_(&client),
         detached_(detached) {}
 
-  Bytes begin_export() {
-    ++exports_;
-    return draft_ ? draft_->buffer() : Bytes();
-  }
-
-  void end_export() {
-    --exports_;
-    drop_if_unused();
-  }
-
-  bool is_open() const { return open_; }
+  bool is_open() const { return draft_ != nullptr; }
 
   void require_open() const {
-    if (!open_) raise({ErrorCode::kInvalidArgument, "the draft is already sealed or discarded"});
+    if (!draft_) raise({ErrorCode::kInvalidArgument, "the draft is already sealed or discarded"});
   }
 
-  void require_mapped() const {
+  nb::object buffer() const {
     require_open();
-    if (os::this_process() == process_) return;
+    if (os::this_process() == process_) return export_by(DraftPages{draft_});
     raise({ErrorCode::kInvalidArgument, "a forked child cannot use a draft that its parent made"});
   }
 
@@ -64,51 +67,39 @@ class PythonDraft {
     if (ref_) return *ref_;
     require_open();
     to_wait(timeout);  // A bad timeout must not cost the draft.
-    open_ = false;
-    ++exports_;  // So that no other thread drops the Draft meanwhile.
-    Result<Ref> sealed = blocking(timeout, [&](const Wait& wait) { return draft_->seal(wait); });
-    end_export();
+    const std::shared_ptr<Draft> draft = std::move(draft_);
+    Result<Ref> sealed = blocking(timeout, [&](const Wait& wait) { return draft->seal(wait); });
     free_if_interrupted(*client_, {&sealed, 1});
     if (!detached_) add_to_scope(*client_, {&sealed, 1});
     return ref_.emplace(unwrap(std::move(sealed)));
   }
 
   void discard() {
-    if (std::exchange(open_, false)) draft_->discard();
-    drop_if_unused();
+    if (const std::shared_ptr<Draft> draft = std::move(draft_)) draft->discard();
   }
 
   void exit(const nb::args& exception) {
-    if (open_ && exception[0].is_none()) seal(std::nullopt);
+    if (draft_ && exception[0].is_none()) seal(std::nullopt);
     discard();
   }
 
   std::string repr() const {
-    const char* state = open_ ? "open" : ref_ ? "sealed" : "discarded";
+    const char* state = draft_ ? "open" : ref_ ? "sealed" : "discarded";
     return fmt::format("<plasmid.Draft of {} bytes, {}>", size_, state);
   }
 
  private:
-  // Programs keep drafts for their refs, and each one's scratch memory would take a mapping.
-  void drop_if_unused() {
-    if (!open_ && exports_ == 0) draft_.reset();
-  }
-
   std::size_t size_;
-  std::optional<Draft> draft_;
-  std::size_t exports_ = 0;
+  // Until its end. Programs keep drafts for their refs, and each would otherwise keep a mapping.
+  std::shared_ptr<Draft> draft_;
   Client* client_;
   bool detached_;
   std::optional<Ref> ref_;
-  bool open_ = true;
   pid_t process_ = os::this_process();
 };
 
 // Copy-on-write pages, with a View of their own.
 struct OwnPages {
-  Bytes begin_export() const { return pages; }
-  void end_export() {}
-
   View view;
   MutableBytes pages;
 };
@@ -137,9 +128,7 @@ nb::object isolate(nb::handle view) {
   if (PyBuffer_IsContiguous(PyMemoryView_GET_BUFFER(slice.ptr()), 'C') == 0) {
     throw nb::type_error("expected a contiguous buffer");
   }
-  const nb::object section = nb::steal(PlainType<Section>::make({std::move(slice)}));
-  if (!section.is_valid()) throw nb::python_error();
-  return memoryview_of(section);
+  return export_by(Section{std::move(slice)});
 }
 
 // The buffer protocol. A memoryview holds on to its exporter, and so to the memory.
@@ -158,33 +147,25 @@ int export_section(PyObject* self, Py_buffer* buffer, int flags) {
   return PyBuffer_FillInfo(buffer, self, of.buf, of.len, of.readonly, flags);
 }
 
-template <class Exporter>
-int export_writable(PyObject* self, Py_buffer* buffer, int flags) {
+int export_draft(PyObject* self, Py_buffer* buffer, int flags) {
+  const Draft& draft = *PlainType<DraftPages>::find_in(self)->draft;
+  return export_bytes(self, draft.buffer(), false, buffer, flags);
+}
+
+int export_own_pages(PyObject* self, Py_buffer* buffer, int flags) {
   if (!nb::inst_ready(self)) {
-    PyErr_SetString(PyExc_BufferError, "only a store makes views and drafts");
+    PyErr_SetString(PyExc_BufferError, "only a store makes views");
     return -1;
   }
-  return export_bytes(self, nb::inst_ptr<Exporter>(self)->begin_export(), false, buffer, flags);
+  return export_bytes(self, nb::inst_ptr<OwnPages>(self)->pages, false, buffer, flags);
 }
 
-template <class Exporter>
-void release_writable(PyObject* self, Py_buffer* /*buffer*/) {
-  nb::inst_ptr<Exporter>(self)->end_export();
-}
-
-template <class Exporter>
-const PyType_Slot kWritableSlots[] = {
-    {Py_bf_getbuffer, reinterpret_cast<void*>(export_writable<Exporter>)},
-    {Py_bf_releasebuffer, reinterpret_cast<void*>(release_writable<Exporter>)},
-    {0, nullptr}};
+const PyType_Slot kOwnPagesSlots[] = {{Py_bf_getbuffer, reinterpret_cast<void*>(export_own_pages)},
+                                      {0, nullptr}};
 
 }  // namespace
 
-nb::object to_memoryview(View view) {
-  const nb::object pin = nb::steal(PlainType<View>::make(std::move(view)));
-  if (!pin.is_valid()) throw nb::python_error();
-  return memoryview_of(pin);
-}
+nb::object to_memoryview(View view) { return export_by(std::move(view)); }
 
 nb::object to_draft(Draft draft, Client& client, bool detached) {
   return nb::cast(PythonDraft(std::move(draft), client, detached));
@@ -195,7 +176,7 @@ void bind_memory(nb::module_& module) {
                           "Keeps an object in place for the memoryviews of it.",
                           {{Py_bf_getbuffer, reinterpret_cast<void*>(export_view)}});
   module.attr("Pin") = PlainType<View>::type();
-  const nb::class_<OwnPages> own_pages(module, "OwnPages", nb::type_slots(kWritableSlots<OwnPages>),
+  const nb::class_<OwnPages> own_pages(module, "OwnPages", nb::type_slots(kOwnPagesSlots),
                                        nb::is_weak_referenceable(),
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
@@ -207,16 +188,14 @@ void bind_memory(nb::module_& module) {
   module.def("isolate", &isolate, "view"_a,
              "A memoryview of the same memory, whose `obj` exports nothing around it.");
 
-  nb::class_<PythonDraft>(module, "Draft", nb::type_slots(kWritableSlots<PythonDraft>),
+  PlainType<DraftPages>::define("plasmid._native.DraftPages",
+                                "Keeps a draft's memory mapped for the memoryviews of it.",
+                                {{Py_bf_getbuffer, reinterpret_cast<void*>(export_draft)}});
+  nb::class_<PythonDraft>(module, "Draft",
                           "An object being written in place, from Store.create.\n\n"
                           "Leaving its `with` block seals it, and an exception discards it.")
-      .def_prop_ro(
-          "buffer",
-          [](nb::handle self) {
-            nb::cast<const PythonDraft&>(self).require_mapped();
-            return memoryview_of(self);
-          },
-          "A writable memoryview. Kept past the seal, it no longer reaches the object.")
+      .def_prop_ro("buffer", &PythonDraft::buffer,
+                   "A writable memoryview. Kept past the seal, it no longer reaches the object.")
       .def_prop_ro("ref", &PythonDraft::ref, "The object's ref, once it is sealed.")
       .def_prop_ro("_is_open", &PythonDraft::is_open)
       .def("seal", &PythonDraft::seal, "timeout"_a = nb::none(),

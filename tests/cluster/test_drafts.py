@@ -2,6 +2,7 @@
 
 import shutil
 
+import numpy as np
 import pytest
 
 import plasmid
@@ -64,3 +65,26 @@ def test_a_call_waits_for_as_long_as_a_dropped_draft_is_given_new_pages(start_cl
     store = start_cluster(1, store="2100MiB", timeout=10, full_timeout=1).connect()
     store.create(2000 * MIB).discard()
     store.create(2000 * MIB)
+
+
+@pytest.mark.parametrize("end", ["seal", "discard"])
+@pytest.mark.parametrize("count", [100, MIB])
+def test_an_array_that_keeps_no_export_outlives_its_draft_and_reaches_no_object(here, count, end):
+    """Unlike np.frombuffer, np.ndarray keeps only the address and the exporter."""
+    old = np.ndarray(count, "i8", buffer=(draft := here.create(8 * count)).buffer)
+    old[:] = 1
+    getattr(draft, end)()
+    with here.create(8 * count) as later:
+        np.frombuffer(later.buffer, "i8")[:] = 2
+        old[:] = 7
+    assert (np.frombuffer(here.get(later.ref), "i8") == 2).all()
+    if end == "seal":
+        assert (np.frombuffer(here.get(draft.ref), "i8") == 1).all()
+    del draft
+    assert old.sum() == 7 * count
+
+
+def test_a_draft_gives_its_memory_only_through_its_buffer(here):
+    """An array over the Draft itself would not keep the memory mapped."""
+    with here.create(8) as draft, pytest.raises(TypeError):
+        np.ndarray(1, "i8", buffer=draft)
