@@ -406,6 +406,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
 
 ## The client and Python
+- [An array that outlived its draft wrote into the next object](client-array-outlived-its-draft.md)
+- [From Python 3.12 on, a scope freed an eager task's object, or none of its own](client-scopes-on-newer-pythons.md)
+- [An array in Fortran order came back with other rows](client-fortran-order.md)
+- [`plasmid run`, `plasmid down` and `LocalCluster` failed on conda's Python](client-conda-lacks-pidfds.md)
 - [Some asyncio calls did not end as the blocking ones do](client-asyncio-calls-differed.md)
 - [Thousands of asyncio frees heard late of a silent owner](client-asyncio-frees-heard-late.md)
 - [An asyncio gather had no results when its own node failed](client-asyncio-gather-had-no-results.md)

@@ -1,129 +1,121 @@
 #include "bindings/caller.h"
 
-#include <opcode.h>
+#include <optional>
+#include <span>
 
 #include "bindings/interpreter.h"
 
 namespace plasmid::python {
 namespace {
 
-constexpr int kGenerator = CO_GENERATOR | CO_ASYNC_GENERATOR;
-constexpr int kAwaitable = CO_COROUTINE | CO_ITERABLE_COROUTINE | CO_ASYNC_GENERATOR;
+// The code by which contextlib's two decorators enter a block. Any other `__enter__` that runs a
+// generator may just be reading from it.
+nb::handle sync_entry;
+nb::handle async_entry;
 
-PyFrameObject* as_frame(nb::handle frame) { return reinterpret_cast<PyFrameObject*>(frame.ptr()); }
-
-nb::object top_frame() { return nb::borrow(reinterpret_cast<PyObject*>(PyEval_GetFrame())); }
-
-nb::object caller_of(nb::handle frame) {
-  return nb::steal(reinterpret_cast<PyObject*>(PyFrame_GetBack(as_frame(frame))));
+nb::handle entry_of(const char* decorator, const char* method) {
+  const nb::object make = import_from("contextlib", decorator)(import_from("builtins", "object"));
+  return nb::getattr(make().attr(method), "__code__").release();
 }
 
-// Not valid once it has ended.
-nb::object generator_of(nb::handle frame) {
-  return nb::steal(PyFrame_GetGenerator(as_frame(frame)));
+template <class T>
+nb::object steal(T* object) {
+  return nb::steal(reinterpret_cast<PyObject*>(object));
 }
-
-// The frame keeps its code alive.
-const PyCodeObject& code_of(nb::handle frame) {
-  PyCodeObject* code = PyFrame_GetCode(as_frame(frame));
-  Py_DECREF(code);
-  return *code;
-}
-
-// Only contextlib's are sure to run a generator for the block's sake. Any other `__enter__` may
-// just be reading from one.
-bool enters_a_block(const PyCodeObject& code) {
-  const auto is = [&](const char* name) {
-    return PyUnicode_CompareWithASCIIString(code.co_qualname, name) == 0;
-  };
-  return is("_GeneratorContextManager.__enter__") || is("_AsyncGeneratorContextManager.__aenter__");
-}
-
-// Whether a generator's frame is in a `yield from`. Its `gi_yieldfrom` is None while it runs.
-bool delegates(nb::handle frame) {
-  auto* code = PyFrame_GetCode(as_frame(frame));
-  const nb::object owner = nb::steal(reinterpret_cast<PyObject*>(code));
-  if ((code->co_flags & CO_GENERATOR) == 0) return false;
-  const nb::object bytes = nb::steal(PyCode_GetCode(code));
-  if (!bytes.is_valid()) throw nb::python_error();
-  const int at = PyFrame_GetLasti(as_frame(frame));
-  return at >= 0 && static_cast<unsigned char>(PyBytes_AS_STRING(bytes.ptr())[at]) == SEND;
-}
-
-}  // namespace
 
 // The lookup is spared in a program that has not imported asyncio.
-nb::object current_task() {
+nb::object running_loop() {
   // PyImport_GetModuleDict() would abort the process in the last finalizers of an exit.
   const nb::handle modules = PySys_GetObject("modules");
   if (!modules.is_valid()) return nb::none();
   const nb::handle asyncio = PyDict_GetItemString(modules.ptr(), "asyncio");
   if (!asyncio.is_valid() || !nb::hasattr(asyncio, "current_task")) return nb::none();
-  const nb::object loop = call_python(nb::getattr(asyncio, "_get_running_loop"));
-  return loop.is_none() ? loop : call_python(nb::getattr(asyncio, "current_task"), loop);
+  return call_python(nb::getattr(asyncio, "_get_running_loop"));
 }
 
-nb::object current_context() {
-  PyObject* context = PyThreadState_Get()->context;
-  return context != nullptr ? nb::borrow(context) : nb::none();
+PyFrameObject* as_frame(nb::handle frame) { return reinterpret_cast<PyFrameObject*>(frame.ptr()); }
+nb::object top_frame() { return nb::borrow(reinterpret_cast<PyObject*>(PyEval_GetFrame())); }
+nb::object caller_of(nb::handle frame) { return steal(PyFrame_GetBack(as_frame(frame))); }
+nb::object code_of(nb::handle frame) { return steal(PyFrame_GetCode(as_frame(frame))); }
+
+nb::object coroutine_of(nb::handle task) { return call_python(nb::getattr(task, "get_coro")); }
+
+// A generator expression has no statements, so a scope that it enters is for its consumer.
+bool can_have_a_block(nb::handle resumable) {
+  if (!resumable.is_valid() || PyCoro_CheckExact(resumable.ptr())) return false;
+  const nb::object name = resumable.attr("__name__");
+  return PyUnicode_CompareWithASCIIString(name.ptr(), "<genexpr>") != 0;
 }
 
-std::vector<nb::object> running_generators(std::vector<Delegation>* assumed) {
-  std::vector<nb::object> generators;
-  std::size_t certain = 0;  // The others delegate to one another, and their caller is yet to come.
-  bool is_in_task = false;
+}  // namespace
+
+Generator::Generator(nb::handle generator)
+    : address_(generator.ptr()), weak_(weak_reference_to(generator)) {}
+
+bool Generator::is(const Generator& other) const {
+  return address_ == other.address_ && !call_python(weak_).is_none();
+}
+
+bool Generator::serves_a_block() const {
+  if (!has_manager()) return false;
+  const nb::object self = call_python(weak_);
+  nb::object next = call_python(manager_);
+  while (!next.is(self) && PyGen_Check(next.ptr())) next = next.attr("gi_yieldfrom");
+  return next.is(self) && !self.is_none();
+}
+
+void Caller::prepare() {
+  sync_entry = entry_of("contextmanager", "__enter__");
+  async_entry = entry_of("asynccontextmanager", "__aenter__");
+}
+
+bool Caller::is_runners_task() const {
+  if (task.is_none()) return false;
+  const nb::object run = import_from("asyncio", "Runner").attr("run");
+  const nb::object code = nb::getattr(run, "__code__", nb::none());
   for (nb::object frame = top_frame(); frame.is_valid(); frame = caller_of(frame)) {
-    const PyCodeObject& code = code_of(frame);
-    if ((code.co_flags & kGenerator) != 0) {
-      if (certain < generators.size() && !delegates(frame)) certain = generators.size();
-      generators.push_back(frame);
+    if (!code_of(frame).is(code)) continue;
+    const nb::object arguments = frame.attr("f_locals");
+    return call_python(arguments.attr("get"), nb::str("coro")).is(coroutine_of(task));
+  }
+  return false;
+}
+
+Caller Caller::find() {
+  Caller caller;
+  const nb::object loop = running_loop();
+  caller.is_in_loop = !loop.is_none();
+  if (caller.is_in_loop) caller.task = call_python(import_from("asyncio", "current_task"), loop);
+  std::vector<Generator>& found = caller.generators;
+  // An eager task runs on top of its creator's frames, so only its coroutine shows where it begins.
+  nb::object root;
+  if (!caller.task.is_none()) root = coroutine_of(caller.task);
+  std::optional<std::size_t> in_task;
+  nb::object outermost_coroutine;
+  std::size_t run = 0;  // From this one on, the generators have called one another directly.
+  for (nb::object frame = top_frame(); frame.is_valid(); frame = caller_of(frame)) {
+    const nb::object resumable = steal(PyFrame_GetGenerator(as_frame(frame)));
+    if (can_have_a_block(resumable)) {
+      found.emplace_back(resumable);
     } else {
-      if (enters_a_block(code)) {
-        for (std::size_t i = 0; assumed != nullptr && certain == 0 && i + 1 < generators.size();
-             ++i) {
-          const nb::object manager = generator_of(generators.back());
-          assumed->push_back({result_of(PyWeakref_NewRef(manager.ptr(), nullptr)), generators[i]});
-        }
-        generators.resize(certain);
+      if (const nb::object code = code_of(frame); code.is(sync_entry) || code.is(async_entry)) {
+        for (Generator& one : std::span(found).subspan(run)) one.note_manager(found.back());
       }
-      certain = generators.size();
+      run = found.size();
+      if (resumable.is_valid() && PyCoro_CheckExact(resumable.ptr())) {
+        outermost_coroutine = resumable;
+      }
     }
-    if (is_in_task && (code.co_flags & (kAwaitable | kGenerator)) == 0) break;
-    is_in_task = is_in_task || (code.co_flags & kAwaitable) != 0;
+    if (resumable.is_valid() && resumable.is(root)) in_task = found.size();
+    caller.base = frame;
   }
-  return generators;
-}
-
-Stack whole_stack() {
-  Stack stack{nb::none(), nb::none()};
-  for (nb::object frame = top_frame(); frame.is_valid(); frame = caller_of(frame)) {
-    stack.base = frame;
-    if (PyUnicode_CompareWithASCIIString(code_of(frame).co_qualname, "Runner.run") != 0) continue;
-    const nb::object module = nb::steal(PyFrame_GetGlobals(as_frame(frame)));
-    const nb::handle name = PyDict_GetItemString(module.ptr(), "__name__");
-    if (!name.is_valid() || !name.equal(nb::str("asyncio.runners"))) continue;
-    const nb::object locals = result_of(PyFrame_GetLocals(as_frame(frame)));
-    stack.main_task = call_python(locals.attr("get"), nb::str("task"));
+  // The task of another library, such as Trio, is suspended as a generator is.
+  if (caller.task.is_none() && outermost_coroutine.is_valid()) {
+    found.emplace_back(outermost_coroutine);
   }
-  return stack;
-}
-
-bool Delegation::is_void() const {
-  if (!is_suspended(delegate)) return false;
-  const nb::object wanted = generator_of(delegate);
-  nb::object next = nb::borrow(PyWeakref_GetObject(manager.ptr()));
-  while (next.is_valid() && PyGen_Check(next.ptr()) && !next.is(wanted)) {
-    next = next.attr("gi_yieldfrom");
-  }
-  return !next.is(wanted);
-}
-
-bool is_suspended(nb::handle frame) {
-  if (!generator_of(frame).is_valid()) return false;
-  for (nb::object caller = top_frame(); caller.is_valid(); caller = caller_of(caller)) {
-    if (caller.is(frame)) return false;
-  }
-  return true;
+  caller.is_certain = caller.task.is_none() || in_task.has_value();
+  caller.in_task = in_task.value_or(found.size());
+  return caller;
 }
 
 }  // namespace plasmid::python

@@ -1,43 +1,55 @@
-// Which task, thread and generators a call is made from. Scopes belong to these.
+// Which task and generators a call is made from. Scopes belong to these.
+//
+// Only what Python documents is used here, so that the answer is the same in every version. See
+// journal/scopes.md.
 #pragma once
 
 #include <nanobind/nanobind.h>
 
+#include <cstddef>
 #include <vector>
 
 namespace plasmid::python {
 
 namespace nb = nanobind;
 
-// The asyncio task that is running on this thread, or None.
-nb::object current_task();
+// A generator that is or was running. Its references are weak, since a generator that is dropped
+// must be closed.
+class Generator {
+ public:
+  explicit Generator(nb::handle generator);
 
-// This thread's contextvars.Context, which also tells greenlets apart. None if it has had no use.
-nb::object current_context();
+  // Another object may have this address once the generator has gone.
+  PyObject* address() const { return address_; }
+  bool is(const Generator& other) const;
 
-// Two generators. The manager is entering a `with` block, and has reached the other
-// through `yield from`. An iterator that is written in C has no frame, so one may lie between them.
-// That shows only once they are suspended.
-struct Delegation {
-  // The delegate is suspended, and not in the manager's `yield from`: it was only read from.
-  bool is_void() const;
+  // contextlib is entering a `with` block by `manager`, which is this generator or has called it.
+  void note_manager(const Generator& manager) { manager_ = manager.weak_; }
+  bool has_manager() const { return manager_.is_valid(); }
+  // Whether this is that manager, or the manager waits for it in `yield from`. If so, what this
+  // generator has entered is meant for the block.
+  bool serves_a_block() const;
 
-  nb::object manager;   // A weak reference, since its variables may keep the delegate alive.
-  nb::object delegate;  // Its frame.
+ private:
+  PyObject* address_;
+  nb::object weak_;
+  nb::object manager_;
 };
 
-// The frames of the generators that the call is made from, innermost first, within the current
-// task. One that is entering a `with` block, as contextlib makes them do, is left out: the block
-// is meant to run inside it. So are its delegates. `assumed` gets those that would have come first.
-std::vector<nb::object> running_generators(std::vector<Delegation>* assumed = nullptr);
+struct Caller {
+  // Once, as the module is imported.
+  static void prepare();
+  static Caller find();
 
-// Whether the generator with this frame has yet to end, and is not among the call's callers.
-bool is_suspended(nb::handle frame);
+  // Whether `task` runs the coroutine that a call of asyncio.Runner.run on this stack was given.
+  bool is_runners_task() const;
 
-struct Stack {
-  nb::object base;       // The outermost frame, which tells threads and greenlets apart.
-  nb::object main_task;  // That an asyncio.Runner on this stack waits for, or None.
+  nb::object base;               // The outermost frame, which tells threads and greenlets apart.
+  bool is_in_loop = false;       // In a task or a callback of asyncio.
+  nb::object task = nb::none();  // asyncio's, or None.
+  std::vector<Generator> generators;  // All that are running on this thread, innermost first.
+  std::size_t in_task = 0;            // So many come first. The others run the task, or started it.
+  bool is_certain = true;             // If not, `in_task` may count some of those others.
 };
-Stack whole_stack();
 
 }  // namespace plasmid::python

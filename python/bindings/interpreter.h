@@ -26,6 +26,10 @@ inline nb::object import_from(const char* module, const char* name) {
   return result_of(PyImport_ImportModule(module)).attr(name);
 }
 
+inline nb::object weak_reference_to(nb::handle object) {
+  return result_of(PyWeakref_NewRef(object.ptr(), nullptr));
+}
+
 inline nb::tuple to_tuple(nb::handle iterable) {
   return nb::borrow<nb::tuple>(result_of(PySequence_Tuple(iterable.ptr())));
 }

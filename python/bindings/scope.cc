@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -27,23 +28,35 @@ using namespace nb::literals;
 
 class Scope;
 
-// The open scopes of each task, context, stack's base and generator's frame, in the order of
-// entering. The GIL guards it. It is never destroyed, since daemon threads may still use it at
-// exit.
-Map<PyObject*, std::vector<Scope*>>& open_scopes() {
-  static auto* const scopes = new Map<PyObject*, std::vector<Scope*>>;
+// The GIL guards this. It is never destroyed, since daemon threads may still use it at exit.
+struct OpenScopes {
+  Map<std::uint64_t, Scope*> by_number;
+  Map<PyObject*, std::vector<Scope*>> by_generator;  // In the order of entering.
+};
+OpenScopes& open_scopes() {
+  static auto* const scopes = new OpenScopes;
   return *scopes;
 }
 
-// The last scope that the thread entered outside of any task: a weak reference to its context, and
-// its number. The tasks that are started inside that scope inherit this.
-PyObject* thread_variable() {
-  static PyObject* const variable = PyContextVar_New("plasmid_scope", Py_None);
+// The numbers of the scopes that were open when this context last entered one, in order. A context
+// tells greenlets apart, and the tasks that began inside a thread's scope from older ones.
+PyObject* entered_variable() {
+  static PyObject* const variable = PyContextVar_New("plasmid_scopes", nb::tuple().ptr());
   return variable;
 }
 
-nb::object weak_reference_to(nb::handle object) {
-  return result_of(PyWeakref_NewRef(object.ptr(), nullptr));
+nb::tuple entered_in_context() {
+  PyObject* numbers = nullptr;
+  if (PyContextVar_Get(entered_variable(), nullptr, &numbers) != 0) throw nb::python_error();
+  return nb::steal<nb::tuple>(numbers);
+}
+
+// An iterator is replaced by a list, so that the caller can still use it.
+std::vector<Ref> read_and_keep(nb::object& refs) {
+  const bool can_be_read_again =
+      PlainType<Ref>::find_in(refs) != nullptr || nb::hasattr(refs, "__len__");
+  if (!can_be_read_again) refs = result_of(PySequence_List(refs.ptr()));
+  return one_or_many_refs(refs);
 }
 
 class Scope {
@@ -61,22 +74,30 @@ class Scope {
   // The scope that gets what the caller puts through `client`. It is held, since Python code that
   // runs meanwhile may let go of it.
   static nb::object innermost(const Client& client) {
-    if (open_scopes().empty()) return nb::none();
-    const nb::object task = current_task();
+    if (open_scopes().by_number.empty()) return nb::none();
+    return innermost(client, Caller::find());
+  }
+
+  static nb::object innermost(const Client& client, const Caller& caller) {
     const CollectorPause pause;  // No finalizer may close a scope while the table is being read.
-    Scope* found = nullptr;
-    std::vector<Delegation> delegations;
-    const std::vector<nb::object> generators = running_generators(&delegations);
-    for (const Delegation& one : delegations) {
-      if (found == nullptr) found = last_of(one.delegate, client);
+    for (const Generator& generator : std::span(caller.generators).first(caller.in_task)) {
+      const std::vector<Scope*>* scopes = find_in(open_scopes().by_generator, generator.address());
+      if (scopes == nullptr) continue;
+      for (Scope* scope : std::views::reverse(*scopes)) {
+        if (!scope->is_open_on(client) || !scope->is_inside(generator)) continue;
+        // In doubt, neither this scope nor one around it may free the object.
+        return caller.is_certain || scope->belongs_to(caller) ? nb::find(scope) : nb::none();
+      }
     }
-    for (const nb::object& generator : generators) {
-      if (found == nullptr) found = last_of(generator, client);
+    const nb::tuple numbers = entered_in_context();
+    for (std::size_t i = numbers.size(); i-- > 0;) {
+      Scope* scope = with_number(numbers[i]);
+      if (scope != nullptr && scope->is_open_on(client) && scope->belongs_to(caller) &&
+          !scope->is_suspended(caller)) {
+        return nb::find(scope);
+      }
     }
-    if (found == nullptr) found = last_of(task.is_none() ? current_context() : task, client);
-    if (found == nullptr) found = around_context(client);
-    if (found == nullptr && !task.is_none()) found = around_runner(task, client);
-    if (found != nullptr) return nb::find(found);
+    if (Scope* scope = around_runner(client, caller)) return nb::find(scope);
     Scope* lent = heir_of(scope_of_ticket());
     return lent != nullptr && lent->is_open_on(client) ? nb::find(lent) : nb::none();
   }
@@ -90,35 +111,39 @@ class Scope {
 
   void add(const Ref& ref) { std::ignore = objects_.add(ref); }
 
+  nb::object add_given(nb::object refs) {
+    const std::vector<Ref> given = read_and_keep(refs);
+    if (!open_) raise({ErrorCode::kInvalidArgument, "add() works only inside the scope's block"});
+    for (const Ref& ref : given) add(ref);
+    return refs;
+  }
+
   nb::object enter(nb::object self) {
+    const Caller caller = Caller::find();
     if (number_ != 0) raise({ErrorCode::kInvalidArgument, "a scope can be entered only once"});
+    const CollectorPause pause;
     static std::uint64_t entered = 0;
     number_ = ++entered;
     thread_ = PyThread_get_thread_ident();
-    nb::object owner = current_task();
-    if (owner.is_none()) {
-      owner = note_in_context();
-      const Stack stack = whole_stack();
-      if (stack.main_task.is_none() && !stack.base.is_none()) base_ = stack.base;
+    if (!caller.is_in_loop) base_ = caller.base;
+    if (!caller.task.is_none()) task_ = weak_reference_to(caller.task);
+    for (const Generator& generator : std::span(caller.generators).first(caller.in_task)) {
+      generators_.push_back(generator);
+      if (!generator.has_manager()) break;
     }
-    owner_ = owner.ptr();
-    weak_owner_ = weak_reference_to(owner);
-    if (const auto generators = running_generators(&delegations_); !generators.empty()) {
-      generator_ = generators.front();
-    }
-    const nb::object outer = innermost(*client_);
+    note_in_context(caller);
+    const nb::object outer = innermost(*client_, caller);
     open_ = true;
     set_outer(outer.is_none() ? nullptr : &nb::cast<Scope&>(outer));
-    for (PyObject* holder : holders()) open_scopes()[holder].push_back(this);
+    open_scopes().by_number[number_] = this;
+    for (const Generator& one : generators_)
+      open_scopes().by_generator[one.address()].push_back(this);
     return self;
   }
 
   // An inner scope that has the object passes it outward, and so to this one.
   nb::object keep(nb::object refs) {
-    const bool can_be_read_again =
-        PlainType<Ref>::find_in(refs) != nullptr || nb::hasattr(refs, "__len__");
-    if (!can_be_read_again) refs = result_of(PySequence_List(refs.ptr()));
-    const std::vector<Ref> kept = one_or_many_refs(refs);
+    const std::vector<Ref> kept = read_and_keep(refs);
     for (std::vector<Scope*> scopes{this}; !scopes.empty();) {
       Scope& scope = *scopes.back();
       scopes.pop_back();
@@ -146,7 +171,7 @@ class Scope {
 
   void exit(const nb::args& exception) {
     const std::vector<Ref> ending = leave(exception.size() > 0 && !exception[0].is_none());
-    // The owner is this connection, so only its end fails this, and the objects end with it.
+    // Only an owner's end or silence fails this, and its objects go with it.
     std::ignore = blocking({}, [&](const Wait& wait) { return client_->free(ending, wait); });
     raise_if_interrupted();
   }
@@ -165,62 +190,53 @@ class Scope {
 
   bool is_open_on(const Client& client) const { return open_ && client_ == &client; }
 
-  // A scope that was never left may outlive its owner, whose address is then reused.
-  bool is_active_for(nb::handle holder) const {
-    if (std::ranges::any_of(delegations_, &Delegation::is_void)) return false;
-    const auto is_holder = [&](const Delegation& one) { return holder.is(one.delegate); };
-    if (holder.is(generator_) || std::ranges::any_of(delegations_, is_holder)) return true;
-    return (holder.is(base_) || call_python(weak_owner_).is(holder)) &&
-           !(generator_.is_valid() && is_suspended(generator_));
+  static Scope* with_number(nb::handle number) {
+    Scope* const* scope = find_in(open_scopes().by_number, nb::cast<std::uint64_t>(number));
+    return scope != nullptr ? *scope : nullptr;
   }
 
-  template <class Accept = bool (*)(const Scope&)>
-  static Scope* last_of(
-      nb::handle holder, const Client& client, Accept accept = [](const Scope&) { return true; }) {
-    const std::vector<Scope*>* scopes = find_in(open_scopes(), holder.ptr());
-    if (scopes == nullptr) return nullptr;
-    for (Scope* scope : std::views::reverse(*scopes)) {
-      if (scope->is_open_on(client) && accept(*scope) && scope->is_active_for(holder)) return scope;
+  // A thread's scope also covers the tasks of an event loop that the thread runs inside it.
+  bool belongs_to(const Caller& caller) const {
+    if (!task_.is_valid()) return thread_ == PyThread_get_thread_ident();
+    return !caller.task.is_none() && call_python(task_).is(caller.task);
+  }
+
+  // Whether the scope's block is in progress whenever this generator runs.
+  bool is_inside(const Generator& running) const {
+    for (const Generator& one : generators_) {
+      if (one.is(running)) return true;
+      if (!one.serves_a_block()) break;
     }
-    return nullptr;
+    return false;
   }
 
-  // A thread's scope covers what that thread runs in copies of its context, as an event loop does
-  // its new tasks and callbacks.
-  static Scope* around_context(const Client& client) {
-    PyObject* value = nullptr;
-    if (PyContextVar_Get(thread_variable(), nullptr, &value) != 0) throw nb::python_error();
-    const nb::object noted = nb::steal(value);
-    if (noted.is_none()) return nullptr;
-    const auto last = nb::cast<std::uint64_t>(noted[1]);
-    return last_of(call_python(nb::object(noted[0])), client, [&](const Scope& scope) {
-      return scope.number_ <= last && scope.thread_ == PyThread_get_thread_ident();
-    });
+  // Whether a generator has yielded from the scope's block, to a consumer who is outside it.
+  bool is_suspended(const Caller& caller) const {
+    return !std::ranges::all_of(generators_, &Generator::serves_a_block) &&
+           std::ranges::none_of(caller.generators, [&](auto& one) { return is_inside(one); });
   }
 
   // An asyncio.Runner runs each coroutine in the context that it began with, which may be older
   // than the scope.
-  static Scope* around_runner(nb::handle task, const Client& client) {
-    const Stack stack = whole_stack();
-    return task.is(stack.main_task) ? last_of(stack.base, client) : nullptr;
+  static Scope* around_runner(const Client& client, const Caller& caller) {
+    if (!caller.is_runners_task()) return nullptr;
+    Scope* last = nullptr;
+    for (const auto& [number, scope] : open_scopes().by_number) {
+      const bool covers =
+          scope->base_.is(caller.base) && scope->is_open_on(client) && !scope->is_suspended(caller);
+      if (covers && (last == nullptr || number > last->number_)) last = scope;
+    }
+    return last;
   }
 
-  // Returns the context. A thread has none until a variable is set.
-  nb::object note_in_context() const {
-    const auto set = [](nb::handle value) {
-      result_of(PyContextVar_Set(thread_variable(), value.ptr()));
-    };
-    if (current_context().is_none()) set(nb::none());
-    set(nb::make_tuple(weak_reference_to(current_context()), number_));
-    return current_context();
-  }
-
-  std::vector<PyObject*> holders() const {
-    std::vector all{owner_};
-    if (base_.is_valid()) all.push_back(base_.ptr());
-    if (generator_.is_valid()) all.push_back(generator_.ptr());
-    for (const Delegation& one : delegations_) all.push_back(one.delegate.ptr());
-    return all;
+  void note_in_context(const Caller& caller) const {
+    nb::list numbers;
+    for (const nb::handle number : entered_in_context()) {
+      const Scope* scope = with_number(number);
+      if (scope != nullptr && scope->belongs_to(caller)) numbers.append(number);
+    }
+    numbers.append(number_);
+    result_of(PyContextVar_Set(entered_variable(), to_tuple(numbers).ptr()));
   }
 
   void set_outer(Scope* outer) {
@@ -236,14 +252,13 @@ class Scope {
       inner->set_outer(inner->has_failed_ ? nullptr : outer_);
     }
     if (has_failed_) set_outer(nullptr);
-    for (PyObject* holder : holders()) {
-      std::vector<Scope*>& scopes = open_scopes().at(holder);
+    open_scopes().by_number.erase(number_);
+    for (const Generator& one : std::exchange(generators_, {})) {
+      std::vector<Scope*>& scopes = open_scopes().by_generator.at(one.address());
       scopes.erase(std::find(scopes.rbegin(), scopes.rend(), this).base() - 1);
-      if (scopes.empty()) open_scopes().erase(holder);
+      if (scopes.empty()) open_scopes().by_generator.erase(one.address());
     }
     base_.reset();
-    generator_.reset();
-    delegations_.clear();
   }
 
   Client* client_;
@@ -251,12 +266,9 @@ class Scope {
   bool open_ = false;
   bool has_failed_ = false;  // It or its heir was left by an exception.
   unsigned long thread_ = 0;
-  // The task or context. A strong reference would keep a task that was abandoned alive.
-  PyObject* owner_ = nullptr;
-  nb::object weak_owner_;
-  nb::object base_;       // Of the stack, if it was entered outside any task or Runner.
-  nb::object generator_;  // Its frame.
-  std::vector<Delegation> delegations_;
+  nb::object task_;  // If a task entered it. A strong reference would keep an abandoned one alive.
+  nb::object base_;  // Of the stack, if it was entered outside any event loop.
+  std::vector<Generator> generators_;  // Those that can suspend its block, innermost first.
   // An outer scope is open. One that has ended normally keeps it, as the heir of its writes.
   Scope* outer_ = nullptr;
   Set<Scope*> inner_;
@@ -287,8 +299,11 @@ void add_to_scope(Client& client, std::span<const Result<Ref>> made) {
 }
 
 void bind_scope(nb::module_& module) {
+  Caller::prepare();
   nb::class_<Scope>(module, "Scope",
                     "From Store.scope. Leaving its `with` block frees what was put inside it.")
+      .def("add", &Scope::add_given, "refs"_a,
+           "Has the scope free one object or many, whoever put them. Returns as keep does.")
       .def("keep", &Scope::keep, "refs"_a,
            "Spares one object or many, and returns them. They pass to the enclosing scope, if any."
            "\n\nAn iterator, or any other iterable with no length, is returned as a list.")

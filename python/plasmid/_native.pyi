@@ -23,6 +23,15 @@ def parse_size(arg: str, /) -> int:
 def parse_duration(arg: str, /) -> float:
     """Seconds, from a duration as the node's options take it."""
 
+def free_memory() -> int:
+    """The bytes that the machine and the cgroups of this process have left."""
+
+def pidfd_open(pid: int) -> int:
+    """As os.pidfd_open, which some builds of Python lack."""
+
+def pidfd_send_signal(pidfd: int, number: int) -> None:
+    """As signal.pidfd_send_signal, which some builds of Python lack."""
+
 def copy_on_write(view: memoryview) -> memoryview:
     """A writable memoryview of the object that a get gave. Nobody else sees the writes."""
 
@@ -113,6 +122,14 @@ class Draft:
 
 class Scope:
     """From Store.scope. Leaving its `with` block frees what was put inside it."""
+
+    @overload
+    def add(self, refs: Iterator[Ref]) -> list[Ref]:
+        """Has the scope free one object or many, whoever put them. Returns as keep does."""
+
+    @overload
+    def add(self, refs: _Refs) -> _Refs:
+        """Has the scope free one object or many, whoever put them. Returns as keep does."""
 
     @overload
     def keep(self, refs: Iterator[Ref]) -> list[Ref]:
@@ -246,7 +263,7 @@ class Store:
     ) -> Ref:
         """Copies a contiguous buffer into the store, and returns its ref once it is saved.
 
-        The bytes keep their order in memory, also those of an array in Fortran order.
+        An array must be in C order. put_value takes any, and keeps its shape and type.
         With `copies`, it is saved on that many nodes, and copied again when one is lost.
         If `detached`, this node owns it, and it outlives this connection and any scope.
         """

@@ -1,10 +1,10 @@
-"""A scope frees what its own thread, task or generator put, and nothing else."""
+"""A scope frees what its own thread or task put, and nothing else."""
 
 import asyncio
 import contextlib
 import contextvars
-import itertools
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -71,6 +71,37 @@ def test_a_threads_scope_covers_what_an_older_runner_is_given_but_not_its_older_
     assert list(map(here.contains, refs)) == [False, False, True, True]
 
 
+def test_a_scope_frees_what_it_is_given_from_any_thread(here, there):
+    with ThreadPoolExecutor(2) as pool, here.scope() as scope:
+        refs = scope.add(pool.map(here.put, [b"GAT", b"TACA"]))
+        kept = scope.keep(pool.submit(lambda: scope.add(here.put(b"kept"))).result())
+        scope.add(there.put(b"another owner's"))
+    assert [*map(here.contains, [*refs, kept])] == [False, False, True]
+    wait_until_empty(there)
+    with pytest.raises(plasmid.InvalidArgument, match="only inside"):
+        scope.add(kept)
+
+
+def test_a_scope_spares_the_other_tasks_of_a_loop_that_is_not_asyncios(here):
+    @types.coroutine
+    def switch():
+        yield
+
+    async def in_a_scope():
+        with here.scope():
+            await switch()
+            refs.append(here.put(b"scratch"))
+
+    async def other():
+        refs.append(here.put(b"result"))
+
+    refs, first = [], in_a_scope()
+    for task in (first, other(), first):
+        with contextlib.suppress(StopIteration):
+            task.send(None)
+    assert list(map(here.contains, refs)) == [True, False]
+
+
 def test_overlapping_scopes_do_not_pile_up(cluster, start_worker):
     script = """
         import threading
@@ -95,76 +126,6 @@ def test_an_outer_scope_keeps_what_was_put_in_an_inner_one(here):
     with here.scope() as outer, here.scope(), here.scope():
         kept, ended = outer.keep(here.put(b"kept")), here.put(b"ended")
     assert here.contains(kept) and not here.contains(ended)
-
-
-def test_a_generators_scope_covers_the_generator_and_not_its_consumer(here):
-    def batches():
-        with here.scope():
-            for _ in range(3):
-                yield here.put(b"batch")
-
-    made, results = [], []
-    for batch in batches():
-        made.append(batch)
-        results.append(here.put(b"result"))
-    assert all(map(here.contains, results)) and not any(map(here.contains, made))
-
-
-def test_a_consumers_scope_does_not_take_what_a_generator_puts_in_its_own(here):
-    def batches():
-        with here.scope():
-            while True:
-                yield here.put(b"batch")
-
-    next(generator := batches())
-    with here.scope():
-        batch = next(generator)
-    assert here.contains(batch)
-    generator.close()
-    wait_until_empty(here)
-
-
-def test_an_async_generators_scope_spares_its_consumer(here):
-    store = AsyncStore(here)
-
-    async def batches():
-        async with store.scope():
-            yield await store.put(b"batch")
-
-    async def main():
-        return [(batch, await store.put(b"result")) async for batch in batches()]
-
-    assert list(map(here.contains, *asyncio.run(main()))) == [False, True]
-
-
-def test_a_scope_that_is_entered_on_behalf_of_a_block_covers_that_block(here):
-    @contextlib.contextmanager
-    def step():
-        with here.scope():
-            yield
-
-    with step():
-        here.put(b"x")
-    with contextlib.ExitStack() as stack:
-        tuple(stack.enter_context(store.scope()) for store in [here])
-        here.put(b"x")
-    wait_until_empty(here)
-
-
-def test_tasks_of_a_loop_that_a_generator_runs_have_scopes_of_their_own(here):
-    async def in_a_scope():
-        with here.scope():
-            await asyncio.sleep(0)
-            await asyncio.sleep(0)
-
-    async def outside():
-        return here.put(b"x")
-
-    async def main():
-        return await asyncio.gather(in_a_scope(), outside())
-
-    [(_, ref)] = (asyncio.run(main()) for _ in range(1))
-    assert here.contains(ref)
 
 
 WRITES = {
@@ -265,52 +226,6 @@ def test_a_gathers_first_error_leaves_nothing_in_an_async_scope(here):
     wait_until_empty(here)
 
 
-@pytest.mark.parametrize("kind", ["next", "for", "islice", "class"])
-def test_a_generator_that_a_context_manager_reads_keeps_its_scope_to_itself(here, kind):
-    def batches():
-        with here.scope():
-            yield here.put(b"batch")
-
-    @contextlib.contextmanager
-    def by_next():
-        yield next(rest)
-
-    @contextlib.contextmanager
-    def by_for():
-        for batch in rest:
-            yield batch
-            break
-
-    @contextlib.contextmanager
-    def by_islice():
-        yield from itertools.islice(rest, 1)
-
-    class ByClass(contextlib.nullcontext):
-        def __enter__(self):
-            return next(rest)
-
-    rest = batches()
-    with {"next": by_next, "for": by_for, "islice": by_islice, "class": ByClass}[kind]() as batch:
-        mine = here.put(b"mine")
-        list(rest)
-    assert here.contains(mine) and not here.contains(batch)
-
-
-def test_a_context_manager_may_delegate_to_a_generator_with_a_scope(here):
-    def scoped():
-        with here.scope():
-            yield
-
-    @contextlib.contextmanager
-    def step():
-        yield from scoped()
-
-    for _ in range(100):  # Until the interpreter has specialized the code.
-        with step():
-            ref = here.put(b"x")
-        assert not here.contains(ref)
-
-
 def test_a_failed_scope_undoes_the_puts_of_a_call_that_it_runs(here):
     store, has_ended = AsyncStore(here), threading.Event()
 
@@ -326,63 +241,3 @@ def test_a_failed_scope_undoes_the_puts_of_a_call_that_it_runs(here):
 
     asyncio.run(main())
     wait_until_empty(here)
-
-
-def test_a_generator_that_was_peeked_at_still_puts_in_its_own_scope(here):
-    def batches():
-        with here.scope():
-            while True:
-                yield here.put(b"batch")
-
-    @contextlib.contextmanager
-    def first():
-        yield from itertools.islice(rest, 1)
-
-    rest = batches()
-    with first(), here.scope():
-        batch = next(rest)
-    assert here.contains(batch)
-    rest.close()
-    wait_until_empty(here)
-
-
-def test_a_generator_that_is_peeked_at_twice_keeps_its_objects_until_it_is_dropped(here):
-    def batches():
-        with here.scope():
-            while True:
-                yield here.put(b"batch")
-
-    @contextlib.contextmanager
-    def first(of):
-        yield from itertools.islice(of, 1)
-
-    rest = batches()
-    with first(rest):
-        pass
-    with here.scope(), first(rest) as second:
-        pass
-    assert here.contains(second)
-    del rest
-    wait_until_empty(here)
-
-
-def test_a_peeked_generator_keeps_what_its_own_delegate_puts(here):
-    def puts():
-        while True:
-            yield here.put(b"batch")
-
-    def batches():
-        with here.scope():
-            yield from puts()
-
-    @contextlib.contextmanager
-    def first():
-        yield from itertools.islice(rest, 1)
-
-    rest = batches()
-    with first():
-        pass
-    with here.scope(), first() as second:
-        pass
-    assert here.contains(second)
-    rest.close()
