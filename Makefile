@@ -3,6 +3,7 @@
 # make example  aligns real reads with bowtie2 under Dask, on a local cluster
 # make test     lint, unit tests, tests on real local clusters, and a little of all that soak does
 # make soak     the long runs: simulator, fuzzers, real faults, promises, sanitizers, pip install
+# make guest    runs the tests that need an NFS server or cgroups of version 2, in QEMU: root
 # make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command
 # make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
@@ -21,7 +22,7 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cm
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all help demo example docs wheel measure figures lint format clean \
+.PHONY: all help guest demo example docs wheel measure figures lint format clean \
         needs-build needs-docs needs-wheel needs-test \
         build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
@@ -67,6 +68,12 @@ figures: needs-test
 test: lint docs test-native test-cluster test-fuzz test-sanitized
 
 soak: soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
+
+# TESTS names pytest's arguments.
+guest: TESTS ?= -m guest tests/cluster
+guest: needs-test all
+	@tools/install.sh guest
+	tools/guest.sh $(BIN)/python -m pytest $(TESTS)
 
 test-native: build-tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(JOBS)

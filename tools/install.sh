@@ -5,6 +5,7 @@
 #   tools/install.sh wheel    that, and what `make wheel` needs
 #   tools/install.sh docs     that, and what `make docs` needs
 #   tools/install.sh test     that, and what `make test` needs
+#   tools/install.sh guest    what tools/guest.sh needs
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -84,6 +85,7 @@ case "${1:-}" in
   build | wheel) install_system_packages "${build_packages[@]}" ;;
   docs) install_system_packages "${build_packages[@]}" doxygen ;;
   test) install_system_packages "${build_packages[@]}" "${test_packages[@]}" ;;
-  *) echo "usage: $0 build|wheel|docs|test" >&2 && exit 2 ;;
+  guest) install_system_packages debootstrap e2fsprogs qemu-system-x86 && exit ;;
+  *) echo "usage: $0 build|wheel|docs|test|guest" >&2 && exit 2 ;;
 esac
 install_python_packages "$1"
