@@ -103,6 +103,7 @@ void bind_datasets(nb::module_& module) {
             return call_python(import_from("pathlib", "Path"), self.path());
           },
           "The read-only file or directory.")
+      .def_prop_ro("_copy", [](nb::handle self) { return nb::object(self.attr("path")); })
       .def_prop_ro("_entries", [](const PythonDataset& self) { return self.opened().entries(); })
       .def("_has_exactly", &has_exactly, "paths"_a)
       .def("close", &PythonDataset::close, "Lets the node evict the files.")

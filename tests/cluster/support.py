@@ -228,7 +228,7 @@ def contents_of(root: Path) -> dict[str, bytes | None]:
 
 def read_dataset(store: plasmid.Store, source: str | Path) -> dict[str, bytes | None]:
     with plasmid.datasets.open(store, source) as dataset:
-        return contents_of(dataset.path)
+        return contents_of(dataset._copy)
 
 
 def total_of(counter: str, stores: list[plasmid.Store]) -> int:

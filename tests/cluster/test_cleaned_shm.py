@@ -52,11 +52,11 @@ def facts_of(root: Path) -> dict[Path, tuple[int, int]]:
 def test_files_that_a_cleaner_has_removed_are_made_again(here, there, master, is_put):
     source = datasets.put(here, master) if is_put else master
     with datasets.open(here, source) as dataset:
-        home, facts = dataset.path.parents[1], facts_of(dataset.path)
+        home, facts = dataset._copy.parents[1], facts_of(dataset._copy)
     for tests in (["-name", "genome.fa"], ["-empty"], ["-type", "f"], ["-mindepth", "1"], []):
         clean(home, *tests)
         with datasets.open(here, source) as dataset:
-            assert contents_of(dataset.path) == TREE and facts_of(dataset.path) == facts
+            assert contents_of(dataset._copy) == TREE and facts_of(dataset._copy) == facts
     assert read_dataset(there, source) == TREE
     assert here.stats()["dataset_read_bytes"] < 2 * MIB
     if is_put:
@@ -80,6 +80,6 @@ def test_a_last_copy_whose_files_cannot_be_made_again_is_kept(cluster, there, ma
 
 def test_an_open_does_not_read_a_truncated_copy(here, master):
     with datasets.open(here, master) as dataset:
-        (dataset.path / "genome.fa").chmod(0o644)
-        os.truncate(dataset.path / "genome.fa", 0)
+        (dataset._copy / "genome.fa").chmod(0o644)
+        os.truncate(dataset._copy / "genome.fa", 0)
     assert read_dataset(here, master) == TREE

@@ -35,7 +35,7 @@ def directory(scratch):
 def test_a_drain_does_not_leave_a_dataset_to_a_damaged_copy(cluster, here, there, directory):
     name = datasets.put(here, directory)
     with datasets.open(there, name) as dataset:
-        (large := dataset.path / "large").chmod(0o644)
+        (large := dataset._copy / "large").chmod(0o644)
         with large.open("r+b") as file:
             file.write(b"damage")
     here.drain()
@@ -83,7 +83,7 @@ def test_a_loader_whose_files_go_with_its_node_blames_the_node(
     cluster = start_cluster(1, store="128MiB")
     node, store = cluster.nodes[0], cluster.connect(0)
     with datasets.open(store, __file__) as dataset:
-        home = dataset.path.parents[1]
+        home = dataset._copy.parents[1]
     read_before = store.stats()["dataset_read_bytes"]
     (tree := scratch / "many").mkdir()
     for number in range(3000):

@@ -99,7 +99,7 @@ def test_another_command_takes_over_from_a_loader_that_fails(start_cluster, scra
             wait_until(lambda: here.stats()["dataset_read_bytes"] > 0, "it is loading")
             loader.send_signal(fault)
             with datasets.open(cluster.connect(reader), path) as dataset:
-                assert subprocess.run(["cmp", dataset.path, path]).returncode == 0
+                assert subprocess.run(["cmp", dataset._copy, path]).returncode == 0
         finally:
             loader.send_signal(signal.SIGCONT)
         assert fault == signal.SIGKILL or loader.stdout.read() == b"end"
@@ -107,7 +107,7 @@ def test_another_command_takes_over_from_a_loader_that_fails(start_cluster, scra
 
 def test_a_damaged_copy_is_dropped_and_never_passed_on(cluster, here, there, directory):
     with datasets.open(here, directory) as dataset:
-        (large := dataset.path / "large").chmod(0o644)
+        (large := dataset._copy / "large").chmod(0o644)
         with large.open("r+b") as file:
             file.write(b"damage")
     assert read_dataset(there, directory) == TREE
@@ -245,7 +245,7 @@ class Chaos:
                 with plasmid.connect(self.testbed.nodes[node].socket) as store:
                     assert read_dataset(store, self.name) == self.tree(1)
                     with datasets.open(store, self.scratch / "latest") as dataset:
-                        seen = contents_of(dataset.path)
+                        seen = contents_of(dataset._copy)
                 assert int(seen["version"]) >= oldest and seen == self.tree(int(seen["version"]))
                 next(self.reads)
             except plasmid.Error as error:

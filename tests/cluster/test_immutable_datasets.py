@@ -59,13 +59,13 @@ def test_a_job_sees_nothing_that_another_does_as_root(service, master, deed):
         socket = service.nodes[0].socket
         ran = run(PROGRAM, "run", "--socket", socket, "-i", f"X={master}", "sh", "-c", deed)
         assert ran.returncode not in (0, 125), ran.stderr
-        assert contents_of(earlier.path) == TREE
-        assert os.listdir(earlier.path.parent) == [master.name]
+        assert contents_of(earlier._copy) == TREE
+        assert os.listdir(earlier._copy.parent) == [master.name]
 
 
 def test_a_cleaner_frees_no_path_for_another_user(service, master):
     with datasets.open(store := service.connect(0), master) as dataset:
-        home = (path := dataset.path).parents[1]
+        home = (path := dataset._copy).parents[1]
         before = home.stat()
         assert run("sh", "-c", 'chmod -R u+w "$0"; rm -rf "$0"', home).returncode != 0
         assert os.path.samestat(home.stat(), before) and contents_of(path) == TREE
@@ -75,7 +75,7 @@ def test_a_cleaner_frees_no_path_for_another_user(service, master):
 def test_immutable_files_go_at_a_free(service, master):
     name = datasets.put(store := service.connect(0), master)
     with datasets.open(store, name) as dataset:
-        home = dataset.path.parents[1]
+        home = dataset._copy.parents[1]
     datasets.free(store, name)
     wait_until_empty(store)
     assert os.listdir(home) == []
@@ -86,7 +86,7 @@ def test_a_sweep_removes_the_immutable_files_of_a_killed_node_unless_they_are_op
     with datasets.open(store, __file__) as closed:
         unused = closed.path
     with datasets.open(store, master) as dataset:
-        path = dataset.path
+        path = dataset._copy
         service.nodes[0].kill()
         wait_until(lambda: run(PROGRAM, "sweep", check=True) and not unused.exists(), "it has gone")
         assert contents_of(path) == TREE
@@ -106,12 +106,12 @@ def test_a_sweep_removes_the_immutable_files_of_a_killed_node_unless_they_are_op
 def test_a_tree_whose_flags_root_has_cleared_is_mended_and_immutable_again(service, master, deed):
     name = datasets.put(store := service.connect(0), master)
     with datasets.open(store, name) as dataset:
-        run("sh", "-ec", deed, cwd=dataset.path, check=True)
+        run("sh", "-ec", deed, cwd=dataset._copy, check=True)
     with datasets.open(store, name) as dataset:
-        assert contents_of(dataset.path) == TREE
+        assert contents_of(dataset._copy) == TREE
         for each in [".", *TREE]:
             with pytest.raises(PermissionError):
-                (dataset.path / each).chmod(0o755)
+                (dataset._copy / each).chmod(0o755)
 
 
 def test_a_node_that_cannot_make_datasets_immutable_says_so_and_serves_them(start_cluster, master):
@@ -128,6 +128,6 @@ def test_a_directory_gets_its_present_time_and_stays_immutable(service, master):
     for seconds in (1000, 2000):
         os.utime(master / "more", (seconds, seconds))
         with datasets.open(store, master) as dataset:
-            assert (dataset.path / "more").stat().st_mtime == seconds
+            assert (dataset._copy / "more").stat().st_mtime == seconds
             with pytest.raises(PermissionError):
-                (dataset.path / "more/added").touch()
+                (dataset._copy / "more/added").touch()

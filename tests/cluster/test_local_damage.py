@@ -85,11 +85,11 @@ def test_an_open_replaces_a_damaged_copy_of_a_dataset(here, scratch, size):
     master = scratch / "genome.fa"
     master.write_bytes(data := random_bytes(size))
     with plasmid.datasets.open(here, master) as dataset:
-        damage(Path(dataset.path))
+        damage(Path(dataset._copy))
     with plasmid.datasets.open(here, master, verify=False) as dataset:
-        assert Path(dataset.path).read_bytes() != data
+        assert Path(dataset._copy).read_bytes() != data
     with plasmid.datasets.open(here, master) as dataset:
-        assert Path(dataset.path).read_bytes() == data
+        assert Path(dataset._copy).read_bytes() == data
 
 
 def test_an_open_refuses_the_damaged_last_copy_of_a_dataset(start_cluster, scratch):
@@ -97,6 +97,6 @@ def test_an_open_refuses_the_damaged_last_copy_of_a_dataset(start_cluster, scrat
     (scratch / "calls").write_bytes(random_bytes(MIB))
     name = plasmid.datasets.put(here, scratch / "calls")
     with plasmid.datasets.open(here, name) as dataset:
-        damage(Path(dataset.path))
+        damage(Path(dataset._copy))
     with pytest.raises(plasmid.ObjectCorrupt):
         plasmid.datasets.open(here, name)

@@ -176,13 +176,13 @@ def test_a_datasets_room_pays_for_the_kernels_records_of_its_files(tight, scratc
         (sample / str(number)).touch()
         (cohort / str(number)).symlink_to(scratch / "sample")
     with plasmid.datasets.open(tight.connect(0), cohort) as dataset:
-        assert (Path(dataset.path) / "199" / "199").exists()
+        assert (Path(dataset._copy) / "199" / "199").exists()
 
 
 def test_a_mapped_file_keeps_its_datasets_room_until_it_is_unmapped(start_cluster, scratch):
     store = start_cluster(1, store="16MiB", full_timeout=1).connect()
     (scratch / "index").write_bytes(bytes(10 * MIB))
-    with plasmid.datasets.open(store, scratch / "index") as dataset, open(dataset.path) as file:
+    with plasmid.datasets.open(store, scratch / "index") as dataset, open(dataset._copy) as file:
         index = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
     with pytest.raises(plasmid.StoreFull):
         store.put(bytes(10 * MIB))

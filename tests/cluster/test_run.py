@@ -113,7 +113,7 @@ def test_a_killed_nodes_files_are_removed_at_its_next_start_but_not_those_in_use
 ):
     process, (path,) = start("echo $INDEX; read _; cat $INDEX/a")
     with datasets.open(there, write_tree(scratch / "unused", {"x": b"x"})) as unused:
-        left = unused.path
+        left = unused._copy
     cluster.nodes[1].restart()
     assert not left.parent.exists()
     assert process.communicate("\n")[0] == "alpha\n" and process.returncode == 0
@@ -122,7 +122,7 @@ def test_a_killed_nodes_files_are_removed_at_its_next_start_but_not_those_in_use
 
 def test_a_sweep_removes_a_killed_nodes_files_and_no_living_nodes(cluster, here, there, dataset):
     with datasets.open(here, dataset) as kept, datasets.open(there, dataset) as left:
-        paths = kept.path, left.path
+        paths = kept._copy, left._copy
     cluster.nodes[1].kill()
     assert run(PROGRAM, "sweep").returncode == 0
     assert (paths[0] / "a").exists()
@@ -131,7 +131,7 @@ def test_a_sweep_removes_a_killed_nodes_files_and_no_living_nodes(cluster, here,
 
 def test_a_node_that_is_stopped_removes_its_files(cluster, here, dataset):
     with datasets.open(here, dataset) as opened:
-        home = opened.path.parents[1]
+        home = opened._copy.parents[1]
     cluster.nodes[0].process.terminate()
     cluster.nodes[0].process.wait()
     wait_until(lambda: not home.exists(), "it has gone")

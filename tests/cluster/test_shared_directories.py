@@ -24,7 +24,7 @@ def taken_home(here, scratch):
     """The node's directory of datasets was removed, and its name is now another user's."""
     write_tree(scratch, {"first": b"first"})
     with datasets.open(here, scratch / "first") as dataset:
-        path = dataset.path
+        path = dataset._copy
     shutil.rmtree(home := path.parents[1])
     # It gets the name last, since any node would sweep it away for as long as it is root's.
     forged = write_tree(home.with_name(scratch.name), {str(path.relative_to(home)): b"forged"})
@@ -39,8 +39,8 @@ def test_a_node_makes_no_dataset_in_a_directory_that_has_taken_its_name(here, sc
     before = contents_of(taken_home)
     write_tree(scratch, {"private": (data := random_bytes(100))})
     with datasets.open(here, scratch / "private") as dataset:
-        assert dataset.path.read_bytes() == data
-        assert dataset.path.parents[1] != taken_home
+        assert dataset._copy.read_bytes() == data
+        assert dataset._copy.parents[1] != taken_home
     assert contents_of(taken_home) == before
 
 
@@ -52,7 +52,7 @@ def test_a_worker_reads_no_dataset_from_a_directory_that_has_taken_its_name(
         contextlib.suppress(plasmid.SystemFailure),
         datasets.open(here, scratch / "first") as first,
     ):
-        assert first.path.read_bytes() == b"first"
+        assert first._copy.read_bytes() == b"first"
 
 
 @acts_as_others
@@ -75,7 +75,7 @@ def test_a_command_whose_input_was_cleaned_away_saves_nothing(cluster, scratch, 
 
 def test_the_path_of_a_dataset_cannot_be_guessed_from_its_nodes_directory(here, there):
     with datasets.open(here, __file__) as first, datasets.open(there, __file__) as second:
-        assert first.path.parent.name != second.path.parent.name
+        assert first._copy.parent.name != second._copy.parent.name
 
 
 def relay_with_false_paths(listener: socket.socket, real: str, false_home: Path) -> None:

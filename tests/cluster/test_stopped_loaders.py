@@ -38,7 +38,7 @@ def test_a_stopped_loader_keeps_no_room_from_its_successor(start_cluster, scratc
             wait_until(lambda: here.stats()["dataset_read_bytes"] > 0, "it is loading")
             loader.send_signal(signal.SIGSTOP)
             with datasets.open(here, path) as dataset:
-                assert run("cmp", dataset.path, path).returncode == 0
+                assert run("cmp", dataset._copy, path).returncode == 0
         finally:
             loader.send_signal(signal.SIGCONT)
         assert loader.stdout.read() == b"end"
@@ -58,7 +58,7 @@ def test_a_load_that_a_cleaner_cuts_short_does_not_pass_for_whole(start_cluster,
                     os.unlink(link)
         if name := loader.stdout.read().strip():
             with datasets.open(here, name) as dataset:
-                assert run("cmp", dataset.path, path).returncode == 0
+                assert run("cmp", dataset._copy, path).returncode == 0
         else:
             assert "removed its files from /dev/shm" in loader.stderr.read()
 
@@ -137,7 +137,7 @@ def test_a_node_that_waits_to_remove_an_open_dataset_fails_no_read_of_it(start_c
     store, other = cluster.connect(0), cluster.connect(0)
     name = datasets.put(store, write_tree(scratch, {str(number): b"" for number in range(20)}))
     with datasets.open(store, name) as dataset:
-        files = list(dataset.path.iterdir())
+        files = list(dataset._copy.iterdir())
         store.close()
         datasets.free(other, name)
         end = time.monotonic() + 2
