@@ -4,6 +4,7 @@ include(${PROJECT_SOURCE_DIR}/cmake/AllMessages.cmake)
 
 file(GLOB_RECURSE unit_sources CONFIGURE_DEPENDS unit/*.cc)
 add_executable(unit_tests ${unit_sources})
+plasmid_group_by_folder(unit_tests)
 target_include_directories(unit_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(unit_tests PRIVATE plasmid::node plasmid::client plasmid::all_messages
                                          GTest::gmock_main)

@@ -6,6 +6,7 @@ stands for the source and every header that it includes.
 
 import argparse
 import json
+import re
 import shlex
 import subprocess
 import sys
@@ -33,6 +34,13 @@ def passes(entry: dict, build: Path) -> bool:
     return True
 
 
+def is_product(unit: Path) -> bool:
+    """A unit that the build has generated includes the sources that it stands for."""
+    included = re.findall(r'^#include "(/.*\.cc)"', unit.read_text(), re.MULTILINE)
+    sources = [Path(source).resolve() for source in (unit, *included)]
+    return any(source.is_relative_to(top) for source in sources for top in CHECKED)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", type=Path, help="a build directory that is up to date")
@@ -41,9 +49,9 @@ def main() -> int:
     entries = [
         entry
         for entry in json.loads((args.build / "compile_commands.json").read_text())
-        if any(Path(entry["file"]).resolve().is_relative_to(top) for top in CHECKED)
+        if is_product(Path(entry["file"]))
     ]
-    print(f"Checking {len(entries)} sources. The first time, that takes minutes.", flush=True)
+    print(f"Checking {len(entries)} units with clang-tidy.", flush=True)
     with ThreadPoolExecutor(args.jobs) as pool:
         results = list(pool.map(lambda entry: passes(entry, args.build), entries))
     return 0 if all(results) else 1

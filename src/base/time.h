@@ -32,4 +32,6 @@ using Time = Clock::time_point;
 
 inline constexpr Time kNever = Time::max();
 
+inline double in_seconds(Duration length) { return std::chrono::duration<double>(length).count(); }
+
 }  // namespace plasmid

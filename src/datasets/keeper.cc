@@ -6,7 +6,6 @@ namespace plasmid::datasets {
 namespace {
 
 using Asks = Status::Asks;
-using Stage = Status::Stage;
 using Step = Advice::Step;
 
 constexpr Beats kCensusLasts = 3;
@@ -14,7 +13,7 @@ constexpr std::size_t kCensusesThatProveLoss = 2;
 constexpr Beats kBetweenCalmPolls = 12;  // A primary reports by itself more often than this.
 constexpr std::size_t kSourcesPolled = 3;
 constexpr std::size_t kMostFetchesThatGain = 2;
-constexpr std::uint64_t kHeapBytes = kKiB;
+constexpr std::uint64_t kKeeperHeapBytes = kKiB;
 
 bool wants_source(const Status& status) { return status.asks >= Asks::kSource; }
 
@@ -36,16 +35,16 @@ bool Keeper::take_heap(Site& site, const Address& from, const wire::In<Status>& 
                           (!status.is_primary() || status.role == Role::kPrimary);
   const auto use = from == site.self() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
   return !is_at_rest ||
-         site.heap().take(kHeapBytes + (status.items.size() * sizeof(Status::Item)), use);
+         site.heap().take(kKeeperHeapBytes + (status.items.size() * sizeof(Status::Item)), use);
 }
 
 bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   wire::Shape shape{{status.items.begin(), status.items.end()}, status.unpacked_bytes};
-  const bool is_whole = status.stage == Stage::kWhole;
+  const bool is_whole = status.stage == Status::Stage::kWhole;
   if (is_whole && (!shape.is_sound() || shape.image_size() != status.image.size)) return false;
   if (is_whole) need_ = need_of(shape);
   Member& member = members_[from];
-  if (member.status.stage != Stage::kWaitingForRoom) member.waiting_since = site_.beats();
+  if (member.status.stage != Status::Stage::kWaitingForRoom) member.waiting_since = site_.beats();
   if (member.status.doubt != status.doubt) member.doubt_began = site_.next_serial();
   if (status.poll != 0) member.answered = status.poll;
   member.status = static_cast<const Status&>(status);
@@ -165,7 +164,7 @@ void Keeper::poll_members() {
     const bool is_primary = is_to_be_primary(node, member);
     const bool is_fallback =
         is_sought && member.is_lasting_source() && ++lasting_sources <= kSourcesPolled;
-    const bool is_awaited = member.status.stage == Stage::kLoading || is_fallback ||
+    const bool is_awaited = member.status.stage == Status::Stage::kLoading || is_fallback ||
                             (is_primary && is_changing_primaries_) ||
                             std::ranges::count(first_sources, node) > 0;
     const Beats silence = now - member.heard;
@@ -182,7 +181,7 @@ Beats Keeper::next_beat() const {
   if (census_ || loader_ || is_changing_primaries_) return soon;
   Beats next = retry_at_ >= soon ? std::min(retry_at_, poll_successors_at_) : poll_successors_at_;
   for (const Member& member : std::views::values(members_)) {
-    if (wants_source(member.status) || member.status.stage == Stage::kLoading) return soon;
+    if (wants_source(member.status) || member.status.stage == Status::Stage::kLoading) return soon;
     next = std::min(next,
                     member.heard + (member.is_watched() ? kBetweenCalmPolls : kAnswerWithin + 1));
   }

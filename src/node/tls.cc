@@ -28,9 +28,9 @@ std::string last_openssl_error() {
 }
 
 // Cuts a frame into the plaintexts of records, so that small pieces share one.
-class Records {
+class TlsRecords {
  public:
-  Records(Bytes head, std::span<const Extent> payload, Bytes memory)
+  TlsRecords(Bytes head, std::span<const Extent> payload, Bytes memory)
       : part_(head), payload_(payload), memory_(memory) {}
 
   bool is_used_up() const { return part_.empty() && payload_.empty(); }
@@ -191,7 +191,7 @@ ssize_t Tls::send(Bytes head, std::span<const Extent> payload, Bytes memory) {
   ERR_clear_error();
   std::optional<os::Cork> cork;  // Otherwise each record would be a packet of its own.
   ssize_t total = 0;
-  for (Records records(head, payload, memory); !records.is_used_up();) {
+  for (TlsRecords records(head, payload, memory); !records.is_used_up();) {
     const Bytes record = records.next();
     if (!cork && !records.is_used_up()) cork.emplace(socket_);
     std::size_t count = 0;

@@ -27,8 +27,6 @@ constexpr Duration kFarthest = milliseconds(10);
 constexpr Duration kSampleLength = milliseconds(10);
 constexpr Duration kLeastPatience = milliseconds(20);
 
-double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 // No window takes more, so that a few stalled peers cannot use up the ceiling.
 std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
 
@@ -43,8 +41,8 @@ std::uint64_t Window::size() const {
 // heard from, so distant peers need a term of their own.
 std::uint64_t Window::size_with(Duration slack) const {
   const double for_near =
-      kSmallestWindow + (bytes_per_second_ * seconds(slack + 2 * least_latency_));
-  const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * seconds(slack));
+      kSmallestWindow + (bytes_per_second_ * in_seconds(slack + 2 * least_latency_));
+  const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * in_seconds(slack));
   const auto usual = static_cast<std::uint64_t>(std::max(for_near, for_far));
   return std::min({usual, largest_window(budget_), limit_.value_or(usual)});
 }
@@ -128,16 +126,16 @@ void Window::measure(std::uint64_t bytes, Duration latency, Duration distance) {
   usual_latency_ += (latency - usual_latency_) / (latency < usual_latency_ ? 4 : 32);
 
   if (latency > Duration{}) {
-    fastest_piece_ = std::max(fastest_piece_, static_cast<double>(bytes) / seconds(latency));
+    fastest_piece_ = std::max(fastest_piece_, static_cast<double>(bytes) / in_seconds(latency));
   }
   sample_bytes_ += bytes;
-  sample_byte_seconds_ += static_cast<double>(bytes) * seconds(std::min(distance, kFarthest));
+  sample_byte_seconds_ += static_cast<double>(bytes) * in_seconds(std::min(distance, kFarthest));
   const Duration elapsed = context_.now - sample_start_;
   if (elapsed < kSampleLength) return;
-  const double sample = static_cast<double>(sample_bytes_) / seconds(elapsed);
+  const double sample = static_cast<double>(sample_bytes_) / in_seconds(elapsed);
   bytes_per_second_ = std::max(sample, bytes_per_second_ * 0.875);
-  bytes_under_way_ =
-      std::max(std::exchange(sample_byte_seconds_, 0) / seconds(elapsed), bytes_under_way_ * 0.875);
+  bytes_under_way_ = std::max(std::exchange(sample_byte_seconds_, 0) / in_seconds(elapsed),
+                              bytes_under_way_ * 0.875);
   fastest_piece_ *= 0.875;
   sample_start_ = context_.now;
   sample_bytes_ = 0;

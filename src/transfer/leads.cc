@@ -24,8 +24,6 @@ constexpr std::uint64_t kMostWindowsExcused = 64;
 // A destination that keeps up for this many of the allowed leads starts afresh.
 constexpr std::uint64_t kLeadsToRecover = 4;
 
-double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 }  // namespace
 
 void Leads::join(PeerId peer) {
@@ -119,7 +117,7 @@ void Leads::measure(std::uint64_t bytes) {
   if (sample_bytes_ < kLeastSampleBytes || elapsed < shortest) return;
   const auto [bytes_before, time_before] = std::exchange(last_sample_, {sample_bytes_, elapsed});
   const double sample = static_cast<double>(bytes_before + std::exchange(sample_bytes_, 0)) /
-                        seconds(time_before + elapsed);
+                        in_seconds(time_before + elapsed);
   bytes_per_second_ = std::max(sample, bytes_per_second_ * (sample_was_held_ ? 1 : 0.875));
   held_samples_ = sample_was_held_ ? held_samples_ + 1 : 0;
   is_probing_ = held_samples_ == kMostHeldSamples;
@@ -145,7 +143,7 @@ bool Leads::hold(PeerId peer, std::uint64_t in_flight) {
 
 void Leads::count_waste() {
   const Duration elapsed = context_.now - std::exchange(counted_at_, context_.now);
-  if (!held_.empty()) wasted_ += kFull * bytes_per_second_ * seconds(elapsed);
+  if (!held_.empty()) wasted_ += kFull * bytes_per_second_ * in_seconds(elapsed);
 }
 
 std::vector<PeerId> Leads::release(std::uint64_t window, Duration patience) {

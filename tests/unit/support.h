@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "plasmid/ref.h"
+#include "transfer/wait_reason.h"  // Its kOwner must come before the one below.
 #include "wire/codec.h"
 
 namespace plasmid {

@@ -13,7 +13,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::size_t kMostListed = 16;
+constexpr std::size_t kMostInOverview = 16;
 constexpr Duration kSlowAnswer = std::chrono::seconds(1);
 constexpr double kLongWaitSeconds = 1;
 constexpr double kLongestRateSeconds = 30;
@@ -53,7 +53,7 @@ std::uint64_t sum_of(const json& item, const char* first, const char* second) {
 template <class Measure>
 json largest(std::vector<json> items, Measure measure) {
   std::ranges::sort(items, [&](const json& a, const json& b) { return measure(a) > measure(b); });
-  items.resize(std::min(items.size(), kMostListed));
+  items.resize(std::min(items.size(), kMostInOverview));
   return items;
 }
 

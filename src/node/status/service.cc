@@ -16,7 +16,7 @@ constexpr std::size_t kMostWaiting = 1024;
 constexpr std::size_t kMostWaitingForHttp = kMostWaiting / 2;
 
 constexpr std::string_view kJson = "application/json";
-constexpr std::string_view kMetrics = "text/plain; version=0.0.4; charset=utf-8";
+constexpr std::string_view kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
 constexpr std::string_view kOfNode = "/cluster/";
 constexpr std::string_view kBusy = "too many are asking at once";
 constexpr std::string_view kNoSuchNode = "that node is not among the names in --peers";
@@ -117,7 +117,7 @@ void Service::route(std::string_view path, const HttpServer::Respond& respond) {
     });
   };
   if (path == "/metrics") {
-    from_reports(kMetrics, [](const Reports& of) -> std::string_view { return of.metrics; });
+    from_reports(kMetricsType, [](const Reports& of) -> std::string_view { return of.metrics; });
   } else if (path == "/status") {
     from_reports(kJson, [](const Reports& of) -> std::string_view { return of.json; });
   } else if (path == "/health") {

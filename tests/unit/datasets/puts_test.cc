@@ -4,7 +4,7 @@
 namespace plasmid::datasets {
 namespace {
 
-constexpr std::uint64_t kSize = 200 * kKiB;
+constexpr std::uint64_t kPutSize = 200 * kKiB;
 
 bool is_empty(Cluster& cluster, std::initializer_list<int> nodes) {
   return std::ranges::all_of(nodes, [&](int number) {
@@ -26,7 +26,7 @@ class UnfinishedPuts : public testing::Test {
 
   const Key key_ = key_of(3);
   Cluster cluster_{3};
-  wire::Tag put_ = cluster_[0].load(key_, kSize);
+  wire::Tag put_ = cluster_[0].load(key_, kPutSize);
 };
 
 TEST_F(UnfinishedPuts, LeaveNothingIfTheirNodeDies) {
@@ -71,7 +71,7 @@ TEST_F(UnfinishedPuts, DoNotSucceedBetweenTheirWithdrawalAndTheirCancel) {
 
 TEST(DatasetPuts, OneThatIsWithdrawnAfterItsAnswerLeavesNothing) {
   Cluster cluster(2);
-  const wire::Tag put = cluster[0].load(key_of(2), kSize);
+  const wire::Tag put = cluster[0].load(key_of(2), kPutSize);
   cluster.settle();
   ASSERT_EQ(cluster[0].outcome(put), kSuccess);
   cluster[0].say(wire::WithdrawPut{put});
@@ -80,17 +80,17 @@ TEST(DatasetPuts, OneThatIsWithdrawnAfterItsAnswerLeavesNothing) {
 }
 
 TEST(DatasetPuts, ThoseThatOverlapShareTheQuota) {
-  Cluster cluster(1, {.quota_bytes = kSize * 3 / 2});
-  const wire::Tag first = cluster[0].load(key_of(1, 1), kSize);
-  const wire::Tag second = cluster[0].load(key_of(1, 2), kSize);
+  Cluster cluster(1, {.quota_bytes = kPutSize * 3 / 2});
+  const wire::Tag first = cluster[0].load(key_of(1, 1), kPutSize);
+  const wire::Tag second = cluster[0].load(key_of(1, 2), kPutSize);
   EXPECT_EQ(cluster.finish(0, first), kSuccess);
   EXPECT_EQ(cluster.finish(0, second), ErrorCode::kStoreFull);
 }
 
 TEST(DatasetPuts, OrdersFromSeveralNodesShareTheQuotaOfTheirTarget) {
-  Cluster cluster(3, {.quota_bytes = kSize * 3 / 2});
-  const wire::Tag first = cluster[0].load(key_of(2, 1), kSize);
-  const wire::Tag second = cluster[1].load(key_of(2, 2), kSize);
+  Cluster cluster(3, {.quota_bytes = kPutSize * 3 / 2});
+  const wire::Tag first = cluster[0].load(key_of(2, 1), kPutSize);
+  const wire::Tag second = cluster[1].load(key_of(2, 2), kPutSize);
   EXPECT_FALSE(cluster.pass_until(2 * kTimeout, [&] {
     return cluster[0].usage().primaries > 1 || cluster[1].usage().primaries > 1 ||
            cluster[2].usage().primaries > 1;
@@ -99,9 +99,9 @@ TEST(DatasetPuts, OrdersFromSeveralNodesShareTheQuotaOfTheirTarget) {
 }
 
 TEST(DatasetPuts, ACachedCopyIsNotPromotedBeyondTheQuota) {
-  Cluster cluster(3, {.quota_bytes = kSize * 3 / 2});
-  ASSERT_EQ(cluster.put(0, key_of(1, 1), kSize), kSuccess);
-  ASSERT_EQ(cluster.put(1, key_of(1, 2), kSize), kSuccess);
+  Cluster cluster(3, {.quota_bytes = kPutSize * 3 / 2});
+  ASSERT_EQ(cluster.put(0, key_of(1, 1), kPutSize), kSuccess);
+  ASSERT_EQ(cluster.put(1, key_of(1, 2), kPutSize), kSuccess);
   ASSERT_EQ(cluster.read(1, key_of(1, 1)), kSuccess);
   ASSERT_TRUE(cluster.drain(0));
   EXPECT_TRUE(cluster[2].has_primary(key_of(1, 1)));
@@ -138,7 +138,7 @@ TEST(DatasetPuts, TheOneNodeWithARangeIsFound) {
 
 TEST(DatasetDrains, PassOverATargetThatFillsAfterItHasAnswered) {
   Cluster cluster(3);
-  ASSERT_EQ(cluster.put(0, key_of(1), kSize), kSuccess);
+  ASSERT_EQ(cluster.put(0, key_of(1), kPutSize), kSuccess);
   cluster.should_hold = [](const Letter& letter) { return letter.is<wire::KeepDataset>(); };
   ASSERT_FALSE(cluster.drain(0, Cluster::kBeat));
   cluster[cluster.held.at(0).to].fill();
@@ -151,9 +151,9 @@ TEST(DatasetDrains, OrderNoMoreOfANodeThanItHasRoomFor) {
   for (std::uint32_t number = 1; cluster[0].usage().count < 4; ++number) {
     const Key key = key_of(1, number);
     if (first_ranked(key, {node(1), node(2)}) != node(1)) continue;
-    ASSERT_EQ(cluster.put(0, key, kSize), kSuccess);
+    ASSERT_EQ(cluster.put(0, key, kPutSize), kSuccess);
   }
-  ASSERT_EQ(cluster.put(1, key_of(1), 7 * kSize / 2), kSuccess);
+  ASSERT_EQ(cluster.put(1, key_of(1), 7 * kPutSize / 2), kSuccess);
   EXPECT_TRUE(cluster.drain(0, kTimeout / 4));
 }
 

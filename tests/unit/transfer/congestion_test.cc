@@ -4,15 +4,15 @@
 namespace plasmid {
 namespace {
 
-constexpr std::uint32_t kBlock = 60 * kKiB;
-constexpr int kPeers = 60;
+constexpr std::uint32_t kCongestedBlock = 60 * kKiB;
+constexpr int kCongestedPeers = 60;
 
 class Congestion : public CoreFixture {
  protected:
   void all_ask_for_a_block() {
-    add_copy(ref_of(1, kBlock));
-    for (int number = 2; number < 2 + kPeers; ++number) {
-      hear(number, encoded(wire::Grant{ref_of(1, kBlock).id, 0, kBlock}));
+    add_copy(ref_of(1, kCongestedBlock));
+    for (int number = 2; number < 2 + kCongestedPeers; ++number) {
+      hear(number, encoded(wire::Grant{ref_of(1, kCongestedBlock).id, 0, kCongestedBlock}));
     }
   }
 
@@ -38,7 +38,7 @@ TEST_F(Congestion, OneQuickAcknowledgementDoesNotOpenTheLinkToAllReaders) {
 
 TEST_F(Congestion, AReaderThatAnswersIsNotHeldUpByThoseThatHaveStalled) {
   all_ask_for_a_block();
-  const int last = 1 + kPeers;
+  const int last = 1 + kCongestedPeers;
   for (Ticks tick = 0; tick < kAWhile * 2 && !pieces_.contains(peer(last)); ++tick) {
     for (int step = 0; step < 10; ++step) {
       pass_time(tick_length(kTimeout) / 10);
@@ -51,24 +51,24 @@ TEST_F(Congestion, AReaderThatAnswersIsNotHeldUpByThoseThatHaveStalled) {
 TEST_F(Congestion, AReaderThatComesAfterOthersHaveStalledWaitsOnlyARoundTrip) {
   all_ask_for_a_block();
   pass_in_steps(kAWhile);
-  const int late = 2 + kPeers;
-  hear(late, encoded(wire::Grant{ref_of(1, kBlock).id, 0, kBlock}));
+  const int late = 2 + kCongestedPeers;
+  hear(late, encoded(wire::Grant{ref_of(1, kCongestedBlock).id, 0, kCongestedBlock}));
   EXPECT_THAT(take<wire::NodePing>(sent_to(late)), SizeIs(1));
 }
 
 TEST_F(Congestion, AReceiverStopsAskingMorePeersWhileLatePiecesKeepLanding) {
   std::vector<Ref> refs;
-  for (int number = 2; number < 2 + kPeers; ++number) {
-    refs.push_back(ref_of(number, kBlock));
+  for (int number = 2; number < 2 + kCongestedPeers; ++number) {
+    refs.push_back(ref_of(number, kCongestedBlock));
     refs.back().home = node(number);
   }
   hear_worker(encoded(wire::Get{1}, refs));
   pass_time(std::chrono::milliseconds(110));
   for (int number = 2; number < 9; ++number) {
-    land(number, {kBlock, 0});
+    land(number, {kCongestedBlock, 0});
     pass_in_steps(1);
   }
-  EXPECT_LE(transfer_.counts().inflight_bytes, 36 * kBlock);
+  EXPECT_LE(transfer_.counts().inflight_bytes, 36 * kCongestedBlock);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 namespace plasmid {
 namespace {
 
-constexpr std::uint32_t kBlock = 60 * kKiB;
+constexpr std::uint32_t kIncastBlock = 60 * kKiB;
 constexpr int kFirst = 2;
 constexpr int kPeers = 64;
 
@@ -38,7 +38,7 @@ class Incast : public CoreFixture {
 
   // Node 1 owes this node a piece throughout.
   void begin_a_get() {
-    hear_worker(encoded(wire::Get{1}, {ref_of(1, kBlock)}));
+    hear_worker(encoded(wire::Get{1}, {ref_of(1, kIncastBlock)}));
     pass_with_late_peers(kAskAfter, 0);
   }
 
@@ -46,12 +46,12 @@ class Incast : public CoreFixture {
   std::uint64_t pieces_of_a_gather() {
     std::vector<Ref> refs;
     for (int number = kFirst; number < kFirst + kPeers; ++number) {
-      refs.push_back(ref_of(number, kBlock));
+      refs.push_back(ref_of(number, kIncastBlock));
       refs.back().home = node(number);
     }
     const std::uint64_t before = transfer_.counts().inflight_bytes;
     hear_worker(encoded(wire::Get{2}, refs));
-    return (transfer_.counts().inflight_bytes - before) / kBlock;
+    return (transfer_.counts().inflight_bytes - before) / kIncastBlock;
   }
 
   bool take_path_trouble(PeerId /*link*/) override { return is_path_to_blame_; }
