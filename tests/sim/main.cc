@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "sim/engine/scenario.h"
+#include "sim/experiments/experiments.h"
 #include "sim/seeds/simulation.h"
 
 namespace plasmid::sim {
@@ -130,6 +131,22 @@ int main(int argc, char** argv) {
   // fails, and --replay after a change to the simulator. See journal/simulator.md.
   app.add_flag("--trace", options.trace, "Print every message and fault");
   app.add_flag("--replay", options.replay, "Run each seed twice, and require the same trace");
+
+  std::string experiment;
+  plasmid::sim::Knobs knobs;
+  CLI::Option* named = app.add_option("--experiment", experiment, "Measure this, and run no seeds")
+                           ->check(CLI::IsMember(plasmid::sim::kExperiments));
+  app.add_option("--nodes", knobs.nodes)->needs(named)->check(CLI::Range(3, 60'000));
+  app.add_option("--cores", knobs.cores, "Shared by all")->needs(named)->check(CLI::PositiveNumber);
+  app.add_option("--slowdown", knobs.slowdown, "Of each core")
+      ->needs(named)
+      ->check(CLI::PositiveNumber);
+  app.add_option("--timeout", knobs.timeout_seconds, "The nodes', in seconds")
+      ->needs(named)
+      ->check(CLI::Range(0.1, 3600.0));
   CLI11_PARSE(app, argc, argv);
-  return plasmid::sim::run(options);
+  if (experiment.empty()) return plasmid::sim::run(options);
+  knobs.seed = options.first;
+  knobs.prints_trace = options.trace;
+  return plasmid::sim::kExperiments.at(experiment)(knobs) ? 0 : 1;
 }

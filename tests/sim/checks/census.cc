@@ -67,6 +67,7 @@ void Census::on_node_died(NodeId node) {
 }
 
 void Census::on_report(const wire::In<wire::Report>& report) {
+  if (run_.scenario.is_experiment) return;
   for (const auto& [number, change] : report.items) {
     Object& object = catalog_.at({report.route.owner, number});
     Presence& presence = catalog_.presence(object, node_at(report.route.node));
@@ -76,6 +77,7 @@ void Census::on_report(const wire::In<wire::Report>& report) {
 }
 
 void Census::on_confirm(const wire::In<wire::Confirm>& confirm) {
+  if (run_.scenario.is_experiment) return;
   for (const std::uint64_t number : confirm.items.last(confirm.declined)) {
     Object& object = catalog_.at({confirm.route.owner, number});
     Presence& presence = catalog_.presence(object, node_at(confirm.route.node));

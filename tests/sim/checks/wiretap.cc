@@ -14,10 +14,16 @@ void Wiretap::on_frame(const End& end, const wire::FrameWriter::Unsent& frame,
                        const Memory& memory) {
   const auto header = load<wire::FrameHeader>(frame.head);
   run_.hash(header.header_check);
-  books_of(end.socket).written += frame.head.size();
   const Bytes body = frame.head.subspan(sizeof header, header.body_size());
   Bytes messages = body.last(header.message_bytes);
-  while (const auto message = wire::take_message(messages)) on_message(end, *message);
+  const bool keeps_books = !run_.scenario.is_experiment;
+  if (keeps_books) books_of(end.socket).written += frame.head.size();
+  while (const auto message = wire::take_message(messages)) {
+    ++sent_[message->kind];
+    if (run_.prints_trace()) run_.note("n{} > n{} {}", end.node, end.far_node, describe(*message));
+    if (keeps_books) on_message(end, *message);
+  }
+  if (!keeps_books) return;
 
   auto extent = frame.payload.begin();
   for (std::size_t i = 0; i < header.pieces; ++i) {
@@ -30,7 +36,6 @@ void Wiretap::on_frame(const End& end, const wire::FrameWriter::Unsent& frame,
 }
 
 void Wiretap::on_message(const End& end, const wire::Message& message) {
-  if (run_.prints_trace()) run_.note("n{} > n{} {}", end.node, end.far_node, describe(message));
   const std::uint64_t position = books_of(end.socket).written;
   auto& coming = books_of(end.socket ^ 1).coming;
   if (const auto grant = message.as<wire::Grant>()) {
@@ -72,6 +77,7 @@ void Wiretap::on_piece(const End& end, const wire::Piece& piece, Bytes payload) 
 }
 
 void Wiretap::on_read(const End& end, std::uint64_t count) {
+  if (run_.scenario.is_experiment) return;
   Books& books = books_of(end.socket);
   books.read += count;
   for (; !books.coming.empty() && books.coming.front().position <= books.read;
@@ -118,6 +124,7 @@ void Wiretap::charge(const End& end, std::int64_t bytes) {
 }
 
 void Wiretap::on_closed(const End& end) {
+  if (run_.scenario.is_experiment) return;
   Books& books = books_of(end.socket);
   in_flight_[end.node] -= std::exchange(books.in_flight, 0);
   books.is_closed = true;

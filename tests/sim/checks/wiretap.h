@@ -1,5 +1,6 @@
 // Reads every frame as it is written, and keeps its own books: no payload without a grant, none
 // over the budget (4a), and none but the object's own bytes, right up to when they are read (1b).
+// In an experiment it only counts messages.
 #pragma once
 
 #include <cstdint>
@@ -35,6 +36,8 @@ class Wiretap {
   void on_closed(const End& end);
 
   const std::vector<std::uint64_t>& landed_bytes() const { return landed_bytes_; }  // By node.
+  // How many messages the nodes have sent each other, by kind.
+  const Map<std::uint32_t, std::uint64_t>& sent() const { return sent_; }
 
  private:
   // Something that takes effect when the stream has been read up to `position`.
@@ -70,6 +73,7 @@ class Wiretap {
   std::deque<Books> books_;
   std::vector<std::uint64_t> in_flight_;
   std::vector<std::uint64_t> landed_bytes_;
+  Map<std::uint32_t, std::uint64_t> sent_;
 };
 
 }  // namespace plasmid::sim

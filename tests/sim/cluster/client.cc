@@ -1,5 +1,6 @@
 #include "sim/cluster/client.h"
 
+#include "sim/engine/costs.h"
 #include "sim/engine/describe.h"
 
 namespace plasmid::sim {
@@ -35,7 +36,7 @@ MayGrow Client::memory_of(OwnerId id) {
 
 Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
                Process& node_process)
-    : Process(world.run),
+    : Process(world.run, world.cores),
       world_(world),
       id_(id),
       resident_(resident),
@@ -163,6 +164,18 @@ void Client::gather(const std::vector<Object*>& objects, wire::Tag verify) {
   wire::append(outbox(), wire::Get{expect({on_outcomes, end_verify}), verify}, refs_of(objects));
 }
 
+void Client::get_then(const std::vector<Object*>& objects,
+                      std::function<void(std::size_t)> on_done) {
+  const auto on_outcomes = [=, this](Outcomes outcomes) {
+    std::size_t failures = 0;
+    for (std::size_t i = 0; i < objects.size(); ++i) {
+      outcomes[i].failure ? void(++failures) : void(on_got(*objects[i], outcomes[i].value, false));
+    }
+    on_done(failures);
+  };
+  wire::append(outbox(), wire::Get{expect({on_outcomes})}, refs_of(objects));
+}
+
 void Client::stream(const std::vector<Object*>& objects) {
   wire::append(outbox(), wire::Stream{expect({.streamed = objects})}, refs_of(objects));
 }
@@ -211,8 +224,8 @@ bool Client::on_got(Object& object, std::uint64_t offset, bool verify) {
 }
 
 void Client::check_bytes(const View& view, std::string_view rule) {
-  if (view.object->presences.at(node_).may_look_wrong) return;
   if (view.object->content.is_at(memory_->subspan(view.offset))) return;
+  if (world_.catalog.presence(*view.object, node_).may_look_wrong) return;
   run_.violate(rule, "{} on n{} sees the wrong bytes for {}", short_name(id_), node_,
                short_name(view.object->ref.id));
 }
@@ -286,6 +299,7 @@ void Client::die() {
 Time Client::step() {
   const Buffer received = std::exchange(from_node, {});
   if (is_dead_) return kNever;
+  spend(costs::kReceive + costs::kSendLocally + costs::of_messages(received.size()));
   for (Bytes unread = received; const auto message = wire::take_message(unread);) {
     if (!Directory::takes(*message)) {
       on_reply(*message);

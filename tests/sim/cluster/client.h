@@ -42,6 +42,8 @@ class Client final : public Process {
   // Small ones, one at a time, unless it is in such a run already.
   void put_in_a_run(std::vector<std::uint64_t> sizes, OnSaved on_saved);
   void get(const std::vector<Object*>& objects, bool verify = true);
+  // Does not verify, and says how many of the objects failed.
+  void get_then(const std::vector<Object*>& objects, std::function<void(std::size_t)> on_done);
   void stream(const std::vector<Object*>& objects);
   // Whatever it has a view of, if anything.
   void adopt(const OnSaved& on_saved);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/status/report.h"
+#include "sim/engine/costs.h"
 #include "sim/engine/describe.h"
 
 namespace plasmid::sim {
@@ -16,38 +17,44 @@ wire::Rack rack_of(NodeId id, const Scenario& scenario) {
   return wire::rack_named(scenario.racks.empty() ? "" : std::to_string(scenario.racks[id]));
 }
 
+// So that a few small objects reach the paths that real ones reach in their thousands.
+void shrink_limits(Settings& settings, std::uint64_t variety) {
+  settings.drops_in_step = 1 + (variety % 8);
+  settings.reads_in_slice = variety % 7 < 3 ? 3U : 8192U;
+  settings.most_open_reads = variety % 7 < 1 ? 6U : 1U << 18;
+  settings.first_grants = variety % 5 == 0 ? 16U : 128U;
+  settings.grants_from_all = variety % 5 == 1 ? 64U : 1U << 21;
+  settings.swamped_bytes = variety % 3 * 16 * kKiB;
+  settings.shared_swarm_bytes = variety % 5 < 3 ? 4 * kKiB : kMiB;
+  settings.throttle_bytes = Scenario::kThrottleBytes;
+}
+
 Settings settings_for(NodeId id, Run& run) {
   std::vector<Address> roster;
   for (NodeId node = 0; node < run.scenario.nodes; ++node) roster.push_back(address_of(node));
-  return {.self = address_of(id),
-          .incarnation = run.dice.below(~std::uint64_t{0}),
-          .inflight_bytes = run.scenario.inflight_bytes,
-          .timeout = run.scenario.timeout,
-          .full_timeout = run.scenario.full_timeout,
-          .orphan_time = run.scenario.orphan_time,
-          .rack = rack_of(id, run.scenario),
-          .roster = std::move(roster),
-          .quota_bytes = run.scenario.quota_bytes,
-          .spill_bytes = run.scenario.spill_bytes,
-          .spill_buffer_bytes = spill_buffer_bytes(run.scenario),
-          .drops_in_step = 1 + (run.scenario.calls % 8),
-          .reads_in_slice = run.scenario.calls % 7 < 3 ? 3U : 8192U,
-          .most_open_reads = run.scenario.calls % 7 < 1 ? 6U : 1U << 18,
-          .first_grants = run.scenario.calls % 5 == 0 ? 16U : 128U,
-          .grants_from_all = run.scenario.calls % 5 == 1 ? 64U : 1U << 21,
-          .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB,
-          .shared_swarm_bytes = run.scenario.calls % 5 < 3 ? 4 * kKiB : kMiB,
-          .throttle_bytes = Scenario::kThrottleBytes};
+  Settings settings{.self = address_of(id),
+                    .incarnation = run.dice.below(~std::uint64_t{0}),
+                    .inflight_bytes = run.scenario.inflight_bytes,
+                    .timeout = run.scenario.timeout,
+                    .full_timeout = run.scenario.full_timeout,
+                    .orphan_time = run.scenario.orphan_time,
+                    .rack = rack_of(id, run.scenario),
+                    .roster = std::move(roster),
+                    .quota_bytes = run.scenario.quota_bytes,
+                    .spill_bytes = run.scenario.spill_bytes,
+                    .spill_buffer_bytes = spill_buffer_bytes(run.scenario)};
+  if (!run.scenario.is_experiment) shrink_limits(settings, run.scenario.calls);
+  return settings;
 }
 
 }  // namespace
 
 Machine::Machine(World& world, NodeId id)
-    : Process(world.run),
+    : Process(world.run, world.cores),
       world_(world),
       id_(id),
       memory_(new_memory(world.run.scenario.store_bytes + spill_buffer_bytes(world.run.scenario))),
-      shell_(world, id, memory_, core_, [this] { wake(); }),
+      shell_(world, id, memory_, core_, *this),
       drive_(world.run, memory_),
       core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_) {
   drive_.on_failed_read = [this] {
@@ -79,17 +86,61 @@ Client* Machine::find_client(OwnerId id) const {
 }
 
 Time Machine::step() {
+  if (!run_.scenario.has_finite_cores()) {
+    do_whole_round();
+  } else if (!do_part_of_round()) {
+    return to_be_continued();
+  }
+  if (shell_.take_more_to_do()) return run_.now();
+  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline()});
+}
+
+void Machine::do_whole_round() {
   core_.set_time(run_.now());
   drive_.dispatch(core_);
+  shell_.begin_round();
   const bool peers_first = run_.dice.one_in(2);
-  if (peers_first) shell_.dispatch();
-  for (const auto& client : clients_) read_from(*client);
-  std::erase_if(clients_, [](const auto& client) { return client->is_dead(); });
-  if (!peers_first) shell_.dispatch();
+  if (peers_first) shell_.read_sockets();
+  read_from_workers();
+  if (!peers_first) shell_.read_sockets();
   do {
     core_.flush();
-  } while (shell_.flush());
+    shell_.dial_and_write();
+  } while (shell_.take_more_to_do());
+  check_state();
+  send_replies();
+}
 
+// As in the real node, the Core is told the time before the reads and after them, and what arrives
+// meanwhile waits for the next round.
+bool Machine::do_part_of_round() {
+  if (phase_ == Phase::kWaiting) {
+    core_.set_time(run_.now());
+    drive_.dispatch(core_);
+    shell_.begin_round();
+    phase_ = Phase::kReading;
+  }
+  if (phase_ == Phase::kReading) {
+    if (!shell_.read_sockets()) return false;
+    core_.set_time(run_.now());
+    read_from_workers();
+    core_.flush();
+    check_state();
+    send_replies();
+    phase_ = Phase::kWriting;
+  }
+  if (!shell_.dial_and_write()) return false;
+  phase_ = Phase::kWaiting;
+  return true;
+}
+
+void Machine::read_from_workers() {
+  for (const auto& client : clients_) read_from(*client);
+  std::erase_if(clients_, [](const auto& client) { return client->is_dead(); });
+}
+
+void Machine::check_state() {
+  if (run_.scenario.is_experiment) return;
   world_.primaries.take(id_, core_.store(), core_.context().draining);
   world_.census.take(id_, core_.store());
   // An operator may look at any moment.
@@ -101,17 +152,16 @@ Time Machine::step() {
   if (core_.spill_file().used() > run_.scenario.spill_bytes) {
     run_.violate("9h spill limit", "n{} has spilled more than its limit", id_);
   }
-  send_replies();
-  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline()});
 }
 
 void Machine::read_from(Client& client) {
   const Buffer received = std::exchange(client.to_node, {});
+  if (!received.empty()) spend(costs::kReceive + costs::of_messages(received.size()));
   for (Bytes unread = received; const auto message = wire::take_message(unread);) {
     if (run_.prints_trace() && !wire::FromOwnerKinds::include(*message)) {
       run_.note("n{} < {} {}", id_, short_name(client.id()), describe(*message));
     }
-    world_.calls.on_request(id_, client.id(), *message);
+    if (!run_.scenario.is_experiment) world_.calls.on_request(id_, client.id(), *message);
     if (message->kind == wire::Close::kKind) on_owner_ended(client);
     const std::size_t replied = replies_[client.id()].size();
     if (!core_.on_worker_message(client.id(), *message)) {
@@ -143,6 +193,7 @@ void Machine::send_replies() {
     Client* client = find_client(worker);
     if (client == nullptr || bytes.empty()) continue;
     run_.hash(checksum_of(bytes));
+    spend(costs::kSendLocally + costs::of_messages(bytes.size()));
     for (Bytes unread = bytes; const auto message = wire::take_message(unread);) {
       if (run_.prints_trace() &&
           (wire::ReplyKinds::include(*message) || wire::NoticeKinds::include(*message))) {

@@ -26,7 +26,14 @@ class Machine final : public Process, private WorkerLinks {
   Client* find_client(OwnerId id) const;
 
  private:
+  enum class Phase : std::uint8_t { kWaiting, kReading, kWriting };
+
   Time step() override;
+  void do_whole_round();
+  // False if more of it remains.
+  bool do_part_of_round();
+  void read_from_workers();
+  void check_state();
   Buffer& outbox(OwnerId worker) override { return replies_[worker]; }
   void read_from(Client& client);
   void on_drain_answer(wire::Drain::Step step, Bytes reply);
@@ -41,6 +48,7 @@ class Machine final : public Process, private WorkerLinks {
   Shell shell_;
   Drive drive_;
   std::uint64_t steps_ = 0;
+  Phase phase_ = Phase::kWaiting;
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

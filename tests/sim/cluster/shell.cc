@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <array>
 
+#include "sim/engine/costs.h"
+
 namespace plasmid::sim {
 namespace {
 
 constexpr std::array<std::byte, 1> kGreeting{};
+constexpr std::size_t kMostDialsAtOnce = 32;
 
 }  // namespace
 
@@ -14,24 +17,28 @@ Shell::Line::Line(Shell& of, std::shared_ptr<Socket> opened, Stage first)
     : shell(of), socket(std::move(opened)), stage(first) {
   socket->on_ready = [this] {
     enlist(shell.ready_, *this);
-    shell.wake_();
+    shell.process_.wake();
   };
+  Fabric& fabric = shell.world_.fabric;
+  fabric.most_open_sockets = std::max(fabric.most_open_sockets, ++fabric.open_sockets);
 }
 
 Shell::Line::~Line() {
   shell.world_.wiretap.on_closed(end());
+  --shell.world_.fabric.open_sockets;
+  shell.process_.spend(costs::kClose);
   socket->close();
 }
 
-Shell::Shell(World& world, NodeId self, Memory memory, Core& core, std::function<void()> wake)
+Shell::Shell(World& world, NodeId self, Memory memory, Core& core, Process& process)
     : world_(world),
       self_(self),
       memory_(std::move(memory)),
       core_(core),
-      wake_(std::move(wake)),
+      process_(process),
       ticker_(world.run.scenario.timeout),
       scratch_(world.run.dice.spread(kKiB, 64 * kKiB)),
-      has_threads_(world.run.dice.one_in(2)) {
+      has_threads_(!world.run.scenario.is_experiment && world.run.dice.one_in(2)) {
   world.fabric.hosts[self].accept = [this](std::shared_ptr<Socket> socket) {
     strangers_.push_back(
         std::make_unique<Line>(*this, std::move(socket), Line::Stage::kAwaitsHello));
@@ -77,6 +84,16 @@ bool Shell::was_accepted(PeerId peer) const {
   return link != nullptr && link->line && link->line->was_accepted;
 }
 
+// Where work takes no time, only the network can have made an answer late.
+bool Shell::take_path_trouble(PeerId peer) {
+  const Scenario& scenario = world_.run.scenario;
+  const auto is_slow = [&](NodeId node) {
+    return world_.fabric.hosts[node].bytes_per_second < scenario.bytes_per_second;
+  };
+  return !scenario.has_finite_cores() || is_slow(self_) ||
+         is_slow(node_at(core_.transfer().peers().address(peer)));
+}
+
 void Shell::reset(PeerId peer, Cause cause) {
   disconnect(peer);
   core_.on_reset(peer, cause);
@@ -88,6 +105,8 @@ void Shell::dial(PeerId peer) {
   const NodeId to = node_at(core_.transfer().peers().address(peer));
   world_.run.note("n{} dials n{}{}", self_, to, is_probe_link(peer) ? " for probes" : "");
   core_.on_dial(peer);
+  ++dials_in_round_;
+  process_.spend(costs::kDial + costs::kSend);
   const Line& line =
       find_or_make(dials_, peer, *this, Socket::dial(world_.fabric, self_, to, is_probe_link(peer)),
                    Line::Stage::kAwaitsAnswer);
@@ -98,6 +117,7 @@ void Shell::greet(Line& line) {
   std::array<std::byte, 1> step{};
   const bool failed = line.socket->has_failed();
   if (!failed && line.socket->read(step) == 0) return;
+  process_.spend(costs::kGreeting);
   if (line.stage == Line::Stage::kAwaitsAnswer) {
     const Cause cause = line.socket->was_refused() ? Cause::kRefused : Cause::kUnreachable;
     if (failed) return on_dial_failed(peer_of(line), cause);
@@ -109,7 +129,7 @@ void Shell::greet(Line& line) {
   if (!failed && line.stage == Line::Stage::kAwaitsHello) {
     line.stage = Line::Stage::kAwaitsProof;
     line.socket->write(kGreeting);
-    return enlist(ready_, line);
+    return enlist(to_serve_, line);
   }
   const auto place = std::ranges::find(strangers_, &line, &std::unique_ptr<Line>::get);
   std::unique_ptr<Line> taken = std::move(*place);
@@ -133,7 +153,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
   core_.transfer().detector().on_connected(peer);
   line->stage = Line::Stage::kAttached;
   line->attached_at = world_.run.now();
-  enlist(ready_, *line);
+  enlist(to_serve_, *line);
   link_to_flush(peer).line = std::move(line);
 }
 
@@ -159,30 +179,41 @@ void Shell::tick() {
   for (auto& [peer, line] : dials_) {
     if (line->socket->is_established() && !std::exchange(line->has_connected, true)) line->age = 0;
     if (++line->age >= kConnectWithin) late.push_back(peer);
-    if (line->age > 1) line->socket->hedge();
+    if (line->age <= 1 || line->socket->is_established()) continue;
+    process_.spend(costs::kDial + costs::kClose);
+    line->socket->hedge();
   }
   for (const PeerId peer : late) on_dial_failed(peer, Cause::kSilent);
 }
 
-void Shell::dispatch() {
-  ready_.splice(ready_.end(), overtaken_);
-  while (!ready_.empty()) {
-    Line& line = take_front(ready_);
+void Shell::begin_round() {
+  to_serve_.splice(to_serve_.end(), ready_);
+  to_serve_.splice(to_serve_.end(), overtaken_);
+  to_flush_.splice(to_flush_.end(), to_dial_);
+  dials_in_round_ = 0;
+}
+
+bool Shell::read_sockets() {
+  while (!to_serve_.empty()) {
+    if (process_.has_spent_its_turn()) return false;
+    Line& line = take_front(to_serve_);
     if (line.stage != Line::Stage::kAttached) {
       greet(line);
     } else if (Link& link = link_to_flush(peer_of(line)); !read(link)) {
       on_broken(link);
     }
   }
+  return true;
 }
 
 bool Shell::read(Link& link) {
   Socket& socket = *link.line->socket;
+  process_.spend(costs::kReceive);
   while (link.read || socket.is_readable()) {
     if (!link.read) link.read = std::make_unique<Channel::SocketRead>(link.channel, scratch_);
     if (has_threads_ && world_.run.dice.one_in(4)) {
       enlist(overtaken_, *link.line);
-      wake_();
+      process_.wake();
       return true;
     }
     fill(link);
@@ -191,6 +222,8 @@ bool Shell::read(Link& link) {
     if (!std::exchange(link.line->has_brought_data, true) && !link.line->was_accepted) {
       stale_before_[link.peer] = world_.run.now();
     }
+    const std::uint64_t payload = socket.take_payload_read();
+    process_.spend(costs::of_payload(payload) + costs::of_messages(link.filled - payload));
     world_.wiretap.on_read(link.line->end(), std::exchange(link.filled, 0));
     if (!link.channel.report(*std::exchange(link.read, nullptr))) return false;
   }
@@ -229,30 +262,35 @@ bool Shell::write(Link& link) {
     if (socket.has_failed()) return false;
     if (!unsent.head.empty()) {
       world_.wiretap.on_frame(link.line->end(), unsent, memory_);
+      process_.spend(costs::kSend + costs::of_messages(unsent.head.size()));
       socket.write(unsent.head);
       writer.mark_sent(unsent.head.size());
       continue;
     }
     const Extent part{unsent.payload[0].offset, std::min(unsent.payload[0].length, socket.room())};
     note_waiting_messages(link);
+    process_.spend(costs::of_payload(part.length));
     socket.write(memory_, part);
     writer.mark_sent(part.length);
   }
   return true;
 }
 
-bool Shell::flush() {
+bool Shell::dial_and_write() {
   if (ticker_.take_tick(world_.run.now())) tick();
   while (!to_flush_.empty()) {
+    if (process_.has_spent_its_turn()) return false;
     Link& link = take_front(to_flush_);
     if (!link.line) {
-      dial(link.peer);
+      const bool must_wait =
+          world_.run.scenario.has_finite_cores() && dials_in_round_ >= kMostDialsAtOnce;
+      must_wait ? to_dial_.push_back(link) : dial(link.peer);
     } else if (!write(link)) {
       on_broken(link);
     }
   }
   ticker_.run_if(!dials_.empty() || !strangers_.empty() || !resting_.empty(), world_.run.now());
-  return std::exchange(any_reset_, false);
+  return true;
 }
 
 std::vector<std::shared_ptr<Socket>> Shell::sockets() const {

@@ -7,19 +7,19 @@
 // node allows.
 #pragma once
 
-#include <functional>
 #include <list>
 #include <memory>
 
 #include "core/channel.h"
 #include "sim/cluster/world.h"
+#include "sim/engine/process.h"
 
 namespace plasmid::sim {
 
 class Shell final : public Links {
  public:
-  // `wake` asks for a step of the node.
-  Shell(World& world, NodeId self, Memory memory, Core& core, std::function<void()> wake);
+  // `process` is the node's, which is woken for the sockets and pays for their use.
+  Shell(World& world, NodeId self, Memory memory, Core& core, Process& process);
   ~Shell() { world_.fabric.hosts[self_].accept = nullptr; }
 
   Buffer& outbox(PeerId peer) override;
@@ -28,12 +28,16 @@ class Shell final : public Links {
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
   bool is_unacknowledged(PeerId peer) const override;
+  bool take_path_trouble(PeerId peer) override;
   bool was_dialed() const override { return name_proof_.holds(world_.run.now()); }
 
-  // Serves the sockets that are ready.
-  void dispatch();
-  // Dials and writes. True if a link failed, which gives the Core more to do.
-  bool flush();
+  // Notes which sockets are ready, as epoll_wait does.
+  void begin_round();
+  // These two are false if the process's turn ran out first, and are then to be called again.
+  bool read_sockets();
+  bool dial_and_write();
+  // True if a link has failed or a dial is waiting, which calls for another round.
+  bool take_more_to_do() { return std::exchange(any_reset_, false) || !to_dial_.empty(); }
   Time deadline() const { return ticker_.deadline(); }
 
   std::vector<std::shared_ptr<Socket>> sockets() const;
@@ -90,13 +94,16 @@ class Shell final : public Links {
   NodeId self_;
   Memory memory_;
   Core& core_;
-  std::function<void()> wake_;
+  Process& process_;
   Ticker ticker_;
   Buffer scratch_;
   bool has_threads_;
   List<Line> ready_;
   List<Line> overtaken_;  // In mid-read.
+  List<Line> to_serve_;   // In this round.
   List<Link> to_flush_;
+  List<Link> to_dial_;  // In a later round.
+  std::size_t dials_in_round_ = 0;
   StableMap<PeerId, Link> links_;
   StableMap<PeerId, Line> dials_;
   std::list<std::unique_ptr<Line>> strangers_;

@@ -73,7 +73,9 @@ void Socket::write(Bytes bytes) {
   queue({copy, *copy});
 }
 
-void Socket::write(const Memory& memory, Extent extent) { queue({memory, extent.of(*memory)}); }
+void Socket::write(const Memory& memory, Extent extent) {
+  queue({memory, extent.of(*memory), true});
+}
 
 void Socket::close() {
   on_ready = nullptr;
@@ -121,7 +123,7 @@ void Socket::transmit() {
   std::uint64_t room = run.dice.one_in(8) ? run.dice.spread(1, largest) : largest;
   while (room > 0 && !unsent_.empty()) {
     Segment& next = unsent_.front();
-    Segment part{next.keeper, next.bytes.first(std::min(room, next.bytes.size()))};
+    Segment part{next.keeper, next.bytes.first(std::min(room, next.bytes.size())), next.is_payload};
     next.bytes = next.bytes.subspan(part.bytes.size());
     room -= part.bytes.size();
     if (next.bytes.empty()) unsent_.pop_front();
@@ -189,6 +191,7 @@ std::size_t Socket::read(MutableBytes place) {
     const std::size_t taken = std::min(bytes.size(), place.size() - count);
     std::memcpy(&place[count], bytes.data(), taken);
     count += taken;
+    if (unread_.front().is_payload) payload_read_ += taken;
     bytes = bytes.subspan(taken);
     if (bytes.empty()) unread_.pop_front();
   }

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -30,7 +30,9 @@ struct Fabric {
   Run& run;
   Outages& outages;
   std::vector<Host> hosts;
-  std::uint64_t sockets = 0;
+  std::uint64_t sockets = 0;       // Ever made.
+  std::uint64_t open_sockets = 0;  // In the nodes' hands.
+  std::uint64_t most_open_sockets = 0;
 };
 
 // One end of a connection.
@@ -67,6 +69,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_readable() const { return !unread_.empty(); }
   // Fills `place` as far as it can, and says how far.
   std::size_t read(MutableBytes place);
+  // How much of what was read since the last call came from a store.
+  std::uint64_t take_payload_read() { return std::exchange(payload_read_, 0); }
 
   // What was written is still delivered.
   void close();
@@ -82,6 +86,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   struct Segment {
     std::shared_ptr<const void> keeper;
     Bytes bytes;
+    bool is_payload = false;
     Time written{};
   };
 
@@ -110,8 +115,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool established_ = false;
   bool far_closed_ = false;
 
-  std::deque<Segment> unsent_;
-  std::deque<Segment> unread_;
+  std::list<Segment> unsent_;  // An empty deque would take most of an idle socket's memory.
+  std::list<Segment> unread_;
+  std::uint64_t payload_read_ = 0;
   std::uint64_t buffered_ = 0;  // Written here, and not yet read there.
   bool is_transmitting_ = false;
   bool is_unacknowledged_ = false;

@@ -8,14 +8,18 @@
 #include "sim/checks/spread.h"
 #include "sim/checks/wiretap.h"
 #include "sim/cluster/tcp.h"
+#include "sim/engine/cores.h"
 #include "sim/truth/catalog.h"
 
 namespace plasmid::sim {
 
 struct World {
   World(std::uint64_t seed, bool prints_trace) : run(seed, prints_trace) {}
+  World(std::uint64_t seed, Scenario scenario, bool prints_trace)
+      : run(seed, std::move(scenario), prints_trace) {}
 
   Run run;
+  Cores cores{run};
   Outages outages{run};
   Fabric fabric{run, outages};
   Catalog catalog{run.scenario.nodes};

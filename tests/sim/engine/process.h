@@ -2,21 +2,21 @@
 
 #include <memory>
 
+#include "sim/engine/cores.h"
 #include "sim/engine/run.h"
 
 namespace plasmid::sim {
 
 // Something that sleeps until it is woken or its deadline comes, unless it is paused or destroyed.
+// Each time it does a round of work. If the scenario's cores are finite, a round waits for a core,
+// and holds it for as long as the work costs. Otherwise a round takes no time.
 class Process {
  public:
-  explicit Process(Run& run) : run_(run) {}
+  Process(Run& run, Cores& cores) : run_(run), cores_(cores), slowdown_(run.scenario.slowdown) {}
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
 
-  // Not at once, so that some steps have several events to deal with.
-  void wake() {
-    if (!is_paused_) wake_at(run_.now() + run_.dice.spread(Duration(1000), Duration(200'000)));
-  }
+  void wake();
 
   bool is_paused() const { return is_paused_; }
   void pause() { is_paused_ = true; }
@@ -25,34 +25,56 @@ class Process {
     wake();
   }
 
+  // Charges the present step.
+  void spend(Duration cost) {
+    if (run_.scenario.has_finite_cores()) debt_ += cost * slowdown_;
+  }
+  // The step should end, so that the rest of the round's work shows no sooner than it is paid for.
+  bool has_spent_its_turn() const { return debt_ >= Cores::kSlice; }
+
+  // Multiplies every cost from now on.
+  void set_slowdown(std::uint32_t factor) { slowdown_ = factor; }
+
+  Duration cpu_time() const { return cpu_time_; }
+  // For how long its present round has been due.
+  Duration lag() const { return wants_core_ ? run_.now() - round_due_ : Duration{}; }
+
  protected:
   ~Process() = default;
 
-  // Returns its next deadline.
+  // Does a round, or the next part of one. Returns its next deadline, or else to_be_continued().
   virtual Time step() = 0;
+  Time to_be_continued() {
+    is_in_round_ = true;
+    return run_.now();
+  }
 
   Run& run_;
 
  private:
-  void wake_at(Time time) {
-    if (time >= alarm_) return;
-    alarm_ = time;
-    run_.at(time, [process = std::weak_ptr(self_)] {
-      if (const auto alive = process.lock()) (*alive)->on_alarm();
-    });
-  }
+  friend class Cores;
 
-  void on_alarm() {
-    if (alarm_ > run_.now()) return;
-    alarm_ = kNever;
-    if (is_paused_) return;
-    const Time deadline = step();
-    deadline <= run_.now() ? wake() : wake_at(deadline);
-  }
+  void wake_at(Time time);
+  void on_alarm();
+  // Returns the length of the turn.
+  Duration begin_turn();
+  void end_turn();
 
+  Cores& cores_;
+  std::uint32_t slowdown_;
   std::shared_ptr<Process*> self_ = std::make_shared<Process*>(this);
   Time alarm_ = kNever;
   bool is_paused_ = false;
+
+  bool wants_core_ = false;  // It is in the queue, or on a core.
+  bool was_asleep_ = false;
+  bool was_woken_ = false;  // Since its round began.
+  bool is_in_round_ = false;
+  Time round_due_;
+  Time deadline_ = kNever;
+  Duration debt_{};  // For work that is done, and whose time has yet to pass.
+  Duration share_{};
+  Duration cpu_time_{};
 };
 
 }  // namespace plasmid::sim

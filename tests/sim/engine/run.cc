@@ -28,7 +28,8 @@ void Run::advance(Duration length) {
     now_ = event.time;
     hash(now_.time_since_epoch().count());
     event.action();
-    if (++events_ > kMostEventsForNode * std::min<NodeId>(scenario.nodes, 100)) {
+    if (++events_ > kMostEventsForNode * std::min<NodeId>(scenario.nodes, 100) &&
+        !scenario.is_experiment) {
       violate("livelock", "{} events, and no end", events_);
     }
   }

@@ -19,6 +19,8 @@ class Run {
 
   Run(std::uint64_t seed, bool prints_trace)
       : dice(seed), scenario(Scenario::draw(seed, dice)), prints_trace_(prints_trace) {}
+  Run(std::uint64_t seed, Scenario given, bool prints_trace)
+      : dice(seed), scenario(std::move(given)), prints_trace_(prints_trace) {}
 
   Time now() const { return now_; }
   void at(Time time, Action action);

@@ -41,6 +41,7 @@ struct Scenario {
 
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
   bool is_roomy() const { return store_bytes == kRoomyStore; }
+  bool has_finite_cores() const { return cores > 0; }
   Duration tick() const;
   std::string to_string() const;
 
@@ -56,6 +57,11 @@ struct Scenario {
   Duration timeout{};
   Duration full_timeout{};
   Duration orphan_time{};
+
+  // An experiment's nodes have the limits of real ones, and its calls are counted, not judged.
+  bool is_experiment = false;
+  std::uint32_t cores = 0;     // Shared by all nodes and workers. Zero: their work takes no time.
+  std::uint32_t slowdown = 1;  // Of each core, against those in costs.h.
 
   std::uint64_t bytes_per_second = 0;  // Of each node's link.
   Duration latency{};

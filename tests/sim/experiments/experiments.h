@@ -1,0 +1,35 @@
+// Named runs that measure, where seeds judge: each prints what a workload costs on simulated cores.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "sim/engine/scenario.h"
+
+namespace plasmid::sim {
+
+// What the command line may change. Each experiment has its own defaults.
+struct Knobs {
+  std::uint64_t seed = 0;
+  bool prints_trace = false;
+  std::optional<NodeId> nodes;
+  std::optional<std::uint32_t> cores;
+  std::uint32_t slowdown = 1;
+  double timeout_seconds = 10;
+};
+
+// Each is true if the system meets the goal that it prints.
+bool storm(const Knobs& knobs);
+bool all_to_all(const Knobs& knobs);
+bool idle_owners(const Knobs& knobs);
+bool dead_node(const Knobs& knobs);
+bool unit_costs(const Knobs& knobs);
+
+inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
+    {"storm", storm},         {"all-to-all", all_to_all}, {"idle-owners", idle_owners},
+    {"dead-node", dead_node}, {"costs", unit_costs},
+};
+
+}  // namespace plasmid::sim

@@ -1,0 +1,81 @@
+// Experiments on what it costs to know who is alive, when little is going on.
+#include "sim/experiments/lab.h"
+
+namespace plasmid::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kOwnedBytes = 1000;
+
+std::vector<Client::NewObject> one_for_each(NodeId nodes) {
+  std::vector<Client::NewObject> objects;
+  for (NodeId node = 0; node < nodes; ++node) objects.push_back({kOwnedBytes, node});
+  return objects;
+}
+
+}  // namespace
+
+// Workers on one node own an object with two copies on every node, and then do nothing.
+bool idle_owners(const Knobs& knobs) {
+  Lab lab(knobs, {.nodes = 2000, .cores = 64});
+  Machine& host = *lab.machines[0];
+  std::uint64_t owners = 0;
+  double cores = 0;
+  for (const std::uint64_t wanted : {0, 4, 64}) {
+    for (; owners < wanted; ++owners) lab.save(host.add_client(), one_for_each(lab.nodes()), 2);
+    lab.wait(3s);
+    const Lab::Usage before = lab.usage();
+    const Duration hosts_before = host.cpu_time();
+    lab.wait(8s);
+    const Lab::Usage used = lab.usage() - before;
+    cores = seconds(host.cpu_time() - hosts_before) / 8;
+    fmt::print("{} owners: their node uses {:.3f}% of a core, and the mean node {:.3f}%\n    {}\n",
+               owners, 100 * cores, 100 * seconds(used.cpu_time) / 8 / lab.nodes(), used.rates(8s));
+  }
+  return conclude("0.5% of a core", cores <= 0.005);
+}
+
+// One node has been frozen for three timeouts. Each call comes from a new worker.
+bool dead_node(const Knobs& knobs) {
+  Lab lab(knobs, {.nodes = 10, .cores = 4});
+  const Duration timeout = lab.run.scenario.timeout;
+  constexpr NodeId kCaller = 0;
+  constexpr NodeId kDead = 1;  // The caller's first choice for a second copy.
+  const Objects owned_there = lab.save(lab.worker_on(kDead), {{kOwnedBytes, kDead}});
+  const Objects held_there = lab.save(lab.worker_on(2), {{kOwnedBytes, kDead}});
+  const auto time = [&](std::string_view name, const std::function<bool(Client&)>& call) {
+    Duration longest{};
+    for (int i = 0; i < 3; ++i) {
+      Client& worker = lab.machines[kCaller]->add_client();
+      const Time start = lab.run.now();
+      const bool is_complete = call(worker);
+      longest = std::max(longest, lab.run.now() - start);
+      fmt::print("{}: {} after {:.3f} s\n", name, is_complete ? "succeeds" : "fails",
+                 seconds(lab.run.now() - start));
+      worker.close();
+      lab.wait(timeout);
+    }
+    return longest;
+  };
+  lab.machines[kDead]->pause();
+  lab.wait(3 * timeout);
+  const Duration put = time("a put with two copies", [&](Client& worker) {
+    return !lab.save(worker, {{kOwnedBytes, kCaller}}, 2).empty();
+  });
+  const Duration others = std::max({
+      time("a scatter to all",
+           [&](Client& one) {
+             return lab.save(one, one_for_each(lab.nodes())).size() == lab.nodes();
+           }),
+      time("a get of what it owns", [&](Client& one) { return lab.get(one, owned_there) == 0; }),
+      time("a get of what it holds", [&](Client& one) { return lab.get(one, held_there) == 0; }),
+  });
+  lab.machines[kDead]->resume();
+  const bool recovers = lab.get(lab.worker_on(kCaller), owned_there) == 0;
+  fmt::print("a get just after it thaws: {}\n", recovers ? "succeeds" : "fails");
+  return conclude("a put waits for nothing, no call for T/5, and the thaw is seen at once",
+                  put < timeout / 100 && others < timeout / 5 && recovers);
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,145 @@
+// Experiments in which nothing dies and cores are short, so every error is false.
+#include "sim/experiments/lab.h"
+
+namespace plasmid::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kObjectBytes = 1000;
+
+// Every node gathers a new object from every node, again and again, each time after a random
+// period.
+class Gathers {
+ public:
+  explicit Gathers(Lab& lab) : lab_(lab), next_round_(lab.nodes()) {}
+
+  // Connects the nodes one at a time. Returns the CPU time that one more gather then takes.
+  Duration warm_up() {
+    const auto gather_in_turn = [&] {
+      const Objects objects = lab_.put_on_each(kObjectBytes);
+      for (NodeId node = 0; node < lab_.nodes(); ++node) lab_.get(lab_.worker_on(node), objects);
+      lab_.wait(lab_.run.scenario.timeout / 4);  // For the reports to the owners.
+    };
+    gather_in_turn();
+    const Lab::Usage before = lab_.usage();
+    gather_in_turn();
+    return (lab_.usage() - before).cpu_time / lab_.nodes();
+  }
+
+  void start(Duration period, Duration length) {
+    period_ = period;
+    while (std::ssize(rounds_) < 2 + (2 * length / period)) {
+      rounds_.push_back(lab_.put_on_each(kObjectBytes));
+    }
+    for (NodeId node = 0; node < lab_.nodes(); ++node) {
+      lab_.run.after(period * node / lab_.nodes(), [this, node] { gather(node); });
+    }
+  }
+
+  // Lets that time pass, and returns the good gathers in a second of it.
+  double report(std::string_view name, Duration length) {
+    const Lab::Usage before = lab_.usage();
+    good_ = 0;
+    waits_.clear();
+    lab_.wait(length);
+    const Lab::Usage used = lab_.usage() - before;
+    std::ranges::sort(waits_);
+    const double rate = static_cast<double>(good_) / seconds(length);
+    fmt::print(
+        "{}: {:.1f} good gathers a second, {} failed, median {:.2f} s; nodes use {:.2f} cores and "
+        "{} sockets\n    {}\n",
+        name, rate, waits_.size() - good_, waits_.empty() ? 0 : seconds(waits_[waits_.size() / 2]),
+        seconds(used.cpu_time) / seconds(length), lab_.world.fabric.open_sockets,
+        used.rates(length));
+    return rate;
+  }
+
+  std::uint64_t failed() const { return failed_; }
+
+ private:
+  void gather(NodeId node) {
+    Run& run = lab_.run;
+    Client& worker = lab_.worker_on(node);
+    const Time due = run.now() + period_ / 2 + run.dice.up_to(period_);
+    worker.get_then(rounds_.at(next_round_[node]++),
+                    [=, this, &run, &worker, start = run.now()](std::size_t failures) {
+                      waits_.push_back(run.now() - start);
+                      ++(failures == 0 ? good_ : failed_);
+                      worker.release_views(0);
+                      run.at(due, [this, node] { gather(node); });
+                    });
+  }
+
+  Lab& lab_;
+  Duration period_{};
+  std::vector<Objects> rounds_;
+  std::vector<std::size_t> next_round_;
+  std::vector<Duration> waits_;  // This and good_ are since the last report.
+  std::uint64_t good_ = 0;
+  std::uint64_t failed_ = 0;
+};
+
+struct Crowd {
+  Duration took;
+  std::uint64_t sockets;
+  std::uint64_t failed;
+};
+
+Crowd gather_at_once(const Knobs& knobs) {
+  Lab lab(knobs, {.nodes = 500, .cores = 12});
+  const Objects objects = lab.put_on_each(kObjectBytes);
+  const Lab::Usage before = lab.usage();
+  const Time start = lab.run.now();
+  std::uint64_t answered = 0;
+  std::uint64_t failed = 0;
+  for (NodeId node = 0; node < lab.nodes(); ++node) {
+    lab.worker_on(node).get_then(objects, [&](std::size_t failures) {
+      ++answered;
+      failed += failures > 0 ? 1 : 0;
+    });
+  }
+  lab.await([&] { return answered == lab.nodes(); });
+  const Crowd crowd{lab.run.now() - start, lab.world.fabric.most_open_sockets, failed};
+  fmt::print("{:.2f} s, {} gathers failed, at most {} sockets\n    {}\n", seconds(crowd.took),
+             failed, crowd.sockets, (lab.usage() - before).rates(crowd.took));
+  return crowd;
+}
+
+}  // namespace
+
+// A steady load takes 80% of the cores, and all nodes pause for 4 s.
+bool storm(const Knobs& knobs) {
+  Lab lab(knobs, {.nodes = 260, .cores = 2});
+  Gathers gathers(lab);
+  const Duration period = gathers.warm_up() * lab.nodes() * 5 / 4 / lab.run.scenario.cores;
+  fmt::print("each node gathers from all once in {:.1f} s\n", seconds(period));
+  gathers.start(period, 64s);
+  const double before = gathers.report("before the pause", 10s);
+  for (const auto& machine : lab.machines) machine->pause();
+  lab.wait(4s);
+  for (const auto& machine : lab.machines) machine->resume();
+  gathers.report("0 to 20 s after it", 20s);
+  const double share = gathers.report("20 to 50 s after it", 30s) / before;
+  fmt::print("throughput is {:.2f} of what it was, after {} false errors and at most {} sockets\n",
+             share, gathers.failed(), lab.world.fabric.most_open_sockets);
+  return conclude("0.9, and no false error", share >= 0.9 && gathers.failed() == 0);
+}
+
+// Every node gathers from all at the same moment, with no connection made yet. Then the same, with
+// a timeout so long that the failure detector never acts.
+bool all_to_all(const Knobs& knobs) {
+  const Crowd watched = gather_at_once(knobs);
+  Knobs patient = knobs;
+  patient.timeout_seconds = 600;
+  const Crowd unwatched = gather_at_once(patient);
+  const double time = seconds(watched.took) / seconds(unwatched.took);
+  const double sockets =
+      static_cast<double>(watched.sockets) / static_cast<double>(unwatched.sockets);
+  fmt::print("failure detection multiplies the time by {:.2f} and the sockets by {:.2f}\n", time,
+             sockets);
+  return conclude("1.05 for each, and no false error",
+                  time <= 1.05 && sockets <= 1.05 && watched.failed == 0);
+}
+
+}  // namespace plasmid::sim
