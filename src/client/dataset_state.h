@@ -22,6 +22,7 @@ struct Dataset::State {
 
   std::shared_ptr<Session> session;
   Call call;
+  std::filesystem::path given;       // For a path: the source made absolute, with its links.
   std::optional<SourceTree> master;  // For a path: the scan that the copy matches.
   std::filesystem::path root;        // Of the node's copy. Empty if there is none.
   std::string why_no_copy;

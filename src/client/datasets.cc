@@ -8,9 +8,8 @@
 #include "client/new_objects.h"
 #include "client/session.h"
 #include "client/source_tree.h"
+#include "os/accounts.h"
 #include "os/dataset_home.h"
-#include "os/direct_io.h"
-#include "os/file_times.h"
 #include "os/process.h"
 #include "wire/dataset_messages.h"
 
@@ -19,11 +18,12 @@ namespace plasmid {
 namespace {
 
 using Opened = std::unique_ptr<Dataset::State>;
+using Purpose = SourceTree::Purpose;
 
+constexpr std::string_view kKeptChanging = "it kept changing while it was being read";
 constexpr int kMostLoads = 3;
 constexpr int kMostTriesToKeep = 5;
 constexpr Duration kBetweenReports = std::chrono::milliseconds(20);
-constexpr Duration kLongestWaitForWatch = std::chrono::seconds(1);
 
 Error about(std::string_view source, Error error) {
   error.message = fmt::format("{}: {}", source, error.message);
@@ -44,32 +44,37 @@ class Opener {
 
   Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }
 
-  // With `copies`, it is a put. Gives the key too.
-  Result<std::pair<Opened, wire::DatasetKey>> open_path(std::uint8_t copies,
-                                                        const std::string& label) {
+  // A master copy that keeps changing is handed over as it is, as a tool would find it anyway.
+  Result<Opened> open_path() {
+    const uid_t node_user = session_->node_user();
+    const bool is_member = geteuid() != node_user || os::stands_for_many_users(node_user);
+    const Purpose purpose = is_member ? Purpose::kPathOfMember : Purpose::kPath;
     for (int load = 0; load < kMostLoads; ++load) {
-      // Writers that come and go without changing anything must not fail the last try.
-      SourceTree::FindWatch watch;
-      if (copies == 0 && load + 1 < kMostLoads && !has_met_pins_) {
-        watch = [this] { return borrow_watch(); };
-      }
-      const SourceTree::Step step = [this](auto /*bytes*/) { return check_deadline(); };
-      Result<SourceTree> tree = SourceTree::scan(source_, step, std::move(watch));
+      Result<SourceTree> tree = scan(purpose);
       if (!tree) return fail(tree.error());
-      if (!label.empty()) tree->set_label(label);
-      wire::DatasetKey key = copies == 0 ? tree->key() : os::unpredictable<wire::DatasetKey>();
-      key.copies = copies;
-      Result<Opened> opened = open(key, &*tree);
-      if (!opened) return fail(opened.error());
-      if (!*opened) continue;
-      const Result<bool> is_current = has_loaded_ ? true : tree->confirm(step);
-      if (!is_current) return fail(is_current.error());
-      if (!*is_current) continue;
-      if (copies == 0) (*opened)->master = std::move(*tree);
-      return std::pair(std::move(*opened), key);
+      if (tree->is_torn()) continue;
+      Result<Opened> opened = tree->why_no_copy().empty() ? open(tree->key(), &*tree)
+                                                          : without_copy(tree->why_no_copy());
+      if (opened && !*opened) continue;
+      if (opened) (*opened)->master = std::move(*tree);
+      return opened;
     }
-    return fail(ErrorCode::kInvalidArgument,
-                fmt::format("{} kept changing while it was being read", source_));
+    return without_copy(std::string(kKeptChanging));
+  }
+
+  Result<wire::DatasetKey> put(std::uint8_t copies, const std::string& label) {
+    for (int load = 0; load < kMostLoads; ++load) {
+      Result<SourceTree> tree = scan(Purpose::kPut);
+      if (!tree) return fail(tree.error());
+      if (tree->is_torn()) continue;
+      if (!label.empty()) tree->set_label(label);
+      auto key = os::unpredictable<wire::DatasetKey>();
+      key.copies = copies;
+      const Result<Opened> opened = ask(key, &*tree);
+      if (!opened) return fail(opened.error());
+      if (*opened) return key;
+    }
+    return refuse(source_, kKeptChanging);
   }
 
  private:
@@ -78,18 +83,14 @@ class Opener {
     return {};
   }
 
-  Result<std::optional<os::WriterWatch>> borrow_watch() {
-    Call call(*session_);
-    call.send(wire::AskForWatch{});
-    const auto path = call.wait_for<wire::WatchOffered>(deadline_, std::nullopt);
-    if (!path) return fail(about(source_, path.error()));
-    const auto home = os::DatasetHome::open({path->begin(), path->end()}, session_->node_user());
-    if (!home) return std::nullopt;
-    return os::WriterWatch::borrow(*home, os::now() + patience());
+  Result<SourceTree> scan(Purpose purpose) {
+    return SourceTree::scan(source_, purpose, [this](auto /*bytes*/) { return check_deadline(); });
   }
 
-  Duration patience() const {
-    return std::min<Duration>(session_->timeout() / 10, kLongestWaitForWatch);
+  Opened without_copy(std::string why) const {
+    auto dataset = std::make_unique<Dataset::State>(session_);
+    dataset->why_no_copy = std::move(why);
+    return dataset;
   }
 
   // Null if the master copy changed while it was being read.
@@ -98,12 +99,7 @@ class Opener {
     // then.
     for (int tries = 1;; ++tries) {
       Result<Opened> opened = ask(key, tree);
-      const bool is_put = tree != nullptr && !key.is_path();
-      if (!opened || !*opened || is_put) return opened;  // A put's files are not needed.
-      if (tree != nullptr) {
-        const Result<> updated = update_directory_times(**opened, tree->manifest());
-        if (!updated) return fail(about(source_, updated.error()));
-      }
+      if (!opened || !*opened) return opened;
       const Result<> kept = keep(**opened);
       if (kept) return opened;
       if (tries == kMostTriesToKeep) return fail(blame_node_if_gone(kept.error()));
@@ -139,25 +135,6 @@ class Opener {
       if (!is_sound) return fail(blame_node_if_gone(is_sound.error()));
       if (!*is_sound) return nullptr;
     }
-  }
-
-  // The key leaves out directories' times, so a copy may have those of an earlier scan. This comes
-  // before keep(), since the node changes no tree that is locked.
-  Result<> update_directory_times(Dataset::State& dataset, const wire::Manifest& manifest) {
-    const std::filesystem::path tree = dataset.root.parent_path();
-    const std::vector<std::string> paths = manifest.paths();
-    std::vector<std::int64_t> times;
-    bool is_current = true;
-    for (std::size_t i = 0; i < paths.size(); ++i) {
-      if (!manifest.entries[i].is_directory) continue;
-      times.push_back(manifest.entries[i].modified_ns);
-      struct stat status{};
-      is_current = is_current && lstat((tree / paths[i]).c_str(), &status) == 0 &&
-                   os::has_mtime(status, times.back());
-    }
-    if (is_current) return {};
-    dataset.call.send(wire::SetDirectoryTimes{}, times);
-    return dataset.call.wait_for<wire::Done>(deadline_, 0).map([](auto /*nothing*/) {});
   }
 
   // The node's success may be on its way. A node that has died cannot take that back.
@@ -208,17 +185,8 @@ class Opener {
       if (usable) next_report = os::now() + kBetweenReports;
       return usable;
     };
-    // A page that was pinned before an epoch began can be written within it. Only a writer can pin
-    // one, so a look now holds for the rest of the epoch, and for all who find this copy.
-    if (tree.relies_on_watch()) {
-      const Result<bool> is_counted = os::may_any_page_be_pinned([&] { return step(0); });
-      if (!is_counted) return fail(is_counted.error());
-      has_met_pins_ = *is_counted || os::has_anybody_registered_buffers(os::now() + patience());
-      if (has_met_pins_) return false;
-    }
     Result<bool> is_sound = tree.copy_to(*home, directory.filename(), step);
-    has_loaded_ = is_sound && *is_sound;
-    if (has_loaded_) call.send(wire::DatasetProgress{0, unreported, 1});
+    if (is_sound && *is_sound) call.send(wire::DatasetProgress{0, unreported, 1});
     return is_sound;
   }
 
@@ -226,8 +194,6 @@ class Opener {
   std::string source_;
   Deadline deadline_;
   bool verify_;
-  bool has_met_pins_ = false;
-  bool has_loaded_ = false;
 };
 
 void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
@@ -249,7 +215,11 @@ Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait
   if (const auto key = wire::DatasetKey::parse(source)) {
     return opener.open_name(*key).map([](Opened opened) { return Dataset(std::move(opened)); });
   }
-  return opener.open_path(0, {}).map([](auto opened) { return Dataset(std::move(opened.first)); });
+  return opener.open_path().map([&](Opened opened) {
+    std::error_code ignored;  // The scan has made it absolute before.
+    opened->given = std::filesystem::absolute(source, ignored);
+    return Dataset(std::move(opened));
+  });
 }
 
 Result<std::string> Client::put_dataset(const std::string& path, const DatasetOptions& options) {
@@ -261,8 +231,8 @@ Result<std::string> Client::put_dataset(const std::string& path, const DatasetOp
                 fmt::format("a label has at most {} bytes", wire::kLongestLabel));
   }
   return Opener(state_->session, path, options.wait)
-      .open_path(static_cast<std::uint8_t>(options.copies), options.label)
-      .map([](const auto& opened) { return opened.second.to_string(); });
+      .put(static_cast<std::uint8_t>(options.copies), options.label)
+      .map(&wire::DatasetKey::to_string);
 }
 
 Result<> Client::free_dataset(std::string_view name, const Wait& wait) {

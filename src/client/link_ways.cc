@@ -12,8 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMostLinks = 40;  // In one path, as in the kernel.
-
 // A writer must rename something within every round to go unseen. Rounds over a few directories are
 // as quick as a rename, so they go on for long enough to fall out of step with a loop of those.
 constexpr int kLeastRounds = 16;

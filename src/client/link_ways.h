@@ -23,6 +23,8 @@ inline FileIdentity identity_of(const struct statx& status) {
 
 class LinkWays {
  public:
+  static constexpr int kMostLinks = 40;  // In one path, as in the kernel.
+
   // Is called once for each link that is met.
   using OnLink = std::function<void(const os::Fd&)>;
 

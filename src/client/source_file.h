@@ -1,5 +1,5 @@
-// What `stat` alone does not say about a file of a master copy: which filesystem it is in, and
-// whether its times can be trusted to show the next change.
+// What `stat` alone does not say about a file of a master copy: which filesystem it is in, whether
+// its times can be trusted to show the next change, and how to read its present bytes.
 #pragma once
 
 #include <sys/stat.h>
@@ -11,6 +11,7 @@
 #include <string>
 #include <utility>
 
+#include "base/bytes.h"
 #include "plasmid/error.h"
 
 namespace plasmid {
@@ -18,43 +19,66 @@ namespace plasmid {
 // Is called often, with the bytes copied since the last call. An error ends the work.
 using SourceStep = std::function<Result<>(std::uint64_t)>;
 
+// As statx(), but a network filesystem asks its server. False, with errno, if it fails.
+bool look_at(int directory, const char* path, int flags, struct statx& status);
+
+tl::unexpected<Error> refuse(const std::filesystem::path& path, std::string_view why);
+// Gives errno as the reason.
+tl::unexpected<Error> unreadable(const std::filesystem::path& path);
+
 struct Filesystem {
   enum class Kind : std::uint8_t {
     kDisk,
-    kMemory,   // A write through a mapping may leave the file's times as they were.
     kOverlay,  // The pages belong to another filesystem, below this one.
-    kOther,
+    kNfs,
+    kOtherNetwork,
+    // In these two, a file's bytes may change while its times stay.
+    kMemory,
+    kUnknown,
   };
 
   // The one that has this file.
   static Filesystem of(const std::filesystem::path& path, const struct statx& status);
 
-  Kind kind = Kind::kOther;
+  Kind kind = Kind::kUnknown;
   // Two filesystems number their inodes alike, so each has a name. A network filesystem has the
   // same on every machine.
   std::string name;
 };
 
-// A write sets a file's times when it begins, and a mapping only when it dirties a clean page. This
-// waits for writes that have begun and cleans the pages, so that every later change shows.
-class WriteBarrier {
+inline bool shows_changes(Filesystem::Kind kind) { return kind < Filesystem::Kind::kMemory; }
+
+// For a file in an overlay, which does not say what is below it. It errs towards no.
+bool is_on_a_disk(int file, const struct statx& status);
+
+// True only if nobody has the file open or mapped for writing. Only its owner can find that out.
+bool has_no_writer(int file);
+
+// Reads the files of one load.
+class SourceReader {
  public:
-  Result<> pass(int file, const struct statx& status, Filesystem::Kind kind,
-                const SourceStep& step);
+  using Take = std::function<Result<>(Bytes)>;
+
+  struct File {
+    const std::filesystem::path& path;
+    int fd;
+    const struct statx& status;
+    Filesystem::Kind kind;
+  };
+
+  // A write sets a file's times when it begins, and a mapping only when it dirties a clean page.
+  // This waits for writes that have begun and cleans the pages, so that every later change shows.
+  Result<> wait_for_writes(const File& file, const SourceStep& step);
+
+  // Gives `take` the file's bytes in order, and fails unless they are as many as its status says.
+  Result<> read(const File& file, const Take& take);
 
  private:
-  void flush_overlay(int file, const struct statx& status);
+  void flush_overlay(const File& file);
+  MutableBytes page_aligned_buffer(std::size_t size);
 
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> files_by_overlay_;
+  Buffer buffer_;
 };
-
-// For a file in an overlay, which does not say what is below it. It errs towards yes.
-bool may_be_in_memory(int file, const struct statx& status);
-
-// For a file whose times prove nothing.
-Result<std::uint64_t> checksum_of_file(int file, std::uint64_t size, const SourceStep& step);
-// Appends the file to `to`, and gives the same checksum of the very bytes that it wrote.
-Result<std::uint64_t> copy_with_checksum(int file, std::uint64_t size, int to,
-                                         const SourceStep& step);
 
 }  // namespace plasmid

@@ -3,14 +3,14 @@
 
 #include <array>
 #include <filesystem>
-#include <memory>
+#include <map>
 #include <vector>
 
 #include "base/time.h"
 #include "client/link_ways.h"
 #include "client/source_file.h"
 #include "os/dataset_home.h"
-#include "os/writer_watch.h"
+#include "os/fd.h"
 #include "wire/manifest.h"
 
 namespace plasmid {
@@ -18,24 +18,34 @@ namespace plasmid {
 class SourceTree {
  public:
   using Step = SourceStep;
-  // Is called at the first file in memory. Without a watch, such files are hashed.
-  using FindWatch = std::function<Result<std::optional<os::WriterWatch>>()>;
 
-  // Follows links, and fails unless this process can read every file.
-  static Result<SourceTree> scan(const std::string& path, const Step& step, FindWatch find_watch);
+  enum class Purpose : std::uint8_t {
+    // Links are followed, files become read-only, and what cannot be copied is an error.
+    kPut,
+    // The copy is to stand in for the master copy. Links stay links, and what they lead to outside
+    // becomes a further root. What cannot be copied faithfully is left out, as Kind::kOther.
+    kPath,
+    // The same, for a caller who reads the node's files as a member of its group.
+    kPathOfMember,
+  };
+
+  // Fails unless this process can read the root.
+  static Result<SourceTree> scan(const std::filesystem::path& path, Purpose purpose,
+                                 const Step& step);
 
   // Any change to any file gives another key.
   const wire::DatasetKey& key() const { return key_; }
   const wire::Manifest& manifest() const { return manifest_; }
-  // The path as it was given, made absolute. Its links are not resolved.
-  const std::filesystem::path& given() const { return given_; }
-  // Whether the key stands for some file's bytes only by its epoch.
-  bool relies_on_watch() const { return watch_->found.has_value(); }
   void set_label(std::string label) { manifest_.label = std::move(label); }
 
-  // For a caller that has found a copy, and so has not had the scans of copy_to(). False if the
-  // key may be that of a mixture, which an earlier version of the files happens to match.
-  Result<bool> confirm(const Step& step) const;
+  // Empty unless the root itself is left out. There is then nothing to copy.
+  const std::string& why_no_copy() const { return why_no_copy_; }
+  // Whether the scan itself met a change, so that its key may be that of a mixture.
+  bool is_torn() const { return has_lost_entry_ || ways_.is_torn(); }
+
+  // Of an entry of the manifest. Unless this is a put, the path leads through no link.
+  std::filesystem::path master_path(std::size_t entry) const;
+  bool is_unchanged(std::size_t entry) const;
 
   // Writes the image's parts into the files of `directory` in `home`. False if the files have
   // changed since the scan, so that the parts may be a mixture.
@@ -43,30 +53,26 @@ class SourceTree {
                        const Step& step) const;
 
  private:
-  class Scanner;
+  class Scanner;  // In source_scan.cc.
+  class Loader;
 
-  // A file as the scan saw it.
+  using Status = std::array<std::uint64_t, 6>;  // A file's device, inode, size and times.
+
+  // An entry as the scan saw it.
   struct Version {
-    std::array<std::uint64_t, 6> status{};  // Its device, inode, size and times.
-    Filesystem::Kind kind{};
-    std::optional<std::uint64_t> checksum;  // If that is in the key.
+    Status status{};
+    Filesystem::Kind kind = Filesystem::Kind::kUnknown;
   };
 
-  // What a second scan shares with the first.
-  struct Watch {
-    FindWatch find;  // Until it has been called.
-    std::optional<os::WriterWatch> found;
-  };
-
-  static Result<SourceTree> scan(const std::string& path, const Step& step,
-                                 std::shared_ptr<Watch> watch);
+  static Status status_of(const struct statx& status);
+  static Result<os::Fd> open_to_read(const std::filesystem::path& path, const Step& step);
+  // REQUIRES: `root` is absolute, and as resolved as `purpose` needs.
+  static Result<SourceTree> scan_from(const std::filesystem::path& root, Purpose purpose,
+                                      const Step& step);
   Result<> wait_until_changes_show(const Step& step) const;
-  Result<bool> copy_files(const os::DatasetHome& home, const std::filesystem::path& directory,
-                          const Step& step) const;
 
-  std::filesystem::path given_;
-  std::filesystem::path path_;
-  std::shared_ptr<Watch> watch_;
+  Purpose purpose_ = Purpose::kPut;
+  std::map<std::size_t, std::filesystem::path> roots_;  // By entry.
   wire::Manifest manifest_;
   std::vector<Version> versions_;  // For each entry.
   wire::DatasetKey key_;
@@ -75,7 +81,8 @@ class SourceTree {
   std::uint64_t route_ = 0;
   LinkWays ways_;
   Time settled_at_;
-  bool may_have_hidden_writer_ = false;  // One whose writes leave the times as they are.
+  std::string why_no_copy_;
+  bool has_lost_entry_ = false;  // It was listed, and had gone when it was looked at.
 };
 
 }  // namespace plasmid

@@ -38,7 +38,6 @@ struct Use : ListHook<Use> {
   std::size_t laps = 0;  // Of FailedSources, that have ended while it waited.
   bool is_loading = false;
   bool verify = false;
-  bool has_sent_times = false;
   // The check that it waits for. An image that is installed during the call needs none.
   std::weak_ptr<Image> checked;
   std::uint64_t check = 0;

@@ -181,9 +181,6 @@ bool Datasets::on_worker_message(OwnerId worker, const wire::Message& message) {
       wire::Cases{
           [&](const wire::In<wire::OpenDataset>& open) { return on_open(worker, open); },
           [&](const wire::DatasetProgress& progress) { return on_progress(worker, progress); },
-          [&](const wire::In<wire::SetDirectoryTimes>& times) {
-            return on_directory_times(worker, times);
-          },
           [&](const wire::WithdrawPut& put) { on_withdraw({worker, put.tag}); },
           [&](const wire::DrainDatasets& request) { on_drain(worker, request); },
           [&](const wire::FreeDataset& free) { return on_free({worker, free.tag}, free.key); },
@@ -242,19 +239,6 @@ bool Datasets::on_progress(OwnerId worker, const wire::DatasetProgress& progress
   } else if (progress.has_finished != 0 && !use.is_linked() && !use.image) {
     wait_for_dataset(use);  // Its load was given up meanwhile.
   }
-  return true;
-}
-
-// Times that cannot be set are no reason to deny the worker its files.
-bool Datasets::on_directory_times(OwnerId worker, const wire::In<wire::SetDirectoryTimes>& times) {
-  const RequestId id{worker, times.tag};
-  const auto found = uses_.find(id);
-  if (found == uses_.end()) return false;
-  Use& use = found->second;
-  if (!use.key.is_path() || !use.image || std::exchange(use.has_sent_times, true)) return false;
-  use.image->set_directory_times(times.items, [this, id](const Result<>& /*outcome*/) {
-    if (uses_.contains(id)) site_.reply(id.first, wire::Done{id.second});
-  });
   return true;
 }
 

@@ -84,7 +84,6 @@ class Datasets final : public Layer, private Reclaimer {
 
   bool on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open);
   bool on_progress(OwnerId worker, const wire::DatasetProgress& progress);
-  bool on_directory_times(OwnerId worker, const wire::In<wire::SetDirectoryTimes>& times);
   bool must_wait_its_turn(const Use& use);
   void end_turns();
   void wait_for_dataset(Use& use);

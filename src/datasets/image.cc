@@ -119,6 +119,9 @@ void Image::install(bool is_loaded) {
   images_.files_.install(room_->own.extent, is_loaded, [=, this](Result<Contents> contents) {
     if (is_retired_) return;
     if (!contents) return fail_with(std::move(contents.error()));
+    if (contents->has_links && !key_.is_path()) {
+      return fail_with({ErrorCode::kObjectCorrupt, "its manifest is not sound: a put has a link"});
+    }
     contents_ = std::move(*contents);
     publish(is_loaded ? contents_.checksum : ref_.checksum);
   });
@@ -177,11 +180,6 @@ bool Image::is_damaged() const {
   if (has_failed_check_) return true;
   return own_ &&
          (own_->is_dropped() || (fetched_ && fetched_->dropped == ErrorCode::kObjectCorrupt));
-}
-
-void Image::set_directory_times(std::span<const std::int64_t> times, FileHost::Done<void> done) {
-  images_.files_.set_directory_times(room_->own.extent, {times.begin(), times.end()},
-                                     std::move(done));
 }
 
 void Image::set_primary(bool is_primary) {

@@ -28,6 +28,7 @@ struct Contents {
   std::uint64_t entries = 0;
   std::uint64_t digest = 0;    // Of their paths.
   std::uint64_t checksum = 0;  // Of the image, if it was asked for.
+  bool has_links = false;
 };
 
 // Does the system calls for images, which it knows by their rooms. Jobs end in the order given,
@@ -49,9 +50,6 @@ class FileHost {
   // Makes again, from an image that has just been checked, the files that something has removed or
   // changed. Gives the path of the root, which may be new. A failure leaves the image as it was.
   virtual void mend(Extent room, Done<std::string> done) = 0;
-  // Gives an installed image's directories these times from now on, unless a worker keeps its tree.
-  virtual void set_directory_times(Extent room, std::vector<std::int64_t> times,
-                                   Done<void> done) = 0;
   // Removes the files, and gives the room the store's own pages again. After a failure it can be
   // tried again.
   virtual void remove(Extent room, Done<void> done) = 0;
@@ -106,8 +104,6 @@ class Image final : private AllocationRequest {
   // Why the last check could not put the files in order. Other nodes can still fetch the image.
   const std::optional<Error>& flaw() const { return flaw_; }
   bool is_damaged() const;
-  // REQUIRES: it has been whole. `done` may outlive the image.
-  void set_directory_times(std::span<const std::int64_t> times, FileHost::Done<void> done);
   // Takes the image's ids out of service. The files stay for the workers that are using them.
   void withdraw();
   // Only for the store's accounts: an image is pinned for as long as it lasts.

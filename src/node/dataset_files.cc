@@ -9,7 +9,6 @@
 #include "node/image_hashing.h"
 #include "os/fd.h"
 #include "os/file_contents.h"
-#include "os/file_times.h"
 #include "os/immutable.h"
 #include "os/open_files.h"
 #include "os/process.h"
@@ -22,18 +21,6 @@ using Access = os::Mapping::Access;
 
 // A forgotten descriptor of a small file is not worth keeping all of a dataset's room.
 constexpr std::uint64_t kMostLeftOpen = 64 * kKiB;
-constexpr mode_t kReadable = 0444;
-constexpr mode_t kExecutable = 0555;
-
-tl::unexpected<Error> cannot_make(const fs::path& path) {
-  if (errno != ENOSPC) return os::last_error("make " + path.filename().string() + " in /dev/shm");
-  return fail(ErrorCode::kStoreFull,
-              "something else has filled /dev/shm, so there is no room there");
-}
-
-bool make_directory(const fs::path& path) {
-  return mkdir(path.c_str(), 0700) == 0 && chmod(path.c_str(), 0755) == 0;
-}
 
 // A loader may be another user of the group.
 bool open_to_loaders(const os::Fd& part, std::optional<gid_t> group) {
@@ -46,69 +33,9 @@ bool fill_new_file(const os::Fd& file, Bytes bytes) {
   return file && os::write_all(file.get(), bytes) && ftruncate(file.get(), std::ssize(bytes)) == 0;
 }
 
-mode_t mode_of(const wire::Manifest::Entry& entry) {
-  return entry.is_directory || entry.is_executable ? kExecutable : kReadable;
-}
-
-bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
-  return chmod(path.c_str(), mode_of(entry)) == 0 && os::set_mtime(path, entry.modified_ns);
-}
-
-bool is_finished(const struct stat& status, const wire::Manifest::Entry& entry) {
-  return (status.st_mode & ALLPERMS) == mode_of(entry) && os::has_mtime(status, entry.modified_ns);
-}
-
 // Whoever takes the name of a removed home must not be able to guess the paths that are in use.
 fs::path name_a_tree(const os::DatasetHome& home) {
   return home.own_path() / std::to_string(os::unpredictable<std::uint64_t>());
-}
-
-// Zeros if there is no such file.
-struct stat status_of(const fs::path& path) {
-  struct stat status{};
-  lstat(path.c_str(), &status);
-  return status;
-}
-
-// A tool that runs as root can add files, as an indexer does. Where nothing is missing, a
-// directory's time also shows temporary ones that come and go.
-bool has_been_added_to(const fs::path& tree, const wire::Manifest& manifest,
-                       const std::vector<std::string>& paths) {
-  std::map<std::string_view, const wire::Manifest::Entry*> unseen;
-  for (std::size_t i = 0; i < paths.size(); ++i) unseen[paths[i]] = &manifest.entries[i];
-  bool has_other_time = false;
-  std::error_code error;
-  for (fs::recursive_directory_iterator next(tree, error); !error && next != end(next);
-       next.increment(error)) {
-    if (os::is_mount_point(next->path())) next.disable_recursion_pending();
-    const auto found = unseen.extract(next->path().lexically_relative(tree).native());
-    if (!found) return true;
-    const wire::Manifest::Entry& entry = *found.mapped();
-    has_other_time |=
-        entry.is_directory && !os::has_mtime(status_of(next->path()), entry.modified_ns);
-  }
-  return has_other_time && unseen.empty();
-}
-
-// Directories are finished last, since making an entry changes the time of the one that it is in.
-Result<> finish_tree(const fs::path& tree, const wire::Manifest& manifest,
-                     const std::vector<std::string>& paths) {
-  for (std::size_t i = paths.size(); i-- > 0;) {
-    const fs::path path = tree / paths[i];
-    // An entry that root has taken for itself can still be read.
-    if (!finish(path, manifest.entries[i]) && errno != EPERM) return cannot_make(path);
-  }
-  chmod(tree.c_str(), kExecutable);
-  return {};
-}
-
-// An entry that root has taken for itself can still be read.
-Result<> make_immutable(const fs::path& tree, const std::vector<std::string>& paths) {
-  for (std::size_t i = 0; i <= paths.size(); ++i) {
-    const fs::path path = i == 0 ? tree : tree / paths[i - 1];
-    if (!os::set_immutable(path, true) && errno != EPERM) return cannot_make(path);
-  }
-  return {};
 }
 
 // A loader that has stalled has some of them open, and must not keep the room from its successor.
@@ -236,38 +163,40 @@ Result<datasets::Contents> DatasetFiles::install_tree(const Placed& image) {
     return fail(ErrorCode::kObjectCorrupt, "its manifest is not sound: the sizes do not add up");
   }
   if (!make_directory(image.tree)) return cannot_make(image.tree);
-  const std::vector<std::string> paths = manifest->paths();
-  if (auto made = install_entries(image, *manifest, plan, paths); !made) return fail(made.error());
-  if (auto finished = finish_tree(image.tree, *manifest, paths); !finished)
-    return fail(finished.error());
+  DatasetTree tree(image.tree, *manifest, group_);
+  if (auto made = install_entries(image, plan, tree); !made) return fail(made.error());
+  if (auto finished = tree.finish(); !finished) return fail(finished.error());
   if (are_immutable_) {
-    if (auto made = make_immutable(image.tree, paths); !made) return fail(made.error());
+    if (auto made = tree.make_immutable(); !made) return fail(made.error());
   }
   os::remove_unless_kept(image.parts);  // The pack lives on in its mapping.
-  return datasets::Contents{image.name_of(image.tree) / paths.front(),
-                            manifest->label,
-                            manifest->user,
-                            manifest->file_bytes(),
-                            paths.size(),
-                            wire::digest_of_paths(paths)};
+  const auto is_link = [](const auto& entry) { return entry.kind == wire::Manifest::Kind::kLink; };
+  return datasets::Contents{.root = image.name_of(image.tree) / manifest->entries.front().name,
+                            .label = manifest->label,
+                            .user = manifest->user,
+                            .file_bytes = manifest->file_bytes(),
+                            .entries = tree.paths().size(),
+                            .digest = wire::digest_of_paths(tree.paths()),
+                            .has_links = std::ranges::any_of(manifest->entries, is_link)};
+}
+
+Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
+  return wire::Manifest::decode(
+      image.pages.front().of(store_.bytes()).first(image.shape.parts.front()));
 }
 
 // What an inode takes depends on the kernel, so the slack is measured. Its bound is for a neighbour
 // that shrinks meanwhile.
-Result<> DatasetFiles::install_entries(const Placed& image, const wire::Manifest& manifest,
-                                       const wire::Manifest::Plan& plan,
-                                       const std::vector<std::string>& paths) {
+Result<> DatasetFiles::install_entries(const Placed& image, const wire::Manifest::Plan& plan,
+                                       DatasetTree& tree) {
   image.debt->set(image.shape.unpacked_bytes - plan.most_slack);
   image.slack->set(plan.most_slack);
   const auto changing = store_.owed->begin_change();
-  for (std::size_t i = 0; i < paths.size(); ++i) {
-    const wire::Manifest::Entry& entry = manifest.entries[i];
-    const fs::path path = image.tree / paths[i];
-    if (entry.is_directory) {
-      if (mkdir(path.c_str(), 0700) != 0) return cannot_make(path);
-    } else if (auto made = install_file(image, entry, plan.places[i], path); !made) {
-      return made;
-    }
+  for (const std::uint32_t i : tree.order_of_making()) {
+    const auto make_file = [&] {
+      return install_file(image, tree.entry(i), plan.places[i], tree.path(i));
+    };
+    if (auto made = tree.make(i, make_file); !made) return made;
   }
   image.debt->set(0);
   const auto most = static_cast<std::int64_t>(plan.most_slack);
@@ -288,7 +217,7 @@ Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::E
   if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0) {
     return cannot_make(path);
   }
-  if (!entry.is_executable) return {};
+  if ((entry.mode & 0111) == 0) return {};
   const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file && os::map_over(part, file.get(), 0, Access::kRead)) return {};
   return cannot_make(path);
@@ -330,8 +259,7 @@ void DatasetFiles::mend(Extent room, Done<std::string> done) {
 
 // Added files stay where they are, since their tool may still need them. Later opens get a new
 // tree.
-Result<> DatasetFiles::choose_tree(Placed& image, const wire::Manifest& manifest,
-                                   const std::vector<std::string>& paths) {
+Result<> DatasetFiles::choose_tree(Placed& image, const DatasetTree& tree) {
   if (!image.home->is_in_place()) {
     // The home may only have been moved.
     for (const fs::path& former : std::exchange(image.former_trees, {})) {
@@ -341,9 +269,9 @@ Result<> DatasetFiles::choose_tree(Placed& image, const wire::Manifest& manifest
     if (auto given = give_directories(image); !given) return given;
   }
   if (os::is_mount_point(image.tree)) return fail(ErrorCode::kSystem, "something is mounted on it");
-  if (has_been_added_to(image.tree, manifest, paths)) {
+  if (tree.has_been_added_to()) {
     // No budget counts the new names.
-    if (!os::can_spare_memory((paths.size() * kKiB) + store_.owed->bytes())) {
+    if (!os::can_spare_memory((tree.paths().size() * kKiB) + store_.owed->bytes())) {
       return fail(ErrorCode::kStoreFull,
                   "a job has added files to it, and this machine lacks the memory to give it "
                   "without them; other nodes can still open it");
@@ -360,44 +288,44 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
   if (!manifest) return fail(manifest.error());
   const wire::Manifest::Plan plan = manifest->plan();
   if (plan.shape != image.shape) return fail(ErrorCode::kObjectCorrupt, "its manifest has changed");
-  const std::vector<std::string> paths = manifest->paths();
-  if (auto chosen = choose_tree(image, *manifest, paths); !chosen) return fail(chosen.error());
+  if (auto chosen = choose_tree(image, {image.tree, *manifest, group_}); !chosen) {
+    return fail(chosen.error());
+  }
+  DatasetTree tree(image.tree, *manifest, group_);
   bool are_all_finished = true;
-  for (std::size_t i = 0; i < paths.size(); ++i) {
-    const wire::Manifest::Entry& entry = manifest->entries[i];
-    const fs::path path = image.tree / paths[i];
+  for (const std::uint32_t i : tree.order_of_making()) {
+    const wire::Manifest::Entry& entry = tree.entry(i);
+    const fs::path path = tree.path(i);
     if (os::is_mount_point(path)) {
-      return fail(ErrorCode::kSystem, "something is mounted on its " + paths[i]);
+      return fail(ErrorCode::kSystem, "something is mounted on its " + tree.paths()[i]);
     }
-    are_all_finished = are_all_finished && is_finished(status_of(path), entry);
-    if (is_in_order(image, entry, plan.places[i], path)) continue;
+    are_all_finished = are_all_finished && tree.is_finished(i);
+    if (tree.is_made(i, [&] { return is_in_order(image, entry, plan.places[i], path); })) continue;
     are_all_finished = false;
     if (are_immutable_) {
       for (const fs::path& each : {path.parent_path(), path}) os::set_immutable(each, false);
     }
     chmod(path.parent_path().c_str(), 0755);
     if (unlink(path.c_str()) != 0 && errno == EISDIR) os::remove_unless_kept(path);
-    if (entry.is_directory) {
-      if (!make_directory(path)) return cannot_make(path);
-    } else if (auto made = remake_file(image, entry, plan.places[i], paths[i]); !made) {
-      return fail(made.error());
-    }
+    const auto make_file = [&] {
+      return remake_file(image, entry, plan.places[i], tree.paths()[i]);
+    };
+    if (auto made = tree.make(i, make_file); !made) return fail(made.error());
   }
   if (!are_all_finished) {
-    if (auto done = finish_tree(image.tree, *manifest, paths); !done) return fail(done.error());
+    if (auto done = tree.finish(); !done) return fail(done.error());
   }
   std::erase_if(image.former_trees, os::remove_unless_kept);
   if (are_immutable_) {
-    if (auto made = make_immutable(image.tree, paths); !made) return fail(made.error());
+    if (auto made = tree.make_immutable(); !made) return fail(made.error());
   }
-  return (image.name_of(image.tree) / paths.front()).string();
+  return (image.name_of(image.tree) / manifest->entries.front().name).string();
 }
 
 // A large file is the image's own pages. A small one is a copy of a part of the pack.
 bool DatasetFiles::is_in_order(const Placed& image, const wire::Manifest::Entry& entry,
                                wire::Manifest::Place place, const fs::path& path) const {
   const struct stat status = status_of(path);
-  if (entry.is_directory) return S_ISDIR(status.st_mode);
   if (!S_ISREG(status.st_mode) || std::cmp_not_equal(status.st_size, entry.size)) return false;
   if (place.part != 0) return status.st_ino == image.inodes[place.part];
   return !os::file_differs(
@@ -436,15 +364,6 @@ Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& e
   auto error = cannot_make(path);
   unlink(path.c_str());
   return error;
-}
-
-void DatasetFiles::set_directory_times(Extent room, std::vector<std::int64_t> times,
-                                       Done<void> done) {
-  const auto work = [this, times = std::move(times)](Placed& image) {
-    retime_tree(image, times);
-    return Result<>();
-  };
-  run_on(room, work, std::move(done));
 }
 
 void DatasetFiles::remove(Extent room, Done<void> done) {

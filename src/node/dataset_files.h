@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "datasets/image.h"
+#include "node/dataset_tree.h"
 #include "node/guarded_home.h"
 #include "node/job_thread.h"
 #include "node/leftover_sweeper.h"
@@ -33,7 +34,6 @@ class DatasetFiles final : public datasets::FileHost {
   void install(Extent room, bool add_checksums, Done<datasets::Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
   void mend(Extent room, Done<std::string> done) override;
-  void set_directory_times(Extent room, std::vector<std::int64_t> times, Done<void> done) override;
   void remove(Extent room, Done<void> done) override;
 
   // For a node that has stopped: removes all the files that no command is using.
@@ -52,8 +52,6 @@ class DatasetFiles final : public datasets::FileHost {
     std::filesystem::path tree;   // Has the dataset's root.
     // Those to which a tool has added files. They share the dataset's own with `tree`.
     std::vector<std::filesystem::path> former_trees;
-    // Unless it is empty, it takes the place of the times in the image's manifest.
-    std::vector<std::int64_t> directory_times;
     bool is_installed = false;  // Until then `slack` is only a bound.
 
     // The name by which workers find `parts` or `tree`.
@@ -69,23 +67,19 @@ class DatasetFiles final : public datasets::FileHost {
   Result<> give_directories(Placed& image);
   Result<std::string> create_parts(Extent room, const wire::Shape& shape);
   Result<datasets::Contents> install_tree(const Placed& image);
-  Result<> install_entries(const Placed& image, const wire::Manifest& manifest,
-                           const wire::Manifest::Plan& plan, const std::vector<std::string>& paths);
+  Result<> install_entries(const Placed& image, const wire::Manifest::Plan& plan,
+                           DatasetTree& tree);
   Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,
                         wire::Manifest::Place place, const std::filesystem::path& path) const;
   bool has_truncated_file(const Placed& image) const;
-  Result<> choose_tree(Placed& image, const wire::Manifest& manifest,
-                       const std::vector<std::string>& paths);
+  Result<> choose_tree(Placed& image, const DatasetTree& tree);
   Result<std::string> mend_tree(Placed& image);
   bool is_in_order(const Placed& image, const wire::Manifest::Entry& entry,
                    wire::Manifest::Place place, const std::filesystem::path& path) const;
   Result<> remake_file(Placed& image, const wire::Manifest::Entry& entry,
                        wire::Manifest::Place place, const std::filesystem::path& name);
   Result<> remove_files(Extent room);
-
-  // These are in directory_times.cc.
   Result<wire::Manifest> manifest_of(const Placed& image) const;
-  void retime_tree(Placed& image, const std::vector<std::int64_t>& times);
 
   const os::StoreFile& store_;
   std::optional<gid_t> group_;

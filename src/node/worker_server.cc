@@ -4,7 +4,6 @@
 
 #include "node/log.h"
 #include "os/address_space.h"
-#include "wire/dataset_messages.h"
 
 namespace plasmid {
 namespace {
@@ -172,11 +171,9 @@ bool WorkerServer::Connection::on_message(const wire::Message& message) {
   if (!wire::FromOwnerKinds::include(message)) server.note_call();
   const auto ask = message.as<wire::AskOverview>();
   if (ask) server.send_overview(id, ask->tag, {ask->items.data(), ask->items.size()});
-  const auto watch = message.as<wire::AskForWatch>();
-  if (watch) server.offer_watch(id, watch->tag);
   const auto fork = message.as<wire::Forking>();
   if (fork) server.note_fork(*this);
-  return ask || watch || fork || server.core_.on_worker_message(id, message);
+  return ask || fork || server.core_.on_worker_message(id, message);
 }
 
 void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view node) {
@@ -188,15 +185,6 @@ void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view
     if (text) return wire::append(outbox(worker), wire::Overview{tag}, *text);
     const auto code = static_cast<std::uint64_t>(text.error().code);
     wire::append(outbox(worker), wire::Rejected{tag, code}, text.error().message);
-  });
-}
-
-// Other nodes get as long as promise 10b gives them.
-void WorkerServer::offer_watch(OwnerId worker, wire::Tag tag) {
-  const Duration patience =
-      std::min<Duration>(core_.context().settings.timeout / 10, std::chrono::seconds(1));
-  watches_.ask(os::now() + patience, [=, this](const std::string& home) {
-    if (connections_.contains(worker)) wire::append(outbox(worker), wire::WatchOffered{tag}, home);
   });
 }
 
@@ -260,7 +248,6 @@ void WorkerServer::remove_unmapped_workers(Time now) {
 void WorkerServer::stop() {
   for (const auto& [id, connection] : connections_) connection->for_message.reset();
   recycler_.stop();
-  watches_.close();
   if (!ended_.empty() || forked_ > 0)
     os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));
   sweeper_.dismiss();
@@ -278,7 +265,6 @@ bool WorkerServer::linger() {
 
 bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
-  watches_.on_time(now);
   if (now >= look_at_ended_at_) remove_unmapped_workers(now);
   recycler_.renew_some();
   while (!to_flush_.empty()) {

@@ -11,7 +11,6 @@
 #include "node/listener.h"
 #include "node/status/service.h"
 #include "node/store_sweeper.h"
-#include "node/watch_server.h"
 #include "os/process.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"
@@ -41,8 +40,7 @@ class WorkerServer final : public WorkerLinks {
   // Writes. True if a worker has gone or room has come free, which gives the Core more to do.
   bool flush(Time now);
   Time deadline() const {
-    return std::min(
-        {listener_.deadline(), recycler_.deadline(), watches_.deadline(), look_at_ended_at_});
+    return std::min({listener_.deadline(), recycler_.deadline(), look_at_ended_at_});
   }
 
   // For when the node serves no more, before the Core is destroyed.
@@ -103,7 +101,6 @@ class WorkerServer final : public WorkerLinks {
   void note_fork(Connection& connection);
   void note_call();
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
-  void offer_watch(OwnerId worker, wire::Tag tag);
   void close_after_reading(Connection& connection);
   void close(Connection& connection);
   void release_unlent_views(Ended& ended);
@@ -125,7 +122,6 @@ class WorkerServer final : public WorkerLinks {
   Time look_at_ended_at_ = kNever;
   StoreSweeper sweeper_{store_};
   DraftRecycler recycler_{store_};
-  WatchServer watches_{poller_, options_.group};
   bool any_closed_ = false;
   os::Spinner spinner_{kLongestLinger};
   Time last_call_;

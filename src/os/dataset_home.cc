@@ -29,6 +29,10 @@ Fd lock_directory(const fs::path& path, int how, int parent = AT_FDCWD) {
   return directory && flock(directory.get(), how | LOCK_NB) == 0 ? std::move(directory) : Fd();
 }
 
+// No worker can begin to keep the dataset's directory while the descriptor is open. Empty, with
+// errno, if one keeps it already.
+Fd lock_unless_kept(const fs::path& path) { return lock_directory(path, LOCK_EX); }
+
 bool is_named_as_home(const fs::path& path) {
   return path.parent_path() == kParent && path.filename().string().starts_with(kPrefix);
 }
@@ -163,8 +167,6 @@ std::vector<fs::path> DatasetHome::list() {
   return homes;
 }
 
-Fd DatasetHome::lock_all() { return lock_directory(fs::path(kParent) / ".", LOCK_EX); }
-
 void DatasetHome::remove() const {
   if (is_in_place()) remove_home(path_, directory_);
 }
@@ -172,14 +174,6 @@ void DatasetHome::remove() const {
 fs::path DatasetHome::own_path() const { return path_through(directory_); }
 
 bool DatasetHome::is_in_place() const { return is_named(path_, directory_); }
-
-bool DatasetHome::admits_the_same_as(const DatasetHome& other) const {
-  struct stat ours{};
-  struct stat theirs{};
-  return fstat(directory_.get(), &ours) == 0 && fstat(other.directory_.get(), &theirs) == 0 &&
-         ours.st_mode == theirs.st_mode &&
-         ((ours.st_mode & S_IXGRP) == 0 || ours.st_gid == theirs.st_gid);
-}
 
 // The node takes lock_unless_kept() for a moment.
 Fd DatasetHome::keep(const fs::path& name) const {
@@ -220,8 +214,6 @@ bool is_mount_point(const fs::path& path) {
   return statx(AT_FDCWD, path.parent_path().c_str(), 0, 0, &above) == 0 &&
          (own.stx_dev_major != above.stx_dev_major || own.stx_dev_minor != above.stx_dev_minor);
 }
-
-Fd lock_unless_kept(const fs::path& path) { return lock_directory(path, LOCK_EX); }
 
 bool is_kept(const fs::path& path) { return !lock_unless_kept(path) && errno != ENOENT; }
 

@@ -28,8 +28,6 @@ class DatasetHome {
 
   // The paths of all that look like homes, whoever made them.
   static std::vector<std::filesystem::path> list();
-  // A lock that nodes agree on. Empty, with errno, if it is taken.
-  static Fd lock_all();
 
   // The name by which other processes find it.
   const std::filesystem::path& path() const { return path_; }
@@ -37,8 +35,6 @@ class DatasetHome {
   std::filesystem::path own_path() const;
   // False once path() leads to something else, or to nothing.
   bool is_in_place() const;
-  // Whether the same users can enter both.
-  bool admits_the_same_as(const DatasetHome& other) const;
 
   // Removes the home, and all in it that nobody keeps.
   void remove() const;
@@ -64,9 +60,6 @@ bool is_named(const std::filesystem::path& path, const Fd& directory);
 // What root has mounted in a dataset is somebody's own, and must be left as it is.
 bool is_mount_point(const std::filesystem::path& path);
 
-// No worker can begin to keep the dataset's directory while the descriptor is open. Empty, with
-// errno, if one keeps it already.
-Fd lock_unless_kept(const std::filesystem::path& path);
 // Whether a worker has this dataset's directory open.
 bool is_kept(const std::filesystem::path& path);
 // Removes a tree, read-only and immutable entries too, but no mounts. What cannot be removed is

@@ -21,10 +21,10 @@ inline bool has_mtime(const struct stat& status, std::int64_t ns) {
   return status.st_mtim.tv_sec == time.tv_sec && status.st_mtim.tv_nsec == time.tv_nsec;
 }
 
-// False, with errno, if it fails.
+// It does not follow a link. False, with errno, if it fails.
 inline bool set_mtime(const std::filesystem::path& path, std::int64_t ns) {
   const std::array<timespec, 2> times{{{0, UTIME_OMIT}, timespec_of_mtime(ns)}};
-  return utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
+  return utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) == 0;
 }
 
 }  // namespace plasmid::os

@@ -28,7 +28,8 @@ bool has_open_files(const std::filesystem::path& directory, std::uint64_t bytes)
   for (std::filesystem::recursive_directory_iterator next(directory, error);
        !error && next != end(next) && held <= bytes; next.increment(error)) {
     std::error_code unknown;
-    if (next->is_regular_file(unknown)) held += size_if_open(next->path());
+    if (next->is_symlink(unknown) || !next->is_regular_file(unknown)) continue;
+    held += size_if_open(next->path());
   }
   return held > bytes;
 }

@@ -94,13 +94,6 @@ Duration patience_asked_by_peer(int socket) {
   return std::chrono::seconds(seconds) + std::chrono::milliseconds(millis);
 }
 
-Fd listen_unix(const std::string& path) {
-  Fd fd = open_unix();
-  const bool listens = fd && at_path(bind, fd, path) && chmod(path.c_str(), 0666) == 0 &&
-                       listen(fd.get(), SOMAXCONN) == 0;
-  return listens ? std::move(fd) : Fd();
-}
-
 Result<> SocketFile::check_path(const std::string& path, const std::string& group) {
   const auto refuse = [&](std::string_view why) {
     return fail(ErrorCode::kInvalidArgument, fmt::format("cannot use --socket {}: {}", path, why));

@@ -16,9 +16,6 @@ namespace plasmid::os {
 // Empty, with errno, if nothing listens there.
 Fd connect_unix(const std::string& path);
 
-// For a path in a private directory, whose mode alone decides who can connect. Empty if it fails.
-Fd listen_unix(const std::string& path);
-
 // The file of a listening socket, which is removed with it.
 class SocketFile {
  public:

@@ -261,14 +261,6 @@ struct DatasetOpened {
   std::uint64_t digest;   // Of their paths, by digest_of_paths().
 };
 
-// Under the tag of an open path, at most once: its master copy's directories have other times than
-// the node's. Answered by Done, with no items. Items: their mtimes, in the order of the manifest.
-struct SetDirectoryTimes {
-  static constexpr std::uint32_t kKind = 217;
-  using Item = std::int64_t;
-  Tag tag;
-};
-
 // Answered by Done, with no items.
 struct FreeDataset {
   static constexpr std::uint32_t kKind = 232;
@@ -290,21 +282,8 @@ struct DrainDatasets {
   std::uint64_t is_all_else_gone;
 };
 
-// "Where do you offer the WriterWatch?" The shell answers it, not the Core.
-struct AskForWatch {
-  static constexpr std::uint32_t kKind = 246;
-  Tag tag;
-};
-
-// Items: the path of a DatasetHome, or none if the node has no watch for now.
-struct WatchOffered {
-  static constexpr std::uint32_t kKind = 247;
-  using Item = char;
-  Tag tag;
-};
-
-using DatasetRequestKinds = Kinds<OpenDataset, DatasetProgress, FreeDataset, ListDatasets,
-                                  WithdrawPut, DrainDatasets, SetDirectoryTimes>;
-using DatasetReplyKinds = Kinds<LoadDataset, DatasetOpened, DatasetList, WatchOffered>;
+using DatasetRequestKinds =
+    Kinds<OpenDataset, DatasetProgress, FreeDataset, ListDatasets, WithdrawPut, DrainDatasets>;
+using DatasetReplyKinds = Kinds<LoadDataset, DatasetOpened, DatasetList>;
 
 }  // namespace plasmid::wire

@@ -13,6 +13,9 @@
 namespace plasmid::wire {
 namespace {
 
+using Entry = Manifest::Entry;
+using Kind = Manifest::Kind;
+
 constexpr std::string_view kNamePrefix = "dataset-";
 // A smaller file would waste too much of its last page on the wire.
 constexpr std::uint64_t kSmallestPart = 4 * kPage;
@@ -21,6 +24,7 @@ constexpr std::uint64_t kSmallestPart = 4 * kPage;
 constexpr std::uint64_t kBytesForEntry = 1280;
 constexpr std::uint64_t kBytesForIndex = 768;  // Only if it has several pages.
 constexpr std::uint64_t kLeastForEntry = 768;  // Its inode and its name take more on any kernel.
+constexpr std::size_t kShortestLinkInPage = 128;
 
 struct Header {
   std::uint32_t entries;
@@ -32,9 +36,11 @@ struct StoredEntry {
   std::uint64_t size;
   std::int64_t modified_ns;
   std::uint32_t parent;
+  std::uint32_t same_as;
   std::uint16_t name_length;
-  std::uint8_t is_directory;
-  std::uint8_t is_executable;
+  std::uint16_t link_length;
+  std::uint16_t mode;
+  std::uint16_t kind;
 };
 
 // Takes fields off the front of some bytes. Once it has run short, it gives only zeros.
@@ -75,19 +81,37 @@ tl::unexpected<Error> unsound(std::string_view why) {
   return fail(ErrorCode::kObjectCorrupt, fmt::format("its manifest is not sound: {}", why));
 }
 
-Result<> check_entries(const std::vector<Manifest::Entry>& entries) {
-  if (entries.empty()) return unsound("it is empty");
+bool is_possible(const Entry& entry) {
+  const bool is_link = entry.kind == Kind::kLink;
+  return entry.kind <= Kind::kOther && (entry.kind == Kind::kFile || entry.size == 0) &&
+         entry.mode <= (entry.kind == Kind::kDirectory ? 03777 : 0777) &&
+         is_link != entry.link.empty() && entry.link.size() < PATH_MAX &&
+         entry.link.find('\0') == std::string::npos && !(is_link && entry.is_root());
+}
+
+bool is_further_name(const Entry& entry, const Entry& first) {
+  return entry.kind == Kind::kFile && first.has_own_bytes() && entry.size == first.size &&
+         entry.mode == first.mode && entry.modified_ns == first.modified_ns;
+}
+
+Result<> check_entries(const std::vector<Entry>& entries) {
+  if (entries.empty() || entries.front().kind == Kind::kOther) return unsound("it is empty");
   std::vector<std::size_t> levels(entries.size());
   std::uint64_t bytes = 0;
   for (std::size_t i = 0; i < entries.size(); ++i) {
-    const Manifest::Entry& entry = entries[i];
+    const Entry& entry = entries[i];
     if (!is_one_component(entry.name)) return unsound("a name is not allowed");
-    if (entry.size > Layout::kLargestObject - bytes || (entry.is_directory && entry.size > 0)) {
-      return unsound("a size is impossible");
+    if (!is_possible(entry)) return unsound("an entry is impossible");
+    if (entry.same_as != Manifest::kNoEntry &&
+        (entry.same_as >= i || !is_further_name(entry, entries[entry.same_as]))) {
+      return unsound("two names of a file disagree");
     }
-    bytes += entry.size;
-    if (i == 0) continue;
-    if (entry.parent >= i || !entries[entry.parent].is_directory) {
+    if (entry.has_own_bytes()) {
+      if (entry.size > Layout::kLargestObject - bytes) return unsound("a size is impossible");
+      bytes += entry.size;
+    }
+    if (entry.is_root()) continue;
+    if (entry.parent >= i || entries[entry.parent].kind != Kind::kDirectory) {
       return unsound("an entry is not in a directory");
     }
     levels[i] = levels[entry.parent] + 1;
@@ -139,10 +163,12 @@ Buffer Manifest::encode() const {
   extend(bytes, bytes_of(Header{static_cast<std::uint32_t>(entries.size()),
                                 static_cast<std::uint32_t>(label.size()), user}));
   for (const Entry& entry : entries) {
-    extend(bytes, bytes_of(StoredEntry{entry.size, entry.modified_ns, entry.parent,
+    extend(bytes, bytes_of(StoredEntry{entry.size, entry.modified_ns, entry.parent, entry.same_as,
                                        static_cast<std::uint16_t>(entry.name.size()),
-                                       entry.is_directory, entry.is_executable}));
+                                       static_cast<std::uint16_t>(entry.link.size()), entry.mode,
+                                       static_cast<std::uint16_t>(entry.kind)}));
     extend(bytes, std::as_bytes(std::span(entry.name)));
+    extend(bytes, std::as_bytes(std::span(entry.link)));
   }
   extend(bytes, std::as_bytes(std::span(label)));
   return bytes;
@@ -156,8 +182,9 @@ Result<Manifest> Manifest::decode(Bytes pack) {
   while (manifest.entries.size() < header.entries && !cursor.ran_short()) {
     const auto stored = cursor.take<StoredEntry>();
     manifest.entries.push_back({cursor.take_text(stored.name_length), stored.parent,
-                                stored.is_directory != 0, stored.is_executable != 0, stored.size,
-                                stored.modified_ns});
+                                static_cast<Kind>(stored.kind), stored.mode, stored.size,
+                                stored.modified_ns, cursor.take_text(stored.link_length),
+                                stored.same_as});
   }
   manifest.label = cursor.take_text(header.label_length);
   if (cursor.ran_short()) return unsound("it is cut short");
@@ -169,8 +196,8 @@ Manifest::Plan Manifest::plan() const {
   std::vector<std::uint32_t> large;
   std::uint64_t pack_size = sizeof(Header) + label.size();
   for (std::uint32_t i = 0; i < entries.size(); ++i) {
-    pack_size += sizeof(StoredEntry) + entries[i].name.size();
-    if (entries[i].size >= kSmallestPart) large.push_back(i);
+    pack_size += sizeof(StoredEntry) + entries[i].name.size() + entries[i].link.size();
+    if (entries[i].has_own_bytes() && entries[i].size >= kSmallestPart) large.push_back(i);
   }
   std::ranges::sort(large, std::greater(), [&](auto i) { return std::pair(entries[i].size, i); });
   large.resize(std::min(large.size(), kMostParts - 1));
@@ -183,14 +210,18 @@ Manifest::Plan Manifest::plan() const {
   std::vector<std::size_t> path_lengths(entries.size());
   for (std::size_t i = 0; i < entries.size(); ++i) {
     const Entry& entry = entries[i];
-    path_lengths[i] = (i == 0 ? 0 : path_lengths[entry.parent] + 1) + entry.name.size();
-    const std::uint64_t estimate = kBytesForEntry + (entry.size > kPage ? kBytesForIndex : 0) +
-                                   (2 * (entry.name.size() + path_lengths[i]));
-    plan.shape.unpacked_bytes += estimate;
+    path_lengths[i] = (entry.is_root() ? 0 : path_lengths[entry.parent] + 1) + entry.name.size();
+    const bool has_index = entry.has_own_bytes() && entry.size > kPage;
+    const std::uint64_t estimate = kBytesForEntry + (has_index ? kBytesForIndex : 0) +
+                                   (2 * (entry.name.size() + entry.link.size() + path_lengths[i]));
+    plan.shape.unpacked_bytes += estimate + (entry.link.size() >= kShortestLinkInPage ? kPage : 0);
     if (plan.places[i].part != 0) continue;
-    plan.most_slack += estimate - kLeastForEntry;
-    plan.places[i].offset = std::exchange(pack_size, pack_size + entries[i].size);
-    plan.shape.unpacked_bytes += round_up(entries[i].size, kPage);
+    const bool has_inode = entry.kind != Kind::kOther && entry.same_as == kNoEntry;
+    plan.most_slack += estimate - (has_inode ? kLeastForEntry : 0);
+    if (entry.same_as != kNoEntry) plan.places[i] = plan.places[entry.same_as];
+    if (!entry.has_own_bytes()) continue;
+    plan.places[i].offset = std::exchange(pack_size, pack_size + entry.size);
+    plan.shape.unpacked_bytes += round_up(entry.size, kPage);
   }
   plan.shape.unpacked_bytes = round_up(plan.shape.unpacked_bytes, kPage);
   plan.shape.parts.front() = pack_size;
@@ -201,14 +232,15 @@ std::vector<std::string> Manifest::paths() const {
   std::vector<std::string> all;
   all.reserve(entries.size());
   for (const Entry& entry : entries) {
-    all.push_back(all.empty() ? entry.name : all[entry.parent] + '/' + entry.name);
+    all.push_back(entry.is_root() ? entry.name : all[entry.parent] + '/' + entry.name);
   }
   return all;
 }
 
 std::uint64_t Manifest::file_bytes() const {
-  return std::transform_reduce(entries.begin(), entries.end(), std::uint64_t{0}, std::plus(),
-                               [](const Entry& entry) { return entry.size; });
+  return std::transform_reduce(
+      entries.begin(), entries.end(), std::uint64_t{0}, std::plus(),
+      [](const Entry& entry) { return entry.has_own_bytes() ? entry.size : 0; });
 }
 
 std::uint64_t digest_of_paths(const std::vector<std::string>& paths) {

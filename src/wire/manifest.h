@@ -24,6 +24,8 @@ namespace plasmid::wire {
 inline constexpr std::size_t kMostParts = 4096;
 inline constexpr std::size_t kMostLevels = 200;
 inline constexpr std::size_t kLongestLabel = 4096;
+// A directory of more files is covered with one mount, so its copy must have the master's times.
+inline constexpr std::size_t kMostCoveredSingly = 4096;
 
 struct DatasetKey {
   // How many primaries to keep. Zero for a path's dataset, which has a master copy instead.
@@ -57,13 +59,29 @@ struct Shape {
 };
 
 struct Manifest {
+  static constexpr std::uint32_t kNoEntry = ~std::uint32_t{0};
+  static constexpr std::uint32_t kNoParent = kNoEntry;
+
+  enum class Kind : std::uint8_t {
+    kFile,
+    kDirectory,
+    kLink,   // Only in a path's dataset.
+    kOther,  // The master copy has it, and the node's copy does not.
+  };
+
+  // The first is the dataset's root. Further roots have what its links lead to.
   struct Entry {
-    std::string name;          // One component of a path.
-    std::uint32_t parent = 0;  // An earlier entry. The first entry is the root, and has none.
-    bool is_directory = false;
-    bool is_executable = false;
+    std::string name;                  // One component of a path.
+    std::uint32_t parent = kNoParent;  // An earlier entry.
+    Kind kind = Kind::kFile;
+    std::uint16_t mode = 0;
     std::uint64_t size = 0;
     std::int64_t modified_ns = 0;
+    std::string link;                  // Its text.
+    std::uint32_t same_as = kNoEntry;  // For a file's further name: the first.
+
+    bool is_root() const { return parent == kNoParent; }
+    bool has_own_bytes() const { return kind == Kind::kFile && same_as == kNoEntry; }
   };
 
   // Where a file's bytes are.
@@ -85,12 +103,14 @@ struct Manifest {
 
   // The start of the pack.
   Buffer encode() const;
-  // Anyone may have made `pack`. No name in a manifest that this accepts leads out of its root.
+  // Anyone may have made `pack`. No name in a manifest that this accepts leads out of its root,
+  // or through a link, and no file of it is set-uid.
   static Result<Manifest> decode(Bytes pack);
 
   Plan plan() const;
-  // For each entry, its path from the directory that holds the root.
+  // For each entry, its path from the directory that holds the roots.
   std::vector<std::string> paths() const;
+  // A file of several names counts once.
   std::uint64_t file_bytes() const;
 };
 

@@ -1,11 +1,10 @@
-// For LD_PRELOAD in `plasmid run`. Every filesystem then keeps whole seconds only, and refuses
-// sendfile. It also forges the manifest of any dataset that has a file called "xxxxxxxxxxxxx".
+// For LD_PRELOAD in `plasmid run`. Every filesystem then keeps whole seconds only. It also
+// forges the manifest of any dataset that has a file called "xxxxxxxxxxxxx".
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cerrno>
 #include <string>
 #include <string_view>
 
@@ -26,9 +25,4 @@ extern "C" ssize_t write(int file, const void* bytes, size_t count) {
     text.replace(at, kHonest.size(), "../../escaped");
   }
   return real(file, text.data(), count);
-}
-
-extern "C" ssize_t sendfile(int /*to*/, int /*from*/, off_t* /*offset*/, size_t /*count*/) {
-  errno = EINVAL;
-  return -1;
 }

@@ -1,34 +1,18 @@
-"""Master copies in tmpfs whose writers leave no sign in the files' times."""
+"""Master copies whose writers may leave no sign in the files' times, as in tmpfs."""
 
 import contextlib
-import ctypes
-import grp
 import mmap
 import os
-import socket
-import struct
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
 import pytest
 
 import plasmid
-from support import (
-    IS_SANITIZED,
-    PROGRAM,
-    acts_as_others,
-    build_preload,
-    descriptors,
-    link_of,
-    pin_counts,
-    pins_pages,
-    read_dataset,
-    restart_under,
-    run,
-    wait_until,
-    write_tree,
-)
+from plasmid import datasets
+from support import IS_SANITIZED, MIB, PROGRAM, build_preload, read_dataset, run, write_tree
 
 
 @pytest.fixture
@@ -42,7 +26,47 @@ def master():
         yield Path(directory)
 
 
-def test_files_whose_writer_goes_back_and_forth_are_of_one_moment(here, master, scratch):
+def test_a_master_copy_in_memory_is_read_only_once(here, master):
+    write_tree(master, {"larger than the store": bytes(9 * MIB)})
+    with os.fdopen(os.memfd_create("counts")) as nameless:
+        for source in (master, *master.iterdir(), f"/dev/fd/{nameless.fileno()}", "/proc/version"):
+            datasets.open(here, source).close()
+    assert here.stats()["datasets"] == here.stats()["dataset_read_bytes"] == 0
+
+
+def test_a_link_into_memory_is_not_copied(here, master, scratch):
+    write_tree(master, {"counts": b"0"})
+    links = write_tree(scratch / "links", {"on disk": b"1" * 100})
+    (links / "counts").symlink_to(master / "counts")
+    with (master / "counts").open("r+b") as file, mmap.mmap(file.fileno(), 1) as memory:
+        for count in (b"1", b"2"):
+            memory[0] += 1
+            assert read_dataset(here, links) == {"on disk": b"1" * 100, "counts": count}
+    assert here.stats()["dataset_read_bytes"] == 100
+
+
+@pytest.mark.parametrize(
+    "mounts",
+    [
+        "mount -t ramfs x merged",
+        """mount -t tmpfs x .; cd "$PWD"; mkdir lower upper work merged
+        mount -t overlay x -o lowerdir=lower,upperdir=upper,workdir=work merged""",
+    ],
+    ids=["ramfs", "an overlay on tmpfs"],
+)
+def test_other_filesystems_in_memory_are_handed_over_too(cluster, here, scratch, mounts):
+    private = write_tree(scratch / "private", {"merged": None})
+    script = f'{mounts}\nprintf a >merged/counts; exec "$@"'
+    inside = ["unshare", "-rm", "sh", "-ec", script, "sh"]
+    if run(*inside, "true", cwd=private).returncode != 0:
+        pytest.skip("cannot mount it")
+    script = "import sys, plasmid; plasmid.datasets.open(plasmid.connect(sys.argv[1]), sys.argv[2])"
+    task = [sys.executable, "-c", script, cluster.nodes[0].socket, "merged/counts"]
+    run(*inside, *task, cwd=private, check=True)
+    assert here.stats()["datasets"] == 0
+
+
+def test_a_put_whose_writer_goes_back_and_forth_is_of_one_moment(here, master, scratch):
     """`b` is 1 only while `a` is."""
     (scratch / "writer.cc").write_text("""
         #include <fcntl.h>
@@ -63,20 +87,12 @@ def test_files_whose_writer_goes_back_and_forth_are_of_one_moment(here, master, 
     with subprocess.Popen([scratch / "writer"], cwd=master) as writer:
         while writer.poll() is None:
             with contextlib.suppress(plasmid.InvalidArgument):
-                assert read_dataset(here, master) != {"a": b"\0", "b": b"\1"}
+                name = datasets.put(here, master)
+                assert read_dataset(here, name) != {"a": b"\0", "b": b"\1"}
+                datasets.free(here, name)
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-writer-in-step-with-the-hashing.md", strict=False)
-@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
-def test_files_whose_writer_keeps_step_with_the_hashing_are_of_one_moment(cluster, master, scratch):
-    write_tree(master, {"a": b"0", "b": b"0"})
-    preload = f"LD_PRELOAD={build_preload('unlucky_hasher.cc', scratch)}"
-    runner = ["env", preload, PROGRAM, "run", "--socket", cluster.nodes[0].socket]
-    assert run(*runner, "-i", "X=.", "cat", "{X}/a", "{X}/b", cwd=master).stdout != "01"
-
-
-def test_a_frozen_writer_keeps_no_path_from_being_opened(here, master, start_worker):
-    """To an open, this writer looks like one that keeps step with the hashing."""
+def test_a_frozen_writer_keeps_no_put_from_being_made(here, master, start_worker):
     write_tree(master, {"a": b"0", "b": b"1"})
     script = """
         import mmap, signal
@@ -84,153 +100,13 @@ def test_a_frozen_writer_keeps_no_path_from_being_opened(here, master, start_wor
         os.kill(os.getpid(), signal.SIGSTOP)
     """
     os.waitpid(start_worker(script, master / "a", master / "b").pid, os.WUNTRACED)
-    assert read_dataset(here, master) == {"a": b"0", "b": b"1"}
+    assert read_dataset(here, datasets.put(here, master)) == {"a": b"0", "b": b"1"}
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
-def test_one_unlucky_scan_does_not_pass_an_earlier_version_for_current(cluster, master, scratch):
-    write_tree(master, {"a": b"0", "b": b"1"})
+def test_a_put_does_not_save_what_one_unlucky_reading_saw(cluster, here, master, scratch):
+    write_tree(master, {"a": b"0", "b": b"0"})
     preload = f"LD_PRELOAD={build_preload('unlucky_hasher.cc', scratch)}"
-    task = [
-        PROGRAM,
-        "run",
-        "--socket",
-        cluster.nodes[0].socket,
-        "-i",
-        "X=.",
-        "cat",
-        "{X}/a",
-        "{X}/b",
-    ]
-    assert run("env", preload, "TURNS=0", *task, cwd=master).stdout == "01"
-    with (master / "b").open("r+b") as file, mmap.mmap(file.fileno(), 1) as memory:
-        memory[0] -= 1
-    assert run("env", preload, "TURNS=2", *task, cwd=master).stdout in ("00", "10", "11")
-
-
-def watch_of(node) -> bytes:
-    """The number of the inotify instance that a node offers."""
-    homes = {link_of(each) for each in descriptors(node.pid)}
-    for home in (home for home in homes if home.startswith("/dev/shm/plasmid-datasets-")):
-        with socket.socket(socket.AF_UNIX) as caller, contextlib.suppress(FileNotFoundError):
-            caller.connect(f"{home}/watch")
-            return caller.recv(8)
-    return b""
-
-
-@acts_as_others
-@pytest.mark.usefixtures("turn_at_pins")
-def test_nodes_of_different_groups_share_no_watch(start_cluster, master):
-    """A member of one group could make it deaf, and so give the other's users old bytes."""
-    write_tree(master, {"a": b"1"})
-
-    def start_and_ask(group: int | None) -> bytes:
-        options = {"group": grp.getgrgid(group).gr_name} if group else {}
-        cluster = start_cluster(1, store="8MiB", timeout="10m", **options)
-        store, node = cluster.connect(0), cluster.nodes[0]
-        return wait_until(lambda: read_dataset(store, master) and watch_of(node), "it has a watch")
-
-    assert len(set(map(start_and_ask, [None, 1, 2]))) == 3
-
-
-class PinnedPage:
-    """The first page of a file, which an io_uring keeps after it has been unmapped and closed."""
-
-    SETUP, ENTER, REGISTER = 425, 426, 427
-    READ_FIXED, ENTRIES = 4, 0x10000000
-
-    def __init__(self, path: Path, cleanup: contextlib.ExitStack) -> None:
-        self.call = lambda *words: ctypes.CDLL(None).syscall(*map(ctypes.c_long, words))
-        self.parameters = ctypes.create_string_buffer(120)
-        self.ring = self.call(self.SETUP, 1, ctypes.addressof(self.parameters))
-        if self.ring < 0:
-            pytest.skip("there is no io_uring")
-        cleanup.callback(os.close, self.ring)
-        with path.open("r+b") as file, mmap.mmap(file.fileno(), 1) as memory:
-            self.address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
-            span = (ctypes.c_uint64 * 2)(self.address, 1)
-            if self.call(self.REGISTER, self.ring, 0, ctypes.addressof(span), 1) != 0:
-                pytest.skip("cannot pin a page")
-
-    def write_a_zero(self) -> None:
-        [tail] = struct.unpack_from("I", self.parameters, 44)
-        with (
-            open("/dev/zero", "rb") as zeros,
-            mmap.mmap(self.ring, mmap.PAGESIZE) as queue,
-            mmap.mmap(self.ring, 64, offset=self.ENTRIES) as entry,
-        ):
-            struct.pack_into("B3xi8xQI", entry, 0, self.READ_FIXED, zeros.fileno(), self.address, 1)
-            struct.pack_into("I", queue, tail, 1)
-            self.call(self.ENTER, self.ring, 1, 1, 1, 0, 0)
-
-
-@pins_pages
-def test_a_write_through_a_page_that_outlasts_its_mapping_is_seen(here, master):
-    write_tree(master, {"a": b"1"})
-    with contextlib.ExitStack() as cleanup:
-        page = PinnedPage(master / "a", cleanup)
-        assert read_dataset(here, master) == {"a": b"1"}
-        page.write_a_zero()
-        assert read_dataset(here, master) == {"a": (master / "a").read_bytes()} == {"a": b"\0"}
-
-
-@pins_pages
-def test_a_write_through_a_page_that_is_no_longer_pinned_is_seen(here, master):
-    write_tree(master, {"a": b"1"})
-    with contextlib.ExitStack() as cleanup:
-        page = PinnedPage(master / "a", cleanup)
-        assert read_dataset(here, master) == {"a": b"1"}
-        page.write_a_zero()
-    assert read_dataset(here, master) == {"a": b"\0"}
-
-
-@pins_pages
-def test_a_page_that_another_process_has_pinned_is_seen(cluster, master):
-    write_tree(master, {"a": b"1"})
-    task = [
-        PROGRAM,
-        "run",
-        "--socket",
-        cluster.nodes[0].socket,
-        "-i",
-        f"X={master}/a",
-        "cat",
-        "{X}",
-    ]
-    with contextlib.ExitStack() as cleanup:
-        page = PinnedPage(master / "a", cleanup)
-        wait_until(lambda: len(set(pin_counts())) > 1, "the machine has counted the pin")
-        assert run(*task).stdout == "1"
-        page.write_a_zero()
-        assert run(*task).stdout == "\0"
-
-
-@pins_pages
-@pytest.mark.parametrize("hidden", ["", "/proc/sys/vm"], ids=["as it is", "with lagging counts"])
-def test_a_page_that_is_pinned_in_another_container_is_seen(cluster, master, hidden):
-    """Only root can have the machine's counts brought up to date."""
-    hide = f'[ -z "{hidden}" ] || mount -t tmpfs x {hidden}; exec "$@"'
-    inside = ["unshare", "-rpf", "--kill-child", "--mount-proc", "sh", "-ec", hide, "sh"]
-    if run(*inside, "true").returncode != 0:
-        pytest.skip("cannot make a PID namespace")
-    words = cluster.nodes[0].command  # In there, the node cannot see this process.
-    words[:] = [word for word in words if not word.startswith("--exit-with=")]
-    restart_under(cluster.nodes[0], "setpriv", "--pdeathsig=KILL", *inside)
-    write_tree(master, {"a": b"1"})
-    task = [
-        PROGRAM,
-        "run",
-        "--socket",
-        cluster.nodes[0].socket,
-        "-i",
-        f"X={master}/a",
-        "cat",
-        "{X}",
-    ]
-    with contextlib.ExitStack() as cleanup:
-        page = PinnedPage(master / "a", cleanup)
-        assert run(*inside, *task).stdout == "1"
-        page.write_a_zero()
-    given = run(*task).stdout
-    cluster.nodes[0].kill()  # `unshare` passes on no signal.
-    assert given == "\0"
+    put = [PROGRAM, "put", "--socket", cluster.nodes[0].socket, "."]
+    name = run("env", preload, "TURNS=2", *put, cwd=master, check=True).stdout.strip()
+    assert read_dataset(here, name) == {"a": b"1", "b": b"1"}

@@ -121,13 +121,3 @@ def test_a_node_that_cannot_make_datasets_immutable_says_so_and_serves_them(star
     restart_under(node, *powerless)
     assert read_dataset(cluster.connect(0), master) == TREE
     wait_until(lambda: "event=datasets_mutable" in node.log.read_text(), "it has warned")
-
-
-def test_a_directory_gets_its_present_time_and_stays_immutable(service, master):
-    store = service.connect(0)
-    for seconds in (1000, 2000):
-        os.utime(master / "more", (seconds, seconds))
-        with datasets.open(store, master) as dataset:
-            assert (dataset._copy / "more").stat().st_mtime == seconds
-            with pytest.raises(PermissionError):
-                (dataset._copy / "more/added").touch()

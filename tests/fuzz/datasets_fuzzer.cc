@@ -78,11 +78,6 @@ class FakeFileHost final : public datasets::FileHost {
     add(std::move(done), [=] { return std::to_string(room.offset); });
   }
 
-  void set_directory_times(Extent /*room*/, std::vector<std::int64_t> /*times*/,
-                           Done<void> done) override {
-    add(std::move(done), [] { return Result<>(); });
-  }
-
   void remove(Extent room, Done<void> done) override {
     add(std::move(done), [=, this] {
       spoil(room);

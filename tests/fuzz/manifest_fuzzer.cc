@@ -16,10 +16,15 @@ Buffer make_pack(Input& input) {
       std::to_array<std::uint64_t>({0, 1, 16383, 16384, 1ULL << 44, 1ULL << 63, ~0ULL});
   Manifest manifest;
   for (std::size_t left = input.below(8); left > 0; --left) {
+    const auto some_entry = [&] {
+      return input.one_in(2) ? Manifest::kNoEntry : static_cast<std::uint32_t>(input.below(8));
+    };
     manifest.entries.push_back({.name = std::string(input.pick(kNames)),
-                                .parent = static_cast<std::uint32_t>(input.below(8)),
-                                .is_directory = !input.one_in(2),
-                                .size = input.pick(kSizes)});
+                                .parent = some_entry(),
+                                .kind = static_cast<Manifest::Kind>(input.below(4)),
+                                .size = input.pick(kSizes),
+                                .link = std::string(input.one_in(4) ? input.pick(kNames) : ""),
+                                .same_as = some_entry()});
   }
   Buffer pack = input.one_in(16) ? input.rest() : manifest.encode();
   for (std::size_t flips = input.below(4); flips > 0; --flips) input.flip_a_bit(pack);
@@ -37,7 +42,10 @@ void run(Input& input) {
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const std::filesystem::path path = std::filesystem::path("/home") / paths[i].c_str();
     check(path.lexically_normal().string() == "/home/" + paths[i], "a path means what it says");
-    check(i == 0 || paths[i].starts_with(paths[0] + '/'), "every path is under the root");
+    const Manifest::Entry& entry = manifest->entries[i];
+    check(entry.is_root() || manifest->entries.at(entry.parent).kind == Manifest::Kind::kDirectory,
+          "no path leads through a link");
+    check(entry.kind != Manifest::Kind::kFile || (entry.mode & 07000) == 0, "no file is set-uid");
     const std::uint64_t part = plan.shape.parts.at(plan.places[i].part);
     check(
         plan.places[i].offset <= part && manifest->entries[i].size <= part - plan.places[i].offset,

@@ -46,11 +46,6 @@ void FakeFiles::mend(Extent /*room*/, Done<std::string> done) {
   jobs_.emplace_back([=] { done(std::string()); });
 }
 
-void FakeFiles::set_directory_times(Extent /*room*/, std::vector<std::int64_t> /*times*/,
-                                    Done<void> done) {
-  jobs_.emplace_back([=] { done({}); });
-}
-
 void FakeFiles::remove(Extent room, Done<void> done) {
   jobs_.emplace_back([=, this] {
     sizes_.erase(room.offset);

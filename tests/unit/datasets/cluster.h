@@ -22,7 +22,6 @@ class FakeFiles final : public FileHost {
   void install(Extent room, bool with_checksums, Done<Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
   void mend(Extent room, Done<std::string> done) override;
-  void set_directory_times(Extent room, std::vector<std::int64_t> times, Done<void> done) override;
   void remove(Extent room, Done<void> done) override;
 
   bool finish_jobs();

@@ -140,7 +140,6 @@ const Table kOfWorkers{
 };
 
 const Table kOfDatasets{
-    {217, {8, 8}},    // SetDirectoryTimes
     {218, {24, 0}},   // DatasetForgotten
     {219, {16, 0}},   // FreeSettled
     {220, {192, 8}},  // DatasetStatus
@@ -163,8 +162,6 @@ const Table kOfDatasets{
     {237, {48, 0}},   // Vouch
     {238, {8, 0}},    // WithdrawPut
     {239, {16, 0}},   // DrainDatasets
-    {246, {8, 0}},    // AskForWatch
-    {247, {8, 1}},    // WatchOffered
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

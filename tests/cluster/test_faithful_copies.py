@@ -1,0 +1,156 @@
+"""A path's copy is mounted over its master copy, so it must look the same to a tool."""
+
+import json
+import os
+import shutil
+import stat
+import sys
+from pathlib import Path
+
+import pytest
+
+from plasmid import datasets
+from support import KIB, MIB, acts_as_others, random_bytes, read_dataset, run, write_tree
+
+MOST_COVERED_SINGLY = 4096
+GENOME = random_bytes(10 * MIB)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(2, store="32MiB", timeout="10m")
+
+
+@pytest.fixture
+def master(scratch):
+    tree = {"genome": bytes(MIB), "program": b"#!/bin/sh", "more/small": b"1", "void": None}
+    root = write_tree(scratch / "master", tree | {f"more/{i}": b"" for i in range(20)})
+    for name, mode in {"genome": 0o640, "program": 0o750, "more": 0o2775, "void": 0o1777}.items():
+        (root / name).chmod(mode)
+    links = {"in": "more/small", "up": "..", "nowhere": "gone/" * 40, "cycle": "cycle"}
+    for name, text in links.items():
+        (root / name).symlink_to(text)
+    for name in ("genome", "more/small"):
+        (root / f"{name} again").hardlink_to(root / name)
+    for age, path in enumerate([*root.rglob("*"), root]):
+        os.utime(path, ns=(0, 10**18 - age * 10**17 - 7), follow_symlinks=False)
+    return root
+
+
+def looks_of(root: Path) -> list[str]:
+    """In the order in which the directories list their entries."""
+    files = ["-type", "f", "-printf", "%P %M %T@ %s %n\n"]
+    return run("find", root, *files, "-o", "-printf", "%P %M %T@ %l\n").stdout.splitlines()
+
+
+def test_modes_times_links_and_order_are_the_masters(here, there, master):
+    for store in (here, there):
+        with datasets.open(store, master) as dataset:
+            assert looks_of(dataset._copy) == looks_of(master)
+
+
+def test_a_tree_that_is_made_again_looks_the_same(here, master):
+    with datasets.open(here, master) as dataset:
+        copy = dataset._copy
+    for name in ("in", "genome", "more/small again"):
+        (copy / name).unlink()
+    (copy / "in").symlink_to("genome")
+    with datasets.open(here, master) as dataset:
+        assert sorted(looks_of(dataset._copy)) == sorted(looks_of(master))
+    shutil.rmtree(copy)
+    with datasets.open(here, master) as dataset:
+        assert looks_of(dataset._copy) == looks_of(master)
+
+
+def test_a_put_has_read_only_files_in_the_place_of_links(here, there, master):
+    for name in ("up", "nowhere", "cycle"):
+        (master / name).unlink()
+    with datasets.open(there, datasets.put(here, master)) as dataset:
+        for path in master.rglob("*"):
+            copy, original = (dataset._copy / path.relative_to(master)).lstat(), path.stat()
+            mode = 0o555 if original.st_mode & 0o111 else 0o444
+            assert copy.st_mode == stat.S_IFMT(original.st_mode) | mode
+            assert copy.st_mtime_ns == original.st_mtime_ns
+
+
+@pytest.mark.parametrize("link", [os.link, os.symlink])
+@pytest.mark.parametrize("how", ["path", "put"])
+def test_a_files_names_share_its_room(here, there, scratch, link, how):
+    root = write_tree(scratch / "refs", {"genome": GENOME, "small": bytes(15 * KIB)})
+    for tool in range(7):
+        (root / str(tool)).mkdir()
+        for name in ("genome", "small"):
+            link(root / name, root / str(tool) / name)
+    source = root if how == "path" else datasets.put(here, root)
+    assert (
+        read_dataset(here, source)["6/genome"] == read_dataset(there, source)["0/genome"] == GENOME
+    )
+    assert here.stats()["dataset_read_bytes"] == len(GENOME) + 15 * KIB
+    assert there.stats()["store_used_bytes"] < 11 * MIB
+
+
+def test_what_links_lead_to_outside_is_copied_once(here, scratch):
+    write_tree(scratch, {"blobs/genome": GENOME, "blobs/unused": b"1", "notes/a": b"22", "1": None})
+    links = {"a": "../blobs/genome", "b": "a", "c": scratch / "notes", "d": "../notes/a"}
+    for name, text in links.items():
+        (scratch / "1" / name).symlink_to(text)
+    with datasets.open(here, scratch / "1") as dataset:
+        copies = [path for path in dataset._copy.parent.rglob("*") if not path.is_symlink()]
+        assert sorted(path.stat().st_size for path in copies if path.is_file()) == [2, len(GENOME)]
+    (scratch / "notes/a").write_bytes(b"333")
+    datasets.open(here, scratch / "1").close()
+    assert here.stats()["dataset_read_bytes"] == 2 * len(GENOME) + 5
+
+
+def test_links_to_one_master_copy_share_one_dataset(here, master, scratch):
+    for job in "ab":
+        (scratch / job).symlink_to(master)
+        datasets.open(here, scratch / job).close()
+    assert [each["path"] for each in datasets.ls(here)] == [str(master)]
+
+
+def test_what_cannot_be_copied_faithfully_is_left_out(here, scratch):
+    root = write_tree(scratch / "master", {"plain": b"1", "set-uid": b"2"})
+    (root / "set-uid").chmod(0o4755)
+    os.mkfifo(root / "pipe")
+    assert read_dataset(here, root) == {"plain": b"1"}
+    for name in ("set-uid", "pipe"):
+        datasets.open(here, root / name).close()
+    assert here.stats()["datasets"] == 1
+
+
+def test_a_lock_file_that_came_and_went_makes_no_new_dataset(here, master):
+    for _ in range(2):
+        datasets.open(here, master).close()
+        (master / "lock").touch()
+        (master / "lock").unlink()
+    assert here.stats()["datasets"] == 1
+
+
+def test_a_directory_that_is_covered_whole_has_its_present_time(here, master):
+    write_tree(master, {f"many/{i}": b"" for i in range(MOST_COVERED_SINGLY)})
+    with datasets.open(here, master):
+        os.utime(master / "void", (1000, 1000))
+        with datasets.open(here, master) as later:
+            assert looks_of(later._copy) == looks_of(master)
+
+
+@acts_as_others
+def test_a_group_gets_no_private_file_and_can_write_to_no_directory(start_cluster, scratch):
+    cluster = start_cluster(1, group="users")
+    for directory in (scratch, cluster.directory):
+        directory.chmod(0o711)
+    modes = {"shared": 0o640, "own": 0o600, "own program": 0o744, "root's": 0o640, ".": 0o777}
+    root = write_tree(scratch / "master", dict.fromkeys(list(modes)[:-1], b"1"))
+    for name, mode in modes.items():
+        os.chown(root / name, 0 if name == "root's" else 60001, 0)
+        (root / name).chmod(mode)
+    script = """if True:
+        import grp, json, os, sys, plasmid, plasmid.datasets
+        os.setgroups([grp.getgrnam("users").gr_gid]), os.setgid(60001), os.setuid(60001)
+        with plasmid.datasets.open(plasmid.connect(sys.argv[1]), sys.argv[2]) as dataset:
+            files = {path.name: path.read_text() for path in dataset._copy.iterdir()}
+            print(json.dumps([files, os.access(dataset._copy, os.W_OK)]))
+    """
+    done = run(sys.executable, "-c", script, cluster.nodes[0].socket, root, check=True)
+    assert json.loads(done.stdout) == [{"shared": "1"}, False]
