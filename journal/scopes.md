@@ -35,4 +35,6 @@ The last option. A scope notes its task or thread, and the generator that can su
 ## Wrong guesses
 - That a generator which has gone has handed its scope on. An abandoned async generator loses its weak references at once, but is closed later, by a task. Until then its scope would
   take the consumer's objects. Only a generator expression, which cannot have a `with` block, is now taken to enter a scope for its consumer.
+- That documented calls behave alike in every version. For a plain frame, `PyFrame_GetGenerator` gives null up to 3.13 and `None` in 3.14, where every scope then raised.
+  The first run of `make pythons` showed it. Only running each version protects a scope.
 - That the rule for an older `Runner` could go, since no document names it. It is what its thread puts inside the scope, so 7b covers it.

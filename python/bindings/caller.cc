@@ -38,11 +38,17 @@ nb::object top_frame() { return nb::borrow(reinterpret_cast<PyObject*>(PyEval_Ge
 nb::object caller_of(nb::handle frame) { return steal(PyFrame_GetBack(as_frame(frame))); }
 nb::object code_of(nb::handle frame) { return steal(PyFrame_GetCode(as_frame(frame))); }
 
+// Or its coroutine, or else None. For a plain frame, only Python 3.14 gives None instead of null.
+nb::object generator_of(nb::handle frame) {
+  const nb::object generator = steal(PyFrame_GetGenerator(as_frame(frame)));
+  return generator.is_valid() ? generator : nb::none();
+}
+
 nb::object coroutine_of(nb::handle task) { return call_python(nb::getattr(task, "get_coro")); }
 
 // A generator expression has no statements, so a scope that it enters is for its consumer.
 bool can_have_a_block(nb::handle resumable) {
-  if (!resumable.is_valid() || PyCoro_CheckExact(resumable.ptr())) return false;
+  if (!PyGen_Check(resumable.ptr()) && !PyAsyncGen_CheckExact(resumable.ptr())) return false;
   const nb::object name = resumable.attr("__name__");
   return PyUnicode_CompareWithASCIIString(name.ptr(), "<genexpr>") != 0;
 }
@@ -94,7 +100,7 @@ Caller Caller::find() {
   nb::object outermost_coroutine;
   std::size_t run = 0;  // From this one on, the generators have called one another directly.
   for (nb::object frame = top_frame(); frame.is_valid(); frame = caller_of(frame)) {
-    const nb::object resumable = steal(PyFrame_GetGenerator(as_frame(frame)));
+    const nb::object resumable = generator_of(frame);
     if (can_have_a_block(resumable)) {
       found.emplace_back(resumable);
     } else {
@@ -102,11 +108,11 @@ Caller Caller::find() {
         for (Generator& one : std::span(found).subspan(run)) one.note_manager(found.back());
       }
       run = found.size();
-      if (resumable.is_valid() && PyCoro_CheckExact(resumable.ptr())) {
+      if (PyCoro_CheckExact(resumable.ptr())) {
         outermost_coroutine = resumable;
       }
     }
-    if (resumable.is_valid() && resumable.is(root)) in_task = found.size();
+    if (!resumable.is_none() && resumable.is(root)) in_task = found.size();
     caller.base = frame;
   }
   // The task of another library, such as Trio, is suspended as a generator is.

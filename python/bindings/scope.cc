@@ -286,7 +286,13 @@ nb::object innermost_scope(const Client& client, const nb::object& rival) {
 }
 
 void add_to_scope(Client& client, std::span<const Result<Ref>> made) {
-  const nb::object scope = Scope::innermost(client);
+  nb::object scope;
+  try {
+    scope = Scope::innermost(client);
+  } catch (const nb::python_error&) {  // Such as Ctrl-C, in the Python code that finds the task.
+    free_unseen(client, made);
+    throw;
+  }
   if (scope.is_none()) {
     const nb::object lent = scope_of_ticket();
     if (lent.is_none() || !nb::cast<const Scope&>(lent).has_failed_on(client)) return;

@@ -177,6 +177,8 @@ def test_exit_is_clean_with_views_drafts_and_daemon_threads(cluster, here, there
 
 def test_a_forked_child_connects_anew_and_harms_nothing_of_its_parent(cluster, start_worker):
     script = """
+        import warnings
+        warnings.filterwarnings("ignore", ".* is multi-threaded")  # Of any fork, from Python 3.12.
         store = plasmid.connect(sys.argv[1])
         ref = store.put(b"parent's")
         view, draft = store.get(ref), store.create(2)
