@@ -96,17 +96,24 @@ bool could_be_planted(const std::string& path, const ucred& node) {
 
 // Refuses a socket that another user could have planted, since a worker hands its node its data and
 // unpickles what it gets back.
-Result<> check_node_user(int socket, const std::string& path) {
-  const ucred node = os::credentials_of(socket);
+// In a user namespace, `socket` may be replaced by a connection whose file has been checked.
+Result<> check_node_user(os::Fd& socket, const std::string& path) {
+  const ucred node = os::credentials_of(socket.get());
   const uid_t user = node.uid;
-  if (os::is_same_user(node, path) || user == 0 || !could_be_planted(path, node)) return {};
+  const bool is_hidden = os::stands_for_many_users(user);
+  if ((user == geteuid() && !is_hidden) || user == 0 || !could_be_planted(path, node)) return {};
+  // `plasmid run` sets the variable, since it can see whose the socket is and its command cannot.
+  if (os::Fd known =
+          is_hidden ? os::connect_if_known(path, std::getenv("PLASMID_SOCKET_ID")) : os::Fd()) {
+    socket = std::move(known);
+    return {};
+  }
   // The variable lets a worker use another user's node in a public directory such as /tmp (no gain
   // was measured). Unset by default, because that user could then run code in the worker. Set it
   // only for a user who is trusted. See journal/bugs/node-root-trusted-any-socket.md.
   const char* trusted = std::getenv("PLASMID_NODE_UID");
   if (trusted != nullptr && trusted == std::to_string(user)) return {};
-  const std::string_view whom =
-      os::stands_for_many_users(user) ? "every user outside this user namespace" : "that user";
+  const std::string_view whom = is_hidden ? "every user outside this user namespace" : "that user";
   return unreachable(path,
                      fmt::format("it is another user's, in a directory where anyone could have "
                                  "put it; if you trust {}, set PLASMID_NODE_UID={}",
@@ -124,7 +131,7 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
   os::occupy_standard_descriptors();
   Greeting greeting{os::connect_unix(socket_path)};
   if (!greeting.socket) return unreachable(socket_path, why_refused(socket_path));
-  if (auto trusted = check_node_user(greeting.socket.get(), socket_path); !trusted)
+  if (auto trusted = check_node_user(greeting.socket, socket_path); !trusted)
     return fail(trusted.error());
   greeting.user = os::credentials_of(greeting.socket.get()).uid;
   Patience patience(greeting.socket.get());

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "node/log.h"
+#include "os/accounts.h"
 
 namespace plasmid {
 
@@ -14,7 +15,8 @@ bool PortGuard::is_intercepted(int socket, const Address& source) {
   if (is_direct || !sockets_) return false;
   const std::optional<uid_t> user = sockets_->user_of(dialed_, source);
   // Root may run a transparent proxy, and could read the secret anyway.
-  if (!user || *user == geteuid() || *user == 0) return false;
+  if (!user || *user == 0 || (*user == geteuid() && !os::stands_for_many_users(*user)))
+    return false;
   log::warn("peer_refused", "another user has a socket on this node's port, and took the dial",
             {{"uid", std::to_string(*user)}});
   return true;

@@ -5,15 +5,29 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <cstdint>
 #include <fstream>
 #include <limits>
 #include <string>
 
-#include "os/fd.h"
+#include "os/unix_socket.h"
 
 namespace plasmid::os {
+namespace {
+
+std::string path_to(const Fd& entry) { return fmt::format("/proc/self/fd/{}", entry.get()); }
+
+// Only an owner may ask for O_NOATIME. The kernel checks that before it finds that a socket cannot
+// be opened.
+std::optional<ino_t> inode_of_own(const Fd& entry) {
+  struct stat status{};
+  if (!entry || fstat(entry.get(), &status) != 0 || status.st_uid != geteuid()) return {};
+  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISSOCK(status.st_mode)) return {};
+  const Fd opened(open(path_to(entry).c_str(), O_RDONLY | O_NOATIME | O_NONBLOCK | O_CLOEXEC));
+  return opened || errno == ENXIO ? std::optional(status.st_ino) : std::nullopt;
+}
+
+}  // namespace
 
 // The user is compared since the process may have ended, and one of ours may have its number now.
 bool was_started_here(const ucred& process) {
@@ -32,7 +46,7 @@ bool stands_for_many_users(uid_t user) {
   if (uid_t set = 0; std::ifstream("/proc/sys/kernel/overflowuid") >> set) overflow = set;
   if (user != overflow) return false;
   std::ifstream map("/proc/self/uid_map");
-  if (!map) return false;  // The kernel has no user namespaces.
+  if (!map) return access("/proc/self", F_OK) != 0;  // Or the kernel has no user namespaces.
   std::uint64_t mapped = 0;
   for (std::uint64_t inside = 0, outside = 0, count = 0; map >> inside >> outside >> count;) {
     mapped += count;
@@ -40,25 +54,19 @@ bool stands_for_many_users(uid_t user) {
   return mapped < std::numeric_limits<uid_t>::max();
 }
 
-// Only an owner may ask for O_NOATIME. The kernel checks that before it finds that a socket cannot
-// be opened.
 std::optional<ino_t> inode_if_own(const std::filesystem::path& path) {
-  const Fd entry(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  struct stat status{};
-  if (!entry || fstat(entry.get(), &status) != 0 || status.st_uid != geteuid()) return {};
-  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISSOCK(status.st_mode)) return {};
-  const std::string again = fmt::format("/proc/self/fd/{}", entry.get());
-  const Fd opened(open(again.c_str(), O_RDONLY | O_NOATIME | O_NONBLOCK | O_CLOEXEC));
-  return opened || errno == ENXIO ? std::optional(status.st_ino) : std::nullopt;
+  return inode_of_own(Fd(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)));
 }
 
-// The kernel's check for a signal compares the users themselves. But the process's number may have
-// been reused, and the path may lead elsewhere by now, so neither is enough alone.
-bool is_same_user(const ucred& process, const std::filesystem::path& socket) {
-  if (process.uid != geteuid()) return false;
-  if (!stands_for_many_users(process.uid)) return true;
-  std::error_code ignored;
-  return process.pid > 0 && kill(process.pid, 0) == 0 && inode_if_own(canonical(socket, ignored));
+Fd connect_if_known(const std::string& path, const char* vouched) {
+  const Fd entry(open(path.c_str(), O_PATH | O_CLOEXEC));
+  struct stat status{};
+  if (!entry || fstat(entry.get(), &status) != 0) return {};
+  // Another user might get a removed socket's inode number, but not its time of change.
+  const std::string identity = fmt::format("{}:{}:{}{:09}", status.st_dev, status.st_ino,
+                                           status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  const bool is_known = (vouched != nullptr && identity == vouched) || inode_of_own(entry);
+  return is_known ? connect_unix(path_to(entry)) : Fd();
 }
 
 }  // namespace plasmid::os

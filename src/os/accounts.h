@@ -6,6 +6,9 @@
 
 #include <filesystem>
 #include <optional>
+#include <string>
+
+#include "os/fd.h"
 
 namespace plasmid::os {
 
@@ -21,7 +24,9 @@ bool stands_for_many_users(uid_t user);
 // stand for many.
 std::optional<ino_t> inode_if_own(const std::filesystem::path& path);
 
-// Likewise, whether the process that listens at `socket` runs as this user.
-bool is_same_user(const ucred& process, const std::filesystem::path& socket);
+// Connects to a socket whose user a namespace hides, if its file is this user's, or has the
+// identity `vouched` (device:inode:ctime in nanoseconds), which may be null. It connects through
+// the very file that it has checked, so nothing can take that file's place in between.
+Fd connect_if_known(const std::string& path, const char* vouched);
 
 }  // namespace plasmid::os

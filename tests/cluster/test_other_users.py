@@ -26,7 +26,7 @@ from socket import socket as Socket
 import pytest
 
 import plasmid
-from plasmid import machine
+from plasmid import layout, machine
 from relay import ANSWER_BYTES, HELLO_BYTES, Relays, split_name
 from support import (
     PATIENCE_SECONDS,
@@ -351,3 +351,50 @@ def test_a_reused_process_id_passes_no_stranger_off_as_nobody(start_worker, scra
         plasmid.connect(sys.argv[1], 1)
     """
     assert "every user outside" in start_worker(script, scratch / "socket").communicate()[1]
+
+
+@needs_user_namespaces
+def test_a_file_of_nobodys_that_takes_a_planted_sockets_place_does_not_vouch_for_it(
+    start_worker, scratch, monkeypatch
+):
+    """As above, and the stranger also wins the race between the connect and the check."""
+    scratch.chmod(0o777)
+    (own := scratch / "own").touch()
+    os.chown(own, VICTIM, VICTIM)
+    monkeypatch.setenv("LD_PRELOAD", str(build_preload("swap_after_connect.cc", scratch)))
+    monkeypatch.setenv("SWAP_FOR", str(own))
+    monkeypatch.setenv("SWAP_PATH", str(scratch / "socket"))
+    script = f"""
+        import ctypes, socket
+        os.seteuid({INTRUDER})
+        (planted := socket.socket(socket.AF_UNIX)).bind(sys.argv[1])
+        planted.listen()
+        os.chmod(sys.argv[1], 0o666)
+        os.seteuid(0); os.setuid({VICTIM})
+        assert ctypes.CDLL(None).unshare(0x10000000) == 0  # CLONE_NEWUSER
+        plasmid.connect(sys.argv[1], 1)
+    """
+    assert "every user outside" in start_worker(script, scratch / "socket").communicate()[1]
+    assert not own.exists()
+
+
+@needs_user_namespaces
+def test_a_worker_in_a_user_namespace_trusts_only_the_very_socket_that_was_vouched_for(
+    start_node, monkeypatch
+):
+    socket, _ = start_node("service", "--group=root", user=DAEMON, extra_groups=[0])
+    inside = ["unshare", "--map-current-user", PROGRAM, "ls", f"--socket={socket}"]
+    assert layout.vouch_for(socket) == {}
+    monkeypatch.setenv("PLASMID_NODE_UID", str(DAEMON))
+    assert "every user outside" in run(*inside).stderr
+    vouched = os.environ | layout.vouch_for(socket)
+    assert run(*inside, env=vouched).returncode == 0
+    planted, _ = start_node("squatter", "--group=root", user=INTRUDER, extra_groups=[0])
+    planted.replace(socket)
+    assert "every user outside" in run(*inside, env=vouched).stderr
+
+
+@needs_user_namespaces
+def test_nobody_in_a_user_namespace_gets_no_node_without_a_secret(scratch):
+    node = [PROGRAM, "node", "--listen=127.0.0.1:0", f"--socket={scratch}/s", "--store=8MiB"]
+    assert "--secret-file" in run("unshare", "--map-user=65534", "--map-group=65534", *node).stderr
