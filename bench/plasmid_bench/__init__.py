@@ -54,6 +54,13 @@ _SCENARIOS = {
 def main(argv: Sequence[str]) -> int:
     """Runs one scenario, and returns the exit status."""
     options, node_options = _parser().parse_known_args(argv)
+    # The wire limit and the systems that Plasmid is compared with all send clear text. Unlike
+    # --no-encrypt, this spelling of it is known to the older nodes of --build too.
+    if not any(
+        option.partition("=")[0] in ("--encrypt", "--no-encrypt") for option in node_options
+    ):
+        node_options.insert(0, "--encrypt=false")
+        print("The nodes run with --no-encrypt; --encrypt measures TLS.", file=sys.stderr)
     options.node_options = node_options
     if options.build:
         return _run_on_other_build(options)

@@ -14,6 +14,7 @@
 #include <cstring>
 #include <filesystem>
 #include <iterator>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -81,12 +82,16 @@ class TomlOptions final : public CLI::ConfigTOML {
 
 std::vector<CLI::ConfigItem> TomlOptions::from_config(std::istream& input) const {
   std::vector<CLI::ConfigItem> options;
+  std::set<const CLI::Option*> seen;
   for (const auto& [key, value] : parse_toml(input)) {
     std::string name(key.str());
     std::ranges::replace(name, '_', '-');
     const CLI::Option* option = app_.get_option_no_throw("--" + name);
     if (option == nullptr || !option->get_configurable()) {
       refuse(value.source(), fmt::format("{} is not an option", key.str()));
+    }
+    if (!seen.insert(option).second) {
+      refuse(value.source(), fmt::format("{} repeats or contradicts another line", key.str()));
     }
     const bool is_flag = option->get_expected_max() == 0;
     options.push_back({.name = name, .inputs = {as_argument(key.str(), value, is_flag)}});
@@ -130,7 +135,7 @@ void add_duration(CLI::App& app, const std::string& name, Duration& value,
 }
 
 void add_options(CLI::App& app, NodeOptions& options) {
-  app.add_option("--listen", options.listen, "Where other nodes connect")
+  app.add_option("--listen", options.listen, "Where other nodes connect; HOST may be an interface")
       ->type_name("HOST:PORT")
       ->required();
   app.add_option("--socket", options.socket, "The Unix socket where workers connect")
@@ -158,7 +163,9 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--secret-file", options.secret_file,
                  "The cluster's secrets, one on each line; required beyond loopback")
       ->type_name("FILE");
-  app.add_flag("--encrypt", options.encrypt, "TLS between nodes; give it to all of them or none");
+  app.add_flag("--encrypt,!--no-encrypt")
+      ->description("TLS between nodes, on all or none (default: on, unless on loopback)")
+      ->take_last();
   app.add_option("--peers", options.peers_file, "The cluster's nodes, one HOST:PORT on each line")
       ->type_name("FILE");
   app.add_option("--http", options.http, "Where to serve metrics, health, status and a web page")
@@ -203,6 +210,7 @@ int node_command(Arguments arguments) {
   add_options(app, options);
   try {
     parse(app, arguments);
+    if (app.count("--encrypt") > 0) options.encrypt = app["--encrypt"]->as<bool>();
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {

@@ -316,6 +316,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"refusals_for_room", context_.errors.refusals_for_room + datasets.refusals_for_room},
           {"bad_blocks", context_.errors.bad_blocks},
           {"detached_objects", tools_.resident.objects()},
+          {"encrypts", context_.settings.encrypts ? 1 : 0},
           {"draining", context_.draining ? 1 : 0},
           {"workers", workers_.size() - (layer_ ? 2 : 1)}};
 }

@@ -1,13 +1,13 @@
 #include "node/cluster_files.h"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/trim.hpp>
-#include <sstream>
+#include <boost/algorithm/string.hpp>
 
 #include "node/log.h"
 #include "os/accounts.h"
@@ -75,9 +75,14 @@ Result<std::vector<std::string>> read_lines(const std::string& path, std::string
     text.append(part.data(), count);
     if (text.size() > kLargestFile) return bad_file(option, path, "it is larger than 1 MiB");
   }
+  if ((text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) && text.find('\0') < 4) {
+    return bad_file(option, path, "it is in UTF-16; save it as UTF-8");
+  }
+  boost::erase_all(text, "\xef\xbb\xbf");  // A byte order mark, of each file that was joined.
+  boost::replace_all(text, "\r\n", "\n");
   std::vector<std::string> lines;
-  std::istringstream stream(text);
-  for (std::string line; std::getline(stream, line);) lines.push_back(boost::trim_copy(line));
+  boost::split(lines, text, boost::is_any_of("\r\n"));
+  for (std::string& line : lines) boost::trim(line);
   return lines;
 }
 
@@ -97,6 +102,35 @@ void warn_if_public(const std::string& path) {
   if (stat(path.c_str(), &status) != 0 || (status.st_mode & S_IROTH) == 0) return;
   log::warn("secret_weak", "every user who can reach it can read it; chmod 600 it",
             {{"file", path}});
+}
+
+// The resolver would read 10.0.1 as 10.0.0.1 and 010.0.0.1 as 8.0.0.1, and would look for ever for
+// a host such as tcp://n1. The result is empty for a good name.
+std::string_view flaw_of(const std::string& name) {
+  const Result<os::HostAndPort> parts = os::split_name(name);
+  if (!parts) return "write HOST:PORT";
+  const std::string& host = parts->host;
+  if (parts->port == 0 || host == "0.0.0.0" || host == "::") return "no node can be dialed there";
+  if (host.find("://") != std::string::npos) return "write HOST:PORT, without a scheme";
+  in6_addr ignored{};
+  if (name.starts_with('[')) {
+    return inet_pton(AF_INET6, host.c_str(), &ignored) == 1 ? "" : "only IPv6 goes in brackets";
+  }
+  if (boost::all(host, boost::is_any_of("0123456789."))) {
+    const bool is_ipv4 = inet_pton(AF_INET, host.c_str(), &ignored) == 1;
+    return is_ipv4 ? "" : "IPv4 has four numbers from 0 to 255, without leading zeros";
+  }
+  if (!host.starts_with('-') && boost::all(host, boost::is_alnum() || boost::is_any_of("._-")))
+    return {};
+  return "a host's name has only letters, digits, dots and dashes, and IPv6 goes in brackets";
+}
+
+// Of the lines that name one node, the first stays.
+void drop_repeats(std::vector<status::Member>& peers) {
+  std::set<std::string> seen;
+  std::erase_if(peers, [&](const status::Member& peer) {
+    return !seen.insert(peer.address ? peer.address->to_string() : peer.name).second;
+  });
 }
 
 status::Member look_up(const std::string& name, std::span<const status::Member> earlier) {
@@ -147,20 +181,36 @@ Result<std::vector<wire::Key>> read_secrets(const std::string& path, const Users
   return keys;
 }
 
+Result<std::vector<std::string>> split_names(std::string_view text) {
+  std::vector<std::string> names;
+  boost::split(names, text, boost::is_any_of(",; \t"));
+  std::erase(names, "");
+  for (const std::string& name : names) {
+    if (const std::string_view flaw = flaw_of(name); !flaw.empty()) {
+      return fail(ErrorCode::kInvalidArgument,
+                  fmt::format("{:?} is not a node's address: {}", name.substr(0, 80), flaw));
+    }
+  }
+  return names;
+}
+
 Result<std::vector<status::Member>> read_peers(const std::string& path,
                                                std::span<const status::Member> earlier,
                                                const Users& owners) {
   const auto lines = read_lines(path, "--peers", owners);
   if (!lines) return fail(lines.error());
   std::vector<status::Member> peers;
-  for (const std::string& line : *lines) {
-    const std::string name = boost::trim_copy(line.substr(0, line.find('#')));
-    if (name.empty()) continue;
-    if (const auto parts = os::split_name(name); !parts) {
-      return bad_file("--peers", path, parts.error().message);
+  for (std::size_t index = 0; index < lines->size(); ++index) {
+    const std::string line = (*lines)[index].substr(0, (*lines)[index].find('#'));
+    const auto names = split_names(line);
+    if (!names) {
+      return bad_file("--peers", path,
+                      fmt::format("line {} ({:.80}): {}", index + 1, line, names.error().message));
     }
-    peers.push_back(look_up(name, earlier));
+    for (const std::string& name : *names) peers.push_back({name});
   }
+  for (status::Member& peer : peers) peer = look_up(peer.name, earlier);
+  drop_repeats(peers);
   return peers;
 }
 
@@ -179,12 +229,13 @@ Result<> check_reachable(const status::Member& self, std::span<const status::Mem
                   self.name, remote->name));
 }
 
-void recognise_self(const status::Member& self, std::span<status::Member> peers) {
-  if (!self.address || self.address->is_loopback()) return;
+void recognise_self(const status::Member& self, std::vector<status::Member>& peers) {
   for (auto& [name, address] : peers) {
+    if (self.address->is_loopback()) break;
     if (!address || !address->is_loopback() || address->port != self.address->port) continue;
     if (name != address->to_string()) address = self.address;
   }
+  drop_repeats(peers);
 }
 
 bool has_unknown(std::span<const status::Member> peers) {

@@ -157,7 +157,7 @@ Result<> serve(const NodeOptions& options) {
              {"store", format_size(options.store_bytes)},
              {"socket", options.socket},
              {"http", resources->http_name},
-             {"encrypt", options.encrypt ? "yes" : "no"},
+             {"encrypt", resources->keyring.encrypts ? "yes" : "no"},
              {"version", PLASMID_VERSION}});
   log::flush();
   os::notify_supervisor("READY=1");

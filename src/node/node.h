@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/time.h"
@@ -33,11 +34,11 @@ struct NodeOptions {
   // measured). Off because only the operator knows them, and a get needs only its ref. Turn it on
   // in any cluster that uses copies, datasets or drains. See journal/durability.md.
   std::string peers_file;
-  // TLS between nodes: nobody on the path can read or alter payload or refs. Off because it costs
-  // CPU time: in version 1.0 the job `rack` took 8.79 s instead of 2.89 s, with 18 nodes on 32
-  // cores (docs/performance.md). Turn it on, on all nodes, unless all who can reach the network may
-  // see the data. See journal/encryption.md.
-  bool encrypt = false;
+  // TLS between nodes: nobody on the path can read or alter payload or refs. Unless it is given, it
+  // is on for a node that listens, or is named, beyond loopback. On loopback it is off, since only
+  // root can overhear that, and TLS doubles the CPU time of a transfer. Turn it on there for a Dask
+  // cluster that uses TLS, or behind a tunnel. See journal/encryption.md.
+  std::optional<bool> encrypt;
   // Lets a full store move primaries to disk instead of refusing puts: 640 MiB went through a store
   // of 128 MiB at 301 to 525 MiB/s. Off because only the operator knows a disk that is local and
   // fit for the data, which is not encrypted there. Turn it on if primaries can outgrow the store.

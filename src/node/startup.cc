@@ -7,7 +7,9 @@
 #include "node/cluster_files.h"
 #include "node/log.h"
 #include "node/network.h"
+#include "node/own_name.h"
 #include "node/status/survey.h"
+#include "os/accounts.h"
 #include "os/address_space.h"
 #include "os/dataset_home.h"
 #include "os/disk_file.h"
@@ -61,15 +63,16 @@ Result<> take_limits(const NodeOptions& options, Resources& resources) {
 }
 
 Result<> take_secrets(const NodeOptions& options, Resources& resources) {
-  if (options.secret_file.empty()) {
-    if (options.encrypt) return refuse("--encrypt needs a --secret-file to derive its keys from");
-    resources.keyring = {{wire::key_from_secret("")}};
-    return {};
+  if (!options.secret_file.empty()) {
+    return read_secrets(options.secret_file).map([&](auto keys) { resources.keyring = {keys}; });
   }
-  auto keys = read_secrets(options.secret_file);
-  if (!keys) return fail(keys.error());
-  resources.keyring = {std::move(*keys), options.encrypt};
-  return options.encrypt ? Tls::check_available() : Result<>();
+  if (options.encrypt == true)
+    return refuse("--encrypt needs a --secret-file to derive its keys from");
+  if (os::stands_for_many_users(geteuid())) {
+    return refuse("this user namespace shows other users as the node's own; give a --secret-file");
+  }
+  resources.keyring = {{wire::key_from_secret("")}};
+  return {};
 }
 
 Result<> take_peers(const NodeOptions& options, Resources& resources) {
@@ -94,58 +97,59 @@ tl::unexpected<Error> cannot_listen(const std::string& where, std::string_view o
   return os::last_error("listen on " + where);
 }
 
-// Debian resolves a machine's own name to 127.0.1.1. Without --peers that may be what is wanted.
-void warn_if_only_seems_public(const std::string& name, const Address& address) {
-  if (!address.is_loopback() || name == address.to_string() || name.starts_with("localhost"))
-    return;
-  log::warn("name_local", "no other machine can reach it; give --listen an address on the network",
-            {{"node", name}, {"address", address.to_string()}});
+// `address` is where the node listens, or its name, which may be that of a proxy.
+Result<> protect(const NodeOptions& options, const status::Member& address, Resources& resources) {
+  const bool is_exposed = !address.address->is_loopback();
+  if (is_exposed && options.secret_file.empty()) {
+    return refuse(
+        "listening on {} without a secret would open the store to the network; give every "
+        "node the same --secret-file (umask 077; head -c 32 /dev/urandom | base64 >secret)",
+        address.name);
+  }
+  if (!options.encrypt.value_or(is_exposed)) return {};
+  resources.keyring.encrypts = resources.settings.encrypts = true;
+  return Tls::check_available();
 }
 
-Result<> take_name(const NodeOptions& options, const Address& listen, Resources& resources) {
-  const std::uint16_t port = os::bound_port(resources.listening.get());
-  std::string name = options.advertise;
-  if (options.advertise.empty() && listen.is_wildcard()) {
-    name = os::outward_address(port).value_or(Address::from_ipv4(0x7f000001, port)).to_string();
-  } else if (options.advertise.empty()) {
-    name = fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port);
-  }
-  const Result<Address> self = os::resolve(name);
+Result<> take_name(const NodeOptions& options, const status::Member& listen, Resources& resources) {
+  const auto self = options.advertise.empty()
+                        ? name_for(listen, resources.peers)
+                        : resolve_own("--advertise", options.advertise, resources.peers);
   if (!self) return fail(self.error());
-  if (self->is_wildcard() || self->port == 0) {
-    return refuse("--advertise {} is not an address that others can connect to", name);
+  if (self->address->is_wildcard() || self->address->port == 0) {
+    return refuse("--advertise {} is not an address that others can connect to", self->name);
   }
-  resources.settings.self = *self;
-  resources.self = {name, *self};
+  resources.settings.self = *self->address;
+  resources.self = *self;
   recognise_self(resources.self, resources.peers);
   resources.settings.roster = addresses_of(resources.peers);
   resources.settings.has_unknown_peers = has_unknown(resources.peers);
-  if (options.peers_file.empty()) warn_if_only_seems_public(name, *self);
+  if (options.peers_file.empty() && only_seems_public(*self)) {  // That may be what is wanted.
+    log::warn("name_local",
+              "no other machine can reach it; give --listen an address on the network",
+              {{"node", self->name}, {"address", self->address->to_string()}});
+  }
+  if (auto safe = protect(options, *self, resources); !safe) return safe;
   return check_reachable(resources.self, resources.peers);
 }
 
 Result<> take_port(const NodeOptions& options, Resources& resources) {
-  const Result<Address> listen = os::resolve(options.listen);
-  if (!listen) return refuse("in --listen: {}", listen.error().message);
-  if (!listen->is_loopback() && options.secret_file.empty()) {
-    return refuse(
-        "listening on {} without a secret would open the store to the network; give every "
-        "node the same --secret-file (umask 077; head -c 32 /dev/urandom | base64 >secret)",
-        options.listen);
-  }
-  resources.listening = os::bind_tcp(*listen, unacknowledged_limit(options.timeout));
+  auto listen = resolve_own("--listen", options.listen, resources.peers);
+  if (!listen) return fail(listen.error());
+  if (auto safe = protect(options, *listen, resources); !safe) return safe;
+  resources.listening = os::bind_tcp(*listen->address, unacknowledged_limit(options.timeout));
   if (!resources.listening) return cannot_listen(options.listen, "--listen");
+  listen->address->port = os::bound_port(resources.listening.get());
   return take_name(options, *listen, resources);
 }
 
 Result<> take_http_port(const NodeOptions& options, Resources& resources) {
   if (options.http.empty()) return {};
-  Result<Address> address = os::resolve(options.http);
-  if (!address) return refuse("in --http: {}", address.error().message);
-  resources.http = os::bind_tcp(*address, kHttpUnacknowledgedLimit);
+  const auto http = resolve_own("--http", options.http, resources.peers);
+  if (!http) return fail(http.error());
+  resources.http = os::bind_tcp(*http->address, kHttpUnacknowledgedLimit);
   if (!resources.http) return cannot_listen(options.http, "--http");
-  address->port = os::bound_port(resources.http.get());
-  resources.http_name = address->to_string();
+  resources.http_name = os::local_end(resources.http.get()).to_string();
   return {};
 }
 

@@ -194,17 +194,30 @@ Result<Address> resolve(std::string_view name) {
   return address_of(*first->ai_addr, port);
 }
 
-std::optional<Address> outward_address(std::uint16_t port) {
+std::vector<LocalAddress> local_addresses() {
+  constexpr unsigned kCarrier =
+      1 << 16;  // IFF_LOWER_UP. IFF_RUNNING follows it up to a second late.
+  std::vector<LocalAddress> locals;
   ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return std::nullopt;
+  if (getifaddrs(&first) != 0) return locals;
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
-    const bool usable = (each->ifa_flags & (IFF_UP | IFF_LOOPBACK)) == IFF_UP;
-    if (usable && each->ifa_addr != nullptr && each->ifa_addr->sa_family == AF_INET) {
-      return address_of(*each->ifa_addr, port);
-    }
+    const int family = each->ifa_addr != nullptr ? each->ifa_addr->sa_family : AF_UNSPEC;
+    if ((each->ifa_flags & IFF_UP) == 0 || (family != AF_INET && family != AF_INET6)) continue;
+    const Address host = address_of(*each->ifa_addr, 0);
+    if (host.ip[0] == 0xfe && (host.ip[1] & 0xc0) == 0x80) continue;
+    const bool is_link_local = host.is_ipv4() && host.ip[12] == 169 && host.ip[13] == 254;
+    locals.push_back({each->ifa_name, host, (each->ifa_flags & IFF_LOOPBACK) == 0 && !is_link_local,
+                      (each->ifa_flags & kCarrier) != 0});
   }
-  return std::nullopt;
+  return locals;
+}
+
+std::optional<Address> source_towards(const Address& peer) {
+  const SocketAddress remote(peer);
+  const Fd fd(socket(remote.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!fd || connect(fd.get(), &remote.any, sizeof remote) != 0) return std::nullopt;
+  return Address{.ip = local_end(fd.get()).ip};
 }
 
 Fd bind_tcp(const Address& address, Duration unacknowledged_limit) {
@@ -212,6 +225,7 @@ Fd bind_tcp(const Address& address, Duration unacknowledged_limit) {
   Fd fd = open_tcp(local, unacknowledged_limit);
   if (!fd) return fd;
   set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!address.is_ipv4()) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);  // [::] takes IPv4 too.
   return bind(fd.get(), &local.any, sizeof local) == 0 ? std::move(fd) : Fd();
 }
 

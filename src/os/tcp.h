@@ -29,8 +29,17 @@ Result<HostAndPort> split_name(std::string_view name);
 // A name with both kinds of address gives its IPv4 one.
 Result<Address> resolve(std::string_view name);
 
-// This machine's first IPv4 address that is not loopback.
-std::optional<Address> outward_address(std::uint16_t port);
+struct LocalAddress {
+  std::string interface;
+  Address host;     // With no port.
+  bool is_outward;  // Neither on the loopback interface nor link-local, as are those that repeat.
+  bool has_carrier;
+};
+
+// Those of the interfaces that are up. IPv6's link-local ones are left out: an Address has no zone.
+std::vector<LocalAddress> local_addresses();
+// The host from which a connection to `peer` would come, if there is a route. Nothing is sent.
+std::optional<Address> source_towards(const Address& peer);
 
 // A connection breaks when what it sent has gone unacknowledged for `unacknowledged_limit`. Left
 // alone, TCP would back off for so long that a healed network still looked cut.

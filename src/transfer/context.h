@@ -28,6 +28,7 @@ struct Settings {
   Duration full_timeout{};
   Duration orphan_time{};
   wire::Rack rack{};
+  bool encrypts = false;           // Only for the statistics, by which a worker can tell.
   std::vector<Address> roster{};   // Where this node's owners may place copies.
   bool has_unknown_peers = false;  // Hosts in --peers that were not found, and so are not in it.
   std::uint64_t quota_bytes = 0;   // Of one owner's primaries. Zero: no limit.

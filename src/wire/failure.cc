@@ -21,7 +21,8 @@ std::string_view explain(Cause cause) {
     case Cause::kWrongVersion:
       return "it speaks another protocol version; run the same Plasmid on every node";
     case Cause::kWrongEncryption:
-      return "it has the other setting of --encrypt; give the option to every node or to none";
+      return "it has the other setting of --encrypt, which is the default only beyond loopback; "
+             "give every node --encrypt, or every node --no-encrypt";
     case Cause::kWrongName:
       return "the node there goes by another name; use its store.node, or set its --advertise";
     case Cause::kNoDescriptors:

@@ -1,5 +1,7 @@
-"""What someone on the path between nodes with --encrypt can see, and can do."""
+"""What someone on the path between nodes can see, and can do, and which nodes encrypt."""
 
+import contextlib
+import socket
 import threading
 from collections.abc import Callable
 
@@ -8,7 +10,7 @@ import pytest
 import plasmid
 from faults import TIMEOUT
 from relay import ANSWER_BYTES, HELLO_BYTES, PROOF_BYTES
-from support import KIB, MIB, plain_and_encrypted, random_bytes, run_small_job
+from support import KIB, MIB, PROGRAM, plain_and_encrypted, random_bytes, run, run_small_job
 from watching import events
 
 RECORD_HEADER_BYTES = 5
@@ -173,3 +175,72 @@ def test_several_threads_share_encrypted_links(start_cluster):
     run_small_job(stores)
     run_small_job(stores[::-1])
     assert [len(events(node.log)) for node in cluster.nodes] == [1] * 4
+
+
+def overhear(machines, sender: plasmid.Store, reader: plasmid.Store) -> bool:
+    """Whether an object can be seen on the link of machine 1 while it travels."""
+    every_protocol = socket.htons(3)
+    with (
+        machines.inside(1),
+        socket.socket(socket.AF_PACKET, socket.SOCK_RAW, every_protocol) as tap,
+    ):
+        assert reader.get(sender.put(gene := random_bytes(32))) == gene
+        tap.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                if gene in tap.recv(MIB):
+                    return True
+    return False
+
+
+@pytest.mark.parametrize(
+    ("options", "config", "encrypts"),
+    [
+        ([], "", True),
+        (["--no-encrypt"], "", False),
+        ([], "encrypt = false", False),
+        ([], "no-encrypt = true", False),
+        ([], "no_encrypt = false", True),
+        (["--encrypt"], "no-encrypt = true", True),
+        (["--no-encrypt"], "encrypt = true", False),
+    ],
+)
+def test_a_node_beyond_loopback_encrypts_unless_it_is_told_not_to(
+    machines, scratch, options, config, encrypts
+):
+    (scratch / "config").write_text(config)
+    options = [*options, f"--config={scratch}/config"]
+    wildcard = machines.start(0, "--listen=0.0.0.0:7000", *options)
+    named = machines.start(1, "--listen=10.99.0.2:7000", *options)
+    assert overhear(machines, wildcard, named) != encrypts
+    assert wildcard.stats()["encrypts"] == named.stats()["encrypts"] == encrypts
+
+
+def test_a_node_on_loopback_that_is_named_beyond_it_is_protected_likewise(machines):
+    options = ["--listen=127.0.0.1:7000", "--advertise=10.99.0.1:7000"]
+    assert machines.start(0, *options).stats()["encrypts"]
+    machines.secret = ""
+    assert "--secret-file" in machines.refusal(1, *options)
+
+
+def test_the_defaults_on_and_beyond_loopback_do_not_mix_and_the_error_says_so(machines):
+    ref = machines.start(0, "--listen=10.99.0.1:7000").put(b"confidential")
+    with pytest.raises(plasmid.Error, match="only beyond loopback.*--no-encrypt"):
+        machines.start(1, "--listen=127.0.0.1:7000", "--timeout=2s").get(ref)
+    assert machines.start(1, "--listen=127.0.0.1:7001", "--encrypt").get(ref) == b"confidential"
+
+
+@pytest.mark.parametrize("options", [{}, {"encrypt": True}, {"no_encrypt": True}])
+def test_a_local_cluster_encrypts_only_if_it_is_asked_to(options):
+    with plasmid.LocalCluster(1, store="8MiB", **options) as cluster:
+        assert cluster.connect().stats()["encrypts"] == ("encrypt" in options)
+
+
+@pytest.mark.parametrize(
+    ("option", "complaint"),
+    [("--config=/dev/stdin", "line 2 of --config"), ("--no-encrypt=perhaps", "perhaps")],
+)
+def test_a_setting_that_is_unclear_does_not_turn_encryption_off(scratch, option, complaint):
+    node = [PROGRAM, "node", "--listen=127.0.0.1:0", f"--socket={scratch}/s", option]
+    refused = run(*node, input="encrypt = true\nno-encrypt = true")
+    assert refused.returncode == 2 and complaint in refused.stderr

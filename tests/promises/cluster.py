@@ -204,7 +204,8 @@ class Host:
             f"{FULL_TIMEOUT * s['timeout']}s",
         ]
         options += ["--secret-file", scratch / "secret", "--peers", scratch / "peers"]
-        options += ["--encrypt"] * s["encrypt"] + ["--spill-dir", scratch / "spill"] * s["spill"]
+        options += ["--encrypt" if s["encrypt"] else "--no-encrypt"]
+        options += ["--spill-dir", scratch / "spill"] * s["spill"]
         options += ["--rack", f"rack{self.number % s['racks']}"] if s["racks"] else []
         options += ["--threads", 3] if self.number % 3 == 2 else []
         with self.log.open("ab") as log:

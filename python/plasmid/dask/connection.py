@@ -67,6 +67,8 @@ class Connection:
     def __init__(self, socket: str | os.PathLike[str] | None) -> None:
         self._socket = socket
         self._store = plasmid.connect(socket, _CONNECT_SECONDS)
+        self._encrypts = bool(self._store.stats(_CONNECT_SECONDS)["encrypts"])
+        self._must_encrypt = False
         self._backoff_until = 0.0
         self._avoided_until: dict[str, float] = {}  # By node.
         self._mappings: weakref.WeakSet[object] = weakref.WeakSet()
@@ -80,7 +82,22 @@ class Connection:
         self._closed.set()
         self._store.close()
 
+    def require_encryption(self) -> None:
+        """Leaves the node unused from now on, for as long as it does not encrypt."""
+        self._must_encrypt = True
+        self._warn_if_unfit()
+
+    def _warn_if_unfit(self) -> None:
+        if self._must_encrypt and not self._encrypts:
+            logger.warning(
+                "Dask uses TLS, and node %s does not encrypt: going on as a plain worker. "
+                "Start the nodes with --encrypt",
+                self._store.node,
+            )
+
     def is_usable(self) -> bool:
+        if self._must_encrypt and not self._encrypts:
+            return False
         return time.monotonic() >= self._backoff_until and self.spare_mappings() > 0
 
     def spare_mappings(self) -> int:
@@ -241,9 +258,13 @@ class Connection:
         if not self._closed.is_set():
             logger.warning("Node %s has ended: going on as a plain worker", self._store.node)
         self._store.close()
+        self._encrypts = False  # It may come back with other options.
         while not self._closed.wait(_WATCH_SECONDS):
+            self._store.close()
             with contextlib.suppress(plasmid.Error):
                 self._store = plasmid.connect(self._socket, _PATIENCE_SECONDS)
+                self._encrypts = bool(self._store.stats(_PATIENCE_SECONDS)["encrypts"])
                 self._backoff_until = 0
                 logger.warning("Node %s is back", self._store.node)
+                self._warn_if_unfit()
                 return

@@ -82,7 +82,8 @@ class Worker(distributed.Worker):
     """A Dask worker that sends large results through the store, and spills them to it.
 
     `plasmid_socket` is its node's --socket; the default is that of plasmid.connect. Results smaller
-    than Dask's setting `plasmid.threshold` are left to Dask.
+    than Dask's setting `plasmid.threshold` are left to Dask. So is everything, if Dask uses TLS and
+    the node does not encrypt.
     """
 
     def __init__(
@@ -102,6 +103,14 @@ class Worker(distributed.Worker):
         if isinstance(self.data, SpillBuffer):
             self.data.fast_to_slow_callbacks.append(lambda key, _: snapshots.drop(key))
             spill_to_store(self.data, self._connection, self._threshold)
+
+    async def listen(self, *args: Any, **kwargs: Any) -> None:
+        """Only here is the protocol settled, and no result has come yet."""
+        await super().listen(*args, **kwargs)
+        addresses = (self.scheduler.address, self.listeners[-1].listen_address)
+        uses_tls = any(address.startswith(("tls://", "wss://")) for address in addresses)
+        if uses_tls or self.security.require_encryption:
+            self._connection.require_encryption()
 
     async def close(self, *args: Any, **kwargs: Any) -> str | None:
         try:

@@ -158,6 +158,7 @@ constexpr std::array kMetrics{
     Metric{"dataset_bytes", "Memory of the store that datasets take."},
     Metric{"dataset_read_bytes", "Read from master copies by this node's workers.", kCounter},
     Metric{"workers", "Connected workers."},
+    Metric{"encrypts", "1 if the node's traffic with other nodes is in TLS."},
     Metric{"draining", "1 while the node takes no new primary copies."},
     Metric{"spill_limit_bytes", "The most that may be spilled; 0 if nothing spills."},
     Metric{"spilled_bytes", "Primary copies in the spill file."},

@@ -1,0 +1,60 @@
+"""Machines with addresses of their own, each a network namespace from which no packet can leave."""
+
+import contextlib
+import secrets
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from plasmid import machine
+from plasmid_bench import network
+from support import run, wait_until
+from watching import events, running
+
+
+class Machines:
+    """Machine i has 10.99.0.i+1 on eth0, and they all share one secret."""
+
+    def __init__(self, count: int, scratch: Path, cleanup: contextlib.ExitStack) -> None:
+        if not network.can_make_namespaces():
+            pytest.skip("network namespaces need root")
+        self._network = cleanup.enter_context(network.Network([None] * count))
+        self._scratch, self._cleanup, self._started = scratch, cleanup, 0
+        self.inside = self._network.inside
+        self.secret = scratch / "secret"
+        self.secret.touch(0o600)
+        self.secret.write_text(secrets.token_hex(32))
+
+    def ip(self, host: int, *commands: str) -> None:
+        with self.inside(host):
+            run("ip", "-batch", "-", input="\n".join(commands), check=True)
+
+    def peers(self, *names: str) -> str:
+        (path := self._scratch / "peers").write_text("\n".join(names))
+        return f"--peers={path}"
+
+    def refusal(self, host: int, *options: str) -> str:
+        """What a node says as it fails to start."""
+        process, log = self._launch(host, options)
+        assert process.poll() == 1, log.read_text()
+        return log.read_text()
+
+    def start(self, host: int, *options: str) -> plasmid.Store:
+        """Gives a worker of the new node, whose log is then `self.log`."""
+        process, self.log = self._launch(host, options)
+        assert process.poll() is None, self.log.read_text()
+        return self._cleanup.enter_context(plasmid.connect(events(self.log)[-1]["socket"]))
+
+    def _launch(self, host: int, options: tuple[str, ...]) -> tuple[subprocess.Popen, Path]:
+        self._started += 1
+        log = self._scratch / f"{self._started}.log"
+        command = [machine.native_binary(), "node", f"--socket={log.with_suffix('.sock')}"]
+        command += ["--store=16MiB", f"--secret-file={self.secret}", *options]
+        with self.inside(host), log.open("w") as output:
+            process = self._cleanup.enter_context(running(*command, stderr=output))
+        wait_until(
+            lambda: process.poll() is not None or "event=ready" in log.read_text(), "it has started"
+        )
+        return process, log

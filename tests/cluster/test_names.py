@@ -1,0 +1,148 @@
+"""The name that a node takes, and the names that it reads from --peers."""
+
+import pytest
+
+from plasmid import machine
+from support import restart_under, run
+
+# As a virtual machine's NAT has it: the same on all, and the first that the kernel lists.
+SHARED = "10.0.2.15"
+
+
+def put_shared_address_first(machines) -> None:
+    for host in range(2):
+        own = f"address add 10.99.0.{host + 1}/16 dev eth0"
+        machines.ip(host, "address flush dev eth0", f"address add {SHARED}/32 dev eth0", own)
+
+
+def keep_only_ipv6(machines) -> None:
+    for host in range(2):
+        with machines.inside(host):
+            run("sh", "-c", "echo 0 >/proc/sys/net/ipv6/conf/eth0/disable_ipv6", check=True)
+        machines.ip(
+            host, "address flush dev eth0", f"address add fd00:77::{host + 1}/64 dev eth0 nodad"
+        )
+
+
+def assert_they_share(first, second) -> None:
+    assert second.get(first.put(b"GATTACA")) == first.get(second.put(b"GATTACA")) == b"GATTACA"
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "[::]", "eth0"])
+def test_a_node_takes_the_address_of_its_own_that_is_listed(machines, host):
+    put_shared_address_first(machines)
+    peers = machines.peers(*(names := ["10.99.0.1:7000", "10.99.0.2:7000"]))
+    stores = [machines.start(index, f"--listen={host}:7000", peers) for index in range(2)]
+    assert [store.node for store in stores] == names
+    assert_they_share(*stores)
+
+
+def test_a_node_that_is_not_listed_takes_the_address_that_reaches_a_member(machines):
+    put_shared_address_first(machines)
+    peers = machines.peers("10.99.0.1:7000")
+    stores = [machines.start(index, "--listen=0.0.0.0:7000", peers) for index in range(2)]
+    assert stores[1].node == "10.99.0.2:7000"
+    assert_they_share(*stores)
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "eth0"])
+@pytest.mark.parametrize("listed", [[], [f"{SHARED}:7000", "10.99.0.1:7000"]])
+def test_a_node_does_not_guess_between_addresses(machines, host, listed):
+    put_shared_address_first(machines)
+    said = machines.refusal(0, f"--listen={host}:7000", machines.peers(*listed))
+    assert all(word in said for word in (f"{SHARED}:7000", "10.99.0.1:7000", "--advertise"))
+
+
+def test_an_idle_bridge_and_addresses_that_repeat_on_all_machines_are_passed_over(machines):
+    bridge = ["link add docker0 type veth", "address add 172.17.0.1/16 dev docker0"]
+    repeating = ["address add 169.254.0.2/16 dev eth0", "address add 10.0.0.100/32 dev lo"]
+    machines.ip(0, *bridge, "link set docker0 up", *repeating)
+    assert machines.start(0, "--listen=0.0.0.0:7000").node == "10.99.0.1:7000"
+
+
+def test_an_interface_names_a_node_that_listens_on_all(machines):
+    machines.ip(0, "link add ib0 type veth", "address add 10.7.0.1/16 dev ib0")
+    options = ["--listen=0.0.0.0:7000", "--advertise=ib0:7000"]
+    assert "ib0 is down" in machines.refusal(0, *options)
+    machines.ip(0, "link set ib0 up")
+    assert machines.start(0, *options).node == "10.7.0.1:7000"
+
+
+def test_machines_with_only_ipv6_take_such_names(machines):
+    keep_only_ipv6(machines)
+    assert "[::]:7000" in machines.refusal(0, "--listen=0.0.0.0:7000")
+    stores = [machines.start(index, "--listen=[::]:7000") for index in range(2)]
+    assert [store.node for store in stores] == ["[fd00:77::1]:7000", "[fd00:77::2]:7000"]
+    assert_they_share(*stores)
+
+
+def test_nodes_that_are_listed_on_loopback_take_those_names(machines):
+    peers = machines.peers(*(names := ["127.0.0.1:7000", "localhost:7001"]))
+    stores = [machines.start(0, f"--listen=0.0.0.0:{port}", peers) for port in (7000, 7001)]
+    assert [store.node for store in stores] == names
+    assert_they_share(*stores)
+
+
+def test_a_machine_without_a_network_says_that_its_name_is_local(machines):
+    machines.ip(0, "address flush dev eth0")
+    assert machines.start(0, "--listen=0.0.0.0:7000").node == "127.0.0.1:7000"
+    assert "event=name_local" in machines.log.read_text()
+
+
+def test_a_node_says_so_if_another_of_its_addresses_is_listed(machines):
+    put_shared_address_first(machines)
+    machines.start(0, f"--listen={SHARED}:7000", machines.peers("10.99.0.1:7000"))
+    assert "event=name_unlisted" in machines.log.read_text()
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "{a},{b}\n",
+        "{a}, {b},\n",
+        "{a};{b}",
+        "{a} \t{b} # both\n",
+        "{a}\r{b}\r",
+        "\ufeff{a}\r\n{b}\r\n",
+        "{a}\n{b}\n{b}\n{a}",
+        "{a}\n{b}\nlocalhost:{port}\n",
+    ],
+)
+def test_a_list_of_peers_is_read_however_it_was_saved(start_cluster, form):
+    cluster = start_cluster(2)
+    a, b = cluster.names
+    text = form.format(a=a, b=b, port=b.split(":")[1])
+    (cluster.directory / "peers").write_bytes(text.encode())
+    secret = cluster.directory / "secret"
+    secret.write_bytes(f"\ufeff# Ours\r{secret.read_text()}\r\n".encode())
+    restart_under(cluster.nodes[0])
+    store = cluster.connect(0)
+    assert store.nodes() == [a, b]
+    assert set(store.locations(store.put(b"GATTACA", copies=2))) == {a, b}
+
+
+@pytest.mark.parametrize(
+    ("line", "advice"),
+    [
+        ("tcp://127.0.0.1:2", "without a scheme"),
+        ("- 127.0.0.1:2", "HOST:PORT"),
+        ('"127.0.0.1:2"', "HOST:PORT"),
+        ("127.0.0.1", "HOST:PORT"),
+        ("127.0.0.1 2", "HOST:PORT"),
+        ("127.0.0.1:2 slots=4", "slots=4"),
+        ("127.0.0.1:70000", "HOST:PORT"),
+        ("127.0.0.1:0", "dialed"),
+        ("0.0.0.0:2", "dialed"),
+        ("127.1:2", "four numbers"),
+        ("127.000.000.010:2", "leading zeros"),
+        ("::1:2", "brackets"),
+        ("n[01-16]:2", "only letters"),
+        ("me@localhost:2", "only letters"),
+        ("\u00a0localhost:2", "only letters"),
+    ],
+)
+def test_a_line_that_names_no_node_is_pointed_out(scratch, line, advice):
+    (scratch / "peers").write_text(f"# Ours\n127.0.0.1:1\n{line}\n")
+    options = ["--listen=127.0.0.1:0", f"--socket={scratch}/s", f"--peers={scratch}/peers"]
+    ended = run(machine.native_binary(), "node", "--store=8MiB", *options)
+    assert ended.returncode == 1 and "line 3" in ended.stderr and advice in ended.stderr
