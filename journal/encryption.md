@@ -1,6 +1,6 @@
 # TLS follows the existing handshake, and a secret changes in three reloads
 
-2027-01-05, built in 76335fc. **Stands.** Its goal for speed is missed.
+2027-01-05, built in 76335fc. **Stands**, and since 2027-01-08 it is [the default](#the-default) beyond loopback. Its goal for speed is missed.
 
 ## The problem
 Human genomes may not travel in the clear, and [the security review](runs/security-review.md) had noted that traffic was neither encrypted nor signed after the handshake. A node also could not learn of a new machine or a new secret without a restart, which empties it.
@@ -45,7 +45,19 @@ After that, `rack` took 1.45 at best on a saturated machine, and 1.62 to 1.67 in
 
 Withdrawing a secret closes all of a node's connections at once. No call failed when 12 nodes did so in the middle of `rack` (at half scale and 2 Gbit/s), but the broadcast took 15 to 25 s instead of 7 s. A swarm recovers badly from losing all its links, and we have not traced why.
 
+## The default
+Version 1 left encryption off because of its cost, and [patients' data then travelled in clear text](bugs/node-clear-text-by-default.md) beside Dask's TLS. None of the rejected options was built.
+
+| A node encrypts | For | Against |
+|---|---|---|
+| whenever it has a secret | One rule, and no default differs from another | `up` and `LocalCluster` have a secret, and would pay twice the CPU time against a listener who must be root already |
+| on each connection that leaves the machine | A node on loopback mixes with any other | Proxies and address translation hide where a connection goes, and a worker could not ask whether its node encrypts |
+| **if it listens or is named beyond loopback** | The setting is known at the start, and both ends sign it | A node on loopback and one beyond it refuse each other until one has a flag. The error names both flags |
+
+The benchmarks pass `--no-encrypt` unless they are given `--encrypt`, and say so, since the wire limit and the other systems are measured in clear text.
+
 ## Wrong guesses
+- **That CLI11 leaves an `optional<bool>` empty if its flag is absent.** It takes the type for a counter and sets it to zero, which turned the new default off. The test that records the link caught that.
 - **That a system call and a `malloc` for each record would matter.** They do not, beside the cipher and the copies.
 - **That both handshakes could share one time limit.** On a saturated machine, two of three encrypted runs of `wide` failed with `NodeUnreachable`. TLS now has its own limit, after which one run passed. That is too few to call it proved.
 - **That OpenSSL changes its keys by itself.** It does not, and AES-GCM's limit for one key is five minutes of a 10 Gbit/s link.

@@ -179,12 +179,9 @@ def test_several_threads_share_encrypted_links(start_cluster):
 
 def overhear(machines, sender: plasmid.Store, reader: plasmid.Store) -> bool:
     """Whether an object can be seen on the link of machine 1 while it travels."""
-    every_protocol = socket.htons(3)
-    with (
-        machines.inside(1),
-        socket.socket(socket.AF_PACKET, socket.SOCK_RAW, every_protocol) as tap,
-    ):
-        assert reader.get(sender.put(gene := random_bytes(32))) == gene
+    gene, any_kind = random_bytes(32), socket.htons(3)
+    with machines.inside(1), socket.socket(socket.AF_PACKET, socket.SOCK_RAW, any_kind) as tap:
+        assert reader.get(sender.put(gene)) == gene
         tap.setblocking(False)
         with contextlib.suppress(BlockingIOError):
             while True:
@@ -225,7 +222,7 @@ def test_a_node_on_loopback_that_is_named_beyond_it_is_protected_likewise(machin
 
 def test_the_defaults_on_and_beyond_loopback_do_not_mix_and_the_error_says_so(machines):
     ref = machines.start(0, "--listen=10.99.0.1:7000").put(b"confidential")
-    with pytest.raises(plasmid.Error, match="only beyond loopback.*--no-encrypt"):
+    with pytest.raises(plasmid.Error, match=r"only beyond loopback.*--no-encrypt"):
         machines.start(1, "--listen=127.0.0.1:7000", "--timeout=2s").get(ref)
     assert machines.start(1, "--listen=127.0.0.1:7001", "--encrypt").get(ref) == b"confidential"
 

@@ -299,11 +299,11 @@ def test_a_node_removes_its_predecessors_files_once_another_users_job_has_ended(
     (index := scratch / "index").write_bytes(b"ACGT")
     socket, log = start_node("first", "--group=daemon", **service)
     with plasmid.connect(socket) as store, plasmid.datasets.open(store, index) as dataset:
-        home = dataset.path.parents[1]
+        home = dataset._copy.parents[1]
         os.kill(process_behind(socket), signal.SIGTERM)
         wait_until(lambda: "event=stopped" in log.read_text(), "it has stopped")
         start_node("second", "--group=daemon", **service)
-        assert dataset.path.read_bytes() == b"ACGT"
+        assert dataset._copy.read_bytes() == b"ACGT"
     wait_until(lambda: not home.exists(), "the files have gone")
 
 
