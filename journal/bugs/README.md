@@ -504,6 +504,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [ProxyStore's `put_batch` took two timeouts if its node fell silent](proxystore-put-batch-took-two-timeouts.md)
 
 ## The node and its security
+- [Data crossed the network in clear text by default, even beside Dask's TLS](node-clear-text-by-default.md)
+- [A list of peers with commas, `tcp://` or a repeated line was misread](node-misread-its-peers.md)
+- [With a wildcard `--listen`, all nodes could take one name](node-wildcard-shared-a-name.md)
 - [A node under `ulimit -v` or `-d` aborted with `bad_alloc`](node-address-space.md)
 - [A node stopped serving when its log was not read](node-blocked-log.md)
 - [A node aborted when the system would not give it a thread](node-cannot-start-a-thread.md)
