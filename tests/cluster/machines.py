@@ -51,7 +51,7 @@ class Machines:
         self._started += 1
         log = self._scratch / f"{self._started}.log"
         command = [machine.native_binary(), "node", f"--socket={log.with_suffix('.sock')}"]
-        command += ["--store=16MiB", f"--secret-file={self.secret}", *options]
+        command += ["--store=16MiB", "--secret-file", self.secret, *options]
         with self.inside(host), log.open("w") as output:
             process = self._cleanup.enter_context(running(*command, stderr=output))
         wait_until(

@@ -167,22 +167,21 @@ def test_root_trusts_no_strangers_directory_in_a_public_one(
 
 
 @acts_as_others
-def test_roots_proxy_may_have_the_nodes_own_port(start_node, scratch, monkeypatch):
+def test_roots_proxy_may_have_the_nodes_own_port(start_node, machines, scratch, monkeypatch):
     """As a transparent proxy has. This one gives a node that listens on IPv4 an IPv6 name."""
     try:
         create_server(("::1", 0), family=AF_INET6).close()
     except OSError:
         pytest.skip("there is no IPv6")
-    (secret := scratch / "secret").write_text(os.urandom(32).hex())
-    os.chown(secret, VICTIM, VICTIM)
+    os.chown(secret := machines.secret, VICTIM, VICTIM)
     monkeypatch.setenv("PLASMID_NODE_UID", str(VICTIM))
-    with contextlib.ExitStack() as stack:
+    with machines.inside(0), contextlib.ExitStack() as stack:
         [port] = machine.claim_ports(1, stack)
         stack.callback(Relays([f"::1:{port}"], [f"127.0.0.1:{port}"]).close)
         options = [f"--advertise=[::1]:{port}", f"--secret-file={secret}"]
         socket, _ = start_node("behind", *options, listen=f"0.0.0.0:{port}", user=VICTIM)
         behind = stack.enter_context(plasmid.connect(socket))
-        socket, _ = start_node("dialer", options[-1], listen="[::1]:0")
+        socket, _ = start_node("dialer", options[-1], "--encrypt", listen="[::1]:0")
         dialer = stack.enter_context(plasmid.connect(socket))
         assert dialer.get(behind.put(b"through")) == b"through"
 
