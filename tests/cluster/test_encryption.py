@@ -5,6 +5,8 @@ import socket
 import threading
 from collections.abc import Callable
 
+pytest_plugins = ["machines"]
+
 import pytest
 
 import plasmid

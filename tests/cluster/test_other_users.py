@@ -23,6 +23,8 @@ from socket import (
 )
 from socket import socket as Socket
 
+pytest_plugins = ["machines"]
+
 import pytest
 
 import plasmid
