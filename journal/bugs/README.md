@@ -13,15 +13,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [`create` raises StoreFull where a put fits, if under a page is to spare and the room is in two pieces](client-tight-draft-gets-no-compaction.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
-- [A dataset's directory can have an earlier time than its master copy's, while another job has it open](datasets-directory-keeps-an-old-time.md)
 - [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [At the spill limit, a dataset's primary can split the room to read a spilled object back](datasets-primary-splits-the-headroom.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
-- [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
-- [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
@@ -63,6 +60,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A `chmod` of a directory above a master copy made an untouched file "keep changing"](datasets-chmod-above-failed-an-open.md)
 - [An open hung while another command used a damaged copy](datasets-damaged-copy-in-use.md)
 - [A put or an open raised SystemFailure when its own node had ended](datasets-dead-node-blamed-on-the-system.md)
+- [A dataset's directory can have an earlier time than its master copy's, while another job has it open](datasets-directory-keeps-an-old-time.md)
 - [A drain never ended while its node went on reading new puts](datasets-drain-chased-new-copies.md)
 - [A drain never gave up if its only target fetched a dataset and failed, again and again](datasets-drain-gained-from-failing-fetches.md)
 - [A drain gave up while a large dataset was moving](datasets-drain-gave-up-while-bytes-moved.md)
@@ -86,12 +84,16 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's last copy was evicted from a node that was drained, or at its quota](datasets-last-copy-stayed-evictable.md)
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
 - [A node that waited to remove an open dataset made its reader's opens fail](datasets-lease-failed-a-readers-open.md)
+- [Each link in a dataset took its file's room again](datasets-links-took-their-files-room-again.md)
 - [Listing the datasets could get the asking node killed for lack of memory](datasets-listing-killed-its-node.md)
 - [A listing left out a node that had paused for a moment](datasets-listing-left-out-a-paused-node.md)
 - [A listing left out healthy nodes if other listings were ahead of it](datasets-listing-left-out-healthy-nodes.md)
 - [A put raised StoreFull among empty nodes](datasets-missed-order.md)
 - [A node removed a user's files that were mounted in a dataset](datasets-mounted-files-were-removed.md)
 - [New times for one directory made concurrent opens of a very large tree slow, and failed some](datasets-new-times-failed-concurrent-opens.md)
+- [Machines that had mounted other parts of an NFS volume first each read the master copy](datasets-nfs-mount-order-changed-a-key.md)
+- [On NFS, a directory that another client had replaced was given as it had been, for up to a minute](datasets-nfs-replaced-directory-stayed-old.md)
+- [On NFS, a client's stale pages were saved under the new key, and given to every node](datasets-nfs-stale-pages-were-saved.md)
 - [A put or a drain waited a whole --full-timeout on each node that turned out to have no room](datasets-one-full-node-after-another.md)
 - [One unlucky scan could pass an earlier version of files in tmpfs for the current one](datasets-one-scan-found-an-earlier-version.md)
 - [An open could give a former tree that had none of the dataset's files](datasets-open-gave-an-emptied-tree.md)
@@ -113,6 +115,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's repair evicted last copies that were in use when it was ordered](datasets-repair-passed-the-gate-beside-views.md)
 - [A restart under another user's job left its input in `/dev/shm`](datasets-restart-under-a-job-left-its-files.md)
 - [Root's jobs and cleaners could change the datasets of a node that runs as a service](datasets-root-could-change-a-services-datasets.md)
+- [The errors that Lustre and GPFS give for `sendfile` failed a load](datasets-sendfile-errors-failed-a-load.md)
 - [Two commands that loaded from a slow filesystem unseated each other for ever](datasets-slow-loaders.md)
 - [On a `/dev/shm` with `huge=always`, each small file of a dataset took 2 MiB](datasets-small-files-took-huge-pages.md)
 - [Many small datasets got their node killed for lack of memory](datasets-small-ones-exhausted-the-heap.md)
@@ -121,6 +124,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Some thousands of datasets stalled every node](datasets-thousands-stalled-every-node.md)
 - [A path gave old or torn bytes for good, because a change had left the file's times as they were](datasets-times-missed-a-change.md)
 - [A master copy in tmpfs was read at each open, although a node had it](datasets-tmpfs-master-is-read-again.md)
+- [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
+- [An open failed if a directory of its master copy was touched during each of three loads](datasets-touched-directory-failed-an-open.md)
 - [Two quick resets of a connection made a listing leave out a healthy node](datasets-two-resets-hid-a-node-from-a-listing.md)
 - [A change that was undone during a load was kept as the file's contents](datasets-undone-change-was-kept.md)
 - [A tree with a link to a very deep file "kept changing"](datasets-very-deep-link-kept-changing.md)
@@ -128,6 +133,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A member of one node's `--group` could hide changes from the users of another node](datasets-watch-shared-between-groups.md)
 - [A write lease on a master copy failed an open](datasets-write-lease-failed-an-open.md)
 - [A write through a page that had outlasted its mapping went unseen](datasets-write-through-a-pinned-page.md)
+- [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 
 ## Commands and Snakemake
 - [`plasmid run` failed a good command because of files that were not its input's](commands-added-files-failed-a-run.md)

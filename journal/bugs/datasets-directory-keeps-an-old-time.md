@@ -1,6 +1,8 @@
 # A dataset's directory can have an earlier time than its master copy's, while another job has it open
 
-Status: open.
+Status: fixed.
+
+**Fix.** A tool sees the master copy's own directories. Only a directory that is covered whole is the node's, and [its times are in the key](../master-copies.md#directories-times). `test_a_directory_that_is_covered_whole_has_its_present_time` shows that. The rest of this entry describes version 1.1, whose mechanism and tests have gone.
 
 **How it showed.** By reading, and then in a test. After `touch` of a directory, or after a temporary file had come and gone there, an open gave the copy that a node already had. Its directories had the times of when it was loaded, against promise 10e.
 Names, bytes and the times of files are right. The Snakemake plugin takes its times from the master copy, and is not affected.

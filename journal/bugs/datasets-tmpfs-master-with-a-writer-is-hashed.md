@@ -1,6 +1,8 @@
 # A master copy in tmpfs is read at each open while it may have a writer
 
-Status: open.
+Status: fixed.
+
+**Fix.** A master copy in tmpfs is [handed over as it is](../master-copies.md), and never read. `test_a_master_copy_in_memory_is_handed_over_unread` shows that. The rest of this entry describes version 1.1, whose mechanism and tests have gone.
 
 **How it showed.** Promise 10b says that a master copy is read only if no node has it. A file in tmpfs is hashed at each open while somebody has it
 open for writing, if the caller does not own it, while [any page of the machine is pinned](datasets-write-through-a-pinned-page.md), or if it is [below an overlay](datasets-overlay-hid-a-tmpfs.md). The answer is right, and nothing more is loaded or sent.

@@ -1,6 +1,8 @@
 # A writer that keeps step with the hashing gets files given as they never were together
 
-Status: open.
+Status: fixed.
+
+**Fix.** A master copy in tmpfs is [handed over as it is](../master-copies.md), so an open hashes nothing and gives nothing but the master's own bytes. `test_a_master_copy_in_memory_is_handed_over_unread` shows that. A put [is no stronger than `cp`](../master-copies.md#which-filesystems-get-a-copy) against such a writer. The rest of this entry describes version 1.1, whose mechanism and tests have gone.
 
 **How it showed.** By an independent review. A writer with mappings of two files in tmpfs set `b` to 1 only while `a` was 1. It cleared both before each read of `a`, and set both before each read of `b`. The open gave `a` as 0 and `b` as 1.
 

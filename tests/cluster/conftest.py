@@ -5,7 +5,6 @@ $PLASMID_TEST_ENCRYPT=1 gives --encrypt to the clusters of all tests.
 """
 
 import contextlib
-import fcntl
 import os
 import random
 import shutil
@@ -155,27 +154,9 @@ def background():
     pool.shutdown(wait=False)
 
 
-@pytest.fixture
-def turn_at_pins():
-    """Tests that pin pages take turns with those that need a machine without pinned pages."""
-
-
-@pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_protocol(item):
-    """Waits for `turn_at_pins` before the test's time limit starts: the queue can be longer."""
-    if "turn_at_pins" not in getattr(item, "fixturenames", ()):
-        return (yield)
-    with open("/proc/vmstat") as counts:
-        fcntl.flock(counts, fcntl.LOCK_EX)
-        try:
-            return (yield)
-        finally:
-            fcntl.flock(counts, fcntl.LOCK_UN)  # A forked child may have the descriptor too.
-
-
 @pytest.fixture(scope="session")
 def disk():
-    """How often a master copy in tmpfs is loaded depends on what other tests have pinned."""
+    """A master copy in tmpfs would be handed over, and not loaded."""
     return "/var/tmp" if run("stat", "-fc%T", "/tmp").stdout == "tmpfs\n" else "/tmp"
 
 

@@ -27,7 +27,6 @@ random_bytes = os.urandom
 IS_SANITIZED = "PLASMID_BINARY" in os.environ
 measures_memory = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer has memory of its own")
 plain_and_encrypted = pytest.mark.parametrize("encrypt", [False, True], ids=["plain", "encrypted"])
-pins_pages = pytest.mark.usefixtures("turn_at_pins")
 acts_as_others = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 needs_user_namespaces = pytest.mark.usefixtures("user_namespaces")
 
@@ -154,12 +153,6 @@ def build_preload(source: str, directory: Path) -> Path:
     built = run("c++", "-shared", "-fPIC", "-o", library, Path(__file__).with_name(source))
     assert built.returncode == 0, built.stderr
     return library
-
-
-def pin_counts() -> tuple[int, ...]:
-    """How many pages this machine has pinned, and released. Both lag by a second or two."""
-    lines = Path("/proc/vmstat").read_text().splitlines()
-    return tuple(int(line.split()[1]) for line in lines if line.startswith("nr_foll_pin_"))
 
 
 def restart_under(node, *wrapper: str) -> None:

@@ -93,7 +93,7 @@ def test_a_single_file_keeps_its_name_and_exactly_its_bytes(here, there, scratch
         assert dataset._copy.read_bytes() == original.read_bytes()
 
 
-def test_files_are_read_only_and_keep_their_times_and_executable_bits(here, there, directory):
+def test_files_keep_their_times_and_modes_and_can_be_run(here, there, directory):
     shutil.copy("/bin/echo", directory / "program")
     write_tree(directory, {"script": b"#!/bin/sh\necho script"}).joinpath("script").chmod(0o700)
     for age, path in enumerate([*directory.rglob("*"), directory]):
@@ -223,7 +223,7 @@ def test_a_forged_manifest_is_refused_and_leaves_nothing(here, scratch, run_oddl
     wait_until(lambda: len(list(home.iterdir())) == 1, "only the honest dataset is left")
 
 
-def test_files_that_change_while_they_are_read_give_an_error_or_one_version(here, scratch):
+def test_files_that_change_while_they_are_read_give_no_copy_or_one_version(here, scratch):
     """The writer leaves `a` at most one version ahead of `z`, whichever moment is looked at."""
     tree = write_tree(scratch / "ref", {"a": b"0" * 9, "m": bytes(4 * MIB), "z": b"0" * 9})
     stop = threading.Event()

@@ -18,7 +18,6 @@ from support import (
     KIB,
     MIB,
     measures_memory,
-    pins_pages,
     process_status,
     restart_under,
     run,
@@ -200,7 +199,6 @@ def test_a_node_that_is_full_of_small_objects_survives_its_drain(confine):
     assert owner.locations(refs[0]).count(owner.node) == 1
 
 
-@pins_pages
 @pytest.mark.usefixtures("closed_rings")
 @pytest.mark.parametrize("ending", ["seal", "discard"])
 def test_pages_that_a_device_holds_do_not_overfill_the_nodes_cgroup(confine, ending):
@@ -232,7 +230,6 @@ def held_draft_and_file(confine, cgroup, closed_rings):  # noqa: F811
     pinned.write_zeros_and_let_go()
 
 
-@pins_pages
 def test_a_draft_that_waits_for_memory_takes_none_of_a_datasets(held_draft_and_file):
     store, draft, path = held_draft_and_file
     draft.discard()
@@ -241,7 +238,6 @@ def test_a_draft_that_waits_for_memory_takes_none_of_a_datasets(held_draft_and_f
     wait_until(lambda: store.stats()["store_used_bytes"] < 250 * MIB, "the room to come back")
 
 
-@pins_pages
 def test_a_held_seal_takes_none_of_a_datasets_memory(held_draft_and_file, cgroup):  # noqa: F811
     store, draft, path = held_draft_and_file
     usage = next(cgroup.glob("memory.usage_in_bytes"), cgroup / "memory.current")
@@ -254,7 +250,6 @@ def test_a_held_seal_takes_none_of_a_datasets_memory(held_draft_and_file, cgroup
         put.result()
 
 
-@pins_pages
 def test_a_draft_that_waits_for_memory_takes_none_of_small_files(held_draft_and_file, tmp_path):
     store, draft, _ = held_draft_and_file
     for index in range(7000):
@@ -266,7 +261,6 @@ def test_a_draft_that_waits_for_memory_takes_none_of_small_files(held_draft_and_
     wait_until(lambda: store.stats()["store_used_bytes"] < 250 * MIB, "the room to come back")
 
 
-@pins_pages
 def test_a_dataset_at_rest_is_owed_no_memory(confine, cgroup, closed_rings, tmp_path):  # noqa: F811
     next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
     store = confine(60 * MIB, store=128 * MIB).connect()
@@ -329,7 +323,6 @@ def test_a_freed_dataset_waits_for_memory_that_workers_have_taken(confine, cgrou
     wait_until(lambda: store.stats()["store_used_bytes"] < 60 * MIB, "the room to come back")
 
 
-@pins_pages
 @pytest.mark.usefixtures("closed_rings")
 def test_held_pages_leave_a_dataset_the_unused_part_of_its_room(confine, cgroup, deep_files):  # noqa: F811
     next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))

@@ -26,7 +26,7 @@ def master():
         yield Path(directory)
 
 
-def test_a_master_copy_in_memory_is_read_only_once(here, master):
+def test_a_master_copy_in_memory_is_handed_over_unread(here, master):
     write_tree(master, {"larger than the store": bytes(9 * MIB)})
     with os.fdopen(os.memfd_create("counts")) as nameless:
         for source in (master, *master.iterdir(), f"/dev/fd/{nameless.fileno()}", "/proc/version"):

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -256,3 +257,29 @@ def test_an_open_waits_for_the_holder_of_a_write_lease(here, master, background)
         wait([opened], timeout=0.2)
         file.write(b"new")
     assert opened.result() == {"calls": b"new"}
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="it knows the calls by number")
+@pytest.mark.parametrize("error", [errno.ENODATA, errno.EAGAIN], ids=["Lustre", "GPFS"])
+def test_a_filesystem_that_fails_sendfile_and_splice_can_be_read(here, cluster, master, error):
+    script = f"""if True:
+        import ctypes, struct, sys, plasmid
+        steps = [(0x20, 0, 0, 0), (0x15, 1, 0, 40), (0x15, 0, 1, 275), (6, 0, 0, 0x50000 | {error})]
+        steps.append((6, 0, 0, 0x7FFF0000))
+        code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in steps))
+        program = struct.pack("HP", len(steps), ctypes.addressof(code))
+        prctl = ctypes.CDLL(None).prctl
+        assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, program, 0, 0) == 0  # A seccomp filter.
+        plasmid.datasets.open(plasmid.connect(sys.argv[1]), sys.argv[2]).close()
+    """
+    write_tree(master, tree := {"index": os.urandom(MIB)})
+    run(sys.executable, "-c", script, cluster.nodes[0].socket, master, check=True)
+    assert here.stats()["dataset_read_bytes"] == MIB and read_dataset(here, master) == tree
+
+
+def test_a_directory_that_is_touched_all_the_time_fails_no_open(here, master, background):
+    write_tree(master, {"index": bytes(4 * MIB)})
+    opened = background(lambda: plasmid.datasets.open(here, master).close())
+    while not opened.done():
+        os.utime(master)
+    opened.result()

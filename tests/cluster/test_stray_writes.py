@@ -14,7 +14,7 @@ import pytest
 
 import plasmid
 from plasmid import values
-from support import KIB, MIB, pins_pages, wait_until, wait_until_empty
+from support import KIB, MIB, wait_until, wait_until_empty
 
 
 @pytest.mark.parametrize("size", [16 * KIB, 200 * KIB, 3 * MIB, 33 * MIB + 1])
@@ -93,7 +93,6 @@ def closed_rings():
         os.close(PinnedPages.open_rings.pop())
 
 
-@pins_pages
 @pytest.mark.parametrize("ending", ["discard", "close"])
 @pytest.mark.parametrize("size", [64 * KIB, 4 * MIB])
 def test_a_device_that_writes_to_a_dropped_draft_hits_no_other_object(start_cluster, size, ending):
@@ -115,7 +114,6 @@ def test_a_device_that_writes_to_a_dropped_draft_hits_no_other_object(start_clus
     wait_until_empty(other)
 
 
-@pins_pages
 @pytest.mark.parametrize("size", [64 * KIB, 4 * MIB, 10 * MIB])
 def test_a_device_that_writes_to_a_sealed_draft_changes_nothing(start_cluster, size):
     here = start_cluster(1, store="16MiB").connect(0)
@@ -129,7 +127,6 @@ def test_a_device_that_writes_to_a_sealed_draft_changes_nothing(start_cluster, s
     wait_until_empty(here)
 
 
-@pins_pages
 def test_a_seal_that_has_no_room_to_leave_a_device_is_sound_or_fails(start_cluster):
     here = start_cluster(1, store="16MiB", full_timeout="300ms").connect(0)
     draft = here.create(MIB)
@@ -145,7 +142,6 @@ def test_a_seal_that_has_no_room_to_leave_a_device_is_sound_or_fails(start_clust
     wait_until_empty(here)
 
 
-@pins_pages
 def test_a_buffer_that_was_registered_at_a_drafts_addresses_before_fails_no_seal(start_cluster):
     cluster = start_cluster(1, store="16MiB", full_timeout="2s")
     here, size = cluster.connect(0), 9 * MIB
@@ -168,7 +164,6 @@ def test_a_buffer_that_was_registered_at_a_drafts_addresses_before_fails_no_seal
         waiting.exception()
 
 
-@pins_pages
 def test_a_registered_draft_is_sound_although_earlier_buffers_are_still_listed(start_cluster):
     here, size = start_cluster(1, store="16MiB").connect(0), 10 * MIB
     # But for these, the draft would get the addresses of one of them.
@@ -194,20 +189,17 @@ def seal_while_registered(store, size: int) -> None:
         assert bytes(view).count(b"A") == size
 
 
-@pins_pages
 @pytest.mark.parametrize("size", [9 * MIB, 9 * MIB + 5, 13 * MIB])
 def test_a_registered_draft_that_ends_within_a_huge_page_can_be_sealed(start_cluster, size):
     seal_while_registered(start_cluster(1, store="16MiB", full_timeout="10s").connect(0), size)
 
 
-@pins_pages
 def test_a_registered_draft_that_shares_a_huge_page_with_an_object_can_be_sealed(start_cluster):
     here = start_cluster(1, store="16MiB", full_timeout="1s").connect(0)
     here.put(bytes(MIB))
     seal_while_registered(here, 9 * MIB)
 
 
-@pins_pages
 def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_cluster):
     here, libc = start_cluster(1, store="16MiB").connect(0), ctypes.CDLL(None)
     libc.mremap.restype = ctypes.c_void_p
@@ -222,7 +214,6 @@ def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_clu
         assert bytes(view).count(b"A") == size
 
 
-@pins_pages
 @pytest.mark.parametrize("size", [100, MIB, 2 * MIB, 5 * MIB + 5, 21 * MIB])
 def test_a_draft_between_objects_in_a_full_store_leaves_its_device(start_cluster, size):
     cluster = start_cluster(2, store="32MiB", full_timeout="1s")
@@ -238,7 +229,6 @@ def test_a_draft_between_objects_in_a_full_store_leaves_its_device(start_cluster
     assert bytes(before).count(b"B") == len(before) and bytes(after).count(b"C") == len(after)
 
 
-@pins_pages
 def test_a_draft_that_is_sealed_during_a_direct_read_is_sound(cluster, start_worker, tmp_path):
     script = """
         import resource, threading
