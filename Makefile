@@ -1,20 +1,25 @@
 # make          installs what the build needs; leaves .venv/bin/plasmid and .venv/bin/python
 # make demo     runs a small main job on a local cluster
 # make example  aligns real reads with bowtie2 under Dask, on a local cluster
-# make test     lint, unit tests, tests on real local clusters, and a little of all that soak does
+# make check    the quick gate: lint, unit tests, 5,000 seeds, and the tests of each promise
+# make test     that, all the other tests on real local clusters, and a little of all that soak does
 # make soak     the long runs: simulator, fuzzers, real faults, promises, sanitizers, pip install
 # make guest    runs the tests that need an NFS server or cgroups of version 2, in QEMU: root
 # make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command
 # make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
 # make figures  rewrites the tables and plots of the documents from what was measured
-# make lint     checks formatting, static analysis and the shape of the code
+# make lint     checks formatting, types, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
 # make clean    removes all that was built, and .venv
 #
 # Each target installs whatever it is missing, on Debian 12. JOBS=N sets how many cores it uses.
 
-JOBS ?= $(shell n=$$(nproc); echo $$((n < 8 ? n : 8)))
+# A compiler can take 2 GB.
+JOBS ?= $(shell awk -v n=$$(nproc) '/^MemTotal/ { m = int($$2 / 2e6); print m < 1 ? 1 : m < n ? m : n }' \
+                    /proc/meminfo)
+# A cluster test runs several processes, so on a large machine each test gets two cores.
+TESTS_AT_ONCE ?= $(shell echo $$(($(JOBS) <= 8 ? $(JOBS) : $(JOBS) < 16 ? 8 : $(JOBS) / 2)))
 BUILD := build/release
 DIST := dist
 BIN := .venv/bin
@@ -24,7 +29,8 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cm
 .NOTPARALLEL:
 .PHONY: all help guest demo example docs wheel measure figures lint format clean \
         needs-build needs-docs needs-wheel needs-test \
-        build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
+        build-tests build-fuzzers check test test-native test-promises test-cluster \
+        test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
 
 all: needs-build $(BUILD)/configured
@@ -65,6 +71,8 @@ measure: needs-test all
 figures: needs-test
 	$(BIN)/python bench/performance.py
 
+check: lint test-native test-promises
+
 test: lint docs test-native test-cluster test-fuzz test-sanitized
 
 soak: soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
@@ -78,14 +86,19 @@ guest: needs-test all
 test-native: build-tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(JOBS)
 
+# The tests that docs/guarantees.md names under the promises, and those of the documents.
+test-promises: NAMED = $(sort $(shell grep -oE 'test_\w+' docs/guarantees.md))
+test-promises: build-tests
+	@$(BIN)/python -m pytest --numprocesses $(TESTS_AT_ONCE) -k 'test_documents $(NAMED:%=or %)'
+
 test-cluster: build-tests wheel
-	$(BIN)/python -m pytest --numprocesses $(JOBS)
+	$(BIN)/python -m pytest --numprocesses $(TESTS_AT_ONCE)
 
 test-fuzz: build-fuzzers
-	tools/fuzz.sh 20000 1
+	basename --suffix _fuzzer.cc tests/fuzz/*_fuzzer.cc | xargs -n 1 -P $(JOBS) tools/fuzz.sh 20000 1
 
 test-sanitized: build-tests
-	tools/sanitize.sh short $(JOBS)
+	tools/sanitize.sh short $(TESTS_AT_ONCE)
 
 soak-sim: build-tests
 	$(BUILD)/simulate --seeds 100000 --jobs $(JOBS)
@@ -107,7 +120,7 @@ soak-promises: needs-test all
 	$(BIN)/python tests/promises/check.py --seed $(SEED) --parallel $$((($(JOBS) + 1) / 2))
 
 soak-sanitized: build-tests
-	tools/sanitize.sh whole $(JOBS)
+	tools/sanitize.sh whole $(TESTS_AT_ONCE)
 
 soak-install: needs-test
 	$(BIN)/python -m pytest -m soak
@@ -116,6 +129,7 @@ lint: build-tests
 	@clang-format-19 --dry-run --Werror $(CXX_SOURCES)
 	$(BIN)/ruff format --check --quiet
 	$(BIN)/ruff check --quiet
+	$(BIN)/mypy --disallow-untyped-defs --cache-dir build/mypy
 	$(BIN)/python tools/check_shape.py
 	$(BIN)/python tools/tidy.py $(BUILD) --jobs $(JOBS)
 

@@ -32,7 +32,7 @@ A healthy cluster under load still gave 144,000 false errors. [One failure detec
 | Failures | [One failure detector](failure-detector.md) · [Copies, repair and drain](durability.md) |
 | Using it | [Python values](python-values.md) · [Scopes](scopes.md) · [Dask](dask.md) · [Datasets](datasets.md) · [Master copies](master-copies.md) · [The wheel](wheels.md) · [Watching a cluster](operations.md) · [Encryption](encryption.md) |
 | Measuring | [The benchmark](benchmark-harness.md) · [Real machines](real-machines.md) |
-| Testing | [The simulator](simulator.md) · [The fault test](fault-test.md) · [Fuzzing](fuzzing.md) · [Cluster tests](cluster-tests.md) |
+| Testing | [The simulator](simulator.md) · [The fault test](fault-test.md) · [Fuzzing](fuzzing.md) · [Cluster tests](cluster-tests.md) · [Build time](build-time.md) |
 
 The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [what is only suspected](runs/leads-1.1.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
 

@@ -25,7 +25,7 @@ def passes(entry: dict, build: Path) -> bool:
     changed = max(compiled.stat().st_mtime, (ROOT / ".clang-tidy").stat().st_mtime)
     if passed.exists() and passed.stat().st_mtime > changed:
         return True
-    command = ["clang-tidy-19", "--quiet", "-p", build, "--extra-arg=-Wno-error", entry["file"]]
+    command = ["clang-tidy-19", "--quiet", f"-p={build}", "--extra-arg=-Wno-error", entry["file"]]
     run = subprocess.run(command, capture_output=True, text=True)
     if run.returncode != 0:
         print(run.stdout or run.stderr, flush=True)

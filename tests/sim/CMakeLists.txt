@@ -5,7 +5,11 @@ set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 target_include_directories(simulate PRIVATE ..)
 target_link_libraries(simulate PRIVATE plasmid::node plasmid::all_messages CLI11::CLI11)
 
-add_test(NAME simulator_keeps_the_guarantees COMMAND simulate --seeds 1000 --jobs 2)
+include(ProcessorCount)
+ProcessorCount(cores)
+math(EXPR jobs "${cores} / 2 + 1")
+add_test(NAME simulator_keeps_the_guarantees COMMAND simulate --seeds 5000 --jobs ${jobs})
+set_tests_properties(simulator_keeps_the_guarantees PROPERTIES PROCESSORS ${jobs})
 add_test(NAME simulator_replays_exactly COMMAND simulate --seed 1000 --seeds 200 --replay)
 # Backlogs in which one destination gets an early lead, and pays it back.
 foreach(seed 422595 735408 802400 886684)

@@ -5,8 +5,6 @@ import importlib
 import inspect
 import re
 import runpy
-import subprocess
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -85,13 +83,6 @@ def test_a_timeout_is_never_keyword_only():
         for node in ast.walk(ast.parse(source.read_text())):
             if isinstance(node, ast.arguments):
                 assert "timeout" not in [argument.arg for argument in node.kwonlyargs], source
-
-
-def test_the_public_modules_pass_a_type_check(tmp_path):
-    command = [sys.executable, "-m", "mypy", f"--cache-dir={tmp_path}"]
-    command += [f"--module={module}" for module in [*PUBLIC_MODULES, "plasmid._native"]]
-    checked = subprocess.run(command, capture_output=True, text=True, cwd=STUB.parents[2])
-    assert checked.returncode == 0, checked.stdout
 
 
 @pytest.mark.parametrize("name", PUBLIC_MODULES)
