@@ -5,8 +5,9 @@
 # make test     that, all the other tests on real local clusters, and a little of all that soak does
 # make soak     the long runs: simulator, fuzzers, real faults, promises, sanitizers, pip install
 # make guest    runs the tests that need an NFS server or cgroups of version 2, in QEMU: root
+# make pythons  tests the wheel on conda-forge's Python 3.11 to 3.14: needs micromamba or conda
 # make docs     builds the documentation site into site/
-# make wheel    leaves in dist/ a manylinux wheel with the package and the command
+# make wheel    leaves in dist/ a manylinux wheel with the package and the command, for PYTHON=...
 # make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
 # make figures  rewrites the tables and plots of the documents from what was measured
 # make lint     checks formatting, types, static analysis and the shape of the code
@@ -23,11 +24,12 @@ TESTS_AT_ONCE ?= $(shell echo $$(($(JOBS) <= 8 ? $(JOBS) : $(JOBS) < 16 ? 8 : $(
 BUILD := build/release
 DIST := dist
 BIN := .venv/bin
+PYTHON := $(BIN)/python
 CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cmake) \
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all help guest demo example docs wheel measure figures lint format clean \
+.PHONY: all help guest pythons demo example docs wheel measure figures lint format clean \
         needs-build needs-docs needs-wheel needs-test \
         build-tests build-fuzzers check test test-native test-promises test-cluster \
         test-fuzz test-sanitized \
@@ -57,11 +59,12 @@ docs: needs-docs all
 	@echo "Open site/index.html in a browser."
 
 # auditwheel refuses a wheel that needs more than glibc 2.28, and otherwise tags it as manylinux.
+# The build's tools are pure Python, so any version borrows those of .venv, and all share one build.
 wheel: needs-wheel
 	@rm -f build/wheel/*.whl
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(BIN)/pip wheel . --quiet --no-deps --no-build-isolation \
-	    --disable-pip-version-check --wheel-dir build/wheel --config-settings build-dir=build/wheel \
-	    --config-settings cmake.toolchain-file="$(CURDIR)"/cmake/wheel/Manylinux.cmake
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) PYTHONPATH=$$(echo "$(CURDIR)"/.venv/lib/*/site-packages) \
+	    $(PYTHON) -m build --quiet --quiet --wheel --no-isolation --outdir build/wheel \
+	    -Cbuild-dir=build/wheel -Ccmake.toolchain-file="$(CURDIR)"/cmake/wheel/Manylinux.cmake
 	PATH="$(CURDIR)/$(BIN):$$PATH" auditwheel repair --only-plat --plat manylinux_2_28_$$(uname -m) \
 	    --wheel-dir $(DIST) build/wheel/*.whl
 
@@ -76,6 +79,10 @@ check: lint test-native test-promises
 test: lint docs test-native test-cluster test-fuzz test-sanitized
 
 soak: soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
+
+pythons: VERSIONS ?= 3.11 3.12 3.13 3.14
+pythons:
+	tools/test_pythons.sh $(JOBS) $(VERSIONS)
 
 # TESTS names pytest's arguments.
 guest: TESTS ?= -m guest tests/cluster

@@ -68,7 +68,9 @@ extras, groups = project["project"]["optional-dependencies"], project["dependenc
 
 print(*project["build-system"]["requires"], *project["project"].get("dependencies", []), sep="\n")
 for wanted in groups["build"] + groups[sys.argv[1]]:
-    if wanted.startswith("plasmid["):  # The package's own extras.
+    if isinstance(wanted, dict):
+        print(*groups[wanted["include-group"]], sep="\n")
+    elif wanted.startswith("plasmid["):  # The package's own extras.
         for extra in wanted.removeprefix("plasmid[").removesuffix("]").split(","):
             print(*extras[extra], sep="\n")
     else:

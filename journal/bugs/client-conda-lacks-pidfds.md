@@ -9,6 +9,6 @@ Reproducer: `commands_fail_on_a_conda_python`
 
 **Fix.** The native module makes both system calls.
 
-**Test.** `test_the_commands_and_a_local_cluster_work_on_a_python_without_pidfd_functions`.
+**Test.** `test_the_commands_and_a_local_cluster_work_on_a_python_without_pidfd_functions`. `make pythons` runs the commands on conda-forge's own builds.
 
 **Cost.** None.
