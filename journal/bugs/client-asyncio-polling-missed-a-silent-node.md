@@ -10,6 +10,8 @@ Status: fixed.
 
 **Test.** `test_asyncio_waits_in_short_steps_hear_that_their_node_is_silent`.
 
-**Cost.** One more attempt for each `Timeout`. A wait that is cancelled, as by `asyncio.wait_for`, still leaves no count: give the call its own `timeout`.
+**Cost.** One more attempt for each `Timeout`.
+
+**Cancelled waits.** A wait that `asyncio.wait_for` kept cancelling still left no count, as a test then confirmed. It cannot make that last attempt, which might take a stream's item and lose it. So the next wait begins with one: `test_asyncio_waits_that_keep_being_cancelled_hear_that_their_node_is_silent`.
 
 **Wrong guesses.** For the watch to keep its verdict would fail a wait that begins just after a thaw.

@@ -12,7 +12,7 @@ Each of these was seen once, or found only by reading. None has a test. The conf
 | A hang | Calls in a scarce store took up to 31 s, [in the fault test](soak-1.1.md#faults) | Two rounds, on starved hosts. Not seen on an idle machine |
 | A false error | A dataset's open gave `ObjectLost` with 2% loss on a long path, and once under a partial cut | Once each, before [the fix for forgotten connections](../bugs/datasets-forgotten-connections-gave-object-lost.md) |
 | A false error | An open of 120,000 directories, whose top was being touched, said that they kept changing | [Confirmed, and fixed](../bugs/datasets-touched-directory-failed-an-open.md) |
-| A late error | An `asyncio` wait that `wait_for` keeps cancelling does not see that its node is silent | By reading |
+| A late error | An `asyncio` wait that `wait_for` keeps cancelling does not see that its node is silent | [Confirmed, and fixed](../bugs/client-asyncio-polling-missed-a-silent-node.md) |
 | Time | With 2.7 million last copies to promote, another owner's repair was unfinished after `4 T` | Once |
 | Time | On a link of 3 Mbit/s, an open fetched ten times its dataset's size | Once |
 

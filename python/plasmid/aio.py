@@ -8,7 +8,6 @@ their thread up while they wait.
 import asyncio
 import contextlib
 import os
-import threading
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sized
 from concurrent.futures import Future
 from functools import partial
@@ -17,8 +16,9 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 import plasmid
 from plasmid import Draft, Push, Ref, Scope, Store, _native, datasets, values
 from plasmid._native import Dataset
-from plasmid.background import Job, Listener, Pool, PutJob, Resumer, Watch
-from plasmid.errors import Cancelled, Error, InvalidArgument, NodeUnreachable, Timeout
+from plasmid.background import Pool
+from plasmid.errors import Cancelled, Error, NodeUnreachable
+from plasmid.waiting import StartPut, Waiting, copy_of, for_each_of, time_limit
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -44,122 +44,9 @@ async def connect(
     try:
         return AsyncStore(await asyncio.to_thread(run))
     except asyncio.CancelledError:
-        # The thread goes on, and a Store that is merely dropped stays connected.
+        # The thread goes on, and this error's traceback may keep its Store for a long time.
         made.add_done_callback(lambda _: made.result().close())
         raise
-
-
-@contextlib.asynccontextmanager
-async def _limit(timeout: float | None, store: Store) -> AsyncIterator[None]:
-    if timeout is not None and not timeout >= 0:
-        raise InvalidArgument(f"timeout is {timeout}: give zero or more seconds, or None")
-    try:
-        async with asyncio.timeout(timeout) as limit:
-            yield
-    except TimeoutError:
-        if not limit.expired():  # It is the call's own, such as a drain's that says what is stuck.
-            raise
-        raise Timeout(f"the timeout passed while waiting on {store.node}") from None
-
-
-def _copy_of(error: Error) -> Error:
-    """To raise an error that the frame can reach makes a cycle, which pins the callers' views."""
-    return type(error)(*error.args)
-
-
-def _for_each_of(inputs: object, error: Error) -> Error:
-    if isinstance(inputs, Sized):
-        error.results = [_copy_of(error)] * len(inputs)
-    return error
-
-
-class _StartPut(partial):
-    """A call that gives a PausablePut, and stands for what that gives in the end."""
-
-
-class _Waiting:
-    """The two ways to wait for a call: for the node's answer, or for a thread."""
-
-    def __init__(self, store: Store) -> None:
-        # Apart, so that a quick call need not wait while large objects are copied.
-        self.writers, self.askers = Pool("plasmid-write"), Pool("plasmid-ask")
-        self.runners = Pool("plasmid-run")  # The program's own calls, which may take any time.
-        # A cancelled write may be waiting for these, so they queue behind nothing.
-        self._cleaners = Pool("plasmid-undo", in_turns=False)
-        self._resumer = Resumer(self.writers)
-        self._store = store
-        self._process = _native.this_process()
-        self._watch = Watch(store, [self.writers, self.askers, self.runners])
-        self._listener: Listener | None = None
-
-    async def until(self, attempt: Callable[[], T], timeout: float | None, request: object) -> T:
-        """Returns attempt() once it no longer raises Timeout.
-
-        A request rings only the ticket of its last attempt, so all who wait for it share a number.
-        """
-        listener, number = self._listen(), id(request)
-        ticket = _native.Ticket(listener.bell, number)
-        with contextlib.suppress(Timeout):
-            async with _limit(timeout, self._store):
-                while True:
-                    with contextlib.suppress(Timeout):
-                        return ticket.run(attempt)
-                    with listener.expect(number) as waiter:
-                        if error := await self._watch.wait(waiter):
-                            raise _copy_of(error)
-        ticket.mute()  # The watch misses short waits, so the request counts its node's silence.
-        return ticket.run(attempt)
-
-    def wake(self, request: object) -> None:
-        """Has all who wait for the request make another attempt."""
-        self._listen().wake(id(request))
-
-    def start(
-        self,
-        pool: Pool,
-        call: Callable[[], Any],
-        scope: Scope | None = None,
-        undo: Callable[[Any], None] | None = None,
-        *,
-        detached: bool = False,
-    ) -> Job:
-        """What the call puts goes to `scope`, unless this task has entered a later one."""
-        if _native.this_process() != self._process:
-            self._store.stats()  # Raises. A forked child has neither the connection nor threads.
-        # Or a loop on a daemon thread could keep a program that has ended from ever exiting.
-        is_daemon = threading.current_thread().daemon and not threading.main_thread().is_alive()
-        pool.is_daemon = self._cleaners.is_daemon = is_daemon
-        scope = self._store._innermost_scope(scope)
-        if isinstance(call, _StartPut):
-            job: Job = PutJob(call, scope, undo, self._cleaners, self._resumer)
-        else:  # No request has the number 0.
-            job = Job(call, _native.Ticket(self._listen().bell, 0, scope), undo, self._cleaners)
-        try:
-            if detached:
-                job.undo_before_close(self._store)
-            pool.submit(job.run, job.ticket)
-        except BaseException:
-            job.give_up()
-            raise
-        return job
-
-    async def finish(self, job: Job) -> Any:
-        """Returns what the job gives."""
-        await self.until_ended(job)
-        return job.take()
-
-    async def until_ended(self, job: Job, inputs: object = None) -> None:
-        """An error has `results` for the `inputs`, if the job has many."""
-        while not job.has_ended:
-            error = await self._watch.wait(job.waiter)
-            if error and not job.has_ended and not job.watches_node:
-                raise _for_each_of(inputs, _copy_of(error))
-            job.waiter = asyncio.get_running_loop().create_future()
-
-    def _listen(self) -> Listener:
-        if not self._listener or self._listener.loop is not asyncio.get_running_loop():
-            self._listener = Listener()
-        return self._listener
 
 
 class AsyncStore:
@@ -171,7 +58,7 @@ class AsyncStore:
 
     def __init__(self, store: Store) -> None:
         self.store = store
-        self._waiting = _Waiting(store)
+        self._waiting = Waiting(store)
         self._locating = 0
 
     def __repr__(self) -> str:
@@ -206,7 +93,7 @@ class AsyncStore:
         try:
             return (await self.get_many([ref], timeout, verify=verify))[0]
         except Error as error:
-            raise _copy_of(error.results[0] if error.results else error) from None
+            raise copy_of(error.results[0] if error.results else error) from None
 
     async def get_many(
         self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
@@ -215,11 +102,11 @@ class AsyncStore:
         refs = list(refs)
         pending = [self.store._start_get(refs, verify)]
         try:
-            async with _limit(timeout, self.store):
+            async with time_limit(timeout, self.store):
                 return await self._waiting.until(lambda: pending[0].wait(0), None, pending)
         except NodeUnreachable as error:
             if error.results is None:
-                _for_each_of(refs, error)
+                for_each_of(refs, error)
             raise
         finally:
             pending.clear()  # Or an error's traceback would keep the request alive.
@@ -257,27 +144,27 @@ class AsyncStore:
 
     def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Pending[Ref]:
         """Copies a buffer into the store. The options are `copies` and `detached`."""
-        return self._write(_StartPut(self.store._start_put_joined, [buffer], **options), timeout)
+        return self._write(StartPut(self.store._start_put_joined, [buffer], **options), timeout)
 
     def put_many(
         self, buffers: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> Pending[list[Ref]]:
         """Puts each buffer, and returns their refs."""
         return self._write(
-            _StartPut(self.store._start_put_many, buffers, **options), timeout, buffers
+            StartPut(self.store._start_put_many, buffers, **options), timeout, buffers
         )
 
     def put_joined(
         self, parts: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> Pending[Ref]:
         """The same as put(b''.join(parts)), without making that copy."""
-        return self._write(_StartPut(self.store._start_put_joined, parts, **options), timeout)
+        return self._write(StartPut(self.store._start_put_joined, parts, **options), timeout)
 
     def put_value(
         self, value: object, timeout: float | None = None, **options: Any
     ) -> Pending[Ref]:
         """Puts anything that pickles. It must not change until this returns."""
-        return self._write(_StartPut(self._start_put_value, value, **options), timeout)
+        return self._write(StartPut(self._start_put_value, value, **options), timeout)
 
     def scatter(
         self,
@@ -288,7 +175,7 @@ class AsyncStore:
     ) -> Pending[list[Ref]]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there."""
         return self._write(
-            _StartPut(self.store._start_scatter, buffers, nodes, **options), timeout, buffers
+            StartPut(self.store._start_scatter, buffers, nodes, **options), timeout, buffers
         )
 
     @contextlib.asynccontextmanager
@@ -332,7 +219,7 @@ class AsyncStore:
 
     async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
         """Ends one object or many, whoever owns them."""
-        async with _limit(timeout, self.store):
+        async with time_limit(timeout, self.store):
             pending = [self.store._start_free(refs)]
             try:
                 await self._waiting.until(lambda: pending[0].wait(0), None, pending)
@@ -347,7 +234,7 @@ class AsyncStore:
         """The nodes that the object's owner has recorded as holding it."""
         if self._locating >= _MOST_LOCATING:
             return await self._ask(partial(self.store.locations, ref), timeout)
-        async with _limit(timeout, self.store):
+        async with time_limit(timeout, self.store):
             pending = [self.store._start_locations(ref)]
             self._locating += 1
             try:
@@ -392,7 +279,7 @@ class AsyncStore:
     async def _run(
         self, pool: Pool, call: Callable[[], T], scope: Scope | None, timeout: float | None
     ) -> T:
-        async with _limit(timeout, self.store):
+        async with time_limit(timeout, self.store):
             job = self._waiting.start(pool, call, scope)
             try:
                 return await self._waiting.finish(job)
@@ -400,7 +287,7 @@ class AsyncStore:
                 job.give_up()
 
     async def _adopt(self, ref: Ref, scope: Scope | None, timeout: float | None) -> Ref:
-        async with _limit(timeout, self.store):
+        async with time_limit(timeout, self.store):
             with await self.get(ref):
                 adopt = partial(self.store.adopt, ref)
                 return await self._make(self._waiting.writers, adopt, scope, None, {})
@@ -423,7 +310,7 @@ class AsyncStore:
         options: dict[str, Any],
         inputs: object = None,
     ) -> T:
-        async with _limit(timeout, self.store):
+        async with time_limit(timeout, self.store):
             detached = bool(options.get("detached"))
             job = self._waiting.start(pool, call, scope, self._undo, detached=detached)
             del call  # Or an error's traceback would keep the caller's buffers.
@@ -431,7 +318,7 @@ class AsyncStore:
                 await self._waiting.until_ended(job, inputs)
                 # After its first error, gather lets the other writes run on, unclaimed.
                 if scope and scope._has_failed and not detached:
-                    raise _for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
+                    raise for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
                 return job.take()
             except (Error, asyncio.CancelledError):
                 job.give_up()
@@ -454,7 +341,7 @@ class AsyncStore:
 class AsyncStream:
     """From AsyncStore.stream. A step raises the error of an object, and the rest can follow."""
 
-    def __init__(self, stream: plasmid.Stream, waiting: _Waiting, timeout: float | None) -> None:
+    def __init__(self, stream: plasmid.Stream, waiting: Waiting, timeout: float | None) -> None:
         self._stream = stream
         self._waiting = waiting
         self._timeout = timeout
@@ -466,7 +353,7 @@ class AsyncStream:
         return self
 
     async def __anext__(self) -> tuple[Ref, memoryview]:
-        item = await self._waiting.until(lambda: next(self._stream, None), self._timeout, self)
+        item = await self._waiting.until_next(lambda: next(self._stream, None), self._timeout, self)
         if item is None:
             raise StopAsyncIteration
         return item
@@ -480,7 +367,7 @@ class AsyncStream:
 class AsyncPush:
     """A push in progress, from AsyncStore.push."""
 
-    def __init__(self, push: Push, waiting: _Waiting) -> None:
+    def __init__(self, push: Push, waiting: Waiting) -> None:
         self._push = push
         self._waiting = waiting
 
@@ -489,7 +376,7 @@ class AsyncPush:
 
     async def wait(self, timeout: float | None = None) -> None:
         """Returns once every object has arrived. If this is cancelled, the push goes on."""
-        await self._waiting.until(lambda: self._push.wait(0), timeout, self)
+        await self._waiting.until_next(lambda: self._push.wait(0), timeout, self)
 
     def cancel(self) -> None:
         """Stops what has not arrived. wait() then raises Cancelled, unless everything had."""

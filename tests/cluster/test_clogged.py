@@ -132,6 +132,26 @@ def test_asyncio_waits_in_short_steps_hear_that_their_node_is_silent(start_clust
         asyncio.run(poll())
 
 
+@pytest.mark.parametrize("call", ["push", "stream"])
+def test_asyncio_waits_that_keep_being_cancelled_hear_that_their_node_is_silent(
+    start_cluster, call
+):
+    cluster = start_cluster(2, timeout=1)
+    store = AsyncStore(cluster.connect(0))
+    ref = store.store.put(b"x")
+
+    async def poll() -> None:
+        push, stream = await store.push(ref, cluster.names[1]), store.stream([ref])
+        for _ in range(30):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0):
+                    await (push.wait() if call == "push" else anext(stream))
+            await asyncio.sleep(0.2)
+
+    with frozen(cluster.nodes[0]), pytest.raises(plasmid.NodeUnreachable):
+        asyncio.run(poll())
+
+
 def test_an_asyncio_stream_that_times_out_does_not_hash_the_rest_on_the_loop(start_cluster):
     store = AsyncStore(start_cluster(1, store="160MiB", timeout="10m").connect())
     ref = store.store.put(bytes(128 << 20))
