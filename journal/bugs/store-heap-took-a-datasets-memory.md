@@ -25,7 +25,7 @@ Detached puts on that node, during 20 s of opens, were all refused and did no ha
 Now the removal of an installed dataset begins only if its slack is free, whatever has taken it, and is otherwise tried again at each beat. It does not wait if the heap is under 8 MiB, since [cached inodes](store-cached-inodes-count-as-used.md) could then hold the room for ever.
 The test is `test_a_freed_dataset_waits_for_memory_that_workers_have_taken`, in which the node is killed without this.
 The cost is that the room and the files stay until workers leave or objects are freed. The heap need not be the culprit: with more than 8 MiB of it, [a neighbour's cached inodes keep the room too](store-cached-inodes-keep-a-datasets-room.md). Each removal takes one more reading of the cgroup.
-By reading, the look does not cover memory that is taken during the removal itself, and it takes for free what another dataset that is loading has yet to take.
+At first the look [missed two cases](store-removal-took-memory-that-was-gone.md).
 
 **Review.** A tester found that 76 to 96% of detached puts raised `StoreFull` at once while a dataset of 80,000 files was opened in such a cgroup. Reads and the records of detached objects may now use the slack during such work: `test_an_open_of_many_files_fails_no_detached_put`. To let them use it always was tried first. The records of 1.2 million detached objects then took it, and the node was killed at the free.
 The table of a worker's views had been left out, so a `get_many` could raise `StoreFull` during such work. `test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup` failed in 5 of 42 runs for that reason. Views may now use the slack as reads do: `DatasetSlack.ViewsMayHaveItOnlyWhileAManifestIsRead`.

@@ -377,9 +377,6 @@ void DatasetFiles::remove(Extent room, Done<void> done) {
 Result<> DatasetFiles::remove_files(Extent room) {
   if (!by_offset_.contains(room.offset)) return {};  // Its creation failed at the outset.
   const Placed& image = by_offset_.at(room.offset);
-  const std::uint64_t for_pack = std::min(image.debt->bytes(), image.shape.parts.front());
-  if (image.is_installed && os::has_heap_taken(image.slack->bytes() + for_pack))
-    return fail(ErrorCode::kStoreFull, "the heap has memory that a dataset's room needs");
   const auto changing = store_.owed->begin_change();
   image.debt->set(room.length);
   if (!os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite)) {
@@ -391,10 +388,15 @@ Result<> DatasetFiles::remove_files(Extent room) {
   trees.insert(trees.end(), {image.tree, image.parts});
   // A look for open files can fail a reader's open, so files that are kept get none.
   const auto is_open = [](const fs::path& tree) { return os::has_open_files(tree, kMostLeftOpen); };
-  if (std::ranges::any_of(trees, os::is_kept) || std::ranges::any_of(trees, is_open)) {
-    image.debt->set(image.shape.parts.front());  // Only the pack has gone.
-    return fail(ErrorCode::kStoreFull, "a dataset's files are still open");
+  const std::uint64_t pack = image.shape.parts.front();  // Only that has gone so far.
+  const std::uint64_t due = pack + image.slack->bytes() + (store_.owed->moving - room.length);
+  if (std::ranges::any_of(trees, os::is_kept) || std::ranges::any_of(trees, is_open) ||
+      (image.is_installed && os::has_heap_taken(due))) {
+    image.debt->set(pack);
+    return fail(ErrorCode::kStoreFull, "a dataset's files are open, or the heap has its memory");
   }
+  os::Debt not_for_calls(store_.owed->slack_due);
+  not_for_calls.set(image.slack->bytes());
   const bool is_removed = std::ranges::all_of(trees, os::remove_unless_kept);
   if (is_removed && image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // The slack is due now.
   if (!is_removed || !store_.commit(room, image.debt.get()))

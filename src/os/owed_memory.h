@@ -34,6 +34,8 @@ class OwedMemory {
   std::atomic<std::uint64_t> moving = 0;
   // What installed files take less than their room has given up. It is due at their removal.
   std::atomic<std::uint64_t> slack = 0;
+  // The part of that which a removal under way is about to take, so that no call may borrow it.
+  std::atomic<std::uint64_t> slack_due = 0;
   std::atomic<bool> is_manifest_read = false;  // A large one, whose heap the slack pays for.
 
  private:

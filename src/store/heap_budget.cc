@@ -66,7 +66,7 @@ bool HeapBudget::take(std::uint64_t bytes, Use use) {
   if (gauge_ == nullptr || bytes == 0) return true;
   const bool is_old = read_at_ + kReadingLasts <= now_;
   const bool has_taken_much = taken_ + bytes >= kWorthAReading;
-  if (fits(bytes, use) ? (is_old && has_taken_much) || taken_ >= kMostOnOneReading
+  if (fits(bytes, use) ? (is_old && has_taken_much) || taken_ + bytes >= kMostOnOneReading
                        : is_old || taken_ >= kWorthAReading) {
     read();
   }

@@ -1,0 +1,16 @@
+# A dataset's removal took memory that workers, or a dataset that was loading, already had
+
+Status: fixed.
+
+**How it showed.** Both cases were [found by reading](store-heap-took-a-datasets-memory.md), and each killed the node at its first try, in a cgroup with a full heap.
+In one, 1,000 workers connected while a dataset of 20,000 files was being removed. In the other they had connected before, and a second dataset was loading.
+
+**Cause.** Calls may borrow a dataset's slack, and its removal waits until the slack is free. But calls could go on borrowing after that look. And the look took for free the memory that the loading dataset had yet to take.
+
+**Fix.** The look counts what is owed to other datasets, and comes after the search for open files, which can be long. From the look until the room is back, no call may borrow that slack.
+A request for 8 MiB of heap or more now always gets a new reading, since one from just before the look would still offer the slack.
+
+**Test.** `tests/cluster/test_owed_memory.py`. The node is killed in both tests without the fix.
+
+**Cost.** On a node whose heap is full, a large call can raise `StoreFull` during a removal. A removal that waits for memory searches for open files at each beat.
+Smaller requests can still take up to 8 MiB by an older reading. That is within the margin of 4 MiB and `--inflight`, unless `--inflight` is smaller than 4 MiB or in full use.
