@@ -16,7 +16,7 @@ class LocalCluster:
 
     Keywords are the options of `plasmid node`, with underscores for dashes. Sizes are bytes or text
     and times are seconds or text: `LocalCluster(8, store="1GiB", inflight="16MiB", timeout=2)`.
-    A store is 256 MiB by default, or less if memory is short.
+    A store is 256 MiB by default, or less if the machine or the cgroup is short of memory.
 
     `cluster.nodes[i]` has a node's `name`, `socket`, `pid` and `log`, and can `kill()`, `freeze()`,
     `thaw()` and `restart()` it.
@@ -29,8 +29,8 @@ class LocalCluster:
             raise InvalidArgument(f"a cluster needs at least one node, not {nodes}")
         self._pid = os.getpid()
         given = {name: value for name, value in options.items() if value is not None}
-        store = machine.store_that_fits(nodes, DEFAULT_STORE_BYTES)
-        given = {"store": store, "exit_with": self._pid, **given}
+        sizes = {} if "store" in given else machine.sizes_that_fit(nodes, DEFAULT_STORE_BYTES)
+        given = {**sizes, "exit_with": self._pid, **given}
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in given.items()]
 
         with contextlib.ExitStack() as cleanup:

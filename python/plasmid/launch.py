@@ -7,7 +7,8 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+import tomllib
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from plasmid import layout, machine, processes
@@ -93,11 +94,23 @@ def claim_names(count: int, claims: contextlib.ExitStack) -> list[str]:
     return [f"{machine.HOST}:{port}" for port in machine.claim_ports(count, claims)]
 
 
-def plan(directory: Path, names: Sequence[str], options: Sequence[str]) -> list[Node]:
-    """Writes a cluster's secret and list of peers, and returns its nodes, not yet started."""
+def refuse_reserved(options: Iterable[str]) -> None:
     for option in options:
         if (name := option.partition("=")[0]) in RESERVED_OPTIONS:
-            raise ClusterError(f"a local cluster sets {name} itself; `plasmid node` takes yours")
+            raise ClusterError(f"this cluster sets {name} itself; `plasmid node` takes yours")
+
+
+def read_config(path: str | None) -> dict[str, object]:
+    """The options in a --config file, if there is one."""
+    try:
+        return tomllib.loads(Path(path).read_text(encoding="utf-8-sig")) if path else {}
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+        raise ClusterError(f"{path} is not TOML: {error}") from error
+
+
+def plan(directory: Path, names: Sequence[str], options: Sequence[str]) -> list[Node]:
+    """Writes a cluster's secret and list of peers, and returns its nodes, not yet started."""
+    refuse_reserved(options)
     secret, peers = directory / "secret", directory / "peers"
     secret.touch(mode=0o600)
     secret.write_text(secrets.token_hex(32))

@@ -3,16 +3,17 @@
 import contextlib
 import os
 import random
-import re
 import shutil
 import socket
 import sysconfig
 from pathlib import Path
 
+from plasmid._native import free_memory
 from plasmid.errors import ClusterError
 
 HOST = "127.0.0.1"
 MIB = 1 << 20
+DEFAULT_INFLIGHT_BYTES = 64 * MIB
 _FIRST_PORT = 10_000
 _USUAL_FIRST_EPHEMERAL_PORT = 32_768
 _PORTS_IN_A_BLOCK = 50
@@ -27,14 +28,19 @@ def native_binary() -> str:
     raise ClusterError(f"cannot find the program {wanted}: run `make`, or set PLASMID_BINARY")
 
 
-def store_that_fits(nodes: int, at_most: int) -> int:
-    """A store size with which `nodes` nodes take up to a quarter of the memory that is free."""
-    available = int(re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[1]) * 1024
-    share = min(available, shutil.disk_usage("/dev/shm").free) // 4 // nodes
-    return max(MIB, min(at_most, share // MIB * MIB))
+def sizes_that_fit(nodes: int, largest_store: int) -> dict[str, int]:
+    """Options with which the stores of `nodes` nodes take up to a quarter of the free memory.
+
+    That is what the machine, this process's cgroups and /dev/shm all have left.
+    """
+    share = min(free_memory(), shutil.disk_usage("/dev/shm").free) // 4 // nodes
+    store = max(MIB, min(largest_store, share // MIB * MIB))
+    return {"store": store, "inflight": min(store, DEFAULT_INFLIGHT_BYTES)}
 
 
-def claim_ports(count: int, claims: contextlib.ExitStack) -> list[int]:
+def claim_ports(
+    count: int, claims: contextlib.ExitStack, host: str = HOST, inheritable: bool = False
+) -> list[int]:
     """Finds free ports, which no other cluster takes until `claims` is closed.
 
     They lie below the ephemeral range, or an outgoing connection could take one before its node
@@ -51,17 +57,17 @@ def claim_ports(count: int, claims: contextlib.ExitStack) -> list[int]:
         if not _binds(claim, f"\0plasmid-ports-{block}"):
             claim.close()
             continue
-        claims.enter_context(claim)
-        ports += filter(_is_free, range(block, block + _PORTS_IN_A_BLOCK))
+        claims.enter_context(claim).set_inheritable(inheritable)
+        ports += (port for port in range(block, block + _PORTS_IN_A_BLOCK) if _is_free(host, port))
         if len(ports) >= count:
             return ports[:count]
     raise ClusterError(f"only {len(ports)} ports below {end} are free: start fewer nodes")
 
 
-def _is_free(port: int) -> bool:
+def _is_free(host: str, port: int) -> bool:
     with socket.socket() as probe:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        return _binds(probe, (HOST, port))
+        return _binds(probe, (host, port))
 
 
 def _binds(candidate: socket.socket, address: str | tuple[str, int]) -> bool:

@@ -141,7 +141,8 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--socket", options.socket, "The Unix socket where workers connect")
       ->type_name("PATH")
       ->required();
-  add_size(app, "--store", options.store_bytes, "Shared memory for objects, under /dev/shm");
+  add_size(app, "--store", options.store_bytes,
+           "Shared memory for objects; by default half of what is free, up to 64GiB");
   add_size(app, "--inflight", options.inflight_bytes, "The most bytes in transfer at once");
   app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")
       ->type_name("DIR");
@@ -178,6 +179,8 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->type_name("NAME");
   app.add_flag("--immutable-datasets", options.immutable_datasets,
                "Not even root can change or remove datasets; needs CAP_LINUX_IMMUTABLE");
+  app.add_flag("--keep-oom-scores", options.keep_oom_scores,
+               "Do not make the node the last choice of the kernel's OOM killer");
   app.add_option("--threads", options.threads,
                  "Threads that move bytes (default: 1, and on fast links half the cores, up to 6)")
       ->type_name("N")
@@ -258,6 +261,7 @@ constexpr std::array kCommands{
     Command{"node", "Run a node in the foreground", node_command},
     Command{"up", "Start a cluster on this machine", python_command},
     Command{"down", "Stop the cluster that `up` started", python_command},
+    Command{"slurm", "Run a command with a node on each machine of a Slurm job", python_command},
     Command{"status", "Print the cluster's state once, as text or JSON", python_command},
     Command{"top", "Watch the whole cluster: memory, rates, waits, nodes in trouble",
             python_command},

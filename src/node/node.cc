@@ -12,6 +12,7 @@
 #include "node/log.h"
 #include "node/memory_gauge.h"
 #include "node/network.h"
+#include "node/oom_guard.h"
 #include "node/startup.h"
 #include "node/status/service.h"
 #include "node/worker_server.h"
@@ -43,6 +44,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
  public:
   Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers)
       : self_(resources.self),
+        oom_guard_(!options.keep_oom_scores),
         threads_(*this, poller_, options.threads),
         signals_(poller_, std::move(signals.stops), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
@@ -51,8 +53,8 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
         network_(resources.settings, resources.keyring, poller_, std::move(resources.listening),
                  resources.store, threads_, core_,
                  std::bind_front(&status::Service::on_visitor, &status_)),
-        workers_({names_of(self_, resources.peers), os::find_group(options.group)}, poller_,
-                 std::move(for_workers), resources.store, core_, status_,
+        workers_({names_of(self_, resources.peers), os::find_group(options.group), oom_guard_},
+                 poller_, std::move(for_workers), resources.store, core_, status_,
                  [this] { network_.find_descriptor(); }),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
@@ -122,6 +124,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   }
 
   const status::Member self_;
+  const OomGuard oom_guard_;
   bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
   os::Poller poller_;

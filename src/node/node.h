@@ -12,6 +12,10 @@
 
 namespace plasmid {
 
+// Sizes that leave half of the free memory to workers, and that /dev/shm has room for.
+std::uint64_t default_store_bytes();
+std::uint64_t default_inflight_bytes();
+
 // The options of `plasmid node`. Empty strings are options that were not given.
 struct NodeOptions {
   std::string listen;
@@ -50,8 +54,8 @@ struct NodeOptions {
   // on if jobs share nodes. No journal entry weighs it;
   // journal/bugs/datasets-puts-passed-the-quota.md says how datasets count.
   std::uint64_t quota_bytes = 0;
-  std::uint64_t store_bytes = 64 * kGiB;
-  std::uint64_t inflight_bytes = 64 * kMiB;
+  std::uint64_t store_bytes = default_store_bytes();
+  std::uint64_t inflight_bytes = default_inflight_bytes();
   Duration timeout = std::chrono::seconds(10);
   Duration full_timeout = std::chrono::seconds(60);
   Duration orphan_time = std::chrono::hours(1);
@@ -67,6 +71,10 @@ struct NodeOptions {
   // node has been killed. Turn it on for a service that runs `plasmid sweep` when it ends, as in
   // deploy/. See journal/bugs/datasets-root-could-change-a-services-datasets.md.
   bool immutable_datasets = false;
+  // Changes no process's oom_score_adj, which saves the 1% of a core that a node under a cgroup's
+  // limit spends on it. Off because the kernel would then kill the node when a smaller job
+  // overruns. Turn it on if something else manages the scores. See journal/oom-killer.md.
+  bool keep_oom_scores = false;
   std::size_t threads = 0;  // Zero: one, and more while it moves payload fast.
   // A process whose end stops the node, so that a test or a job that is killed leaves no node
   // behind (no gain was measured). Off because a service must outlive what started it. Turn it on

@@ -140,6 +140,10 @@ Result<> take_port(const NodeOptions& options, Resources& resources) {
   resources.listening = os::bind_tcp(*listen->address, unacknowledged_limit(options.timeout));
   if (!resources.listening) return cannot_listen(options.listen, "--listen");
   listen->address->port = os::bound_port(resources.listening.get());
+  // Any number can bind a port until one listens, and by then each would have committed a store.
+  resources.port_claim = os::claim_name("plasmid-node-" + listen->address->to_string());
+  if (!resources.port_claim && errno == EADDRINUSE)
+    return cannot_listen(options.listen, "--listen");
   return take_name(options, *listen, resources);
 }
 
@@ -195,7 +199,8 @@ Result<> check_memory_limit(const NodeOptions& options, Resources& resources) {
 }
 
 Result<> take_store(const NodeOptions& options, Resources& resources) {
-  auto store = os::StoreFile::create(options.store_bytes + resources.settings.spill_buffer_bytes);
+  auto store = os::StoreFile::create(options.store_bytes + resources.settings.spill_buffer_bytes,
+                                     os::kLeastHeap + options.inflight_bytes);
   if (!store) return fail(store.error());
   resources.store = std::move(*store);
   return {};
@@ -252,10 +257,21 @@ Result<> start_listening(const NodeOptions& options, Resources& resources) {
     return cannot_listen(options.listen, "--listen");
   if (resources.http && listen(resources.http.get(), kHttpBacklog) != 0)
     return cannot_listen(options.http, "--http");
+  resources.port_claim = {};
   return {};
 }
 
 }  // namespace
+
+std::uint64_t default_store_bytes() {
+  const std::uint64_t half_of_free = os::free_memory().value_or(UINT64_MAX) / 2;
+  const std::uint64_t most_of_room = os::StoreFile::room().value_or(UINT64_MAX) / 8 * 7;
+  return std::clamp(std::min(half_of_free, most_of_room) / kMiB * kMiB, kMiB, 64 * kGiB);
+}
+
+std::uint64_t default_inflight_bytes() {
+  return std::clamp(os::free_memory().value_or(UINT64_MAX) / 8 / kMiB * kMiB, kMiB, 64 * kMiB);
+}
 
 Result<Resources> acquire_resources(const NodeOptions& options) {
   os::raise_descriptor_limit();

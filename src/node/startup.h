@@ -19,6 +19,7 @@ struct Resources {
   status::Member self;
   std::vector<status::Member> peers;
   os::Fd listening;
+  os::Fd port_claim;
   os::Fd http;  // Empty without --http.
   std::string http_name;
   os::Fd exit_with;

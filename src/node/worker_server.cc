@@ -76,6 +76,7 @@ void WorkerServer::accept(os::Fd socket) {
   os::Fd for_mapping = store_.open_for_mapping(accepted_);
   if (!file || !for_mapping) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
 
+  options_.oom_guard.rank_worker(worker.pid);
   const OwnerId id = core_.add_worker(worker.pid);
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};

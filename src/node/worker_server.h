@@ -9,6 +9,7 @@
 #include "core/core.h"
 #include "node/draft_recycler.h"
 #include "node/listener.h"
+#include "node/oom_guard.h"
 #include "node/status/service.h"
 #include "node/store_sweeper.h"
 #include "os/process.h"
@@ -23,6 +24,7 @@ class WorkerServer final : public WorkerLinks {
   struct Options {
     std::string names;           // For wire::Welcome.
     std::optional<gid_t> group;  // Whose members are admitted too.
+    const OomGuard& oom_guard;
   };
 
   // `core` is not used before the first event. `make_room` is called before a descriptor is

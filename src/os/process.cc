@@ -40,7 +40,7 @@ namespace fs = std::filesystem;
 struct Version {
   const char* mark;  // In a line of /proc/self/cgroup, before the path.
   const char* mount;
-  const char* limit;
+  std::vector<const char*> limits;
   const char* usage;
   std::string prefix;  // Of the names in memory.stat that count the groups below too.
 };
@@ -52,9 +52,12 @@ std::optional<std::uint64_t> read_number(const fs::path& path) {
 }
 
 std::optional<MemoryLimit> limit_of(const fs::path& group, const Version& version) {
-  const auto limit = read_number(group / version.limit);
-  auto used = read_number(group / version.usage);
-  if (!limit || !used) return std::nullopt;
+  constexpr std::uint64_t kNoLimit = std::uint64_t{1} << 62;  // Version 1 gives a larger number.
+  std::uint64_t limit = kNoLimit;
+  for (const char* name : version.limits)
+    limit = std::min(limit, read_number(group / name).value_or(kNoLimit));
+  auto used = limit < kNoLimit ? read_number(group / version.usage) : std::nullopt;
+  if (!used) return std::nullopt;
   std::ifstream stat(group / "memory.stat");
   std::map<std::string, std::uint64_t> counts;
   std::string name;
@@ -65,7 +68,7 @@ std::optional<MemoryLimit> limit_of(const fs::path& group, const Version& versio
   // inode, which is larger and counts as unreclaimable. Version 1 gives neither figure.
   const std::uint64_t names = counts["slab_reclaimable"];
   *used -= std::min(*used, pages + names - std::min(names, counts["slab_unreclaimable"]));
-  return MemoryLimit{group.string(), *limit, *used};
+  return MemoryLimit{group.string(), limit, *used};
 }
 
 }  // namespace
@@ -190,23 +193,32 @@ std::optional<std::uint64_t> read_kibibytes(const char* path, std::string_view n
   return std::nullopt;
 }
 
-std::optional<MemoryLimit> tightest_memory_limit(const fs::path& root) {
-  const Version first{":memory:/", "sys/fs/cgroup/memory", "memory.limit_in_bytes",
-                      "memory.usage_in_bytes", "total_"};
-  const Version second{"0::/", "sys/fs/cgroup", "memory.max", "memory.current", ""};
-  std::optional<MemoryLimit> tightest;
+std::vector<MemoryLimit> memory_limits(const fs::path& root) {
+  const Version first{":memory:/",
+                      "sys/fs/cgroup/memory",
+                      {"memory.limit_in_bytes"},
+                      "memory.usage_in_bytes",
+                      "total_"};
+  const Version second{
+      "0::/", "sys/fs/cgroup", {"memory.max", "memory.high"}, "memory.current", ""};
+  std::vector<MemoryLimit> limits;
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     const Version& version = line.starts_with(second.mark) ? second : first;
     if (line.find(version.mark) == std::string::npos) continue;
     // In a container, only the end of this walk may exist: its own group is what is mounted.
     for (fs::path group = line.substr(line.find('/') + 1);; group = group.parent_path()) {
-      const auto found = limit_of(root / version.mount / group, version);
-      if (found && (!tightest || found->free() < tightest->free())) tightest = found;
+      if (auto found = limit_of(root / version.mount / group, version)) limits.push_back(*found);
       if (!group.has_relative_path()) break;
     }
   }
-  return tightest;
+  return limits;
+}
+
+std::optional<MemoryLimit> tightest_memory_limit(const fs::path& root) {
+  const std::vector<MemoryLimit> limits = memory_limits(root);
+  if (limits.empty()) return std::nullopt;
+  return std::ranges::min(limits, {}, &MemoryLimit::free);
 }
 
 std::optional<std::uint64_t> free_memory() {

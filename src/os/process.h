@@ -15,6 +15,7 @@
 #include <string>
 #include <string_view>
 #include <thread>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -86,14 +87,17 @@ std::optional<std::uint64_t> read_kibibytes(const char* path, std::string_view n
 // What memory cgroups, of either version, leave to this process.
 struct MemoryLimit {
   std::string path;
+  // The lower of memory.max and memory.high, above which a process without swap all but stops.
   std::uint64_t limit = 0;
-  std::uint64_t used =
-      0;  // Without the caches of pages and inodes, which the kernel can take back.
+  // Without the caches of pages and inodes, which the kernel can take back.
+  std::uint64_t used = 0;
 
   std::uint64_t free() const { return limit - std::min(limit, used); }
 };
 
-// Of this process's cgroup and those above it, the one with the least left.
+// Those of this process's cgroup and of the groups above it, from the inside out.
+std::vector<MemoryLimit> memory_limits(const std::filesystem::path& root = "/");
+// Of those, the one with the least left.
 std::optional<MemoryLimit> tightest_memory_limit(const std::filesystem::path& root = "/");
 
 // What this process's cgroups and its machine have left. Nothing if it is out of descriptors.

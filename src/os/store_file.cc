@@ -27,11 +27,8 @@ tl::unexpected<Error> too_large(std::uint64_t size, std::string_view why) {
 }
 
 Result<> check_room(std::uint64_t size) {
-  struct statvfs status{};
-  if (statvfs(kDirectory, &status) != 0) return last_error(fmt::format("use {}", kDirectory));
-  const std::uint64_t free = status.f_bavail * status.f_frsize;
-  if (status.f_blocks != 0 && size > free) {
-    return too_large(size, fmt::format("{} has {} free", kDirectory, format_size(free)));
+  if (const auto free = StoreFile::room(); free && size > *free) {
+    return too_large(size, fmt::format("{} has {} free", kDirectory, format_size(*free)));
   }
   if (const auto memory = read_kibibytes("/proc/meminfo", "MemAvailable:");
       memory && size > *memory) {
@@ -68,6 +65,30 @@ bool for_each_slice(Extent part, std::uint64_t share, Debt* debt,
     if (succeeded && debt != nullptr) debt->pay(to - from);
   });
   return succeeded;
+}
+
+// The kernel would not refuse the pages: it would kill something. So the steps shrink with the free
+// memory, and 64 nodes that start under one limit cannot pass it between two looks.
+Result<> commit_while_it_fits(const StoreFile& store, std::uint64_t margin) {
+  std::atomic<std::uint64_t> left = store.size;
+  std::atomic<bool> is_short = false;
+  const auto commit = [&](Extent rest) {
+    while (rest.length > 0) {
+      const std::uint64_t free = free_memory().value_or(UINT64_MAX);
+      if (free < left + margin) is_short = true;
+      const std::uint64_t step = std::min(rest.length, round_up((free / 64) + 1, kHugePage));
+      left -= step;
+      if (is_short || !store.commit({rest.offset, step})) return false;
+      rest = {rest.offset + step, rest.length - step};
+    }
+    return true;
+  };
+  if (for_each_slice({0, store.size}, kGiB, nullptr, commit)) return {};
+  if (!is_short) return too_large(store.size, fmt::format("{} filled up meanwhile", kDirectory));
+  return fail(ErrorCode::kSystem,
+              fmt::format("a store of {} does not fit: other processes took the memory while it "
+                          "was being committed; choose a smaller --store, or ask for more memory",
+                          format_size(store.size)));
 }
 
 flock lock_of(short type, Extent extent) {
@@ -154,7 +175,13 @@ bool LentRanges::contains(std::uint64_t offset) const {
   return range != starts_by_end_.end() && range->second <= offset;
 }
 
-Result<StoreFile> StoreFile::create(std::uint64_t size) {
+std::optional<std::uint64_t> StoreFile::room() {
+  struct statvfs status{};
+  if (statvfs(kDirectory, &status) != 0 || status.f_blocks == 0) return std::nullopt;
+  return status.f_bavail * status.f_frsize;
+}
+
+Result<StoreFile> StoreFile::create(std::uint64_t size, std::uint64_t margin) {
   if (auto room = check_room(size); !room) return fail(room.error());
   Fd file(open(kDirectory, O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
   if (!file || ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
@@ -164,8 +191,8 @@ Result<StoreFile> StoreFile::create(std::uint64_t size) {
   auto mapping = Mapping::map(file.get(), {0, size}, Mapping::Access::kWrite);
   if (!mapping) return fail(mapping.error());
   StoreFile store{std::move(file), size, std::move(*mapping)};
-  if (!store.commit({0, size}))
-    return too_large(size, fmt::format("{} filled up meanwhile", kDirectory));
+  if (auto committed = commit_while_it_fits(store, margin); !committed)
+    return fail(committed.error());
   return store;
 }
 

@@ -62,8 +62,11 @@ class KeptPages {
 };
 
 struct StoreFile {
-  // Every page is committed here, so that no later write can meet a full /dev/shm.
-  static Result<StoreFile> create(std::uint64_t size);
+  // Every page is committed here, so that no later write can meet a full /dev/shm. It fails as soon
+  // as the rest would leave less than `margin` of the memory, which others may be taking meanwhile.
+  static Result<StoreFile> create(std::uint64_t size, std::uint64_t margin = 0);
+  // What /dev/shm has free. Nothing if it has no limit.
+  static std::optional<std::uint64_t> room();
 
   // The same file again. Empty, with errno, if it cannot be opened.
   Fd open_without_locks() const;

@@ -94,6 +94,11 @@ Duration patience_asked_by_peer(int socket) {
   return std::chrono::seconds(seconds) + std::chrono::milliseconds(millis);
 }
 
+Fd claim_name(const std::string& name) {
+  Fd fd = open_unix();
+  return fd && at_path(bind, fd, '\0' + name) ? std::move(fd) : Fd();
+}
+
 Result<> SocketFile::check_path(const std::string& path, const std::string& group) {
   const auto refuse = [&](std::string_view why) {
     return fail(ErrorCode::kInvalidArgument, fmt::format("cannot use --socket {}: {}", path, why));

@@ -16,6 +16,9 @@ namespace plasmid::os {
 // Empty, with errno, if nothing listens there.
 Fd connect_unix(const std::string& path);
 
+// A name that no other process in this network namespace can have until the descriptor is closed.
+Fd claim_name(const std::string& name);
+
 // The file of a listening socket, which is removed with it.
 class SocketFile {
  public:

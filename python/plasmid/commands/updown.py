@@ -9,7 +9,6 @@ import signal
 import stat
 import sys
 import time
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -44,9 +43,12 @@ def up(argv: list[str]) -> int:
         parser.error("--nodes must be at least 1")
     if args.config:
         options.append(f"--config={args.config}")
-    if args.store or not _sets_store(args.config):
-        store = args.store or machine.store_that_fits(args.nodes, DEFAULT_STORE_BYTES)
-        options.append(f"--store={store}")
+    if args.store:
+        options.append(f"--store={args.store}")
+    given = {*launch.read_config(args.config), *(word[2:].partition("=")[0] for word in options)}
+    if "store" not in given:
+        sizes = machine.sizes_that_fit(args.nodes, DEFAULT_STORE_BYTES)
+        options += [f"--{name}={size}" for name, size in sizes.items() if name not in given]
 
     started = time.monotonic()
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
@@ -147,13 +149,6 @@ def _make_private(directory: Path) -> None:
         _make_private(directory.parent)
     with contextlib.suppress(FileExistsError):
         directory.mkdir(mode=0o700)
-
-
-def _sets_store(config: str | None) -> bool:
-    try:
-        return config is not None and "store" in tomllib.loads(Path(config).read_text())
-    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
-        raise ClusterError(f"{config} is not TOML: {error}") from error
 
 
 def _count(nodes: int) -> str:

@@ -42,6 +42,14 @@ TEST_F(CgroupTwo, TheTightestGroupAboveCountsAndItsPageCacheDoesNot) {
   EXPECT_EQ(free(), 600);
 }
 
+TEST_F(CgroupTwo, TheLowerOfHighAndMaxCounts) {
+  add_group("lab.slice", "max\n");
+  write("sys/fs/cgroup/lab.slice/memory.high", "900\n");
+  EXPECT_EQ(free(), 500);
+  add_group("lab.slice", "800\n");
+  EXPECT_EQ(free(), 400);
+}
+
 TEST_F(CgroupTwo, CachedInodesDoNotCountButThoseOfTmpfsDo) {
   add_group(".", "1000\n");
   write("sys/fs/cgroup/memory.stat", "anon 100\nslab_reclaimable 550\nslab_unreclaimable 50\n");

@@ -1,0 +1,143 @@
+#include "node/oom_guard.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <mutex>
+#include <system_error>
+#include <vector>
+
+#include "node/log.h"
+#include "os/process.h"
+
+namespace plasmid {
+namespace {
+
+namespace fs = std::filesystem;
+
+// At -1000 the kernel could kill nothing in a cgroup that has only the node, and it would hang.
+constexpr int kLowestScore = -999;
+constexpr int kHighestScore = 1000;
+// A node with a smaller share is seldom the largest process, and disturbs nobody. So at most 32
+// nodes watch one cgroup.
+constexpr int kLeastShare = 1000 / 32;
+// The pause between two looks for new processes, which keeps them to about 1% of a core.
+constexpr auto kLeastPause = std::chrono::milliseconds(50);
+constexpr auto kPauseForEachProcess = std::chrono::milliseconds(1);
+
+std::string score_path(pid_t pid) { return fmt::format("/proc/{}/oom_score_adj", pid); }
+
+std::optional<int> score_of(pid_t pid) {
+  int score = 0;
+  return std::ifstream(score_path(pid)) >> score ? std::optional(score) : std::nullopt;
+}
+
+bool set_score(pid_t pid, int score) {
+  const os::Fd file(open(score_path(pid).c_str(), O_WRONLY | O_CLOEXEC));
+  const std::string text = std::to_string(score);
+  return file && write(file.get(), text.data(), text.size()) > 0;
+}
+
+// Even without privileges, a process may undo a raise, such as another node has given its parent.
+int lower_own_score() {
+  int own = score_of(getpid()).value_or(0);
+  for (int refused = kLowestScore - 1; refused + 1 < own;) {
+    const int middle = refused + ((own - refused) / 2);
+    (set_score(getpid(), middle) ? own : refused) = middle;
+  }
+  return own;
+}
+
+// This process's memory, in thousandths of `all`, rounded up.
+int share_of(std::uint64_t all) {
+  std::uint64_t bytes = 0;
+  for (const char* name : {"VmRSS:", "VmSwap:", "VmPTE:"})
+    bytes += os::read_kibibytes("/proc/self/status", name).value_or(0);
+  return static_cast<int>(std::min(bytes, all) * 1000 / std::max<std::uint64_t>(all, 1)) + 1;
+}
+
+bool is_node(pid_t pid) {
+  std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
+  std::string word;
+  std::getline(arguments, word, '\0');
+  std::getline(arguments, word, '\0');
+  return word == "node" && os::process_name(pid) == os::process_name(getpid());
+}
+
+// A score below the node's own is an administrator's choice, and stays. Another user's cannot be
+// changed.
+void raise_score(pid_t pid, int own, int wanted) {
+  const auto score = score_of(pid);
+  if (score && *score >= own && *score < wanted && !is_node(pid))
+    set_score(pid, std::min(wanted, kHighestScore));
+}
+
+void list_processes(const fs::path& group, std::vector<pid_t>& processes) {
+  std::ifstream members(group / "cgroup.procs");
+  for (pid_t pid = 0; members >> pid;) processes.push_back(pid);
+  std::error_code error;  // Groups come and go.
+  for (fs::directory_iterator each(group, error), end; !error && each != end;
+       each.increment(error)) {
+    if (each->is_directory(error)) list_processes(each->path(), processes);
+  }
+}
+
+// The outermost group of whose limit the node has a large share, and its largest share of any.
+// With a raise for each limit, the processes of an inner group would be the outer one's victims.
+struct Watched {
+  std::string path;
+  int share = 0;
+};
+
+Watched watched_cgroup() {
+  Watched watched;
+  for (const os::MemoryLimit& each : os::memory_limits()) {
+    const int share = share_of(each.limit);
+    if (share >= kLeastShare) watched = {each.path, std::max(share, watched.share)};
+  }
+  return watched;
+}
+
+}  // namespace
+
+OomGuard::OomGuard(bool is_enabled) {
+  if (!is_enabled) return;
+  own_ = for_workers_ = lower_own_score();
+  if (own_ <= kLowestScore) return;
+  const int share = share_of(os::read_kibibytes("/proc/meminfo", "MemTotal:").value_or(UINT64_MAX));
+  if (share >= kLeastShare) for_workers_ += share;
+  if (watched_cgroup().path.empty()) return;
+  try {
+    thread_ = std::jthread(std::bind_front(&OomGuard::watch_cgroups, this));
+  } catch (const std::system_error&) {
+    log::warn("oom_unguarded", "no thread can be started, so the kernel may kill the node first");
+  }
+}
+
+void OomGuard::rank_worker(pid_t worker) const {
+  if (for_workers_ > own_) raise_score(worker, own_, for_workers_);
+}
+
+// Children inherit a score, so only a process that enters from outside goes a pause without one.
+void OomGuard::watch_cgroups(const std::stop_token& stop) const {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  while (!stop.stop_requested()) {
+    // Another node may have seen this process just before it became a node.
+    if (score_of(getpid()) > own_) set_score(getpid(), own_);
+    const Watched watched = watched_cgroup();
+    std::vector<pid_t> processes;
+    if (!watched.path.empty()) list_processes(watched.path, processes);
+    for (const pid_t pid : processes) raise_score(pid, own_, own_ + watched.share);
+    const Duration pause = kLeastPause + (std::ssize(processes) * kPauseForEachProcess);
+    stopped.wait_for(lock, stop, pause, [] { return false; });
+  }
+}
+
+}  // namespace plasmid
