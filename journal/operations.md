@@ -41,7 +41,7 @@ Smaller choices:
 - **Metrics are formatted by hand,** in 20 lines that `promtool` checks, rather than by linking prometheus-cpp into every node. So is the one datagram of `sd_notify`.
 - **`--config` is read by toml++.** CLI11's reader takes an INI dialect, and gave no line numbers.
 
-The systemd unit has only been through `systemd-analyze verify`, and a stand-in for the notification socket. Slurm was tried on one machine.
+The systemd unit is tested under a real systemd, in a virtual machine. Slurm has [a command of its own](bugs/commands-slurm-recipe-broke-in-real-jobs.md).
 
 ## Wrong guesses
 - **That a stream's wait runs from its start, and that a holder is silent from the moment that it is asked.** Either would have called healthy nodes full or slow. We caught both by reading.

@@ -13,6 +13,7 @@ from plasmid.errors import Error
 COMMANDS = {
     "up": ("plasmid.commands.updown", "up"),
     "down": ("plasmid.commands.updown", "down"),
+    "slurm": ("plasmid.commands.slurm", "slurm"),
     "status": ("plasmid.commands.top", "status"),
     "top": ("plasmid.commands.top", "top"),
     "put": ("plasmid.commands.datasets", "put"),

@@ -2,19 +2,16 @@
 
 import os
 import re
-import shutil
 import socket
 import struct
 import tomllib
-from pathlib import Path
 
 import pytest
 
 import plasmid
 from plasmid import machine
 from relay import HELLO_BYTES, split_name
-from slurm import USER, one_machine_slurm
-from support import MIB, PATIENCE_SECONDS, PROGRAM, ROOT, run, run_small_job, wait_until
+from support import MIB, PATIENCE_SECONDS, ROOT, run, run_small_job
 from watching import events, get_json, running
 
 NODE = [machine.native_binary(), "node"]
@@ -75,32 +72,6 @@ def test_systemd_accepts_the_unit(tmp_path):
     (tmp_path / "plasmid.service").write_text(unit.replace("/usr/local/bin/plasmid", NODE[0]))
     verified = run("systemd-analyze", "verify", tmp_path / "plasmid.service")
     assert verified.returncode == 0 and "plasmid" not in verified.stdout + verified.stderr
-
-
-def test_the_documented_srun_line_starts_a_node_without_root(scratch, monkeypatch):
-    if os.geteuid() != 0 or run("unshare", "--net", "--uts", "true").returncode != 0:
-        pytest.skip("keeping Slurm's daemons off the network takes a namespace, which needs root")
-    [line] = re.findall(
-        r"^    (srun (?:.*\\\n)*.*)", (ROOT / "docs/operations.md").read_text(), re.M
-    )
-    shutil.copy(PROGRAM, scratch)
-    (scratch / ".plasmid-secret").write_text("open sesame, and long enough")
-    srun, log = ["sh", "-c", "exec " + line.replace("64GiB", "16MiB")], scratch / "log"
-    with (
-        one_machine_slurm(scratch) as as_user,
-        log.open("w") as output,
-        running(*as_user, *srun, stderr=output),
-    ):
-        ready = wait_until(lambda: re.search(r"socket=(\S+) ", log.read_text()), "it is ready")
-        path = Path(ready[1])
-        assert path.owner() == USER
-        # This worker is root, and not the user whose job it is.
-        monkeypatch.setenv("PLASMID_NODE_UID", str(path.stat().st_uid))
-        with plasmid.connect(path) as store:
-            assert store.get(store.put(b"under Slurm")) == b"under Slurm"
-            assert store.nodes() == ["localhost:7000"]
-        assert run(*as_user, "scancel", "--user", USER).returncode == 0
-        wait_until(lambda: not path.exists(), "the node has stopped, and tidied up")
 
 
 def test_the_log_is_structured_and_quiet_while_all_is_well(cluster):
