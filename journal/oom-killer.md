@@ -37,5 +37,6 @@ What it costs:
 - **That root can always lower a score.** Our own test machines lack the capability.
 - **That each limit needs only the node's share of that limit.** Under Slurm the processes in the node's own step were then raised by 590 and the tasks by 443,
   and the kernel killed that step's `slurmstepd` for a task's overrun. All now get one raise, the largest.
+- **That a point of score is a thousandth of the limit.** The kernel rounds that down to whole pages. In a cgroup of 222 MiB, 945 points were 52,920 pages, the node had 53,593, and `touch` still got it killed.
 - **That a node could simply take its inherited score.** A node that is started by a raised process would then raise the others further, and after a few restarts all would be at 1000.
   Any process may undo a raise, so a node first finds the lowest score that it is allowed.

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "node/log.h"
+#include "os/mapping.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -53,12 +54,14 @@ int lower_own_score() {
   return own;
 }
 
-// This process's memory, in thousandths of `all`, rounded up.
+// This process's memory, in thousandths of `all`, rounded up. The kernel rounds a thousandth down
+// to whole pages.
 int share_of(std::uint64_t all) {
   std::uint64_t bytes = 0;
   for (const char* name : {"VmRSS:", "VmSwap:", "VmPTE:"})
     bytes += os::read_kibibytes("/proc/self/status", name).value_or(0);
-  return static_cast<int>(std::min(bytes, all) * 1000 / std::max<std::uint64_t>(all, 1)) + 1;
+  const std::uint64_t pages = std::max<std::uint64_t>(all / os::page_size() / 1000, 1);
+  return static_cast<int>(std::min(bytes, all) / (pages * os::page_size())) + 1;
 }
 
 bool is_node(pid_t pid) {

@@ -1,6 +1,7 @@
 """Nodes under a limit that others share: default sizes, the start, and the kernel's OOM killer."""
 
 import contextlib
+import mmap
 import re
 import socket
 import subprocess
@@ -11,7 +12,16 @@ import pytest
 
 import plasmid
 from plasmid import machine
-from support import MIB, PROGRAM, measures_memory, restart_under, run, wait_until
+from support import (
+    KIB,
+    MIB,
+    PROGRAM,
+    measures_memory,
+    process_status,
+    restart_under,
+    run,
+    wait_until,
+)
 from test_memory_limits import cgroup, inside, node_command  # noqa: F401
 from watching import running
 
@@ -48,6 +58,10 @@ def test_a_smaller_process_that_fills_the_cgroup_is_killed_in_the_nodes_place(cg
         with running(*hog, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
             job.stdout.readline()
             wait_until(lambda: score(job.pid) > score(node.pid), "the newcomer has been ranked")
+            # Even without memory of its own it would outrank the node, by the kernel's arithmetic.
+            point = 128 * MIB // mmap.PAGESIZE // 1000 * mmap.PAGESIZE
+            lead = (score(job.pid) - score(node.pid)) * point
+            assert lead > process_status(node.pid, "VmRSS") * KIB
             job.communicate(b"\n")
         assert job.returncode == -9 and store.get(ref) == b"GATTACA"
 
