@@ -122,9 +122,7 @@ Result<std::uint64_t> parse_limit(std::string_view text) {
 
 void add_size(CLI::App& app, const std::string& name, std::uint64_t& value,
               const std::string& help) {
-  add_parsed(app, name, value, parse_size, help)
-      ->type_name("SIZE")
-      ->default_str(format_size(value));
+  add_parsed(app, name, value, parse_size, help)->type_name("SIZE");
 }
 
 void add_duration(CLI::App& app, const std::string& name, Duration& value,
@@ -142,8 +140,9 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->type_name("PATH")
       ->required();
   add_size(app, "--store", options.store_bytes,
-           "Shared memory for objects; by default half of what is free, up to 64GiB");
-  add_size(app, "--inflight", options.inflight_bytes, "The most bytes in transfer at once");
+           "Shared memory for objects (default: half of what is free, up to 64GiB)");
+  add_size(app, "--inflight", options.inflight_bytes,
+           "The most bytes in transfer at once (default: 64MiB, if memory allows)");
   app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")
       ->type_name("DIR");
   add_parsed(app, "--spill-limit", options.spill_bytes, parse_limit,
