@@ -136,6 +136,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 
 ## Commands and Snakemake
+- [The Slurm recipe failed with `--ntasks`, beside another job, and when a task overran](commands-slurm-recipe-broke-in-real-jobs.md)
 - [`plasmid run` failed a good command because of files that were not its input's](commands-added-files-failed-a-run.md)
 - [Some bad arguments gave a traceback, and a limit of 0 meant no limit](commands-bad-arguments-gave-tracebacks.md)
 - [`plasmid run` saved an output without the files that a cleaner had removed from a linked input](commands-cleaned-link-saved-less.md)
@@ -278,6 +279,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push that waited for room did not notice that its object was lost](pushes-waiting-push-misses-a-loss.md)
 
 ## Memory
+- [The kernel killed the node when a job in its cgroup overran](node-killed-for-a-neighbour.md)
+- [Nodes ran their cgroup out of memory as they started](node-start-overran-its-cgroup.md)
+- [A dataset's removal took memory that workers, or a dataset that was loading, already had](store-removal-took-memory-that-was-gone.md)
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [An adoption raised StoreFull at once where a put would have waited](store-adoption-did-not-wait.md)
 - [An adopted object was saved on bytes that were already damaged on disk](store-adoption-rested-on-bad-bytes-on-disk.md)
