@@ -17,7 +17,7 @@ import logging
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import distributed
@@ -30,17 +30,17 @@ READS_IN_SHARD = 500
 FASTQ_LINES = 4
 
 
-def bowtie2(index: Path, reads: bytes | memoryview) -> bytes:
+def bowtie2(index: Path, reads: bytes | memoryview, run: Callable = subprocess.run) -> bytes:
     """SAM records, without the header, which names the command."""
     command = ["bowtie2", "--mm", "--quiet", "--no-hd", "-x", index / "genome", "-U", "-"]
-    return subprocess.run(command, input=reads, stdout=subprocess.PIPE, check=True).stdout
+    return run(command, input=reads, stdout=subprocess.PIPE, check=True).stdout
 
 
 def align(index: str, reads: plasmid.Ref) -> plasmid.Ref:
     """The task. The first on each node fetches the index, from whichever nodes have parts of it."""
-    with plasmid.connect() as store, plasmid.datasets.open(store, index) as dataset:
+    with plasmid.connect() as store, plasmid.datasets.cover(store, index) as cover:
         # Detached, it belongs to the node, and outlives this connection.
-        return store.put(bowtie2(dataset.path, store.get(reads)), detached=True)
+        return store.put(bowtie2(cover.paths[0], store.get(reads), cover.run), detached=True)
 
 
 def local_node() -> str:
@@ -52,7 +52,7 @@ def align_everywhere(
     store: plasmid.Store, client: distributed.Client, index: Path, shards: list[bytes]
 ) -> bytes:
     places = list(itertools.islice(itertools.cycle(client.run(local_node).items()), len(shards)))
-    # An index on a shared filesystem needs no put: the tasks could open it by its path.
+    # An index on a shared filesystem needs no put: the tasks could cover it by its path.
     name = plasmid.datasets.put(store, index)
     with store.scope(), contextlib.ExitStack() as cleanup:  # The scope frees the reads.
         cleanup.callback(plasmid.datasets.free, store, name)

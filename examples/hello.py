@@ -3,7 +3,7 @@
 .venv/bin/python examples/hello.py
 """
 
-import subprocess
+from pathlib import Path
 
 import plasmid
 
@@ -19,9 +19,9 @@ with plasmid.LocalCluster(nodes=3, store="16MiB") as cluster:
     for read in map(bytes, views):
         print(read.decode(), "occurs", bytes(reference).count(read), "times")
 
-    # A tool that knows nothing of the store gets an ordinary file in its memory.
-    with plasmid.datasets.open(task, __file__) as script:
-        same = subprocess.run(["cmp", script.path, __file__]).returncode == 0
+    # A tool that knows nothing of the store finds this file in the node's memory, by its own name.
+    with plasmid.datasets.cover(task, __file__) as cover:
+        same = cover.run(["cmp", __file__, "-"], input=Path(__file__).read_bytes()).returncode == 0
     print("cmp finds the file", "the same" if same else "different")
 
     driver.free(genome)

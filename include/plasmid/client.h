@@ -207,8 +207,9 @@ class PendingPut {
   std::unique_ptr<State> state_;
 };
 
-// A dataset on this node: ordinary read-only files, which take the place of pages of the store.
-// They last for as long as the Dataset lives, even after a free or the node's death.
+// A dataset on this node: read-only files, which take the place of pages of the store. They last
+// for as long as the Dataset lives, even after a free or the node's death. Other programs read them
+// under a Cover (plasmid/cover.h).
 class Dataset {
  public:
   struct State;
@@ -217,12 +218,21 @@ class Dataset {
   Dataset& operator=(Dataset&&) noexcept;
   ~Dataset();
 
-  // Of the file or the directory. It ends in the name that the master copy has.
+  // The sorted names of the files, from the dataset's top. A lone file's is empty.
+  [[nodiscard]] Result<std::vector<std::string>> files() const;
+  // Opens one of them in the node's memory, for reading. As open(2), it gives a descriptor that the
+  // caller closes, or -1 with errno. That is ESTALE if a cleaner of /dev/shm has taken the file.
+  [[nodiscard]] int open(const std::string& name = {}) const;
+
+  // A name that works in any program, but does not lead to the node's memory. It is the master
+  // copy's own. A put is first copied to $TMPDIR, or else to /var/tmp, until the Dataset ends.
+  [[nodiscard]] Result<std::string> make_path(const Wait& wait = {}) const;
+  // The same. If the copy fails, this is a name that nothing can have, with the reason in it.
   std::string path() const;
-  // How many files and directories it has. If path() has fewer, a cleaner has removed some.
-  std::uint64_t entries() const;
-  // Whether they are these, in any order. Each path begins with the last name in path().
-  bool has_exactly(const std::vector<std::string>& paths) const;
+  // Makes an ordinary, writable copy of a put, at a path where there is nothing yet.
+  [[nodiscard]] Result<> copy_to(const std::string& path, const Wait& wait = {}) const;
+
+  const State& state() const { return *state_; }
 
  private:
   std::unique_ptr<State> state_;
@@ -321,6 +331,9 @@ class Client {
   // Ends the owner, and fails calls that other threads are waiting in. A detached put that has
   // not returned leaves no object. Idempotent.
   void close();
+  // Lets go of the connection, but keeps its objects. It is closed once it owns nothing, and all
+  // its views and other handles have gone.
+  void release() &&;
   // Whether it is closed, its node has gone or this is a forked child. A silent node has not gone.
   bool has_ended() const;
 

@@ -13,48 +13,103 @@
 #include "bindings/blocking.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
+#include "client/dataset_state.h"
 #include "os/accounts.h"
 #include "os/dataset_home.h"
+#include "os/temporary_directory.h"
+#include "plasmid/cover.h"
 
 namespace plasmid::python {
 namespace {
 
 using namespace nb::literals;
 
-// Empty once it is closed.
-struct PythonDataset {
-  std::optional<Dataset> dataset;
+// A call keeps its own reference while it runs without the GIL, so any thread may close.
+template <class T>
+struct Closable {
+  std::shared_ptr<T> value;
 
-  // The GIL guards `dataset`, so it is moved out before the GIL is released.
   void close() {
-    std::optional<Dataset> closing = std::exchange(dataset, std::nullopt);
+    std::shared_ptr<T> closing = std::exchange(value, nullptr);
     const Unlocked unlocked;
     closing.reset();
   }
 
-  const Dataset& opened() const {
-    if (!dataset) raise({ErrorCode::kInvalidArgument, "the dataset is closed"});
-    return *dataset;
+  std::shared_ptr<T> opened() const {
+    if (!value) raise({ErrorCode::kInvalidArgument, "the dataset is closed"});
+    return value;
   }
 
-  nb::object path() const {
-    const std::string path = opened().path();
-    return result_of(PyUnicode_DecodeFSDefaultAndSize(path.data(), std::ssize(path)));
+  template <class Call>
+  auto call(Call call) const {
+    const std::shared_ptr<T> held = opened();
+    return unwrap(blocking(std::nullopt, [&](const Wait& wait) { return call(*held, wait); }));
   }
 };
+
+using PythonDataset = Closable<Dataset>;
+using PythonCover = Closable<Cover>;
+using Paths = std::vector<std::filesystem::path>;
+
+nb::object decoded(const std::string& path) {
+  return result_of(PyUnicode_DecodeFSDefaultAndSize(path.data(), std::ssize(path)));
+}
+
+nb::list all_decoded(const std::vector<std::string>& paths) {
+  nb::list list;
+  for (const std::string& path : paths) list.append(decoded(path));
+  return list;
+}
+
+[[noreturn]] void raise_errno(int number, const std::filesystem::path& path) {
+  errno = number;
+  PyErr_SetFromErrnoWithFilename(PyExc_OSError, path.c_str());
+  throw nb::python_error();
+}
+
+nb::object path_of(const PythonDataset& self) {
+  return decoded(
+      self.call([](Dataset& dataset, const Wait& wait) { return dataset.make_path(wait); }));
+}
+
+// Python's open() closes the descriptor if it refuses a directory, and names the file in its
+// errors.
+nb::object open_file(const PythonDataset& self, const std::filesystem::path& name,
+                     std::string_view mode, const nb::kwargs& options) {
+  if (mode != "rb" && mode != "r" && mode != "rt") {
+    raise({ErrorCode::kInvalidArgument, "a dataset's files can only be read"});
+  }
+  const auto opener = [&](nb::handle /*name*/, int /*flags*/) {
+    const int file = self.call([&](Dataset& dataset, const Wait& /*wait*/) {
+      const int opened = dataset.open(name);
+      return Result<int>(opened < 0 ? -errno : opened);
+    });
+    if (file < 0) raise_errno(-file, name);
+    return file;
+  };
+  return import_from("io", "open")(decoded(name), mode, "opener"_a = nb::cpp_function(opener),
+                                   **options);
+}
+
+PythonCover make_cover(nb::handle store, const Paths& sources, const Paths& outputs, bool may_mount,
+                       Timeout timeout, const std::filesystem::path& program,
+                       const std::filesystem::path& temporary_directory) {
+  Client& client = client_of(store);
+  return {std::make_shared<Cover>(unwrap(blocking(timeout, [&](const Wait& wait) {
+    return Cover::make(
+        client, {sources.begin(), sources.end()},
+        {wait, {outputs.begin(), outputs.end()}, program, may_mount, temporary_directory});
+  })))};
+}
 
 // A name in a filesystem need not be valid UTF-8.
 std::string from_bytes(const nb::bytes& text) { return {text.c_str(), text.size()}; }
 
-bool has_exactly(const PythonDataset& self, const std::vector<std::filesystem::path>& paths) {
-  return self.opened().has_exactly({paths.begin(), paths.end()});
-}
-
 PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeout timeout,
                    bool verify) {
   Client& client = client_of(store);
-  return {unwrap(blocking(
-      timeout, [&](const Wait& wait) { return client.open_dataset(source, wait, verify); }))};
+  return {std::make_shared<Dataset>(unwrap(blocking(
+      timeout, [&](const Wait& wait) { return client.open_dataset(source, wait, verify); })))};
 }
 
 std::string put(nb::handle store, const std::filesystem::path& path, std::int64_t copies,
@@ -91,27 +146,75 @@ nb::list list(nb::handle store, Timeout timeout) {
   return rows;
 }
 
-}  // namespace
-
-void bind_datasets(nb::module_& module) {
+void bind_dataset(nb::module_& module) {
   nb::class_<PythonDataset>(module, "Dataset",
                             "A dataset's files on this node, from plasmid.datasets.open.\n\n"
                             "They last until this is closed or collected, even if the node dies.")
       .def_prop_ro(
           "path",
           [](const PythonDataset& self) {
-            return call_python(import_from("pathlib", "Path"), self.path());
+            return call_python(import_from("pathlib", "Path"), path_of(self));
           },
-          "The read-only file or directory.")
-      .def_prop_ro("_copy", [](nb::handle self) { return nb::object(self.attr("path")); })
-      .def_prop_ro("_entries", [](const PythonDataset& self) { return self.opened().entries(); })
-      .def("_has_exactly", &has_exactly, "paths"_a)
+          "A name that works in any program, but does not lead to the node's memory.\n\n"
+          "It is the master copy's own. A put is first copied to $TMPDIR, or else to /var/tmp,\n"
+          "until the dataset is closed. To read from memory, use open() or datasets.cover().")
+      .def("open", &open_file, "name"_a = "", "mode"_a = "rb", "options"_a,
+           "Opens one of files() in the node's memory, as the built-in open() would for reading.")
+      .def(
+          "files",
+          [](const PythonDataset& self) {
+            return all_decoded(self.call([](Dataset& it, const Wait&) { return it.files(); }));
+          },
+          "The sorted names of the files, from the dataset's top. A lone file's is empty.")
+      .def(
+          "_copy_to",
+          [](const PythonDataset& self, const std::filesystem::path& path) {
+            self.call([&](Dataset& it, const Wait& wait) { return it.copy_to(path, wait); });
+          },
+          "path"_a)
+      .def_prop_ro("_copy",
+                   [](const PythonDataset& self) -> std::optional<std::filesystem::path> {
+                     const std::filesystem::path& root = self.opened()->state().root;
+                     return root.empty() ? std::nullopt : std::optional(root);
+                   })
       .def("close", &PythonDataset::close, "Lets the node evict the files.")
-      .def("__fspath__", &PythonDataset::path)
+      .def("__fspath__", &path_of)
       .def("__enter__", [](nb::object self) { return self; })
       .def("__exit__", [](nb::handle self, const nb::args&) { self.attr("close")(); })
       .attr("__module__") = "plasmid";
+}
 
+void bind_cover(nb::module_& module) {
+  nb::class_<PythonCover>(module, "Cover", "What plasmid.datasets.Cover is made of.")
+      .def_prop_ro("paths",
+                   [](const PythonCover& self) { return all_decoded(self.opened()->paths()); })
+      .def_prop_ro("notes",
+                   [](const PythonCover& self) { return all_decoded(self.opened()->notes()); })
+      .def("enter",
+           [](const PythonCover& self) {
+             if (!self.opened()->enter()) raise_errno(errno, "the cover's mount namespace");
+           })
+      .def("check",
+           [](const PythonCover& self) {
+             self.call([](Cover& it, const Wait&) { return it.check(); });
+           })
+      .def(
+          "copy_out",
+          [](const PythonCover& self, const std::filesystem::path& path) {
+            self.call([&](Cover& it, const Wait& wait) { return it.copy_out(path, wait); });
+          },
+          "path"_a)
+      .def("release", [](const PythonCover& self) { self.opened()->release(); })
+      .def("close", &PythonCover::close);
+  module.def("make_cover", &make_cover, "store"_a, "sources"_a, "outputs"_a, "may_mount"_a,
+             "timeout"_a = nb::none(), "program"_a = "", "temporary_directory"_a = "");
+}
+
+}  // namespace
+
+void bind_datasets(nb::module_& module) {
+  bind_dataset(module);
+  bind_cover(module);
   const auto timeout = "timeout"_a = nb::none();
   module.def("open_dataset", &open, "store"_a, "source"_a, timeout, "verify"_a = true);
   module.def("put_dataset", &put, "store"_a, "path"_a, "copies"_a, "label"_a, timeout);
@@ -122,7 +225,14 @@ void bind_datasets(nb::module_& module) {
       [](const std::filesystem::path& text) { return is_dataset_name(text.native()); }, "text"_a);
   module.def("inode_if_own", &os::inode_if_own, "path"_a);
   module.def("stands_for_many_users", &os::stands_for_many_users, "user"_a);
-  module.def("sweep_datasets", [] { os::sweep_datasets(); }, nb::call_guard<Unlocked>());
+  module.def(
+      "sweep_datasets",
+      [] {
+        os::sweep_datasets();
+        os::TemporaryDirectory::sweep(os::TemporaryDirectory::default_parent());
+      },
+      nb::call_guard<Unlocked>());
+  module.def("scratch_parent", &os::TemporaryDirectory::default_parent);
 }
 
 }  // namespace plasmid::python

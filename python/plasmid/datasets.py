@@ -1,7 +1,10 @@
 """Files and directories that tools open by path, kept in each node's store from job to job.
 
->>> with plasmid.datasets.open(store, "/refs/hg38") as index:  # Read once for the whole cluster.
-...     subprocess.run(["bwa", "mem", index.path / "genome.fa", "reads.fq"])
+>>> with plasmid.datasets.cover(store, "/refs/hg38") as cover:  # Read once for the whole cluster.
+...     cover.run(["bwa", "mem", "/refs/hg38/genome.fa", "reads.fq"], check=True)
+
+>>> with plasmid.datasets.open(store, "/refs/hg38") as index, index.open("genome.fa") as file:
+...     file.readline()
 
 >>> name = plasmid.datasets.put(store, "calls/", copies=3)  # For data with no master copy.
 >>> plasmid.datasets.free(store, name)
@@ -9,12 +12,18 @@
 
 import os
 import pwd
-from typing import Any
+import subprocess
+import warnings
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any, Self
 
 from plasmid import _native
 from plasmid._native import Dataset, Store
 
-__all__ = ["free", "is_name", "ls", "open", "put"]
+__all__ = ["Cover", "cover", "free", "is_name", "ls", "open", "put"]
+
+_Paths = str | os.PathLike | Iterable[str | os.PathLike]
 
 
 def open(
@@ -24,11 +33,73 @@ def open(
 
     `source` is a name from put(), or else the path of a file or a directory that this process can
     read. Every file is checked for changes, and is read only if no node has the dataset.
+    The result's open() reads from the node's memory, and its `path` does not.
 
     A copy that is already on this node is hashed first, and replaced if it is damaged. With
     verify=False it is not.
     """
     return _native.open_dataset(store, os.fspath(source), timeout, verify)
+
+
+class Cover:
+    """Runs programs that find datasets in the node's memory under ordinary names. See cover()."""
+
+    def __init__(self, native: _native.Cover) -> None:
+        self._native = native
+
+    @property
+    def paths(self) -> list[Path]:
+        """What each source is called under the cover. A put's name works nowhere else."""
+        return [Path(path) for path in self._native.paths]
+
+    def run(self, args: Any, **options: Any) -> subprocess.CompletedProcess:
+        """As subprocess.run, under the cover. If the program succeeds, check() follows."""
+        done = subprocess.run(args, preexec_fn=self._native.enter, **options)
+        if done.returncode == 0:
+            self.check()
+        return done
+
+    def popen(self, args: Any, **options: Any) -> subprocess.Popen:
+        """As subprocess.Popen, under the cover. Call check() once the program has ended."""
+        return subprocess.Popen(args, preexec_fn=self._native.enter, **options)
+
+    def check(self) -> None:
+        """Raises if a covered file's master copy has changed, or a cleaner has taken files."""
+        self._native.check()
+
+    def close(self) -> None:
+        """Lets the node evict the files. Programs that still run then see the master copies."""
+        self._native.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *args: object) -> None:
+        self.close()
+
+
+def cover(
+    store: Store,
+    sources: _Paths,
+    timeout: float | None = None,
+    *,
+    writable: _Paths = (),
+    mount: bool = True,
+) -> Cover:
+    """Brings a dataset, or a list of them, to this node for other programs to read.
+
+    In a mount namespace that only those programs enter, the node's copy of each file is mounted
+    read-only over the master copy. `writable` names what they will write among the sources.
+    Whatever cannot be mounted is read from disk, with a RuntimeWarning.
+
+    Unless this process is root's, that takes a user namespace, where set-uid programs have no
+    privileges. With mount=False they read the master copies, and real copies of puts.
+    """
+    native = _native.make_cover(store, _listed(sources), _listed(writable), mount, timeout)
+    made = Cover(native)
+    for note in native.notes:
+        warnings.warn(note, RuntimeWarning, stacklevel=2)
+    return made
 
 
 def put(
@@ -87,6 +158,10 @@ def ls(store: Store, timeout: float | None = None) -> list[dict[str, Any]]:
 def is_name(text: str | os.PathLike) -> bool:
     """Is this a name that put() gives, rather than a path?"""
     return _native.is_dataset_name(text)
+
+
+def _listed(paths: _Paths) -> list[str | os.PathLike]:
+    return [paths] if isinstance(paths, str | os.PathLike) else list(paths)
 
 
 def _user_name(uid: int) -> str:

@@ -3,12 +3,15 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
+#include <unordered_map>
 
 #include "client/session.h"
 #include "client/source_tree.h"
 #include "os/fd.h"
+#include "os/temporary_directory.h"
 #include "plasmid/client.h"
 
 namespace plasmid {
@@ -29,6 +32,14 @@ struct Dataset::State {
   std::uint64_t entries = 0;
   std::uint64_t digest = 0;
   os::Fd lock;  // On the directory that has the root.
+
+  // These are made when they are first needed. The index gives an entry's number and its path under
+  // `lock`, by its real path in the master copy, or for a put by that same path.
+  using Index = std::unordered_map<std::string, std::pair<std::size_t, std::string>>;
+  Index index;
+  std::once_flag is_indexed;
+  std::optional<os::TemporaryDirectory> own_copy;  // Of a put.
+  std::mutex making;                               // Guards `own_copy`.
 };
 
 }  // namespace plasmid

@@ -234,13 +234,13 @@ def test_an_output_gets_the_room_of_an_input_that_another_links_to(start):
         assert saved == {line[2:] for line in Path("names").read_text().split()}
 
 
-@pytest.mark.usefixtures("here")
 @pytest.mark.parametrize(
     ("command", "number", "status"),
     [("mkdir -p a/b/c", signal.SIGTERM, -signal.SIGTERM), ("mkdir a; ln -s / a/z", 0, 125)],
 )
-def test_the_look_for_links_ends_at_a_signal_and_follows_no_loop(command, number, status):
+def test_the_look_for_links_ends_at_a_signal_and_follows_no_loop(here, command, number, status):
     Path("ref").write_text("GATTACA")
+    name = datasets.put(here, "ref")
     script = f"""
 import os, plasmid.__main__
 def scandir(path, original=os.scandir):
@@ -248,7 +248,7 @@ def scandir(path, original=os.scandir):
     os.kill(os.getpid(), {number:d})
     return original(path)
 os.scandir = scandir
-plasmid.__main__.main(["run", "-i", "REF=ref", "-o", "A=a", "sh", "-c", "{command}"])
+plasmid.__main__.main(["run", "-i", "REF={name}", "-o", "A=a", "sh", "-c", "{command}"])
 """
     assert subprocess.run([sys.executable, "-c", script], check=False).returncode == status
 

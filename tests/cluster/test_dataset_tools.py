@@ -13,16 +13,16 @@ import pytest
 import plasmid
 from plasmid import datasets
 from slurm import one_machine_slurm
-from support import PROGRAM, ROOT, contents_of, run, total_of, write_tree
+from support import PROGRAM, ROOT, contents_of, run, write_tree
 
 SAMPLES = Path("/usr/share/doc/bowtie2/examples")
 READS = SAMPLES / "reads/reads_1.fq.gz"
 TREE = {"genome.fa": b">chr1\nGATTACA\n", "notes/large": bytes(range(256)) * 999, "notes": None}
 
 
-def recipe(language: str) -> str:
+def recipes(language: str) -> list[str]:
     text = (ROOT / "docs/datasets.md").read_text()
-    return re.search(rf"^```{language}\n(.*?)^```", text, re.M | re.S)[1]
+    return re.findall(rf"^```{language}\n(.*?)^```", text, re.M | re.S)
 
 
 @pytest.fixture(autouse=True)
@@ -51,10 +51,10 @@ def with_reference(cluster, here, reference, scratch):
 
 def test_find_realpath_cp_and_tar_see_ordinary_files(with_reference, scratch):
     assert with_reference("cd $REF; find . -type f | sort") == "./genome.fa\n./notes/large\n"
-    assert with_reference('cat "$(realpath $REF/genome.fa)"; stat -fc%T $REF').endswith(
+    assert with_reference('cat "$(realpath $REF/genome.fa)"; stat -fc%T $REF/genome.fa').endswith(
         "A\ntmpfs\n"
     )
-    with_reference("cp -r $REF copy; chmod -R u+w copy; tar -cf all.tar -C $REF .")
+    with_reference("cp -r $REF copy; tar -cf all.tar -C $REF .")
     assert contents_of(scratch / "copy") == TREE
     with tarfile.open(scratch / "all.tar") as archive:
         assert archive.extractfile("./notes/large").read() == TREE["notes/large"]
@@ -71,8 +71,9 @@ def test_a_container_with_its_own_processes_and_users_reads_a_dataset(with_refer
     container = "bwrap --unshare-pid --unshare-user --uid 1234 --ro-bind / / --proc /proc"
     if run(*container.split(), "true").returncode != 0:
         pytest.skip("cannot make a user namespace")
-    script = f"{container} --tmpfs /dev/shm --ro-bind $REF /mnt cat /mnt/genome.fa"
-    assert with_reference(script) == TREE["genome.fa"].decode()
+    script = f"{container} --tmpfs /dev/shm --ro-bind $REF /mnt"
+    printed = with_reference(f"{script} cat /mnt/genome.fa; {script} stat -fc%T /mnt/genome.fa")
+    assert printed == TREE["genome.fa"].decode() + "tmpfs\n"
 
 
 def test_cwltool_stages_a_dataset(with_reference, scratch):
@@ -80,7 +81,7 @@ def test_cwltool_stages_a_dataset(with_reference, scratch):
         """
 cwlVersion: v1.2
 class: CommandLineTool
-baseCommand: [sh, -c, 'cat "$0" "$1/large"']
+baseCommand: [sh, -c, 'cat "$0" "$1/large"; stat -fc%T "$0"']
 inputs:
   genome: {type: File, inputBinding: {position: 1}}
   notes: {type: Directory, inputBinding: {position: 2}}
@@ -89,7 +90,7 @@ outputs: {both: stdout}
 """
     )
     with_reference("cwltool --no-container copy.cwl --genome $REF/genome.fa --notes $REF/notes")
-    assert (scratch / "both").read_bytes() == TREE["genome.fa"] + TREE["notes/large"]
+    assert (scratch / "both").read_bytes() == TREE["genome.fa"] + TREE["notes/large"] + b"tmpfs\n"
 
 
 @pytest.fixture
@@ -109,7 +110,10 @@ def snakemake(cluster, scratch, monkeypatch):
     work = write_tree(scratch / "work", {"a.fq": reads, "b.fq": reads})
 
     def run_workflow(source: object, *options: str) -> int:
-        (work / "Snakefile").write_text(recipe("snakemake").replace("/refs/hg38", str(source)))
+        rules = "\n".join(recipes("snakemake")).replace("/refs/hg38", str(source))
+        if str(source).startswith("puts/"):
+            rules = re.sub(r" *files=.*\n", "", rules)
+        (work / "Snakefile").write_text(rules)
         done = run("snakemake", "a.sam", "b.sam", "--cores=2", *options, cwd=work)
         assert done.returncode == 0, done.stderr
         return done.stderr.count("(Rule: align)")
@@ -134,22 +138,16 @@ def test_snakemake_aligns_against_a_path_and_reruns_only_if_it_changes(
     assert snakemake(index) == 2
 
 
-def test_snakemakes_cluster_jobs_open_a_put_on_their_own_node(
+def test_snakemakes_cluster_jobs_read_a_put_on_their_own_node(
     snakemake, here, there, cluster, index, scratch
 ):
-    name = datasets.put(cluster.connect(2), index)
-    options = re.findall(r"--\S+(?: (?!-)[^\s\\]+)*", recipe("text"))[1:]  # All but the executor.
-    options = " ".join(options).replace("'", "").replace("/tmp", str(scratch)).split()
-    submit = f"SLURM_JOB_ID=$$ PLASMID_SOCKET={cluster.nodes[1].socket} sh >&2"
-    remote = [
-        *options,
-        "--executor=cluster-generic",
-        f"--cluster-generic-submit-cmd=echo 1; {submit}",
-    ]
-    assert snakemake(name, *remote, "--seconds-between-status-checks=1") >= 2
+    source = f"puts/{datasets.put(cluster.connect(2), index)}"
+    submit = f"--cluster-generic-submit-cmd=echo 1; PLASMID_SOCKET={cluster.nodes[1].socket} sh >&2"
+    remote = ["--jobs=500", "--executor=cluster-generic", submit]
+    assert snakemake(source, *remote, "--seconds-between-status-checks=1") >= 2
     assert_aligned(index, scratch / "work/a.sam")
-    assert (total_of("datasets", [here]), total_of("datasets", [there])) == (0, 1)
-    assert snakemake(name, *remote) == 0
+    assert there.stats()["dataset_read_bytes"] == sum(f.stat().st_size for f in index.iterdir())
+    assert snakemake(source, *remote) == 0
 
 
 def test_the_slurm_recipe_aligns_reads_without_root(scratch, index):
@@ -158,7 +156,7 @@ def test_the_slurm_recipe_aligns_reads_without_root(scratch, index):
     shutil.copy(PROGRAM, scratch)
     shutil.copytree(Path(plasmid.__file__).parent, scratch / "plasmid-python/plasmid")
     (scratch / "sample-0.fq").write_bytes(gzip.decompress(READS.read_bytes()))
-    (scratch / "job").write_text(recipe("bash").replace("/refs/hg38", str(index)))
+    (scratch / "job").write_text(recipes("bash")[0].replace("/refs/hg38", str(index)))
     node = "plasmid node --store 32MiB --listen 127.0.0.1:7000 --socket node.sock"
     script = f"""
         export PYTHONPATH=$HOME/plasmid-python PLASMID_SOCKET=$HOME/node.sock

@@ -100,24 +100,27 @@ def test_ctrl_c_at_a_terminal_arrives_once(runner):
 @pytest.mark.parametrize("kill", [os.kill, os.killpg])
 def test_nothing_is_left_after_kill_9(start, here, there, dataset, kill):
     process, (path, *pids) = start("sleep 1000 < $INDEX/a & echo $INDEX $$ $!; wait")
+    with datasets.open(there, dataset) as opened:
+        copy = opened._copy
     kill(process.pid, signal.SIGKILL)
     wait_until(lambda: not any(is_running(int(pid)) for pid in pids), "the command has gone")
     wait_until(lambda: there.stats()["store_pinned_bytes"] == 0, "the input is only cache")
     datasets.free(here, dataset)
     wait_until_empty(here, there)
-    assert not Path(path).parent.exists()
+    wait_until(lambda: not Path(path).parents[2].exists(), "the input's place has gone")
+    assert not copy.parent.exists()
 
 
 def test_a_killed_nodes_files_are_removed_at_its_next_start_but_not_those_in_use(
     start, cluster, there, scratch
 ):
-    process, (path,) = start("echo $INDEX; read _; cat $INDEX/a")
+    process, _ = start("echo ready; read _; cat $INDEX/a")
     with datasets.open(there, write_tree(scratch / "unused", {"x": b"x"})) as unused:
         left = unused._copy
     cluster.nodes[1].restart()
     assert not left.parent.exists()
     assert process.communicate("\n")[0] == "alpha\n" and process.returncode == 0
-    assert not Path(path).parents[1].exists()
+    assert not left.parents[1].exists()
 
 
 def test_a_sweep_removes_a_killed_nodes_files_and_no_living_nodes(cluster, here, there, dataset):

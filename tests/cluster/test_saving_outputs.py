@@ -18,7 +18,7 @@ from support import MIB, PROGRAM, contents_of, frozen, run, wait_until, write_tr
 
 @pytest.fixture
 def cluster(start_cluster, scratch, monkeypatch):
-    cluster = start_cluster(1, store="32MiB", timeout="1m", full_timeout=3)
+    cluster = start_cluster(2, store="32MiB", timeout="1m", full_timeout=3)
     monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
     monkeypatch.chdir(scratch)
     return cluster
@@ -90,14 +90,28 @@ def spool(cluster, scratch, monkeypatch):
     return scratch / "tmp"
 
 
+@pytest.fixture
+def put(spool, there):
+    """That input as a put, of which the command's node has only a cached copy."""
+    return datasets.put(there, "ref")
+
+
+def outputs_on(store: plasmid.Store) -> list[dict]:
+    return [each for each in puts_on(store) if not each["label"].endswith("/ref")]
+
+
 LARGE_OUTPUT = "mkdir out; head -c 15M /dev/zero >out/large; "
 
 
 @pytest.mark.parametrize("outputs", [["out/large", "out/index"], ["out/"]], ids=["after", "beside"])
-def test_a_link_to_an_input_is_saved_with_an_output_that_needs_its_room(here, spool, outputs):
+@pytest.mark.parametrize("kind", ["path", "put"])
+def test_a_link_to_an_input_is_saved_with_an_output_that_needs_its_room(
+    here, spool, put, outputs, kind
+):
+    source = f"-iREF={put}" if kind == "put" else "-iREF=ref"
     script = LARGE_OUTPUT + "ln -s $REF/index out/index; touch -d @1000 out out/large"
     options = [f"-o{n}={path}" for n, path in enumerate(outputs)]
-    done = run(PROGRAM, "run", "-iREF=ref", *options, "--names=names", "sh", "-c", script)
+    done = run(PROGRAM, "run", source, *options, "--names=names", "sh", "-c", script)
     assert done.returncode == 0, done.stderr
     Path("out/index").unlink()
     Path("out/index").symlink_to("../ref/index")
@@ -118,59 +132,56 @@ def test_a_link_to_an_input_is_saved_with_an_output_that_needs_its_room(here, sp
     assert contents_of(spool) == {}
 
 
-def test_an_output_may_link_to_the_directory_that_an_input_is_in(here, spool):
+def test_an_output_may_link_to_the_directory_that_an_input_is_in(here, spool, put):
     script = "ln -s $(dirname $REF) out"
-    done = run(PROGRAM, "run", "-iREF=ref", "-oOUT=out", "--names=names", "sh", "-c", script)
+    done = run(PROGRAM, "run", f"-iREF={put}", "-oOUT=out", "--names=names", "sh", "-c", script)
     assert done.returncode == 0, done.stderr
     with datasets.open(here, Path("names").read_text().strip().removeprefix("OUT=")) as saved:
         assert contents_of(saved.path / "ref") == contents_of(Path("ref"))
 
 
 @pytest.mark.parametrize("place", ["missing", "out"])
-def test_a_run_that_cannot_copy_a_linked_input_says_so(here, spool, monkeypatch, place):
+def test_a_run_whose_puts_have_nowhere_to_appear_says_so(here, spool, put, monkeypatch, place):
     monkeypatch.setenv("TMPDIR", place)
     script = LARGE_OUTPUT + "ln -s $REF/index out/index"
-    done = run(PROGRAM, "run", "-iREF=ref", "-oOUT=out", "sh", "-c", script)
-    assert done.returncode == 125 and "$TMPDIR" in done.stderr and puts_on(here) == []
+    done = run(PROGRAM, "run", f"-iREF={put}", "-oOUT=out", "sh", "-c", script)
+    assert done.returncode == 125 and "$TMPDIR" in done.stderr and outputs_on(here) == []
 
 
-@pytest.mark.parametrize("link", ["out/tmp", "other/tmp"], ids=["mirrored", "other"])
-def test_a_run_makes_no_mirror_where_an_output_links_to(here, spool, link):
+@pytest.mark.parametrize("link", ["out/tmp", "other/tmp"], ids=["linking", "other"])
+def test_no_output_is_saved_that_links_to_where_puts_appear(here, spool, put, link):
     script = LARGE_OUTPUT + f"ln -s $REF/index out/index; mkdir other; ln -s $TMPDIR {link}"
-    done = run(PROGRAM, "run", "-iREF=ref", "-oOTHER=other", "-oOUT=out", "sh", "-c", script)
+    done = run(PROGRAM, "run", f"-iREF={put}", "-oOTHER=other", "-oOUT=out", "sh", "-c", script)
     assert done.returncode == 125 and f"{spool} is part of an output" in done.stderr, done.stderr
-    assert puts_on(here) == []
+    assert outputs_on(here) == []
 
 
-@pytest.mark.parametrize(
-    ("step", "script"), [("put_into", "mkdir out; "), ("mirror", LARGE_OUTPUT)], ids=["put", "copy"]
-)
-def test_nothing_is_saved_of_a_linked_input_that_is_cleaned_after_the_command(
-    here, spool, step, script
-):
-    unlucky = f"""import os, sys, plasmid.commands.run as r
-def clean_first(*arguments, real=r.{step}):
-    os.chmod("out/index", 0o755)
-    os.unlink("out/index/small")
-    r.{step} = real
-    return real(*arguments)
-r.{step} = clean_first
+def test_nothing_is_saved_of_a_linked_input_that_is_cleaned_after_the_command(here, spool, put):
+    with datasets.open(here, put) as dataset:
+        unlucky = f"""import os, sys, plasmid.commands.run as r
+def clean_first(path, real=r.link_targets):
+    os.chmod("{dataset._copy}/index", 0o755)
+    os.unlink("{dataset._copy}/index/small")
+    return real(path)
+r.link_targets = clean_first
 r.run(sys.argv[1:])"""
-    script += "ln -s $REF/index out/index"
-    done = run(sys.executable, "-c", unlucky, "-iREF=ref", "-oOUT=out", "sh", "-c", script)
+    script = "mkdir out; ln -s $REF/index out/index"
+    done = run(sys.executable, "-c", unlucky, f"-iREF={put}", "-oOUT=out", "sh", "-c", script)
     assert done.returncode == 125 and "something removed" in done.stderr, done.stderr
-    assert puts_on(here) == []
+    assert outputs_on(here) == []
 
 
-def test_a_signal_while_the_first_try_is_undone_stops_the_second(here, spool):
+def test_a_signal_that_comes_as_linked_files_have_been_copied_stops_the_saving(here, spool, put):
     unlucky = """import os, signal, sys, plasmid.commands.run as r
-def signal_first(*arguments, real=r._free_all):
+def signal_last(*arguments, real=r._copy_linked):
+    status = real(*arguments)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     os.kill(os.getppid(), signal.SIGTERM)
     signal.sigwait([signal.SIGTERM])
-    real(*arguments)
-r._free_all = signal_first
+    return status
+r._copy_linked = signal_last
 r.run(sys.argv[1:])"""
-    script = LARGE_OUTPUT + "ln -s $REF/index out/index"
-    command = [sys.executable, "-c", unlucky, "-iREF=ref", "-oOUT=out", "sh", "-c", script]
+    script = "mkdir out; ln -s $REF/index out/index"
+    command = [sys.executable, "-c", unlucky, f"-iREF={put}", "-oOUT=out", "sh", "-c", script]
     assert run("env", "--default-signal", *command).returncode == -signal.SIGTERM
-    assert puts_on(here) == [] and contents_of(spool) == {}
+    assert outputs_on(here) == [] and contents_of(spool) == {}

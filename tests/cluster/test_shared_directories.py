@@ -14,7 +14,7 @@ import pytest
 import plasmid
 from plasmid import datasets, layout
 from plasmid.janitor import janitor
-from support import PROGRAM, acts_as_others, contents_of, random_bytes, run, write_tree
+from support import acts_as_others, contents_of, random_bytes, write_tree
 
 INTRUDER = 60011  # No test runs a node as this user, since a node would sweep his directories.
 
@@ -53,24 +53,6 @@ def test_a_worker_reads_no_dataset_from_a_directory_that_has_taken_its_name(
         datasets.open(here, scratch / "first") as first,
     ):
         assert first._copy.read_bytes() == b"first"
-
-
-@acts_as_others
-@pytest.mark.xfail(reason="journal/bugs/node-path-after-cleaning.md", strict=False)
-def test_a_path_that_was_given_before_a_cleaning_leads_to_no_other_users_file(taken_home):
-    assert b"forged" not in [path.read_bytes() for path in taken_home.glob("*/first")]
-
-
-@pytest.mark.parametrize("after", ["true", 'mkdir "$home"'], ids=["removed", "replaced"])
-def test_a_command_whose_input_was_cleaned_away_saves_nothing(cluster, scratch, after):
-    script = f"""home=${{X%/*/*}}; chmod -R u+w "$home"; rm -r "$home"; {after}
-        echo wrong >"$OUT"; echo "$home" """
-    files = ["-i", f"X={__file__}", "-o", f"OUT={scratch}/out"]
-    ran = run(PROGRAM, "run", "--socket", cluster.nodes[0].socket, *files, "sh", "-c", script)
-    with contextlib.suppress(FileNotFoundError):
-        os.rmdir(ran.stdout.strip())
-    assert ran.returncode == 125 and "removed X from /dev/shm" in ran.stderr
-    assert "OUT=" not in ran.stderr
 
 
 def test_the_path_of_a_dataset_cannot_be_guessed_from_its_nodes_directory(here, there):

@@ -30,12 +30,24 @@ class Lines:
 
 def tree_crc(root) -> int:
     """Covers the names, times, executable bits and bytes of a directory's files."""
+    names = [path.relative_to(root) for path in Path(root).rglob("*") if path.is_file()]
+    return _crc_of(names, lambda name: open(Path(root, name), "rb"))
+
+
+def dataset_crc(dataset) -> int:
+    """As tree_crc(), of the files in the node's memory."""
+    if dataset._copy is None:  # The open has given up, as it may if the master keeps changing.
+        raise plasmid.InvalidArgument("the node has no copy")
+    return _crc_of(map(Path, dataset.files()), dataset.open)
+
+
+def _crc_of(names, open_file) -> int:
     crc = 0
-    for path in sorted(Path(root).rglob("*")):
-        if path.is_file():
-            status = path.stat()
-            facts = f"{path.relative_to(root)} {status.st_mtime_ns} {status.st_mode & 0o100}"
-            crc = zlib.crc32(path.read_bytes(), zlib.crc32(facts.encode(), crc))
+    for name in sorted(names):
+        with open_file(name) as file:
+            status = os.fstat(file.fileno())
+            facts = f"{name} {status.st_mtime_ns} {status.st_mode & 0o100}"
+            crc = zlib.crc32(file.read(), zlib.crc32(facts.encode(), crc))
     return crc
 
 
@@ -183,7 +195,7 @@ class Caller:
             before = _bytes_read()
             dataset = plasmid.datasets.open(self.store, source)
             result.update(end=now(), bytes_read=_bytes_read() - before)
-            result["out"] = [tree_crc(dataset.path)]
+            result["out"] = [dataset_crc(dataset)]
         return (None, None) if "error" in result else (dataset, result["out"][0])
 
     def free_dataset(self, label, name) -> bool:

@@ -74,8 +74,10 @@ class Driver:
         """Changes one file of the master copy in one step: in place, or by renaming another over
         it.
         """
-        master, times = self.cluster.scratch / "master", [now()]
-        master.mkdir(exist_ok=True)
+        master, times = self.cluster.record / "master", [now()]
+        if not master.exists():  # The scratch directory is in tmpfs, of which nodes make no copy.
+            master.mkdir()
+            (self.cluster.scratch / "master").symlink_to(master)
         path = master / f"file{self.rng.randrange(3)}"
         if path.exists() and self.rng.random() < 0.5:
             with path.open("r+b", buffering=0) as file:

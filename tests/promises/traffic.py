@@ -14,7 +14,7 @@ import plasmid
 import plasmid.aio
 import plasmid.datasets
 from board import Board, parsed
-from calls import Caller, Lines, now, tree_crc
+from calls import Caller, Lines, dataset_crc, now, tree_crc
 from profiles import MIB, node_name
 
 # An object whose bits may be flipped repeats this, its id, and ">", in 32 bytes.
@@ -366,7 +366,7 @@ class Traffic:
                 if self.chance(0.1):
                     with self.me.call("hold", [label], crc=crc) as result:
                         self.pause(self.T)
-                        result["out"] = [tree_crc(dataset.path)]
+                        result["out"] = [dataset_crc(dataset)]
 
     def list_datasets(self):
         self.me.ls()

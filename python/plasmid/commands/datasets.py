@@ -21,7 +21,6 @@ from plasmid.commands.files import (
     standard_stream,
     write_all,
 )
-from plasmid.commands.inputs import Input, opened
 from plasmid.commands.supervise import signals_as_interrupts
 from plasmid.commands.top_screen import dataset_table, printable
 from plasmid.janitor import janitor
@@ -117,13 +116,15 @@ def get(argv: list[str]) -> int:
             _get_object(store, ref, args.output)
             return 0
         with _progress("Fetching", store, "received_bytes"):
-            files = held.enter_context(opened(store, args.name))
-        if not stat.S_ISDIR(files.own_path.stat().st_mode):
-            _get_file(files.own_path, args.output)
-        elif args.output == "-":
-            parser.error("this is a directory: name a new directory for it with --output")
+            dataset = held.enter_context(datasets.open(store, args.name))
+        try:
+            file = held.enter_context(dataset.open())
+        except IsADirectoryError:
+            if args.output == "-":
+                parser.error("this is a directory: name a new directory for it with --output")
+            _copy_tree(dataset, Path(args.output))
         else:
-            _copy_tree(files, Path(args.output))
+            _get_file(file.fileno(), args.output)
     return 0
 
 
@@ -145,42 +146,26 @@ def _open_output(path: str) -> AbstractContextManager[int]:
     return standard_stream(sys.stdout) if path == "-" else open_output(path)
 
 
-def _get_file(source: Path, path: str) -> None:
-    is_new = path != "-" and not os.path.lexists(path)
-    with _open_output(path) as copy:
-        _copy_file(source, copy, is_new)
-
-
-def _copy_file(source: Path, copy: int, is_new: bool) -> None:
+def _get_file(original: int, path: str) -> None:
     """A new file gets the original's time and executable bit, and is writable."""
-    with source.open("rb") as original:
-        status = os.fstat(original.fileno())
-        for chunk in chunks_of(original.fileno()):
+    is_new = path != "-" and not os.path.lexists(path)
+    status = os.fstat(original)
+    with _open_output(path) as copy:
+        for chunk in chunks_of(original):
             write_all(copy, chunk)
-    if is_new:
-        mode = os.fstat(copy).st_mode
-        if status.st_mode & stat.S_IXUSR:
-            os.fchmod(copy, mode | (mode & 0o444) >> 2)
-        os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
+        if is_new:
+            mode = os.fstat(copy).st_mode
+            if status.st_mode & stat.S_IXUSR:
+                os.fchmod(copy, mode | (mode & 0o444) >> 2)
+            os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
-def _copy_tree(source: Input, path: Path) -> None:
-    """The directory appears whole, or not at all, and without what another job adds meanwhile."""
+def _copy_tree(dataset: plasmid.Dataset, path: Path) -> None:
+    """The directory appears whole, or not at all."""
     if os.path.lexists(path):
         raise plasmid.InvalidArgument(f"{path} exists: a directory needs a new place")
-    if source.has_additions:
-        raise plasmid.SystemFailure("other jobs keep adding files to the dataset: try again")
     with staged(path) as root:
-        try:
-            for entry in map(Path, source.inodes):
-                copy = root / entry.relative_to(source.own_path)
-                if entry.is_dir():
-                    copy.mkdir()
-                    continue
-                with copy.open("xb") as file:
-                    _copy_file(entry, file.fileno(), is_new=True)
-        finally:
-            source.check()
+        dataset._copy_to(root)
 
 
 def free(argv: list[str]) -> int:
@@ -217,7 +202,8 @@ def sweep(argv: list[str]) -> int:
     argparse.ArgumentParser(
         "plasmid sweep",
         description="Removes the datasets that this user's killed nodes have left in /dev/shm, "
-        "except for those that commands are using. A node does the same when it starts.",
+        "except for those that commands are using. A node does the same when it starts. "
+        "It also removes the copies of puts that killed programs have left in $TMPDIR.",
     ).parse_args(argv)
     sweep_datasets()
     return 0

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TextIO
 
+from plasmid._native import scratch_parent
 from plasmid.janitor import janitor
 from plasmid.layout import has_hidden_owner
 
@@ -68,7 +69,7 @@ def write_and_block_signals(descriptor: int, data: bytes) -> None:
 
 def spool_path(command: str) -> Path:
     """A new name for a directory of large temporary files. /tmp is often in memory."""
-    return Path(os.environ.get("TMPDIR") or "/var/tmp", f"plasmid-{command}-{secrets.token_hex(8)}")
+    return scratch_parent() / f"plasmid-{command}-{secrets.token_hex(8)}"
 
 
 @contextlib.contextmanager

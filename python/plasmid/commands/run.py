@@ -4,22 +4,23 @@ import argparse
 import contextlib
 import os
 import re
+import resource
+import shutil
 import signal
 import sys
 import time
 from pathlib import Path
 
 import plasmid
-from plasmid import datasets
+from plasmid import datasets, layout
+from plasmid._native import Cover, make_cover
 from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
-from plasmid.commands.inputs import Input, opened, signal_at_new_names
-from plasmid.commands.outputs import as_put, link_targets, mirror, overlap
-from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
+from plasmid.commands.outputs import link_targets
+from plasmid.commands.supervise import exit_as, run_undoably, supervise
 from plasmid.janitor import janitor
 
 OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
-NEEDS_ROOM = 75  # Only from the process that saves the outputs, to its parent.
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died between two outputs.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
@@ -31,11 +32,15 @@ def run(argv: list[str]) -> int:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
             if args.output:
                 _check_copies(store, args.copies)
-            holds = {name: held.enter_context(contextlib.ExitStack()) for name, _ in args.input}
-            inputs = {name: holds[name].enter_context(opened(store, at)) for name, at in args.input}
-            status = _run_command(args, inputs)
+            open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (open_files[1],) * 2)  # Each input has one.
+            has_puts = any(datasets.is_name(source) for _, source in args.input)
+            spool = _make_spool(args, held) if has_puts else None
+            cover = _cover(store, args, spool)
+            held.callback(cover.close)
+            status = _run_command(args, cover, open_files)
             if status == 0 and args.output:
-                status = _release_and_save(args, inputs, holds)
+                status = _release_and_save(args, cover, spool)
     except (plasmid.Error, OSError) as error:
         return _complain(describe(error))
     exit_as(status)
@@ -50,27 +55,56 @@ def _check_copies(store: plasmid.Store, copies: int) -> None:
         )
 
 
-def _run_command(args: argparse.Namespace, inputs: dict[str, Input]) -> int:
-    paths = dict(args.output) | {name: os.fspath(each.path) for name, each in inputs.items()}
+def _make_spool(args: argparse.Namespace, held: contextlib.ExitStack) -> Path:
+    """A directory for puts to appear in, which goes even if this process is killed."""
+    spool = Path(os.path.realpath(spool_path("run")))
+    _refuse_to_save(spool, {os.path.realpath(path) for _, path in args.output})
+    held.enter_context(janitor(spool))
+    try:
+        spool.mkdir(0o700)
+    except OSError as error:
+        raise plasmid.SystemFailure(
+            f"a put needs a directory in $TMPDIR to appear in: {describe(error)}"
+        ) from None
+    return spool
+
+
+def _refuse_to_save(spool: Path, saved: set[str]) -> None:
+    if saved.intersection(map(os.fspath, spool.parents)):
+        raise plasmid.InvalidArgument(
+            f"{spool.parent} is part of an output, but puts appear there: set another $TMPDIR"
+        )
+
+
+def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -> Cover:
+    sources = [source for _, source in args.input]
+    writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
+    program = shutil.which(args.command[0]) or ""
+    cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")
+    for note in cover.notes:
+        _complain(note)
+    return cover
+
+
+def _run_command(args: argparse.Namespace, cover: Cover, open_files: tuple[int, int]) -> int:
+    named = zip((name for name, _ in args.input), cover.paths, strict=True)
+    paths = dict(args.output) | {name: path for name, path in named if name}
     command = [_fill_in(word, paths) for word in args.command]
-    taken: list[str] = []
 
-    def must_end() -> bool:
-        taken.extend(name for name, each in inputs.items() if each.is_taken_over())
-        return bool(taken)
+    variables = dict(paths)
+    if args.input and args.mount and os.geteuid() != 0:  # A user namespace hides whose the node is.
+        with contextlib.suppress(OSError):
+            variables |= layout.vouch_for(args.socket or layout.default_socket())
 
-    with signal_at_new_names(LOOK):
-        status = supervise(command, _environment(paths), must_end, waits_for_all=bool(args.output))
-    if taken:
-        return _complain(
-            f"something removed {taken[0]} from /dev/shm and another user took its name, "
-            "so the command was killed"
-        )
-    if lost := [name for name, each in inputs.items() if not each.is_whole()]:
-        failure = _complain(
-            f"something removed {', '.join(lost)} from /dev/shm while the command ran, "
-            "so it may have read other files or none"
-        )
+    def prepare() -> None:
+        cover.enter()
+        resource.setrlimit(resource.RLIMIT_NOFILE, open_files)
+
+    status = supervise(command, _environment(variables), prepare, waits_for_all=bool(args.output))
+    try:
+        cover.check()
+    except plasmid.Error as error:
+        failure = _complain(str(error))
         return status or failure
     return status
 
@@ -84,26 +118,22 @@ def _complain(text: str) -> int:
 def _parse(argv: list[str]) -> argparse.Namespace:
     parser = node_parser(
         "run",
-        "Gives a command datasets as read-only files on this node, for as long as it runs. "
-        "{NAME} in its arguments, and $NAME in its environment, are the path of an input or an "
-        f"output. The exit status is the command's, or {OUR_FAILURE} if an input could not be had "
+        "Runs a command whose inputs come from this node's memory: the node's copy of each file "
+        "is mounted read-only over the master copy, for this command alone. {NAME} in its "
+        "arguments, and $NAME in its environment, are the path of an input or an output. The exit "
+        f"status is the command's, or {OUR_FAILURE} if an input could not be had or has changed, "
         "or an output could not be saved.",
     )
-    repeated = {"action": "append", "default": [], "type": _named}
-    parser.add_argument(
-        "-i",
-        "--input",
-        metavar="NAME=SOURCE",
-        help="the path of a file or a directory, or a name from `plasmid put`; may be repeated",
-        **repeated,
-    )
+    _add_input_options(parser)
     parser.add_argument(
         "-o",
         "--output",
         metavar="NAME=FILE",
         help="a file or a directory that the command writes, which is put if it succeeds; "
         "may be repeated",
-        **repeated,
+        action="append",
+        default=[],
+        type=_named,
     )
     parser.add_argument(
         "--copies", type=copy_count, default=1, metavar="K", help="keep each output on K nodes"
@@ -119,9 +149,67 @@ def _parse(argv: list[str]) -> argparse.Namespace:
         del args.command[0]
     if not args.command:
         parser.error("give a command to run, after --")
-    if len(dict(args.input + args.output)) < len(args.input + args.output):
+    names = [name for name, _ in args.input + args.output if name]
+    if len(set(names)) < len(names):
         parser.error("each --input and --output needs a name of its own")
     return args
+
+
+def _add_input_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "-i",
+        "--input",
+        metavar="[NAME=]SOURCE",
+        help="the path of a file or a directory, or with NAME= a name from `plasmid put`; "
+        "may be repeated",
+        action="append",
+        default=[],
+        type=_input,
+    )
+    parser.add_argument(
+        "--inputs",
+        metavar="PATH",
+        help="any number of paths, up to the next option or --",
+        action="extend",
+        nargs="*",
+        dest="input",
+        type=_unnamed,
+    )
+    parser.add_argument(
+        "--writable",
+        metavar="PATH",
+        help="what else the command writes inside an input, which is then left uncovered",
+        action="extend",
+        nargs="*",
+        default=[],
+    )
+    parser.add_argument(
+        "--no-mount",
+        help="read the master copies, and real copies of puts. This needs no user namespace, "
+        "in which set-uid programs such as sudo have no privileges",
+        action="store_false",
+        dest="mount",
+    )
+
+
+def _input(text: str) -> tuple[str, str]:
+    """A path may have an = in it too, as in year=2024."""
+    name, _, value = text.partition("=")
+    if not NAME.fullmatch(name) or name == text:
+        return _unnamed(text)
+    if os.path.exists(text) and not (os.path.exists(value) or datasets.is_name(value)):
+        return _unnamed(text)
+    return _named(text)
+
+
+def _unnamed(text: str) -> tuple[str, str]:
+    if not text:
+        raise argparse.ArgumentTypeError("a path is empty")
+    if not datasets.is_name(text):
+        return "", text
+    if not os.path.exists(text):
+        raise argparse.ArgumentTypeError(f"a put has no path of its own: give --input NAME={text}")
+    return "", f"./{text}"
 
 
 def _named(text: str) -> tuple[str, str]:
@@ -137,88 +225,43 @@ def _fill_in(word: str, paths: dict[str, str]) -> str:
     return PLACEHOLDER.sub(lambda found: paths.get(found[1], found[0]), word)
 
 
-def _environment(paths: dict[str, str]) -> dict[bytes, bytes]:
+def _environment(variables: dict[str, str]) -> dict[bytes, bytes]:
     """From the one that this process was given: Python may have changed the locale since."""
     with open("/proc/self/environ", "rb") as file:
         given = file.read().split(b"\0")
     environment = dict(entry.split(b"=", 1) for entry in given if entry.find(b"=") > 0)
-    return environment | {name.encode(): os.fsencode(path) for name, path in paths.items()}
+    return environment | {name.encode(): os.fsencode(value) for name, value in variables.items()}
 
 
-def _release_and_save(
-    args: argparse.Namespace, inputs: dict[str, Input], holds: dict[str, contextlib.ExitStack]
-) -> int:
-    """Inputs that outputs link to stay open. If their room is needed, mirrors take their place."""
-    paths = [path for _, path in args.output]
-    places = {name: os.path.realpath(each.path) for name, each in inputs.items()}
-    linked: dict[str, Input] = {}
-    linking = set()
-    for path in paths if inputs else []:
-        targets = link_targets(path)
-        for name, place in places.items():
-            if any(overlap(target, place) for target in targets):
-                linked[name] = inputs[name]
-                linking.add(path)
-    for name in inputs.keys() - linked.keys():
-        holds[name].close()
-    outputs = [(path, "") for path in paths]
-    if (status := run_undoably(lambda: _save_outputs(args, outputs, linked))) != NEEDS_ROOM:
+def _release_and_save(args: argparse.Namespace, cover: Cover, spool: Path | None) -> int:
+    """The outputs may need the inputs' room."""
+    if spool and (status := run_undoably(lambda: _copy_linked(args, cover, spool))):
         return status
-    with janitor(spool := spool_path("run")):
-        mirrors = {path: spool / str(n) / as_put(path).name for n, path in enumerate(linking)}
-        if status := run_undoably(lambda: _make_mirrors(paths, spool, mirrors, linked)):
-            return status
-        for name in linked:
-            holds[name].close()
-        outputs = [(os.fspath(mirrors.get(path, path)), os.fspath(as_put(path))) for path in paths]
-        return run_undoably(lambda: _save_outputs(args, outputs, {}))
+    cover.release()
+    return run_undoably(lambda: _save_outputs(args))
 
 
-def _make_mirrors(
-    paths: list[str], spool: Path, mirrors: dict[str, Path], linked: dict[str, Input]
-) -> int:
-    places = [os.path.realpath(each.path) for each in linked.values()]
+def _copy_linked(args: argparse.Namespace, cover: Cover, spool: Path) -> int:
+    """An output may link to a put, whose path worked only for the command."""
+    targets = set().union(*(link_targets(path) for _, path in args.output))
     try:
-        # A put follows links, so it would save the mirrors with any output that leads to them.
-        above = {os.fspath(each) for each in spool.resolve().parents}
-        if any(above & link_targets(path) for path in paths):
-            raise plasmid.InvalidArgument(f"{spool.parent} is part of an output")
-        spool.mkdir(0o700)
-        for path, copy in mirrors.items():
-            copy.parent.mkdir()
-            mirror(as_put(path), copy, places)
-        _check_linked(linked)
-    except (plasmid.Error, OSError) as error:
-        return _complain(
-            f"the outputs need the room of {', '.join(linked)}, but the files that they link to "
-            f"there could not be copied to $TMPDIR: {describe(error)}"
-        )
+        _refuse_to_save(spool, targets)
+        for target in sorted(targets):
+            cover.copy_out(target)
+    except plasmid.Error as error:
+        return _complain(f"cannot save what an output links to: {error}")
     return 0
 
 
-def _check_linked(linked: dict[str, Input]) -> None:
-    """A directory from which a cleaner has removed files looks whole to whoever reads it."""
-    if lost := [name for name, each in linked.items() if not each.is_whole()]:
-        raise plasmid.SystemFailure(
-            f"something removed {', '.join(lost)} from /dev/shm, and an output links to it"
-        )
-
-
-def _save_outputs(
-    args: argparse.Namespace, outputs: list[tuple[str, str]], linked: dict[str, Input]
-) -> int:
-    """Saves all or none. It connects anew, since the node may have restarted during the command.
-
-    Each output is a path and a label.
-    """
+def _save_outputs(args: argparse.Namespace) -> int:
+    """Saves all or none. It connects anew, since the node may have restarted during the command."""
     saved: list[str] = []
     try:
         with plasmid.connect(args.socket) as store:
             try:
                 try:
-                    for path, label in outputs:
-                        put_into(saved, store, path, args.copies, label)
-                    _check_linked(linked)
+                    for _, path in args.output:
+                        put_into(saved, store, path, args.copies, "")
                     _write_names(args, saved)
                 finally:  # The one KeyboardInterrupt may come even here, but no later.
                     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
@@ -226,8 +269,6 @@ def _save_outputs(
                 _free_all(store, saved, args)
                 raise
     except (plasmid.Error, OSError) as error:
-        if linked and isinstance(error, plasmid.StoreFull):
-            return NEEDS_ROOM
         return _complain(describe(error))
     return 0
 

@@ -23,7 +23,6 @@ from plasmid import _native
 
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 ORPHANED = signal.SIGRTMAX
-LOOK = signal.SIGURG  # From the kernel, it has supervise() ask whether the command must end.
 CANNOT_RUN, NOT_FOUND = 126, 127  # As in a shell.
 # A terminal stops our whole group with these, and we must stop with it.
 WATCHED = signal.valid_signals() - {signal.SIGTTIN, signal.SIGTTOU}
@@ -35,14 +34,14 @@ QUIET_SECONDS = 5  # A longer wait for the command's descendants is explained.
 def supervise(
     command: list[str],
     environment: dict[bytes, bytes],
-    must_end: Callable[[], bool],
+    prepare: Callable[[], None],
     *,
     waits_for_all: bool,
 ) -> int:
     """Returns the exit status, or minus the signal that ended it. Signals stay blocked.
 
     With `waits_for_all`, a command has succeeded only once all that it started has ended too.
-    `must_end` is asked at the start and at each LOOK. If it says so, all are killed.
+    `prepare` is called in the command's process, just before the command takes it over.
     """
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, WATCHED)
@@ -51,7 +50,7 @@ def supervise(
 
     def execute() -> int:
         os.close(tells_pid)
-        return _execute(command, environment, mask) if os.read(gate, 1) else CANNOT_RUN
+        return _execute(command, environment, mask, prepare) if os.read(gate, 1) else CANNOT_RUN
 
     def guard() -> int:
         os.close(opens_gate)
@@ -69,10 +68,8 @@ def supervise(
         if not (pid := os.read(hears_pid, 32)):
             return _wait_for(guard_pid)
         descriptors.callback(os.close, pidfd := _native.pidfd_open(int(pid)))
-        if must_end():
-            return _kill_all(guard_pid, pidfd)
         os.write(opens_gate, b"\n")
-        return _relay_signals(guard_pid, int(pid), pidfd, must_end, waits_for_all)
+        return _relay_signals(guard_pid, int(pid), pidfd, waits_for_all)
 
 
 def run_undoably(body: Callable[[], int]) -> int:
@@ -153,12 +150,9 @@ def _fatal_signals() -> set[int]:
     return {each for each in catchable - faults if signal.getsignal(each) != signal.SIG_IGN}
 
 
-def is_fatal_signal_pending() -> bool:
-    """For long work between supervise() and run_undoably(), while signals are blocked."""
-    return bool((pending := signal.sigpending()) and pending & _fatal_signals())
-
-
-def _execute(command: list[str], environment: dict[bytes, bytes], mask: set) -> int:
+def _execute(
+    command: list[str], environment: dict[bytes, bytes], mask: set, prepare: Callable[[], None]
+) -> int:
     for number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores them.
         signal.signal(number, signal.SIG_DFL)
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
@@ -167,6 +161,7 @@ def _execute(command: list[str], environment: dict[bytes, bytes], mask: set) -> 
     try:
         if not command[0]:  # As from an unset variable. Python would raise a ValueError.
             raise FileNotFoundError(errno.ENOENT, "the command's name is empty")
+        prepare()
         os.execvpe(command[0], command, environment)
     except OSError as error:
         print(f"plasmid run: cannot run {command[0]}: {error.strerror}", file=sys.stderr)
@@ -195,25 +190,13 @@ def _is_running(child: int) -> bool:
     return os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
 
 
-def _kill_all(guard: int, pidfd: int) -> int:
-    """The guard must first find them. If the command died meanwhile, it would spare the rest."""
-    with contextlib.suppress(ProcessLookupError, PermissionError):
-        _native.pidfd_send_signal(pidfd, signal.SIGSTOP)
-    os.kill(guard, ORPHANED)
-    return _wait_for(guard)
-
-
-def _relay_signals(
-    guard: int, command: int, pidfd: int, must_end: Callable[[], bool], waits_for_all: bool
-) -> int:
+def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) -> int:
     """Until the guard ends. A signal that finds only the command's descendants ends them."""
     has_ended = select.poll()
     has_ended.register(pidfd, select.POLLIN)
     while _is_running(guard):
         info = signal.sigwaitinfo(WATCHED)
-        if info.si_signo == LOOK and must_end():
-            return _kill_all(guard, pidfd)
-        if info.si_signo == signal.SIGCHLD or (info.si_signo == LOOK and info.si_code > 0):
+        if info.si_signo == signal.SIGCHLD:
             continue
         if not has_ended.poll(0):
             with contextlib.suppress(ProcessLookupError, PermissionError):
@@ -257,6 +240,7 @@ def _guard(command: int, runner: int, waits_for_all: bool) -> int:
     """The command's orphans become this process's children, so it sees them all end."""
     awaited = [signal.SIGCHLD, ORPHANED]
     status, is_explained = None, False
+    info: signal.struct_siginfo | None
     while True:
         if status is None or is_explained:
             info = signal.sigwaitinfo(awaited)
@@ -290,7 +274,7 @@ def _explain_wait() -> None:
 
 def _kill_descendants() -> None:
     """The children of each that dies become this process's. Those of `sudo` cannot be killed."""
-    beyond_reach = set()
+    beyond_reach: set[int] = set()
     while children := set(_children()) - beyond_reach:
         for child in children:
             try:

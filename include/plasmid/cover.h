@@ -1,0 +1,63 @@
+// Lets programs that open files by name read them from the node's memory. In a mount namespace that
+// only they enter, the node's copy of each file is mounted read-only over the master copy.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "plasmid/client.h"
+
+namespace plasmid {
+
+struct CoverOptions {
+  Wait wait{};
+  // Files and directories that the programs will write. They are left uncovered.
+  std::vector<std::string> outputs{};
+  // The program that will be run, if it is known. A user who is not root mounts in a user
+  // namespace, where a set-uid program would have no privileges, so nothing is mounted for one.
+  std::string program{};
+  // With false, the programs read master copies, and real copies of puts.
+  bool may_mount = true;
+  // Where puts appear. The default is $TMPDIR, or else /var/tmp.
+  std::string temporary_directory{};
+};
+
+class Cover {
+ public:
+  // Brings each source to this node, as Client::open_dataset does, and keeps it there. What cannot
+  // be mounted or finds no room is no error, but gets a line in notes().
+  [[nodiscard]] static Result<Cover> make(Client& client, const std::vector<std::string>& sources,
+                                          const CoverOptions& options = {});
+
+  struct State;
+  explicit Cover(std::unique_ptr<State> state);
+  Cover(Cover&&) noexcept;
+  Cover& operator=(Cover&&) noexcept;
+  // Processes that are still under the cover see the master copies from then on, and no puts.
+  ~Cover();
+
+  // What each source is called under the cover. A path has its own name, made absolute.
+  const std::vector<std::string>& paths() const;
+  // Sentences for the user, about files that will not be read from memory.
+  const std::vector<std::string>& notes() const;
+
+  // Moves this process under the cover, with all that it starts. Call it between fork and exec: it
+  // takes no lock. False, with errno, if it fails.
+  [[nodiscard]] bool enter() const noexcept;
+
+  // Call this before believing the programs' results. It fails if a covered file's master copy has
+  // changed, or if something has taken files from under them.
+  [[nodiscard]] Result<> check() const;
+
+  // A put's path works only under the cover. This copies what `path` leads to, or has under it, so
+  // that a link to it works in this process too, until the Cover is destroyed.
+  [[nodiscard]] Result<> copy_out(const std::string& path, const Wait& wait = {});
+  // Gives the datasets' room back, and leaves only what copy_out() has copied.
+  void release();
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace plasmid

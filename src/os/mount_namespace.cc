@@ -1,0 +1,212 @@
+#include "os/mount_namespace.h"
+
+#include <fmt/core.h>
+#include <linux/capability.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <filesystem>
+#include <ranges>
+
+#include "base/units.h"
+
+namespace plasmid::os {
+namespace {
+
+// glibc 2.28, which the wheel supports, knows nothing of the mount calls of Linux 5.2 and 5.12.
+constexpr long kOpenTree = 428;
+constexpr long kMoveMount = 429;
+constexpr long kMountSetattr = 442;
+constexpr unsigned kCloneTree = 1;
+constexpr unsigned kFromDescriptor = 4;
+constexpr std::array<std::uint64_t, 4> kReadOnly{1};
+
+// A step that has failed, with errno set, or null.
+using Failure = const char*;
+
+// Runs `work` in a process that shares this one's memory and descriptors, while this thread waits.
+// It sends no SIGCHLD and runs no fork handlers. `work` must take no lock, so it cannot allocate.
+Result<> in_helper(const std::function<Failure()>& work) {
+  struct Job {
+    const std::function<Failure()>& work;
+    Failure failure = "keep a helper process alive";
+    int error = EINTR;
+  } job{work};
+  const auto run = [](void* argument) {
+    Job& own = *static_cast<Job*>(argument);
+    own.failure = own.work();
+    own.error = errno;
+    return 0;
+  };
+  Buffer stack(256 * kKiB);
+  sigset_t all{};
+  sigset_t before{};
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const pid_t helper =
+      clone(run, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | CLONE_FILES, &job);
+  if (helper < 0) {
+    job.failure = "start a helper process";
+    job.error = errno;
+  } else {
+    waitpid(helper, nullptr, __WCLONE);
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  errno = job.error;
+  return job.failure == nullptr ? Result<>() : last_error(job.failure);
+}
+
+bool is_same_file(const struct stat& one, const struct stat& other) {
+  return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
+}
+
+bool is_same_file(int one, int other) {
+  std::array<struct stat, 2> status{};
+  return fstatat(one, "", status.data(), AT_EMPTY_PATH) == 0 &&
+         fstatat(other, "", &status[1], AT_EMPTY_PATH) == 0 && is_same_file(status[0], status[1]);
+}
+
+// A user namespace would take these away, and with them files that the process can read now.
+bool has_capabilities() {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, 2> sets{};
+  return syscall(SYS_capget, &header, sets.data()) != 0 ||
+         (sets[0].effective | sets[1].effective) != 0;
+}
+
+bool write_file(const char* path, std::string_view text) {
+  const Fd file(open(path, O_WRONLY | O_CLOEXEC));
+  return file && write_all(file.get(), std::as_bytes(std::span(text)));
+}
+
+bool map_to_itself(const char* path, unsigned id) {
+  std::array<char, 32> line{};
+  const auto written = fmt::format_to_n(line.data(), line.size(), "{0} {0} 1", id);
+  return write_file(path, {line.data(), written.size});
+}
+
+bool make_read_only(int directory, const char* path) {
+  return syscall(kMountSetattr, directory, path, AT_EMPTY_PATH, kReadOnly.data(),
+                 sizeof kReadOnly) == 0;
+}
+
+// A descriptor from outside the namespace cannot be mounted in it, so the name is opened anew.
+bool bind_read_only(const MountNamespace::Bind& bind) {
+  const Fd directory(open(bind.directory_name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) return false;
+  errno = ESTALE;
+  if (!is_same_file(directory.get(), bind.directory)) return false;
+  const Fd tree(static_cast<int>(syscall(kOpenTree, directory.get(), bind.from.c_str(),
+                                         kCloneTree | AT_SYMLINK_NOFOLLOW | O_CLOEXEC)));
+  return tree && make_read_only(tree.get(), "") &&
+         syscall(kMoveMount, tree.get(), "", AT_FDCWD, bind.to.c_str(), kFromDescriptor) == 0;
+}
+
+}  // namespace
+
+Result<MountNamespace> MountNamespace::create() {
+  MountNamespace made;
+  return in_helper([&] { return made.set_up(); }).map([&] { return std::move(made); });
+}
+
+Failure MountNamespace::set_up() noexcept {
+  if (unshare(CLONE_NEWNS) != 0) {
+    if (errno != EPERM || has_capabilities()) return "make a mount namespace";
+    const uid_t user = geteuid();
+    const gid_t group = getegid();
+    if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) return "make a user namespace";
+    users_ = Fd(open("/proc/self/ns/user", O_RDONLY | O_CLOEXEC));
+    if (!users_ || !write_file("/proc/self/setgroups", "deny") ||
+        !map_to_itself("/proc/self/uid_map", user) || !map_to_itself("/proc/self/gid_map", group)) {
+      return "set up a user namespace";
+    }
+  }
+  if (mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) return "make mounts private";
+  mounts_ = Fd(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
+  root_ = Fd(open("/", O_PATH | O_CLOEXEC));
+  working_directory_ = Fd(open("/proc/self/cwd", O_PATH | O_CLOEXEC));
+  if (!mounts_ || !root_ || !working_directory_) return "open a mount namespace";
+  return enter() ? nullptr : "enter a mount namespace";
+}
+
+bool MountNamespace::join() const noexcept {
+  // The first fails with EINVAL in the process that made the user namespace.
+  return (!users_ || setns(users_.get(), CLONE_NEWUSER) == 0 || errno == EINVAL) &&
+         setns(mounts_.get(), CLONE_NEWNS) == 0 && fchdir(root_.get()) == 0 && chroot(".") == 0;
+}
+
+bool MountNamespace::enter() const noexcept {
+  if (is_same_file(AT_FDCWD, working_directory_.get())) {
+    return join() && fchdir(working_directory_.get()) == 0;
+  }
+  std::array<char, PATH_MAX> path{};
+  return syscall(SYS_getcwd, path.data(), path.size()) > 0 && join() && chdir(path.data()) == 0;
+}
+
+Result<> MountNamespace::add_mount_points(const std::string& directory,
+                                          std::span<const std::string> names) {
+  return in_helper([&]() -> Failure {
+    if (!join() || mount("plasmid", directory.c_str(), "tmpfs", 0, "mode=0755") != 0 ||
+        chdir(directory.c_str()) != 0) {
+      return "mount a tmpfs";
+    }
+    umask(0);
+    for (const std::string& name : names) {
+      const bool is_directory = name.ends_with('/');
+      if ((is_directory ? mkdir(name.c_str(), 0555 | S_IWUSR) : mknod(name.c_str(), 0444, 0)) !=
+          0) {
+        return "make a mount point";
+      }
+    }
+    return make_read_only(AT_FDCWD, ".") ? nullptr : "make a tmpfs read-only";
+  });
+}
+
+Result<> MountNamespace::bind(std::span<Bind> binds) {
+  const Result<> ran = in_helper([&]() -> Failure {
+    if (!join()) return "enter a mount namespace";
+    for (Bind& bind : binds) bind.error = bind_read_only(bind) ? 0 : errno;
+    return nullptr;
+  });
+  for (const Bind& bind : binds) {
+    if (ran && bind.error == 0) bound_.push_back(bind.to);
+  }
+  return ran;
+}
+
+// Each unmount waits for the kernel's readers, whereas the end of a namespace waits only once.
+void MountNamespace::unbind_all() {
+  if (bound_.empty() || !has_processes()) return;
+  std::ignore = in_helper([this]() -> Failure {
+    if (!join()) return "enter a mount namespace";
+    for (const std::string& path : std::views::reverse(bound_)) {
+      umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+    }
+    return nullptr;
+  });
+  bound_.clear();
+}
+
+bool MountNamespace::has_processes() const {
+  struct stat own{};
+  fstat(mounts_.get(), &own);
+  std::error_code error;
+  for (std::filesystem::directory_iterator next("/proc", error); !error && next != end(next);
+       next.increment(error)) {
+    const std::string name = next->path().filename();
+    struct stat its{};
+    if (std::isdigit(name.front()) != 0 && stat((next->path() / "ns/mnt").c_str(), &its) == 0 &&
+        is_same_file(own, its)) {
+      return true;
+    }
+  }
+  return static_cast<bool>(error);
+}
+
+}  // namespace plasmid::os

@@ -1,0 +1,92 @@
+"""A node and a user of it, in each of the ways that sites set them up."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+import tabulate
+import tqdm
+
+import plasmid
+from plasmid import machine
+from support import run, wait_until
+from watching import running
+
+USER, SERVICE, LAB = 60021, 60022, 1  # The group is daemon.
+KINDS = ["this user", "ordinary user", "member of a service's group"]
+TRY_MOUNTS = "unshare -m true || unshare -cm true"
+
+needs_mounts = pytest.mark.skipif(
+    run("sh", "-c", TRY_MOUNTS).returncode != 0, reason="cannot make a mount namespace"
+)
+
+
+@dataclass
+class Site:
+    home: Path  # The user's own, and the working directory.
+    options: dict  # For subprocess.
+
+    def sh(self, script: str, *arguments: object) -> subprocess.CompletedProcess:
+        return run("sh", "-ec", script, "sh", *arguments, **self.options)
+
+    def output(self, script: str, *arguments: object) -> str:
+        done = self.sh(script, *arguments)
+        assert (done.returncode, done.stderr) == (0, ""), done.stderr
+        return done.stdout
+
+    @contextlib.contextmanager
+    def started(self, script: str) -> Iterator[subprocess.Popen]:
+        pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+        with subprocess.Popen(["sh", "-ec", script], text=True, **pipes, **self.options) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+
+@contextlib.contextmanager
+def site_of(kind: str, scratch: Path, store: str = "64MiB") -> Iterator[Site]:
+    """Skips the test if that user can mount nothing. The checkout may be closed to other users."""
+    scratch.chmod(0o755)
+    for name in ("bin", "home", "node", "tmp"):
+        (scratch / name).mkdir()
+    shutil.copy(machine.native_binary(), scratch / "bin/plasmid")
+    (scratch / "bin/python3").symlink_to(os.path.realpath(sys.executable))
+    for package in (plasmid, tabulate, tqdm):
+        shutil.copytree(Path(package.__file__).parent, scratch / "lib" / package.__name__)
+    environment = {
+        "PATH": f"{scratch}/bin:/usr/bin:/bin",
+        "PYTHONPATH": f"{scratch}/lib",
+        "PLASMID_SOCKET": f"{scratch}/node/socket",
+        "TMPDIR": f"{scratch}/tmp",
+    } | {name: value for name, value in os.environ.items() if name.endswith("SAN_OPTIONS")}
+    user, node, options = {}, {}, []
+    if kind != "this user":
+        if os.geteuid() != 0:
+            pytest.skip("only root can act as another user")
+        user = node = {"user": USER, "group": USER, "extra_groups": [LAB]}
+        if kind != "ordinary user":
+            node, options = {"user": SERVICE, "group": LAB, "extra_groups": []}, ["--group=daemon"]
+            environment["PLASMID_NODE_UID"] = str(SERVICE)
+        for name, owner in (("home", user), ("tmp", user), ("node", node)):
+            os.chown(scratch / name, owner["user"], owner["group"])
+    site = Site(
+        scratch / "home", {"cwd": scratch / "home", "env": environment, "umask": 0o22} | user
+    )
+    if site.sh(f"{TRY_MOUNTS}; python3 -c ''").returncode != 0:
+        pytest.skip("this user cannot make a mount namespace, or run this Python")
+    socket = scratch / "node/socket"
+    command = [scratch / "bin/plasmid", "node", "--listen=127.0.0.1:0", f"--socket={socket}"]
+    with running(
+        *command, f"--store={store}", "--timeout=10m", *options, cwd="/", **node
+    ) as process:
+        wait_until(lambda: socket.exists() or process.poll(), "the node is ready")
+        yield site
+        process.terminate()  # So that it removes its files.
+        process.wait()

@@ -1,0 +1,167 @@
+"""What a program that calls `datasets.open` or `datasets.cover` reads."""
+
+import mmap
+import os
+import subprocess
+
+import pytest
+
+import plasmid
+from plasmid import datasets
+from sites import needs_mounts
+from support import (
+    MIB,
+    PROGRAM,
+    contents_of,
+    in_parallel,
+    random_bytes,
+    run,
+    wait_until,
+    write_tree,
+)
+
+FILES = {"genome": random_bytes(MIB), "notes/empty": b"", "notes/small": b"small\n"}
+CAPTURED = {"capture_output": True, "text": True, "check": True}
+
+
+@pytest.fixture
+def master(scratch, monkeypatch):
+    (scratch / "tmp").mkdir()
+    monkeypatch.setenv("TMPDIR", str(scratch / "tmp"))
+    return write_tree(scratch / "master", FILES)
+
+
+@pytest.fixture(params=["path", "put"])
+def source(request, here, master):
+    return datasets.put(here, master) if request.param == "put" else master
+
+
+def is_in_memory(file) -> bool:
+    return os.fstat(file.fileno()).st_dev == os.stat("/dev/shm").st_dev
+
+
+def test_open_reads_the_nodes_copy(there, source, scratch):
+    with datasets.open(there, source) as dataset:
+        assert dataset.files() == sorted(FILES)
+        for name, data in FILES.items():
+            with dataset.open(name) as file:
+                assert is_in_memory(file) and file.read() == data
+        with (
+            dataset.open("genome") as file,
+            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as view,
+        ):
+            assert view[:] == FILES["genome"]
+        with dataset.open("./notes//small", "r", encoding="ascii") as file:
+            assert is_in_memory(file) and list(file) == ["small\n"]
+        assert not os.listdir(scratch / "tmp")
+
+
+def test_open_refuses_what_is_no_file_of_the_dataset(here, source):
+    refusals = {"missing": FileNotFoundError, "notes": IsADirectoryError, "": IsADirectoryError}
+    with datasets.open(here, source) as dataset:
+        for name, error in (
+            refusals | {"../master/genome": OSError, "/etc/passwd": OSError}
+        ).items():
+            with pytest.raises(error):
+                dataset.open(name)
+        with pytest.raises(plasmid.InvalidArgument, match="only be read"):
+            dataset.open("genome", "r+b")
+    with pytest.raises(plasmid.InvalidArgument, match="closed"):
+        dataset.open("genome")
+
+
+def test_open_follows_links_as_the_master_does_and_keeps_one_version(here, master, scratch):
+    write_tree(scratch / "far", {"file": b"far"})
+    (master / "far").symlink_to("../far")
+    (master / "near").symlink_to("notes/small")
+    with datasets.open(here, master) as dataset:
+        write_tree(master, {"notes/small": b"new", "far/file": b"new", "added": b""})
+        assert dataset.files() == sorted([*FILES, "near"])
+        with dataset.open("near") as near, dataset.open("far/file") as far:
+            assert (near.read(), far.read()) == (b"small\n", b"far")
+
+
+def test_a_lone_file_has_an_empty_name(here, master):
+    for source in (master / "genome", datasets.put(here, master / "genome")):
+        with datasets.open(here, source) as dataset, dataset.open() as file:
+            assert dataset.files() == [""] and is_in_memory(file) and file.read() == FILES["genome"]
+
+
+def test_the_path_of_a_master_is_its_own_name(here, master, monkeypatch):
+    monkeypatch.chdir(master.parent)
+    os.symlink("master", "latest")
+    with datasets.open(here, "latest") as dataset:
+        monkeypatch.chdir("/")
+        assert dataset.path == master.with_name("latest") and os.fspath(dataset) == str(
+            dataset.path
+        )
+
+
+def test_the_path_of_a_put_is_a_private_copy_until_it_is_closed(here, master, scratch):
+    (master / "genome").chmod(0o755)
+    with datasets.open(here, datasets.put(here, master)) as dataset:
+        (path,) = set(in_parallel(*[lambda: dataset.path] * 4))
+        assert path.name == "master" and path.parent.stat().st_mode & 0o077 == 0
+        assert contents_of(path) == contents_of(master)
+        for name in ("", "notes", *FILES):
+            copy, original = (path / name).stat(), (master / name).stat()
+            assert copy.st_mtime_ns == original.st_mtime_ns
+            assert copy.st_mode & 0o322 == original.st_mode & 0o100
+    assert not os.listdir(scratch / "tmp")
+
+
+def test_a_killed_programs_copy_is_swept_and_a_living_ones_is_not(
+    cluster, here, master, start_worker
+):
+    script = """
+        dataset = plasmid.datasets.open(plasmid.connect(sys.argv[1]), sys.argv[2])
+        print(dataset.path)
+        input()
+    """
+    worker = start_worker(script, cluster.nodes[0].socket, name := datasets.put(here, master))
+    left = worker.stdout.readline().strip()
+    with datasets.open(here, name) as dataset:
+        path = dataset.path
+        assert os.path.exists(left)
+        worker.kill(), worker.wait()
+        assert run(PROGRAM, "sweep").returncode == 0
+        assert not os.path.exists(left) and contents_of(path) == contents_of(master)
+
+
+@needs_mounts
+def test_programs_under_a_cover_share_the_nodes_copy(there, source, scratch):
+    with datasets.open(there, source) as dataset, dataset.open("genome") as file:
+        inode = os.fstat(file.fileno()).st_ino
+    with datasets.cover(there, source) as cover:
+        look = ["stat", "-c%i", cover.paths[0] / "genome"]
+        printed = in_parallel(*[lambda: cover.run(look, **CAPTURED).stdout] * 8)
+        assert printed == [f"{inode}\n"] * 8
+        assert cover.run("pwd -P", shell=True, cwd=scratch, **CAPTURED).stdout == f"{scratch}\n"
+        assert run(*look).stdout != printed[0]
+    assert not os.listdir(scratch / "tmp")
+    wait_until(lambda: there.stats()["store_pinned_bytes"] == 0, "the input is only cache")
+
+
+@needs_mounts
+def test_a_cover_notices_a_change_and_spares_what_is_writable(here, master):
+    with datasets.cover(here, master, writable=master / "notes") as cover:
+        cover.run(f"echo new >{master}/notes/small", shell=True, check=True)
+        with cover.popen(["cat"], stdin=subprocess.PIPE):
+            (master / "genome").write_text("new")
+        with pytest.raises(plasmid.Error, match="genome changed"):
+            cover.run(["true"])
+
+
+def test_without_mounts_a_cover_gives_masters_and_real_copies(here, master):
+    with datasets.cover(here, [master, datasets.put(here, master)], mount=False) as cover:
+        assert cover.paths[0] == master and contents_of(cover.paths[1]) == contents_of(master)
+        cover.run(["rm", master / "genome"], check=True)
+
+
+def test_a_cover_warns_of_what_it_cannot_bring(here, scratch):
+    os.truncate(write_tree(scratch, {"large": b""}) / "large", 100 * MIB)
+    with (
+        pytest.warns(RuntimeWarning, match="read from"),
+        datasets.cover(here, scratch / "large") as cover,
+    ):
+        assert cover.run(["wc", "-c", *cover.paths], **CAPTURED).stdout.startswith(f"{100 * MIB} ")
