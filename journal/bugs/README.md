@@ -13,7 +13,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [`create` raises StoreFull where a put fits, if under a page is to spare and the room is in two pieces](client-tight-draft-gets-no-compaction.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
-- [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
@@ -112,6 +111,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
 - [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
 - [A repair could evict the last copy of a dataset](datasets-repair-evicts-a-last-copy.md)
+- [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
+- [A dataset's last copy stayed evictable on a node that had no heap for its keeper](datasets-no-heap-left-a-last-copy-evictable.md)
 - [A dataset's repair evicted last copies that were in use when it was ordered](datasets-repair-passed-the-gate-beside-views.md)
 - [A restart under another user's job left its input in `/dev/shm`](datasets-restart-under-a-job-left-its-files.md)
 - [Root's jobs and cleaners could change the datasets of a node that runs as a service](datasets-root-could-change-a-services-datasets.md)
@@ -188,6 +189,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain that was cancelled went on, and succeeded over objects that would die](owners-cancelled-drain-went-on.md)
 - [A repair evicted last copies while their owner waited for a silent reader](owners-check-answered-before-a-silent-reader-was-passed-over.md)
 - [A repair evicted last copies that their owner's sweep had yet to reach](owners-check-answered-before-the-sweep.md)
+- [A repair evicted last copies once it had waited long enough for their owner](owners-repair-outwaited-an-owner.md)
 - [An owner waited for the check of an object that had been freed](owners-check-of-a-freed-object-awaited.md)
 - [A lease did not run out while its machine was suspended](owners-clock-stopped-in-suspend.md)
 - [A second node with a copied name took primaries that were meant for the first](owners-copied-name-takes-primaries.md)

@@ -1,6 +1,6 @@
 # A drain of datasets can wait for a silent owner that has nothing to do with it
 
-Status: open.
+Status: fixed.
 
 **How it showed.** An independent tester of the commands found it. The drain's target had to spill, and had a view of an object whose owner's node was frozen. The drain stood still for about `T`: it took 10.9 s instead of 1.4 s with the defaults.
 With `--timeout 4 --patience 4` it raised `Timeout` in 3 of 3 runs. Nothing is lost, and the drain can be repeated.
@@ -11,8 +11,8 @@ With `--timeout 4 --patience 4` it raised `Timeout` in 3 of 3 runs. Nothing is l
 But a keeper knows nothing of the holders of objects. With their home killed and their owner paused for `0.6 T`, the drain evicted the last copies of all 20 objects, in 3 of 3 runs. Without the change it lost none in 3, so it was undone.
 A tester found the same loss, and `test_a_drain_evicts_no_last_copy_of_an_owner_that_is_only_paused` now guards against it. Holding no round at all for such an order would lose the same copies.
 
-**What is left to try.** The drain could count the round as progress, which would end the `Timeout` and leave the delay. Or the target could hold back only the silent owner's copies, as it does [datasets in doubt](datasets-repair-evicts-a-last-copy.md), and make room from the rest.
+**Fix.** The target [holds back only the silent owner's copies](owners-repair-outwaited-an-owner.md), and makes room from the rest without waiting.
 
-**Test.** `test_a_drain_of_datasets_does_not_wait_for_an_unrelated_silent_owner`, expected to fail.
+**Test.** `test_a_drain_of_datasets_does_not_wait_for_an_unrelated_silent_owner`.
 
-**Cost.** None. Give a drain a `--patience` of at least twice `--timeout`, as the defaults do.
+**Cost.** None.

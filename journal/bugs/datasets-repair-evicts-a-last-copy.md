@@ -18,7 +18,7 @@ The `CachedCopies` tests guard the other side. In 30 random cases on real proces
 **Cost.** `DatasetStatus`, `DatasetPoll` and `DatasetAdvice` have new fields. Each round costs four messages for each cached put on that node, and two for each of its primaries. A drain onto a node with 4,000 cached puts took 1.13 s instead of 1.05 s.
 A doubt keeps the copy from readers' evictions too: for two round trips, four beats more if the keeper is silent, or as long as all its primaries are paused. A call with a shorter `--full-timeout` than that can raise `StoreFull`.
 
-**What it does not cover.** A last copy is still cache to a reader [until the keeper knows of the loss](datasets-last-cached-copy-was-promoted-late.md). If neither the keeper nor the holder has heap to keep count of a dataset, nobody could clear its doubt, so it has none.
+**What it does not cover.** A last copy is still cache to a reader [until the keeper knows of the loss](datasets-last-cached-copy-was-promoted-late.md). A node without heap for a keeper needed [another fix](datasets-no-heap-left-a-last-copy-evictable.md).
 
 **Failed attempt.** A prototype made every round last `1.5 T` on a node with evictable datasets. It lost nothing in 12 runs. But a healthy drain waited too: with `--timeout 4 --patience 4` it failed with `Timeout`, where it otherwise takes 0.3 s. A put's further copy could also wait for longer than the one timeout that promise 6a allows it.
 

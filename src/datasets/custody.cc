@@ -28,8 +28,13 @@ void Dataset::on_keep(const Address& from, const wire::KeepDataset& order) {
 }
 
 // The room for a repair may be that of last copies. A reader does not wait for them.
+std::optional<Time> Dataset::repair_ordered_at() const {
+  if (!order_ || order_->is_provisional || !waiters_.empty()) return std::nullopt;
+  return order_->since;
+}
+
 bool Dataset::awaits_promotions() const {
-  if (image_ || !order_ || order_->is_provisional || !waiters_.empty()) return false;
+  if (image_ || !repair_ordered_at()) return false;
   const std::uint64_t bytes = Layout(search_.source->shape.room()).footprint(kPage);
   PromotionGate& gate = site_.core().transfer().promotion_gate();
   return gate.closed_until(bytes, order_->since, kPage) > site_.now();

@@ -73,8 +73,8 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
   }
   unanswered_since_.reset();
   refusals_ = 0;
-  // A copy without any keeper is never retained either, and its eviction gives heap back.
-  if (advice.cleared == doubt_ || advice.is_declined != 0) doubt_ = 0;
+  if (advice.cleared == doubt_) doubt_ = 0;
+  count_.primaries = advice.primaries;
   if (advice.is_declined != 0) return true;
   count_ = static_cast<const Advice&>(advice);
   search_.step = advice.step;
@@ -242,7 +242,7 @@ void Dataset::start_fetch_or_load() {
   if (search_.source ? awaits_promotions() : loader == nullptr) return;
   const wire::Shape& shape = search_.source ? search_.source->shape : loader->shape;
   if (!image_ || image_->shape() != shape) {
-    image_ = images_.make(key_, shape, is_primary_);
+    image_ = images_.make(key_, shape, is_primary_, std::nullopt, repair_ordered_at());
     image_made_at_ = site_.now();
   }
   search_.last_progress = site_.beats();

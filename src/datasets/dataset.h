@@ -76,6 +76,9 @@ class Dataset {
   // Some node has been lost, so a cached copy of a put may be the last. The copy is *in doubt*, and
   // is not evicted, until its keeper has heard from a primary anew. False if it is no such copy.
   bool doubt();
+  // Its keeper has said that it has all its primaries, and no doubt is left.
+  bool is_accounted_for() const { return doubt_ == 0 && count_.primaries >= key_.copies; }
+  void become_own_keeper() { turn_to(site_.self()); }
 
   // Fails the waiters and lets go of the image. Workers that are using the image keep it.
   void drop(const Error& why);
@@ -169,6 +172,7 @@ class Dataset {
   void watch_load();
   void watch_fetch();
   void note_failure(const Ref& source);
+  std::optional<Time> repair_ordered_at() const;
   bool awaits_promotions() const;
   void start_fetch_or_load();
   void watch_blockage();

@@ -90,7 +90,8 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
     return true;
   }
   if (status.asks == Status::Asks::kNothing && !keepers_.contains(key)) return true;
-  if (!keepers_.contains(key) && !Keeper::take_heap(site_, from, status)) {
+  if (!keepers_.contains(key) && !loans_.has(key) && !Keeper::take_heap(site_, from, status)) {
+    if (from == site_.self()) loans_.ask(key);
     site_.send(from, Advice{.key = key, .is_declined = 1});
     return true;
   }
@@ -357,6 +358,10 @@ bool Datasets::flush() {
   if (bytes_to_reclaim_ > 0) evict();
   if (const std::optional<Key> moving = relocator_.begin_move()) changed_.insert(*moving);
   end_turns();
+  while (const std::optional<Key> key = loans_.grant(site_.beats())) {
+    changed_.insert(*key);
+    if (Dataset* dataset = find_dataset(*key)) dataset->become_own_keeper();
+  }
   const bool has_changes = !changed_.empty();
   for (const Key& key : std::exchange(changed_, {})) advance(key);
   finish_frees();
@@ -376,6 +381,7 @@ Time Datasets::deadline() const {
 
 void Datasets::advance(const Key& key) {
   bool is_awaited = false;
+  bool is_accounted_for = true;
   Beats next = kNoBeat;
   if (const auto found = datasets_.find(key); found != datasets_.end()) {
     Dataset& dataset = found->second;
@@ -386,9 +392,11 @@ void Datasets::advance(const Key& key) {
       datasets_.erase(found);
     } else {
       is_awaited = dataset.is_awaited();
+      is_accounted_for = dataset.is_accounted_for();
       next = dataset.next_beat();
     }
   }
+  if (loans_.end_if_due(key, is_accounted_for, site_.beats())) keepers_.erase(key);
   if (const auto found = keepers_.find(key); found != keepers_.end()) {
     Keeper& keeper = found->second;
     keeper.advance();

@@ -14,6 +14,7 @@
 #include "datasets/dataset.h"
 #include "datasets/drains.h"
 #include "datasets/keeper.h"
+#include "datasets/keeper_loans.h"
 #include "datasets/listings.h"
 #include "datasets/relocator.h"
 #include "datasets/turn.h"
@@ -131,6 +132,7 @@ class Datasets final : public Layer, private Reclaimer {
   std::map<RequestId, Use> uses_;
   std::map<RequestId, Turn> turns_;  // Of the uses that have not joined their Dataset yet.
   std::map<Key, Keeper> keepers_;
+  KeeperLoans loans_;
   std::map<Key, Tombstone> tombstones_;
   std::deque<Key> oldest_tombstones_;  // In the order of their ends, but for those in `spared_`.
   std::set<std::pair<Time, Key>> spared_;  // They were due to make way, but are needed.

@@ -19,8 +19,12 @@ std::size_t mappings_of(const wire::Shape& shape) { return shape.parts.size() + 
 }  // namespace
 
 Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
-             std::optional<Reservation> space)
-    : images_(images), key_(key), shape_(std::move(shape)), is_kept_(is_kept) {
+             std::optional<Reservation> space, std::optional<Time> ordered_at)
+    : images_(images),
+      key_(key),
+      shape_(std::move(shape)),
+      is_kept_(is_kept),
+      ordered_at_(ordered_at) {
   if (space) {
     take_room(std::move(*space));
   } else if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
@@ -36,12 +40,19 @@ Allocated Image::try_allocate() {
   const Admission& admission = images_.site_.core().admission();
   // Only a free can help. A lack of more than the whole store makes Admission evict nothing.
   if (is_kept_ && !images_.can_keep(needed)) return short_of_bytes(store.capacity() + 1);
-  const std::uint64_t wanted = is_kept_ ? admission.with_headroom(needed, 0) : needed;
+  auto evicts = Store::Evicts::kAnyCache;
+  if (is_kept_ && ordered_at_) {
+    evicts = Store::Evicts::kNoneInDoubt;
+    images_.site_.core().transfer().promotion_gate().before_taking_room(needed, *ordered_at_,
+                                                                        kPage);
+  }
+  const std::uint64_t wanted = std::max(is_kept_ ? admission.with_headroom(needed, 0) : 0,
+                                        needed + store.spared_bytes(evicts));
   if (wanted > store.obtainable()) return short_of_bytes(wanted - store.obtainable());
   if (!has_mappings_for_room()) return short_of_bytes(1);
   const auto use = key_.is_path() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
-  if (!store.make_entries(1, use, kHeapBytes)) return short_of_heap();
-  std::optional<Reservation> space = store.reserve(shape_.room(), kPage);
+  if (!store.make_entries(1, use, kHeapBytes, evicts)) return short_of_heap();
+  std::optional<Reservation> space = store.reserve(shape_.room(), kPage, evicts);
   if (!space) return short_of_holes(needed + kPage - kGranule, needed + kPage - kGranule);
   take_room(std::move(*space));
   return {};
@@ -260,8 +271,10 @@ Images::Images(Site& site, Layer::Seat seat, FileHost& files,
       directory_({seat.worker, site.self()}, site.settings().timeout, said_) {}
 
 std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_kept,
-                                    std::optional<Reservation> space) {
-  return {new Image(*this, key, std::move(shape), is_kept, std::move(space)), [this](Image* image) {
+                                    std::optional<Reservation> space,
+                                    std::optional<Time> ordered_at) {
+  return {new Image(*this, key, std::move(shape), is_kept, std::move(space), ordered_at),
+          [this](Image* image) {
             retired_.emplace_back(image);
             image->retire();
           }};

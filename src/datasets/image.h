@@ -72,9 +72,10 @@ class Image final : private AllocationRequest {
     kFailed,
   };
 
-  // Without `space`, it waits for room.
+  // Without `space`, it waits for room. One that was `ordered_at` some time, for a repair or a
+  // drain, evicts no copy that is in doubt for as long as it is kept.
   Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
-        std::optional<Reservation> space);
+        std::optional<Reservation> space, std::optional<Time> ordered_at);
 
   Stage stage() const { return stage_; }
   const wire::Shape& shape() const { return shape_; }
@@ -160,6 +161,7 @@ class Image final : private AllocationRequest {
   std::shared_ptr<Image> successor_;
   bool has_failed_to_move_ = false;
   bool is_kept_;
+  std::optional<Time> ordered_at_;
   bool is_retired_ = false;
   bool is_returning_ = false;  // Its room counts among Images::returning_bytes().
 };
@@ -172,7 +174,8 @@ class Images {
 
   // The image is removed, in the background, when the last pointer to it has gone.
   std::shared_ptr<Image> make(const Key& key, wire::Shape shape, bool is_kept,
-                              std::optional<Reservation> space = std::nullopt);
+                              std::optional<Reservation> space = std::nullopt,
+                              std::optional<Time> ordered_at = std::nullopt);
 
   OwnerId owner() const { return directory_.id(); }
   bool flush();

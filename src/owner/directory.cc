@@ -139,6 +139,7 @@ void Directory::on_report(const wire::In<wire::Report>& report, Time now) {
   }
   Drops::Numbers freed;
   Drops::Numbers declined;
+  bool declines_last = false;
   for (const auto& [number, change] : report.items) {
     const bool held = change != wire::Change::kGone && change != wire::Change::kDamaged;
     Record* record = records_.find(number);
@@ -148,7 +149,8 @@ void Directory::on_report(const wire::In<wire::Report>& report, Time now) {
     }
     if (change == wire::Change::kHeld && declines(*record, reporter, now)) {
       declined.push_back(number);
-      if (report.has_pushed != 0) unrecorded_.insert(reporter);
+      declines_last = declines_last || !has_copy_at_hand(*record);
+      if (report.has_pushed != 0 || declines_last) unrecorded_.insert(reporter);
       continue;
     }
     if (!held) {
@@ -173,8 +175,14 @@ void Directory::on_report(const wire::In<wire::Report>& report, Time now) {
   freed.insert(freed.end(), declined.begin(), declined.end());
   wire::append(outbox_,
                wire::Confirm{report.route, report.round, renews ? 1U : 0U,
-                             static_cast<std::uint32_t>(declined.size())},
+                             static_cast<std::uint16_t>(declined.size()), declines_last},
                freed);
+}
+
+bool Directory::has_copy_at_hand(const Record& record) const {
+  return std::ranges::any_of(record.locations, [this](const Location& at) {
+    return at.has_copy() && !at.is_unreadable() && !holders_.is_down(at.holder());
+  });
 }
 
 // What may be an object's last copy takes another location's place, or heap that reads could have.
@@ -183,10 +191,7 @@ bool Directory::declines(Record& record, HolderIndex holder, Time now) {
   const std::size_t growth = record.locations.growth();
   if (!may_grow_ || growth == 0 || record.find(holder) != nullptr) return false;
   if (may_grow_(growth, Layout(record.size).is_small())) return false;
-  const auto is_at_hand = [this](const Location& at) {
-    return at.has_copy() && !at.is_unreadable() && !holders_.is_down(at.holder());
-  };
-  const bool may_be_last = std::ranges::none_of(record.locations, is_at_hand);
+  const bool may_be_last = !has_copy_at_hand(record);
   if (may_be_last && (vacate_location(record, now) || may_grow_(growth, false))) return false;
   declined_.insert(holder);
   return true;
@@ -385,16 +390,21 @@ void Directory::on_time(Time now) {
     for (const HolderIndex holder : repairs_.destinations()) holders_.doubt(holder);
   }
   if (beats_.take_tick(now)) beat();
-  if (ticks_.take_tick(now)) holders_.tick();
+  if (ticks_.take_tick(now)) {
+    holders_.tick();
+    holder_checks_.tick();
+  }
   apply_news();
   if (repairs_.can_sweep()) repairs_.sweep_some();
   inspections_.flush();
   if (std::exchange(is_loss_new_, false)) lost_at_ = now;
   repairs_.flush(now < lost_at_ + promotion_grace(timeout_));
   replications_.flush();
-  holder_checks_.flush(repairs_.has_begun_promotions());
+  holder_checks_.flush();
   schedule(now);
-  due_ = repairs_.can_sweep() || repairs_.has_work() ? now + kBetweenSweepSteps : kNever;
+  const bool has_steps =
+      repairs_.can_sweep() || repairs_.has_work() || holder_checks_.is_scanning();
+  due_ = has_steps ? now + kBetweenSweepSteps : kNever;
 }
 
 void Directory::beat() {
@@ -414,7 +424,7 @@ void Directory::beat() {
 void Directory::schedule(Time now) {
   const bool has_calls = !replications_.idle() || !inspections_.idle() || !holder_checks_.idle();
   if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || has_calls) due_ = now;
-  ticks_.run_if(holders_.needs_tick(), now);
+  ticks_.run_if(holders_.needs_tick() || holder_checks_.needs_tick(), now);
   beats_.run_if(!holders_.idle() || !repairs_.idle() || has_calls, now);
 }
 

@@ -66,6 +66,7 @@ class Directory {
   void on_probed(const wire::Probed& probed, Time now);
   void on_report(const wire::In<wire::Report>& report, Time now);
   void doubt_if_down(Record& record) const;
+  bool has_copy_at_hand(const Record& record) const;
   bool declines(Record& record, HolderIndex holder, Time now);
   bool vacate_location(Record& record, Time now);
   void recall_the_declined();
@@ -98,7 +99,7 @@ class Directory {
   Repairs repairs_;
   Replications replications_;
   Inspections inspections_;
-  HolderChecks holder_checks_{holders_, outbox_};
+  HolderChecks holder_checks_{records_, holders_, unrecorded_, outbox_};
   Ticker beats_;
   Ticker ticks_{timeout_};
   Ticks beat_count_ = 0;

@@ -1,60 +1,59 @@
-// Answers CheckHolders, once every node that this owner relies on has answered a new probe or is
-// taken for dead. See PromotionGate.
+// Answers CheckHolders. See PromotionGate.
+//
+// An answer lets the asker evict its cached copies, so it rests on no guess about how far repairs
+// have got. First every node that this owner relies on answers a new probe or is taken for dead.
+// Then a scan of the records must find no last copy in the asker's cache. It is repeated each tick
+// for as long as the asker repeats its question.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
 #include "owner/holders.h"
+#include "owner/record.h"
 
 namespace plasmid {
 
 class HolderChecks {
  public:
-  HolderChecks(Holders& holders, Buffer& outbox) : holders_(holders), outbox_(outbox) {}
+  // The `unrecorded` holders may have a copy of any object.
+  HolderChecks(const Records& records, Holders& holders, const std::set<HolderIndex>& unrecorded,
+               Buffer& outbox)
+      : records_(records), holders_(holders), unrecorded_(unrecorded), outbox_(outbox) {}
 
   // It replaces that node's earlier question, unless it only repeats it.
-  void add(const wire::CheckHolders& request) {
-    const auto [entry, is_new] = checks_.try_emplace(holders_.index_of(request.route.node));
-    Check& check = entry->second;
-    if (!is_new && check.round == request.round) return;
-    check = {request.round, {}};
-    for (const HolderIndex holder : holders_.relied_on()) {
-      check.awaited.emplace_back(holder, holders_.next_turn(holder));
-    }
-  }
-
-  // Probes go out at once, but no answer before the promotions that the news so far calls for.
-  void flush(bool has_begun_promotions) {
-    // They may have gone to a silent holder. The next tick sends those to another, maybe the asker.
-    if (holders_.needs_tick()) return;
-    for (auto next = checks_.begin(); next != checks_.end();) {
-      auto& [asker, check] = *next;
-      std::erase_if(check.awaited, [this](const auto& probe) {
-        return holders_.await(probe.first, probe.second);
-      });
-      if (check.awaited.empty() && has_begun_promotions) {
-        wire::append(outbox_, wire::HoldersChecked{holders_.route_to(asker), check.round});
-        next = checks_.erase(next);
-      } else {
-        ++next;
-      }
-    }
-  }
+  void add(const wire::CheckHolders& request);
+  // REQUIRES: the holders' news has been applied to the records.
+  void flush();
+  void tick();
 
   bool idle() const { return checks_.empty(); }
+  bool is_scanning() const { return scan_from_.has_value(); }
+  bool needs_tick() const;
 
  private:
+  enum class Stage : std::uint8_t { kProbing, kScanning, kHasLastCopies };
+
   struct Check {
     std::uint64_t round = 0;
     std::vector<std::pair<HolderIndex, Holders::Turn>> awaited;
+    Stage stage = Stage::kProbing;
+    Ticks rescans = 0;  // Since it was last asked.
   };
 
+  void look_at(const Record& record);
+  void hold_back(HolderIndex asker);
+
+  const Records& records_;
   Holders& holders_;
+  const std::set<HolderIndex>& unrecorded_;
   Buffer& outbox_;
   std::map<HolderIndex, Check> checks_;  // By the node that asks.
+  std::optional<std::uint64_t> scan_from_;
 };
 
 }  // namespace plasmid

@@ -26,7 +26,6 @@ void Repairs::park(std::uint64_t number, Record& record, const Flow& flow) {
   if (is_short && can_do_without) {
     tasks_.erase(number);
     if (record.is_parked) return;
-    if (has_last_copy_in_cache(record)) leave_last_copy_to_sweep();
     return start_sweep();
   }
   const Placements::Parked parked{number, task.is_swept};

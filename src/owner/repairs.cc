@@ -90,14 +90,10 @@ void Repairs::apply_news_to(std::uint64_t number, Record& record) {
     unseat_if_unlisted(record, location);
   }
   // Last copies do not wait for the sweep, whose earlier repairs could evict them.
-  if (!has_news || !has_last_copy_in_cache(record)) return;
-  if (queue_.size() >= placements_.most()) return leave_last_copy_to_sweep();
-  sweeps_to_last_copies_ = sweeps_to_last_copies_.value_or(0);
-  look_at(number, record, true);
+  if (has_news && queue_.size() < placements_.most() && has_last_copy_in_cache(record)) {
+    look_at(number, record, true);
+  }
 }
-
-// A sweep that is under way may have passed it. REQUIRES: start_sweep() is called next.
-void Repairs::leave_last_copy_to_sweep() { sweeps_to_last_copies_ = sweep_from_ ? 2 : 1; }
 
 void Repairs::start_sweep() {
   sweeps_again_ = sweep_from_.has_value();
@@ -124,7 +120,6 @@ void Repairs::sweep_some() {
       *sweep_from_, step_for(records_.size()),
       [this](std::uint64_t number, const Record& record) { look_at(number, record, true); });
   if (sweep_from_) return;
-  if (sweeps_to_last_copies_ > 0) --*sweeps_to_last_copies_;
   if (std::exchange(sweeps_again_, false)) sweep_from_ = 0;
 }
 
@@ -179,11 +174,7 @@ Failure Repairs::why_stuck(std::uint64_t number) const {
 }
 
 void Repairs::flush(bool follows_loss) {
-  if (has_work()) advance_some(follows_loss);
-  if (sweeps_to_last_copies_ == 0 && queue_.empty()) sweeps_to_last_copies_.reset();
-}
-
-void Repairs::advance_some(bool follows_loss) {
+  if (!has_work()) return;
   placements_.set_follows_loss(follows_loss);
   static_assert(kSweptInStep == Placements::kMost);
   placements_.limit(step_for(tasks_.size() + placements_.parked()));
@@ -245,7 +236,7 @@ void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
 // cache, so the first may long have been silent. And a restarted one is asked about all that it
 // had, which may be millions of objects. Null if the holders can be asked in their usual order.
 const Location* Repairs::copy_to_promote_first(const Task& task, const Record& record) {
-  constexpr std::size_t kMostProbed = 16;
+  constexpr std::size_t kFirstProbed = 16;
   const auto may_be_asked = [&](const Location& at) {
     return at.role() != Role::kAbsent && !holders_.is_down(at.holder()) &&
            !task.was_refused_by(at.holder());
@@ -260,8 +251,9 @@ const Location* Repairs::copy_to_promote_first(const Task& task, const Record& r
   const bool all_have_copies = std::ranges::all_of(holders, &Location::has_copy);
   if (copy == nullptr) return all_have_copies ? nullptr : best_of(record, is_at_hand);
   if (std::ranges::distance(holders) < 2) return nullptr;
-  for (const Location& at :
-       holders | std::views::filter(is_prompt) | std::views::take(kMostProbed)) {
+  // Each tick probes as many more as have been late, so a thousand silent ones take six.
+  const auto probed = kFirstProbed + std::ranges::count_if(holders, std::not_fn(is_prompt));
+  for (const Location& at : holders | std::views::filter(is_prompt) | std::views::take(probed)) {
     holders_.expect_prompt_answer(at.holder());
   }
   return all_have_copies && std::ranges::all_of(holders, is_prompt) ? nullptr : copy;

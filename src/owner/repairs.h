@@ -68,10 +68,6 @@ class Repairs {
            !placements_.has_parked();
   }
 
-  // Every cached copy that the news so far has made the last is being promoted, or is in line
-  // behind other promotions on its node.
-  bool has_begun_promotions() const { return !sweeps_to_last_copies_; }
-
   // The holders that have yet to answer a placement.
   std::vector<HolderIndex> destinations() const;
 
@@ -121,7 +117,6 @@ class Repairs {
   void apply_news_to(std::uint64_t number, Record& record);
   void unseat_if_unlisted(const Record& record, Location& home) const;
   bool needs_work(const Record& record) const;
-  void advance_some(bool follows_loss);
   void advance(std::uint64_t number, Task& task, Record& record);
   bool place_in_new_rack(std::uint64_t number, const Task& task, Record& record);
   void copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from);
@@ -143,7 +138,6 @@ class Repairs {
   std::size_t step_for(std::size_t count) const;
   void park(std::uint64_t number, Record& record, const Flow& flow);
   void start_sweep();
-  void leave_last_copy_to_sweep();
   std::uint8_t share_history(const Task& task);
   void resume(const Placements::Parked& parked);
   void demote_spares(std::uint64_t number, Record& record);
@@ -174,8 +168,6 @@ class Repairs {
   Stuck stuck_;
   std::optional<std::uint64_t> sweep_from_;  // The records from this number on are yet to be swept.
   bool sweeps_again_ = false;                // There has been news since this sweep began.
-  // So many sweeps must end, and then the queue empty, before every last copy has had its turn.
-  std::optional<int> sweeps_to_last_copies_;
 
   Set<HolderIndex> interrupters_;  // Their restarts have ended placements since it was last idle.
   Set<HolderIndex> demoted_;       // These have been sent a Demote on their present links.

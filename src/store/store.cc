@@ -23,16 +23,18 @@ Pin Store::pin(const ObjectId& id) {
   return copy == nullptr ? Pin() : Pin(*this, *copy);
 }
 
-std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment) {
+std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment,
+                                          Evicts evicts) {
   const std::uint64_t bytes = Layout(size).footprint(alignment);
   has_more_to_evict_ = false;
-  for (std::size_t evicted = 0; bytes <= obtainable() && !has_more_to_evict_;) {
+  for (std::size_t evicted = 0;
+       bytes + spared_bytes(evicts) <= obtainable() && !has_more_to_evict_;) {
     if (const auto extent = allocator_.allocate(bytes, alignment)) {
       count_pinned(epoch_, static_cast<std::int64_t>(bytes));
       return Reservation(*this, *extent, epoch_);
     }
-    if (cache_.oldest() == nullptr) break;
-    evict_coldest();
+    if (!can_evict(evicts)) break;
+    evict_coldest(evicts);
     has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
   }
   return std::nullopt;
@@ -44,7 +46,8 @@ Reservation Store::reserve_at(Extent hole, Extent part) {
   return {*this, part, epoch_};
 }
 
-bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside) {
+bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside,
+                         Evicts evicts) {
   has_more_to_evict_ = false;
   if (heap_ == nullptr) return true;
   const auto lacking = [&] { return pool_.growth_for(count); };
@@ -52,22 +55,46 @@ bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t
     const std::uint64_t rest = (count * kIndexBytes) + beside;
     return heap_->take(lacking() + rest, lacking() > 0 ? to_grow : HeapBudget::Use::kCalls);
   };
-  if (cache_.oldest() == nullptr) return take(use);
+  if (!can_evict(evicts)) return take(use);
   // Cache gives way early, since a call that finds no heap cannot wait for it to be evicted.
   if (take(HeapBudget::Use::kKeepingCache)) return true;
   // If there are places enough, the heap itself is short, and only emptied slabs give it back.
   const bool wants_places = lacking() > 0;
-  for (std::size_t evicted = 0; cache_.oldest() != nullptr && !has_more_to_evict_;) {
-    evict_coldest();
+  for (std::size_t evicted = 0; can_evict(evicts) && !has_more_to_evict_;) {
+    evict_coldest(evicts);
     if (wants_places && lacking() == 0) break;
     has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
   }
   return !has_more_to_evict_ && take(use);
 }
 
-void Store::evict_coldest() {
-  const Pin coldest(*this, *cache_.oldest(), Pin::EvenIfMoving{});
+// A copy that is spared counts as just used, so readers too evict the other cache first.
+void Store::evict_coldest(Evicts evicts) {
+  Copy& oldest = *cache_.oldest();
+  if (evicts == Evicts::kNoneInDoubt && !oldest.must_be_kept() && is_in_doubt(oldest.id.owner)) {
+    oldest.unlink();
+    return cache_.add(oldest);
+  }
+  const Pin coldest(*this, oldest, Pin::EvenIfMoving{});
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
+}
+
+void Store::doubt(OwnerId owner, bool is_in_doubt) {
+  Holdings* holdings = find_in(owners_, owner);
+  if (holdings == nullptr || std::exchange(holdings->is_in_doubt, is_in_doubt) == is_in_doubt)
+    return;
+  const std::uint64_t bytes = holdings->bytes - holdings->primary_bytes;
+  is_in_doubt ? doubted_bytes_ += bytes : doubted_bytes_ -= bytes;
+  if (!is_in_doubt) ++releases_;
+}
+
+bool Store::is_in_doubt(OwnerId owner) const {
+  const auto found = owners_.find(owner);
+  return found != owners_.end() && found->second.is_in_doubt;
+}
+
+bool Store::has_kept_primaries_of(OwnerId owner) const {
+  return primary_bytes_of(owner) > 0 && !owners_.at(owner).has_lost_primary;
 }
 
 void Store::mark_staged(Reservation& reservation) {
@@ -109,7 +136,7 @@ Copy& Store::add_to_table(const Ref& ref) {
   copy->id = ref.id;
   copy->size = ref.size & Copy::kSizeMask;
   copy->checksum = ref.checksum;
-  holdings.bytes += copy->layout().footprint();
+  count_bytes(holdings, static_cast<std::int64_t>(copy->layout().footprint()));
   ++objects_;
   return *copy;
 }
@@ -142,9 +169,9 @@ Pin Store::adopt(const Ref& ref, const Pin& source) {
   return {*this, copy};
 }
 
-Pin Store::pin_or_add(const Ref& ref) {
+Pin Store::pin_or_add(const Ref& ref, Evicts evicts) {
   if (Pin here = pin(ref.id)) return here;
-  std::optional<Reservation> reservation = reserve(ref.size);
+  std::optional<Reservation> reservation = reserve(ref.size, kGranule, evicts);
   return reservation ? add(ref, std::move(*reservation)) : Pin();
 }
 
@@ -169,10 +196,16 @@ void Store::count_footprint(std::uint64_t footprint, int change) {
   }
 }
 
+void Store::count_bytes(Holdings& holdings, std::int64_t bytes) {
+  holdings.bytes += bytes;
+  if (holdings.is_in_doubt) doubted_bytes_ += bytes;
+}
+
 void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
   primary_bytes_ += bytes;
   holdings.primary_bytes += bytes;
   if (holdings.are_detached) detached_bytes_ += bytes;
+  if (holdings.is_in_doubt) doubted_bytes_ -= bytes;
 }
 
 void Store::mark_detached(const Copy& copy) {
@@ -198,6 +231,7 @@ bool Store::demote(const ObjectId& id) {
   copy->primary = false;
   count_footprint(*copy, -1);
   copy->retained = true;
+  note_lost_primary(id.owner);
   count_primary(owners_.at(id.owner), -static_cast<std::int64_t>(copy->layout().footprint()));
   return true;
 }
@@ -243,7 +277,8 @@ void Store::remove_from_table(Copy& copy, ErrorCode why) {
   const auto owner = owners_.find(copy.id.owner);
   auto& copies = owner->second.copies;
   const std::uint64_t bytes = copy.layout().footprint();
-  owner->second.bytes -= bytes;
+  count_bytes(owner->second, -static_cast<std::int64_t>(bytes));
+  if (copy.primary && why != ErrorCode::kObjectFreed) note_lost_primary(copy.id.owner);
   if (copy.primary) count_footprint(copy, -1);
   if (copy.primary) count_primary(owner->second, -static_cast<std::int64_t>(bytes));
   copies.at(copy.id.number).release()->dropped = why;

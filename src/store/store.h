@@ -151,6 +151,9 @@ class Store {
   static constexpr std::uint64_t kCopyBytes = sizeof(Copy);
   static constexpr std::uint64_t kIndexBytes = 48;
 
+  // What may be evicted for a new copy. See doubt().
+  enum class Evicts : std::uint8_t { kAnyCache, kNoneInDoubt };
+
   // A `quota` of zero is none.
   explicit Store(MutableBytes memory, std::uint64_t quota = 0, HeapBudget* heap = nullptr)
       : memory_(memory), quota_(quota), heap_(heap), allocator_(memory.size()) {}
@@ -163,12 +166,14 @@ class Store {
   bool holds_any_of(OwnerId owner) const { return owners_.contains(owner); }
 
   // Reserves an extent for an object of `size`, evicting cache if it must.
-  std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
+  std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule,
+                                     Evicts evicts = Evicts::kAnyCache);
   // REQUIRES: `hole` is one of the holes, and `part` lies within it.
   Reservation reserve_at(Extent hole, Extent part);
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
-  bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);
+  bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0,
+                    Evicts evicts = Evicts::kAnyCache);
   // Whether a few more copies are sure to get their entries without evicting.
   bool has_ample_heap() const { return heap_ == nullptr || heap_->is_ample(); }
   // Takes heap for work that can be done without, so it evicts nothing.
@@ -197,7 +202,7 @@ class Store {
   // A new copy of a small object, made from `bytes`. Empty if there is no room.
   Pin add_whole(const Ref& ref, Bytes bytes);
   // The copy that is here, or else a new one. Empty if there is no room.
-  Pin pin_or_add(const Ref& ref);
+  Pin pin_or_add(const Ref& ref, Evicts evicts = Evicts::kAnyCache);
   void make_primary(const Pin& copy);
   // Does nothing unless the store has a primary of this object.
   void make_cache(const ObjectId& id);
@@ -210,6 +215,18 @@ class Store {
   std::uint64_t retentions() const { return retentions_; }  // How often that found a copy.
   // See Copy::is_declined(). An unpinned copy that was not pushed is gone on return.
   void decline(Copy& copy);
+
+  // An owner's cached copies are *in doubt* while any of them may be its object's last. A doubt
+  // also ends with the owner's last copy here.
+  void doubt(OwnerId owner, bool is_in_doubt);
+  bool is_in_doubt(OwnerId owner) const;
+  // The part of cache_bytes() that `evicts` rules out. It errs high while such copies are pinned.
+  std::uint64_t spared_bytes(Evicts evicts) const {
+    return evicts == Evicts::kAnyCache ? 0 : std::min(doubted_bytes_, cache_bytes_);
+  }
+  // Whether that owner has primaries here, and has lost none here except by freeing it.
+  bool has_kept_primaries_of(OwnerId owner) const;
+  void note_lost_primary(OwnerId owner) { owners_.at(owner).has_lost_primary = true; }
 
   // The table's order is not that of memory, so the copies are fetched into cache a few at a time.
   template <class Visit>
@@ -360,9 +377,13 @@ class Store {
     std::uint64_t bytes = 0;
     std::uint64_t primary_bytes = 0;
     bool are_detached = false;
+    bool is_in_doubt = false;
+    bool has_lost_primary = false;
   };
 
-  void evict_coldest();
+  bool can_evict(Evicts evicts) const { return cache_bytes_ > spared_bytes(evicts); }
+  void evict_coldest(Evicts evicts);
+  void count_bytes(Holdings& holdings, std::int64_t bytes);
   Copy& add_to_table(const Ref& ref);
   Pin add_replacement(const Copy& old, const Pin& source);
   void let_go_of_fallback(Copy& copy);
@@ -408,6 +429,7 @@ class Store {
   std::map<std::uint64_t, std::int64_t> large_primaries_;
   std::uint64_t small_primaries_bound_ = 0;
   std::uint64_t detached_bytes_ = 0;  // Of primaries.
+  std::uint64_t doubted_bytes_ = 0;   // Of all other copies of the owners in doubt.
   std::uint64_t cache_bytes_ = 0;
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;

@@ -250,16 +250,19 @@ bool Arrivals::awaits_dial(Arrival& arrival) {
 }
 
 // A loss starts both new copies and promotions, and the room for a new copy may be that of a last
-// one. Only its owner can tell which cached copies those are, so all owners get their time first.
-bool Arrivals::awaits_promotions(const Arrival& arrival) {
+// one. An offer that still needs such room after its wait is declined, unless it is meant to wait.
+bool Arrivals::awaits_promotions(Arrival& arrival) {
   const wire::Offer& offer = arrival.offer;
   if (arrival.outcome || !wire::is_placement(offer.keep)) return false;
   if (store_.find(offer.ref.id) != nullptr) return false;
-  Time until = promotion_gate_.closed_until(Layout(offer.ref.size).footprint(), arrival.since);
-  if (offer.follows_loss != 0 && store_.cache_bytes() > 0) {
-    until = std::max(until, arrival.since + promotion_grace(context_.settings.timeout));
+  const std::uint64_t bytes = Layout(offer.ref.size).footprint();
+  const Time until = promotion_gate_.closed_until(bytes, arrival.since);
+  if (until <= context_.now) {
+    if (offer.keep != wire::Keep::kReplica && promotion_gate_.is_doubt_in_the_way(bytes)) {
+      arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
+    }
+    return false;
   }
-  if (until <= context_.now) return false;
   resume_at_ = std::min(resume_at_, until);
   return true;
 }
@@ -289,17 +292,22 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   if (store_.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = Layout(ref.size).footprint();
-  const std::uint64_t wanted = (arrival.is_primary() ? admission_.with_headroom(bytes) : bytes) +
-                               (arrival.may_be_for_a_call() ? admission_.booked() : 0);
+  const auto evicts = wire::is_placement(arrival.offer.keep) ? Store::Evicts::kNoneInDoubt
+                                                             : Store::Evicts::kAnyCache;
+  const std::uint64_t wanted =
+      std::max((arrival.is_primary() ? admission_.with_headroom(bytes) : bytes) +
+                   (arrival.may_be_for_a_call() ? admission_.booked() : 0),
+               bytes + store_.spared_bytes(evicts));
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
     return short_of_bytes(wanted - store_.obtainable());
   }
   const auto use = arrival.is_primary() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
-  if (store_.find(ref.id) == nullptr && !store_.make_entries(1, use, HeapBudget::kFetchBytes)) {
+  if (store_.find(ref.id) == nullptr &&
+      !store_.make_entries(1, use, HeapBudget::kFetchBytes, evicts)) {
     return short_of_heap();
   }
   arrival.has_joined = store_.find(ref.id) != nullptr && !interrupted_.contains(ref.id);
-  arrival.copy = store_.pin_or_add(ref);
+  arrival.copy = store_.pin_or_add(ref, evicts);
   if (!arrival.copy) return short_of_holes(bytes, bytes);
   if (arrival.offer.is_detached != 0) store_.mark_detached(*arrival.copy);
   arrival.stop();

@@ -154,7 +154,7 @@ class Arrivals {
   void start_again_from(OfferQueue& queue, std::size_t first);
   bool answers_promptly(PeerId peer) const;
   bool awaits_dial(Arrival& arrival);
-  bool awaits_promotions(const Arrival& arrival);
+  bool awaits_promotions(Arrival& arrival);
   void start_more(OfferQueue& queue);
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
   void tell_of_progress(OfferQueue& queue);

@@ -68,9 +68,20 @@ std::vector<Party> Leases::owners() const {
   return owners;
 }
 
+Leases::Homes Leases::homes_of(OwnerId owner) const {
+  const Lease* lease = find_stable(leases_, owner);
+  return lease == nullptr ? Homes() : lease->homes;
+}
+
 bool Leases::are_homes_with(OwnerId owner) const {
   const Lease* lease = find_stable(leases_, owner);
-  return lease == nullptr || !lease->has_home_elsewhere;
+  return lease == nullptr || lease->homes.size() == lease->homes.count(lease->node);
+}
+
+bool Leases::report_to(OwnerId owner) {
+  Lease* lease = find_stable(leases_, owner);
+  if (lease != nullptr && !lease->changes.empty()) start_round(*lease);
+  return lease != nullptr && lease->changes.empty();
 }
 
 void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
@@ -84,7 +95,7 @@ void Leases::publish(const Pin& copy, const Address& owner_node, const Address& 
   copy->set_recorded(copy->primary && !copy->is_visible());
   copy->mark_visible();
   Lease& lease = lease_of(copy->id.owner, owner_node);
-  if (home != owner_node) lease.has_home_elsewhere = true;
+  lease.homes.insert(home == owner_node ? lease.node : peers_.id_of(home));
   if (!copy->is_recorded()) add_change(lease, {copy->id.number, wire::Change::kHeld});
 }
 
@@ -105,6 +116,7 @@ void Leases::report_unreadable(Copy& copy) {
   if (copy.is_dropped() || copy.is_in_memory()) return;
   if (copy.is_unreadable() && copy.host().adopters == 0) return;
   copy.set_unreadable(true);
+  if (copy.primary) store_.note_lost_primary(copy.id.owner);
   if (copy.staged && !copy.is_visible()) return;  // The owner has no record of it.
   note_gone(copy.id, wire::Change::kUnreadable);
 }
@@ -193,7 +205,9 @@ void Leases::on_confirm(const wire::Confirm& confirm, std::span<const std::uint6
   const Time asked = lease->round->sent;
   detector_.on_proof({lease->node, lease->owner}, asked);
   finish_round(*lease, confirm.renews != 0);
-  for (const std::uint64_t number : declined) on_declined(*lease, number, asked);
+  for (const std::uint64_t number : declined) {
+    on_declined(*lease, number, asked, confirm.may_be_last != 0);
+  }
   report_forgotten(*lease);
   wake_waiters(*lease);
   if (!lease->changes.empty() && !lease->ListHook<Unreported>::is_linked()) start_round(*lease);
@@ -201,7 +215,7 @@ void Leases::on_confirm(const wire::Confirm& confirm, std::span<const std::uint6
 
 // A copy that has become a primary since it was reported cannot be evicted, so it is reported
 // again.
-void Leases::on_declined(Lease& lease, std::uint64_t number, Time asked) {
+void Leases::on_declined(Lease& lease, std::uint64_t number, Time asked, bool may_be_last) {
   Copy* copy = store_.find({lease.owner, number});
   if (copy == nullptr || !copy->is_visible()) return;
   copy->mark_live_at(asked);
@@ -209,6 +223,7 @@ void Leases::on_declined(Lease& lease, std::uint64_t number, Time asked) {
     copy->set_recorded(false);
     return add_change(lease, {number, wire::Change::kKept});
   }
+  if (may_be_last) copy->mark_pushed();
   if (copy->was_pushed()) {
     lease.declined_pushes.push_back(number);
     // Early enough that the owner's word does not run out in between.

@@ -9,12 +9,14 @@
 //
 // An owner that is short of memory may decline to record a cached copy. The readers that wait for
 // that copy get it, and it is then evicted. A pushed copy stays, since its readers have yet to
-// come. It is reported again and again instead, until the owner records it or says it is freed.
+// come, and so does one that may be the last. Those are reported again and again instead, until the
+// owner records them or says that they are freed.
 //
 // Copies are destroyed only on proof that their owner has ended, or once the Detector has heard
 // nothing from that owner for the whole --orphan-time.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -61,8 +63,13 @@ class Leases {
   // All that have a copy here.
   std::vector<Party> owners() const;
 
-  // Whether each of that owner's objects that has come here was first saved on the owner's node.
+  // The nodes on which that owner's objects that have come here were first saved.
+  using Homes = boost::container::flat_set<PeerId>;
+  Homes homes_of(OwnerId owner) const;
+  // Whether that is only the owner's node.
   bool are_homes_with(OwnerId owner) const;
+  // Sends that owner its report now. False if some copies are left for a later one.
+  bool report_to(OwnerId owner);
 
   bool was_fresh(const Copy& copy, Time at) const;
   // REQUIRES: a copy of that owner's is visible.
@@ -119,7 +126,7 @@ class Leases {
     Time check_at = kNever;
     bool has_ended = false;  // The owner has ended, and its copies are being dropped in steps.
     bool has_dropped_all = false;  // Or has begun to, and the owner may not know.
-    bool has_home_elsewhere = false;
+    Homes homes;
     List<Waiter> waiters;
   };
 
@@ -131,7 +138,7 @@ class Leases {
   void report_forgotten(Lease& lease);
   static void abandon_round(Lease& lease);
   void finish_round(Lease& lease, bool renews);
-  void on_declined(Lease& lease, std::uint64_t number, Time asked);
+  void on_declined(Lease& lease, std::uint64_t number, Time asked, bool may_be_last);
   void report_declined_pushes(Lease& lease);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);

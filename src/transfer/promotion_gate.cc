@@ -1,12 +1,13 @@
 #include "transfer/promotion_gate.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace plasmid {
 namespace {
 
 // An owner has its verdict on a silent holder within this time.
-constexpr Ticks kLongestRound = kTicksPerTimeout * 3 / 2;
+constexpr Ticks kLongestWait = kTicksPerTimeout * 3 / 2;
 
 }  // namespace
 
@@ -14,40 +15,105 @@ Time PromotionGate::closed_until(std::uint64_t bytes, Time since, std::uint64_t 
   // Pinned memory may be cache too: a copy that is in use, or a dataset.
   if (store_.cache_bytes() == 0 && store_.pinned_bytes() == 0) return Time::min();
   const Duration grace = promotion_grace(context_.settings.timeout);
-  const bool is_over = ends_at_ <= context_.now;
-  if (is_over) checked_at_ = began_;
-  if (!needs_round(bytes, since, alignment)) return promoted_at_ + grace;
-  if (is_over) begin_round();
-  return std::min(ends_at_, context_.now + grace);
+  if (may_evict(bytes, alignment)) {
+    if (!is_checked(since) && !may_begin_round()) return context_.now + grace;
+    before_taking_room(bytes, since, alignment);
+    const std::uint64_t wanted = bytes + store_.spared_bytes(Store::Evicts::kNoneInDoubt);
+    const bool needs_answers =
+        wanted > admission_.obtainable_within_limit() || !store_.has_ample_heap();
+    if (needs_answers && wait_ends_at_ > context_.now) {
+      return std::min(wait_ends_at_, context_.now + grace);
+    }
+  }
+  return promoted_at_ + grace;
 }
 
 // A round that began after the copy was ordered will do, so later losses cannot starve that copy.
-bool PromotionGate::needs_round(std::uint64_t bytes, Time since, std::uint64_t alignment) const {
-  if (std::min(lost_at_, since) <= checked_at_) return false;
+void PromotionGate::before_taking_room(std::uint64_t bytes, Time since, std::uint64_t alignment) {
+  if (!may_evict(bytes, alignment)) return;
+  if (!is_checked(since)) begin_round();
+  if (ask_again_at_ <= context_.now) ask_the_passed_over();
+}
+
+bool PromotionGate::may_evict(std::uint64_t bytes, std::uint64_t alignment) const {
   return !store_.allocator().best_fit(bytes, alignment) || !store_.has_ample_heap() ||
          admission_.headroom_may_take_last_copies(bytes);
+}
+
+bool PromotionGate::is_doubt_in_the_way(std::uint64_t bytes) const {
+  const std::uint64_t spared = store_.spared_bytes(Store::Evicts::kNoneInDoubt);
+  return spared > 0 && bytes + spared > admission_.obtainable_within_limit();
+}
+
+// A new round voids the answers that are on their way, so it waits for the owners that are alive.
+bool PromotionGate::may_begin_round() const {
+  const auto is_silent = [this](const auto& watch) { return detector_.overdue(watch) >= kBriefly; };
+  return began_ + promotion_grace(context_.settings.timeout) <= context_.now &&
+         std::ranges::all_of(std::views::values(awaited_), is_silent);
 }
 
 void PromotionGate::begin_round() {
   ++round_;
   began_ = context_.now;
   age_ = 0;
-  ends_at_ = kNever;
-  for (const Party& owner : leases_.owners()) awaited_.try_emplace(*owner.owner, detector_, owner);
-  for (const auto& [owner, watch] : awaited_) ask(owner, watch.node());
-  end_round_if_answered();
+  wait_ends_at_ = kNever;
+  passed_over_.clear();
+  for (const Party& owner : leases_.owners()) {
+    store_.doubt(*owner.owner, true);
+    awaited_.try_emplace(*owner.owner, detector_, owner);
+  }
+  for (const OwnerId owner : std::views::keys(awaited_)) ask(owner);
+  end_wait_if_answered();
 }
 
-void PromotionGate::ask(OwnerId owner, PeerId node) {
-  peers_.send(node, wire::CheckHolders{{owner}, round_});
+// An answer covers only the copies that the owner has heard of.
+void PromotionGate::ask(OwnerId owner) {
+  if (!leases_.report_to(owner)) return;
+  peers_.send(*leases_.node_of(owner), wire::CheckHolders{{owner}, round_});
 }
 
 void PromotionGate::on_checked(const wire::HoldersChecked& checked) {
-  if (checked.round == round_ && awaited_.erase(checked.route.owner) > 0) end_round_if_answered();
+  const OwnerId owner = checked.route.owner;
+  if (checked.round != round_) return;
+  store_.doubt(owner, false);
+  passed_over_.erase(owner);
+  if (awaited_.erase(owner) > 0) end_wait_if_answered();
 }
 
-void PromotionGate::end_round_if_answered() {
-  if (awaited_.empty()) ends_at_ = context_.now + promotion_grace(context_.settings.timeout);
+void PromotionGate::on_check_home(PeerId asker, const wire::CheckHome& request) {
+  if (!store_.has_kept_primaries_of(request.owner)) return;
+  peers_.send(asker, wire::HomeChecked{request.owner, request.round});
+}
+
+void PromotionGate::on_home_checked(PeerId home, const wire::HomeChecked& checked) {
+  const auto found = passed_over_.find(checked.owner);
+  if (checked.round != round_ || found == passed_over_.end()) return;
+  found->second.erase(home);
+  if (found->second.empty()) on_checked({{checked.owner}, round_});
+}
+
+// The homes and the keepers of datasets get a moment more.
+void PromotionGate::end_wait_if_answered() {
+  if (awaited_.empty()) wait_ends_at_ = context_.now + promotion_grace(context_.settings.timeout);
+}
+
+// The primaries on a silent owner's own node have ended with that owner, or will be back with it.
+void PromotionGate::pass_over(OwnerId owner, std::optional<PeerId> silent_at) {
+  Leases::Homes homes = leases_.homes_of(owner);
+  if (silent_at) homes.erase(*silent_at);
+  if (homes.empty()) return store_.doubt(owner, false);
+  for (const PeerId home : homes) peers_.send(home, wire::CheckHome{owner, round_});
+  passed_over_.emplace(owner, std::move(homes));
+}
+
+// Only while a new copy wants room, so a dead owner costs an idle node nothing.
+void PromotionGate::ask_the_passed_over() {
+  ask_again_at_ = context_.now + context_.length_of(kAskAfter);
+  std::erase_if(passed_over_, [this](const auto& of) { return !store_.is_in_doubt(of.first); });
+  for (const auto& [owner, homes] : passed_over_) {
+    ask(owner);
+    for (const PeerId home : homes) peers_.send(home, wire::CheckHome{owner, round_});
+  }
 }
 
 void PromotionGate::tick() {
@@ -55,12 +121,16 @@ void PromotionGate::tick() {
   ++age_;
   std::erase_if(awaited_, [this](const auto& entry) {
     const auto& [owner, watch] = entry;
+    if (!store_.is_in_doubt(owner)) return true;
     const Ticks patience = detector_.is_unreachable(watch.node()) ? kBriefly : Detector::kPatience;
-    return age_ >= kLongestRound || detector_.overdue(watch) >= patience || !leases_.node_of(owner);
+    const bool has_failed = detector_.overdue(watch) >= patience;
+    if (!has_failed && age_ < kLongestWait) return false;
+    pass_over(owner, has_failed ? std::optional(watch.node()) : std::nullopt);
+    return true;
   });
-  end_round_if_answered();
+  end_wait_if_answered();
   if (age_ % kAskAfter != 0) return;
-  for (const auto& [owner, watch] : awaited_) ask(owner, watch.node());
+  for (const OwnerId owner : std::views::keys(awaited_)) ask(owner);
 }
 
 }  // namespace plasmid

@@ -1,17 +1,18 @@
-// Keeps a new copy from evicting cache until the cached copies that a loss has made the last ones
-// have been promoted. docs/durability.md has the rule.
+// Keeps the copies that owners and keepers place here from evicting a cached copy that a loss may
+// have made the last. docs/durability.md has the rule.
 //
-// Only an owner can tell which copies those are, and it may not have heard of the loss: it watches
-// only the holders of objects with several copies. So before the first such eviction after a loss,
-// this node has every owner of its copies probe its holders. That is a round. An owner that is
-// silent is passed over, and every round ends, so a new copy is delayed but never prevented.
+// Only an owner can tell which copies those are, and it may not have heard of the loss. So before
+// the first such eviction after a loss, this node puts all its cache in doubt, and asks the owners.
+// That is a round. Only an answer ends a doubt: the owner's, or else those of all the homes of its
+// objects. The wait for answers does end, and a new copy must then do with the other room.
 //
 // A round does not wait for the keepers of datasets. Its beginning puts each cached dataset in
-// doubt, which keeps that one from being evicted: see Dataset::doubt().
+// doubt too: see Dataset::doubt().
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "store/admission.h"
 #include "store/store.h"
@@ -23,8 +24,8 @@ namespace plasmid {
 
 class PromotionGate {
  public:
-  PromotionGate(const Context& context, Peers& peers, Detector& detector, const Store& store,
-                const Admission& admission, const Leases& leases)
+  PromotionGate(const Context& context, Peers& peers, Detector& detector, Store& store,
+                const Admission& admission, Leases& leases)
       : context_(context),
         peers_(peers),
         detector_(detector),
@@ -36,10 +37,16 @@ class PromotionGate {
   void on_repair(Time since) { lost_at_ = std::max(lost_at_, since); }
   void on_promoting() { promoted_at_ = context_.now; }
   void on_checked(const wire::HoldersChecked& checked);
+  void on_check_home(PeerId asker, const wire::CheckHome& request);
+  void on_home_checked(PeerId home, const wire::HomeChecked& checked);
 
-  // For a new copy of so many bytes that was ordered at `since`. It may take its room unless this
-  // is in the future, and must then ask again at that time.
+  // For a new copy of so many bytes that was ordered at `since`. If this is in the future, it must
+  // ask again then. Otherwise it may take its room, with Store::Evicts::kNoneInDoubt.
   Time closed_until(std::uint64_t bytes, Time since, std::uint64_t alignment = kGranule);
+  // For one that has passed the gate, and has since waited for room.
+  void before_taking_room(std::uint64_t bytes, Time since, std::uint64_t alignment);
+  // Whether so many bytes could be had only by evicting copies that are in doubt.
+  bool is_doubt_in_the_way(std::uint64_t bytes) const;
 
   // It changes when a round begins.
   std::uint64_t round() const { return round_; }
@@ -47,27 +54,33 @@ class PromotionGate {
   void tick();
 
  private:
-  bool needs_round(std::uint64_t bytes, Time since, std::uint64_t alignment) const;
+  bool may_evict(std::uint64_t bytes, std::uint64_t alignment) const;
+  bool is_checked(Time since) const { return std::min(lost_at_, since) <= began_; }
+  bool may_begin_round() const;
   void begin_round();
-  void ask(OwnerId owner, PeerId node);
-  void end_round_if_answered();
+  void ask(OwnerId owner);
+  void pass_over(OwnerId owner, std::optional<PeerId> silent_at);
+  void ask_the_passed_over();
+  void end_wait_if_answered();
 
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
-  const Store& store_;
+  Store& store_;
   const Admission& admission_;
-  const Leases& leases_;
+  Leases& leases_;
   Time promoted_at_ = Time::min();  // When a cached copy was last being promoted.
   Time lost_at_ = Time::min();
-  Time checked_at_ = Time::min();  // When the last round that is over began.
 
   // The latest round.
   std::uint64_t round_ = context_.settings.incarnation;  // No earlier life's answer matches.
   Time began_ = Time::min();
   Ticks age_ = 0;
   std::map<OwnerId, Detector::Watch> awaited_;
-  Time ends_at_ = Time::min();  // When the promotions that its answers started have had their time.
+  // The owners that are in doubt and no longer awaited, with the homes that have yet to answer.
+  std::map<OwnerId, Leases::Homes> passed_over_;
+  Time ask_again_at_ = Time::min();
+  Time wait_ends_at_ = Time::min();
 };
 
 }  // namespace plasmid

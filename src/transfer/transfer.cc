@@ -201,6 +201,8 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Monitor& monitor) { monitors_.on_monitor(peer, monitor); },
       [&](const wire::MonitorFailed& failed) { pushes_.on_monitor_failed(peer, failed); },
       [&](const wire::NeedsDisk& needs) { pushes_.on_needs_disk(peer, needs); },
+      [&](const wire::CheckHome& request) { promotion_gate_.on_check_home(peer, request); },
+      [&](const wire::HomeChecked& checked) { promotion_gate_.on_home_checked(peer, checked); },
   };
   return wire::PushKinds::dispatch(message, cases);
 }

@@ -49,7 +49,8 @@ struct Confirm {
   Route route;
   std::uint64_t round;
   std::uint32_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
-  std::uint32_t declined = 0;
+  std::uint16_t declined = 0;
+  std::uint16_t may_be_last = 0;  // Not zero: the node keeps the declined, as if they were pushed.
 };
 
 // Items: freed objects. Sent until answered by Dropped. With no items: "You have missed more frees

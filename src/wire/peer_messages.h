@@ -201,6 +201,20 @@ struct Expect {
   std::uint32_t unused = 0;
 };
 
+// A holder to a home, if the owner is silent: "Do you still have the primaries of that owner's?"
+// Answered by HomeChecked only if it does.
+struct CheckHome {
+  static constexpr std::uint32_t kKind = 148;
+  OwnerId owner;
+  std::uint64_t round;
+};
+
+struct HomeChecked {
+  static constexpr std::uint32_t kKind = 149;
+  OwnerId owner;
+  std::uint64_t round;
+};
+
 // Takes back one offer.
 struct Withdraw {
   static constexpr std::uint32_t kKind = 12;
@@ -279,7 +293,7 @@ struct NeedsDisk {
 
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
 using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed,
-                        NeedsDisk, Monitor, MonitorFailed>;
+                        NeedsDisk, Monitor, MonitorFailed, CheckHome, HomeChecked>;
 using BlockKinds = Kinds<Grant, GrantLimit, Ack, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

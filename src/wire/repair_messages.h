@@ -146,7 +146,7 @@ struct CheckHolders {
   std::uint64_t round;
 };
 
-// Each has answered a new probe or is taken for dead, and the promotions have been begun.
+// Each has answered a new probe or is taken for dead, and none of the asker's cache is a last copy.
 struct HoldersChecked {
   static constexpr std::uint32_t kKind = 139;
   Route route;

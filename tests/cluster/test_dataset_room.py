@@ -144,11 +144,6 @@ def test_a_put_that_cannot_be_kept_evicts_no_dataset(here, scratch):
     assert here.stats()["datasets"] == 1
 
 
-@pytest.mark.xfail(
-    raises=plasmid.Timeout,
-    reason="journal/bugs/datasets-drain-waits-for-a-silent-owner.md",
-    strict=False,
-)
 def test_a_drain_of_datasets_does_not_wait_for_an_unrelated_silent_owner(start_cluster, scratch):
     cluster = start_cluster(3, store="64MiB", timeout=20, spill_dir=scratch, spill_limit="512MiB")
     leaving, target, owner = (cluster.connect(index) for index in range(3))

@@ -85,6 +85,16 @@ TEST_F(Declined, EvenALastCopyIsIfItWouldTakeHeapThatTheNodeLacks) {
   EXPECT_FALSE(report(3, ref));
 }
 
+TEST_F(Declined, ALastCopyIsKeptByItsHolderAndNamedToSearches) {
+  const Ref ref = detach();
+  take_for_dead(ref, 1);
+  pass(1);
+  take_for_dead(ref, 2);
+  hear(3, encoded(wire::Report{{ref.id.owner}, 1}, {{ref.id.number, Change::kHeld}}));
+  EXPECT_EQ(take<wire::Confirm>(sent_to(3)).at(0).may_be_last, 1);
+  EXPECT_THAT(look_up(ref), testing::Contains(node(3)));
+}
+
 TEST_F(Declined, ASearchIsToldOfANodeThatKeepsPushedCopies) {
   const Ref ref = detach();
   ASSERT_TRUE(report(3, ref));
@@ -108,7 +118,7 @@ TEST_F(Declined, PushedCopiesTakeTurnsToBeReportedAndAreSaidToBeHereMeanwhile) {
     Items<wire::Confirm> numbers;
     for (const wire::Reported& item : asked.items) numbers.push_back(item.number);
     reported.insert(numbers.begin(), numbers.end());
-    const auto count = static_cast<std::uint32_t>(numbers.size());
+    const auto count = static_cast<std::uint16_t>(numbers.size());
     hear(1, encoded(wire::Confirm{{kOwner}, asked.round, 1, count}, numbers));
   }
   EXPECT_EQ(reported.size(), kCopies);

@@ -200,6 +200,52 @@ TEST_F(MissedFree, IsHeardOfThoughTheKeeperHasRestartedAndDeclines) {
   EXPECT_EQ(cluster.primaries(key), 0);
 }
 
+// Node 0 has cached more datasets than it may borrow keepers, and is next in line to keep
+// count of them when their keeper dies.
+class HeaplessReader : public ShortHeap {
+ protected:
+  static constexpr std::uint32_t kCached = 24;
+
+  HeaplessReader() {
+    for (std::uint32_t number = 0; keys_.size() < kCached; ++number) {
+      const Key key = key_of(1, number);
+      if (first_ranked(key, {node(0), node(2)}) == node(0)) continue;
+      if (first_ranked(key, {node(0), node(1)}) != node(0)) continue;
+      EXPECT_EQ(cluster_.put(1, key), kSuccess);
+      EXPECT_EQ(cluster_.read(0, key), kSuccess);
+      keys_.push_back(key);
+    }
+    cluster_.pass(2 * kTimeout);
+    reading_ = {400 * kKiB, 0};
+    std::ignore = cluster_[0].core().tools().heap.take(kMiB, HeapBudget::Use::kReading);
+    cluster_.kill(2);
+    cluster_.kill(3);
+    cluster_.pass(2 * kTimeout);
+  }
+
+  std::vector<Key> keys_;
+};
+
+TEST_F(HeaplessReader, KeepsItsLastCopies) {
+  cluster_.kill(1);
+  cluster_.pass(3 * kTimeout);
+  EXPECT_EQ(cluster_[0].usage().count, kCached);
+  EXPECT_EQ(cluster_[0].usage().evictable_bytes, 0);
+}
+
+TEST_F(HeaplessReader, HasItsDoubtsClearedByPrimariesThatAnswer) {
+  const std::uint64_t evictable = cluster_[0].usage().bytes;
+  cluster_.should_hold = [](const Letter& letter) { return letter.to == 1; };
+  PromotionGate& gate = cluster_[0].core().transfer().promotion_gate();
+  gate.on_repair(cluster_.now());
+  gate.before_taking_room(kGiB, cluster_.now(), kPage);
+  cluster_.pass(2 * Cluster::kBeat);
+  EXPECT_EQ(cluster_[0].usage().evictable_bytes, 0);
+  cluster_.release();
+  EXPECT_TRUE(cluster_.pass_until(
+      3 * kTimeout, [&] { return cluster_[0].usage().evictable_bytes == evictable; }));
+}
+
 TEST_F(ShortHeap, ANodeWithNoneDeclinesToBeAKeeperAndLostPrimariesAreStillMade) {
   reading_ = {400 * kKiB, 0};
   for (std::uint32_t number = 0; number < kKeys; ++number) {

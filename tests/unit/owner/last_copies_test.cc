@@ -28,13 +28,18 @@ class ManyLastCopies : public Repair {
     outbox_.clear();
   }
 
-  // How many copies each node has been asked to promote by then. Only probes are answered.
+  // How many copies each node has promoted by then. Nothing else is answered but
+  // probes.
   std::map<Address, std::size_t> promotions_until_checked(bool is_home_alive) {
     std::map<Address, std::size_t> asked;
     const Time limit = now_ + kTimeout;
     while (now_ < limit) {
-      for (const auto& place : take<wire::Place>(outbox_)) asked[place.to] += place.items.size();
       if (!take<wire::HoldersChecked>(outbox_).empty()) return asked;
+      for (const auto& place : take<wire::Place>(outbox_)) {
+        if (place.to == node(7)) continue;
+        asked[place.to] += place.items.size();
+        hear(encoded(wire::Placed{place.tag}, Items<wire::Placed>(place.items.size())));
+      }
       const std::vector<Address> probed = take_probes();
       for (const Address& holder : probed) answer_probe(holder, is_home_alive || holder != node(7));
       if (probed.empty()) directory_.on_time(now_ = directory_.deadline());

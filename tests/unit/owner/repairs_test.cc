@@ -85,8 +85,11 @@ TEST_F(Repair, ACheckProbesUnwatchedHoldersAndIsAnsweredAfterThePromotions) {
   answer_probe(node(2), true);
   EXPECT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
   answer_probe(node(7), false);
-  EXPECT_THAT(take<wire::Place>(outbox_),
-              testing::Contains(testing::Field(&wire::Place::to, node(8))));
+  const wire::Place promotion = placement_on(8);
+  directory_.on_time(now_ += tick_length(kTimeout));
+  EXPECT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());  // It may not have arrived.
+  answer(promotion);
+  directory_.on_time(now_ += tick_length(kTimeout));
   EXPECT_EQ(take<wire::HoldersChecked>(outbox_).at(0).round, 5U);
 }
 
@@ -105,15 +108,27 @@ TEST_F(Repair, ACheckIsAnsweredOnlyAfterASilentReaderHasBeenPassedOver) {
   answer_probe(node(9), true);
   ASSERT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
   directory_.on_time(now_ += tick_length(kTimeout));
-  EXPECT_EQ(placement_on(9).keep, Keep::kPromoted);
-  take_probes();
-  answer_probe(node(9), true);
+  const wire::Place promotion = placement_on(9);
+  EXPECT_EQ(promotion.keep, Keep::kPromoted);
+  answer(promotion);
+  directory_.on_time(now_ += tick_length(kTimeout));
   EXPECT_THAT(take<wire::HoldersChecked>(outbox_), SizeIs(1));
 }
 
-// Only sixteen are probed in a tick.
-TEST_F(Repair, ACheckIsAnsweredOnlyAfterFortySilentReadersHaveBeenPassedOver) {
-  constexpr int kAsker = 48;
+TEST_F(Repair, ACheckIsNotAnsweredWhileTheAskerIsTakenForDeadAndHasALastCopy) {
+  Ref last{.size = 1, .home = node(7)};
+  directory_.issue(last);
+  hear(encoded(wire::Report{from(8), 1}, {{last.id.number, wire::Change::kHeld}}));
+  hear(encoded(wire::Probed{.route = from(8), .is_alive = 0, .has_timed_out = 1}));
+  hear(encoded(wire::CheckHolders{from(8), 5}));
+  for (const Address& holder : take_probes()) answer_probe(holder, holder < node(7));
+  directory_.on_time(now_ += tick_length(kTimeout));
+  EXPECT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
+}
+
+// Sixteen are probed in the first tick, and twice as many in each of the next.
+TEST_F(Repair, ACheckIsAnsweredOnlyAfterTwoHundredSilentReadersHaveBeenPassedOver) {
+  constexpr int kAsker = 208;
   Ref last{.size = 1, .home = node(7)};
   directory_.issue(last);
   for (int reader = 8; reader <= kAsker; ++reader) {
@@ -125,7 +140,7 @@ TEST_F(Repair, ACheckIsAnsweredOnlyAfterFortySilentReadersHaveBeenPassedOver) {
   answer_probe(node(2), true);
   answer_probe(node(7), false);
   bool is_promoted = false;
-  for (int tick = 0; tick < 4 && !is_promoted; ++tick) {
+  for (int tick = 0; tick < 5 && !is_promoted; ++tick) {
     ASSERT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
     if (std::ranges::count(take_probes(), node(kAsker)) > 0) answer_probe(node(kAsker), true);
     directory_.on_time(now_ += tick_length(kTimeout));

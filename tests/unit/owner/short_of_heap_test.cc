@@ -109,6 +109,7 @@ TEST_F(ScatteredShortOfHeap, ACheckWaitsForTheLastCopiesThatFindNoPlaceInLine) {
       hear(encoded(wire::Placed{place.tag}, Items<wire::Placed>(place.items.size())));
     }
   }
+  directory_.on_time(now_ += tick_length(kTimeout));
   EXPECT_THAT(take<wire::HoldersChecked>(outbox_), SizeIs(1));
 }
 

@@ -8,10 +8,10 @@ class Gated : public CoreFixture {
  protected:
   Gated() { add_copy(ref_of(8, 3 * kLarge)); }
 
-  void offer(std::uint64_t size, bool follows_loss) {
+  void offer(std::uint64_t size, bool follows_loss, wire::Keep keep = wire::Keep::kIfRoomy) {
     hear(2, encoded(wire::Offer{.ref = ref_of(9, size),
                                 .held = 1,
-                                .keep = wire::Keep::kIfRoomy,
+                                .keep = keep,
                                 .queue = wire::QueueId{1},
                                 .follows_loss = follows_loss}));
   }
@@ -21,6 +21,11 @@ class Gated : public CoreFixture {
       answer_pings(2);
       answer_as_owner({});
     }
+  }
+
+  void answer_check(OwnerId owner) {
+    const auto checks = take<wire::CheckHolders>(sent_to(1));
+    hear(1, encoded(wire::HoldersChecked{{owner}, checks.at(0).round}));
   }
 
   bool is_cache_here() { return store_.find({kOwner, 8}) != nullptr; }
@@ -39,13 +44,110 @@ TEST_F(Gated, ARepairEvictsNothingUntilTheOwnersHaveCheckedTheirHolders) {
   EXPECT_FALSE(is_cache_here());
 }
 
-TEST_F(Gated, AnOwnerThatNeverAnswersOnlyDelaysARepair) {
+TEST_F(Gated, ARepairIsDeclinedIfOnlyTheCacheOfAnOwnerThatHasNotAnsweredIsLeft) {
   hear(2, encoded(wire::HolderLost{{kOwner}}));
   offer(2 * kLarge, false);
-  pass_with_live_owner(kTicksPerTimeout);
+  pass_with_live_owner(2 * kTicksPerTimeout);
   EXPECT_TRUE(is_cache_here());
-  pass_with_live_owner(kTicksPerTimeout);
+  EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kCrowded);
+}
+
+TEST_F(Gated, ARepairThatWaitsForRoomGetsItWhenTheOwnerAnswersAtLast) {
+  offer(2 * kLarge, true, wire::Keep::kReplica);
+  pass_with_live_owner(4 * kTicksPerTimeout);
+  ASSERT_TRUE(is_cache_here());
+  sent_to(1).clear();
+  pass_with_live_owner(kAWhile);  // The question may have been lost.
+  answer_check(kOwner);
+  pass_with_live_owner(kAWhile);
   EXPECT_FALSE(is_cache_here());
+}
+
+TEST_F(Gated, AReaderMayEvictWhatIsInDoubt) {
+  offer(2 * kLarge, true);
+  pass_with_live_owner(2 * kTicksPerTimeout);
+  EXPECT_TRUE(store_.reserve(2 * kLarge));
+}
+
+// The older half of the store is the cache of a silent owner on node 3, whose home is node 4.
+class GatedBySilence : public Gated {
+ protected:
+  static constexpr OwnerId kSilent{77};
+
+  GatedBySilence() { store_.drop(*store_.find({kOwner, 8}), ErrorCode::kObjectFreed); }
+
+  void cache_from(int home) {
+    add_copy({.id = {kSilent, 1}, .size = 2 * kLarge, .owner_node = node(3), .home = node(home)});
+    add_copy(ref_of(8, 3 * kLarge / 2));
+  }
+
+  void offer_and_answer(std::uint64_t size, wire::Keep keep = wire::Keep::kReplica) {
+    offer(size, true, keep);
+    pass_with_live_owner(kAskAfter);
+    answer_check(kOwner);
+  }
+
+  bool is_silent_cache_here() { return store_.find({kSilent, 1}) != nullptr; }
+};
+
+TEST_F(GatedBySilence, ARepairEvictsTheOtherCacheAtOnce) {
+  cache_from(4);
+  offer_and_answer(3 * kLarge / 2, wire::Keep::kIfRoomy);
+  pass_with_live_owner(2);
+  EXPECT_NE(store_.find({kOwner, 9}), nullptr);
+  EXPECT_TRUE(is_silent_cache_here());
+}
+
+TEST_F(GatedBySilence, ItsCacheStaysUntilTheHomeSaysThatItHasThePrimaries) {
+  cache_from(4);
+  offer_and_answer(3 * kLarge);
+  pass_with_live_owner(4 * kTicksPerTimeout);
+  ASSERT_TRUE(is_silent_cache_here());
+  ASSERT_TRUE(is_cache_here());  // Its room alone would not do.
+  const std::uint64_t round = take<wire::CheckHome>(sent_to(4)).at(0).round;
+  hear(4, encoded(wire::HomeChecked{kSilent, round - 1}));
+  hear(5, encoded(wire::HomeChecked{kSilent, round}));
+  pass_with_live_owner(kAWhile);
+  ASSERT_TRUE(is_silent_cache_here());
+  hear(4, encoded(wire::HomeChecked{kSilent, round}));
+  pass_with_live_owner(kAWhile);
+  EXPECT_FALSE(is_silent_cache_here());
+}
+
+TEST_F(GatedBySilence, ItsCacheGoesIfTheHomeIsItsOwnNode) {
+  cache_from(3);
+  offer_and_answer(3 * kLarge);
+  pass_with_live_owner(kTicksPerTimeout);
+  EXPECT_FALSE(is_silent_cache_here());
+}
+
+TEST_F(Gated, AHomeVouchesOnlyWhileItHasKeptEveryPrimaryThatWasNotFreed) {
+  const auto vouches = [this] {
+    hear(3, encoded(wire::CheckHome{kOwner, 5}));
+    return !take<wire::HomeChecked>(sent_to(3)).empty();
+  };
+  EXPECT_FALSE(vouches());  // As after a restart.
+  for (const std::uint64_t number : {1, 2, 3}) add_copy(ref_of(number, kKiB), true);
+  store_.drop(*store_.find({kOwner, 1}), ErrorCode::kObjectFreed);
+  EXPECT_TRUE(vouches());
+  store_.demote({kOwner, 2});
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Gated, AnOwnerIsAskedOnlyAfterItHasBeenToldOfEveryCopy) {
+  pass(1);  // The first report is open.
+  add_copy(ref_of(1, kKiB));
+  offer(2 * kLarge, true);
+  EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), IsEmpty());
+  pass_with_live_owner(kAWhile);
+  EXPECT_FALSE(take<wire::CheckHolders>(sent_to(1)).empty());
+}
+
+TEST_F(Gated, ACopyThatMayBeTheLastStaysThoughItsOwnerHasNoHeapToRecordIt) {
+  pass(1);
+  const std::uint64_t round = take<wire::Report>(sent_to(1)).at(0).round;
+  hear(1, encoded(wire::Confirm{{kOwner}, round, 1, 1, 1}, {8}));
+  EXPECT_TRUE(is_cache_here());
 }
 
 TEST_F(Gated, TheOwnersAreAskedThoughAllCacheIsPinned) {

@@ -99,6 +99,8 @@ const Table kOfOwners{
     {138, {40, 0}},   // CheckHolders
     {139, {40, 0}},   // HoldersChecked
     {140, {32, 0}},   // HolderLost
+    {148, {16, 0}},   // CheckHome
+    {149, {16, 0}},   // HomeChecked
     {150, {32, 0}},   // Throttle
 };
 

@@ -1,0 +1,30 @@
+# A repair evicted last copies once it had waited long enough for their owner
+
+Status: fixed.
+
+**How it showed.** The home of 20 objects fell silent together with 320 of their readers. Another worker's repair went to the one living reader, and evicted all 20 (6c).
+
+**Cause.** [The round of checks before a repair](owners-repair-outran-other-owners.md) ended after `1.5 T`, answered or not, and the owner needed longer to pass over so many readers. Three earlier fixes had each made the owner's answer come later, and kept that end.
+Reading for other places where time or a lack stood in for an answer found six:
+- An owner that was silent for `0.9 T` was passed over, though it might return.
+- An owner's [sweep of its records](owners-check-answered-before-the-sweep.md) could outlast the round.
+- An owner answered when it had *begun* its promotions. The node allowed them half a second to arrive.
+- An owner answered a node that it took for dead, and had therefore promoted nothing on.
+- The question could overtake the node's report of a copy.
+- An owner without heap to record a last copy told its holder to evict that copy.
+
+**Fix.** The round no longer decides whether a new copy may evict. Its beginning puts each owner's cache *in doubt*, and the store evicts nothing in doubt for a placement. Only an answer ends a doubt, so a wait that runs out costs room and never data.
+An owner answers from a scan of its records, which replaces the counting of sweeps. It probes twice as many readers in each tick. A last copy that it cannot record stays, as a pushed one does. [The document](../../docs/durability.md#sparing-last-copies) has the rule.
+
+**Not chosen.**
+- Refusing every placement while any owner is unanswered. One cached kilobyte of a dead owner would stop all repairs on a full node for `--orphan-time`.
+- Retaining the unanswered owner's copies. Readers would then get `StoreFull` for as long, behind a dead owner's cache.
+- Waiting for the owner alone. A dead owner that had scattered its objects would keep repairs off every node that had read them. So the homes may answer in its place.
+
+**Test.** `tests/cluster/test_last_copies.py`, the `Gated` and `GatedBySilence` tests, `Repair.ACheckIs*` and `Declined.ALastCopyIsKeptByItsHolderAndNamedToSearches`.
+`Gated.AnOwnerThatNeverAnswersOnlyDelaysARepair` demanded the eviction, and was replaced. Four tests of the owner's answer now confirm the promotions before they expect it.
+
+**Cost.** Two messages, `CheckHome` and `HomeChecked`. A lease lists its objects' homes, at 4 bytes each. Each round costs an owner one scan of its records, and another each tick while the asker has last copies.
+If an owner dies with one of its homes, its cache keeps further copies out of that room until readers evict it, or `--orphan-time`.
+
+**What it does not cover.** A reader still evicts any cache, as promise 6c allows. A silent owner's own node is taken to have the primaries that were put there. That is wrong only if the node was drained by force and kept running, or if its copy was damaged, and the other holder was then lost too.
