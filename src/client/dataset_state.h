@@ -30,7 +30,6 @@ struct Dataset::State {
   std::filesystem::path root;        // Of the node's copy. Empty if there is none.
   std::string why_no_copy;
   std::uint64_t entries = 0;
-  std::uint64_t digest = 0;
   os::Fd lock;  // On the directory that has the root.
 
   // These are made when they are first needed. The index gives an entry's number and its path under

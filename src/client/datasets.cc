@@ -125,7 +125,6 @@ class Opener {
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
         dataset->root = std::string(opened->items.begin(), opened->items.end());
         dataset->entries = opened->entries;
-        dataset->digest = opened->digest;
         return dataset;
       }
       const auto order = reply->as<wire::LoadDataset>();

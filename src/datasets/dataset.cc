@@ -164,8 +164,7 @@ void Dataset::serve_waiters() {
     use.image = image_;
     touch();
     const Contents& contents = image_->contents();
-    site_.reply(use.worker, wire::DatasetOpened{use.tag, contents.entries, contents.digest},
-                contents.root);
+    site_.reply(use.worker, wire::DatasetOpened{use.tag, contents.entries}, contents.root);
   });
 }
 

@@ -26,7 +26,6 @@ struct Contents {
   std::uint32_t user = 0;
   std::uint64_t file_bytes = 0;
   std::uint64_t entries = 0;
-  std::uint64_t digest = 0;    // Of their paths.
   std::uint64_t checksum = 0;  // Of the image, if it was asked for.
   bool has_links = false;
 };

@@ -9,7 +9,6 @@
 #include "node/image_hashing.h"
 #include "os/fd.h"
 #include "os/file_contents.h"
-#include "os/immutable.h"
 #include "os/open_files.h"
 #include "os/process.h"
 
@@ -76,10 +75,14 @@ void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::strin
   run([=, this] { return create_parts(room, shape); }, std::move(done));
 }
 
+// A cleaner of /dev/shm may have removed the last home.
 Result<> DatasetFiles::give_directories(Placed& image) {
-  const auto home = home_->get();
-  if (!home) return fail(home.error());
-  image.home = *home;
+  if (!home_ || !home_->is_in_place()) {
+    Result<os::DatasetHome> made = os::DatasetHome::create(group_);
+    if (!made) return fail(made.error());
+    home_ = std::make_shared<const os::DatasetHome>(std::move(*made));
+  }
+  image.home = home_;
   image.tree = name_a_tree(*image.home);
   image.parts = image.tree.string() + ".parts";
   return {};
@@ -176,7 +179,6 @@ Result<datasets::Contents> DatasetFiles::install_tree(const Placed& image) {
                             .user = manifest->user,
                             .file_bytes = manifest->file_bytes(),
                             .entries = tree.paths().size(),
-                            .digest = wire::digest_of_paths(tree.paths()),
                             .has_links = std::ranges::any_of(manifest->entries, is_link)};
 }
 
@@ -257,41 +259,27 @@ void DatasetFiles::mend(Extent room, Done<std::string> done) {
   run_on(room, [this](Placed& image) { return mend_tree(image); }, std::move(done));
 }
 
-// Added files stay where they are, since their tool may still need them. Later opens get a new
-// tree.
-Result<> DatasetFiles::choose_tree(Placed& image, const DatasetTree& tree) {
-  if (!image.home->is_in_place()) {
-    // The home may only have been moved.
-    for (const fs::path& former : std::exchange(image.former_trees, {})) {
-      os::remove_unless_kept(former);
-    }
-    os::remove_unless_kept(image.tree);
-    if (auto given = give_directories(image); !given) return given;
-  }
-  if (os::is_mount_point(image.tree)) return fail(ErrorCode::kSystem, "something is mounted on it");
-  if (tree.has_been_added_to()) {
-    // No budget counts the new names.
-    if (!os::can_spare_memory((tree.paths().size() * kKiB) + store_.owed->bytes())) {
-      return fail(ErrorCode::kStoreFull,
-                  "a job has added files to it, and this machine lacks the memory to give it "
-                  "without them; other nodes can still open it");
-    }
-    image.former_trees.push_back(std::exchange(image.tree, name_a_tree(*image.home)));
-  }
-  if (!make_directory(image.tree) && errno != EEXIST) return cannot_make(image.tree);
-  return {};
-}
-
 // A cleaner of /dev/shm takes only the names: the image's pages live on in this process's mappings.
 Result<std::string> DatasetFiles::mend_tree(Placed& image) {
   const auto manifest = manifest_of(image);
   if (!manifest) return fail(manifest.error());
   const wire::Manifest::Plan plan = manifest->plan();
   if (plan.shape != image.shape) return fail(ErrorCode::kObjectCorrupt, "its manifest has changed");
-  if (auto chosen = choose_tree(image, {image.tree, *manifest, group_}); !chosen) {
-    return fail(chosen.error());
+  if (!image.home->is_in_place()) {
+    os::remove_unless_kept(image.tree);  // The home may only have been moved.
+    if (auto given = give_directories(image); !given) return fail(given.error());
   }
+  if (os::is_mount_point(image.tree)) return fail(ErrorCode::kSystem, "something is mounted on it");
+  if (!make_directory(image.tree) && errno != EEXIST) return cannot_make(image.tree);
   DatasetTree tree(image.tree, *manifest, group_);
+  return mend_entries(image, plan, tree)
+      .and_then([&] { return are_immutable_ ? tree.make_immutable() : Result<>(); })
+      .map([&] { return (image.name_of(image.tree) / manifest->entries.front().name).string(); });
+}
+
+// Whatever is removed from a directory or added to it changes that directory's time.
+Result<> DatasetFiles::mend_entries(Placed& image, const wire::Manifest::Plan& plan,
+                                    DatasetTree& tree) {
   bool are_all_finished = true;
   for (const std::uint32_t i : tree.order_of_making()) {
     const wire::Manifest::Entry& entry = tree.entry(i);
@@ -300,26 +288,17 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
       return fail(ErrorCode::kSystem, "something is mounted on its " + tree.paths()[i]);
     }
     are_all_finished = are_all_finished && tree.is_finished(i);
-    if (tree.is_made(i, [&] { return is_in_order(image, entry, plan.places[i], path); })) continue;
-    are_all_finished = false;
-    if (are_immutable_) {
-      for (const fs::path& each : {path.parent_path(), path}) os::set_immutable(each, false);
+    if (tree.is_made(i, [&] { return is_in_order(image, entry, plan.places[i], path); })) {
+      tree.keep_in_order(i);
+      continue;
     }
-    chmod(path.parent_path().c_str(), 0755);
-    if (unlink(path.c_str()) != 0 && errno == EISDIR) os::remove_unless_kept(path);
-    const auto make_file = [&] {
-      return remake_file(image, entry, plan.places[i], tree.paths()[i]);
-    };
-    if (auto made = tree.make(i, make_file); !made) return fail(made.error());
+    are_all_finished = false;
+    tree.clear(i);
+    const auto make_file = [&] { return remake_file(image, entry, plan.places[i], path); };
+    if (auto made = tree.make(i, make_file); !made) return made;
   }
-  if (!are_all_finished) {
-    if (auto done = tree.finish(); !done) return fail(done.error());
-  }
-  std::erase_if(image.former_trees, os::remove_unless_kept);
-  if (are_immutable_) {
-    if (auto made = tree.make_immutable(); !made) return fail(made.error());
-  }
-  return (image.name_of(image.tree) / manifest->entries.front().name).string();
+  return are_all_finished ? Result<>()
+                          : tree.remove_additions().and_then([&] { return tree.finish(); });
 }
 
 // A large file is the image's own pages. A small one is a copy of a part of the pack.
@@ -332,15 +311,10 @@ bool DatasetFiles::is_in_order(const Placed& image, const wire::Manifest::Entry&
       path, image.pages.front().of(store_.bytes()).subspan(place.offset, entry.size));
 }
 
-// Unless a former tree has the file, a large one's bytes take their memory twice, until the new
-// file is mapped in the old one's place.
+// A large file's bytes take their memory twice, until the new file is mapped in the old one's
+// place.
 Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& entry,
-                                   wire::Manifest::Place place, const fs::path& name) {
-  const fs::path path = image.tree / name;
-  for (const fs::path& former : image.former_trees) {
-    const fs::path same = former / name;
-    if (is_in_order(image, entry, place, same) && link(same.c_str(), path.c_str()) == 0) return {};
-  }
+                                   wire::Manifest::Place place, const fs::path& path) {
   // Small files can be too many for a reading of the free memory each.
   const auto changing =
       place.part == 0 ? std::unique_lock(store_.owed->changing) : store_.owed->begin_change();
@@ -384,8 +358,7 @@ Result<> DatasetFiles::remove_files(Extent room) {
   }
   store_.lent->remove(room);
   empty_parts(image.parts, image.pages.size());
-  std::vector<fs::path> trees = image.former_trees;
-  trees.insert(trees.end(), {image.tree, image.parts});
+  const std::array trees{image.tree, image.parts};
   // A look for open files can fail a reader's open, so files that are kept get none.
   const auto is_open = [](const fs::path& tree) { return os::has_open_files(tree, kMostLeftOpen); };
   const std::uint64_t pack = image.shape.parts.front();  // Only that has gone so far.

@@ -10,7 +10,6 @@
 
 #include "datasets/image.h"
 #include "node/dataset_tree.h"
-#include "node/guarded_home.h"
 #include "node/job_thread.h"
 #include "node/leftover_sweeper.h"
 #include "os/dataset_home.h"
@@ -25,7 +24,6 @@ class DatasetFiles final : public datasets::FileHost {
       : store_(store),
         group_(group),
         are_immutable_(are_immutable),
-        home_(std::in_place, group),
         thread_(std::make_unique<JobThread>(poller)),
         sweeper_(group || are_immutable ? start_leftover_sweeper() : std::jthread()) {}
 
@@ -50,9 +48,7 @@ class DatasetFiles final : public datasets::FileHost {
     std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.
     std::filesystem::path tree;   // Has the dataset's root.
-    // Those to which a tool has added files. They share the dataset's own with `tree`.
-    std::vector<std::filesystem::path> former_trees;
-    bool is_installed = false;  // Until then `slack` is only a bound.
+    bool is_installed = false;    // Until then `slack` is only a bound.
 
     // The name by which workers find `parts` or `tree`.
     std::filesystem::path name_of(const std::filesystem::path& own) const {
@@ -72,12 +68,12 @@ class DatasetFiles final : public datasets::FileHost {
   Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,
                         wire::Manifest::Place place, const std::filesystem::path& path) const;
   bool has_truncated_file(const Placed& image) const;
-  Result<> choose_tree(Placed& image, const DatasetTree& tree);
   Result<std::string> mend_tree(Placed& image);
+  Result<> mend_entries(Placed& image, const wire::Manifest::Plan& plan, DatasetTree& tree);
   bool is_in_order(const Placed& image, const wire::Manifest::Entry& entry,
                    wire::Manifest::Place place, const std::filesystem::path& path) const;
   Result<> remake_file(Placed& image, const wire::Manifest::Entry& entry,
-                       wire::Manifest::Place place, const std::filesystem::path& name);
+                       wire::Manifest::Place place, const std::filesystem::path& path);
   Result<> remove_files(Extent room);
   Result<wire::Manifest> manifest_of(const Placed& image) const;
 
@@ -85,7 +81,7 @@ class DatasetFiles final : public datasets::FileHost {
   std::optional<gid_t> group_;
   bool are_immutable_;
   // These two are the thread's own.
-  std::optional<GuardedHome> home_;
+  std::shared_ptr<const os::DatasetHome> home_;
   std::map<std::uint64_t, Placed> by_offset_;
   std::unique_ptr<JobThread> thread_;
   std::jthread sweeper_;

@@ -4,12 +4,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <map>
 
 #include "os/dataset_home.h"
 #include "os/fd.h"
 #include "os/file_times.h"
 #include "os/immutable.h"
+#include "os/process.h"
 
 namespace plasmid {
 namespace {
@@ -28,6 +28,13 @@ bool lists_newest_first(const fs::path& probe) {
   const bool is_newest_first = first != end(first) && first->path().filename() == "newer";
   fs::remove_all(probe, error);
   return is_newest_first;
+}
+
+// Whether the name is free afterwards.
+bool remove_entry(const fs::path& path) {
+  for (const fs::path& each : {path.parent_path(), path}) os::set_immutable(each, false);
+  chmod(path.parent_path().c_str(), 0755);
+  return unlink(path.c_str()) == 0 || (errno == EISDIR && os::remove_tree(path)) || errno == ENOENT;
 }
 
 }  // namespace
@@ -121,24 +128,35 @@ Result<> DatasetTree::finish() const {
   return {};
 }
 
-// A tool that runs as root can add files, as an indexer does. Where nothing is missing, a
-// directory's time also shows temporary ones that come and go.
-bool DatasetTree::has_been_added_to() const {
-  std::map<std::string_view, const Entry*> unseen;
+void DatasetTree::clear(std::uint32_t i) {
+  remove_entry(path(i));
+  mended_directory_ = entry(i).parent;
+}
+
+void DatasetTree::keep_in_order(std::uint32_t i) const {
+  if (entry(i).is_root() || entry(i).parent != mended_directory_) return;
+  const fs::path own = path(i);
+  const fs::path aside = own.parent_path() / std::to_string(os::unpredictable<std::uint64_t>());
+  if (rename(own.c_str(), aside.c_str()) == 0) rename(aside.c_str(), own.c_str());
+}
+
+Result<> DatasetTree::remove_additions() const {
+  std::vector<std::string_view> known;
   for (std::size_t i = 0; i < paths_.size(); ++i) {
-    if (entry(i).kind != Kind::kOther) unseen[paths_[i]] = &entry(i);
+    if (entry(i).kind != Kind::kOther) known.emplace_back(paths_[i]);
   }
-  bool has_other_time = false;
+  std::ranges::sort(known);
   std::error_code error;
   for (fs::recursive_directory_iterator next(top_, error); !error && next != end(next);
        next.increment(error)) {
-    if (os::is_mount_point(next->path())) next.disable_recursion_pending();
-    const auto found = unseen.extract(next->path().lexically_relative(top_).native());
-    if (!found) return true;
-    has_other_time |= found.mapped()->kind == Kind::kDirectory &&
-                      !os::has_mtime(status_of(next->path()), found.mapped()->modified_ns);
+    const std::string name = next->path().lexically_relative(top_);
+    if (std::ranges::binary_search(known, std::string_view(name))) continue;
+    next.disable_recursion_pending();
+    if (!remove_entry(next->path())) {
+      return fail(ErrorCode::kSystem, "something has added " + name + " to it in /dev/shm");
+    }
   }
-  return has_other_time && unseen.empty();
+  return {};
 }
 
 // An entry that root has taken for itself can still be read.

@@ -37,12 +37,18 @@ class DatasetTree {
   bool is_made(std::uint32_t i, const std::function<bool()>& has_right_bytes);
   Result<> make(std::uint32_t i, const std::function<Result<>()>& make_file);
 
+  // These three mend a tree. The first removes what is in an entry's place.
+  void clear(std::uint32_t i);
+  // Makes an entry younger than those of its directory that have just been made again.
+  void keep_in_order(std::uint32_t i) const;
+  // Only a process that has gone into /dev/shm by itself can have made any.
+  Result<> remove_additions() const;
+
   // Whether the entry has its mode and its time.
   bool is_finished(std::uint32_t i) const;
   // Gives those to all entries.
   Result<> finish() const;
 
-  bool has_been_added_to() const;
   Result<> make_immutable() const;
 
  private:
@@ -53,6 +59,7 @@ class DatasetTree {
   const wire::Manifest& manifest_;
   std::optional<gid_t> group_;
   std::vector<std::string> paths_;
+  std::optional<std::uint32_t> mended_directory_;  // The last in which an entry was cleared.
   std::vector<std::uint32_t> made_names_;  // By a file's first name: one that is in the tree.
 };
 

@@ -67,17 +67,6 @@ bool change_even_if_immutable(const fs::path& path, Change change) {
          (errno == EPERM && !is_mount_point(path) && set_immutable(path, false) && change() == 0);
 }
 
-void remove_tree(const fs::path& directory) {
-  if (is_mount_point(directory)) return;
-  change_even_if_immutable(directory, [&] { return chmod(directory.c_str(), S_IRWXU); });
-  for (const std::string& name : names_in(directory)) {
-    const fs::path path = directory / name;
-    const bool is_gone = change_even_if_immutable(path, [&] { return unlink(path.c_str()); });
-    if (!is_gone && errno == EISDIR) remove_tree(path);
-  }
-  rmdir(directory.c_str());
-}
-
 // A worker that has just been told the name must not find a part of the tree under it, if some
 // entry cannot be removed or this process is killed. Gives the tree's path from now on.
 fs::path give_up_name(const fs::path& tree) {
@@ -114,22 +103,20 @@ void sweep_unready_homes() {
 
 }  // namespace
 
-Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group, const fs::path& path) {
+Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group) {
   // A sweep may remove the directory before it is locked.
   constexpr int kMostTries = 5;
-  Result<DatasetHome> home = try_to_create(group, path);
-  for (int tries = 1; !home && tries < kMostTries; ++tries) home = try_to_create(group, path);
+  Result<DatasetHome> home = try_to_create(group);
+  for (int tries = 1; !home && tries < kMostTries; ++tries) home = try_to_create(group);
   return home;
 }
 
 // It gets the name that workers accept only once it is locked.
-Result<DatasetHome> DatasetHome::try_to_create(std::optional<gid_t> group, fs::path path) {
+Result<DatasetHome> DatasetHome::try_to_create(std::optional<gid_t> group) {
   std::string unready = fs::path(kParent) / kUnready;
   if (mkdtemp(unready.data()) == nullptr) return last_error("make a directory in /dev/shm");
-  if (path.empty()) {
-    path = fs::path(kParent) / kPrefix;
-    path += unready.substr(unready.size() - kRandomLetters);
-  }
+  fs::path path = fs::path(kParent) / kPrefix;
+  path += unready.substr(unready.size() - kRandomLetters);
   Fd lock = lock_directory(unready, LOCK_EX);
   if (lock && is_changed_only_by(geteuid(), lock) &&
       (!group || (fchown(lock.get(), -1, *group) == 0 && fchmod(lock.get(), 0750) == 0)) &&
@@ -165,10 +152,6 @@ std::vector<fs::path> DatasetHome::list() {
     if (is_named_as_home(path)) homes.push_back(path);
   }
   return homes;
-}
-
-void DatasetHome::remove() const {
-  if (is_in_place()) remove_home(path_, directory_);
 }
 
 fs::path DatasetHome::own_path() const { return path_through(directory_); }
@@ -216,6 +199,17 @@ bool is_mount_point(const fs::path& path) {
 }
 
 bool is_kept(const fs::path& path) { return !lock_unless_kept(path) && errno != ENOENT; }
+
+bool remove_tree(const fs::path& directory) {
+  if (is_mount_point(directory)) return false;
+  change_even_if_immutable(directory, [&] { return chmod(directory.c_str(), S_IRWXU); });
+  for (const std::string& name : names_in(directory)) {
+    const fs::path path = directory / name;
+    const bool is_gone = change_even_if_immutable(path, [&] { return unlink(path.c_str()); });
+    if (!is_gone && errno == EISDIR) remove_tree(path);
+  }
+  return rmdir(directory.c_str()) == 0;
+}
 
 bool remove_unless_kept(const fs::path& path) {
   const Fd lock = lock_unless_kept(path);

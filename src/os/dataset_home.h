@@ -18,9 +18,8 @@ namespace plasmid::os {
 
 class DatasetHome {
  public:
-  // Only this user can enter it, and `group` if there is one. Without `path`, it gets a new name.
-  static Result<DatasetHome> create(std::optional<gid_t> group,
-                                    const std::filesystem::path& path = {});
+  // Only this user can enter it, and `group` if there is one.
+  static Result<DatasetHome> create(std::optional<gid_t> group);
 
   // For a worker, of the path that its node has named. It fails unless that is a home which only
   // the node's `user` can change.
@@ -36,9 +35,6 @@ class DatasetHome {
   // False once path() leads to something else, or to nothing.
   bool is_in_place() const;
 
-  // Removes the home, and all in it that nobody keeps.
-  void remove() const;
-
   // Nothing removes the dataset's directory while the descriptor is open. Empty, with errno, if it
   // has gone.
   Fd keep(const std::filesystem::path& name) const;
@@ -46,7 +42,7 @@ class DatasetHome {
   Fd open_to_fill(const std::filesystem::path& name) const;
 
  private:
-  static Result<DatasetHome> try_to_create(std::optional<gid_t> group, std::filesystem::path path);
+  static Result<DatasetHome> try_to_create(std::optional<gid_t> group);
   DatasetHome(std::filesystem::path path, Fd directory)
       : path_(std::move(path)), directory_(std::move(directory)) {}
 
@@ -62,8 +58,9 @@ bool is_mount_point(const std::filesystem::path& path);
 
 // Whether a worker has this dataset's directory open.
 bool is_kept(const std::filesystem::path& path);
-// Removes a tree, read-only and immutable entries too, but no mounts. What cannot be removed is
-// left under another name. False if someone keeps it.
+// Removes a tree, read-only and immutable entries too, but no mounts. False if some is left.
+bool remove_tree(const std::filesystem::path& directory);
+// The same, but what cannot be removed is left under another name. False if someone keeps it.
 bool remove_unless_kept(const std::filesystem::path& path);
 
 // Removes all that nobody keeps from the homes of this user's nodes that have ended.

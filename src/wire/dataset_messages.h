@@ -258,7 +258,6 @@ struct DatasetOpened {
   using Item = char;
   Tag tag;
   std::uint64_t entries;  // Its files and directories.
-  std::uint64_t digest;   // Of their paths, by digest_of_paths().
 };
 
 // Answered by Done, with no items.

@@ -243,10 +243,4 @@ std::uint64_t Manifest::file_bytes() const {
       [](const Entry& entry) { return entry.has_own_bytes() ? entry.size : 0; });
 }
 
-std::uint64_t digest_of_paths(const std::vector<std::string>& paths) {
-  std::uint64_t sum = 0;
-  for (const std::string& path : paths) sum += checksum_of(std::as_bytes(std::span(path)));
-  return sum;
-}
-
 }  // namespace plasmid::wire

@@ -114,7 +114,4 @@ struct Manifest {
   std::uint64_t file_bytes() const;
 };
 
-// The same for any order.
-std::uint64_t digest_of_paths(const std::vector<std::string>& paths);
-
 }  // namespace plasmid::wire

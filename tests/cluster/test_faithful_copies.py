@@ -52,11 +52,12 @@ def test_modes_times_links_and_order_are_the_masters(here, there, master):
 def test_a_tree_that_is_made_again_looks_the_same(here, master):
     with datasets.open(here, master) as dataset:
         copy = dataset._copy
-    for name in ("in", "genome", "more/small again"):
+    for name in ("in", "genome", "more/small again", "more/7"):
         (copy / name).unlink()
+    write_tree(copy, {"void/added/index": b"1", "added": b"2"})
     (copy / "in").symlink_to("genome")
     with datasets.open(here, master) as dataset:
-        assert sorted(looks_of(dataset._copy)) == sorted(looks_of(master))
+        assert looks_of(dataset._copy) == looks_of(master)
     shutil.rmtree(copy)
     with datasets.open(here, master) as dataset:
         assert looks_of(dataset._copy) == looks_of(master)

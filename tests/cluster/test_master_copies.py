@@ -86,12 +86,16 @@ def test_files_at_one_path_of_two_private_filesystems_are_told_apart(unlucky_run
         assert done.stdout == patient, done.stderr
 
 
-def test_a_link_that_flips_and_flips_back_mixes_no_versions(unlucky_runner, scratch):
+def test_a_link_that_flips_and_flips_back_mixes_no_versions(here, unlucky_runner, scratch):
     for link, release in (("current", "1"), ("other", "2")):
         write_tree(scratch / release, dict.fromkeys(["a", "flipped"], release.encode()))
         (scratch / link).symlink_to(release)
-    done = run(*unlucky_runner, "-i", "X=current", "cat", "{X}/a", "{X}/flipped", cwd=scratch)
+    cat = ["env", "-i", "cat", "{X}/a", "{X}/flipped"]  # It must not flip the links itself.
+    done = run(*unlucky_runner, "-i", "X=current", *cat, cwd=scratch)
     assert done.stdout == "11", done.stderr
+    putter = ["put" if word == "run" else word for word in unlucky_runner]
+    name = run(*putter, "current", cwd=scratch, check=True).stdout.strip()
+    assert read_dataset(here, name) == {"a": b"1", "flipped": b"1"}
 
 
 @pytest.mark.parametrize("source", ["current/index", "links"])

@@ -155,7 +155,7 @@ const Table kOfDatasets{
     {228, {40, 8}},   // OpenDataset
     {229, {8, 1}},    // LoadDataset
     {230, {24, 0}},   // DatasetProgress
-    {231, {24, 1}},   // DatasetOpened
+    {231, {16, 1}},   // DatasetOpened
     {232, {24, 0}},   // FreeDataset
     {233, {16, 0}},   // AskIfFreed
     {234, {24, 0}},   // DeclineDataset
