@@ -12,7 +12,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
 - [`create` raises StoreFull where a put fits, if under a page is to spare and the room is in two pieces](client-tight-draft-gets-no-compaction.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
-- [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
@@ -51,6 +50,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
+- [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
 - [Links through a busy directory that changed places made a dataset of two versions](datasets-busy-directory-mixed-versions.md)
 - [A node whose room was only in use by short jobs got no primary of a dataset](datasets-busy-node-counted-as-full.md)

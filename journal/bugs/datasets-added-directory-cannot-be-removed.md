@@ -1,6 +1,8 @@
 # A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's
 
-Status: open.
+Status: fixed.
+
+**Fix.** No program is given a name in `/dev/shm`, and a read-only mount binds root too. `test_a_command_sees_only_what_another_has_added_to_the_master` shows that. The rest of this entry describes version 1.1.
 
 **How it showed.** An independent tester saw it while attacking [another fix](datasets-open-gave-an-emptied-tree.md). A job that ran as root made a directory with files beside its input.
 After the dataset had gone, that directory stayed under a name that begins with `removed-`, and so did the node's own directory after the node's end. The dataset's own files go, and no later open sees the remains.
