@@ -1,0 +1,14 @@
+"""What the functions that rebuild a value may ask about the load that they are part of."""
+
+import contextvars
+from collections.abc import Callable
+from typing import NamedTuple
+
+
+class Load(NamedTuple):
+    is_writable: bool
+    # For one of the value's buffers, the same bytes in memory that only this reader can change.
+    to_writable: Callable[[memoryview], memoryview]
+
+
+current: contextvars.ContextVar[Load] = contextvars.ContextVar("plasmid_load")

@@ -1,0 +1,110 @@
+"""Cuts an Arrow array down to its own rows. PyArrow pickles all of a slice's parent.
+
+Tables, batches and chunked arrays pickle as their arrays, and so do pandas' columns of Arrow data.
+"""
+
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+# An older PyArrow cannot convert string views. Its arrays are left to pickle.
+IS_SUPPORTED = int(pa.__version__.partition(".")[0]) >= 18
+
+_UNCOUNTED_BYTES = 8  # In each buffer: `nbytes` leaves out the last offset.
+_MOST_VIEWED_BYTES = 2**31 - 1  # In one buffer.
+
+
+def reduce(array: Any) -> Any:
+    if not (IS_SUPPORTED and isinstance(array, pa.Array) and array.is_cpu):
+        return NotImplemented
+    own = _own_rows(array)
+    return NotImplemented if own is array else own.__reduce__()
+
+
+def _own_rows(array: Any) -> Any:
+    """It copies nothing, and mostly gives the array itself, if that has nothing to spare."""
+    kind = array.type
+    if isinstance(kind, pa.BaseExtensionType):
+        own = _own_rows(storage := array.storage)
+        return array if own is storage else kind.wrap_array(own)
+    if pa.types.is_dictionary(kind):  # Entries that no row uses stay: they are its categories.
+        indices, dictionary = map(_own_rows, (array.indices, array.dictionary))
+        return pa.DictionaryArray.from_arrays(indices, dictionary, ordered=kind.ordered, safe=False)
+    if _is_part(array):
+        array = _cut(array)
+    if pa.types.is_string_view(kind) or pa.types.is_binary_view(kind):
+        return _own_strings(array)
+    children = _children(array)
+    own = list(map(_own_rows, children))
+    if all(new is old for new, old in zip(own, children, strict=True)):
+        return array
+    buffers = array.buffers()[: kind.num_buffers]
+    return pa.Array.from_buffers(kind, len(array), buffers, array.null_count, children=own)
+
+
+def _is_part(array: Any) -> bool:
+    sizes = [buffer.size for buffer in array.buffers() if buffer is not None]
+    uncounted = _UNCOUNTED_BYTES * len(sizes)
+    if isinstance(array, pa.StructArray) and array.null_count:  # `nbytes` leaves out its bitmap.
+        uncounted += len(array) // 8
+    try:
+        return array.offset > 0 or sum(sizes) > array.nbytes + uncounted
+    except pa.ArrowTypeError:  # Only the latest versions can count string views.
+        return True
+
+
+def _cut(array: Any) -> Any:
+    """The same rows from offset 0. The bytes of numbers and of strings are not copied."""
+    kind, start, count = array.type, array.offset, len(array)
+    is_large = kind in (pa.large_string(), pa.large_binary())
+    if count and (is_large or kind in (pa.string(), pa.binary())):
+        _, offsets, data = array.buffers()
+        width = pa.int64() if is_large else pa.int32()
+        ends = pa.Array.from_buffers(width, count + 1, [None, offsets], offset=start)
+        first, last = ends[0].as_py(), ends[-1].as_py()
+        text = data.slice(first, last - first) if last > first else pa.py_buffer(b"")
+        buffers = [pc.subtract(ends, ends[0]).buffers()[1], text]
+    elif count and pa.types.is_primitive(kind) and kind not in (pa.bool_(), pa.null()):
+        buffers = [array.buffers()[1].slice(start * kind.byte_width, count * kind.byte_width)]
+    elif pa.types.is_union(kind) and kind.mode == "dense":
+        return _cut_dense_union(array)
+    else:
+        return pa.concat_arrays([array])
+    validity = array.is_valid().buffers()[1] if array.null_count else None
+    return pa.Array.from_buffers(kind, count, [validity, *buffers], array.null_count)
+
+
+def _cut_dense_union(array: Any) -> Any:
+    """To concatenate keeps all of its children's rows, and some children cannot be taken from."""
+    try:
+        return array.take(pa.array(range(len(array)), pa.int64()))
+    except pa.ArrowNotImplementedError:
+        return pa.concat_arrays([array])
+
+
+def _children(array: Any) -> list[Any]:
+    if isinstance(array, pa.StructArray | pa.UnionArray):
+        return [array.field(index) for index in range(array.type.num_fields)]
+    if isinstance(array, pa.RunEndEncodedArray):
+        return [array.run_ends, array.values]
+    return [array.values] if array.type.num_fields else []
+
+
+def _own_strings(array: Any) -> Any:
+    """Views share their parent's buffers of text, even after a filter."""
+    validity, views, *texts = array.buffers()
+    # A view has 128 bits, of which the lowest 32 are its length.
+    numbers = pa.Array.from_buffers(pa.decimal128(38), len(array), [validity, views])
+    length = pc.sum(numbers.cast(pa.int32(), safe=False), min_count=0).as_py()
+    if length >= sum(text.size for text in texts if text is not None):
+        return array
+    if length > _MOST_VIEWED_BYTES:
+        half = len(array) // 2
+        return pa.concat_arrays([_own_rows(array[:half]), _own_rows(array[half:])])
+    own = array.view(pa.binary_view()).cast(pa.binary()).cast(pa.binary_view())
+    validity, views, *texts = own.buffers()
+    if any(text is not None for text in texts):
+        return own.view(array.type)
+    # Every string is in its view. Some versions crash on exporting the null left for the text.
+    return pa.Array.from_buffers(array.type, len(own), [validity, views])
