@@ -65,7 +65,8 @@ std::string_view pattern(const Failure& failure) {
     case ErrorCode::kObjectLost:
       return "object {0} has no copy that can be reached; of its holder {1}: {2}";
     case ErrorCode::kOwnerDied:
-      return "object {0} has lost its owner on {1}: {2}";
+      return "object {0} has lost its owner on {1}: {2}. To have a result outlive its worker, put "
+             "it with detached=True, or adopt it while the worker lives";
     case ErrorCode::kObjectFreed:
       return "object {0} was freed, says its owner on {1}; put it again for a new ref";
     case ErrorCode::kObjectCorrupt:

@@ -171,6 +171,13 @@ def test_what_can_never_fit_fails_at_once(start_cluster):
         stores[2].get_many(halves)
 
 
+def test_a_get_after_its_owners_end_says_how_to_keep_a_result(here, there):
+    ref = here.put(b"brief")
+    here.close()
+    with pytest.raises(plasmid.OwnerDied, match="outlive its worker, put it with detached=True"):
+        there.get(ref)
+
+
 def test_a_get_after_a_free_says_that_it_was_freed(here, there):
     ref = here.put(b"brief")
     here.free(ref)
