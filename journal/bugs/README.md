@@ -418,6 +418,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
 
 ## The client and Python
+- [A slice stored its whole table, and some arrays were copied for each reader](client-slices-and-foreign-arrays.md)
+- [A dropped connection that owned nothing was never closed](client-dropped-connections.md)
 - [An array that outlived its draft wrote into the next object](client-array-outlived-its-draft.md)
 - [From Python 3.12 on, a scope freed an eager task's object, or none of its own](client-scopes-on-newer-pythons.md)
 - [An array in Fortran order came back with other rows](client-fortran-order.md)

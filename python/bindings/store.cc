@@ -56,11 +56,8 @@ class Store {
       : client_(std::make_unique<Client>(unwrap(blocking(
             timeout, [&](const Wait& wait) { return Client::connect(socket_path, wait); })))) {}
 
-  // The objects must outlive the last Python reference to their owner, so a client that was not
-  // closed is left running until the process ends.
-  ~Store() {
-    if (!closed_) std::ignore = client_.release();
-  }
+  // The objects must outlive the last Python reference to their owner.
+  ~Store() { std::move(*client_).release(); }
 
   void close() {
     closed_ = true;
@@ -434,7 +431,9 @@ void bind_store(nb::module_& module) {
       module, "Store", nb::is_weak_referenceable(),
       "A worker's connection to its node, from plasmid.connect. Any thread may use it.\n\n"
       "It owns the objects that it creates. They end at close(), on leaving `with`, or when the\n"
-      "process exits, but not when the Store is garbage collected. A forked child connects anew.\n"
+      "process exits, but not when the Store is garbage collected. A collected Store is closed "
+      "once\n"
+      "it has no objects, views or other handles left. A forked child connects anew.\n"
       "\nA `timeout` is in seconds and raises Timeout. Failures end a call even without one.");
   store.def(nb::init<const std::string&, Timeout>(), "socket_path"_a, timeout_argument())
       .def_prop_ro("node", &Store::node, "'HOST:PORT', the name that others use for this node.")

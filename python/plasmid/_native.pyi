@@ -252,7 +252,8 @@ class Store:
     """A worker's connection to its node, from plasmid.connect. Any thread may use it.
 
     It owns the objects that it creates. They end at close(), on leaving `with`, or when the
-    process exits, but not when the Store is garbage collected. A forked child connects anew.
+    process exits, but not when the Store is garbage collected. A collected Store is closed once
+    it has no objects, views or other handles left. A forked child connects anew.
 
     A `timeout` is in seconds and raises Timeout. Failures end a call even without one.
     """

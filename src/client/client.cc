@@ -153,6 +153,10 @@ void Client::close() {
   if (state_) state_->session->close();
 }
 
+void Client::release() && {
+  if (const std::unique_ptr<State> state = std::move(state_)) state->session->outlive_handles();
+}
+
 const std::string& Client::node() const { return state_->session->node(); }
 std::vector<std::string> Client::nodes() const { return state_->session->peers()->names; }
 

@@ -54,10 +54,15 @@ Session::Session(Greeting greeting, os::Mapping mapping, os::Mapping lock_page,
   thread_id_ = thread_.get_id();
 }
 
-// The thread outlasts the handles while forked children have views.
+// The thread outlasts the handles while forked children have views, or objects need their owner.
 void Session::retire(Session* session) {
   if (session->is_inherited()) return;
   const os::Uncancellable in_destructor;
+  if (session->outlives_handles_) {
+    const std::lock_guard lock(session->mutex_);
+    session->is_retired_ = session->is_needed();
+    if (session->is_retired_) return session->thread_.detach();
+  }
   session->close();
   {
     const std::lock_guard lock(session->mutex_);
@@ -385,6 +390,11 @@ void Session::serve() {
     release_returned(os::now());
     exchange();
     drop_spent_listeners(lock);
+    if (is_retired_ && !ended_ && !is_needed()) {
+      lock.unlock();
+      close();
+      lock.lock();
+    }
     if (connected_) hang_up_if_unused();
   }
   const bool node_is_ending = !std::exchange(hung_up_, true);

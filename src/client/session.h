@@ -6,6 +6,7 @@
 // readable.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <map>
@@ -82,6 +83,8 @@ class Session final : private os::ForkObserver {
 
   void ask_for_audit(const wire::Audit& request);
   void close();
+  // From now on the last handle's end closes the connection only once it owns nothing.
+  void outlive_handles() { outlives_handles_ = true; }
 
  private:
   friend class Call;
@@ -111,6 +114,7 @@ class Session final : private os::ForkObserver {
   void free_unclaimed();
   void finish_detached_frees(std::unique_lock<std::mutex>& lock);
   void hang_up_if_unused();
+  bool is_needed() const { return !ended_ && (directory_.objects() > 0 || frees_.bytes() > 0); }
   bool on_message(const wire::Message& message);
   void on_free_reply(wire::Tag tag, const wire::Message& reply);
   void unpin_all(const wire::Message& reply);
@@ -174,6 +178,7 @@ class Session final : private os::ForkObserver {
   // Signalled, once the session has hung up, when the reader leaves or one of those three is set.
   std::condition_variable changed_;
 
+  std::atomic<bool> outlives_handles_ = false;
   os::ForkSubscription forks_{*this};
   std::once_flag joined_;
   std::thread::id thread_id_;  // Readable while another thread joins.

@@ -1,6 +1,7 @@
 """Connecting and closing while other calls are under way."""
 
 import asyncio
+import os
 import sys
 import threading
 
@@ -177,3 +178,55 @@ def test_a_sweep_removes_a_directory_that_a_node_was_making():
     """
     swept = run(*with_own_shm("1M"), "sh", "-c", script, sys.executable)
     assert swept.stdout.split() == [".plasmid-inuse1", ".plasmid-other"], swept.stderr
+
+
+def held() -> tuple[int, int]:
+    return len(os.listdir("/proc/self/fd")), len(os.listdir("/proc/self/task"))
+
+
+USES = {
+    "view": lambda store, ref: store.get(ref),
+    "stream": lambda store, ref: store.stream([ref]),
+    "draft": lambda store, _: store.create(8).buffer,
+    "push": lambda store, ref: store.push(ref, store.nodes()[1]),
+    "detached": lambda store, _: store.put(b"x", detached=True),
+    "freed": lambda store, _: store.free(store.put(b"x", copies=2)),
+}
+
+
+@pytest.mark.parametrize("use", USES)
+def test_a_dropped_connection_that_owns_nothing_is_closed_with_its_last_handle(
+    cluster, here, start_worker, use
+):
+    script = f"""
+        sys.path.insert(0, {os.path.dirname(__file__)!r})
+        from test_closing import USES, held, wait_until
+        before, ref = held(), plasmid.Ref.parse(sys.argv[2])
+        for _ in range(20):
+            handle = USES[sys.argv[3]](plasmid.connect(sys.argv[1]), ref)
+            if sys.argv[3] in ("view", "stream"):
+                assert (handle if sys.argv[3] == "view" else next(handle)[1]) == b"GATTACA"
+            if sys.argv[3] == "push":
+                handle.wait()
+        del handle
+        wait_until(lambda: held() == before, "the connections are closed")
+    """
+    worker = start_worker(script, cluster.nodes[0].socket, here.put(b"GATTACA"), use)
+    assert (*worker.communicate(), worker.returncode) == ("", "", 0)
+
+
+@pytest.mark.parametrize("end", ["free", "kill"])
+def test_a_dropped_connection_lasts_for_as_long_as_its_objects(cluster, there, start_worker, end):
+    script = f"""
+        sys.path.insert(0, {os.path.dirname(__file__)!r})
+        from test_closing import held, wait_until
+        before = held()
+        print(*plasmid.connect(sys.argv[1]).put_many([b"GAT", b"TACA"]))
+        wait_until(lambda: held() == before, "the connection is closed")
+    """
+    worker = start_worker(script, cluster.nodes[0].socket)
+    first, second = map(plasmid.Ref.parse, worker.stdout.readline().split())
+    there.free(first)
+    assert there.get(second) == b"TACA"
+    there.free(second) if end == "free" else cluster.nodes[0].kill()
+    assert (*worker.communicate(), worker.returncode) == ("", "", 0)
