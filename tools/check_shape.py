@@ -13,14 +13,14 @@ MAX_FUNCTION_LINES = 60
 
 # These decide and do no I/O, so that the simulator can run them: no system calls, threads or
 # unseeded randomness.
-PURE_LAYERS = ("store", "owner", "transfer", "core", "datasets")
+PURE_LAYERS = ("store", "owner", "membership", "transfer", "core", "datasets")
 IMPURE_HEADER = re.compile(r"sys/.*|netinet/.*|unistd\.h|fcntl\.h|thread|mutex|fstream|sodium\.h")
 
 # A layer includes only itself and the layers before it. "plasmid" is include/plasmid.
 LAYERS = ("plasmid", "base", "wire", *PURE_LAYERS, "os", "node", "client", "cli")
 FORBIDDEN = {
     *(("os", layer) for layer in ("wire", *PURE_LAYERS)),
-    *(("client", layer) for layer in ("store", "transfer", "core", "datasets", "node")),
+    *(("client", layer) for layer in (*PURE_LAYERS, "node") if layer != "owner"),
 }
 
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]', re.MULTILINE)

@@ -33,6 +33,12 @@ std::string words(const wire::Reported& reported) {
 std::string words(const wire::Introduction& other) { return words(other.node); }
 std::string words(const wire::Sought& sought) { return std::to_string(sought.number); }
 
+std::string words(const wire::MemberRecord& record) {
+  return fmt::format("{}:{:04x}.{}/{:b}{}", words(record.address), record.incarnation & 0xffff,
+                     record.counter, record.accusers,
+                     record.has(wire::MemberRecord::kGone) ? "/gone" : "");
+}
+
 std::string words(const wire::Listing& listing) {
   return fmt::format("{}{}", "LDF"[static_cast<int>(listing.fate)], listing.is_complete ? "" : "+");
 }

@@ -52,6 +52,11 @@ const Table kOfNodes{
     {27, {8, 0}},    // GrantLimit
     {28, {8, 0}},    // DialBack
     {29, {8, 0}},    // InRack
+    {200, {16, 0}},  // Observe
+    {201, {8, 0}},   // Heartbeat
+    {202, {24, 0}},  // HeartbeatAck
+    {203, {0, 8}},   // Digests
+    {204, {0, 40}},  // Gossip
 };
 
 const Table kOfOwners{

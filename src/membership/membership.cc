@@ -1,0 +1,204 @@
+#include "membership/membership.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace plasmid::membership {
+namespace {
+
+// A node says that it is behind for this long after a late tick, and counts no silence at first.
+constexpr Ticks kBehindFor = kTicksPerTimeout;
+constexpr Ticks kCatchUp = 2;
+// Every change of a node's record reaches every other node, so its room is told only this often.
+constexpr Ticks kTellRoomEvery = kTicksPerTimeout;
+
+std::uint8_t rough(std::uint64_t bytes) { return static_cast<std::uint8_t>(std::bit_width(bytes)); }
+
+Duration gossip_spacing(Duration timeout) {
+  return std::min<Duration>(tick_length(timeout) / 4, std::chrono::milliseconds(125));
+}
+
+}  // namespace
+
+Membership::Membership(const Options& options, const Time& now, ViewLinks& links)
+    : options_(options),
+      now_(now),
+      links_(links),
+      incarnation_(options.incarnation),
+      view_(now, options.most_absent),
+      gossip_(now, gossip_spacing(options.timeout), view_, links),
+      observer_(now, options.timeout, options.self, incarnation_, view_, gossip_, links),
+      ticker_(options.timeout) {
+  view_.set_listed(options.self, true);
+}
+
+void Membership::expect(std::span<const Address> listed) {
+  const std::vector<Address> before = std::exchange(listed_, {listed.begin(), listed.end()});
+  std::ranges::sort(listed_);
+  for (const Address& address : before) {
+    if (address != options_.self && !std::ranges::binary_search(listed_, address))
+      view_.set_listed(address, false);
+  }
+  for (const Address& address : listed_) {
+    gossip_.say({.address = address});
+    view_.set_listed(address, true);
+  }
+}
+
+void Membership::join(std::vector<Address> seeds) {
+  has_seeds_ = !seeds.empty();
+  observer_.set_seeds(std::move(seeds));
+}
+
+bool Membership::remove(const Address& address) {
+  const Member* member = view_.find(address);
+  if (member != nullptr) bury(address, member->record.incarnation);
+  return member != nullptr;
+}
+
+void Membership::leave() {
+  has_left_ = true;
+  bury(options_.self, incarnation_);
+  gossip_.send_news();
+}
+
+void Membership::bury(const Address& address, std::uint64_t incarnation) {
+  if (view_.is_gone(address, incarnation)) return;
+  gossip_.say({.incarnation = incarnation,
+               .stamp = view_.next_stamp(),
+               .address = address,
+               .flags = Record::kGone});
+}
+
+bool Membership::on_message(const ViewLink& link, const wire::Message& message) {
+  if (const auto observe = message.as<wire::Observe>()) return on_observe(link, *observe);
+  if (!link.is_dialed && !callers_.contains(link.peer)) return false;
+  const wire::Cases cases{
+      [&](const wire::Heartbeat& heartbeat) {
+        if (link.is_dialed) return false;
+        callers_[link.peer] = 0;
+        wire::append(links_.outbox(link),
+                     wire::HeartbeatAck{heartbeat.sent, incarnation_, view_.digest()});
+        return true;
+      },
+      [&](const wire::HeartbeatAck& ack) {
+        if (link.is_dialed) observer_.on_ack(link.peer, ack);
+        return link.is_dialed;
+      },
+      [&](const wire::In<wire::Digests>& digests) {
+        speak_for_self();
+        return gossip_.on_digests(link, digests.items);
+      },
+      [&](const wire::In<wire::Gossip>& gossip) { gossip_.on_records(link, gossip.items); },
+  };
+  return wire::Kinds<wire::Heartbeat, wire::HeartbeatAck, wire::Digests, wire::Gossip>::dispatch(
+      message, cases);
+}
+
+// The incarnation that the caller expected had started before the dial did, and the dial has led
+// here. So that one no longer has this address.
+bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) {
+  if (link.is_dialed) return false;
+  callers_[link.peer] = 0;
+  if (observe.expected != 0 && observe.expected != incarnation_)
+    bury(options_.self, observe.expected);
+  const Member* caller = view_.find(link.peer);
+  if (caller != nullptr && caller->is_heard_of() && caller->state() != State::kGone &&
+      caller->record.incarnation != observe.incarnation) {
+    observer_.dial_back(link.peer);
+  }
+  return true;
+}
+
+void Membership::on_reset(const ViewLink& link) {
+  gossip_.on_closed(link);
+  link.is_dialed ? observer_.on_reset(link.peer) : static_cast<void>(callers_.erase(link.peer));
+}
+
+// A second node may have been given this name by mistake, so only one that has been dialed outbids
+// another incarnation. A node that rejoins takes the number below its last: the ids of its owners,
+// which count up from its first, are then still its own.
+void Membership::speak_for_self() {
+  if (has_left_) return;
+  while (incarnation_ == 0 || view_.is_gone(options_.self, incarnation_)) --incarnation_;
+  const Member& known = *view_.find(options_.self);
+  const bool has_rival = known.is_heard_of() && known.state() != State::kGone &&
+                         known.record.incarnation != incarnation_;
+  if (has_rival && callers_.empty()) return;
+  if (counter_ == 0) room_ = rough(free_bytes_);
+  const bool is_guest =
+      !has_seeds_ && !listed_.empty() && !std::ranges::binary_search(listed_, options_.self);
+  Record own{.incarnation = incarnation_,
+             .counter = counter_,
+             .address = options_.self,
+             .rack = options_.rack,
+             .room = room_,
+             .flags = static_cast<std::uint8_t>((is_draining_ ? Record::kDraining : 0) |
+                                                (is_behind() ? Record::kBehind : 0) |
+                                                (is_guest ? Record::kGuest : 0))};
+  if (own == known.record) return;
+  own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
+  gossip_.say(own);
+}
+
+void Membership::tick(bool is_late) {
+  behind_for_ = is_late ? kBehindFor : behind_for_ - std::min<Ticks>(behind_for_, 1);
+  const bool counts = behind_for_ + kCatchUp <= kBehindFor;
+  const bool is_heartbeat = ++ticks_ % kHeartbeatEvery == 0;
+  if (ticks_ % kTellRoomEvery == 0) room_ = rough(free_bytes_);
+  if (counts) view_.tick();
+  observer_.tick(is_heartbeat, counts);
+  for (auto next = callers_.begin(); counts && next != callers_.end();) {
+    const ViewLink link{next->first, false};
+    if (++(next++)->second <= kTicksPerTimeout) continue;
+    links_.close(link);
+    on_reset(link);
+  }
+  speak_for_self();
+  if (is_heartbeat) gossip_.send_news();
+}
+
+Set<Address> Membership::flush() {
+  if (has_left_) return {};
+  const Time due = ticker_.deadline();
+  if (ticker_.take_tick(now_)) tick(now_ - due > tick_length(options_.timeout) / 2);
+  speak_for_self();
+  if (view_.has_changed() && !is_alone()) observer_.on_changed();
+  observer_.flush();
+  gossip_.flush();
+  ticker_.run_if(!is_alone(), now_);
+  return view_.take_changed();
+}
+
+Time Membership::deadline() const {
+  if (has_left_) return kNever;
+  if (view_.has_changed()) return now_;
+  return std::min({ticker_.deadline(), observer_.deadline(), gossip_.deadline()});
+}
+
+bool Membership::counts(const Member& member) const {
+  if (member.is_listed) return true;
+  return member.is_heard_of() && !member.was_unlisted && !member.record.has(Record::kGuest);
+}
+
+std::vector<Member> Membership::members() const {
+  std::vector<Member> members;
+  for (const auto& [address, member] : view_.members()) {
+    if (counts(member)) members.push_back(member);
+  }
+  if (members.size() == 1 && listed_.empty() && !has_seeds_) members.clear();
+  std::ranges::sort(members, {}, [](const Member& member) { return member.record.address; });
+  return members;
+}
+
+// A node that has heard nobody for as long as it takes to find one down has no better word to wait
+// for.
+bool Membership::was_absent_at(const Address& address, Time since) const {
+  const Member* member = view_.find(address);
+  if (member == nullptr || !member->is_absent() || member->absent_since > since) return false;
+  const Time in_touch_at = observer_.in_touch_at();
+  return in_touch_at >= since ||
+         in_touch_at <= now_ - ticks_length(options_.timeout, kSilentAfter + kDownAfter);
+}
+
+}  // namespace plasmid::membership

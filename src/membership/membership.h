@@ -1,0 +1,96 @@
+// A node's view of the cluster, and all that keeps it current. Like the Core that drives it, it
+// does no I/O:
+//
+//     any events;  flush();  send what was queued;  sleep until deadline()
+//
+// The view is advice, and two nodes may disagree for any length of time. Only State::kGone is
+// proof. A node that has nobody to expect, no seed and no caller sends nothing and is never woken.
+// docs/membership.md has the rules.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "membership/observer.h"
+
+namespace plasmid::membership {
+
+class Membership {
+ public:
+  struct Options {
+    Address self;
+    std::uint64_t incarnation;
+    Duration timeout;
+    wire::Rack rack{};
+    std::size_t most_absent = 16'384;  // See View.
+  };
+
+  // `now` is the caller's clock.
+  Membership(const Options& options, const Time& now, ViewLinks& links);
+
+  // The members to expect, which is --peers. Each counts as up until it is found down. One that is
+  // taken off the list is left out of this node's roster until it restarts.
+  void expect(std::span<const Address> listed);
+  // Any members, through which to find the others, which is --join.
+  void join(std::vector<Address> seeds);
+  // What this node says of itself.
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
+  // Declares the member's present incarnation gone. False if the view has no such member.
+  bool remove(const Address& address);
+  // Declares this node gone, and queues that at once. REQUIRES: its workers' owners have ended, or
+  // will never be heard from again.
+  void leave();
+
+  // False for a breach of the protocol: the link must then be reset.
+  [[nodiscard]] bool on_message(const ViewLink& link, const wire::Message& message);
+  // The link broke, or its dial failed.
+  void on_reset(const ViewLink& link);
+
+  // Returns the addresses whose entries have changed in a way that matters. See View::take_changed.
+  Set<Address> flush();
+  Time deadline() const;
+
+  const View& view() const { return view_; }
+  // Whether the member belongs to this node's cluster, in whatever state. Those that do not are
+  // guests, addresses that only other nodes expect, and nodes taken out of --peers.
+  bool counts(const Member& member) const;
+  // Those that count, this node among them, by address. Empty if it is in no cluster.
+  std::vector<Member> members() const;
+  // Whether the member was down or gone at `since` and still is, by a view that is no older.
+  bool was_absent_at(const Address& address, Time since) const;
+
+  // It differs from Options::incarnation once this node has been told that it is gone.
+  std::uint64_t incarnation() const { return incarnation_; }
+  bool is_behind() const { return behind_for_ > 0; }
+  std::uint64_t dials() const { return observer_.dials(); }
+
+ private:
+  bool on_observe(const ViewLink& link, const wire::Observe& observe);
+  void bury(const Address& address, std::uint64_t incarnation);
+  void tick(bool is_late);
+  void speak_for_self();
+  bool is_alone() const { return view_.members().size() == 1 && !has_seeds_ && callers_.empty(); }
+
+  const Options options_;
+  const Time& now_;
+  ViewLinks& links_;
+  std::uint64_t incarnation_;
+  View view_;
+  Gossip gossip_;
+  Observer observer_;
+  Ticker ticker_;
+  Ticks ticks_ = 0;
+  Ticks behind_for_ = 0;              // Counts down from the last tick that came late.
+  std::map<Address, Ticks> callers_;  // Who has dialed this node, and for how long it is silent.
+  std::vector<Address> listed_;
+  bool has_seeds_ = false;
+  bool is_draining_ = false;
+  bool has_left_ = false;
+  std::uint64_t free_bytes_ = 0;
+  std::uint8_t room_ = 0;  // As in a record.
+  std::uint32_t counter_ = 0;
+};
+
+}  // namespace plasmid::membership

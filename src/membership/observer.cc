@@ -1,0 +1,240 @@
+#include "membership/observer.h"
+
+#include <algorithm>
+#include <array>
+
+namespace plasmid::membership {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A link outlasts the need for it, so that a refutation or a reshuffle of the rings costs no dial.
+constexpr Ticks kLinger = kSilentAfter + 2;
+// Of dials to members that are down or gone. Each may hold a few sockets until it times out.
+constexpr std::size_t kMostDialsToAbsent = 4;
+// Views that keep changing are compared in full after this many answers, even so.
+constexpr Ticks kLongestDifference = 30;
+
+// Where a member stands on a ring. This is SplitMix64.
+std::uint64_t place_on(std::size_t ring, std::uint64_t hash) {
+  hash += (ring + 1) * 0x9e3779b97f4a7c15;
+  hash = (hash ^ (hash >> 30U)) * 0xbf58476d1ce4e5b9;
+  hash = (hash ^ (hash >> 27U)) * 0x94d049bb133111eb;
+  return hash ^ (hash >> 31U);
+}
+
+// Nobody is expected back at such an address, unless this node lists it.
+bool is_given_up(const Member& member) {
+  return !member.is_listed &&
+         (member.state() == State::kGone || (member.is_absent() && !member.is_heard_of()));
+}
+
+}  // namespace
+
+Observer::Observer(const Time& now, Duration timeout, const Address& self,
+                   const std::uint64_t& incarnation, View& view, Gossip& gossip, ViewLinks& links)
+    : now_(now),
+      tick_(tick_length(timeout)),
+      pause_(std::min<Duration>(tick_, milliseconds(500))),
+      self_(self),
+      incarnation_(incarnation),
+      view_(view),
+      gossip_(gossip),
+      links_(links) {}
+
+void Observer::set_seeds(std::vector<Address> seeds) {
+  seeds_ = std::move(seeds);
+  std::erase(seeds_, self_);
+  if (!seeds_.empty()) on_changed();
+}
+
+void Observer::dial_back(const Address& address) {
+  Watch& watch = watches_[address];
+  const bool has_budget = budget_spent_until_ < now_ + std::chrono::seconds(1);
+  if (watch.stage == Stage::kClosed && has_budget) dial(address, watch);
+}
+
+// Choosing takes a pass over all members, so it is not done for each of a burst of changes.
+void Observer::plan_by(Time time) {
+  plan_at_ = std::min(plan_at_, std::max(time, planned_at_ + (pause_ / 8)));
+}
+
+void Observer::flush() {
+  if (plan_at_ > now_) return;
+  plan_at_ = kNever;
+  planned_at_ = now_;
+  if (std::exchange(must_choose_, false)) choose_subjects();
+  dial_some();
+}
+
+bool Observer::is_passed_over(const Member& member) const {
+  if (member.is_absent()) return true;
+  const auto watch = watches_.find(member.record.address);
+  return watch != watches_.end() &&
+         (watch->second.has_refused || watch->second.owed_for >= kSilentAfter);
+}
+
+void Observer::choose_subjects() {
+  const std::uint64_t own = view_.find(self_)->hash;
+  std::array<std::uint64_t, kRings> origin{};
+  for (std::size_t ring = 0; ring < kRings; ++ring) origin[ring] = place_on(ring, own);
+  const auto for_each_distance = [&](auto visit) {
+    for (const auto& [address, member] : view_.members()) {
+      if (address == self_ || is_given_up(member)) continue;
+      for (std::size_t ring = 0; ring < kRings; ++ring) {
+        visit(member, ring, place_on(ring, member.hash) - origin[ring]);
+      }
+    }
+  };
+  std::array<std::uint64_t, kRings> reach{};
+  reach.fill(~std::uint64_t{0});
+  for_each_distance([&](const Member& member, std::size_t ring, std::uint64_t distance) {
+    if (distance < reach[ring] && !is_passed_over(member)) reach[ring] = distance;
+  });
+  for (auto& [address, watch] : watches_) watch.rings = 0;
+  for_each_distance([&](const Member& member, std::size_t ring, std::uint64_t distance) {
+    if (distance <= reach[ring]) watches_[member.record.address].rings |= 1U << ring;
+  });
+  for (auto& [address, watch] : watches_) watch.is_wanted = watch.rings != 0;
+  choose_seeds();
+}
+
+// A seed that has restarted knows nobody, and one beyond a partition leads to the other side.
+void Observer::choose_seeds() {
+  for (const Address& seed : seeds_) {
+    const Member* member = view_.find(seed);
+    if (member == nullptr || member->is_absent()) watches_[seed].is_wanted = true;
+  }
+}
+
+// The members that are thought to be alive come first. The absent take turns, one in each pause.
+void Observer::dial_some() {
+  std::size_t to_absent = 0;
+  std::pair<const Address, Watch>* next_absent = nullptr;
+  const Duration cost = Duration(std::chrono::seconds(1)) / kDialsPerSecond;
+  const auto budget_at = [&] { return budget_spent_until_ + cost; };
+  const auto dial_at = [&](Time time, auto& subject) {
+    if (budget_at() > now_ + std::chrono::seconds(1)) time = std::max(time, now_ + cost);
+    time <= now_ ? dial(subject.first, subject.second) : plan_by(time);
+  };
+  for (auto& subject : watches_) {
+    const Watch& watch = subject.second;
+    const Member* member = view_.find(subject.first);
+    const bool is_absent = member != nullptr && member->is_absent();
+    if (is_absent && watch.stage == Stage::kDialing) ++to_absent;
+    if (!watch.is_wanted || watch.stage != Stage::kClosed) continue;
+    if (!is_absent && !watch.has_refused) {
+      dial_at(watch.dialed_at + pause_, subject);
+    } else if (next_absent == nullptr || watch.dialed_at < next_absent->second.dialed_at) {
+      next_absent = &subject;
+    }
+  }
+  if (next_absent == nullptr || to_absent >= kMostDialsToAbsent) return;
+  dial_at(std::max(absent_dialed_at_, next_absent->second.dialed_at) + pause_, *next_absent);
+  if (next_absent->second.stage == Stage::kClosed) return;
+  absent_dialed_at_ = now_;
+  plan_by(now_ + pause_);
+}
+
+void Observer::dial(const Address& address, Watch& watch) {
+  ++dials_;
+  budget_spent_until_ =
+      std::max(budget_spent_until_, now_) + Duration(std::chrono::seconds(1)) / kDialsPerSecond;
+  const Member* member = view_.find(address);
+  watch.stage = Stage::kDialing;
+  watch.dialed_at = now_;
+  watch.link_silent_for = watch.differed_for = watch.digests = 0;
+  watch.expected = member == nullptr ? 0 : member->record.incarnation;
+  wire::append(links_.outbox({address, true}), wire::Observe{incarnation_, watch.expected});
+  gossip_.compare({address, true});
+  send_heartbeat(address, watch);
+}
+
+void Observer::send_heartbeat(const Address& address, Watch& watch) {
+  watch.owes_answer = true;
+  wire::append(links_.outbox({address, true}), wire::Heartbeat{now_.time_since_epoch().count()});
+}
+
+void Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
+  const auto found = watches_.find(subject);
+  if (found == watches_.end() || found->second.stage == Stage::kClosed) return;
+  Watch& watch = found->second;
+  if (watch.has_refused || watch.owed_for >= kSilentAfter) on_changed();
+  watch.stage = Stage::kOpen;
+  watch.owes_answer = watch.has_refused = false;
+  watch.owed_for = watch.link_silent_for = 0;
+  watch.patience = kSilentAfter;
+  in_touch_at_ = std::max(in_touch_at_, std::min(Time(Duration(ack.sent)), now_));
+
+  // Only a dial that begins now can show which of two incarnations has the address.
+  const Member* member = view_.find(subject);
+  if (member != nullptr && member->is_heard_of() && member->state() != State::kGone &&
+      member->record.incarnation != ack.incarnation &&
+      member->record.incarnation != watch.expected) {
+    return close(subject, watch);
+  }
+  // News that is on its way makes views differ too, but not in the same way twice.
+  const std::uint64_t digests = ack.digest ^ view_.digest();
+  const bool is_stuck = std::exchange(watch.digests, digests) == digests;
+  watch.differed_for = digests == 0 ? 0 : watch.differed_for + 1;
+  if (digests == 0 || (!is_stuck && watch.differed_for < kLongestDifference)) return;
+  watch.differed_for = watch.digests = 0;
+  gossip_.compare({subject, true});
+}
+
+void Observer::on_reset(const Address& subject) {
+  const auto found = watches_.find(subject);
+  if (found == watches_.end()) return;
+  Watch& watch = found->second;
+  const bool has_failed = std::exchange(watch.stage, Stage::kClosed) == Stage::kDialing;
+  if (has_failed && !std::exchange(watch.has_refused, true)) on_changed();
+  plan_by(now_);
+}
+
+void Observer::close(const Address& address, Watch& watch) {
+  links_.close({address, true});
+  gossip_.on_closed({address, true});
+  watch.stage = Stage::kClosed;
+  if (watch.is_wanted) plan_by(now_);
+}
+
+// TCP ends a connection that is cut. Only one that a proxy or a frozen peer keeps up needs closing.
+void Observer::tick(bool sends_heartbeats, bool counts) {
+  for (auto next = watches_.begin(); next != watches_.end();) {
+    auto& [address, watch] = *next;
+    watch.unwanted_for = watch.is_wanted ? 0 : watch.unwanted_for + 1;
+    if (counts) count_silence(address, watch);
+    const bool is_over = watch.unwanted_for > kLinger;
+    if (watch.stage != Stage::kClosed && (is_over || watch.link_silent_for > kTicksPerTimeout)) {
+      close(address, watch);
+    }
+    if (watch.stage == Stage::kOpen && sends_heartbeats) send_heartbeat(address, watch);
+    next = is_over ? watches_.erase(next) : std::next(next);
+  }
+}
+
+// A refutation shows that the member lives, so the fault may be in the path from here. This node
+// then waits longer before it accuses again, but still seconds another observer.
+void Observer::count_silence(const Address& address, Watch& watch) {
+  if (watch.stage != Stage::kClosed) ++watch.link_silent_for;
+  const Member* member = view_.find(address);
+  if (member == nullptr) return;
+  Record record = member->record;
+  if (std::exchange(watch.counter, record.counter) != record.counter && watch.owed_for > 0) {
+    if (watch.owed_for >= watch.patience)
+      watch.patience = std::min(2 * watch.patience, kTicksPerTimeout);
+    if (watch.has_refused || watch.owed_for >= kSilentAfter) on_changed();
+    watch.has_refused = false;
+    watch.owed_for = 0;
+  }
+  if (!watch.owes_answer) return;
+  if (++watch.owed_for == kSilentAfter) on_changed();
+  const Ticks patience = record.accusers == 0 ? watch.patience : kSilentAfter;
+  if (watch.owed_for < patience || member->state() >= State::kDown) return;
+  if ((watch.rings & ~record.accusers) == 0 || member->is_suspect()) return;
+  record.accusers |= watch.rings;
+  record.stamp = view_.next_stamp();
+  gossip_.say(record);
+}
+
+}  // namespace plasmid::membership

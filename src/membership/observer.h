@@ -1,0 +1,96 @@
+// This node's work as an observer: whom it watches, when it dials them, and when it accuses them.
+//
+// The members stand on kRings rings, in a different pseudo-random order on each. A node watches the
+// next member on each ring. If that one is silent or down it also watches the one after, and so on,
+// which replaces a dead observer without any message.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "membership/gossip.h"
+
+namespace plasmid::membership {
+
+inline constexpr Ticks kHeartbeatEvery = 2;
+inline constexpr Ticks kSilentAfter = 3;  // From the first heartbeat that has had no answer.
+
+inline constexpr int kDialsPerSecond = 20;
+
+class Observer {
+ public:
+  Observer(const Time& now, Duration timeout, const Address& self, const std::uint64_t& incarnation,
+           View& view, Gossip& gossip, ViewLinks& links);
+
+  // Each is dialed for as long as the view lacks it, or has it down or gone.
+  void set_seeds(std::vector<Address> seeds);
+  // Dials an address at which the view has another incarnation than the one that has just spoken.
+  void dial_back(const Address& address);
+  // The view's members or their states have changed.
+  void on_changed() {
+    must_choose_ = true;
+    plan_by(now_);
+  }
+
+  void on_ack(const Address& subject, const wire::HeartbeatAck& ack);
+  void on_reset(const Address& subject);
+
+  // `counts` is false if this node is behind, so that silence may be its own fault.
+  void tick(bool sends_heartbeats, bool counts);
+  void flush();
+  Time deadline() const { return plan_at_; }
+
+  // When the latest heartbeat that anybody has answered was sent.
+  Time in_touch_at() const { return in_touch_at_; }
+  std::uint64_t dials() const { return dials_; }
+
+ private:
+  enum class Stage : std::uint8_t { kClosed, kDialing, kOpen };
+
+  struct Watch {
+    Stage stage = Stage::kClosed;
+    std::uint8_t rings = 0;  // Those on which this node is its observer.
+    bool is_wanted = false;
+    bool owes_answer = false;
+    bool has_refused = false;  // Its last dial failed, so the ring's next member is watched too.
+    Ticks owed_for = 0;
+    Ticks patience = kSilentAfter;  // Until it is accused. Each refutation doubles this.
+    Ticks link_silent_for = 0;
+    Ticks unwanted_for = 0;
+    std::uint32_t counter = 0;   // Of its record, when `owed_for` began.
+    std::uint64_t expected = 0;  // See wire::Observe.
+    Time dialed_at = Time::min();
+    std::uint64_t digests = 0;  // Both ends', combined, at the last answer. Zero if they agreed.
+    Ticks differed_for = 0;     // Answers.
+  };
+
+  void plan_by(Time time);
+  void choose_subjects();
+  void choose_seeds();
+  bool is_passed_over(const Member& member) const;
+  void dial_some();
+  void dial(const Address& address, Watch& watch);
+  void send_heartbeat(const Address& address, Watch& watch);
+  void count_silence(const Address& address, Watch& watch);
+  void close(const Address& address, Watch& watch);
+
+  const Time& now_;
+  const Duration tick_;
+  const Duration pause_;  // Between two dials to one address, and between any two to the absent.
+  const Address self_;
+  const std::uint64_t& incarnation_;
+  View& view_;
+  Gossip& gossip_;
+  ViewLinks& links_;
+  std::vector<Address> seeds_;
+  std::map<Address, Watch> watches_;
+  bool must_choose_ = false;
+  Time plan_at_ = kNever;
+  Time planned_at_ = Time::min();
+  Time budget_spent_until_ = Time::min();
+  Time absent_dialed_at_ = Time::min();
+  Time in_touch_at_ = Time::min();
+  std::uint64_t dials_ = 0;
+};
+
+}  // namespace plasmid::membership

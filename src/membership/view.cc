@@ -1,0 +1,207 @@
+#include "membership/view.h"
+
+#include <bit>
+#include <functional>
+#include <numeric>
+
+#include "base/bytes.h"
+
+namespace plasmid::membership {
+namespace {
+
+bool has_majority(const Record& record) { return std::popcount(record.accusers) > int{kRings / 2}; }
+
+Record tombstone_of(const Address& address, std::uint64_t incarnation, std::uint32_t stamp) {
+  return {.incarnation = incarnation, .stamp = stamp, .address = address, .flags = Record::kGone};
+}
+
+std::uint64_t hash_of(const Address& address) { return checksum_of(bytes_of(address)); }
+
+// Any total order would do, as long as each member's own counter comes first.
+auto rank_of(const Record& record) {
+  return std::tuple(record.counter, record.incarnation, record.flags & ~Record::kDown, record.rack,
+                    record.room);
+}
+
+// The ids of a node's owners count up from its incarnation.
+bool could_own(std::uint64_t incarnation, OwnerId owner) {
+  return static_cast<std::uint64_t>(owner) - incarnation < std::uint64_t{1} << 40U;
+}
+
+}  // namespace
+
+State Member::state() const {
+  if (record.has(Record::kGone)) return State::kGone;
+  if (record.has(Record::kDown)) return State::kDown;
+  if (record.has(Record::kDraining)) return State::kDraining;
+  return has_majority(record) ? State::kSuspect : State::kUp;
+}
+
+bool Member::is_suspect() const { return has_majority(record); }
+
+std::uint64_t Member::room() const {
+  return record.room == 0 ? 0 : std::uint64_t{1} << std::min(record.room - 1, 63);
+}
+
+const Member* View::find(const Address& address) const {
+  const auto found = members_.find(address);
+  return found == members_.end() ? nullptr : &found->second;
+}
+
+Member& View::member_at(const Address& address) {
+  const auto [entry, is_new] = members_.try_emplace(address);
+  if (is_new) {
+    entry->second = {.record = {.address = address}, .hash = hash_of(address)};
+    account(entry->second.record, true);
+    changed_.insert(address);
+  }
+  return entry->second;
+}
+
+// Hearsay that a member is down starts this node's own count, so the member has time to refute what
+// the other side of a partition has concluded.
+View::News View::merge(Record record) {
+  record.accusers &= (1U << kRings) - 1;
+  record.unused = 0;
+  last_stamp_ = std::max(last_stamp_, record.stamp);
+  if (record.has(Record::kGone)) return bury(record);
+  const Member* known = find(record.address);
+  const Record old = known == nullptr ? Record{} : known->record;
+  if (old.has(Record::kGone) ? record.incarnation == 0 : rank_of(record) < rank_of(old)) {
+    return News::kNone;
+  }
+  const bool is_first = old.incarnation == 0 && record.has(Record::kDown);
+  record.flags &= ~Record::kDown;
+  if (known != nullptr && rank_of(record) == rank_of(old)) {
+    record.accusers |= old.accusers;
+    record.stamp = std::max(record.stamp, old.stamp);
+    record.flags = old.flags;
+    if (record == old) return News::kNone;
+  }
+  if (is_gone(record.address, record.incarnation)) return News::kNone;
+  if (is_first && has_majority(record)) record.flags |= Record::kDown;
+  replace(member_at(record.address), record);
+  forget_oldest();
+  const bool is_minor = known != nullptr && record.incarnation == old.incarnation &&
+                        record.accusers == old.accusers &&
+                        ((record.flags ^ old.flags) & ~Record::kBehind) == 0;
+  return is_minor ? News::kMinor : News::kMajor;
+}
+
+View::News View::bury(const Record& tombstone) {
+  const Address& address = tombstone.address;
+  const auto [entry, is_new] = tombstones_.try_emplace({address, tombstone.incarnation}, 0);
+  const bool is_news = is_new || entry->second < tombstone.stamp;
+  if (!is_new) account(tombstone_of(address, tombstone.incarnation, entry->second), false);
+  entry->second = std::max(entry->second, tombstone.stamp);
+  const Record kept = tombstone_of(address, tombstone.incarnation, entry->second);
+  account(kept, true);
+  if (is_new) changed_.insert(address);
+  Member& member = member_at(address);
+  if (!member.is_heard_of() || member.record.incarnation == kept.incarnation) replace(member, kept);
+  forget_oldest();
+  return is_news && is_gone(address, kept.incarnation) ? News::kMajor : News::kNone;
+}
+
+// A member that is gone is accounted for by its tombstone.
+void View::replace(Member& member, const Record& record) {
+  const Member before = member;
+  if (!before.record.has(Record::kGone)) account(before.record, false);
+  member.record = record;
+  if (!record.has(Record::kGone)) account(record, true);
+  const bool is_same_life = before.record.incarnation == record.incarnation;
+  if (!is_same_life || before.record.counter != record.counter || member.is_absent()) {
+    suspected_for_.erase(record.address);
+  }
+  if (has_majority(record) && !member.is_absent()) suspected_for_.try_emplace(record.address, 0);
+  if (member.is_absent() && !before.is_absent()) member.absent_since = now_;
+  if (!is_same_life && !member.is_absent() && before.is_heard_of()) member.was_unlisted = false;
+  if (!is_same_life || before.state() != member.state() ||
+      before.record.has(Record::kGuest) != record.has(Record::kGuest)) {
+    changed_.insert(record.address);
+  }
+}
+
+void View::account(const Record& record, bool is_added) {
+  Record shared = record;
+  shared.flags &= ~Record::kDown;
+  digests_[hash_of(record.address) % kParts] ^= checksum_of(bytes_of(shared));
+  if (!record.has(Record::kGone) && !has_majority(record)) return;
+  const Absence absence{record.stamp, record.address, record.incarnation,
+                        record.has(Record::kGone)};
+  is_added ? static_cast<void>(absences_.insert(absence))
+           : static_cast<void>(absences_.erase(absence));
+}
+
+// A listed member is expected anew, and so is soon found down again.
+void View::forget_oldest() {
+  while (absences_.size() > most_absent_) {
+    const auto [stamp, address, incarnation, is_tombstone] = *absences_.begin();
+    if (is_tombstone) {
+      tombstones_.erase({address, incarnation});
+      account(tombstone_of(address, incarnation, stamp), false);
+    }
+    Member* member = find_in(members_, address);
+    if (member == nullptr || member->record.incarnation != incarnation) continue;
+    replace(*member, {.address = address});
+    changed_.insert(address);
+    if (member->is_listed) continue;
+    account(member->record, false);
+    members_.erase(address);
+  }
+}
+
+void View::tick() {
+  std::vector<Address> down;
+  for (auto& [address, ticks] : suspected_for_) {
+    if (++ticks >= kDownAfter) down.push_back(address);
+  }
+  for (const Address& address : down) {
+    Member& member = members_.at(address);
+    Record record = member.record;
+    record.flags |= Record::kDown;
+    replace(member, record);
+  }
+}
+
+void View::set_listed(const Address& address, bool is_listed) {
+  Member& member = member_at(address);
+  if (std::exchange(member.is_listed, is_listed) == is_listed) return;
+  member.was_unlisted = !is_listed;
+  changed_.insert(address);
+}
+
+bool View::has_ended(const Address& node, OwnerId owner) const {
+  for (auto at = tombstones_.lower_bound({node, 0}); at != tombstones_.end(); ++at) {
+    const auto& [address, incarnation] = at->first;
+    if (address != node) break;
+    if (incarnation == 0 || !could_own(incarnation, owner)) continue;
+    const Member* now = find(node);
+    return now == nullptr || now->state() == State::kGone ||
+           !could_own(now->record.incarnation, owner);
+  }
+  return false;
+}
+
+std::uint64_t View::digest() const {
+  return std::accumulate(digests_.begin(), digests_.end(), std::uint64_t{0}, std::bit_xor());
+}
+
+// Tombstones come first, so that no record of theirs displaces a living one.
+std::vector<Record> View::records_unlike(const Digests& theirs) const {
+  std::vector<Record> records;
+  if (theirs == digests_) return records;
+  const auto differs = [&](std::uint64_t hash) {
+    return digests_[hash % kParts] != theirs[hash % kParts];
+  };
+  for (const auto& [life, stamp] : tombstones_) {
+    if (differs(hash_of(life.first)))
+      records.push_back(tombstone_of(life.first, life.second, stamp));
+  }
+  for (const auto& [address, member] : members_) {
+    if (differs(member.hash) && member.state() != State::kGone) records.push_back(member.record);
+  }
+  return records;
+}
+
+}  // namespace plasmid::membership

@@ -1,0 +1,102 @@
+// One node's table of the cluster's members. Records merge in any order and any number of times, so
+// nodes that have heard the same records have the same table, with no consensus.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/containers.h"
+#include "base/timeouts.h"
+#include "wire/view_messages.h"
+
+namespace plasmid::membership {
+
+using Record = wire::MemberRecord;
+
+// Only kGone is proof. The others are advice. A member that is in several states has the last.
+enum class State : std::uint8_t { kUp, kSuspect, kDraining, kDown, kGone };
+
+// Each member has one observer on each ring. journal/membership.md has the race of this number.
+inline constexpr std::size_t kRings = 5;
+// A suspect that has not refuted for this long is down.
+inline constexpr Ticks kDownAfter = 10;
+
+struct Member {
+  State state() const;
+  bool is_suspect() const;  // Most of its observers accuse it.
+  bool is_absent() const { return state() >= State::kDown; }
+  bool is_heard_of() const { return record.incarnation != 0; }
+  // Between half of its free bytes and all of them.
+  std::uint64_t room() const;
+
+  Record record;              // With kDown if this node has it down.
+  std::uint64_t hash = 0;     // Of the address.
+  Time absent_since{};        // When this node found it down or gone.
+  bool is_listed = false;     // It is in this node's --peers.
+  bool was_unlisted = false;  // It has been taken out of them.
+};
+
+class View {
+ public:
+  static constexpr std::size_t kParts = 64;
+  using Digests = std::array<std::uint64_t, kParts>;
+
+  // What a record has changed. Minor news, such as of free room, can wait for a heartbeat.
+  enum class News : std::uint8_t { kNone, kMinor, kMajor };
+
+  // Beyond `most_absent` suspects and tombstones, the oldest are forgotten.
+  View(const Time& now, std::size_t most_absent) : now_(now), most_absent_(most_absent) {}
+
+  News merge(Record record);
+  // For a new accusation or tombstone.
+  std::uint32_t next_stamp() const { return std::max(last_stamp_, last_stamp_ + 1); }
+  // Counts a tick against each suspect.
+  void tick();
+  // A listed member is never forgotten.
+  void set_listed(const Address& address, bool is_listed);
+
+  const Member* find(const Address& address) const;
+  const Map<Address, Member>& members() const { return members_; }
+  bool is_gone(const Address& address, std::uint64_t incarnation) const {
+    return tombstones_.contains({address, incarnation});
+  }
+  // Whether the owner ran in an incarnation that is gone, and has not rejoined.
+  bool has_ended(const Address& node, OwnerId owner) const;
+
+  const Digests& digests() const { return digests_; }
+  std::uint64_t digest() const;
+  std::vector<Record> records_unlike(const Digests& theirs) const;
+
+  // The addresses whose state, incarnation or part in the roster has changed, or that have a new
+  // tombstone.
+  Set<Address> take_changed() { return std::exchange(changed_, {}); }
+  bool has_changed() const { return !changed_.empty(); }
+
+ private:
+  using Life = std::pair<Address, std::uint64_t>;
+  using Absence = std::tuple<std::uint32_t, Address, std::uint64_t, bool>;  // Oldest first.
+
+  News bury(const Record& tombstone);
+  Member& member_at(const Address& address);
+  void replace(Member& member, const Record& record);
+  void account(const Record& record, bool is_added);
+  void forget_oldest();
+
+  const Time& now_;
+  const std::size_t most_absent_;
+  Map<Address, Member> members_;
+  std::map<Life, std::uint32_t> tombstones_;  // With their stamps.
+  std::set<Absence> absences_;
+  Map<Address, Ticks> suspected_for_;  // Of the suspects that are not yet down.
+  Digests digests_{};
+  std::uint32_t last_stamp_ = 0;
+  Set<Address> changed_;
+};
+
+}  // namespace plasmid::membership

@@ -1,0 +1,74 @@
+// What nodes say to each other about who is in the cluster. It travels only on view links.
+// docs/membership.md has the rules.
+#pragma once
+
+#include <cstdint>
+
+#include "plasmid/address.h"
+#include "wire/codec.h"
+#include "wire/route.h"
+
+namespace plasmid::wire {
+
+// What is said of one address. Of two records, the one with the higher counter stands.
+struct MemberRecord {
+  static constexpr std::uint8_t kDraining = 1;
+  static constexpr std::uint8_t kBehind = 2;
+  // Its own --peers leaves it out, so it gets copies only from the nodes that list it.
+  static constexpr std::uint8_t kGuest = 4;
+  // A tombstone: this incarnation has ended for good, whatever its counter.
+  static constexpr std::uint8_t kGone = 8;
+  // The sender has it down. Only a node that has never heard from the member takes that over.
+  static constexpr std::uint8_t kDown = 16;
+
+  std::uint64_t incarnation = 0;  // Zero: somebody expects a node here, and none has been heard.
+  std::uint32_t counter = 0;      // Only the member itself raises it.
+  std::uint32_t stamp = 0;        // Orders accusations and tombstones, so that all forget the same.
+  Address address{};
+  Rack rack{};
+  std::uint8_t accusers = 0;  // A bit for each ring whose observer finds it silent.
+  std::uint8_t room = 0;      // The number of bits in its count of free bytes.
+  std::uint8_t flags = 0;
+  std::uint8_t unused = 0;
+
+  bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
+  bool operator==(const MemberRecord&) const = default;
+};
+
+// The dialer's first message.
+struct Observe {
+  static constexpr std::uint32_t kKind = 200;
+  std::uint64_t incarnation;  // The dialer's own.
+  // The one that the dialer knew at this address before it dialed. If the dial has reached another,
+  // that one is gone.
+  std::uint64_t expected;
+};
+
+// From the dialer. `sent` is its clock, and comes back unchanged.
+struct Heartbeat {
+  static constexpr std::uint32_t kKind = 201;
+  std::int64_t sent;
+};
+
+struct HeartbeatAck {
+  static constexpr std::uint32_t kKind = 202;
+  std::int64_t sent;
+  std::uint64_t incarnation;
+  std::uint64_t digest;  // Of the whole view.
+};
+
+// Items: a digest of each part of the sender's view. The answer is the Gossip of the parts that
+// differ, and then, to the dialer, the acceptor's own Digests.
+struct Digests {
+  static constexpr std::uint32_t kKind = 203;
+  using Item = std::uint64_t;
+};
+
+struct Gossip {
+  static constexpr std::uint32_t kKind = 204;
+  using Item = MemberRecord;
+};
+
+using ViewKinds = Kinds<Observe, Heartbeat, HeartbeatAck, Digests, Gossip>;
+
+}  // namespace plasmid::wire
