@@ -64,7 +64,15 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
   add_worker();  // The resident.
 }
 
+Time Core::deadline_of_work() const {
+  if (tools_.pace.has_work()) return context_.now;
+  return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
+                   resident_.deadline(), layer_ ? layer_->deadline() : kNever});
+}
+
 bool Core::on_peer_message(PeerId link, const wire::Message& message) {
+  if (is_view_link(link)) return transfer_.roster().on_message(link, message);
+  ++work_done_;
   const PeerId peer = peer_at(link);
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
     if (wire::Kinds<wire::KeepDataset, wire::AskToVouch>::include(message) &&
@@ -138,6 +146,7 @@ bool Core::forward_to_owner(PeerId link, const wire::Message& message) {
 }
 
 bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
+  ++work_done_;
   if (const auto ask = message.as<wire::AskStats>()) {
     send_stats(worker, ask->tag);
     return true;
@@ -159,9 +168,20 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   return true;
 }
 
-void Core::set_roster(std::vector<Address> roster, bool has_unknown_peers) {
-  context_.roster = std::move(roster);
+void Core::set_roster(const std::vector<Address>& roster, bool has_unknown_peers) {
+  membership().expect(roster);
+  transfer_.roster().refresh();
   context_.has_unknown_peers = has_unknown_peers;
+  on_new_roster();
+}
+
+void Core::flush_roster() {
+  const std::uint64_t taken = std::min(store_.primary_bytes(), store_.capacity());
+  const Roster::News news = transfer_.roster().flush(store_.capacity() - taken);
+  if (news.has_changed) on_new_roster();
+}
+
+void Core::on_new_roster() {
   if (layer_) layer_->on_new_roster();
   for (auto& [id, worker] : workers_) {
     if (OwnerPort* owner = worker->owner()) owner->on_new_roster();
@@ -169,6 +189,8 @@ void Core::set_roster(std::vector<Address> roster, bool has_unknown_peers) {
 }
 
 void Core::on_reset(PeerId link, Cause cause) {
+  if (is_view_link(link)) return transfer_.roster().on_reset(link);
+  ++work_done_;
   transfer_.on_reset(link, cause);
   if (is_probe_link(link)) return;
   ask_owners_again(link);
@@ -211,6 +233,7 @@ void Core::publish(const Pin& copy) {
 }
 
 void Core::end_worker(OwnerId id) {
+  ++work_done_;
   if (layer_) layer_->on_worker_removed(id);
   workers_.at(id)->end_owner();
   workers_.at(id)->gather_replies().clear();
@@ -224,6 +247,8 @@ void Core::remove_worker(OwnerId id) {
 
 void Core::flush() {
   const Time now = context_.now;
+  if (deadline_of_work() <= now) ++work_done_;
+  flush_roster();
   if (ticker_.take_tick(now)) tick();
   for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
     std::ignore = on_peer_message(held.from, {held.kind, held.body});

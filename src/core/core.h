@@ -114,11 +114,9 @@ class Core {
   void set_time(Time now) { context_.now = now; }
   // Acts on all the events since the last call.
   void flush();
-  Time deadline() const {
-    if (tools_.pace.has_work()) return context_.now;
-    return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
-                     resident_.deadline(), layer_ ? layer_->deadline() : kNever});
-  }
+  Time deadline() const { return std::min(deadline_of_work(), transfer_.roster().deadline()); }
+  // Counts all events but the view's, which go on in an idle node.
+  std::uint64_t work_done() const { return work_done_; }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.
   [[nodiscard]] bool on_peer_message(PeerId link, const wire::Message& message);
@@ -128,8 +126,12 @@ class Core {
   void on_reset(PeerId link, Cause cause);
   void on_dial(PeerId link) { transfer_.detector().on_dial(link); }
 
-  // Replaces Settings::roster. Copies on a node that has left stay where they are.
-  void set_roster(std::vector<Address> roster, bool has_unknown_peers = false);
+  // Replaces Settings::roster. Copies on a node that has left it stay where they are.
+  void set_roster(const std::vector<Address>& roster, bool has_unknown_peers = false);
+  membership::Membership& membership() { return transfer_.roster().membership(); }
+  const membership::Membership& membership() const { return transfer_.roster().membership(); }
+  // Rises whenever the members or their states have changed.
+  std::uint64_t roster_version() const { return transfer_.roster().version(); }
 
   // The oldest of the Disk's jobs is over.
   void on_disk_done(bool succeeded) { spill_file_.on_done(succeeded); }
@@ -169,6 +171,9 @@ class Core {
  private:
   bool forward_to_owner(PeerId link, const wire::Message& message);
   void ask_owners_again(PeerId node);
+  Time deadline_of_work() const;
+  void flush_roster();
+  void on_new_roster();
   void tick();
   bool flush_transfers();
   void on_stall(const Admission::Stall& stall);
@@ -191,6 +196,7 @@ class Core {
   WorkerTools tools_;
   Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.
   std::uint64_t next_owner_;
+  std::uint64_t work_done_ = 0;
   StableMap<OwnerId, Worker> workers_;
   // Requests that have replied. flush() destroys them, when none of their methods is running.
   std::vector<std::unique_ptr<Request>> answered_;

@@ -188,7 +188,7 @@ void Gather::watch_all_nodes() {
   all_nodes_ = shared.lock();
   if (all_nodes_) return;
   shared = all_nodes_ = std::make_shared<Watchlist>(transfer_, context_.now);
-  for (const Address& node : context_.roster | std::views::take(wire::kMostNodes)) {
+  for (const Address& node : transfer_.roster().nodes() | std::views::take(wire::kMostNodes)) {
     all_nodes_->add_node(node);
     transfer_.detector().probe_now({transfer_.peers().id_of(node)});
   }

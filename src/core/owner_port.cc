@@ -69,6 +69,7 @@ bool OwnerPort::takes_from_owner(const wire::Message& message) {
 
 bool OwnerPort::from_owner(const wire::Message& message) {
   Peers& peers = tools_.transfer.peers();
+  if (is_roster_stale_) on_new_roster();
   if (message.as<wire::Pong>()) {
     on_pong();
     return true;
@@ -188,8 +189,11 @@ void OwnerPort::on_restarted(PeerId peer) {
 }
 
 void OwnerPort::on_new_roster() {
-  if (has_roster_)
-    wire::append(inbox(), wire::Roster{tools_.context.settings.rack}, tools_.context.roster);
+  if (!has_roster_) return;
+  is_roster_stale_ = inbox().size() >= kMostUnread;
+  if (is_roster_stale_) return;
+  const Roster& roster = tools_.transfer.roster();
+  wire::append(inbox(), wire::Roster{tools_.context.settings.rack}, roster.nodes());
 }
 
 void OwnerPort::end() {

@@ -7,7 +7,8 @@
 namespace plasmid::datasets {
 
 std::vector<Address> Site::take_roster() {
-  const std::vector<Address> before = std::exchange(members_, core_.context().roster);
+  const std::span<const Address> roster = core_.transfer().roster().nodes();
+  const std::vector<Address> before = std::exchange(members_, {roster.begin(), roster.end()});
   members_.push_back(self());
   std::ranges::sort(members_);
   members_.erase(std::unique(members_.begin(), members_.end()), members_.end());

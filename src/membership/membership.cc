@@ -82,8 +82,7 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
         return true;
       },
       [&](const wire::HeartbeatAck& ack) {
-        if (link.is_dialed) observer_.on_ack(link.peer, ack);
-        return link.is_dialed;
+        return link.is_dialed && observer_.on_ack(link.peer, ack);
       },
       [&](const wire::In<wire::Digests>& digests) {
         speak_for_self();
@@ -172,7 +171,7 @@ Set<Address> Membership::flush() {
 
 Time Membership::deadline() const {
   if (has_left_) return kNever;
-  if (view_.has_changed()) return now_;
+  if (view_.has_changed() && !is_alone()) return now_;
   return std::min({ticker_.deadline(), observer_.deadline(), gossip_.deadline()});
 }
 

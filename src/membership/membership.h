@@ -24,6 +24,7 @@ class Membership {
     Duration timeout;
     wire::Rack rack{};
     std::size_t most_absent = 16'384;  // See View.
+    bool is_fixed = false;  // It dials nobody, so the expected members stay up.
   };
 
   // `now` is the caller's clock.
@@ -43,7 +44,7 @@ class Membership {
   // will never be heard from again.
   void leave();
 
-  // False for a breach of the protocol: the link must then be reset.
+  // False if the link must be reset, as for a breach of the protocol.
   [[nodiscard]] bool on_message(const ViewLink& link, const wire::Message& message);
   // The link broke, or its dial failed.
   void on_reset(const ViewLink& link);
@@ -71,7 +72,7 @@ class Membership {
   void bury(const Address& address, std::uint64_t incarnation);
   void tick(bool is_late);
   void speak_for_self();
-  bool is_alone() const { return view_.members().size() == 1 && !has_seeds_ && callers_.empty(); }
+  bool is_alone() const { return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty()); }
 
   const Options options_;
   const Time& now_;

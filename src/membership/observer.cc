@@ -80,7 +80,7 @@ void Observer::choose_subjects() {
   for (std::size_t ring = 0; ring < kRings; ++ring) origin[ring] = place_on(ring, own);
   const auto for_each_distance = [&](auto visit) {
     for (const auto& [address, member] : view_.members()) {
-      if (address == self_ || is_given_up(member)) continue;
+      if (member.hash == own || is_given_up(member)) continue;
       for (std::size_t ring = 0; ring < kRings; ++ring) {
         visit(member, ring, place_on(ring, member.hash) - origin[ring]);
       }
@@ -155,9 +155,9 @@ void Observer::send_heartbeat(const Address& address, Watch& watch) {
   wire::append(links_.outbox({address, true}), wire::Heartbeat{now_.time_since_epoch().count()});
 }
 
-void Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
+bool Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   const auto found = watches_.find(subject);
-  if (found == watches_.end() || found->second.stage == Stage::kClosed) return;
+  if (found == watches_.end() || found->second.stage == Stage::kClosed) return false;
   Watch& watch = found->second;
   if (watch.has_refused || watch.owed_for >= kSilentAfter) on_changed();
   watch.stage = Stage::kOpen;
@@ -171,15 +171,16 @@ void Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   if (member != nullptr && member->is_heard_of() && member->state() != State::kGone &&
       member->record.incarnation != ack.incarnation &&
       member->record.incarnation != watch.expected) {
-    return close(subject, watch);
+    return false;
   }
   // News that is on its way makes views differ too, but not in the same way twice.
   const std::uint64_t digests = ack.digest ^ view_.digest();
   const bool is_stuck = std::exchange(watch.digests, digests) == digests;
   watch.differed_for = digests == 0 ? 0 : watch.differed_for + 1;
-  if (digests == 0 || (!is_stuck && watch.differed_for < kLongestDifference)) return;
+  if (digests == 0 || (!is_stuck && watch.differed_for < kLongestDifference)) return true;
   watch.differed_for = watch.digests = 0;
   gossip_.compare({subject, true});
+  return true;
 }
 
 void Observer::on_reset(const Address& subject) {

@@ -32,7 +32,8 @@ class Observer {
     plan_by(now_);
   }
 
-  void on_ack(const Address& subject, const wire::HeartbeatAck& ack);
+  // False if the link must be reset.
+  bool on_ack(const Address& subject, const wire::HeartbeatAck& ack);
   void on_reset(const Address& subject);
 
   // `counts` is false if this node is behind, so that silence may be its own fault.

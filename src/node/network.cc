@@ -34,16 +34,10 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
       rests_(std::min<Duration>(settings.timeout, std::chrono::seconds(10))),
       sweeps_(settings.timeout, kTicksPerTimeout / 2) {}
 
-Greeter::Endpoint Network::endpoint_of(PeerId link) {
-  if (is_spare_link(link)) return {peers().address(link), wire::Purpose::kSpare};
-  return {peers().address(link),
-          is_probe_link(link) ? wire::Purpose::kProbes : wire::Purpose::kUsual};
-}
+Greeter::Endpoint Network::endpoint_of(PeerId link) { return {peers().address(link), purpose_of(link)}; }
 
 PeerId Network::link_to(const Greeter::Endpoint& endpoint) {
-  const PeerId peer = peers().id_of(endpoint.first);
-  if (endpoint.second == wire::Purpose::kSpare) return spare_link_to(peer);
-  return endpoint.second == wire::Purpose::kProbes ? probe_link_to(peer) : peer;
+  return link_with(endpoint.second, peers().id_of(endpoint.first));
 }
 
 Link& Network::link_to_flush(PeerId peer) {
@@ -121,8 +115,9 @@ void Network::reset(PeerId peer, Cause cause) {
 void Network::on_greeted(Greeter::Greeted greeted) {
   const Address& address = greeted.peer.first;
   if (address == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);
-  const PeerId peer = link_to(greeted.peer);
   const bool is_accepted = !greeted.connection.handshake().is_dialer();
+  if (is_accepted) greeted.peer.second = wire::as_accepted(greeted.peer.second);
+  const PeerId peer = link_to(greeted.peer);
   if (is_accepted) name_proof_.on_dialed(os::now());
   if (is_accepted && greeted.began < stale_before(peer)) return;
   if (warned_.erase(peer) > 0)
@@ -138,11 +133,12 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   connected_.insert(peer);
   core_.transfer().detector().on_connected(peer);
   const int socket = greeted.socket.get();
-  if (is_probe_link(peer)) {
+  const bool is_for_probes = is_probe_link(peer) && !is_view_link(peer);
+  if (is_for_probes) {
     probe_links_.insert(peer);
     os::stop_keepalives(socket);  // Losing one would break a spare. The sweep ends idle links.
   }
-  if (is_probe_link(peer) || is_long(os::round_trip(socket))) {
+  if (is_for_probes || is_long(os::round_trip(socket))) {
     os::persist_through_cuts(socket, unacknowledged_limit(settings_.timeout));
   }
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
@@ -174,7 +170,9 @@ void Network::on_dial_failed(const Greeter::Endpoint& peer, Cause cause) {
   const PeerId id = link_to(peer);
   // The handshake is only to be repeated. Nothing was sent, so the Core need not hear of it.
   if (cause == Cause::kReset) return static_cast<void>(link_to_flush(id));
-  if (!is_probe_link(id)) log_failure(id, cause);
+  // Members start and stop at any time, so only a misfit is worth a line when nothing waits for it.
+  const bool is_misfit = is_view_link(id) && !Failure{.cause = cause}.is_silence();
+  if (!is_probe_link(id) || is_misfit) log_failure(peer_at(id), cause);
   if (cause != Cause::kSilent) resting_.insert(id);
   reset(id, cause);
 }
@@ -190,7 +188,7 @@ void Network::log_failure(PeerId id, Cause cause) {
 
 bool Network::needs_dial(PeerId peer) {
   const Link* link = find_stable(links_, peer);
-  return link != nullptr && !link->is_attached() && !resting_.contains(peer) &&
+  return link != nullptr && !link->is_attached() && !resting_.contains(peer) && !is_caller_link(peer) &&
          !greeter_.is_dialing(endpoint_of(peer));
 }
 
@@ -309,7 +307,7 @@ void Network::sweep_probe_links(Time now) {
 
 // Flushing the spare dials it, or counts as a use of it, and sends nothing.
 void Network::keep_spare_for(const Link& link) {
-  if (!is_long(link.round_trip()) || is_spare_link(link.peer())) return;
+  if (!is_long(link.round_trip()) || is_spare_link(link.peer()) || is_view_link(link.peer())) return;
   const PeerId spare = spare_link_to(link.peer());
   if (links_.contains(spare) || has_descriptor(kept_for_callers())) link_to_flush(spare);
 }
@@ -344,7 +342,7 @@ bool Network::flush(Time now) {
       keep_spare_for(link);
       link.write();
     } else if (needs_dial(link.peer()) && in_line_since_.try_emplace(link.peer(), now).second) {
-      to_dial_.push_back(link.peer());
+      is_view_link(link.peer()) ? to_dial_.push_front(link.peer()) : to_dial_.push_back(link.peer());
     }
   }
   dial_some(now);

@@ -1,5 +1,5 @@
 // The real Links: one TCP connection for each pair of nodes, made by whichever first has something
-// to say, and used in both directions. A probe link, or a spare, is a further one.
+// to say, and used in both directions. A probe link, a spare or a view link is a further one.
 //
 // With fewer descriptors than peers, the peers take turns: dials wait in line, alternately with
 // callers, and each gets the descriptor of the link that needs it least.

@@ -73,6 +73,8 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   void stop() {
     dataset_files_.close();
     workers_.stop();
+    core_.membership().leave();
+    network_.flush(os::now());
   }
 
  private:
@@ -108,9 +110,13 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   }
 
   void trim_heap_if_idle(Time now) {
-    const bool is_idle = now >= trim_at_;
-    if (is_idle) os::trim_heap();
-    trim_at_ = is_idle ? kNever : now + kTrimAfter;
+    const std::uint64_t work = core_.work_done() + status_.work_done();
+    if (std::exchange(work_done_, work) != work) {
+      trim_at_ = now + kTrimAfter;
+    } else if (now >= trim_at_) {
+      os::trim_heap();
+      trim_at_ = kNever;
+    }
   }
 
   // What a broken connection leaves to do waits for the next round. On a node that is short of
@@ -127,6 +133,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   const OomGuard oom_guard_;
   bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
+  std::uint64_t work_done_ = 0;
   os::Poller poller_;
   IoThreads threads_;
   os::PolledFd signals_;

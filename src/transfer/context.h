@@ -29,7 +29,8 @@ struct Settings {
   Duration orphan_time{};
   wire::Rack rack{};
   bool encrypts = false;           // Only for the statistics, by which a worker can tell.
-  std::vector<Address> roster{};   // Where this node's owners may place copies.
+  std::vector<Address> roster{};   // The members to expect, from --peers.
+  std::vector<Address> seeds{};  // From --join.
   bool has_unknown_peers = false;  // Hosts in --peers that were not found, and so are not in it.
   std::uint64_t quota_bytes = 0;   // Of one owner's primaries. Zero: no limit.
   std::uint64_t spill_bytes = 0;   // The limit of the spill file, if there is a Disk.
@@ -47,6 +48,7 @@ struct Settings {
   std::uint64_t abandoned_push_bytes = 128 << 20;  // These two: see PushQueues::is_clogged().
   std::size_t long_push_queue = 1024;
   std::uint64_t throttle_bytes = wire::kMostBacklog / 2;  // Of one worker's queued pushes.
+  bool has_fixed_roster = false;  // Only for tests that play this node's peers: it keeps no view.
 };
 
 // Counts of what has gone wrong, for operators.
@@ -78,8 +80,7 @@ struct Context {
   }
 
   const Settings settings;
-  std::vector<Address> roster = settings.roster;        // Replaced when --peers is read again.
-  bool has_unknown_peers = settings.has_unknown_peers;  // The same.
+  bool has_unknown_peers = settings.has_unknown_peers;  // Replaced when --peers is read again.
   Time now;
   std::array<Time, 32> ticked_at{};  // The latest ticks.
   Ticks ticks = ticked_at.size();    // Counts only those that the node has lived through.

@@ -316,6 +316,7 @@ void Detector::on_far_dial_opened(PeerId link) {
 // that link, when all that waited for the heal can fill a path that was short. It comes so late
 // that the node is asked at once whether pings arrive.
 void Detector::on_handshake(PeerId link, Time asked) {
+  if (is_view_link(link)) return;
   const PeerId node = peer_at(link);
   if (link == node) node_at(node).handshake_way = (context_.now - asked) / context_.length_of(1);
   const bool was_cut =
@@ -350,6 +351,7 @@ void Detector::ask_whether_pings_arrive(const Record& record) {
 }
 
 void Detector::on_connected(PeerId link) {
+  if (is_view_link(link)) return;
   node_at(peer_at(link)).connected_at[index_of(link)] = context_.now;
 }
 

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "base/containers.h"
 #include "transfer/context.h"
 #include "transfer/stagger.h"
 #include "wire/frame.h"
+#include "wire/handshake.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
@@ -27,11 +29,35 @@ inline constexpr std::uint32_t kSpareLinkBits = kProbeLinkBit | (1U << 30U);
 inline PeerId spare_link_to(PeerId peer) {
   return PeerId{static_cast<std::uint32_t>(peer) | kSpareLinkBits};
 }
-inline PeerId peer_at(PeerId link) {
-  return PeerId{static_cast<std::uint32_t>(link) & ~kSpareLinkBits};
+// A view link carries only the Membership's messages. One node dials it and the other knows it as a
+// caller's link, which that node never dials. To the network both are probe links that stay open.
+inline constexpr std::uint32_t kViewLinkBits = kProbeLinkBit | (1U << 29U);
+inline constexpr std::uint32_t kCallerLinkBits = kViewLinkBits | (1U << 28U);
+inline PeerId view_link_to(PeerId peer) {
+  return PeerId{static_cast<std::uint32_t>(peer) | kViewLinkBits};
 }
+inline PeerId caller_link_from(PeerId peer) {
+  return PeerId{static_cast<std::uint32_t>(peer) | kCallerLinkBits};
+}
+inline PeerId peer_at(PeerId link) {
+  return PeerId{static_cast<std::uint32_t>(link) & ~(kSpareLinkBits | kCallerLinkBits)};
+}
+inline bool is_view_link(PeerId link) { return link == view_link_to(link); }
+inline bool is_caller_link(PeerId link) { return link == caller_link_from(link); }
 inline bool is_spare_link(PeerId link) { return link == spare_link_to(link); }
 inline bool is_probe_link(PeerId link) { return link != peer_at(link); }
+
+inline wire::Purpose purpose_of(PeerId link) {
+  if (is_view_link(link)) return is_caller_link(link) ? wire::Purpose::kCaller : wire::Purpose::kView;
+  if (is_spare_link(link)) return wire::Purpose::kSpare;
+  return is_probe_link(link) ? wire::Purpose::kProbes : wire::Purpose::kUsual;
+}
+inline PeerId link_with(wire::Purpose purpose, PeerId peer) {
+  if (purpose == wire::Purpose::kCaller) return caller_link_from(peer);
+  if (purpose == wire::Purpose::kView) return view_link_to(peer);
+  if (purpose == wire::Purpose::kSpare) return spare_link_to(peer);
+  return purpose == wire::Purpose::kProbes ? probe_link_to(peer) : peer;
+}
 
 // The network, real or simulated. All that is sent on a link arrives in order, up to a reset, which
 // both ends come to hear of. None of these calls back.
@@ -91,6 +117,10 @@ class Peers {
     const auto [entry, is_new] = ids_.try_emplace(address, static_cast<PeerId>(peers_.size()));
     if (is_new) peers_.push_back({address});
     return entry->second;
+  }
+  std::optional<PeerId> find(const Address& address) const {
+    const auto found = ids_.find(address);
+    return found == ids_.end() ? std::nullopt : std::optional(found->second);
   }
   std::size_t count() const { return peers_.size(); }  // Ids count up from kSelf.
   const Address& address(PeerId link) const { return at(peer_at(link)).address; }

@@ -11,6 +11,7 @@
 #include "transfer/handovers.h"
 #include "transfer/monitors.h"
 #include "transfer/push_queues.h"
+#include "transfer/roster.h"
 #include "transfer/sweeps.h"
 
 namespace plasmid {
@@ -40,6 +41,8 @@ class Transfer {
 
   // The parts that workers' requests use.
   Peers& peers() { return peers_; }
+  Roster& roster() { return roster_; }
+  const Roster& roster() const { return roster_; }
   Detector& detector() { return detector_; }
   Dialbacks& dialbacks() { return dialbacks_; }
   Leases& leases() { return leases_; }
@@ -106,6 +109,7 @@ class Transfer {
 
   // In the order in which they depend on each other.
   Peers peers_;
+  Roster roster_{context_, peers_};
   Detector detector_;
   Dialbacks dialbacks_;
   Questions questions_;

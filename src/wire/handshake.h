@@ -39,8 +39,10 @@ struct Keyring {
   bool accepts(const Key& key) const { return std::ranges::find(keys, key) != keys.end(); }
 };
 
-// A pair of nodes has at most one connection for each. See Detector.
-enum class Purpose : std::uint8_t { kUsual, kProbes, kSpare };
+// A pair of nodes has at most one connection for each of the first three. See Detector. Each of the
+// two may also dial one for the view, which the other then knows as kCaller.
+enum class Purpose : std::uint8_t { kUsual, kProbes, kSpare, kView, kCaller };
+inline Purpose as_accepted(Purpose dialed) { return dialed == Purpose::kView ? Purpose::kCaller : dialed; }
 
 class Handshake {
  public:

@@ -27,7 +27,8 @@ class ClusterScene {
             .timeout = kTimeout,
             .full_timeout = kTimeout / 4,
             .orphan_time = kTimeout,
-            .roster = {address_of(0), address_of(1), address_of(2), address_of(3)}};
+            .roster = {address_of(0), address_of(1), address_of(2), address_of(3)},
+ .has_fixed_roster = true};
   }
 
   Input& input_;

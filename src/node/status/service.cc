@@ -64,6 +64,7 @@ void Service::set_peers(std::vector<Member> peers) {
 }
 
 void Service::make_reports() {
+  ++work_done_;
   const Snapshot snapshot = take_snapshot(core_);
   const Time now = os::now();
   reports_.put(std::make_shared<Reports>(Reports{as_json(snapshot, identity(), now),
@@ -86,10 +87,12 @@ void Service::make_overview() {
   lock.unlock();
   const std::vector<Answer> answers = survey(members, keyring, stop_.get_token());
   previous_ = std::make_shared<Overview>(status::make_overview(members, answers, previous_.get()));
-  surveyor_.hand_back([this, made = previous_] { overview_.put(made); });
+  surveyor_.hand_back([this, made = previous_] {
+ ++work_done_; overview_.put(made); });
 }
 
 void Service::on_visitor(int socket, Connection& connection) {
+  ++work_done_;
   if (const Time now = os::now(); now >= for_visitors_until_) {
     for_visitors_ = as_json(take_snapshot(core_), identity(), now);
     for_visitors_until_ = os::now() + kReportsGoodFor;

@@ -78,6 +78,9 @@ class Service {
   // node, or at once.
   void ask(std::string_view node, std::function<void(Result<std::string_view>)> reply);
 
+  // Rises with each report or survey, all of which leave free heap behind.
+  std::uint64_t work_done() const { return work_done_; }
+
  private:
   struct Reports {
     std::string json;
@@ -100,6 +103,7 @@ class Service {
   wire::Keyring keyring_;
   std::vector<Member> members_;  // The peers, and this node.
   const Core& core_;
+  std::uint64_t work_done_ = 0;
   std::stop_source stop_;
   Latest<Reports> reports_;
   Latest<Overview> overview_;

@@ -47,7 +47,7 @@ Shell::Shell(World& world, NodeId self, Memory memory, Core& core, Process& proc
 
 PeerId Shell::peer_of(const Line& line) {
   const PeerId peer = core_.transfer().peers().id_of(address_of(line.socket->far_host()));
-  return line.socket->is_for_probes() ? probe_link_to(peer) : peer;
+  return link_with(line.socket->purpose(), peer);
 }
 
 Shell::Link& Shell::link_to_flush(PeerId peer) {
@@ -102,13 +102,14 @@ void Shell::reset(PeerId peer, Cause cause) {
 
 void Shell::dial(PeerId peer) {
   if (resting_.contains(peer) || dials_.contains(peer)) return;
+  if (is_caller_link(peer)) return world_.run.violate("protocol", "n{} dials a caller back", self_);
   const NodeId to = node_at(core_.transfer().peers().address(peer));
-  world_.run.note("n{} dials n{}{}", self_, to, is_probe_link(peer) ? " for probes" : "");
+  world_.run.note("n{} dials n{}{}", self_, to, is_view_link(peer) ? " for the view" : is_probe_link(peer) ? " for probes" : "");
   core_.on_dial(peer);
   ++dials_in_round_;
   process_.spend(costs::kDial + costs::kSend);
   const Line& line =
-      find_or_make(dials_, peer, *this, Socket::dial(world_.fabric, self_, to, is_probe_link(peer)),
+      find_or_make(dials_, peer, *this, Socket::dial(world_.fabric, self_, to, purpose_of(peer)),
                    Line::Stage::kAwaitsAnswer);
   line.socket->write(kGreeting);
 }
@@ -283,7 +284,7 @@ bool Shell::dial_and_write() {
     Link& link = take_front(to_flush_);
     if (!link.line) {
       const bool must_wait =
-          world_.run.scenario.has_finite_cores() && dials_in_round_ >= kMostDialsAtOnce;
+          world_.run.scenario.has_finite_cores() && dials_in_round_ >= kMostDialsAtOnce && !is_view_link(link.peer);
       must_wait ? to_dial_.push_back(link) : dial(link.peer);
     } else if (!write(link)) {
       on_broken(link);

@@ -21,11 +21,12 @@ Fabric::Fabric(Run& in, Outages& cuts)
       outages(cuts),
       hosts(in.scenario.nodes, {in.scenario.bytes_per_second, in.scenario.latency}) {}
 
-std::shared_ptr<Socket> Socket::dial(Fabric& fabric, NodeId from, NodeId to, bool is_for_probes) {
+std::shared_ptr<Socket> Socket::dial(Fabric& fabric, NodeId from, NodeId to, wire::Purpose purpose) {
   auto socket = std::make_shared<Socket>(fabric, from, to);
   socket->far_ = socket->unaccepted_ = std::make_shared<Socket>(fabric, to, from);
   socket->unaccepted_->far_ = socket;
-  socket->is_for_probes_ = socket->unaccepted_->is_for_probes_ = is_for_probes;
+  socket->purpose_ = purpose;
+  socket->unaccepted_->purpose_ = as_accepted(purpose);
   socket->send_syn(kFirstSynRetry);
   return socket;
 }

@@ -10,6 +10,7 @@
 
 #include "sim/cluster/memory.h"
 #include "sim/truth/outages.h"
+#include "wire/handshake.h"
 
 namespace plasmid::sim {
 
@@ -38,7 +39,7 @@ struct Fabric {
 // One end of a connection.
 class Socket : public std::enable_shared_from_this<Socket> {
  public:
-  static std::shared_ptr<Socket> dial(Fabric& fabric, NodeId from, NodeId to, bool is_for_probes);
+  static std::shared_ptr<Socket> dial(Fabric& fabric, NodeId from, NodeId to, wire::Purpose purpose);
 
   Socket(Fabric& fabric, NodeId host, NodeId far_host)
       : fabric_(fabric), id_(fabric.sockets++), host_(host), far_host_(far_host) {}
@@ -54,7 +55,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   // Nothing was listening at the far end.
   bool was_refused() const { return was_refused_; }
   // Stands for what the dialer's Hello says.
-  bool is_for_probes() const { return is_for_probes_; }
+  wire::Purpose purpose() const { return purpose_; }
   // Stands for a second socket that is dialed beside one that has not opened.
   void hedge();
 
@@ -110,7 +111,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::weak_ptr<Socket> far_;
   std::shared_ptr<Socket> unaccepted_;  // The far end, until the connection opens.
   State state_ = State::kOpen;
-  bool is_for_probes_ = false;
+  wire::Purpose purpose_{};
   bool was_refused_ = false;
   bool established_ = false;
   bool far_closed_ = false;

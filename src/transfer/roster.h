@@ -1,0 +1,64 @@
+// The view of the cluster, as the rest of the node uses it. It gives the Membership its links, and
+// keeps the list of the members that this node counts on.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "membership/membership.h"
+#include "transfer/peers.h"
+
+namespace plasmid {
+
+class Roster final : private membership::ViewLinks {
+ public:
+  Roster(const Context& context, Peers& peers);
+
+  membership::Membership& membership() { return membership_; }
+  const membership::Membership& membership() const { return membership_; }
+  const membership::View& view() const { return membership_.view(); }
+
+  // False if the link must be reset. REQUIRES: is_view_link(link)
+  bool on_message(PeerId link, const wire::Message& message) {
+    return membership_.on_message(view_link(link), message);
+  }
+  void on_reset(PeerId link) { membership_.on_reset(view_link(link)); }
+
+  // The members, this node among them, or none if it is in no cluster. Those that are gone stay
+  // only if --peers lists them. The last closed() of them are down, draining or gone, and each part
+  // is in order of address.
+  std::span<const Address> nodes() const { return nodes_; }
+  std::size_t closed() const { return closed_.size(); }
+  // Rises with each change of the members or of their states.
+  std::uint64_t version() const { return version_; }
+  // Whether the view has the node down or gone.
+  bool is_absent(const Address& node) const;
+
+  struct News {
+    bool has_changed = false;     // nodes() or closed() has.
+    std::vector<PeerId> buried;  // An incarnation at each of these addresses may newly be gone.
+  };
+  News flush(std::uint64_t free_bytes);
+  // Brings nodes() up to date at once. True if it has changed.
+  bool refresh();
+  Time deadline() const { return std::min(membership_.deadline(), refresh_at_); }
+
+ private:
+  Buffer& outbox(const membership::ViewLink& link) override;
+  void close(const membership::ViewLink& link) override { peers_.links().disconnect(id_of(link)); }
+  PeerId id_of(const membership::ViewLink& link);
+  membership::ViewLink view_link(PeerId link) const {
+    return {peers_.address(link), !is_caller_link(link)};
+  }
+
+  const Context& context_;
+  Peers& peers_;
+  membership::Membership membership_;
+  std::vector<Address> nodes_;
+  std::vector<membership::State> closed_;
+  std::uint64_t version_ = 0;
+  Time refresh_at_ = kNever;
+  Time refreshed_at_ = Time::min();
+};
+
+}  // namespace plasmid
