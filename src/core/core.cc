@@ -179,6 +179,7 @@ void Core::flush_roster() {
   const std::uint64_t taken = std::min(store_.primary_bytes(), store_.capacity());
   const Roster::News news = transfer_.roster().flush(store_.capacity() - taken);
   if (news.has_changed) on_new_roster();
+  for (const PeerId peer : news.peers) transfer_.on_view_changed(peer);
 }
 
 void Core::on_new_roster() {
@@ -189,7 +190,7 @@ void Core::on_new_roster() {
 }
 
 void Core::on_reset(PeerId link, Cause cause) {
-  if (is_view_link(link)) return transfer_.roster().on_reset(link);
+  if (is_view_link(link)) return transfer_.roster().on_reset(link, cause);
   ++work_done_;
   transfer_.on_reset(link, cause);
   if (is_probe_link(link)) return;
@@ -342,6 +343,8 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"bad_blocks", context_.errors.bad_blocks},
           {"detached_objects", tools_.resident.objects()},
           {"encrypts", context_.settings.encrypts ? 1 : 0},
+          {"members_up", transfer_.roster().nodes().size() - transfer_.roster().closed()},
+          {"silent_subjects", membership().silent_subjects()},
           {"draining", context_.draining ? 1 : 0},
           {"workers", workers_.size() - (layer_ ? 2 : 1)}};
 }

@@ -193,7 +193,10 @@ void OwnerPort::on_new_roster() {
   is_roster_stale_ = inbox().size() >= kMostUnread;
   if (is_roster_stale_) return;
   const Roster& roster = tools_.transfer.roster();
-  wire::append(inbox(), wire::Roster{tools_.context.settings.rack}, roster.nodes());
+  wire::append(inbox(),
+               wire::Roster{.rack = tools_.context.settings.rack,
+                            .closed = static_cast<std::uint32_t>(roster.closed())},
+               roster.nodes());
 }
 
 void OwnerPort::end() {

@@ -85,7 +85,7 @@ class OwnerPort {
   Set<PeerId> holders_{kSelf};
   bool has_roster_ = false;
   bool is_roster_stale_ = false;  // It changed while the owner was not reading.
-  Time pinged_at_ = kNever;  // While a ping is open.
+  Time pinged_at_ = kNever;       // While a ping is open.
   Map<PeerId, std::int64_t> aside_;
   Askers asked_;  // They asked before the owner was last pinged, so its pong answers them.
   Askers next_;   // They asked since, and need another ping.

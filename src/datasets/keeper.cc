@@ -223,8 +223,13 @@ bool Keeper::has_census() {
 
 void Keeper::advance() {
   std::erase_if(sources_, [&](const Address& node) { return !is_fresh(members_.at(node)); });
+  // A put needs only enough nodes, so it does not wait for those that are known to be down.
+  const auto is_spared = [this](const Address& node) {
+    return is_putting() && site_.is_absent(node);
+  };
   if (census_ && !census_->is_over &&
-      (census_->awaited.empty() || site_.beats() - census_->began >= kCensusLasts)) {
+      (std::ranges::all_of(census_->awaited, is_spared) ||
+       site_.beats() - census_->began >= kCensusLasts)) {
     census_->is_over = true;
     empty_censuses_ = census_->is_complete() && !census_->has_seen_copy ? empty_censuses_ + 1 : 0;
   }

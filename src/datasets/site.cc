@@ -9,6 +9,11 @@ namespace plasmid::datasets {
 std::vector<Address> Site::take_roster() {
   const std::span<const Address> roster = core_.transfer().roster().nodes();
   const std::vector<Address> before = std::exchange(members_, {roster.begin(), roster.end()});
+  const auto is_gone = [this](const Address& node) {
+    const membership::Member* member = core_.membership().view().find(node);
+    return member != nullptr && member->state() == membership::State::kGone;
+  };
+  std::erase_if(members_, is_gone);
   members_.push_back(self());
   std::ranges::sort(members_);
   members_.erase(std::unique(members_.begin(), members_.end()), members_.end());
@@ -17,10 +22,17 @@ std::vector<Address> Site::take_roster() {
     former_members_.try_emplace(node);
     racks_.erase(node);
   }
+  std::erase_if(former_members_, [&](const auto& former) { return is_gone(former.first); });
   std::vector<Address> added;
   std::ranges::set_difference(members_, before, std::back_inserter(added));
   for (const Address& node : added) former_members_.erase(node);
   return added;
+}
+
+std::vector<Address> Site::keepers() const {
+  std::vector<Address> keepers = members_;
+  std::erase_if(keepers, [this](const Address& node) { return is_absent(node); });
+  return keepers;
 }
 
 std::vector<Address> Site::whom_to_ask() {

@@ -82,9 +82,15 @@ class Site {
   void note_drain_gain() { ++drain_gains_; }
   std::uint64_t drain_gains() const { return drain_gains_; }
 
-  // The nodes in --peers, and this one.
+  // Those that are not gone, and this node. A member that is down may have copies, so it stays.
   const std::vector<Address>& members() const { return members_; }
   bool is_member(const Address& node) const { return std::ranges::binary_search(members(), node); }
+  bool is_absent(const Address& node) const {
+    return node != self() && core_.transfer().roster().is_absent(node);
+  }
+  // Those that may be asked to keep a key: all but the absent. Any node can do that job, and
+  // several at once, so views that disagree cost only time.
+  std::vector<Address> keepers() const;
   // A host that DNS does not know for now may have copies too.
   bool has_unknown_members() const { return core_.context().has_unknown_peers; }
   // Gives the members that are new.

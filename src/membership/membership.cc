@@ -140,9 +140,11 @@ void Membership::speak_for_self() {
   gossip_.say(own);
 }
 
-void Membership::tick(bool is_late) {
-  behind_for_ = is_late ? kBehindFor : behind_for_ - std::min<Ticks>(behind_for_, 1);
+void Membership::fall_behind() { behind_for_ = kBehindFor; }
+
+void Membership::tick() {
   const bool counts = behind_for_ + kCatchUp <= kBehindFor;
+  if (behind_for_ > 0) --behind_for_;
   const bool is_heartbeat = ++ticks_ % kHeartbeatEvery == 0;
   if (ticks_ % kTellRoomEvery == 0) room_ = rough(free_bytes_);
   if (counts) view_.tick();
@@ -159,8 +161,8 @@ void Membership::tick(bool is_late) {
 
 Set<Address> Membership::flush() {
   if (has_left_) return {};
-  const Time due = ticker_.deadline();
-  if (ticker_.take_tick(now_)) tick(now_ - due > tick_length(options_.timeout) / 2);
+  if (ticker_.deadline() < now_ - (tick_length(options_.timeout) / 2)) fall_behind();
+  if (ticker_.take_tick(now_)) tick();
   speak_for_self();
   if (view_.has_changed() && !is_alone()) observer_.on_changed();
   observer_.flush();
@@ -192,9 +194,7 @@ std::vector<Member> Membership::members() const {
 
 // A node that has heard nobody for as long as it takes to find one down has no better word to wait
 // for.
-bool Membership::was_absent_at(const Address& address, Time since) const {
-  const Member* member = view_.find(address);
-  if (member == nullptr || !member->is_absent() || member->absent_since > since) return false;
+bool Membership::is_current_at(Time since) const {
   const Time in_touch_at = observer_.in_touch_at();
   return in_touch_at >= since ||
          in_touch_at <= now_ - ticks_length(options_.timeout, kSilentAfter + kDownAfter);

@@ -24,7 +24,7 @@ class Membership {
     Duration timeout;
     wire::Rack rack{};
     std::size_t most_absent = 16'384;  // See View.
-    bool is_fixed = false;  // It dials nobody, so the expected members stay up.
+    bool is_fixed = false;             // It dials nobody, so the expected members stay up.
   };
 
   // `now` is the caller's clock.
@@ -49,6 +49,9 @@ class Membership {
   // The link broke, or its dial failed.
   void on_reset(const ViewLink& link);
 
+  // This node cannot watch its subjects just now, so their silence says nothing about them.
+  void fall_behind();
+
   // Returns the addresses whose entries have changed in a way that matters. See View::take_changed.
   Set<Address> flush();
   Time deadline() const;
@@ -59,20 +62,23 @@ class Membership {
   bool counts(const Member& member) const;
   // Those that count, this node among them, by address. Empty if it is in no cluster.
   std::vector<Member> members() const;
-  // Whether the member was down or gone at `since` and still is, by a view that is no older.
-  bool was_absent_at(const Address& address, Time since) const;
+  // Whether the view is no older than that, as far as any can be.
+  bool is_current_at(Time since) const;
 
   // It differs from Options::incarnation once this node has been told that it is gone.
   std::uint64_t incarnation() const { return incarnation_; }
   bool is_behind() const { return behind_for_ > 0; }
+  std::size_t silent_subjects() const { return observer_.unconnected(); }
   std::uint64_t dials() const { return observer_.dials(); }
 
  private:
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
   void bury(const Address& address, std::uint64_t incarnation);
-  void tick(bool is_late);
+  void tick();
   void speak_for_self();
-  bool is_alone() const { return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty()); }
+  bool is_alone() const {
+    return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty());
+  }
 
   const Options options_;
   const Time& now_;

@@ -199,6 +199,12 @@ void Observer::close(const Address& address, Watch& watch) {
   if (watch.is_wanted) plan_by(now_);
 }
 
+std::size_t Observer::unconnected() const {
+  return std::ranges::count_if(watches_, [](const auto& subject) {
+    return subject.second.is_wanted && subject.second.stage != Stage::kOpen;
+  });
+}
+
 // TCP ends a connection that is cut. Only one that a proxy or a frozen peer keeps up needs closing.
 void Observer::tick(bool sends_heartbeats, bool counts) {
   for (auto next = watches_.begin(); next != watches_.end();) {

@@ -43,6 +43,8 @@ class Observer {
 
   // When the latest heartbeat that anybody has answered was sent.
   Time in_touch_at() const { return in_touch_at_; }
+  // The members that it should watch, and has no working link to.
+  std::size_t unconnected() const;
   std::uint64_t dials() const { return dials_; }
 
  private:

@@ -110,10 +110,11 @@ void View::replace(Member& member, const Record& record) {
   member.record = record;
   if (!record.has(Record::kGone)) account(record, true);
   const bool is_same_life = before.record.incarnation == record.incarnation;
-  if (!is_same_life || before.record.counter != record.counter || member.is_absent()) {
+  const bool is_counted = has_majority(record) && !member.is_absent();
+  if (!is_counted || !is_same_life || before.record.counter != record.counter) {
     suspected_for_.erase(record.address);
   }
-  if (has_majority(record) && !member.is_absent()) suspected_for_.try_emplace(record.address, 0);
+  if (is_counted) suspected_for_.try_emplace(record.address, 0);
   if (member.is_absent() && !before.is_absent()) member.absent_since = now_;
   if (!is_same_life && !member.is_absent() && before.is_heard_of()) member.was_unlisted = false;
   if (!is_same_life || before.state() != member.state() ||

@@ -66,10 +66,6 @@ class View {
   bool is_gone(const Address& address, std::uint64_t incarnation) const {
     return tombstones_.contains({address, incarnation});
   }
-  bool has_tombstone(const Address& address) const {
-    const auto first = tombstones_.lower_bound({address, 0});
-    return first != tombstones_.end() && first->first.first == address;
-  }
   // Whether the owner ran in an incarnation that is gone, and has not rejoined.
   bool has_ended(const Address& node, OwnerId owner) const;
 

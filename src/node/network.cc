@@ -34,7 +34,9 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
       rests_(std::min<Duration>(settings.timeout, std::chrono::seconds(10))),
       sweeps_(settings.timeout, kTicksPerTimeout / 2) {}
 
-Greeter::Endpoint Network::endpoint_of(PeerId link) { return {peers().address(link), purpose_of(link)}; }
+Greeter::Endpoint Network::endpoint_of(PeerId link) {
+  return {peers().address(link), purpose_of(link)};
+}
 
 PeerId Network::link_to(const Greeter::Endpoint& endpoint) {
   return link_with(endpoint.second, peers().id_of(endpoint.first));
@@ -63,6 +65,7 @@ void Network::disconnect(PeerId peer) {
   }
   links_.erase(peer);
   connected_.erase(peer);
+  view_links_.erase(peer);
   name_proof_.on_closed(peer, os::now());
   probe_links_.erase(peer);
   if (!is_probe_link(peer) && has_spare(peer)) probe_links_.insert(spare_link_to(peer));
@@ -130,7 +133,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   greeter_.hang_up(greeted.peer);
   if (is_accepted) stale_before(peer) = greeted.began;
   if (is_accepted) name_proof_.on_opened(peer);
-  connected_.insert(peer);
+  (is_view_link(peer) ? view_links_ : connected_).insert(peer);
   core_.transfer().detector().on_connected(peer);
   const int socket = greeted.socket.get();
   const bool is_for_probes = is_probe_link(peer) && !is_view_link(peer);
@@ -188,8 +191,8 @@ void Network::log_failure(PeerId id, Cause cause) {
 
 bool Network::needs_dial(PeerId peer) {
   const Link* link = find_stable(links_, peer);
-  return link != nullptr && !link->is_attached() && !resting_.contains(peer) && !is_caller_link(peer) &&
-         !greeter_.is_dialing(endpoint_of(peer));
+  return link != nullptr && !link->is_attached() && !resting_.contains(peer) &&
+         !is_caller_link(peer) && !greeter_.is_dialing(endpoint_of(peer));
 }
 
 void Network::dial_some(Time now) {
@@ -198,6 +201,7 @@ void Network::dial_some(Time now) {
     const PeerId peer = to_dial_.front();
     const bool is_needed = needs_dial(peer);
     if (is_needed && !find_descriptor_to_dial()) {
+      if (is_view_link(peer)) core_.membership().fall_behind();
       retry_dials_at_ = now + Listener::kRest;
       return;
     }
@@ -268,7 +272,7 @@ bool Network::find_descriptor() {
 
 // A stranger goes first, then the link that has been idle longest, then a dial that has stalled,
 // and then a busy link that has had its turn of a tick. A crowd of strangers does not cost a busy
-// link its place.
+// link its place. A view link goes only if there is nothing else to wait for.
 bool Network::make_room(Time now) {
   if (greeter_.shed_stranger(now)) return true;
   const bool may_preempt = greeter_.strangers() <= connected_.size() / 2;
@@ -288,7 +292,11 @@ bool Network::make_room(Time now) {
   const bool has_idle = least_needed && !std::get<bool>(*least_needed);
   if (!has_idle && may_preempt && greeter_.shed_dial()) return true;
   if (least_needed) reset(std::get<PeerId>(*least_needed), Cause::kReset);
-  return least_needed.has_value();
+  if (least_needed || view_links_.empty() || !connected_.empty() || greeter_.sockets() > 0) {
+    return least_needed.has_value();
+  }
+  reset(*view_links_.begin(), Cause::kNoDescriptors);
+  return true;
 }
 
 // One pause of one node would otherwise double its connections for good.
@@ -307,7 +315,8 @@ void Network::sweep_probe_links(Time now) {
 
 // Flushing the spare dials it, or counts as a use of it, and sends nothing.
 void Network::keep_spare_for(const Link& link) {
-  if (!is_long(link.round_trip()) || is_spare_link(link.peer()) || is_view_link(link.peer())) return;
+  if (!is_long(link.round_trip()) || is_spare_link(link.peer()) || is_view_link(link.peer()))
+    return;
   const PeerId spare = spare_link_to(link.peer());
   if (links_.contains(spare) || has_descriptor(kept_for_callers())) link_to_flush(spare);
 }
@@ -342,7 +351,8 @@ bool Network::flush(Time now) {
       keep_spare_for(link);
       link.write();
     } else if (needs_dial(link.peer()) && in_line_since_.try_emplace(link.peer(), now).second) {
-      is_view_link(link.peer()) ? to_dial_.push_front(link.peer()) : to_dial_.push_back(link.peer());
+      is_view_link(link.peer()) ? to_dial_.push_front(link.peer())
+                                : to_dial_.push_back(link.peer());
     }
   }
   dial_some(now);

@@ -97,7 +97,8 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Map<PeerId, Time> in_line_since_;  // Of each in `to_dial_`.
   Time retry_dials_at_ = kNever;     // Set while they wait for a descriptor.
   bool is_callers_turn_ = false;
-  Set<PeerId> connected_;
+  Set<PeerId> connected_;  // But for the next.
+  Set<PeerId> view_links_;
   Set<PeerId> probe_links_;    // Those that are connected, and are closed when idle.
   Set<PeerId> resting_;        // The next dial to these waits for a tick.
   Set<PeerId> ended_moving_;   // See has_passed_large_packets().

@@ -77,9 +77,7 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
                      repairs_.on_link_lost(lost.route.node);
                    },
                    [&](const wire::Restarted& restarted) { on_restarted(restarted.route); },
-                   [&](const wire::In<wire::Roster>& roster) {
-                     holders_.on_roster(roster.items, roster.rack);
-                   },
+                   [&](const wire::In<wire::Roster>& roster) { holders_.on_roster(roster); },
                    [&](const wire::In<wire::Placed>& placed) {
                      apply_news();
                      return Inspections::has_ordered(placed) ? inspections_.on_placed(placed)

@@ -38,12 +38,15 @@ bool Holders::is_down_at(const Address& address) const {
   return found != indexes_.end() && is_down(found->second);
 }
 
-void Holders::on_roster(std::span<const Address> roster, wire::Rack own_rack) {
-  on_rack(kOwnNode, own_rack);
-  for (const HolderIndex index : roster_) holders_[index].listed = false;
-  has_list_ = !roster.empty();
+void Holders::on_roster(const wire::In<wire::Roster>& roster) {
+  on_rack(kOwnNode, roster.rack);
+  for (const HolderIndex index : roster_) holders_[index].listed = holders_[index].closed = false;
+  has_list_ = !roster.items.empty();
   roster_ = {kOwnNode};
-  for (const Address& address : roster) roster_.push_back(index_of(address));
+  for (std::size_t left = roster.items.size(); const Address& address : roster.items) {
+    roster_.push_back(index_of(address));
+    holders_[roster_.back()].closed = left-- <= roster.closed;
+  }
   for (const HolderIndex index : roster_) holders_[index].listed = true;
   std::ranges::sort(roster_, {}, [this](HolderIndex index) { return address(index); });
   stride_ = have_racks() ? long_stride(roster_.size()) : 1;
@@ -184,8 +187,10 @@ void Holders::scout_beyond(HolderIndex failing) {
 
 std::vector<HolderIndex> Holders::line_after(HolderIndex after, std::size_t count) const {
   const std::size_t first = place_after(after);
-  std::vector<HolderIndex> line(std::min(roster_.size(), count));
-  for (std::size_t i = 0; i < line.size(); ++i) line[i] = in_line(first, i);
+  std::vector<HolderIndex> line;
+  for (std::size_t i = 0; i < roster_.size() && line.size() < count; ++i) {
+    if (!is_closed(in_line(first, i))) line.push_back(in_line(first, i));
+  }
   return line;
 }
 

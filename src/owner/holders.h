@@ -38,7 +38,7 @@ class Holders {
   wire::Route route_to(HolderIndex index) const { return {self_, address(index)}; }
   bool is_down_at(const Address& address) const;
 
-  void on_roster(std::span<const Address> roster, wire::Rack own_rack);
+  void on_roster(const wire::In<wire::Roster>& roster);
   void on_rack(HolderIndex index, wire::Rack rack) { holders_[index].rack = rack; }
   void on_heard(HolderIndex index);
   void on_probed(HolderIndex index, bool is_alive);
@@ -105,6 +105,8 @@ class Holders {
   // It has answered a probe in this beat or the last.
   bool is_answering(HolderIndex index) const { return holders_[index].answering_for > 0; }
   bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
+  // The view has it down, draining or gone. That is only advice, so it is still the last choice.
+  bool is_closed(HolderIndex index) const { return holders_[index].closed; }
   bool is_listed(HolderIndex index) const { return !has_list_ || holders_[index].listed; }
   // A node outside --peers may be gone with its job at any time. It counts only as the home that
   // the user chose, and only for the copy that it was given.
@@ -128,8 +130,8 @@ class Holders {
   // None until it has answered a probe. The nodes that have no label are one rack.
   std::optional<wire::Rack> rack(HolderIndex index) const { return holders_[index].rack; }
 
-  // The first `count` nodes in line after a node. That order is fixed, so one node's copies go to
-  // the same few others, and it has few to probe.
+  // The first `count` nodes in line after a node, but for the closed. That order is fixed, so one
+  // node's copies go to the same few others, and it has few to probe.
   std::vector<HolderIndex> line_after(HolderIndex after, std::size_t count) const;
   // The first live node in that line that is `acceptable`.
   template <class Acceptable>
@@ -158,6 +160,7 @@ class Holders {
     std::uint64_t too_large = ~std::uint64_t{0};  // The least size that is taken not to fit.
     Beat too_large_at = 0;
     bool listed = false;
+    bool closed = false;
     bool relied_on = false;
     bool guarded = false;
     bool down = false;
@@ -178,9 +181,10 @@ class Holders {
     Ticks silent_before = 0;  // It was taken for dead.
   };
 
-  using Misgivings = std::tuple<bool, std::uint32_t, Ticks>;
+  using Misgivings = std::tuple<bool, bool, std::uint32_t, Ticks>;
   Misgivings misgivings_about(HolderIndex index) const {
-    return {is_silent(index), holders_[index].found_full, holders_[index].shunned_for};
+    return {is_closed(index), is_silent(index), holders_[index].found_full,
+            holders_[index].shunned_for};
   }
 
   std::size_t place_after(HolderIndex index) const;

@@ -375,7 +375,8 @@ bool Repairs::has_last_copy_in_cache(const Record& record) const {
 // outside --peers is promoted only to keep the last copies from being evicted.
 bool Repairs::may_promote(const Record& record, const Location& location, const Task& task) const {
   if (location.role() == Role::kKept || task.was_refused_by(location.holder())) return false;
-  if (!holders_.may_count_on(location) && has_live_primary(record)) return false;
+  const bool is_welcome = holders_.may_count_on(location) && !holders_.is_closed(location.holder());
+  if (!is_welcome && has_live_primary(record)) return false;
   return location.has_copy() ? !holders_.is_shunned(location.holder()) || location.is_unreadable()
                              : location.role() == Role::kUnsure;
 }

@@ -30,7 +30,7 @@ struct Settings {
   wire::Rack rack{};
   bool encrypts = false;           // Only for the statistics, by which a worker can tell.
   std::vector<Address> roster{};   // The members to expect, from --peers.
-  std::vector<Address> seeds{};  // From --join.
+  std::vector<Address> seeds{};    // From --join.
   bool has_unknown_peers = false;  // Hosts in --peers that were not found, and so are not in it.
   std::uint64_t quota_bytes = 0;   // Of one owner's primaries. Zero: no limit.
   std::uint64_t spill_bytes = 0;   // The limit of the spill file, if there is a Disk.

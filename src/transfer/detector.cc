@@ -9,9 +9,6 @@ constexpr std::size_t kUsualLink = 0;
 constexpr std::size_t kProbeLink = 1;
 constexpr std::size_t kSpareLink = 2;
 
-// See short_expiry().
-constexpr Ticks kShortPatience = 2;
-
 // A ping on a backed-up link is repeated only after this long, when a partition of half a timeout
 // is over.
 constexpr Ticks kRepeatIfBackedUp = (kTicksPerTimeout / 2) + 1;
@@ -33,7 +30,7 @@ std::size_t index_of(PeerId link) {
 Detector::Node& Detector::node_at(PeerId id) {
   const auto index = static_cast<std::size_t>(id);
   if (index >= nodes_.size()) nodes_.resize(index + 1);
-  if (!nodes_[index]) nodes_[index] = std::make_unique<Node>(id);
+  if (!nodes_[index]) look_at_view(*(nodes_[index] = std::make_unique<Node>(id)));
   return *nodes_[index];
 }
 
@@ -57,6 +54,8 @@ Detector::Record& Detector::start_probing(const Party& party) {
     record.pinged.fill(kNever);
     watched_.push_back(record);
     ++parties_;
+    record.is_buried = party.owner && roster_.has_ended(party.node, *party.owner);
+    if (node.absent_since != kNever) probe_now(party);
   }
   return record;
 }
@@ -74,55 +73,6 @@ void Detector::probe_now(const Party& party) {
   Record& record = *find(party);
   record.due = std::min(record.due, context_.ticks);
   probe_if_due(record);
-}
-
-// A call has as much time as its promise allows, even if a search has had the party probed early.
-Ticks Detector::expiry(const Record& record, Time since) const {
-  if (is_gone(record, since)) return 0;
-  const Ticks began = context_.tick_at(since);
-  return std::max(began + kProbeAfter + kPatience, end_of_patience(record, began));
-}
-
-// When the party's silence has lasted too long, allowing for a long path and for slow handshakes.
-Ticks Detector::end_of_patience(const Record& record, Ticks call_began) const {
-  const Ticks usual = std::max(record.due, record.due_from_afar) + kPatience;
-  // A failure resets the link. The handshake that follows is no excuse for the silence before it.
-  const bool saw_failure = has_lapsed(record) && call_began < record.lapsed_at;
-  return saw_failure ? usual : std::max(usual, slow_until(record));
-}
-
-// Handshakes that lead to no proof must not keep a call waiting for ever.
-Ticks Detector::slow_until(const Record& record) const {
-  return std::min(record.node.slow_until, record.due + kPatience + kTicksPerTimeout);
-}
-
-bool Detector::is_known_slow(PeerId node) const {
-  const Node* known = find_node(node);
-  return known != nullptr && slow_until(known->record) > context_.ticks;
-}
-
-Ticks Detector::short_expiry(const Watch& watch, Time since) const {
-  if (is_gone(watch.record_, since)) return 0;
-  return std::max(watch.record_.due + kShortPatience, context_.tick_at(since) + kPatience);
-}
-
-bool Detector::has_failed(const Record& record, const Wait& wait) const {
-  return expiry(record, wait.since_) <= context_.ticks ||
-         (record.node.refused >= wait.since_ && wait.believes_refusals());
-}
-
-bool Detector::has_timed_out(PeerId node, Time since) const {
-  const Node* known = find_node(node);
-  if (known == nullptr) return false;
-  if (is_hopeless(*known, since)) return true;
-  const Ticks began = context_.tick_at(since);
-  return known->record.is_linked() &&
-         std::max(began + kPatience, end_of_patience(known->record, began)) <= context_.ticks;
-}
-
-bool Detector::is_hopeless(const Node& node, Time since) const {
-  return node.link.is_hopeless(context_.ticks) &&
-         since <= context_.now - context_.length_of(LinkHealth::kHopelessAfter);
 }
 
 bool Detector::was_overtaken(PeerId node) const {
@@ -212,7 +162,8 @@ Failure Detector::blame(ErrorCode code, PeerId node) const {
 
 Failure Detector::blame(const Record& record) const {
   const auto& [node, owner] = record.party;
-  if (record.has_ended) return {ErrorCode::kOwnerDied, Cause::kEnded, peers_.address(node)};
+  if (record.has_ended || record.is_buried)
+    return {ErrorCode::kOwnerDied, Cause::kEnded, peers_.address(node)};
   return blame(owner ? ErrorCode::kOwnerDied : ErrorCode::kNodeUnreachable, node);
 }
 
@@ -220,6 +171,7 @@ Failure Detector::blame(const Record& record) const {
 void Detector::on_proof(const Party& party, Time asked) {
   const Ticks due = context_.tick_at(asked) + kProbeAfter;
   Node& node = node_at(party.node);
+  on_sign_of_life(node, asked);
   if (asked >= node.refused) {  // An older proof may be from the process that has since died.
     node.trouble = Cause::kSilent;
     node.refused = Time::min();
@@ -298,6 +250,7 @@ void Detector::on_dial(PeerId link) {
 // could come just too late. The parties then get the most that a long path may add. A frozen node's
 // kernel accepts the second dial sooner, so it gains nothing.
 void Detector::on_far_dial_opened(PeerId link) {
+  if (!is_view_link(link)) on_sign_of_life(node_at(peer_at(link)), context_.now);
   if (is_probe_link(link)) return;
   Node& node = node_at(link);
   const auto unless_failed = [this](const Record& record) {
@@ -318,6 +271,7 @@ void Detector::on_far_dial_opened(PeerId link) {
 void Detector::on_handshake(PeerId link, Time asked) {
   if (is_view_link(link)) return;
   const PeerId node = peer_at(link);
+  on_sign_of_life(node_at(node), asked);
   if (link == node) node_at(node).handshake_way = (context_.now - asked) / context_.length_of(1);
   const bool was_cut =
       node_at(node).unconnected_since[kProbeLink] > context_.now - context_.length_of(kPatience);
@@ -394,6 +348,8 @@ void Detector::on_reset(PeerId link, Cause cause) {
 bool Detector::needs_probe_link(const Record& record) const {
   const PeerId node = record.party.node;
   if (node == kSelf || (is_swamped() && !peers_.is_exchanging(node))) return false;
+  // The usual connection may be left over from before the outage, and slow to recover.
+  if (record.node.absent_since != kNever && peers_.links().is_unacknowledged(node)) return true;
   const Time usual = record.pinged[kUsualLink];
   const bool may_be_queued = peers_.is_exchanging(node) || record.node.heard > usual ||
                              record.node.link.is_overtaken(context_.ticks);
@@ -417,7 +373,7 @@ bool Detector::needs_spare(const Record& record) const {
 void Detector::probe_if_due(Record& record) {
   const PeerId node = record.party.node;
   if (node == kSelf && !record.party.owner) record.due = context_.ticks + kProbeAfter;
-  if (record.has_ended) return;
+  if (record.has_ended || record.is_buried) return;
   const bool is_due = record.due <= context_.ticks;
   const bool may_repeat = overdue(record) <= kProbeAfter || overdue(record) >= kTicksPerTimeout / 2;
   const auto needs_ping = [&](Time pinged, Ticks repeat_after) {
@@ -440,6 +396,11 @@ void Detector::ping(Record& record, PeerId link) {
   const std::int64_t sent = context_.now.time_since_epoch().count();
   if (record.party.owner) return peers_.send(link, wire::OwnerPing{sent, *record.party.owner});
   peers_.send(link, wire::NodePing{sent});
+}
+
+bool Detector::has_failed(const Record& record, const Wait& wait) const {
+  return expiry(record, wait.since_) <= context_.ticks ||
+         (record.node.refused >= wait.since_ && wait.believes_refusals());
 }
 
 // The expired waits are collected first, since a callback may end or start other waits.
@@ -490,7 +451,8 @@ std::vector<PeerId> Detector::tick() {
     if (may_lapse && expiry(record, Time::min()) <= context_.ticks) {
       record.lapsed_at = context_.ticks;
     }
-    if (overdue(record) >= kPatience) fail_expired_waits(record);
+    const bool is_absent = record.node.absent_since != kNever;
+    if (overdue(record) >= kPatience || is_absent) fail_expired_waits(record);
   });
   return stalled;
 }

@@ -14,7 +14,7 @@
 
 #include "base/containers.h"
 #include "transfer/link_health.h"
-#include "transfer/peers.h"
+#include "transfer/roster.h"
 
 namespace plasmid {
 
@@ -33,6 +33,9 @@ class Detector {
   // A party has failed when its proof is this overdue. That outlasts an outage of half a timeout
   // and the reconnection after it, and leaves time for the error to reach the caller.
   static constexpr Ticks kPatience = 16;
+
+  // A call to a node that the view has down or gone gives a fresh dial about this long.
+  static constexpr Ticks kPatienceIfAbsent = 3;
 
   // What a long path may add to that, which still ends within a timeout of the last question.
   static constexpr Ticks kMostForDistance = 2;
@@ -72,7 +75,8 @@ class Detector {
     Time since_;
   };
 
-  Detector(const Context& context, Peers& peers) : context_(context), peers_(peers) {}
+  Detector(const Context& context, Peers& peers, const Roster& roster)
+      : context_(context), peers_(peers), roster_(roster) {}
 
   // `since` is when the call began. If the party has already failed that call, this gives the
   // failure instead of waiting. With kNever, only word that the owner has ended fails the call.
@@ -133,6 +137,8 @@ class Detector {
   }
   void on_acknowledged(PeerId peer, std::uint64_t bytes) { node_at(peer).link.on_carried(bytes); }
   void on_ended(const Party& owner);
+  // The view's entry for the node has changed.
+  void on_view_changed(PeerId id);
   void on_dial(PeerId link);
   // The node's kernel has accepted a dial, on a long path. That proves nothing of the node.
   void on_far_dial_opened(PeerId link);
@@ -163,6 +169,7 @@ class Detector {
     // The latest unanswered ping on the usual link, the probe link and the spare.
     std::array<Time, 3> pinged{kNever, kNever, kNever};
     bool has_ended = false;
+    bool is_buried = false;  // An owner whose node is gone. It comes back if that node rejoins.
     std::uint32_t watches = 0;
     List<Wait> waits;
   };
@@ -191,6 +198,8 @@ class Detector {
     Time refused = Time::min();      // When a dial began that was refused, if no proof is later.
     Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
     Ticks troubled_at = 0;
+    Time absent_since = kNever;  // By the view, unless the node has answered since.
+    bool is_gone = false;
   };
 
   Node& node_at(PeerId id);
@@ -200,7 +209,7 @@ class Detector {
   Ticks overdue(const Record& record) const;
   bool is_hopeless(const Node& node, Time since) const;
   bool is_gone(const Record& record, Time since) const {
-    return record.has_ended || is_hopeless(record.node, since);
+    return record.has_ended || record.is_buried || is_hopeless(record.node, since);
   }
   static bool has_lapsed(const Record& record) {
     return record.lapsed_at >= record.due + kPatience;
@@ -215,6 +224,9 @@ class Detector {
   bool needs_spare(const Record& record) const;
   void look_for_stall(const Record& record, std::vector<PeerId>& links) const;
   Ticks expiry(const Record& record, Time since) const;
+  Ticks expiry_if_absent(const Record& record, Time since) const;
+  void look_at_view(Node& node);
+  static void on_sign_of_life(Node& node, Time asked);
   Ticks end_of_patience(const Record& record, Ticks call_began) const;
   Ticks slow_until(const Record& record) const;
   Failure blame(const Record& record) const;
@@ -231,6 +243,7 @@ class Detector {
 
   const Context& context_;
   Peers& peers_;
+  const Roster& roster_;
   std::vector<std::unique_ptr<Node>> nodes_;  // By PeerId.
   List<Record> watched_;
   std::size_t parties_ = 0;       // In `watched_`.

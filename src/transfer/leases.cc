@@ -22,8 +22,8 @@ Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
   Lease& lease = find_or_make(leases_, owner, owner, peer);
   find_or_make(by_node_, peer).push_back(lease);
   lease.has_dropped_all = orphaned_.erase(owner) > 0;
-  check_by(lease,
-           lease.has_dropped_all ? context_.now : context_.now + context_.settings.orphan_time / 4);
+  const bool is_due = lease.has_dropped_all || roster_.has_ended(peer, owner);
+  check_by(lease, is_due ? context_.now : context_.now + context_.settings.orphan_time / 4);
   return lease;
 }
 
@@ -276,6 +276,14 @@ void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
   end(*lease);
 }
 
+void Leases::on_view_changed(PeerId node) {
+  List<Lease, AtNode>* leases = find_stable(by_node_, node);
+  if (leases == nullptr) return;
+  for (Lease& lease : *leases) {
+    if (roster_.has_ended(node, lease.owner)) check_by(lease, context_.now);
+  }
+}
+
 // No renewal covers a copy until the owner has recorded that copy again.
 void Leases::report_all(OwnerId owner) {
   Lease* lease = find_stable(leases_, owner);
@@ -329,7 +337,8 @@ void Leases::check(Lease& lease) {
   const Duration silence = context_.length_of(lease.watch ? detector_.overdue(*lease.watch) : 0);
   const bool is_unused = lease.waiters.empty() && !store_.holds_any_of(lease.owner) &&
                          lease.changes.empty() && !lease.round && !lease.has_dropped_all;
-  if (lease.has_ended || is_unused || silence >= orphan_time) return end(lease);
+  const bool is_orphan = silence >= orphan_time || roster_.has_ended(lease.node, lease.owner);
+  if (lease.has_ended || is_unused || is_orphan) return end(lease);
   report_declined_pushes(lease);
   start_round(lease);
   const Duration left = std::max(orphan_time - silence, context_.length_of(1));

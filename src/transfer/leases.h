@@ -12,8 +12,8 @@
 // come, and so does one that may be the last. Those are reported again and again instead, until the
 // owner records them or says that they are freed.
 //
-// Copies are destroyed only on proof that their owner has ended, or once the Detector has heard
-// nothing from that owner for the whole --orphan-time.
+// Copies are destroyed only on proof that their owner or its node has ended, or once the Detector
+// has heard nothing from that owner for the whole --orphan-time.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
@@ -42,9 +42,10 @@ class Leases {
     ~Waiter() = default;
   };
 
-  Leases(Context& context, Peers& peers, Detector& detector, Store& store)
+  Leases(Context& context, Peers& peers, const Roster& roster, Detector& detector, Store& store)
       : context_(context),
         peers_(peers),
+        roster_(roster),
         detector_(detector),
         store_(store),
         next_round_(context.settings.incarnation) {}
@@ -81,6 +82,8 @@ class Leases {
   // REQUIRES: the freed objects that it lists have been dropped.
   void on_confirm(const wire::Confirm& confirm, std::span<const std::uint64_t> declined);
   void on_owner_gone(PeerId peer, OwnerId owner);
+  // If the node is gone, its owners' copies go as orphans do, since it may yet rejoin.
+  void on_view_changed(PeerId node);
   // A peer wants one of that owner's objects. If this node has dropped them as orphans, the owner
   // may be back, and is told.
   void on_sought(OwnerId owner);
@@ -149,6 +152,7 @@ class Leases {
 
   Context& context_;
   Peers& peers_;
+  const Roster& roster_;
   Detector& detector_;
   Store& store_;
   std::uint64_t next_round_;  // Starts at random, so an answer to an earlier life matches nothing.

@@ -48,7 +48,8 @@ inline bool is_spare_link(PeerId link) { return link == spare_link_to(link); }
 inline bool is_probe_link(PeerId link) { return link != peer_at(link); }
 
 inline wire::Purpose purpose_of(PeerId link) {
-  if (is_view_link(link)) return is_caller_link(link) ? wire::Purpose::kCaller : wire::Purpose::kView;
+  if (is_view_link(link))
+    return is_caller_link(link) ? wire::Purpose::kCaller : wire::Purpose::kView;
   if (is_spare_link(link)) return wire::Purpose::kSpare;
   return is_probe_link(link) ? wire::Purpose::kProbes : wire::Purpose::kUsual;
 }

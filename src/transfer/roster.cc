@@ -43,7 +43,7 @@ Roster::News Roster::flush(std::uint64_t free_bytes) {
   for (const Address& address : membership_.flush()) {
     refresh_at_ = refreshed_at_ + (kRestForMember * nodes_.size());
     const std::optional<PeerId> peer = peers_.find(address);
-    if (peer && peer != kSelf && view().has_tombstone(address)) news.buried.push_back(*peer);
+    if (peer && peer != kSelf) news.peers.push_back(*peer);
   }
   news.has_changed = refresh_at_ <= context_.now && refresh();
   return news;

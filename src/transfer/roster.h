@@ -22,7 +22,10 @@ class Roster final : private membership::ViewLinks {
   bool on_message(PeerId link, const wire::Message& message) {
     return membership_.on_message(view_link(link), message);
   }
-  void on_reset(PeerId link) { membership_.on_reset(view_link(link)); }
+  void on_reset(PeerId link, Cause cause) {
+    if (cause == Cause::kNoDescriptors) membership_.fall_behind();
+    membership_.on_reset(view_link(link));
+  }
 
   // The members, this node among them, or none if it is in no cluster. Those that are gone stay
   // only if --peers lists them. The last closed() of them are down, draining or gone, and each part
@@ -34,9 +37,13 @@ class Roster final : private membership::ViewLinks {
   // Whether the view has the node down or gone.
   bool is_absent(const Address& node) const;
 
+  bool has_ended(PeerId node, OwnerId owner) const {
+    return node != kSelf && view().has_ended(peers_.address(node), owner);
+  }
+
   struct News {
-    bool has_changed = false;     // nodes() or closed() has.
-    std::vector<PeerId> buried;  // An incarnation at each of these addresses may newly be gone.
+    bool has_changed = false;   // A member has come or gone, or has changed its state.
+    std::vector<PeerId> peers;  // Those whose entries in the view have.
   };
   News flush(std::uint64_t free_bytes);
   // Brings nodes() up to date at once. True if it has changed.

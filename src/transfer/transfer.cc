@@ -15,12 +15,12 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       store_(memory.store),
       restorer_(memory.restorer),
       peers_(context, links),
-      detector_(context, peers_),
+      detector_(context, peers_, roster_),
       dialbacks_(context, peers_),
       questions_(context, peers_, detector_),
       sweeps_(context, peers_),
       budget_(context.settings.inflight_bytes),
-      leases_(context, peers_, detector_, store_),
+      leases_(context, peers_, roster_, detector_, store_),
       handovers_(context, peers_, detector_, store_, leases_),
       promotion_gate_(context, peers_, detector_, store_, memory.admission, leases_),
       spill_buffers_(context, memory.bytes, store_, memory.spill_file, leases_),
@@ -274,6 +274,11 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   handovers_.ask_again(link);
   if (cause == Cause::kReset) leases_.report_now();
   detector_.on_reset(link, cause);  // Last, since it may fail calls, which then tell their peers.
+}
+
+void Transfer::on_view_changed(PeerId peer) {
+  leases_.on_view_changed(peer);
+  detector_.on_view_changed(peer);
 }
 
 bool Transfer::is_in_use(PeerId link) const {

@@ -61,6 +61,8 @@ class Transfer {
   bool on_message(PeerId link, const wire::Message& message);
   // The link has gone, and all that was on its way with it.
   void on_reset(PeerId link, Cause cause);
+  // The view's entry for the peer has changed.
+  void on_view_changed(PeerId peer);
   // Whether closing the link would interrupt anything.
   bool is_in_use(PeerId link) const;
 

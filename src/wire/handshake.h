@@ -42,7 +42,9 @@ struct Keyring {
 // A pair of nodes has at most one connection for each of the first three. See Detector. Each of the
 // two may also dial one for the view, which the other then knows as kCaller.
 enum class Purpose : std::uint8_t { kUsual, kProbes, kSpare, kView, kCaller };
-inline Purpose as_accepted(Purpose dialed) { return dialed == Purpose::kView ? Purpose::kCaller : dialed; }
+inline Purpose as_accepted(Purpose dialed) {
+  return dialed == Purpose::kView ? Purpose::kCaller : dialed;
+}
 
 class Handshake {
  public:

@@ -47,12 +47,14 @@ struct Restarted {
   Route route;
 };
 
-// A node to an owner on it, before it is first needed. Items: where copies may be placed.
+// A node to an owner on it, before it is first needed and at each change. Items: where copies may
+// be placed.
 struct Roster {
   static constexpr std::uint32_t kKind = 124;
   using Item = Address;
   Rack rack{};  // The node's own.
-  std::array<std::uint8_t, 6> unused{};
+  std::uint16_t unused = 0;
+  std::uint32_t closed = 0;  // So many of the last items are down, draining or gone.
 };
 
 // An owner to its node: "Push these as primaries." Each ref's home is a node that has a copy.

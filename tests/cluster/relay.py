@@ -9,7 +9,8 @@ import time
 from collections.abc import Callable
 
 HELLO_BYTES, ANSWER_BYTES, PROOF_BYTES = 92, 56, 32
-_DIALER_PORT = struct.Struct("<24xH")  # Where a Hello says who is calling.
+_PURPOSE_AND_PORT = struct.Struct("<7xB16xH")  # Where a Hello says why it calls, and who.
+_FOR_THE_VIEW = 3
 _CHUNK = 16 << 10
 
 
@@ -26,11 +27,14 @@ class Wire:
         # Takes a chunk and its offset in its connection's stream, and gives what to deliver.
         self.tamper: Callable[[bytes, int], bytes] = lambda chunk, _: chunk
         self.streams: list[bytearray] = []  # What was delivered, for each connection.
+        self.view_streams: list[bytearray] = []  # Those of view links, which idle nodes have too.
         self.open = threading.Event()
         self.open.set()
 
-    def carry(self, source: socket.socket, target: socket.socket) -> None:
-        self.streams.append(stream := bytearray())
+    def carry(self, source: socket.socket, target: socket.socket, purpose: int) -> None:
+        (self.view_streams if purpose == _FOR_THE_VIEW else self.streams).append(
+            stream := bytearray()
+        )
         with contextlib.suppress(OSError):
             while chunk := source.recv(_CHUNK):
                 if rate := self.bytes_a_second:
@@ -95,12 +99,12 @@ class Relays:
 
     def _join(self, near: socket.socket, acceptor: int) -> None:
         with near, socket.socket() as far, contextlib.suppress(OSError, struct.error):
-            [port] = _DIALER_PORT.unpack_from(near.recv(HELLO_BYTES, socket.MSG_PEEK))
+            purpose, port = _PURPOSE_AND_PORT.unpack_from(near.recv(HELLO_BYTES, socket.MSG_PEEK))
             dialer = self._index_of_port.get(port, acceptor)  # A survey gives no name.
             _narrow(far)
             far.connect(split_name(self._listening[acceptor]))
             self._connections.add(near)
-            back = _in_background(self.wires[acceptor][dialer].carry, far, near)
-            self.wires[dialer][acceptor].carry(near, far)
+            back = _in_background(self.wires[acceptor][dialer].carry, far, near, purpose)
+            self.wires[dialer][acceptor].carry(near, far, purpose)
             back.join()
             self._connections.remove(near)

@@ -127,8 +127,19 @@ def descriptors(pid: int) -> list[Path]:
     return list(Path(f"/proc/{pid}/fd").iterdir())
 
 
+def wait_for_view_links(cluster: plasmid.LocalCluster) -> None:
+    """For a test that counts descriptors: nodes that have just started are still dialing."""
+
+    def is_linked(store: plasmid.Store) -> bool:
+        return store.stats()["silent_subjects"] == 0
+
+    for node in cluster.nodes:
+        with plasmid.Store(node.socket) as store:
+            wait_until(lambda: is_linked(store), "each node has reached its subjects")
+
+
 def wait_until_one_link_a_pair(cluster: plasmid.LocalCluster, at_first: list[int]) -> None:
-    """`at_first` has each node's count of descriptors from before it had any link.
+    """`at_first` has each node's count of descriptors from when it had only its view links.
 
     A node that was slow for a moment has probe links too, until they have been idle for --timeout.
     """

@@ -21,6 +21,7 @@ from support import (
     random_bytes,
     restart_under,
     run,
+    wait_for_view_links,
     wait_until,
     wait_until_one_link_a_pair,
 )
@@ -29,6 +30,7 @@ from watching import events
 
 def test_the_probe_links_of_a_pause_are_closed_once_idle(start_cluster, background):
     cluster = start_cluster(2, timeout=4)
+    wait_for_view_links(cluster)
     here, there = cluster.connect(0), cluster.connect(1)
     wait_until(lambda: here.stats()["workers"] == there.stats()["workers"] == 1, "all is quiet")
     at_first = [len(descriptors(node.pid)) for node in cluster.nodes]
@@ -125,6 +127,7 @@ def test_strangers_leave_descriptors_for_a_reload_and_a_dataset(start_cluster, p
 
 def test_idle_links_leave_descriptors_for_a_dataset(start_cluster):
     cluster = start_cluster(13, store="4MiB", timeout="10m")
+    wait_for_view_links(cluster)
     store = cluster.connect()
     leave_descriptors(cluster.nodes[0], store, 12)
     for name in cluster.names[1:]:
@@ -134,6 +137,7 @@ def test_idle_links_leave_descriptors_for_a_dataset(start_cluster):
 
 def test_silent_peers_keep_no_descriptor_from_one_that_answers(start_cluster, background):
     cluster = start_cluster(4, store="4MiB", timeout=20)
+    wait_for_view_links(cluster)
     here, *others = map(cluster.connect, range(4))
     *stuck, wanted = (other.put(b"wanted") for other in others)
     leave_descriptors(cluster.nodes[0], here, 4)  # Dials may have two of them.
@@ -148,6 +152,7 @@ def test_silent_peers_keep_no_descriptor_from_one_that_answers(start_cluster, ba
 
 def test_nodes_that_are_all_short_of_descriptors_still_accept_each_other(start_cluster, background):
     cluster = start_cluster(12, store="4MiB", timeout=20)
+    wait_for_view_links(cluster)
     stores = [cluster.connect(index) for index in range(12)]
     refs = [store.put(b"wanted") for store in stores]
     for node, store in zip(cluster.nodes, stores, strict=True):

@@ -29,7 +29,8 @@ def test_only_a_plain_cluster_shows_payloads_refs_and_reports_on_the_wire(start_
     refs += other.scatter([gene], [reader.node])
     assert owner.overview()["states"]["down"] == 0
 
-    captured = b"".join(stream for row in testbed.wires for wire in row for stream in wire.streams)
+    wires = [wire for row in testbed.wires for wire in row]
+    captured = b"".join(stream for wire in wires for stream in wire.streams + wire.view_streams)
     owner_ids = [bytes(ref)[:8] for ref in refs]
     for secret in (gene, *owner_ids, b"store_used_bytes"):
         assert (secret in captured) != encrypt, secret
@@ -143,7 +144,8 @@ def test_nodes_that_differ_in_encrypt_refuse_each_other_and_all_are_told_why(sta
     for node in testbed.nodes:
         told = {event["event"] for event in events(node.log) if "--encrypt" in event["msg"]}
         assert told == {"peer_unreachable", "peer_refused"}
-    said = [stream for row in testbed.wires for wire in row for stream in wire.streams]
+    wires = [wire for row in testbed.wires for wire in row]
+    said = [stream for wire in wires for stream in wire.streams + wire.view_streams]
     assert max(map(len, said)) == HELLO_BYTES
 
 

@@ -17,6 +17,7 @@ from support import (
     process_status,
     restart_under,
     run,
+    wait_for_view_links,
     wait_until,
     wait_until_empty,
     wait_until_one_link_a_pair,
@@ -119,6 +120,7 @@ def test_twenty_jobs_leave_nothing_behind(start_cluster):
         wait_until(lambda: all(w.stats()["workers"] == 1 for w in watchers), "the workers are gone")
         return max(process_status(node.pid, "RssAnon") for node in cluster.nodes) * KIB
 
+    wait_for_view_links(cluster)
     private_memory()
     at_first = [len(descriptors(node.pid)) for node in cluster.nodes]
     for job in range(20):

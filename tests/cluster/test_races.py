@@ -19,6 +19,7 @@ from support import (
     frozen,
     random_buffers,
     random_bytes,
+    wait_for_view_links,
     wait_until,
     wait_until_empty,
     wait_until_midway,
@@ -148,6 +149,7 @@ def test_an_object_crosses_to_each_node_once_however_many_read_it(start_cluster,
 
 def test_all_to_all_rounds_take_one_connection_a_pair(start_cluster, background):
     cluster = start_cluster(5)
+    wait_for_view_links(cluster)
     stores = [cluster.connect(index) for index in range(5)]
     open_files = [len(descriptors(node.pid)) for node in cluster.nodes]
     for _ in range(4):

@@ -32,6 +32,7 @@ from support import (
     random_bytes,
     run_small_job,
     store_file,
+    wait_for_view_links,
     wait_until,
     wait_until_empty,
 )
@@ -323,6 +324,7 @@ def test_thousands_of_nodes_that_refuse_at_once_do_not_make_a_node_deaf(start_cl
 
 
 def test_descriptors_that_a_worker_sends_are_not_kept(cluster, here):
+    wait_for_view_links(cluster)
     with raw_worker(cluster.nodes[0]) as worker, worker.makefile("rb") as replies:
         assert next_kind(replies) == WELCOME
         here.stats()

@@ -28,7 +28,7 @@ class ClusterScene {
             .full_timeout = kTimeout / 4,
             .orphan_time = kTimeout,
             .roster = {address_of(0), address_of(1), address_of(2), address_of(3)},
- .has_fixed_roster = true};
+            .has_fixed_roster = true};
   }
 
   Input& input_;

@@ -38,7 +38,8 @@ class Scene : ClusterScene {
         &Scene::forge_crowd,  &Scene::forge_owner, &Scene::forge_request, &Scene::forge_request,
         &Scene::forge_worker, &Scene::forge_piece, &Scene::tamper,        &Scene::damage,
         &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node,  &Scene::replicate,
-        &Scene::turn_disk,    &Scene::put_small,   &Scene::put_small,     &Scene::gather};
+        &Scene::turn_disk,    &Scene::put_small,   &Scene::put_small,     &Scene::gather,
+        &Scene::forge_gossip};
     const std::size_t choice = input_.below(256);
     (this->*kSteps[choice % kSteps.size()])();
     if (choice >= 192) return;  // Several events may come before one flush.
@@ -243,6 +244,11 @@ class Scene : ClusterScene {
     FakeNode& node = any_node();
     const Remote peer = any_peer_of(node);
     node.hear_forged(peer, message_in(forge_for_node()));
+  }
+
+  void forge_gossip() {
+    FakeNode& node = any_node();
+    node.hear_gossip(forge_.any_of(wire::Kinds<wire::Gossip>{}));
   }
 
   void forge_crowd() {

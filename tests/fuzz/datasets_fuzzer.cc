@@ -354,6 +354,8 @@ class Scene : ClusterScene {
   void forge(Machine& machine) {
     if (!input_.one_in(4)) return;
     has_forged_ = true;
+    if (input_.one_in(4))
+      return machine.node.hear_gossip(forge_.any_of(wire::Kinds<wire::Gossip>{}));
     const std::size_t home = input_.below(kNodes);
     refs_.push_back({{OwnerId{2 + (20 * home)}, 1 + input_.below(3)},
                      shape_of(key_of(0, input_.below(3))).image_size(),

@@ -1,5 +1,6 @@
 #include "fake_node.h"
 
+#include "forge.h"
 #include "node/status/report.h"
 
 namespace plasmid::fuzz {
@@ -127,6 +128,11 @@ void FakeNode::hear_forged(const Remote& peer, const wire::Message& message) {
   channel(id);
   stirred_ = true;
   if (!core_.on_peer_message(id, message)) hang_up(peer, Cause::kReset);
+}
+
+void FakeNode::hear_gossip(const Buffer& gossip) {
+  const PeerId link = view_link_to(id_of({address_of(kAddresses)}));
+  stirred_ = core_.on_peer_message(link, message_in(gossip)) || stirred_;
 }
 
 // Takes what fits in the next place, or nothing if it has hung up.

@@ -43,6 +43,8 @@ class FakeNode final : private Links, private WorkerLinks {
 
   wire::FrameWriter& writer(const Remote& peer) { return channel(id_of(peer)).writer(); }
   void hear_forged(const Remote& peer, const wire::Message& message);
+  // The roster is fixed, so this is the only way in which members go down, are gone or come back.
+  void hear_gossip(const Buffer& gossip);
   // Moves up to `most` bytes of what waits for `to`. True if there were any.
   bool send_to(FakeNode& to, bool is_for_probes, std::size_t most);
   // As if the peer had read all that waits for it, and said nothing.

@@ -168,7 +168,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
               .full_timeout = kTimeout,
               .orphan_time = kOrphanTime,
               .spill_bytes = spill_bytes_,
- .has_fixed_roster = true},
+              .has_fixed_roster = true},
              memory_,
              *this,
              *this,

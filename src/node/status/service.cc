@@ -88,7 +88,9 @@ void Service::make_overview() {
   const std::vector<Answer> answers = survey(members, keyring, stop_.get_token());
   previous_ = std::make_shared<Overview>(status::make_overview(members, answers, previous_.get()));
   surveyor_.hand_back([this, made = previous_] {
- ++work_done_; overview_.put(made); });
+    ++work_done_;
+    overview_.put(made);
+  });
 }
 
 void Service::on_visitor(int socket, Connection& connection) {

@@ -104,7 +104,10 @@ void Shell::dial(PeerId peer) {
   if (resting_.contains(peer) || dials_.contains(peer)) return;
   if (is_caller_link(peer)) return world_.run.violate("protocol", "n{} dials a caller back", self_);
   const NodeId to = node_at(core_.transfer().peers().address(peer));
-  world_.run.note("n{} dials n{}{}", self_, to, is_view_link(peer) ? " for the view" : is_probe_link(peer) ? " for probes" : "");
+  world_.run.note("n{} dials n{}{}", self_, to,
+                  is_view_link(peer)    ? " for the view"
+                  : is_probe_link(peer) ? " for probes"
+                                        : "");
   core_.on_dial(peer);
   ++dials_in_round_;
   process_.spend(costs::kDial + costs::kSend);
@@ -283,8 +286,8 @@ bool Shell::dial_and_write() {
     if (process_.has_spent_its_turn()) return false;
     Link& link = take_front(to_flush_);
     if (!link.line) {
-      const bool must_wait =
-          world_.run.scenario.has_finite_cores() && dials_in_round_ >= kMostDialsAtOnce && !is_view_link(link.peer);
+      const bool must_wait = world_.run.scenario.has_finite_cores() &&
+                             dials_in_round_ >= kMostDialsAtOnce && !is_view_link(link.peer);
       must_wait ? to_dial_.push_back(link) : dial(link.peer);
     } else if (!write(link)) {
       on_broken(link);

@@ -21,7 +21,8 @@ Fabric::Fabric(Run& in, Outages& cuts)
       outages(cuts),
       hosts(in.scenario.nodes, {in.scenario.bytes_per_second, in.scenario.latency}) {}
 
-std::shared_ptr<Socket> Socket::dial(Fabric& fabric, NodeId from, NodeId to, wire::Purpose purpose) {
+std::shared_ptr<Socket> Socket::dial(Fabric& fabric, NodeId from, NodeId to,
+                                     wire::Purpose purpose) {
   auto socket = std::make_shared<Socket>(fabric, from, to);
   socket->far_ = socket->unaccepted_ = std::make_shared<Socket>(fabric, to, from);
   socket->unaccepted_->far_ = socket;

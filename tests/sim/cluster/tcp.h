@@ -39,7 +39,8 @@ struct Fabric {
 // One end of a connection.
 class Socket : public std::enable_shared_from_this<Socket> {
  public:
-  static std::shared_ptr<Socket> dial(Fabric& fabric, NodeId from, NodeId to, wire::Purpose purpose);
+  static std::shared_ptr<Socket> dial(Fabric& fabric, NodeId from, NodeId to,
+                                      wire::Purpose purpose);
 
   Socket(Fabric& fabric, NodeId host, NodeId far_host)
       : fabric_(fabric), id_(fabric.sockets++), host_(host), far_host_(far_host) {}

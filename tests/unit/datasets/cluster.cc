@@ -253,7 +253,7 @@ void Cluster::restart(int number, bool has_dns) {
                     .orphan_time = 1000 * kTimeout,
                     .has_unknown_peers = !has_dns,
                     .quota_bytes = options_.quota_bytes,
- .has_fixed_roster = true};
+                    .has_fixed_roster = true};
   if (options_.racks > 0) settings.rack = static_cast<wire::Rack>(1 + (number % options_.racks));
   for (int member = 0; has_dns && member < size() + options_.silent_members; ++member) {
     settings.roster.push_back(node(member));

@@ -104,5 +104,36 @@ TEST_F(DatasetMembers, ThoseThatAreUnknownAreWaitedForLikeSilentOnes) {
   EXPECT_EQ(cluster_.finish(0, tag), kSuccess);
 }
 
+// Nodes 3 to 5 are listed, and never answer.
+class DatasetsBesideTheAbsent : public testing::Test {
+ protected:
+  void tell_all(std::uint8_t flags) {
+    for (int each = 0; each < cluster_.size(); ++each) {
+      Core& core = cluster_[each].core();
+      const PeerId link = view_link_to(core.transfer().peers().id_of(node(99)));
+      for (int absent = 3; absent < 6; ++absent) {
+        const membership::Record record{
+            .incarnation = 1, .address = node(absent), .accusers = 0xff, .flags = flags};
+        ASSERT_TRUE(core.on_peer_message(link, first_in(encoded(wire::Gossip{}, {record}))));
+      }
+    }
+    cluster_.pass(Cluster::kBeat);
+  }
+
+  Cluster cluster_{3, {.silent_members = 3}};
+};
+
+TEST_F(DatasetsBesideTheAbsent, OnlyMembersThatAreGoneAreKnownToHaveNoCopy) {
+  const auto time_to_fail = [&] {
+    const Time began = cluster_.now();
+    EXPECT_EQ(cluster_.read(0, key_of(2)), ErrorCode::kObjectLost);
+    return cluster_.now() - began;
+  };
+  tell_all(membership::Record::kDown);
+  EXPECT_GT(time_to_fail(), kTimeout / 2);
+  tell_all(membership::Record::kGone);
+  EXPECT_LT(time_to_fail(), kTimeout / 5);
+}
+
 }  // namespace
 }  // namespace plasmid::datasets

@@ -108,9 +108,8 @@ TEST(Views, AgreeAfterAnExchangeInWhateverOrderTheyHeardTheirRecords) {
     std::vector<Record> records;
     for (int i = 0; i < 12; ++i) {
       const std::uint64_t incarnation = below(3);
-      records.push_back(record_of(below(4), incarnation,
-                                  incarnation == 0 ? 0 : 1 + below(3), below(256),
-                                  below(5) == 0 ? Record::kGone : 0));
+      records.push_back(record_of(below(4), incarnation, incarnation == 0 ? 0 : 1 + below(3),
+                                  below(256), below(5) == 0 ? Record::kGone : 0));
       records.back().stamp = below(4);
     }
     std::array views{View(now, 100), View(now, 100)};

@@ -85,5 +85,14 @@ TEST_F(Standing, AHolderThatAnswersIsNotTakenForDeadWhenAnotherCopyCannotReachIt
   placement_on(3);
 }
 
+TEST_F(Repair, ANodeThatTheViewHasClosedIsTheLastChoice) {
+  hear(encoded(wire::Roster{.closed = 1}, {node(0), node(9), node(7)}));
+  Ref single{.size = 1, .home = node(0)};
+  directory_.issue(single);
+  hear(encoded(wire::Replicate{from(0), 10, 3}, {single.id.number}));
+  answer(placement_on(9));
+  placement_on(7);
+}
+
 }  // namespace
 }  // namespace plasmid
