@@ -14,20 +14,14 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
-- [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [At the spill limit, a dataset's primary can split the room to read a spilled object back](datasets-primary-splits-the-headroom.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
-- [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [A push of a worker's own objects can raise `OwnerDied`](pushes-owner-is-told-that-it-has-died.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
-- [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
-- [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
-- [A Snakemake job on a cluster loses its old outputs if its put goes during the run](snakemake-put-goes-under-a-cluster-job.md)
-- [A link that a Snakemake rule makes to its input dangles after an eviction](snakemake-staged-link-dangles.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)
 - [In a tight cgroup, a few detached puts raise `StoreFull` while a dataset of many files is put](store-dataset-put-fails-detached-puts.md)
@@ -50,7 +44,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
-- [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
 - [Links through a busy directory that changed places made a dataset of two versions](datasets-busy-directory-mixed-versions.md)
 - [A node whose room was only in use by short jobs got no primary of a dataset](datasets-busy-node-counted-as-full.md)
@@ -137,6 +130,13 @@ with which an independent review first showed the bug. The README's [known issue
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 
 ## Commands and Snakemake
+- [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
+- [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
+- [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
+- [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
+- [A Snakemake job on a cluster loses its old outputs if its put goes during the run](snakemake-put-goes-under-a-cluster-job.md)
+- [A link that a Snakemake rule makes to its input dangles after an eviction](snakemake-staged-link-dangles.md)
+- [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [The Slurm recipe failed with `--ntasks`, beside another job, and when a task overran](commands-slurm-recipe-broke-in-real-jobs.md)
 - [`plasmid run` failed a good command because of files that were not its input's](commands-added-files-failed-a-run.md)
 - [Some bad arguments gave a traceback, and a limit of 0 meant no limit](commands-bad-arguments-gave-tracebacks.md)

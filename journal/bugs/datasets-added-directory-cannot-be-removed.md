@@ -17,6 +17,6 @@ A user namespace of the user's own changed nothing, since root's files are not m
 
 **Why no fix is left.** A node without that capability can neither refuse the directory nor empty it. A worker that is root could, but the tool's root is usually a container's, and the worker an ordinary user's.
 
-**Test.** `test_a_directory_that_root_has_added_goes_with_the_dataset`, expected to fail.
+**Fix.** Jobs get [read-only mounts](../covers.md), so a tool that runs as root can make no directory in the node's copy.
 
-**Cost.** None. Root can remove `/dev/shm/plasmid-datasets-*/removed-*` at any time.
+**Test.** `test_a_put_is_read_only_even_for_root_and_is_not_there_for_others`.

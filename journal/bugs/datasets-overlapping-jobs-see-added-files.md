@@ -1,6 +1,6 @@
 # A job sees the files that root adds to a dataset after the job has opened it
 
-Status: open.
+Status: fixed in version 2.0. All before **Fix** describes version 1.1.
 
 **How it showed.** By an independent review. A tool that ran as root wrote an index beside its input, and other jobs on that node saw the index.
 
@@ -26,6 +26,6 @@ Turning the option on by itself, wherever a node has the capability, was weighed
 
 No tree for each open would be enough either. The jobs of a Snakemake workflow share one link, and those of an engine under `plasmid run` share one open. And root could still overwrite the files' bytes, of which a node has one copy.
 
-**Test.** `test_what_a_tool_adds_to_a_dataset_is_not_seen_by_a_job_that_began_earlier`, expected to fail.
+**Fix.** Jobs get [read-only mounts](../covers.md), which bind root too and need no capability. `Dataset.path` is the master copy's name or a private copy of a put, so no tool has a name by which it could add to the node's copy.
 
-**Cost.** None. Give a container its inputs read-only.
+**Test.** `test_what_a_tool_adds_to_a_put_is_not_seen_by_a_job_that_began_earlier`, `test_a_command_sees_only_what_another_has_added_to_the_master` and `test_a_put_is_read_only_even_for_root_and_is_not_there_for_others`.

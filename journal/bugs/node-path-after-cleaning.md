@@ -1,6 +1,6 @@
 # A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file
 
-Status: open.
+Status: fixed in version 2.0. All before **Fix** describes version 1.1.
 
 **How it showed.** A command has a dataset's path. A cleaner removes the node's directory of datasets, and another user, who has seen the path in `ps`, makes it again. The command then opens his file.
 
@@ -32,7 +32,9 @@ Anyone can take the name once it is free, and a cleaner with the user's rights c
 
 So exempt `/dev/shm/plasmid-datasets-*` from cleaners. `RemoveIPC` spares system users, such as that of the systemd unit.
 
-**Test.** `test_a_path_that_was_given_before_a_cleaning_leads_to_no_other_users_file`, expected to fail. For what is closed: `test_a_node_takes_the_name_of_its_directory_again_after_each_cleaning`,
+**Fix.** No name in `/dev/shm` is [given out any more](../covers.md). A command gets mounts, and `Dataset.path` is the master copy's name or a private copy of a put. The argument above assumed that every name must lead to the node's memory.
+
+**Test.** `test_a_path_that_was_given_before_a_cleaning_leads_to_no_other_users_file` and `test_a_command_keeps_its_covered_files_though_another_user_takes_their_name`.
 `test_a_command_is_killed_when_another_user_takes_its_inputs_name`, `test_an_open_dataset_gives_no_path_that_has_become_another_users`.
 
 **Cost.** A node that has had a dataset has one more thread, and an inotify instance. It goes without them if it can have none.

@@ -1,6 +1,6 @@
 # A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds
 
-Status: open.
+Status: fixed in version 2.0. All before **Fix** describes version 1.1.
 
 **How it showed.** An independent tester of the commands found it. `find {input} -name '*.vcf'` found nothing, and `tar cf backup.tar {input}` saved only a link into `/dev/shm`.
 
@@ -22,6 +22,6 @@ Copies also end the sharing of pages between jobs, and by default land on the wo
 
 *Making the link one level up,* so that Snakemake's own name ends at the directory, was ruled out by reading only. Snakemake removes the contents of a real directory when it no longer needs it, and would take the directory's time for proof that it is current.
 
-**Test.** `test_find_tar_and_cp_see_the_files_of_a_directory`, expected to fail. Another attempt must also pass `test_a_rule_reads_a_directory_and_the_input_beside_it` and `test_two_puts_of_one_name_are_not_merged_by_a_copy`, which fail with the second fix, and `test_a_link_that_a_rule_makes_to_its_input_serves_later_rules`, which fails with copies.
+**Fix.** The plugin has gone. A rule's input is a plain path, which `plasmid run` [covers](../covers.md).
 
-**Cost.** None. Use `find -H`, `tar -h` or `cp -rL`.
+**Test.** `test_find_tar_cp_and_links_give_results_that_outlast_the_nodes_copy`.

@@ -1,6 +1,6 @@
 # A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link
 
-Status: open.
+Status: fixed in version 2.0. All before **Fix** describes version 1.1.
 
 **How it showed.** Found by reading [the same bug for directories](snakemake-directory-is-a-link.md). `tar c {input}` saves a link into `/dev/shm`, and succeeds. Tools that open the file, and plain `cp`, are not affected.
 
@@ -10,6 +10,6 @@ Status: open.
 tools look for an index beside its file, and two inputs are two datasets, which only links can bring into one directory of the workflow's filesystem.
 A copy on disk was built, and [undone for the wrong answers that it caused](snakemake-directory-is-a-link.md).
 
-**Test.** `test_tar_sees_the_bytes_of_a_file`, expected to fail.
+**Fix.** The plugin has gone. A rule's input is a plain path, which `plasmid run` [covers](../covers.md).
 
-**Cost.** None. Use `tar -h` or `cp -L`.
+**Test.** `test_tar_and_cp_save_the_bytes_of_a_file`.

@@ -1,6 +1,6 @@
 # A Snakemake job on a cluster loses its old outputs if its put goes during the run
 
-Status: open.
+Status: fixed in version 2.0. All before **Fix** describes version 1.1.
 
 **How it shows.** A job is due and has outputs from an earlier run. Its put is freed after the run has first seen it, either before the job is submitted or while it is queued.
 The job fails with `ObjectLost`, rightly. Snakemake then removes the old outputs, which cannot be made again without the put. A put that is lost, or whose holders are silent when the job starts, should do the same, but that was not run.
@@ -33,4 +33,6 @@ A missing put does not prove that the job never started. Not tried: the job's ow
 **Workaround.** Do not free a put while a workflow needs it, and give it several `--copies`. With `snakemake --keep-incomplete` the old outputs stayed in both cases, but so would those of a job that fails halfway.
 It also has the second fix's fault: after a change of a parameter, the next run took the old outputs for up to date.
 
-**Test.** `test_a_cluster_job_keeps_its_outputs_if_its_put_goes_while_it_is_queued` and `test_a_cluster_job_keeps_its_outputs_if_an_earlier_rule_frees_its_put`, both expected to fail.
+**Fix.** The plugin has gone. A local rule writes the put to disk with `plasmid get`, before any job that reads it is submitted. That costs the put's room on disk.
+
+**Test.** `test_a_cluster_job_needs_no_put_once_it_is_queued` and `test_a_missing_put_costs_no_old_output`.

@@ -1,6 +1,6 @@
 # A link that a Snakemake rule makes to its input dangles after an eviction
 
-Status: open.
+Status: fixed in version 2.0. All before **Fix** describes version 1.1.
 
 **How it showed.** An independent tester of the clients found it. A rule staged its input with `ln -sr`, and a second rule's input evicted that dataset. A third found only dangling links, wrote an empty output and succeeded. After a node's restart, finished rules ran again.
 
@@ -15,6 +15,8 @@ A link to reference data that nobody asked for is worse than one that dangles. A
 Three other ways were ruled out by reading. To replace the link with a copy would write a reference genome to the shared disk once for each sample. To keep the dataset open would fill the store, and would not outlast the run.
 To fail the job would have Snakemake delete all its outputs, though the link may never be used.
 
-**Test.** `test_a_link_that_a_rule_makes_to_its_input_outlasts_the_copy`, expected to fail. Another attempt must also pass `test_what_a_rule_takes_for_its_own_copy_never_leads_to_the_master_copy`. `test_a_rule_that_links_to_a_put_is_warned` shows the warning.
+**Fix.** The plugin has gone. A rule's input is a plain path, which `plasmid run` [covers](../covers.md), so a link leads to the master copy.
+
+**Test.** `test_find_tar_cp_and_links_give_results_that_outlast_the_nodes_copy`.
 
 **Cost.** The plugin warns of each such link. For that it lists the outputs of each job that has one of its inputs, and wraps the scheduler's `finish_callback`, which is not part of the interface for storage plugins.
