@@ -138,7 +138,11 @@ def test_a_failure_ends_the_job_with_its_reason(home, options, status, complaint
     assert ended == status and complaint in said and not (home / "ran").exists(), said
 
 
-def test_outside_a_job_it_says_so():
+@pytest.mark.parametrize(
+    "job, advice",
+    [({}, "sbatch"), ({"SLURM_JOB_ID": "1", "SLURM_STEP_NUM_TASKS": "64"}, "srun after the --")],
+)
+def test_outside_a_job_or_in_each_of_its_tasks_it_says_where_it_belongs(job, advice):
     environment = {name: value for name, value in os.environ.items() if "SLURM" not in name}
-    refused = run(PROGRAM, "slurm", "--", "true", env=environment)
-    assert refused.returncode == 1 and "sbatch" in refused.stderr
+    refused = run(PROGRAM, "slurm", "--", "true", env=environment | job)
+    assert refused.returncode == 1 and advice in refused.stderr

@@ -44,6 +44,8 @@ def slurm(argv: list[str]) -> int:
         parser.error("give the command after --, as in `plasmid slurm -- srun python task.py`")
     if "SLURM_JOB_ID" not in os.environ:
         raise ClusterError("this is no Slurm job: run it in a script for sbatch, or under salloc")
+    if int(os.environ.get("SLURM_STEP_NUM_TASKS", 1)) > 1:
+        raise ClusterError("each task would start a cluster: put srun after the --, not before")
     launch.refuse_reserved(option for option in options if not option.startswith("--secret-file"))
 
     path = f"/tmp/plasmid-{os.environ['SLURM_JOB_ID']}-{secrets.token_hex(4)}.sock"
