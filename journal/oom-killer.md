@@ -30,8 +30,20 @@ The rule is kept narrow: no limit or a small node means no change, so `LocalClus
 
 What it costs:
 - If the whole machine runs out, the raised processes go before others of their size. The scores outlive the node, since children have inherited them and cannot be told from processes that chose theirs.
-- The thread polls. `inotify` on `cgroup.procs` would miss `CLONE_INTO_CGROUP`, and Slurm sets a task's score to 0 after it has joined. The pause grows with the number of processes.
+- The thread polls. `inotify` on `cgroup.procs` would miss `CLONE_INTO_CGROUP`, and Slurm sets a task's score to 0 after it has joined. The pause grows with the number of processes, and an idle node took 1.2, 1.2 and 1.0% of a core beside 1, 64 and 1,000 of them.
 - A process that enters from outside and fills the memory within one pause is not ranked. `plasmid slurm` closes that gap for a job's steps by lowering their default limit.
+
+## What each part does alone
+Twelve processes of 64 MiB overran a Slurm job of 600 MiB, whose node had a store of 256 MiB. The `touch` row is the case above, repeated for 80 s.
+
+| The overrun is in | No protection | The step's limit alone | With the scores |
+|---|---|---|---|
+| A step | not run | the node lives | the node lives |
+| The batch script | not run | **the node is killed** | the node lives |
+| Eight `touch` processes, without Slurm | **the node is killed** in the first round | | the node lives |
+
+Those runs were under cgroups of version 1, without `CAP_SYS_RESOURCE`. Under version 2, on Linux 6.1 with systemd, `tests/cluster/test_systemd.py` shows a node outliving an overrun both as root and as `nobody`.
+There a store of 400 MiB under a `memory.high` of 200 MiB is refused in 0.4 s.
 
 ## Wrong guesses
 - **That root can always lower a score.** Our own test machines lack the capability.
