@@ -72,23 +72,31 @@ nb::object path_of(const PythonDataset& self) {
       self.call([](Dataset& dataset, const Wait& wait) { return dataset.make_path(wait); }));
 }
 
-// Python's open() closes the descriptor if it refuses a directory, and names the file in its
-// errors.
+// With an opener, Python's open() closes the descriptor whatever fails. The file's `name` is then
+// made that descriptor: a library that opened the name again would find a namesake.
 nb::object open_file(const PythonDataset& self, const std::filesystem::path& name,
                      std::string_view mode, const nb::kwargs& options) {
   if (mode != "rb" && mode != "r" && mode != "rt") {
     raise({ErrorCode::kInvalidArgument, "a dataset's files can only be read"});
   }
+  int file = -1;
   const auto opener = [&](nb::handle /*name*/, int /*flags*/) {
-    const int file = self.call([&](Dataset& dataset, const Wait& /*wait*/) {
+    file = self.call([&](Dataset& dataset, const Wait& /*wait*/) {
       const int opened = dataset.open(name);
       return Result<int>(opened < 0 ? -errno : opened);
     });
+    if (file == -EINVAL) {
+      raise({ErrorCode::kInvalidArgument,
+             "a file's name must be relative to its dataset, and stay inside it"});
+    }
     if (file < 0) raise_errno(-file, name);
     return file;
   };
-  return import_from("io", "open")(decoded(name), mode, "opener"_a = nb::cpp_function(opener),
-                                   **options);
+  nb::object opened = import_from("io", "open")(decoded(name), mode,
+                                                "opener"_a = nb::cpp_function(opener), **options);
+  const nb::object buffer = nb::getattr(opened, "buffer", opened);
+  nb::getattr(buffer, "raw", buffer).attr("name") = file;
+  return opened;
 }
 
 PythonCover make_cover(nb::handle store, const Paths& sources, const Paths& outputs, bool may_mount,

@@ -20,6 +20,7 @@ from typing import Any, Self
 
 from plasmid import _native
 from plasmid._native import Dataset, Store
+from plasmid.errors import InvalidArgument
 
 __all__ = ["Cover", "cover", "free", "is_name", "ls", "open", "put"]
 
@@ -54,14 +55,31 @@ class Cover:
 
     def run(self, args: Any, **options: Any) -> subprocess.CompletedProcess:
         """As subprocess.run, under the cover. If the program succeeds, check() follows."""
-        done = subprocess.run(args, preexec_fn=self._native.enter, **options)
+        done = subprocess.run(args, **self._entering(options))
         if done.returncode == 0:
             self.check()
         return done
 
     def popen(self, args: Any, **options: Any) -> subprocess.Popen:
         """As subprocess.Popen, under the cover. Call check() once the program has ended."""
-        return subprocess.Popen(args, preexec_fn=self._native.enter, **options)
+        return subprocess.Popen(args, **self._entering(options))
+
+    def _entering(self, options: dict[str, Any]) -> dict[str, Any]:
+        """subprocess changes the user and the directory before the child can enter."""
+        paths, cwd, then = self.paths, options.get("cwd"), options.get("preexec_fn")
+        if options.get("user") is not None:
+            raise InvalidArgument("a cover is its maker's: change the user inside, as with setpriv")
+        place = Path(os.fsdecode(cwd or "."))
+        is_in_put = any(map(place.is_relative_to, paths)) and not place.exists()
+
+        def enter() -> None:
+            self._native.enter()
+            if is_in_put:
+                os.chdir(place)
+            if then is not None:
+                then()
+
+        return options | {"preexec_fn": enter, "cwd": None if is_in_put else cwd}
 
     def check(self) -> None:
         """Raises if a covered file's master copy has changed, or a cleaner has taken files."""
@@ -161,7 +179,7 @@ def is_name(text: str | os.PathLike) -> bool:
 
 
 def _listed(paths: _Paths) -> list[str | os.PathLike]:
-    return [paths] if isinstance(paths, str | os.PathLike) else list(paths)
+    return [paths] if isinstance(paths, str | bytes | os.PathLike) else list(paths)
 
 
 def _user_name(uid: int) -> str:

@@ -13,6 +13,7 @@
 #include "client/cover_plan.h"
 #include "client/dataset_state.h"
 #include "client/node_tree.h"
+#include "os/file_times.h"
 #include "os/mount_namespace.h"
 #include "os/process.h"
 #include "os/temporary_directory.h"
@@ -73,6 +74,13 @@ bool has_same_bytes(const fs::path& master, int tree, const std::string& copy) {
   }
 }
 
+// A mount keeps a file from being removed, but the node's user can still write to it in /dev/shm.
+bool is_overwritten(int tree, const std::string& copy, const wire::Manifest::Entry& entry) {
+  struct stat status{};
+  return fstatat(tree, copy.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
+         !os::has_mtime(status, entry.modified_ns);
+}
+
 // A file that is added to a directory meanwhile might as well have been added afterwards.
 Result<> check_master(const Input& input) {
   const Dataset::State& dataset = input.dataset.state();
@@ -82,8 +90,12 @@ Result<> check_master(const Input& input) {
   for (std::size_t i = 0; i < copies.size(); ++i) {
     const wire::Manifest::Entry& entry = manifest.entries[i];
     if (!entry.is_root() && is_covered[entry.parent]) is_covered[i] = true;
-    if (!is_covered[i] || entry.kind == Kind::kDirectory || dataset.master->is_unchanged(i))
-      continue;
+    if (!is_covered[i] || entry.kind == Kind::kDirectory) continue;
+    if (entry.kind == Kind::kFile && is_overwritten(dataset.lock.get(), copies[i], entry)) {
+      return fail(ErrorCode::kSystem,
+                  "something changed " + copies[i] + " in /dev/shm while it was in use");
+    }
+    if (dataset.master->is_unchanged(i)) continue;
     const fs::path master = dataset.master->master_path(i);
     std::error_code error;
     if (entry.kind == Kind::kLink ? fs::read_symlink(master, error) != entry.link
@@ -108,7 +120,7 @@ struct Cover::State {
 
   std::vector<std::string> paths;
   std::vector<std::string> notes;
-  std::vector<std::string> opened;  // The real paths of the sources so far.
+  std::vector<std::string> covered;  // The real paths of the sources that nothing was left out of.
   std::deque<Input> inputs;
   std::optional<os::TemporaryDirectory> scratch;
   std::optional<os::MountNamespace> mounts;
@@ -138,14 +150,13 @@ Result<> Cover::State::add_path(Client& client, const std::string& source, const
     return fail(ErrorCode::kInvalidArgument, fmt::format("{}: {}", source, error.message()));
   }
   const auto has_it = [&](const std::string& other) { return is_within(real, other); };
-  if (error || !mounts || std::ranges::any_of(opened, has_it) ||
+  if (error || !mounts || std::ranges::any_of(covered, has_it) ||
       std::ranges::any_of(writable.outputs, has_it)) {
     return {};
   }
   Result<Dataset> dataset = client.open_dataset(source, wait);
   if (!dataset && dataset.error().code != ErrorCode::kStoreFull) return fail(dataset.error());
   if (dataset && dataset->state().lock) {
-    if (fs::is_directory(real, error)) opened.push_back(real);
     return mount_over_master(inputs.emplace_back(std::move(*dataset)), writable);
   }
   if (could_be_quicker(real)) {
@@ -176,8 +187,13 @@ Result<> Cover::State::mount_over_master(Input& input, const Writable& writable)
   if (const auto first = std::ranges::find_if(plan.left_out, is_slower);
       first != plan.left_out.end()) {
     notes.push_back(
-        fmt::format("a part of {} cannot be covered and is read from its master copy, such as {}",
-                    input.dataset.path(), master.master_path(*first).string()));
+        fmt::format("a part of {} cannot be covered and is read from its master copy, such as {}{}",
+                    input.dataset.path(), master.master_path(*first).string(),
+                    plan.mounts.size() < wire::kMostCoveredSingly
+                        ? ""
+                        : "; name its large directories as inputs, to have those covered whole"));
+  } else if (master.manifest().entries.front().kind == Kind::kDirectory) {
+    covered.push_back(master.master_path(0));
   }
   return {};
 }
@@ -231,7 +247,7 @@ Result<Cover> Cover::make(Client& client, const std::vector<std::string>& source
   if (std::ranges::any_of(sources, is_dataset_name)) {
     const std::string& parent = options.temporary_directory;
     auto made = os::TemporaryDirectory::create(
-        parent.empty() ? os::TemporaryDirectory::default_parent() : fs::path(parent));
+        parent.empty() ? os::TemporaryDirectory::default_parent() : fs::path(parent), {});
     if (!made) return fail(made.error());
     state.scratch.emplace(std::move(*made));
   }

@@ -83,16 +83,16 @@ std::vector<Subtree> survey(const Dataset::State& dataset, const Writable& writa
   return subtrees;
 }
 
-// As few directories as will leave no more mounts than the limit, the fullest first.
+// As few roots as will leave no more mounts than the limit, the fullest first. A directory further
+// down is never chosen: `find -xdev` and `rsync -x` would pass over it as another filesystem.
 std::vector<std::size_t> choose_whole(const std::vector<Entry>& entries,
                                       const std::vector<Subtree>& subtrees) {
   std::vector<std::size_t> chosen;
   std::size_t mounts = 0;
   for (std::size_t i = 0; i < entries.size(); ++i) {
-    const Entry& entry = entries[i];
-    if (entry.is_root()) mounts += subtrees[i].files;
-    const bool is_topmost = entry.is_root() || !subtrees[entry.parent].can_be_covered;
-    if (is_topmost && subtrees[i].can_be_covered && subtrees[i].files > 1) chosen.push_back(i);
+    if (!entries[i].is_root()) continue;
+    mounts += subtrees[i].files;
+    if (subtrees[i].can_be_covered && subtrees[i].files > 1) chosen.push_back(i);
   }
   std::ranges::stable_sort(chosen, std::greater(), [&](auto i) { return subtrees[i].files; });
   std::size_t needed = 0;

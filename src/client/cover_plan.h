@@ -1,5 +1,5 @@
 // Chooses what to mount over a master copy. Each file gets a mount of its own, so that directories
-// and links stay the master's. Only where that would take too many is a directory covered whole.
+// and links stay the master's. Only where that would take too many is the root covered whole.
 #pragma once
 
 #include <string>

@@ -1,77 +1,67 @@
 // An open dataset, as its user sees it.
-#include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <thread>
 
-#include "client/cover_plan.h"
 #include "client/dataset_state.h"
 #include "client/node_tree.h"
 #include "os/dataset_home.h"
-#include "wire/manifest.h"
 
 namespace plasmid {
 namespace {
 
 namespace fs = std::filesystem;
-using Kind = wire::Manifest::Kind;
 
-constexpr int kToRead = O_RDONLY | O_NOCTTY | O_CLOEXEC;
-
-fs::path inside(const fs::path& root, const std::string& name) {
-  return name.empty() ? root : root / name;
-}
-
-// Empty for a put that a cleaner has already been at.
-const Dataset::State::Index& index_of(Dataset::State& dataset) {
+Dataset::State& indexed(Dataset::State& dataset) {
   std::call_once(dataset.is_indexed, [&] {
-    std::vector<std::string> copies =
-        dataset.master ? dataset.master->manifest().paths()
-                       : NodeTree(dataset).list().value_or(std::vector<std::string>());
-    for (std::size_t i = 0; i < copies.size(); ++i) {
-      std::string name = dataset.master ? dataset.master->master_path(i).native() : copies[i];
-      dataset.index.try_emplace(std::move(name), i, std::move(copies[i]));
+    if (dataset.given.empty()) {
+      dataset.listing = NodeTree(dataset).list().value_or(std::vector<std::string>());
+      std::ranges::sort(dataset.listing);
+    } else if (dataset.master && dataset.lock) {
+      dataset.snapshot.emplace(*dataset.master, dataset.lock.get());
+    } else {
+      dataset.snapshot.emplace(dataset.given);
     }
   });
-  return dataset.index;
+  return dataset;
 }
 
 // A file that the node is making again is writable until it is whole.
-int open_in_put(Dataset::State& dataset, const std::string& name) {
-  const std::string copy = inside(dataset.root.filename(), name).lexically_normal();
-  const int file = openat(dataset.lock.get(), copy.c_str(), kToRead);
+int open_in_put(Dataset::State& dataset, const fs::path& name) {
+  const std::string copy = name.empty() ? dataset.root.filename() : dataset.root.filename() / name;
+  const int file = openat(dataset.lock.get(), copy.c_str(), O_RDONLY | O_CLOEXEC);
   struct stat status{};
   if (file >= 0 && fstat(file, &status) == 0 && (status.st_mode & S_IWUSR) == 0) return file;
   if (file >= 0) close(file);
   if (file < 0 && errno != ENOENT) return -1;
-  const Dataset::State::Index& index = index_of(dataset);
-  errno = index.empty() || index.contains(copy) ? ESTALE : ENOENT;
+  const std::vector<std::string>& listing = indexed(dataset).listing;
+  errno = listing.empty() || std::ranges::binary_search(listing, copy) ? ESTALE : ENOENT;
   return -1;
 }
 
-// Links are followed in the master copy. In the node's, a relative one may lead elsewhere.
-int open_for_master(Dataset::State& dataset, const std::string& name) {
-  const Dataset::State::Index& index = index_of(dataset);
-  const std::vector<wire::Manifest::Entry>& entries = dataset.master->manifest().entries;
-  const fs::path master = inside(dataset.master->master_path(0), name);
-  const auto is = [&](auto found, Kind kind) {
-    return found != index.end() && entries[found->second.first].kind == kind;
-  };
-  auto found = index.find(master);
-  if (std::error_code error; !is(found, Kind::kFile))
-    found = index.find(fs::canonical(master, error));
-  if (!is(found, Kind::kFile)) return open(master.c_str(), kToRead);
-  const auto& [i, copy] = found->second;
-  const int file = openat(dataset.lock.get(), copy.c_str(), kToRead | O_NOFOLLOW);
-  struct stat status{};
-  if (file >= 0 && fstat(file, &status) == 0 && std::cmp_equal(status.st_size, entries[i].size)) {
-    return file;
+// Processes that share the directory take turns, so that only the first makes the copy.
+Result<> copy_once(const Dataset::State& dataset, const fs::path& whole, Deadline& deadline) {
+  const fs::path partial = whole.parent_path() / "partial";
+  const os::Fd turn(
+      open((whole.parent_path() / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  while (flock(turn.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    if (const auto ended = deadline.check()) return fail(gave_up(*ended, whole));
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  // A cleaner has taken it.
-  if (file >= 0) close(file);
-  if (dataset.master->is_unchanged(i)) return open(master.c_str(), kToRead);
-  errno = ESTALE;
-  return -1;
+  Result<> copied;
+  if (access(whole.c_str(), F_OK) != 0) {
+    const std::string root = dataset.root.filename();
+    os::remove_tree(partial);
+    mkdir(partial.c_str(), 0700);
+    copied = NodeTree(dataset).copy(root, partial / root, NodeTree::Modes::kReadOnly, deadline);
+    if (copied && rename(partial.c_str(), whole.c_str()) != 0)
+      copied = os::last_error("make " + whole.string());
+    if (!copied) os::remove_tree(partial);
+  }
+  flock(turn.get(), LOCK_UN);  // A child that was forked meanwhile has the descriptor too.
+  return copied;
 }
 
 }  // namespace
@@ -79,6 +69,9 @@ int open_for_master(Dataset::State& dataset, const std::string& name) {
 Dataset::State::~State() {
   const bool was_kept = static_cast<bool>(std::exchange(lock, {}));
   call.cancel();
+  if (was_kept && given.empty() && !own_copy) {
+    os::TemporaryDirectory::remove(os::TemporaryDirectory::default_parent(), copy_name);
+  }
   if (was_kept) os::sweep_datasets(root.parent_path().parent_path());
 }
 
@@ -89,20 +82,18 @@ Dataset::~Dataset() = default;
 
 Result<std::string> Dataset::make_path(const Wait& wait) const {
   if (!state_->given.empty()) return state_->given;
-  const std::string root = state_->root.filename();
   const std::scoped_lock lock(state_->making);
   if (!state_->own_copy || !state_->own_copy->is_in_place()) {
-    Deadline deadline(wait);
-    Result<os::TemporaryDirectory> made =
-        os::TemporaryDirectory::create(os::TemporaryDirectory::default_parent());
-    const Result<> copied = made.and_then([&](const os::TemporaryDirectory& scratch) {
-      return NodeTree(*state_).copy(root, scratch.path() / root, NodeTree::Modes::kReadOnly,
-                                    deadline);
-    });
-    if (!copied) return fail(copied.error());
+    auto made =
+        os::TemporaryDirectory::create(os::TemporaryDirectory::default_parent(), state_->copy_name);
+    if (!made) return fail(made.error());
     state_->own_copy.emplace(std::move(*made));
   }
-  return state_->own_copy->path() / root;
+  Deadline deadline(wait);
+  const fs::path whole = state_->own_copy->path() / "put";
+  return copy_once(*state_, whole, deadline).map([&] {
+    return (whole / state_->root.filename()).string();
+  });
 }
 
 std::string Dataset::path() const {
@@ -117,49 +108,23 @@ Result<> Dataset::copy_to(const std::string& path, const Wait& wait) const {
 }
 
 int Dataset::open(const std::string& name) const {
-  const fs::path relative(name);
-  if (relative.is_absolute() || std::ranges::count(relative, "..") > 0) {
+  const fs::path normal = fs::path(name).lexically_normal();
+  if (normal.is_absolute() || std::ranges::count(normal, "..") > 0) {
     errno = EINVAL;
     return -1;
   }
-  if (!state_->lock) return ::open(inside(state_->given, name).c_str(), kToRead);
-  if (state_->master) return open_for_master(*state_, name);
-  return open_in_put(*state_, name);
+  if (state_->given.empty()) return open_in_put(*state_, normal);
+  return indexed(*state_).snapshot->open(name);
 }
 
 Result<std::vector<std::string>> Dataset::files() const {
-  std::vector<std::string> names;
-  const auto add = [&](std::string_view path, std::string_view root) {
-    names.emplace_back(path.substr(std::min(path.size(), root.size() + 1)));
-  };
-  if (state_->given.empty()) {
-    const Result<std::vector<std::string>> paths = NodeTree(*state_).list();
-    if (!paths) return fail(paths.error());
-    for (const std::string& path : *paths) {
-      if (!path.ends_with('/')) add(path, state_->root.filename().native());
-    }
-  } else if (state_->lock) {
-    const SourceTree& master = *state_->master;
-    const std::vector<std::string> copies = master.manifest().paths();
-    for (std::size_t i = 0; i < copies.size(); ++i) {
-      const Kind kind = master.manifest().entries[i].kind;
-      if (kind == Kind::kDirectory || !is_within(copies[i], copies.front())) continue;
-      std::error_code dangles;
-      if (kind == Kind::kFile || fs::is_regular_file(master.master_path(i), dangles)) {
-        add(copies[i], copies.front());
-      }
-    }
-  } else if (std::error_code error; fs::is_directory(state_->given, error)) {
-    const std::string root = (state_->given / "").parent_path();
-    for (fs::recursive_directory_iterator next(root, error); !error && next != end(next);
-         next.increment(error)) {
-      if (std::error_code dangles; next->is_regular_file(dangles)) add(next->path().native(), root);
-    }
-    if (errno = error.value(); error) return os::last_error("list " + root);
-  } else {
-    names.emplace_back();
+  const bool is_put = state_->given.empty();
+  auto names = is_put ? NodeTree(*state_).list() : indexed(*state_).snapshot->files();
+  if (names && is_put) {
+    std::erase_if(*names, [](const std::string& path) { return path.ends_with('/'); });
+    for (std::string& path : *names) path.erase(0, state_->root.filename().native().size() + 1);
   }
-  std::ranges::sort(names);
+  if (names) std::ranges::sort(*names);
   return names;
 }
 

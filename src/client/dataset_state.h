@@ -6,9 +6,10 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <unordered_map>
+#include <vector>
 
 #include "client/session.h"
+#include "client/snapshot.h"
 #include "client/source_tree.h"
 #include "os/fd.h"
 #include "os/temporary_directory.h"
@@ -32,13 +33,15 @@ struct Dataset::State {
   std::uint64_t entries = 0;
   os::Fd lock;  // On the directory that has the root.
 
-  // These are made when they are first needed. The index gives an entry's number and its path under
-  // `lock`, by its real path in the master copy, or for a put by that same path.
-  using Index = std::unordered_map<std::string, std::pair<std::size_t, std::string>>;
-  Index index;
+  // Made when it is first needed: the first for a path, and the second for a put.
+  std::optional<Snapshot> snapshot;
+  std::vector<std::string> listing;  // Empty if a cleaner came first.
   std::once_flag is_indexed;
-  std::optional<os::TemporaryDirectory> own_copy;  // Of a put.
-  std::mutex making;                               // Guards `own_copy`.
+
+  // A put's copy on disk. Forked children share it, and it goes when its opener closes it.
+  const os::TemporaryDirectory::Name copy_name;
+  std::optional<os::TemporaryDirectory> own_copy;
+  std::mutex making;  // Guards `own_copy`.
 };
 
 }  // namespace plasmid

@@ -1,5 +1,6 @@
 #include "os/temporary_directory.h"
 
+#include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -12,8 +13,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kScratchName = "plasmid-files-XXXXXX";
-constexpr std::string_view kScratchPrefix = kScratchName.substr(0, kScratchName.find('X'));
+std::string file_name_of(std::uint64_t number) {
+  return fmt::format("plasmid-files-{:016x}", number);
+}
+
+bool is_own_directory(const fs::path& path) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && status.st_uid == geteuid();
+}
 
 }  // namespace
 
@@ -25,21 +32,27 @@ fs::path TemporaryDirectory::default_parent() {
   return is_shared ? "/var/tmp" : chosen;
 }
 
-Result<TemporaryDirectory> TemporaryDirectory::create(const fs::path& parent) {
-  sweep(parent);
+Result<TemporaryDirectory> TemporaryDirectory::create(const fs::path& parent, const Name& name) {
   std::error_code error;
   const fs::path real = fs::canonical(parent, error);
   errno = error.value();
   // Another process's sweep may remove the directory before it is locked.
   for (int tries = 0; !error && tries < 5; ++tries) {
-    std::string path = real / kScratchName;
-    if (mkdtemp(path.data()) == nullptr) break;
+    const fs::path path = real / file_name_of(name.number);
+    if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) break;
     Fd lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     // A filesystem that has no locks gets no sweeps either.
     const bool is_swept = !lock || (flock(lock.get(), LOCK_SH | LOCK_NB) != 0 && would_block());
-    if (!is_swept && is_named(path, lock)) return TemporaryDirectory(path, std::move(lock));
+    if (is_swept || !is_own_directory(path) || !is_named(path, lock)) continue;
+    sweep(parent);
+    return TemporaryDirectory(path, std::move(lock), name.owner);
   }
   return last_error("make a directory in " + parent.string() + " (set $TMPDIR to use another)");
+}
+
+void TemporaryDirectory::remove(const fs::path& parent, const Name& name) {
+  const fs::path path = parent / file_name_of(name.number);
+  if (name.owner == getpid() && is_own_directory(path)) remove_tree(path);
 }
 
 void TemporaryDirectory::sweep(const fs::path& parent) {
@@ -47,18 +60,16 @@ void TemporaryDirectory::sweep(const fs::path& parent) {
   for (fs::directory_iterator next(parent, error); !error && next != end(next);
        next.increment(error)) {
     const std::string name = next->path().filename();
-    struct stat status{};
-    if (name.size() == kScratchName.size() && name.starts_with(kScratchPrefix) &&
-        lstat(next->path().c_str(), &status) == 0 && status.st_uid == geteuid()) {
+    const char* digits = name.c_str() + name.rfind('-') + 1;
+    if (name == file_name_of(std::strtoull(digits, nullptr, 16)) &&
+        is_own_directory(next->path())) {
       remove_unless_kept(next->path());
     }
   }
 }
 
 TemporaryDirectory::~TemporaryDirectory() {
-  if (!lock_ || getpid() != creator_ || !is_in_place()) return;
-  flock(lock_.get(), LOCK_UN);  // A forked child may have the descriptor too.
-  remove_unless_kept(path_);
+  if (lock_ && getpid() == owner_ && is_in_place()) remove_tree(path_);
 }
 
 bool TemporaryDirectory::is_in_place() const { return is_named(path_, lock_); }

@@ -5,19 +5,28 @@
 #include <filesystem>
 
 #include "os/fd.h"
+#include "os/process.h"
 
 namespace plasmid::os {
 
 class TemporaryDirectory {
  public:
+  // A process that is forked from the owner gets the same directory for it, whichever is first.
+  struct Name {
+    std::uint64_t number = unpredictable<std::uint64_t>();
+    pid_t owner = getpid();
+  };
+
   // $TMPDIR, or else /var/tmp. Never /dev/shm, where a cleaner would free its name for any user.
   static std::filesystem::path default_parent();
-  static Result<TemporaryDirectory> create(const std::filesystem::path& parent);
+  static Result<TemporaryDirectory> create(const std::filesystem::path& parent, const Name& name);
+  // For an owner that has made none, but whose children may have.
+  static void remove(const std::filesystem::path& parent, const Name& name);
   static void sweep(const std::filesystem::path& parent);
 
   TemporaryDirectory(TemporaryDirectory&&) noexcept = default;
   TemporaryDirectory& operator=(TemporaryDirectory&&) = delete;
-  // Removes the directory, but not in a forked child.
+  // Removes the directory, if this process is its owner.
   ~TemporaryDirectory();
 
   // It has no links in it.
@@ -26,12 +35,12 @@ class TemporaryDirectory {
   bool is_in_place() const;
 
  private:
-  TemporaryDirectory(std::filesystem::path path, Fd lock)
-      : path_(std::move(path)), lock_(std::move(lock)) {}
+  TemporaryDirectory(std::filesystem::path path, Fd lock, pid_t owner)
+      : path_(std::move(path)), lock_(std::move(lock)), owner_(owner) {}
 
   std::filesystem::path path_;
   Fd lock_;
-  pid_t creator_ = getpid();
+  pid_t owner_;
 };
 
 }  // namespace plasmid::os

@@ -129,6 +129,15 @@ def test_a_command_that_has_lost_one_file_of_a_whole_directory_saves_nothing(
     assert "OUT=" not in said
 
 
+@needs_mounts
+def test_a_command_whose_file_was_overwritten_in_dev_shm_saves_nothing(here, master, scratch):
+    os.utime(master / "a", (1000, 1000))
+    with waiting_job(master, "cat $X/a >$OUT", scratch / "out") as job:
+        (copy_of(here, master) / "a").write_text("0")
+        said = job.communicate("\n")[1]
+    assert job.returncode == 125 and "changed master/a" in said and "OUT=" not in said
+
+
 @pytest.mark.parametrize("strays", [0, 2])
 def test_a_get_gives_no_directory_that_lacks_a_file(here, master, scratch, monkeypatch, strays):
     def open_and_clean(*arguments, open_dataset=datasets.open) -> plasmid.Dataset:

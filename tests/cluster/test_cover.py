@@ -94,10 +94,17 @@ def test_outputs_and_logs_inside_an_input_can_be_written(site):
     ]  # fmt: skip
 
 
-def test_the_working_directory_is_not_covered_whole_but_a_large_one_under_it_is(site):
+def test_the_working_directory_is_not_covered_whole_but_a_large_one_under_it_can_be(site):
     site.output(FILL)
     script = f"touch made empty/made; {WHERE} sub/1 sub genome.fa"
-    assert site.output('cd ref; plasmid run -i . -- sh -ec "$1"', script).split() == ["tmpfs"] * 3
+    done = site.sh('cd ref; plasmid run -i . -i sub -- sh -ec "$1"', script)
+    assert done.stdout.split() == ["tmpfs"] * 3 and "name its large directories" in done.stderr
+
+
+def test_a_tool_that_stays_on_one_filesystem_finds_every_file(site):
+    site.output(FILL + "; mkfifo ../pipe")
+    script = "find ref -xdev | wc -l"
+    assert site.sh('plasmid run -i ref -- sh -c "$1"', script).stdout == site.output(script)
 
 
 @pytest.mark.parametrize("fill", ["", FILL], ids=["file by file", "whole"])
@@ -224,6 +231,15 @@ def test_a_mount_inside_an_input_is_read_as_it_is(site):
         cat ref/empty/file ref/sub/far ref/genome.fa | cksum"""
     covered, alone = site.output('unshare -rm sh -ec "$1"', script).splitlines()
     assert covered == alone
+
+
+def test_programs_can_be_run_though_dev_shm_allows_none(site):
+    script = f"""mount -t tmpfs -o noexec x /dev/shm; export PLASMID_SOCKET=$PWD/own
+        plasmid node --store 8MiB --listen 127.0.0.1:0 --socket own --exit-with $$ 2>log &
+        until test -S own; do sleep 0.01; done; cp /bin/echo ref
+        plasmid run -i ref -- sh -ec 'ref/tool; ref/echo too; {WHERE} ref/genome.fa'"""
+    done = site.sh('unshare -rm sh -ec "$1"', script)
+    assert done.stdout.split() == ["ran", "too", "tmpfs"] and "cannot be covered" in done.stderr
 
 
 @pytest.mark.parametrize("kind", KINDS[1:])

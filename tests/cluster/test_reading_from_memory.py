@@ -3,6 +3,8 @@
 import mmap
 import os
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -51,7 +53,8 @@ def test_open_reads_the_nodes_copy(there, source, scratch):
             mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as view,
         ):
             assert view[:] == FILES["genome"]
-        with dataset.open("./notes//small", "r", encoding="ascii") as file:
+        with dataset.open("./notes/../notes//small", "r", encoding="ascii") as file:
+            assert file.name == file.fileno()  # Or a library would open a namesake.
             assert is_in_memory(file) and list(file) == ["small\n"]
         assert not os.listdir(scratch / "tmp")
 
@@ -59,10 +62,11 @@ def test_open_reads_the_nodes_copy(there, source, scratch):
 def test_open_refuses_what_is_no_file_of_the_dataset(here, source):
     refusals = {"missing": FileNotFoundError, "notes": IsADirectoryError, "": IsADirectoryError}
     with datasets.open(here, source) as dataset:
-        for name, error in (
-            refusals | {"../master/genome": OSError, "/etc/passwd": OSError}
-        ).items():
+        for name, error in refusals.items():
             with pytest.raises(error):
+                dataset.open(name)
+        for name in ("../master/genome", "/etc/passwd"):
+            with pytest.raises(plasmid.InvalidArgument, match="relative"):
                 dataset.open(name)
         with pytest.raises(plasmid.InvalidArgument, match="only be read"):
             dataset.open("genome", "r+b")
@@ -74,11 +78,23 @@ def test_open_follows_links_as_the_master_does_and_keeps_one_version(here, maste
     write_tree(scratch / "far", {"file": b"far"})
     (master / "far").symlink_to("../far")
     (master / "near").symlink_to("notes/small")
+    (master / "notes/up").symlink_to("..")
+    (master / "loop").symlink_to("loop")
     with datasets.open(here, master) as dataset:
+        (master / "near").unlink()
+        (master / "near").symlink_to("genome")
         write_tree(master, {"notes/small": b"new", "far/file": b"new", "added": b""})
-        assert dataset.files() == sorted([*FILES, "near"])
+        assert dataset.files() == sorted([*FILES, "near", "far/file"])
         with dataset.open("near") as near, dataset.open("far/file") as far:
             assert (near.read(), far.read()) == (b"small\n", b"far")
+
+
+def test_files_that_the_node_has_no_copy_of_are_listed_and_read_too(here, master):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        (master / "memory").symlink_to(write_tree(Path(memory), {"a/b": b"b"}))
+        for source, name, others in ((master, "memory/a/b", FILES), (memory, "a/b", [])):
+            with datasets.open(here, source) as dataset, dataset.open(name) as file:
+                assert dataset.files() == sorted([name, *others]) and file.read() == b"b"
 
 
 def test_a_lone_file_has_an_empty_name(here, master):
@@ -110,6 +126,22 @@ def test_the_path_of_a_put_is_a_private_copy_until_it_is_closed(here, master, sc
     assert not os.listdir(scratch / "tmp")
 
 
+def test_forked_children_share_one_copy_of_a_put_which_goes_with_their_parents_close(
+    cluster, here, master, scratch, start_worker
+):
+    script = """
+        import multiprocessing
+        def look(_):
+            return str(dataset.path), (dataset.path / "notes/small").read_text()
+        with plasmid.datasets.open(plasmid.connect(sys.argv[1]), sys.argv[2]) as dataset:
+            with multiprocessing.get_context("fork").Pool(3) as pool:
+                ((_, text),) = set(pool.map(look, range(30), 1))
+        print(text, end="")
+    """
+    worker = start_worker(script, cluster.nodes[0].socket, datasets.put(here, master))
+    assert worker.communicate() == ("small\n", "") and not os.listdir(scratch / "tmp")
+
+
 def test_a_killed_programs_copy_is_swept_and_a_living_ones_is_not(
     cluster, here, master, start_worker
 ):
@@ -137,7 +169,11 @@ def test_programs_under_a_cover_share_the_nodes_copy(there, source, scratch):
         printed = in_parallel(*[lambda: cover.run(look, **CAPTURED).stdout] * 8)
         assert printed == [f"{inode}\n"] * 8
         assert cover.run("pwd -P", shell=True, cwd=scratch, **CAPTURED).stdout == f"{scratch}\n"
+        inside = {"cwd": cover.paths[0], "preexec_fn": lambda: os.chdir("notes")}
+        assert cover.run(["stat", "-c%i", "../genome"], **inside, **CAPTURED).stdout == printed[0]
         assert run(*look).stdout != printed[0]
+    with pytest.raises(plasmid.InvalidArgument, match="closed"):
+        cover.run(look)
     assert not os.listdir(scratch / "tmp")
     wait_until(lambda: there.stats()["store_pinned_bytes"] == 0, "the input is only cache")
 
