@@ -11,13 +11,20 @@ import subprocess
 import sys
 import tomllib
 from pathlib import Path
+from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parent.parent
 COPY = ROOT / "build" / "planted"
 BUGS = tomllib.loads((ROOT / "tests" / "sim" / "planted_bugs.toml").read_text())
 SEEDS = 10_000
+SEEDS_OF_A_KIND = 500
 # A plant changes what every seed does, so one failure might be some other, rare bug.
 ENOUGH_FAILURES = 3
+
+
+class Trial(NamedTuple):
+    kind: str | None  # Of seeds. None for the usual mix.
+    check: str  # How the failures that count begin.
 
 
 def copy_source() -> None:
@@ -32,7 +39,11 @@ def copy_source() -> None:
     )
 
 
-def simulate(jobs: int, most_failures: int) -> dict[int, str]:
+def trial_of(name: str) -> Trial:
+    return Trial(BUGS[name].get("kind"), BUGS[name].get("check", ""))
+
+
+def simulate(trial: Trial, jobs: int, most_failures: int) -> dict[int, str]:
     """Gives the seeds that fail, in order, each with the check that it fails."""
     build = COPY / "build" / "release"
     built = subprocess.run(
@@ -42,9 +53,12 @@ def simulate(jobs: int, most_failures: int) -> dict[int, str]:
     )
     if built.returncode != 0:
         sys.exit(built.stdout)
-    options = [f"--seeds={SEEDS}", f"--jobs={jobs}", f"--most-failures={most_failures}"]
+    options = [f"--jobs={jobs}", f"--most-failures={SEEDS if trial.check else most_failures}"]
+    options.append(f"--seeds={SEEDS_OF_A_KIND if trial.kind else SEEDS}")
+    options.append(f"--kind={trial.kind or 'ordinary'}")
     output = subprocess.run([build / "simulate", *options], capture_output=True, text=True).stdout
-    failures = re.findall(r"^seed (\d+): \[(.*?)\]", output, re.MULTILINE)
+    failure = rf"^seed (\d+): (?={re.escape(trial.check)})\[(.*?)\]"
+    failures = re.findall(failure, output, re.MULTILINE)
     return dict(sorted((int(seed), check) for seed, check in failures))
 
 
@@ -66,7 +80,7 @@ def is_caught(name: str, jobs: int, failing_anyway: dict[int, str]) -> bool:
     path = COPY / BUGS[name]["file"]
     sound = path.read_text()
     path.write_text(with_bug(name, sound))
-    failures = simulate(jobs, ENOUGH_FAILURES + len(failing_anyway))
+    failures = simulate(trial_of(name), jobs, ENOUGH_FAILURES + len(failing_anyway))
     path.write_text(sound)
     new = [item for item in failures.items() if item[0] not in failing_anyway][:ENOUGH_FAILURES]
     caught = len(new) == ENOUGH_FAILURES
@@ -80,11 +94,14 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=2)
     args = parser.parse_args()
     copy_source()
-    failing_anyway = simulate(args.jobs, SEEDS)
-    print(f"nothing planted: {describe(failing_anyway)}", flush=True)
-    caught = [is_caught(name, args.jobs, failing_anyway) for name in args.names]
-    print(f"{sum(caught)} of {len(caught)} were caught within {SEEDS} seeds")
-    return 0 if all(caught) and not failing_anyway else 1
+    failing_anyway = {}
+    for trial in dict.fromkeys(map(trial_of, args.names)):
+        failing_anyway[trial] = simulate(trial, args.jobs, SEEDS)
+        found = describe(failing_anyway[trial])
+        print(f"nothing planted, in {trial.kind or 'the usual'} seeds: {found}", flush=True)
+    caught = [is_caught(name, args.jobs, failing_anyway[trial_of(name)]) for name in args.names]
+    print(f"{sum(caught)} of {len(caught)} were caught")
+    return 0 if all(caught) and not any(failing_anyway.values()) else 1
 
 
 if __name__ == "__main__":

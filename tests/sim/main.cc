@@ -19,8 +19,6 @@ namespace plasmid::sim {
 namespace {
 
 constexpr unsigned kMostJobs = 256;
-constexpr std::uint64_t kSeedsForExtra = 20;
-constexpr std::uint64_t kSeedsForRacks = 10;
 
 struct Options {
   std::uint64_t first = 0;
@@ -60,19 +58,18 @@ void run_seed(const Options& options, Tally& tally, unsigned job, std::uint64_t 
   outcome.violation.empty() ? void(++tally.passed) : report_failure(tally, seed, outcome.violation);
 }
 
-// A range of ordinary seeds brings its share of the extra ones with it.
+// A range of ordinary seeds brings its share of the other kinds with it.
 void run_seeds(const Options& options, Tally& tally, unsigned job) {
   while (tally.failed < options.most_failures) {
     const std::uint64_t index = tally.taken++;
     if (index >= options.seeds) return;
     const std::uint64_t seed = options.first + index;
     run_seed(options, tally, job, seed);
-    if (options.seeds == 1 || seed >= Scenario::kFirstExtraSeed) continue;
-    if (seed % kSeedsForExtra == 0) {
-      run_seed(options, tally, job, Scenario::kFirstExtraSeed + (seed / kSeedsForExtra));
-    }
-    if (seed % kSeedsForRacks == 0) {
-      run_seed(options, tally, job, Scenario::kFirstRackSeed + (seed / kSeedsForRacks));
+    if (options.seeds == 1 || seed >= kSeedsOfKind) continue;
+    for (std::uint64_t kind = 1; kind < kKinds.size(); ++kind) {
+      const std::uint64_t one_for = kKinds.at(kind).one_for;
+      if (one_for == 0 || seed % one_for != 0) continue;
+      run_seed(options, tally, job, (kind * kSeedsOfKind) + (seed / one_for));
     }
   }
 }
@@ -120,8 +117,15 @@ int run(const Options& options) {
 int main(int argc, char** argv) {
   plasmid::sim::Options options;
   CLI::App app("Runs Plasmid's nodes on a simulated network, and checks docs/guarantees.md.");
-  app.add_option("--seed", options.first, "The first seed. Those that end in 999 have 1,000 nodes");
-  app.add_option("--seeds", options.seeds, "How many to run. Some bring extra ones with them");
+  app.add_option("--seed", options.first, "The first seed");
+  std::map<std::string, std::uint64_t> starts;
+  for (const auto& [name, one_for] : plasmid::sim::kKinds) {
+    starts.emplace(name, starts.size() * plasmid::sim::kSeedsOfKind);
+  }
+  std::string kind = "ordinary";
+  app.add_option("--kind", kind, "Count --seed from the first of this kind")
+      ->check(CLI::IsMember(starts));
+  app.add_option("--seeds", options.seeds, "How many to run. Ordinary ones bring others with them");
   app.add_option("--jobs", options.jobs, "How many at once")
       ->check(CLI::Range(1U, plasmid::sim::kMostJobs));
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
@@ -145,6 +149,7 @@ int main(int argc, char** argv) {
       ->needs(named)
       ->check(CLI::Range(0.1, 3600.0));
   CLI11_PARSE(app, argc, argv);
+  options.first += starts.at(kind);
   if (experiment.empty()) return plasmid::sim::run(options);
   knobs.seed = options.first;
   knobs.prints_trace = options.trace;

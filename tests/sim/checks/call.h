@@ -22,8 +22,9 @@ struct Call {
 
   struct Item {
     Object& object;
-    NodeId reader;        // The node that is to have it: the caller's, or a destination.
-    bool is_due = false;  // By the promises, it has been settled one way or the other.
+    NodeId reader;             // The node that is to have it: the caller's, or a destination.
+    bool is_due = false;       // By the promises, it has been settled one way or the other.
+    bool is_answered = false;  // Of a stream.
   };
 
   bool is_sending() const { return kind == Kind::kSeal || kind == Kind::kPush; }
@@ -54,6 +55,8 @@ struct Call {
   Time scatter_start = start;          // For a seal, which is the last step of one.
   Time verify_start = start;           // For a get that repeats another.
   Time last_asked = start;             // For more of a stream.
+  Time last_answered = start;
+  Time eager_since = start;  // A stream's worker has asked again at once after each answer.
 };
 
 // When each node last had anything waiting for room.

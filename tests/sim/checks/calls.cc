@@ -8,8 +8,6 @@
 
 namespace plasmid::sim {
 
-using Kind = Call::Kind;
-
 Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
              Durability& durability, Spread& spread)
     : run_(run),
@@ -28,7 +26,7 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
     destinations_.resize(scatter->items.size());
     std::ranges::transform(scatter->items, destinations_.begin(), node_at);
   } else if (const auto allocate = message.as<wire::Allocate>()) {
-    Call& call = begin(Kind::kAllocate, node, {worker, allocate->tag});
+    Call& call = begin(Call::Kind::kAllocate, node, {worker, allocate->tag});
     if (allocate->scatter != 0) {
       call.destinations = destinations_;
       allocated_[{worker, allocate->tag}] = call.start;
@@ -37,7 +35,7 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
       call.footprint += Layout(size).footprint(std::max(allocate->page_size, kGranule));
     }
   } else if (const auto seal = message.as<wire::Seal>()) {
-    Call& call = begin(Kind::kSeal, node, {worker, seal->tag});
+    Call& call = begin(Call::Kind::kSeal, node, {worker, seal->tag});
     if (auto allocated = allocated_.extract({worker, seal->tag}))
       call.scatter_start = allocated.mapped();
     for (const Ref& ref : seal->items) add_item(call, ref.id, node_at(ref.home));
@@ -45,46 +43,54 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
   } else if (const auto drain = message.as<wire::Drain>()) {
     if (drain->step == wire::Drain::kStop) primaries_.on_drain_ended(node);
   } else if (const auto put = message.as<wire::Put>()) {
-    on_put(begin(Kind::kSeal, node, {worker, put->tag}), put->ref);
+    on_put(begin(Call::Kind::kSeal, node, {worker, put->tag}), put->ref);
   } else if (const auto verify = message.as<wire::Verify>()) {
     verified_[{worker, verify->tag}] = run_.now();
   } else if (const auto get = message.as<wire::Get>()) {
-    Call& call = begin(Kind::kGet, node, {worker, get->tag});
+    Call& call = begin(Call::Kind::kGet, node, {worker, get->tag});
     if (get->verify != 0) call.verify_start = verified_.at({worker, get->verify});
     on_get(call, get->items);
   } else if (const auto stream = message.as<wire::Stream>()) {
-    Call& call = begin(Kind::kGet, node, {worker, stream->tag});
+    Call& call = begin(Call::Kind::kGet, node, {worker, stream->tag});
     call.is_stream = true;
     on_get(call, stream->items);
   } else if (const auto next = message.as<wire::Next>()) {
-    pending_.insert(streams_.extract({worker, next->tag})).position->second.last_asked = run_.now();
+    Call& call = pending_.insert(streams_.extract({worker, next->tag})).position->second;
+    if (run_.now() - call.last_answered > run_.scenario.tick() / 4) call.eager_since = run_.now();
+    call.last_asked = run_.now();
   } else if (const auto push = message.as<wire::Push>()) {
-    Call& call = begin(Kind::kPush, node, {worker, push->tag});
+    Call& call = begin(Call::Kind::kPush, node, {worker, push->tag});
     for (const Ref& ref : push->items) add_item(call, ref.id, node_at(push->to));
     call.backlog = wire::backlog_of(message.body.size());
     push_order_.on_asked(call);
   } else if (const auto throttle = message.as<wire::Throttle>()) {
-    begin(Kind::kThrottle, node, {worker, throttle->tag});
-  } else if (const auto free = message.as<wire::Free>()) {
-    Call& call = begin(Kind::kFree, node, {worker, free->tag});
+    begin(Call::Kind::kThrottle, node, {worker, throttle->tag});
+  } else if (const auto cancel = message.as<wire::Cancel>()) {
+    pending_.erase({worker, cancel->tag});
+  } else {
+    on_request_to_owner(node, worker, message);
+  }
+}
+
+void Calls::on_request_to_owner(NodeId node, OwnerId worker, const wire::Message& message) {
+  if (const auto free = message.as<wire::Free>()) {
+    Call& call = begin(Call::Kind::kFree, node, {worker, free->tag});
     for (const std::uint64_t number : free->items) {
       add_item(call, {free->route.owner, number}, node);
       call.items.back().object.is_free_asked = true;
     }
   } else if (const auto locate = message.as<wire::Locate>()) {
-    Call& call = begin(Kind::kLocate, node, {worker, locate->tag});
+    Call& call = begin(Call::Kind::kLocate, node, {worker, locate->tag});
     add_item(call, {locate->route.owner, locate->number}, node);
   } else if (const auto replicate = message.as<wire::Replicate>()) {
-    Call& call = begin(Kind::kReplicate, node, {worker, replicate->tag});
+    Call& call = begin(Call::Kind::kReplicate, node, {worker, replicate->tag});
     call.copies = replicate->copies;
     for (const std::uint64_t number : replicate->items)
       add_item(call, {replicate->route.owner, number}, node);
-  } else if (const auto cancel = message.as<wire::Cancel>()) {
-    pending_.erase({worker, cancel->tag});
   }
 }
 
-Call& Calls::begin(Kind kind, NodeId node, const Key& key) {
+Call& Calls::begin(Call::Kind kind, NodeId node, const Key& key) {
   constexpr std::array kNames{"allocate", "seal",   "get",       "push",
                               "free",     "locate", "replicate", "throttle"};
   std::string name =
@@ -98,8 +104,8 @@ Call& Calls::begin(Kind kind, NodeId node, const Key& key) {
 void Calls::add_item(Call& call, const ObjectId& id, NodeId reader) {
   Object& object = catalog_.at(id);
   call.items.push_back({object, reader});
-  if (call.kind == Kind::kSeal) catalog_.presence(object, call.node);
-  if (call.kind == Kind::kGet || call.is_sending()) catalog_.presence(object, reader);
+  if (call.kind == Call::Kind::kSeal) catalog_.presence(object, call.node);
+  if (call.kind == Call::Kind::kGet || call.is_sending()) catalog_.presence(object, reader);
 }
 
 void Calls::on_put(Call& call, const Ref& ref) {
@@ -121,20 +127,21 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
     auto entry = pending_.extract({worker, reply.tag});
     if (entry.empty()) return;  // It was cancelled in the same step.
     Call& call = entry.mapped();
-    if (call.kind == Kind::kThrottle) {
+    if (call.kind == Call::Kind::kThrottle) {
       return on_throttle_ended(call, worker, std::is_same_v<M, wire::Rejected>);
     }
     deadlines_.check(call);
     if constexpr (std::is_same_v<M, wire::Rejected>) {
-      const bool is_put = call.kind == Kind::kAllocate &&
+      const bool is_put = call.kind == Call::Kind::kAllocate &&
                           static_cast<ErrorCode>(reply.code) == ErrorCode::kStoreFull;
       if (is_put && primaries_.is_over_quota(call, worker, call.node, call.footprint)) return;
       verdicts_.judge_rejection(call, static_cast<ErrorCode>(reply.code));
     } else if constexpr (std::is_same_v<M, wire::Streamed>) {
       for (const auto& [index, outcome] : reply.items) {
         verdicts_.judge(call, call.items.at(index), outcome.failure);
-        call.items.at(index).is_due = true;
+        call.items.at(index).is_due = call.items.at(index).is_answered = true;
       }
+      call.last_answered = run_.now();
       streams_.insert(std::move(entry));
     } else if constexpr (std::is_same_v<M, wire::Holders>) {
       durability_.judge_locations(call, reply.items);
@@ -145,16 +152,17 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
 }
 
 void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes) {
-  if (call.kind == Kind::kAllocate) return verdicts_.judge_allocation(call, outcomes[0].failure);
-  if (call.kind == Kind::kSeal && outcomes.empty()) return;  // A Put that was declined.
+  if (call.kind == Call::Kind::kAllocate)
+    return verdicts_.judge_allocation(call, outcomes[0].failure);
+  if (call.kind == Call::Kind::kSeal && outcomes.empty()) return;  // A Put that was declined.
   for (std::size_t i = 0; i < call.items.size(); ++i) {
     const Call::Item& item = call.items[i];
-    const Failure& failure = outcomes[call.kind == Kind::kFree ? 0 : i].failure;
+    const Failure& failure = outcomes[call.kind == Call::Kind::kFree ? 0 : i].failure;
     if (call.asks_itself() && failure.code == ErrorCode::kOwnerDied &&
         item.object.owner.ended == kNever) {
       run_.violate("2b no false error", "{} was told that it had died", call.name);
     }
-    if (call.kind == Kind::kReplicate) {
+    if (call.kind == Call::Kind::kReplicate) {
       primaries_.judge_replication(call, item.object, failure);
       spread_.judge(item.object);
     } else if (failure.cause == Cause::kDraining) {
@@ -171,8 +179,8 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
     if (failure) continue;
     if (call.must_be_refused)
       run_.violate("8b draining", "{} succeeded on a draining node", call.name);
-    if (call.kind == Kind::kFree) item.object.freed = std::min(item.object.freed, run_.now());
-    if (call.kind == Kind::kPush) push_order_.on_stored(call, item);
+    if (call.kind == Call::Kind::kFree) item.object.freed = std::min(item.object.freed, run_.now());
+    if (call.kind == Call::Kind::kPush) push_order_.on_stored(call, item);
   }
 }
 
@@ -201,7 +209,7 @@ void Calls::on_step(NodeId node, bool is_crowded) {
 
 void Calls::watch_deadlines() {
   for (auto& [key, call] : pending_) {
-    if (call.kind != Kind::kThrottle) {
+    if (call.kind != Call::Kind::kThrottle) {
       deadlines_.check(call);
     } else if (!is_backlogged(key.first)) {
       run_.violate("throttle", "{} waits for nothing", call.name);
@@ -214,7 +222,7 @@ void Calls::watch_deadlines() {
 const Call* Calls::unanswered() const {
   for (const auto& [key, call] : pending_) {
     if (outages_.broken_since(call.own_path()) != kNever) continue;
-    if (call.kind == Kind::kPush && crowding_[call.items.front().reader] == kNever) continue;
+    if (call.kind == Call::Kind::kPush && crowding_[call.items.front().reader] == kNever) continue;
     return &call;
   }
   return nullptr;

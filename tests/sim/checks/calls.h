@@ -37,6 +37,7 @@ class Calls {
 
   Call& begin(Call::Kind kind, NodeId node, const Key& key);
   void add_item(Call& call, const ObjectId& id, NodeId reader);
+  void on_request_to_owner(NodeId node, OwnerId worker, const wire::Message& message);
   void on_put(Call& call, const Ref& ref);
   void on_get(Call& call, std::span<const Ref> refs);
   void on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/engine/describe.h"
+
 namespace plasmid::sim {
 namespace {
 
@@ -23,12 +25,13 @@ void Deadlines::check(Call& call) {
   if (call.verify_start >= long_ago || call.kind == Call::Kind::kReplicate) return;
   // Damage is found only when it is read, but the owner has had its time since the first get.
   const bool is_repeat = call.start >= long_ago;
-  // A stream learns of its failures a window at a time.
-  const bool is_asked_anew = run_.now() - call.last_asked < 2 * run_.scenario.tick();
-  if ((call.is_stream || is_repeat) && is_asked_anew) return;
   // Time runs only while the node does, and while its messages are not stuck behind payload.
   if (outages_.last_backlog(call.node) >= long_ago) return;
   if (outages_.longest_break(call.own_path(), long_ago) > Duration{}) return;
+  if (call.is_stream) check_each(call);
+  // A stream learns of its failures a window at a time.
+  const bool is_asked_anew = run_.now() - call.last_asked < 2 * run_.scenario.tick();
+  if ((call.is_stream || is_repeat) && is_asked_anew) return;
   for (Call::Item& item : call.items) {
     item.is_due =
         item.is_due || (is_repeat ? owner_lost_since(item) : decided_since(call, item)) < long_ago;
@@ -44,14 +47,39 @@ void Deadlines::check(Call& call) {
                "{} is late", call.name);
 }
 
+// However long the other objects take. The two ticks are for windows of answers.
+void Deadlines::check_each(const Call& stream) {
+  const Time long_ago = run_.now() - run_.scenario.timeout - (2 * run_.scenario.tick());
+  if (stream.eager_since >= long_ago) return;
+  for (const Call::Item& item : stream.items) {
+    if (item.is_answered || item.object.presences.at(item.reader).is_visible()) continue;
+    if (reading_decided_since(stream, item) >= long_ago) continue;
+    return run_.violate("3a deadline", "{} is late to say that {} is lost", stream.name,
+                        short_name(item.object.ref.id));
+  }
+}
+
+// A push is a fetch by its destination, which the sender can serve too. Pushes become visible in
+// order, so one whose object has arrived may still wait.
 Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
-  if (call.is_sending()) return outages_.broken_since({call.node, item.reader});
+  if (!call.is_sending()) return reading_decided_since(call, item);
+  const Path path{call.node, item.reader};
+  const Presence& there = item.object.presences.at(item.reader);
+  const Time unreachable = outages_.broken_since(path);
+  if (call.kind != Call::Kind::kPush || there.whole_until >= call.start) return unreachable;
+  const Time last_held_up =
+      std::max(outages_.last_broken(path, run_.now()), outages_.last_backlog(item.reader));
+  return std::min(unreachable, std::max(reading_decided_since(call, item), last_held_up));
+}
+
+Time Deadlines::reading_decided_since(const Call& call, const Call::Item& item) const {
   const Object& object = item.object;
   const Path to_owner = object.path_to_owner(item.reader);
   const Time owner_lost = owner_lost_since(item);
   const Duration timeout = run_.scenario.timeout;
   const Time owner_back = outages_.last_broken(to_owner, run_.now());
-  if (call.kind != Call::Kind::kGet) return std::min(owner_lost, owner_back);  // It needs no more.
+  const bool needs_bytes = call.kind == Call::Kind::kGet || call.kind == Call::Kind::kPush;
+  if (!needs_bytes) return std::min(owner_lost, owner_back);
   const Presence& here = object.presences.at(item.reader);
   if (here.is_visible()) {
     if (crowding_[call.node] >= run_.now() - timeout) return owner_lost;

@@ -15,6 +15,8 @@ class Deadlines {
   void check(Call& call);
 
  private:
+  void check_each(const Call& stream);
+  Time reading_decided_since(const Call& call, const Call::Item& item) const;
   Time decided_since(const Call& call, const Call::Item& item) const;
   Time owner_lost_since(const Call::Item& item) const;
   Time lost_since(const Call::Item& item) const;

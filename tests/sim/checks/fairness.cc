@@ -15,8 +15,6 @@ constexpr std::uint64_t kTolerance = kMeasured / 4;
 // The same from the very start, when the first to ask has the window to itself for a moment.
 constexpr std::uint64_t kMeasuredInAll = 8 * kMiB;
 
-using Objects = std::vector<Object*>;
-
 std::vector<Objects> save_backlogs(Run& run, Client& pusher) {
   std::vector<Objects> backlogs(run.scenario.nodes - 1);
   for (Objects& backlog : backlogs) {
@@ -33,6 +31,9 @@ std::vector<Objects> save_backlogs(Run& run, Client& pusher) {
 void check_fairness(World& world, Machines& machines) {
   Run& run = world.run;
   Client& pusher = machines[0]->add_client();
+  for (NodeId to = 1; run.scenario.kind == Kind::kUnfairTcp && to < machines.size(); ++to) {
+    world.fabric.hosts[to].disfavour = run.dice.spread(1, 32);
+  }
   const std::vector<Objects> backlogs = save_backlogs(run, pusher);
   for (NodeId to = 1; to < machines.size(); ++to) pusher.push(backlogs[to - 1], to);
 

@@ -14,6 +14,14 @@ inline std::string leftovers_in(Core& core) {
   const auto add = [&](std::string_view name, std::uint64_t value) {
     if (value != 0) text += fmt::format(" {}={}", name, value);
   };
+  // Paths' datasets stay, as cache.
+  if (const Layer* layer = core.layer(); layer != nullptr && layer->usage().count > 0) {
+    add("dataset_primaries", layer->usage().primaries);
+    add("unevictable_bytes", core.store().used() - layer->usage().evictable_bytes);
+    add("inflight_bytes", core.transfer().counts().inflight_bytes);
+    add("fetches", core.transfer().counts().fetches);
+    return text;
+  }
   for (const auto& [name, value] : core.stats()) {
     for (const char* gauge :
          {"store_used_bytes", "store_primary_bytes", "store_evictable_bytes", "objects",

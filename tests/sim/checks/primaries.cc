@@ -23,6 +23,7 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   std::uint64_t detached = 0;
   store.for_each_primary([&](const Copy& copy) {
     const std::uint64_t quota = run_.scenario.quota_bytes;
+    if (catalog_.find(copy.id) == nullptr) return;
     Object& object = catalog_.at(copy.id);
     if (quota > 0 && (kept[copy.id.owner] += Layout(object.ref.size).footprint()) > quota) {
       run_.violate("9d quota", "n{} keeps too much of {}", node, short_name(copy.id.owner));
@@ -152,7 +153,8 @@ void Primaries::judge_drained(NodeId node, const Store& store) {
                  short_name(object.ref.id));
   }
   store.for_each_primary([&](const Copy& copy) {
-    if (catalog_.at(copy.id).owner.node == node) return;
+    const Object* object = catalog_.find(copy.id);
+    if (object == nullptr || object->owner.node == node) return;
     run_.violate("8a drained", "n{} is said to be drained, and keeps {}", node,
                  short_name(copy.id));
   });

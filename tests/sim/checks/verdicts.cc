@@ -38,6 +38,7 @@ void Verdicts::judge_allocation(const Call& call, const Failure& failure) {
 }
 
 void Verdicts::judge_rejection(const Call& call, ErrorCode code) {
+  if (code == ErrorCode::kStoreFull && outages_.was_short_of_heap(call.node, call.start)) return;
   const bool may_never_fit = call.footprint > run_.scenario.store_bytes;
   const bool may_fit = least_footprint(call) <= run_.scenario.store_bytes;
   const Duration waited = run_.now() - call.start;
@@ -94,6 +95,7 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.scatter_start);
     case ErrorCode::kStoreFull:
       if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
+      if (outages_.was_short_of_heap(item.reader, call.start)) return true;
       if (waited_to_refetch(call, item)) return true;
       return (call.kind == Call::Kind::kSeal || call.is_stream) &&
              crowding_[item.reader] >= call.start;

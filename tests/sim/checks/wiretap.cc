@@ -107,9 +107,10 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
 
 // A sender that has given up the connection has rightly let go of the bytes too.
 void Wiretap::check_payload(const End& end, const Arrival& arrival) {
+  landed_bytes_[end.node] += arrival.payload.size();
+  if (catalog_.find(arrival.grant.object) == nullptr) return;
   Object& object = catalog_.at(arrival.grant.object);
   catalog_.presence(object, end.node).last_block = run_.now();
-  landed_bytes_[end.node] += arrival.payload.size();
   if (arrival.payload.empty() || books_of(end.socket ^ 1).is_closed) return;
   if (catalog_.presence(object, end.far_node).may_look_wrong) return;
   const Bytes truth = object.content.block(arrival.grant.block);

@@ -35,7 +35,7 @@ MayGrow Client::memory_of(OwnerId id) {
 }
 
 Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
-               Process& node_process)
+               Process& node_process, const Files& files)
     : Process(world.run, world.cores),
       world_(world),
       id_(id),
@@ -44,7 +44,8 @@ Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory m
       memory_(std::move(memory)),
       node_process_(node_process),
       owner_(world.catalog.add_owner(id, node)),
-      directory_({id, address_of(node)}, world.run.scenario.timeout, to_node, memory_of(id)) {}
+      directory_({id, address_of(node)}, world.run.scenario.timeout, to_node, memory_of(id)),
+      datasets_(*this, world, files) {}
 
 Buffer& Client::outbox() {
   node_process_.wake();
@@ -286,6 +287,7 @@ void Client::cancel_any() {
 void Client::close() {
   is_closed_ = true;
   replies_.clear();
+  datasets_.withdraw_puts();
   wire::append(outbox(), wire::Close{});
 }
 
@@ -302,7 +304,7 @@ Time Client::step() {
   spend(costs::kReceive + costs::kSendLocally + costs::of_messages(received.size()));
   for (Bytes unread = received; const auto message = wire::take_message(unread);) {
     if (!Directory::takes(*message)) {
-      on_reply(*message);
+      if (is_closed_ || !datasets_.on_reply(*message)) on_reply(*message);
     } else if (!is_closed_) {
       on_owner_message(*message);
     }
@@ -310,9 +312,10 @@ Time Client::step() {
   if (is_closed_) return kNever;
   if (next_drain_ <= run_.now()) poll_drain(drain_ticks_);
   if (next_put_step_ <= run_.now()) take_put_step();
+  const Time for_datasets = datasets_.on_time();
   directory_.on_time(run_.now());
   if (!to_node.empty()) node_process_.wake();
-  return std::min({directory_.deadline(), next_drain_, next_put_step_});
+  return std::min({directory_.deadline(), next_drain_, next_put_step_, for_datasets});
 }
 
 void Client::on_owner_message(const wire::Message& message) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "owner/directory.h"
+#include "sim/cluster/dataset_calls.h"
 #include "sim/cluster/world.h"
 #include "sim/engine/process.h"
 
@@ -23,14 +24,16 @@ class Client final : public Process {
     bool detached = false;
   };
   using OnSaved = std::function<void(Object&)>;
+  using OnAllSaved = std::function<void(const Objects& saved, std::size_t failed)>;
 
   Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
-         Process& node_process);
+         Process& node_process, const Files& files);
 
   OwnerId id() const { return id_; }
   NodeId node() const { return node_; }
   Owner& owner() { return owner_; }
   bool is_usable() const { return !is_closed_ && !is_dead_ && !is_paused(); }
+  DatasetCalls& datasets() { return datasets_; }
   bool is_dead() const { return is_dead_; }
   bool is_idle() const { return replies_.empty() && !put_run_; }
 
@@ -39,6 +42,7 @@ class Client final : public Process {
     save(objects, {}, std::move(on_saved));
   }
   void save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved);
+  void save_in_batches(std::vector<NewObject> objects, std::uint64_t copies, OnAllSaved on_done);
   // Small ones, one at a time, unless it is in such a run already.
   void put_in_a_run(std::vector<std::uint64_t> sizes, OnSaved on_saved);
   void get(const std::vector<Object*>& objects, bool verify = true);
@@ -66,6 +70,9 @@ class Client final : public Process {
   Buffer from_node;
 
  private:
+  friend class BatchedSave;
+  friend class DatasetCalls;
+
   struct View {
     Object* object;
     std::uint64_t offset;
@@ -119,6 +126,7 @@ class Client final : public Process {
   Process& node_process_;
   Owner& owner_;
   Directory directory_;
+  DatasetCalls datasets_;
   wire::Tag next_tag_ = 1;
   std::map<wire::Tag, Pending> replies_;
   std::vector<View> views_;

@@ -9,6 +9,8 @@
 namespace plasmid::sim {
 namespace {
 
+constexpr std::size_t kManyObjects = 2000;
+
 std::uint64_t spill_buffer_bytes(const Scenario& scenario) {
   return scenario.spill_bytes == 0 ? 0 : SpillBuffers::bytes_for(scenario.store_bytes);
 }
@@ -44,6 +46,7 @@ Settings settings_for(NodeId id, Run& run) {
                     .spill_bytes = run.scenario.spill_bytes,
                     .spill_buffer_bytes = spill_buffer_bytes(run.scenario)};
   if (!run.scenario.is_experiment) shrink_limits(settings, run.scenario.calls);
+  if (run.scenario.kind == Kind::kLongCall) settings.drops_in_step *= 1000;
   return settings;
 }
 
@@ -56,7 +59,11 @@ Machine::Machine(World& world, NodeId id)
       memory_(new_memory(world.run.scenario.store_bytes + spill_buffer_bytes(world.run.scenario))),
       shell_(world, id, memory_, core_, *this),
       drive_(world.run, memory_),
-      core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_) {
+      files_(world, id, memory_),
+      heap_(core_, world.outages, id, world.run.scenario.heap_bytes),
+      core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_,
+            world.run.scenario.heap_bytes > 0 ? &heap_ : nullptr) {
+  if (run_.scenario.kind == Kind::kDatasets) datasets_.emplace(core_, files_);
   drive_.on_failed_read = [this] {
     for (Presence* presence : world_.catalog.presences_on(id_)) {
       const Copy* copy = core_.store().find(presence->object.ref.id);
@@ -71,13 +78,14 @@ Machine::~Machine() {
   world_.catalog.owner(core_.resident()).ended = run_.now();
   world_.primaries.on_node_died(id_);
   world_.census.on_node_died(id_);
+  world_.datasets.on_node_died(id_);
   world_.calls.on_step(id_, false);
 }
 
 Client& Machine::add_client() {
   const OwnerId id = core_.add_worker();
   return *clients_.emplace_back(
-      std::make_unique<Client>(world_, id, core_.resident(), id_, memory_, *this));
+      std::make_unique<Client>(world_, id, core_.resident(), id_, memory_, *this, files_));
 }
 
 Client* Machine::find_client(OwnerId id) const {
@@ -92,13 +100,18 @@ Time Machine::step() {
     return to_be_continued();
   }
   if (shell_.take_more_to_do()) return run_.now();
-  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline()});
+  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline(), files_.deadline()});
+}
+
+void Machine::begin_round() {
+  core_.set_time(run_.now());
+  drive_.dispatch(core_);
+  files_.dispatch();
+  shell_.begin_round();
 }
 
 void Machine::do_whole_round() {
-  core_.set_time(run_.now());
-  drive_.dispatch(core_);
-  shell_.begin_round();
+  begin_round();
   const bool peers_first = run_.dice.one_in(2);
   if (peers_first) shell_.read_sockets();
   read_from_workers();
@@ -115,9 +128,7 @@ void Machine::do_whole_round() {
 // meanwhile waits for the next round.
 bool Machine::do_part_of_round() {
   if (phase_ == Phase::kWaiting) {
-    core_.set_time(run_.now());
-    drive_.dispatch(core_);
-    shell_.begin_round();
+    begin_round();
     phase_ = Phase::kReading;
   }
   if (phase_ == Phase::kReading) {
@@ -139,10 +150,26 @@ void Machine::read_from_workers() {
   std::erase_if(clients_, [](const auto& client) { return client->is_dead(); });
 }
 
+// A look costs time for each object. Among thousands, it waits for a sign that any has changed.
+bool Machine::is_worth_a_look() {
+  const Store& store = core_.store();
+  const std::size_t known = world_.catalog.presences_on(id_).size();
+  if (known < kManyObjects) return true;
+  const std::array<std::uint64_t, 6> signs{known,
+                                           store.objects(),
+                                           store.primary_bytes(),
+                                           store.cache_bytes(),
+                                           core_.transfer().counts().received_bytes,
+                                           core_.context().draining ? 1U : 0U};
+  return std::exchange(last_look_, signs) != signs;
+}
+
 void Machine::check_state() {
   if (run_.scenario.is_experiment) return;
-  world_.primaries.take(id_, core_.store(), core_.context().draining);
-  world_.census.take(id_, core_.store());
+  if (is_worth_a_look()) {
+    world_.primaries.take(id_, core_.store(), core_.context().draining);
+    world_.census.take(id_, core_.store());
+  }
   // An operator may look at any moment.
   if (++steps_ % 32 == 0) status::take_snapshot(core_);
   world_.calls.on_step(id_, !core_.admission().idle());
@@ -162,6 +189,7 @@ void Machine::read_from(Client& client) {
       run_.note("n{} < {} {}", id_, short_name(client.id()), describe(*message));
     }
     if (!run_.scenario.is_experiment) world_.calls.on_request(id_, client.id(), *message);
+    if (datasets_) world_.datasets.on_request(id_, client.id(), *message);
     if (message->kind == wire::Close::kKind) on_owner_ended(client);
     const std::size_t replied = replies_[client.id()].size();
     if (!core_.on_worker_message(client.id(), *message)) {
@@ -186,6 +214,7 @@ void Machine::on_drain_answer(wire::Drain::Step step, Bytes reply) {
 void Machine::on_owner_ended(Client& client) {
   client.owner().ended = std::min(client.owner().ended, run_.now());
   world_.calls.on_worker_ended(client.id());
+  world_.datasets.on_worker_ended(client.id());
 }
 
 void Machine::send_replies() {
@@ -195,11 +224,11 @@ void Machine::send_replies() {
     run_.hash(checksum_of(bytes));
     spend(costs::kSendLocally + costs::of_messages(bytes.size()));
     for (Bytes unread = bytes; const auto message = wire::take_message(unread);) {
-      if (run_.prints_trace() &&
-          (wire::ReplyKinds::include(*message) || wire::NoticeKinds::include(*message))) {
+      if (run_.prints_trace() && !wire::ToOwnerKinds::include(*message)) {
         run_.note("n{} > {} {}", id_, short_name(worker), describe(*message));
       }
       world_.calls.on_reply(worker, *message);
+      world_.datasets.on_reply(worker, *message);
     }
     extend(client->from_node, bytes);
     client->wake();

@@ -4,8 +4,10 @@
 #include <memory>
 #include <vector>
 
+#include "datasets/datasets.h"
 #include "sim/cluster/client.h"
 #include "sim/cluster/drive.h"
+#include "sim/cluster/heap.h"
 #include "sim/cluster/shell.h"
 
 namespace plasmid::sim {
@@ -19,6 +21,7 @@ class Machine final : public Process, private WorkerLinks {
   Core& core() { return core_; }
   Shell& shell() { return shell_; }
   Drive& drive() { return drive_; }
+  Heap& heap() { return heap_; }
   MutableBytes memory() const { return *memory_; }
 
   Client& add_client();
@@ -29,10 +32,12 @@ class Machine final : public Process, private WorkerLinks {
   enum class Phase : std::uint8_t { kWaiting, kReading, kWriting };
 
   Time step() override;
+  void begin_round();
   void do_whole_round();
   // False if more of it remains.
   bool do_part_of_round();
   void read_from_workers();
+  bool is_worth_a_look();
   void check_state();
   Buffer& outbox(OwnerId worker) override { return replies_[worker]; }
   void read_from(Client& client);
@@ -47,9 +52,13 @@ class Machine final : public Process, private WorkerLinks {
   std::map<OwnerId, Buffer> replies_;
   Shell shell_;
   Drive drive_;
+  Files files_;
+  Heap heap_;
   std::uint64_t steps_ = 0;
+  std::array<std::uint64_t, 6> last_look_{};
   Phase phase_ = Phase::kWaiting;
-  Core core_;  // Last, since its requests may still say something as they are destroyed.
+  Core core_;  // Late, since its requests may still say something as they are destroyed.
+  std::optional<datasets::Datasets> datasets_;
 };
 
 // A node that is down is null.

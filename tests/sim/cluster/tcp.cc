@@ -118,7 +118,8 @@ void Socket::transmit() {
   if (is_stalled_) return;
 
   Run& run = fabric_.run;
-  const std::uint64_t largest = std::clamp(host().bytes_per_second / 100, kKiB, 256 * kKiB);
+  const std::uint64_t largest = std::clamp(host().bytes_per_second / 100, kKiB, 256 * kKiB) /
+                                fabric_.hosts[far_host_].disfavour;
   if (run.now() - std::max(unsent_.front().written, moving_since_) > run.scenario.tick()) {
     for (const NodeId end : {host_, far_host_}) fabric_.outages.note_backlog(end);
   }

@@ -22,6 +22,8 @@ struct Host {
   Duration latency{};
   Time busy_until{};
   std::uint64_t damage_in = 0;  // If not zero, a bit flips in that byte of what it reads from now.
+  // Connections to this machine get so many times less of their turns at a sender's link.
+  std::uint64_t disfavour = 1;
   std::function<void(std::shared_ptr<Socket>)> accept{};  // Empty if nothing listens.
 };
 

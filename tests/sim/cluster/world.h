@@ -3,6 +3,7 @@
 
 #include "sim/checks/calls.h"
 #include "sim/checks/census.h"
+#include "sim/checks/datasets.h"
 #include "sim/checks/durability.h"
 #include "sim/checks/primaries.h"
 #include "sim/checks/spread.h"
@@ -28,6 +29,7 @@ struct World {
   Primaries primaries{run, outages, catalog};
   Durability durability{run, outages, catalog, primaries};
   Spread spread{run, outages, primaries};
+  DatasetChecks datasets{run, outages, primaries};
   Wiretap wiretap{run, catalog};
   Calls calls{run, outages, catalog, primaries, durability, spread};
 };

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/check.h"
 #include "base/timeouts.h"
 
 namespace plasmid::sim {
@@ -66,10 +67,99 @@ void draw_racks(Scenario& scenario, Dice& dice) {
 }
 
 void draw_thousand(Scenario& scenario, Dice& dice) {
+  scenario.shape = Shape::kSwarm;
   scenario.nodes = 1000;
   scenario.calls = 40;
   scenario.faults = dice.between(0, 60);
   scenario.largest_object = dice.between(300, 600) * kKiB;
+}
+
+void draw_shape(Scenario& scenario, Dice& dice, Shape shape) {
+  constexpr std::array kDraws{draw_mixed, draw_crumbs, draw_swarm, draw_backlog, draw_ambush};
+  scenario.shape = shape;
+  kDraws.at(static_cast<std::size_t>(shape))(scenario, dice);
+}
+
+// The script comes first, and few calls and faults follow it.
+void draw_script(Scenario& scenario, Dice& dice, NodeId nodes, std::uint64_t store_bytes) {
+  scenario.nodes = nodes;
+  scenario.store_bytes = store_bytes;
+  scenario.calls = dice.between(1, 14);
+  scenario.faults = dice.between(0, 1);
+  scenario.largest_object = std::min(store_bytes / 4, 256 * kKiB);
+  scenario.bytes_per_second = dice.spread(100 * kMiB, 2 * kGiB);
+}
+
+// An all-to-all gather keeps the cores busy for a quarter of a timeout, or for up to two.
+void draw_overload(Scenario& scenario, Dice& dice) {
+  constexpr Duration kForPair = 400us;
+  draw_script(scenario, dice, static_cast<NodeId>(dice.between(16, 40)), Scenario::kRoomyStore);
+  scenario.cores = static_cast<std::uint32_t>(dice.between(1, 3));
+  const Duration work = dice.spread(scenario.timeout / 4, 2 * scenario.timeout) * scenario.cores;
+  scenario.slowdown =
+      static_cast<std::uint32_t>(1 + (work / kForPair / scenario.nodes / scenario.nodes));
+}
+
+// Their scripts count on having whole stores, in memory.
+bool is_scripted_for_room(Kind kind) {
+  return kind == Kind::kLongCall || kind == Kind::kMixedGather || kind == Kind::kRivalPuts ||
+         kind == Kind::kRivalScatters || kind == Kind::kLastCopies;
+}
+
+void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
+  const Shape unscripted = roll < 15 ? Shape::kSwarm : roll < 30 ? Shape::kCrumbs : Shape::kMixed;
+  const auto nodes = [&](NodeId least, NodeId most) {
+    return static_cast<NodeId>(dice.between(least, most));
+  };
+  switch (scenario.kind) {
+    case Kind::kOrdinary:
+      return draw_shape(scenario, dice,
+                        roll < 15   ? Shape::kSwarm
+                        : roll < 16 ? Shape::kBacklog
+                        : roll < 24 ? Shape::kCrumbs
+                        : roll < 32 ? Shape::kAmbush
+                                    : Shape::kMixed);
+    case Kind::kExtraAmbush:
+      return draw_shape(scenario, dice, Shape::kAmbush);
+    case Kind::kRacks:
+      return draw_racks(scenario, dice);
+    case Kind::kLongCall:
+    case Kind::kMixedGather:
+      scenario.full_timeout = 5 * scenario.timeout;
+      draw_script(scenario, dice, nodes(7, 9), 40 * kMiB);
+      scenario.latency = dice.spread(250us, 4ms);
+      if (dice.one_in(2)) scenario.calls = 7;  // Which leaves gathers only a few open reads.
+      return;
+    case Kind::kRivalPuts:
+    case Kind::kRivalScatters: {
+      const NodeId count = nodes(2, 4);
+      return draw_script(scenario, dice, count, dice.spread(256 * kKiB, 2 * kMiB));
+    }
+    case Kind::kLastCopies:
+      return draw_script(scenario, dice, 7, dice.spread(256 * kKiB, 2 * kMiB));
+    case Kind::kScarceHeap:
+      scenario.heap_bytes = dice.spread(48 * kKiB, 4 * kMiB);
+      return draw_shape(scenario, dice, roll < 50 ? Shape::kCrumbs : Shape::kMixed);
+    case Kind::kUnfairTcp:
+      return draw_shape(scenario, dice, Shape::kBacklog);
+    case Kind::kFar:
+      scenario.latency = dice.spread(scenario.tick() / 4, scenario.tick());
+      scenario.traffic_bytes = kMiB;
+      return draw_shape(scenario, dice, roll < 50 ? Shape::kAmbush : Shape::kMixed);
+    case Kind::kBusy:
+      draw_shape(scenario, dice, unscripted);
+      scenario.cores = nodes(1, scenario.nodes);
+      scenario.slowdown = static_cast<std::uint32_t>(dice.spread(1, 16));
+      return;
+    case Kind::kOverload:
+      return draw_overload(scenario, dice);
+    case Kind::kDatasets:
+      draw_shape(scenario, dice, Shape::kMixed);
+      scenario.nodes = static_cast<NodeId>(dice.spread(3, 16));
+      scenario.orphan_time = 3600 * scenario.timeout;
+      return;
+  }
+  check(false, "a seed is of a known kind");
 }
 
 }  // namespace
@@ -91,33 +181,17 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   scenario.faults = dice.one_in(10) ? 0 : dice.spread(1, 12);
   scenario.traffic_bytes = 10 * kMiB;
   const std::uint64_t roll = dice.below(100);
-  if (seed >= kFirstRackSeed) {
-    draw_racks(scenario, dice);
-  } else if (seed >= kFirstExtraSeed) {
-    scenario.shape = Shape::kAmbush;
-    scenario.is_extra = true;
-    draw_ambush(scenario, dice);
-  } else if (seed % 1000 == 999) {
-    scenario.shape = Shape::kSwarm;
+  scenario.kind = static_cast<Kind>(seed / kSeedsOfKind);
+  if (scenario.kind == Kind::kOrdinary && seed % 5000 == 999) {
     draw_thousand(scenario, dice);
-  } else if (roll < 15) {
-    scenario.shape = Shape::kSwarm;
-    draw_swarm(scenario, dice);
-  } else if (roll < 16) {
-    scenario.shape = Shape::kBacklog;
-    draw_backlog(scenario, dice);
-  } else if (roll < 24) {
-    scenario.shape = Shape::kCrumbs;
-    draw_crumbs(scenario, dice);
-  } else if (roll < 32) {
-    scenario.shape = Shape::kAmbush;
-    draw_ambush(scenario, dice);
   } else {
-    draw_mixed(scenario, dice);
+    draw_kind(scenario, dice, roll);
   }
+  if (is_scripted_for_room(scenario.kind)) return scenario;
   scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;
   if (scenario.is_thrifty) scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});
-  if (!scenario.is_roomy() && seed % 5 == 0) scenario.quota_bytes = scenario.store_bytes / 2;
+  if (!scenario.is_roomy() && seed % 5 == 0 && scenario.kind != Kind::kDatasets)
+    scenario.quota_bytes = scenario.store_bytes / 2;
   return scenario;
 }
 
@@ -127,15 +201,16 @@ std::string Scenario::to_string() const {
   constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog", "ambush"};
   const auto ms = [](Duration length) { return std::chrono::duration<double, std::milli>(length); };
   return fmt::format(
-      "{}: {} nodes{}, store {}, spill {}, quota {}, inflight {}, timeout {}, full-timeout {}, "
+      "{}, {}: {} nodes{}, cores {} slowed {} times, heap {}, store {}, spill {}, quota {}, "
+      "inflight {}, timeout {}, full-timeout {}, "
       "orphan-time {}; "
       "links of "
       "{}/s and {}; {} calls and {} faults in {}",
-      kShapes.at(static_cast<std::size_t>(shape)), nodes,
-      racks.empty() ? "" : fmt::format(" in racks {}", fmt::join(racks, "")),
-      format_size(store_bytes), format_size(spill_bytes), format_size(quota_bytes),
-      format_size(inflight_bytes), ms(timeout), ms(full_timeout), ms(orphan_time),
-      format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
+      kKinds.at(static_cast<std::size_t>(kind)).name, kShapes.at(static_cast<std::size_t>(shape)),
+      nodes, racks.empty() ? "" : fmt::format(" in racks {}", fmt::join(racks, "")), cores,
+      slowdown, format_size(heap_bytes), format_size(store_bytes), format_size(spill_bytes),
+      format_size(quota_bytes), format_size(inflight_bytes), ms(timeout), ms(full_timeout),
+      ms(orphan_time), format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
 }
 
 }  // namespace plasmid::sim

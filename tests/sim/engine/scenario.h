@@ -8,6 +8,7 @@
 #include "base/layout.h"
 #include "plasmid/ref.h"
 #include "sim/engine/dice.h"
+#include "sim/engine/kinds.h"
 
 namespace plasmid::sim {
 
@@ -30,27 +31,22 @@ struct Scenario {
   static constexpr std::uint64_t kLargestObject = 6 * kMiB;
   static constexpr std::uint64_t kThrottleBytes = kKiB;  // A push of a few objects is more.
 
-  // From here on, each seed is one of the extra ambushes. An ambush that is added among these
-  // leaves the ordinary seeds as they were.
-  static constexpr std::uint64_t kFirstExtraSeed = 1'000'000'000;
-  // From here on, the nodes are labelled with racks.
-  static constexpr std::uint64_t kFirstRackSeed = 2'000'000'000;
-
-  // One ordinary seed in each thousand, the last, has 1,000 nodes.
+  // One ordinary seed in 5,000 has 1,000 nodes: 999, 5,999 and so on.
   static Scenario draw(std::uint64_t seed, Dice& dice);
 
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
-  bool is_roomy() const { return store_bytes == kRoomyStore; }
+  bool is_roomy() const { return store_bytes == kRoomyStore && heap_bytes == 0; }
   bool has_finite_cores() const { return cores > 0; }
   Duration tick() const;
   std::string to_string() const;
 
+  Kind kind = Kind::kOrdinary;
   Shape shape = Shape::kMixed;
   NodeId nodes = 0;
   std::vector<RackId> racks;  // Of each node. Empty if they have no labels.
   std::uint64_t store_bytes = kRoomyStore;
-  bool is_extra = false;
-  bool is_thrifty = false;  // Its workers stream and adopt, and its nodes may spill.
+  std::uint64_t heap_bytes = 0;  // Zero: no limit.
+  bool is_thrifty = false;       // Its workers stream and adopt, and its nodes may spill.
   std::uint64_t spill_bytes = 0;
   std::uint64_t quota_bytes = 0;
   std::uint64_t inflight_bytes = 0;

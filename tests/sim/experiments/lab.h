@@ -9,8 +9,6 @@
 
 namespace plasmid::sim {
 
-using Objects = std::vector<Object*>;
-
 class Lab {
  public:
   struct Defaults {

@@ -80,6 +80,8 @@ class Gathers {
   std::uint64_t failed_ = 0;
 };
 
+constexpr Duration kLongestCrowd = 60s;
+
 struct Crowd {
   Duration took;
   std::uint64_t sockets;
@@ -99,7 +101,8 @@ Crowd gather_at_once(const Knobs& knobs) {
       failed += failures > 0 ? 1 : 0;
     });
   }
-  lab.await([&] { return answered == lab.nodes(); });
+  lab.await([&] { return answered == lab.nodes() || lab.run.now() - start >= kLongestCrowd; });
+  if (answered < lab.nodes()) fmt::print("stopped with {} gathers to go\n", lab.nodes() - answered);
   const Crowd crowd{lab.run.now() - start, lab.world.fabric.most_open_sockets, failed};
   fmt::print("{:.2f} s, {} gathers failed, at most {} sockets\n    {}\n", seconds(crowd.took),
              failed, crowd.sockets, (lab.usage() - before).rates(crowd.took));

@@ -1,9 +1,8 @@
-#include "sim/seeds/ambushes.h"
-
 #include <algorithm>
 #include <set>
 
 #include "base/timeouts.h"
+#include "sim/seeds/script.h"
 
 namespace plasmid::sim {
 namespace {
@@ -13,12 +12,9 @@ constexpr NodeId kHome = 1;
 constexpr NodeId kSecond = 2;  // It follows the home, so that is where a second copy goes.
 constexpr NodeId kReader = 3;
 
-using Objects = std::vector<Object*>;
-
-class Ambushes {
+class Ambushes : Script {
  public:
-  Ambushes(World& world, Machines& machines, Faults& faults, Workload& workload)
-      : world_(world), machines_(machines), faults_(faults), workload_(workload) {}
+  using Script::Script;
 
   // The home fails, and the holder that a reader turns to is away for under half a timeout.
   void second_holder_stumbles() {
@@ -177,6 +173,15 @@ class Ambushes {
     run_.advance(2 * timeout_);
   }
 
+  // The path is long, and the home pauses for under half a timeout while it is being dialed.
+  void far_home_stumbles() {
+    const Objects objects = save(1, 1, 1);
+    worker_on(kReader).get(objects);
+    run_.advance(dice_.up_to(8 * run_.scenario.latency));
+    faults_.pause(dice_.among({kOwner, kHome}), timeout_ / 2 - dice_.up_to(tick_) - Duration(1));
+    run_.advance(timeout_);
+  }
+
   // A whole rack fails, and the copies must spread over the others, although some are cached next
   // to a primary. A rack that was only cut off gets its copies back if it would otherwise be left
   // out.
@@ -209,35 +214,10 @@ class Ambushes {
   }
 
  private:
-  static constexpr Duration kForGood = std::chrono::hours(10);
-
-  Client& worker_on(NodeId node) { return machines_[node]->add_client(); }
   std::uint64_t any_size() { return dice_.spread(1, run_.scenario.largest_object); }
 
-  void await_answers() {
-    run_.advance(tick_);
-    run_.advance_until([this] { return world_.calls.unanswered() == nullptr; }, 10 * timeout_);
-  }
-
   Objects save(std::size_t count, std::uint64_t size, std::uint64_t copies) {
-    const auto saved = std::make_shared<Objects>();
-    owner_.save(std::vector(count, Client::NewObject{size, kHome}), {copies},
-                [&workload = workload_, saved](Object& object) {
-                  workload.remember(object);
-                  saved->push_back(&object);
-                });
-    await_answers();
-    // The node may have answered a step of the call that the worker has yet to read.
-    run_.advance_until([this] { return owner_.is_idle(); }, 10 * timeout_);
-    if (saved->empty()) run_.violate("ambush", "its objects were not saved");
-    return *saved;
-  }
-
-  void cache_on(NodeId node, const Objects& objects) {
-    Client& reader = worker_on(node);
-    reader.get(objects);
-    await_answers();
-    reader.close();
+    return Script::save(owner_, std::vector(count, Client::NewObject{size, kHome}), copies);
   }
 
   // The second node loses its cached copy in a restart, and the owner goes on naming it.
@@ -256,33 +236,18 @@ class Ambushes {
     await_answers();
   }
 
-  void silence(NodeId node, Duration length) {
-    dice_.one_in(2) ? faults_.pause(node, length) : faults_.isolate(node, length);
-  }
-
-  void fail(NodeId node, Duration length) {
-    dice_.one_in(3) ? faults_.kill(node, length) : silence(node, length);
-  }
-
-  World& world_;
-  Machines& machines_;
-  Faults& faults_;
-  Workload& workload_;
-  Run& run_ = world_.run;
-  Dice& dice_ = run_.dice;
-  Duration timeout_ = run_.scenario.timeout;
-  Duration tick_ = run_.scenario.tick();
   Client& owner_ = worker_on(kOwner);
 };
 
 }  // namespace
 
-void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& workload) {
-  Ambushes ambushes(world, machines, faults, workload);
-  const Scenario& scenario = world.run.scenario;
-  Dice& dice = world.run.dice;
+void lay_ambush(const Stage& stage) {
+  Ambushes ambushes(stage);
+  const Scenario& scenario = stage.world.run.scenario;
+  Dice& dice = stage.world.run.dice;
+  if (scenario.kind == Kind::kFar) return ambushes.far_home_stumbles();
   if (!scenario.racks.empty()) return ambushes.rack_fails();
-  if (scenario.is_extra) {
+  if (scenario.kind == Kind::kExtraAmbush) {
     if (scenario.spill_bytes > 0 && dice.one_in(2)) return ambushes.spilled_copy_rots();
     const auto ambush = dice.among(
         {&Ambushes::new_holder_is_out_of_reach_too, &Ambushes::holders_fall_silent_together,

@@ -6,8 +6,10 @@ namespace plasmid::sim {
 
 Faults::Faults(World& world, Machines& machines)
     : world_(world), run_(world.run), dice_(run_.dice), machines_(machines), menu_(dice_) {
-  menu_.add(3, [this] { reset_connection(); });
-  menu_.add(4, [this] { cut(); });
+  // Real nodes keep a spare connection for a cut on a long path, which the Shell leaves out.
+  const std::uint64_t if_near = run_.scenario.kind == Kind::kFar ? 0 : 1;
+  menu_.add(3 * if_near, [this] { reset_connection(); });
+  menu_.add(4 * if_near, [this] { cut(); });
   menu_.add(2, [this] {
     const NodeId node = victim();
     pause(node, any_length());
@@ -27,9 +29,16 @@ Faults::Faults(World& world, Machines& machines)
       fail_rack(rack, kills, any_length());
     });
   }
+  if (run_.scenario.heap_bytes > 0) menu_.add(6, [this] { squeeze_heap(); });
+  if (run_.scenario.has_finite_cores()) menu_.add(4, [this] { crowd_cores(); });
   if (run_.scenario.spill_bytes == 0) return;
   menu_.add(6, [this] { damage_copy(); });
   menu_.add(4, [this] { fail_disk(); });
+}
+
+void Faults::strike() {
+  world_.outages.note_trouble(run_.now());
+  menu_.do_any();
 }
 
 NodeId Faults::victim() {
@@ -143,11 +152,14 @@ void Faults::pause_owner() {
   Machine* machine = machines_[victim()].get();
   if (machine == nullptr || machine->clients().empty()) return;
   Client& client = *dice_.any_of(machine->clients());
-  if (!client.is_usable()) return;
-  run_.note("FAULT {} is paused", short_name(client.id()));
-  client.pause();
-  suffer({Outage::Kind::kOwnerStopped, 0, client.id()}, any_length(),
-         [this, node = machine->id(), id = client.id()] {
+  if (client.is_usable()) pause(client, any_length());
+}
+
+void Faults::pause(Client& worker, Duration length) {
+  run_.note("FAULT {} is paused", short_name(worker.id()));
+  worker.pause();
+  suffer({Outage::Kind::kOwnerStopped, 0, worker.id()}, length,
+         [this, node = worker.node(), id = worker.id()] {
            if (Client* same = machines_[node] ? machines_[node]->find_client(id) : nullptr)
              same->resume();
          });
@@ -178,9 +190,32 @@ void Faults::slow_down() {
   host.latency = run_.scenario.latency + dice_.up_to(run_.scenario.tick() / 8);
   run_.note("FAULT n{} is slowed to {} B/s and {} s", node, host.bytes_per_second,
             seconds(host.latency));
-  until_healed(any_length(), [this, &host] {
+  const Duration length = any_length();
+  world_.outages.note_trouble(run_.now() + length);
+  until_healed(length, [this, &host] {
     host.bytes_per_second = run_.scenario.bytes_per_second;
     host.latency = run_.scenario.latency;
+  });
+}
+
+void Faults::squeeze_heap() {
+  const NodeId node = victim();
+  if (!machines_[node]) return;
+  run_.note("FAULT n{} has no heap to spare", node);
+  machines_[node]->heap().is_squeezed = true;
+  until_healed(std::min(any_length(), 2 * run_.scenario.timeout), [this, node] {
+    if (machines_[node]) machines_[node]->heap().is_squeezed = false;
+  });
+}
+
+void Faults::crowd_cores() {
+  const NodeId node = victim();
+  if (!machines_[node]) return;
+  const auto factor = static_cast<std::uint32_t>(dice_.spread(2, 16));
+  run_.note("FAULT n{} runs {} times slower", node, factor);
+  machines_[node]->set_slowdown(factor * run_.scenario.slowdown);
+  until_healed(any_length(), [this, node] {
+    if (machines_[node]) machines_[node]->set_slowdown(run_.scenario.slowdown);
   });
 }
 

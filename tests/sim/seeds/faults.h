@@ -13,12 +13,13 @@ class Faults {
  public:
   Faults(World& world, Machines& machines);
 
-  void strike() { menu_.do_any(); }
+  void strike();
   // The next fault is likely to hit this node.
   void aim_at(NodeId node) { target_ = node; }
   void heal();
 
   void pause(NodeId node, Duration length);
+  void pause(Client& worker, Duration length);
   void kill(NodeId node, Duration length);
   void isolate(NodeId node, Duration length);
   void separate(NodeId one, NodeId other, Duration length);
@@ -39,6 +40,8 @@ class Faults {
   void cut_any_way(Outage outage, Duration length);
   void pause_owner();
   void slow_down();
+  void squeeze_heap();
+  void crowd_cores();
   void damage_wire();
   void damage_copy();
   void fail_disk();

@@ -5,8 +5,9 @@
 
 #include "sim/checks/fairness.h"
 #include "sim/checks/leftovers.h"
-#include "sim/seeds/ambushes.h"
+#include "sim/seeds/dataset_workload.h"
 #include "sim/seeds/faults.h"
+#include "sim/seeds/script.h"
 #include "sim/seeds/workload.h"
 
 namespace plasmid::sim {
@@ -21,15 +22,17 @@ class Simulation {
       machines_.push_back(std::make_unique<Machine>(world_, node));
     }
     workload_.on_involved = [this](NodeId node) { faults_.aim_at(node); };
+    if (scenario_.kind == Kind::kDatasets) datasets_.emplace(world_, machines_, workload_);
   }
 
   Outcome play() {
     run_.note("{}", scenario_.to_string());
-    if (scenario_.shape == Scenario::Shape::kAmbush)
-      lay_ambush(world_, machines_, faults_, workload_);
+    if (scenario_.has_finite_cores()) watch_for_lag();
+    play_script();
+    if (!run_.violation().empty()) return outcome();
     scenario_.shape == Scenario::Shape::kBacklog ? check_fairness(world_, machines_) : storm();
     run_.note("PHASE the lasting faults persist");
-    for (std::uint64_t i = 0; i < scenario_.calls / 8; ++i) workload_.make_call();
+    for (std::uint64_t i = 0; i < scenario_.calls / 8; ++i) make_call();
     await_answers("2b progress under faults");
     await_repairs("6b repair under faults");
     if (!run_.violation().empty()) return outcome();
@@ -39,6 +42,7 @@ class Simulation {
     workload_.read_back();
     await_answers("2c progress after healing");
     await_repairs("6b repair", [this] { return workload_.end_drains(); });
+    if (datasets_ && run_.violation().empty()) datasets_->wind_down(patience());
     run_.note("PHASE clean-up");
     await_nothing_left();
     return outcome();
@@ -52,6 +56,30 @@ class Simulation {
             world_.calls.errors(), std::reduce(landed.begin(), landed.end())};
   }
 
+  void play_script() {
+    const Stage stage{world_, machines_, faults_, workload_};
+    if (scenario_.shape == Scenario::Shape::kAmbush) lay_ambush(stage);
+    if (scenario_.kind == Kind::kLongCall || scenario_.kind == Kind::kMixedGather)
+      make_long_call(stage);
+    if (scenario_.kind == Kind::kRivalPuts || scenario_.kind == Kind::kRivalScatters)
+      race_for_room(stage);
+    if (scenario_.kind == Kind::kLastCopies) endanger_last_copies(stage);
+    if (scenario_.kind == Kind::kOverload) overload(stage);
+  }
+
+  // A node that does not get to run cannot be on time. That excuses no false error.
+  void watch_for_lag() {
+    for (const auto& machine : machines_) {
+      const bool lags = machine && machine->lag() > scenario_.tick() / 2;
+      if (lags) world_.outages.note_backlog(machine->id());
+    }
+    run_.after(scenario_.tick() / 4, [this] { watch_for_lag(); });
+  }
+
+  void make_call() {
+    datasets_ && !run_.dice.one_in(4) ? datasets_->make_call() : workload_.make_call();
+  }
+
   // Calls come in bursts, and faults follow closely on calls, when there is most to break.
   void storm() {
     Dice& dice = run_.dice;
@@ -61,7 +89,7 @@ class Simulation {
       times.push_back(dice.one_in(2)
                           ? run_.now() + dice.up_to(scenario_.storm)
                           : times.back() + dice.spread(microseconds(1), scenario_.tick()));
-      run_.at(times.back(), [this] { workload_.make_call(); });
+      run_.at(times.back(), [this] { make_call(); });
     }
     for (std::uint64_t i = 0; i < scenario_.faults; ++i) {
       const Time call = dice.one_in(4) ? times.front() : dice.any_of(times);
@@ -83,10 +111,13 @@ class Simulation {
   void await_answers(std::string_view rule) {
     run_.advance(scenario_.tick());
     if (run_.dice.one_in(2)) workload_.release_views();
-    if (run_.advance_until([this] { return world_.calls.unanswered() == nullptr; }, patience())) {
-      return;
-    }
-    run_.violate(rule, "{} hangs", world_.calls.unanswered()->name);
+    if (run_.advance_until([this] { return unanswered().empty(); }, patience())) return;
+    run_.violate(rule, "{} hangs", unanswered());
+  }
+
+  std::string unanswered() const {
+    const Call* call = world_.calls.unanswered();
+    return call != nullptr ? call->name : world_.datasets.unanswered();
   }
 
   void await_repairs(
@@ -127,6 +158,7 @@ class Simulation {
   Machines machines_;
   Workload workload_{world_, machines_};
   Faults faults_{world_, machines_};
+  std::optional<DatasetWorkload> datasets_;
 };
 
 }  // namespace

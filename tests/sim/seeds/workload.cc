@@ -111,7 +111,7 @@ bool Workload::can_afford(std::uint64_t bytes) {
 }
 
 // Mostly live ones, and some of them twice.
-Workload::Objects Workload::any_objects() {
+Objects Workload::any_objects() {
   Objects objects;
   for (std::uint64_t left = saved_.empty() ? 0 : any_count(); left > 0; --left) {
     Object* object = dice_.any_of(saved_);

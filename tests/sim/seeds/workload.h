@@ -16,6 +16,8 @@ class Workload {
   // Gives the storm something to read.
   void begin();
   void make_call() { menu_.do_any(); }
+  // Does nothing if the node that is drawn is down or paused.
+  void with_client(const std::function<void(Client&)>& act);
 
   // Later calls may name it.
   void remember(Object& object) { saved_.push_back(&object); }
@@ -34,11 +36,8 @@ class Workload {
   std::function<void(NodeId)> on_involved = [](NodeId) {};
 
  private:
-  using Objects = std::vector<Object*>;
-
   NodeId any_node() { return static_cast<NodeId>(dice_.below(machines_.size())); }
   Client* client_on(NodeId node);
-  void with_client(const std::function<void(Client&)>& act);
   void with_objects(const std::function<void(Client&, const Objects&)>& act);
   std::uint64_t any_count();
   std::uint64_t any_size();

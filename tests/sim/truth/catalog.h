@@ -19,6 +19,7 @@ class Content {
   Content(std::uint64_t size, Dice& dice);
 
   std::uint64_t size() const { return data_.size(); }
+  Bytes data() const { return data_; }
   std::uint64_t checksum() const;
   Bytes block(std::uint32_t block) const;
 
@@ -91,6 +92,8 @@ struct Object {
   std::map<NodeId, Presence> presences{};
 };
 
+using Objects = std::vector<Object*>;
+
 class Catalog {
  public:
   explicit Catalog(NodeId nodes) : by_node_(nodes) {}
@@ -99,6 +102,11 @@ class Catalog {
   Owner& owner(OwnerId id) { return owners_.at(id); }
   Object& add(const Ref& ref, Content content);
   Object& at(const ObjectId& id) { return *by_id_.at(id); }
+  // Null for a dataset's image.
+  Object* find(const ObjectId& id) {
+    const auto found = by_id_.find(id);
+    return found == by_id_.end() ? nullptr : found->second;
+  }
   std::deque<Object>& objects() { return objects_; }
 
   // The checks look for an object on a node from when this is first called.

@@ -27,6 +27,7 @@ Outage& Outages::begin(Outage outage) {
 
 void Outages::end(Outage& outage) {
   outage.end = std::min(outage.end, run_.now());
+  note_trouble(run_.now());
   std::erase(current_, &outage);
 }
 

@@ -36,7 +36,8 @@ struct Path {
 
 class Outages {
  public:
-  explicit Outages(const Run& run) : run_(run), last_backlog_(run.scenario.nodes) {}
+  explicit Outages(const Run& run)
+      : run_(run), last_backlog_(run.scenario.nodes), short_of_heap_until_(run.scenario.nodes) {}
 
   Outage& begin(Outage outage);
   void end(Outage& outage);
@@ -58,14 +59,34 @@ class Outages {
   Duration longest_break(const Path& path, Time since) const;
 
   // Not an outage: a connection of this node is moving, but what it sends has waited for a tick.
-  void note_backlog(NodeId node) { last_backlog_[node] = run_.now(); }
+  // Or the node has waited that long for a core.
+  void note_backlog(NodeId node) {
+    last_backlog_[node] = run_.now();
+    note_trouble(run_.now());
+  }
   Time last_backlog(NodeId node) const { return last_backlog_[node]; }
+
+  // By the node's latest look at its heap.
+  void note_heap(NodeId node, bool is_short) {
+    Time& until = short_of_heap_until_[node];
+    until = is_short ? kNever : std::min(until, run_.now());
+  }
+  bool was_short_of_heap(NodeId node, Time since) const {
+    return short_of_heap_until_[node] >= since;
+  }
+
+  // For a fault that is no outage.
+  void note_trouble(Time until) { last_trouble_ = std::max(last_trouble_, until); }
+  // The last moment at which anything was amiss anywhere.
+  Time last_trouble() const { return current_.empty() ? last_trouble_ : kNever; }
 
  private:
   const Run& run_;
   std::deque<Outage> all_;  // Oldest first, as are these.
   std::vector<const Outage*> current_;
   std::vector<Time> last_backlog_;
+  std::vector<Time> short_of_heap_until_;
+  Time last_trouble_{};
 };
 
 }  // namespace plasmid::sim

@@ -1,0 +1,54 @@
+// A seed's billions say what kind it is, so a new kind leaves all other seeds as they were.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace plasmid::sim {
+
+enum class Kind : std::uint8_t {
+  kOrdinary,
+  kExtraAmbush,  // Add new ambushes to these.
+  kRacks,        // The nodes have labels, and a whole rack may fail.
+  kLongCall,
+  kRivalPuts,
+  kLastCopies,
+  kScarceHeap,
+  kUnfairTcp,  // A backlog, over connections that TCP serves unequally.
+  kFar,        // A round trip takes from half a tick to four.
+  kBusy,       // The cores are finite and slow.
+  kOverload,   // The same, and all the nodes need each other at once.
+  kDatasets,
+  kRivalScatters,
+  kMixedGather,  // A long gather, some of whose nodes fall silent while others restart.
+};
+
+struct KindOfSeed {
+  std::string_view name;
+  // A run of ordinary seeds brings one of this kind for so many. Zero for a kind that the system is
+  // known to fail: journal/simulator.md has those seeds.
+  std::uint64_t one_for;
+};
+
+// In the order of Kind.
+inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
+    {"ordinary", 1},
+    {"ambush", 20},
+    {"racks", 10},
+    {"long-call", 100},
+    {"rival-puts", 20},
+    {"last-copies", 50},
+    {"scarce-heap", 10},
+    {"unfair-tcp", 100},
+    {"far", 0},
+    {"busy", 10},
+    {"overload", 0},
+    {"datasets", 0},
+    {"rival-scatters", 0},
+    {"mixed-gather", 0},
+});
+
+inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;
+
+}  // namespace plasmid::sim

@@ -1,0 +1,109 @@
+// Scripts in which stores are full.
+#include "sim/engine/describe.h"
+#include "sim/seeds/script.h"
+
+namespace plasmid::sim {
+namespace {
+
+// Each rival frees its objects as soon as its call returns, so all must finish (9a).
+class Rivals : Script {
+ public:
+  using Script::Script;
+
+  void play() {
+    // Each of a pair needs the room that the other holds, for its second copies.
+    const bool is_pair = machines_.size() == 2;
+    const auto running = std::make_shared<std::uint64_t>(is_pair ? 2 : dice_.between(2, 5));
+    const Duration spread = dice_.spread(std::chrono::microseconds(10), tick_);
+    for (std::uint64_t i = 0; i < *running; ++i) {
+      Client& rival = worker_on(is_pair ? static_cast<NodeId>(i) : any_node());
+      const std::uint64_t copies = (scatters_ ? dice_.one_in(3) : is_pair) ? 2 : 1;
+      const auto on_done = [&run = run_, &rival, running](const Objects& saved,
+                                                          std::size_t failed) {
+        if (failed > 0) {
+          run.violate("9a all finish", "{} objects of {}'s call failed, though it fits the stores",
+                      failed, short_name(rival.id()));
+        }
+        if (!saved.empty()) rival.free(saved);
+        --*running;
+      };
+      run_.after(dice_.up_to(spread),
+                 [&rival, objects = draw_call(rival.node(), copies), copies, on_done] {
+                   rival.save_in_batches(objects, copies, on_done);
+                 });
+    }
+    if (run_.advance_until([&] { return *running == 0; }, 20 * run_.scenario.full_timeout)) return;
+    run_.violate("9a all finish", "{} calls never end", *running);
+  }
+
+ private:
+  NodeId any_node() { return static_cast<NodeId>(dice_.below(machines_.size())); }
+
+  // From 40% to 70% of each store that it goes to, with its second copies.
+  std::vector<Client::NewObject> draw_call(NodeId from, std::uint64_t copies) {
+    const std::uint64_t store = run_.scenario.store_bytes;
+    const std::uint64_t size = dice_.spread(store / 100, store / 12);
+    std::vector<NodeId> homes{scatters_ && dice_.one_in(2) ? any_node() : from};
+    for (NodeId node = 0; scatters_ && node < machines_.size(); ++node) {
+      if (node != homes[0] && dice_.one_in(2)) homes.push_back(node);
+    }
+    const std::uint64_t share =
+        store * dice_.between(40, 70) / 100 / (copies == 1 ? 1 : homes.size());
+    std::vector<Client::NewObject> objects;
+    for (const NodeId home : homes) {
+      objects.insert(objects.end(), share / Layout(size).footprint(), {size, home});
+    }
+    return objects;
+  }
+
+  const bool scatters_ = run_.scenario.kind == Kind::kRivalScatters;
+};
+
+// One owner's objects have a primary on the node that fails, and a cached copy on one node that is
+// full of cache. Another's have two primaries, and their repair needs room. Nothing is lost (6c).
+class LastCopies : Script {
+ public:
+  using Script::Script;
+
+  void play() {
+    constexpr NodeId kOwners = 0;
+    constexpr NodeId kDoomed = 1;
+    constexpr NodeId kCache = 3;  // The next in line after the second primaries' node.
+    const std::uint64_t store = run_.scenario.store_bytes;
+    const std::uint64_t size = dice_.spread(store / 60, store / 12);
+    const auto tenths = [&](std::uint64_t count, NodeId home) {
+      return std::vector<Client::NewObject>(store * count / 10 / Layout(size).footprint(),
+                                            {size, home});
+    };
+    Client& owner = worker_on(dice_.among({kOwners, kCache + 1}));
+    const Objects singles = save(owner, tenths(dice_.between(1, 3), kDoomed), 1);
+    save(worker_on(kOwners), tenths(dice_.between(2, 4), kDoomed), 2);
+    cache_on(kCache, singles);
+    cache_on(kCache, save(worker_on(kCache + 2), tenths(7, kCache + 2), 1));
+    workload_.release_views();
+    run_.advance(timeout_);
+    const auto is_cached = [&](const Object* object) {
+      return object->presences.contains(kCache) && object->presences.at(kCache).is_visible();
+    };
+    Objects cached;
+    std::ranges::copy_if(singles, std::back_inserter(cached), is_cached);
+    fail(kDoomed, kForGood);
+    run_.advance(5 * timeout_);
+    for (const Object* object : cached) {
+      const auto survives = [](const Presence& at) {
+        return at.node != kDoomed && at.is_visible();
+      };
+      if (object->count_holders(survives) > 0) continue;
+      run_.violate("6c last copy", "a repair has evicted the last copy of {}",
+                   short_name(object->ref.id));
+    }
+  }
+};
+
+}  // namespace
+
+void race_for_room(const Stage& stage) { Rivals(stage).play(); }
+
+void endanger_last_copies(const Stage& stage) { LastCopies(stage).play(); }
+
+}  // namespace plasmid::sim

@@ -1,0 +1,39 @@
+#include "sim/seeds/script.h"
+
+namespace plasmid::sim {
+
+void Script::await_answers() {
+  run_.advance(tick_);
+  run_.advance_until([this] { return world_.calls.unanswered() == nullptr; }, 10 * timeout_);
+}
+
+Objects Script::save(Client& owner, const std::vector<Client::NewObject>& objects,
+                     std::uint64_t copies) {
+  const auto saved = std::make_shared<Objects>();
+  owner.save(objects, {copies}, [&workload = workload_, saved](Object& object) {
+    workload.remember(object);
+    saved->push_back(&object);
+  });
+  await_answers();
+  // The node may have answered a step of the call that the worker has yet to read.
+  run_.advance_until([&] { return owner.is_idle(); }, 10 * timeout_);
+  if (saved->empty()) run_.violate("script", "its objects were not saved");
+  return *saved;
+}
+
+void Script::cache_on(NodeId node, const Objects& objects) {
+  Client& reader = worker_on(node);
+  reader.get(objects);
+  await_answers();
+  reader.close();
+}
+
+void Script::silence(NodeId node, Duration length) {
+  dice_.one_in(2) ? faults_.pause(node, length) : faults_.isolate(node, length);
+}
+
+void Script::fail(NodeId node, Duration length) {
+  dice_.one_in(3) ? faults_.kill(node, length) : silence(node, length);
+}
+
+}  // namespace plasmid::sim
