@@ -339,8 +339,13 @@ class Client {
 
   // This node's name, as "HOST:PORT".
   const std::string& node() const;
-  // The names in this node's --peers, as it last read them.
-  std::vector<std::string> nodes() const;
+  // The members of the cluster that are up, as this node sees them. With `all`, also those that are
+  // down or draining. Those in --peers come first, in its order.
+  std::vector<std::string> nodes(bool all = false) const;
+  // Declares a member gone for good: what waits for it fails, and its workers' objects are freed.
+  // Unless forced, it is refused if that node answers.
+  [[nodiscard]] Result<> remove_node(std::string_view node, bool force = false,
+                                     const Wait& wait = {});
 
   // The address that "HOST:PORT" stands for. A name in --peers has the address that the node last
   // found for it. Any other is resolved once.
@@ -419,12 +424,12 @@ class Client {
                                                 const DatasetOptions& options = {});
   // Removes a dataset that was put from every node. Freeing twice is not an error.
   [[nodiscard]] Result<> free_dataset(std::string_view name, const Wait& wait = {});
-  // The datasets of all the nodes in --peers that answer.
+  // The datasets of all the members that answer.
   [[nodiscard]] Result<std::vector<DatasetInfo>> datasets(const Wait& wait = {});
 
   // This node's counters, by name.
   [[nodiscard]] Result<std::map<std::string, std::uint64_t>> stats(const Wait& wait = {});
-  // What `plasmid top` shows, in JSON: of all the nodes in --peers, or of the one that is named.
+  // What `plasmid top` shows, in JSON: of all the members, or of the one that is named.
   [[nodiscard]] Result<std::string> overview(std::string_view node = {}, const Wait& wait = {});
 
   // What would end if this node stopped, because its owners are here.

@@ -9,6 +9,8 @@ Status: fixed.
 **Fix.** Names may be separated by commas, semicolons, spaces or any kind of line end, and a byte order mark is skipped, in the secret file too. Of several lines for one node the first stays.
 A host must be a name, or an address in its one standard form: the resolver reads `010.0.0.1` as 8.0.0.1. Anything else stops the start or the reload with its line's number.
 
+An independent attempt with 22 further lines found that `[::0]` passed, and that a no-break space was refused. Both are fixed.
+
 **Test.** `test_a_list_of_peers_is_read_however_it_was_saved` and `test_a_line_that_names_no_node_is_pointed_out`.
 
 **Cost.** An IPv6 address in `--peers` needs its brackets.

@@ -11,6 +11,9 @@ Link-local addresses, those on the loopback interface and those of a bridge with
 
 The default route was rejected as evidence: under Vagrant and QEMU it leads through the very NAT whose address all share.
 
+An independent attempt to break this tried 17 forms of the options on 12 layouts of two machines. It found that the first fix let a line for `localhost` name every machine alike, so members on loopback are now no evidence.
+It also found a case that no node can see: if a member's address lies in the subnet of a busy bridge that every machine has, the routes lead there. That member cannot be reached either, and the log says so.
+
 **Test.** `tests/cluster/test_names.py`.
 
 **Cost.** A machine with several addresses, and no member to go by, now needs an address or an interface in `--listen`. An operator can still give two nodes one address explicitly. The node then warns if `--peers` lists another of its addresses.

@@ -67,7 +67,7 @@ class Store {
 
   Client& client() const { return *client_; }
   const std::string& node() const { return client_->node(); }
-  std::vector<std::string> nodes() const { return client_->nodes(); }
+  std::vector<std::string> nodes(bool all) const { return client_->nodes(all); }
 
   Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached) {
     const Buffer buffer(object);
@@ -238,6 +238,11 @@ class Store {
     const auto limit = to_wait(patience).timeout.value_or(std::chrono::nanoseconds::max());
     unwrap(
         blocking(timeout, [&](const Wait& wait) { return client_->drain({wait, force, limit}); }));
+  }
+
+  void remove_node(const std::string& node, Timeout timeout, bool force) {
+    unwrap(blocking(timeout,
+                    [&](const Wait& wait) { return client_->remove_node(node, force, wait); }));
   }
 
   void resume(Timeout timeout) {
@@ -437,10 +442,14 @@ void bind_store(nb::module_& module) {
       "\nA `timeout` is in seconds and raises Timeout. Failures end a call even without one.");
   store.def(nb::init<const std::string&, Timeout>(), "socket_path"_a, timeout_argument())
       .def_prop_ro("node", &Store::node, "'HOST:PORT', the name that others use for this node.")
-      .def("nodes", &Store::nodes, "The names in this node's --peers.")
+      .def("nodes", &Store::nodes, nb::kw_only(), "all"_a = false,
+           "The members that are up. With `all`, also those that are down or draining.")
+      .def("remove_node", &Store::remove_node, "node"_a, timeout_argument(), nb::kw_only(),
+           "force"_a = false,
+           "Declares a member gone for good. Unless forced, it is refused if that node answers.")
       .def("stats", &Store::stats, timeout_argument(), "This node's counters, by name.")
       .def("overview", &Store::overview, "node"_a = "", timeout_argument(),
-           "What `plasmid top` shows: of all the nodes in --peers, or of the one that is named.")
+           "What `plasmid top` shows: of all the members, or of the one that is named.")
       .def("close", &Store::close, "Ends this owner and its objects. Views stay valid.")
       .def("_has_ended", [](const Store& self) { return self.client().has_ended(); })
       .def("__enter__", [](nb::object self) { return self; })

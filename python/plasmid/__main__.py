@@ -23,6 +23,7 @@ COMMANDS = {
     "sweep": ("plasmid.commands.datasets", "sweep"),
     "run": ("plasmid.commands.run", "run"),
     "drain": ("plasmid.commands.drain", "drain"),
+    "remove": ("plasmid.commands.remove", "remove"),
     "bench": ("plasmid_bench", "main"),
 }
 

@@ -265,14 +265,17 @@ class Store:
     def node(self) -> str:
         """'HOST:PORT', the name that others use for this node."""
 
-    def nodes(self) -> list[str]:
-        """The names in this node's --peers."""
+    def nodes(self, *, all: bool = False) -> list[str]:
+        """The members that are up. With `all`, also those that are down or draining."""
+
+    def remove_node(self, node: str, timeout: float | None = None, *, force: bool = False) -> None:
+        """Declares a member gone for good. Unless forced, it is refused if that node answers."""
 
     def stats(self, timeout: float | None = None) -> dict[str, int]:
         """This node's counters, by name."""
 
     def overview(self, node: str = "", timeout: float | None = None) -> dict[str, Any]:
-        """What `plasmid top` shows: of all the nodes in --peers, or of the one that is named."""
+        """What `plasmid top` shows: of all the members, or of the one that is named."""
 
     def close(self) -> None:
         """Ends this owner and its objects. Views stay valid."""

@@ -75,9 +75,9 @@ class AsyncStore:
         """'HOST:PORT', the name that others use for this node."""
         return self.store.node
 
-    def nodes(self) -> list[str]:
-        """The names in this node's --peers."""
-        return self.store.nodes()
+    def nodes(self, *, all: bool = False) -> list[str]:
+        """The members that are up. With `all`, also those that are down or draining."""
+        return self.store.nodes(all=all)
 
     def close(self) -> None:
         """Ends this owner and its objects, and fails the calls that wait.
@@ -256,6 +256,12 @@ class AsyncStore:
     async def overview(self, node: str = "", timeout: float | None = None) -> dict[str, Any]:
         """What `plasmid status` shows, of the cluster or of one node."""
         return await self._ask(partial(self.store.overview, node), timeout)
+
+    async def remove_node(
+        self, node: str, timeout: float | None = None, *, force: bool = False
+    ) -> None:
+        """Declares a member gone for good. Unless forced, it is refused if that node answers."""
+        await self._ask(partial(self.store.remove_node, node, force=force), timeout)
 
     async def owned_here(self, timeout: float | None = None) -> list[dict[str, Any]]:
         """The objects that would die with this node, by owner."""

@@ -39,8 +39,7 @@ class LocalCluster:
             cleanup.callback(launch.stop, self.nodes)
             for node in self.nodes:
                 node.start()
-            for node in self.nodes:
-                node.wait_until_ready()
+            launch.wait_until_whole(self.nodes)
             self._cleanup = cleanup.pop_all()
         atexit.register(self.close)
 

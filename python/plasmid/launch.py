@@ -17,7 +17,7 @@ from plasmid.errors import ClusterError, NodeUnreachable, Timeout
 from plasmid.janitor import janitor
 
 # Every node gets its own value of these, or the cluster's.
-RESERVED_OPTIONS = ("--listen", "--socket", "--advertise", "--peers", "--secret-file")
+RESERVED_OPTIONS = ("--listen", "--socket", "--advertise", "--peers", "--join", "--secret-file")
 START_SECONDS = 600  # A large store takes long to commit. A node that cannot start exits at once.
 
 
@@ -122,6 +122,19 @@ def plan(directory: Path, names: Sequence[str], options: Sequence[str]) -> list[
         for node in nodes[1:]:
             node.command += ["--http", ""]
     return nodes
+
+
+def wait_until_whole(nodes: Sequence[Node]) -> None:
+    """Until each is ready and has all up. The first may have given up on the last to start."""
+    for node in nodes:
+        node.wait_until_ready()
+    deadline = time.monotonic() + START_SECONDS
+    for node in nodes:
+        with Store(node.socket) as store:
+            while len(store.nodes()) < len(nodes):
+                if time.monotonic() > deadline or not all(each.running for each in nodes):
+                    raise ClusterError(f"node {node.name} does not find all the others")
+                time.sleep(0.005)
 
 
 def stop(nodes: Sequence[Node]) -> None:

@@ -94,7 +94,14 @@ std::vector<CLI::ConfigItem> TomlOptions::from_config(std::istream& input) const
       refuse(value.source(), fmt::format("{} repeats or contradicts another line", key.str()));
     }
     const bool is_flag = option->get_expected_max() == 0;
-    options.push_back({.name = name, .inputs = {as_argument(key.str(), value, is_flag)}});
+    std::vector<std::string>& inputs = options.emplace_back(CLI::ConfigItem{.name = name}).inputs;
+    if (value.is_array() && option->get_expected_max() > 1) {
+      for (const toml::node& each : *value.as_array())
+        inputs.push_back(as_argument(key.str(), each, false));
+      if (inputs.empty()) options.pop_back();
+    } else {
+      inputs = {as_argument(key.str(), value, is_flag)};
+    }
   }
   return options;
 }
@@ -166,7 +173,9 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_flag("--encrypt,!--no-encrypt")
       ->description("TLS between nodes, on all or none (default: on, unless on loopback)")
       ->take_last();
-  app.add_option("--peers", options.peers_file, "The cluster's nodes, one HOST:PORT on each line")
+  app.add_option("--join", options.join, "Any members, through which to find the cluster")
+      ->type_name("HOST:PORT[,...]");
+  app.add_option("--peers", options.peers_file, "The members to expect, one HOST:PORT on each line")
       ->type_name("FILE");
   app.add_option("--http", options.http, "Where to serve metrics, health, status and a web page")
       ->type_name("HOST:PORT")
@@ -271,6 +280,8 @@ constexpr std::array kCommands{
     Command{"ls", "List the cluster's datasets", python_command},
     Command{"sweep", "Remove the files that killed nodes have left in /dev/shm", python_command},
     Command{"drain", "Move a node's objects to others, so that it can be stopped", python_command},
+    Command{"remove", "Declare a dead node gone, and reclaim what its workers owned",
+            python_command},
     Command{"bench", "Run a benchmark", python_command},
 };
 

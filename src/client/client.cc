@@ -158,7 +158,20 @@ void Client::release() && {
 }
 
 const std::string& Client::node() const { return state_->session->node(); }
-std::vector<std::string> Client::nodes() const { return state_->session->peers()->names; }
+
+std::vector<std::string> Client::nodes(bool all) const {
+  const std::shared_ptr<const PeerList> members = state_->session->peers();
+  return all ? members->present : members->up;
+}
+
+Result<> Client::remove_node(std::string_view node, bool force, const Wait& wait) {
+  const Result<Address> address = address_of(node, wait);
+  if (!address) return fail(address.error());
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::Remove{.node = *address, .is_forced = force});
+  return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
+}
 
 Result<Address> Client::address_of(std::string_view name, const Wait& wait) const {
   if (state_->session->is_inherited()) return fail(state_->session->check_usable().error());

@@ -142,19 +142,21 @@ std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
 
 Result<> check_copies(const Session& session, std::uint32_t copies) {
   if (copies == 1) return {};
-  const std::vector<std::string> peers = session.peers()->names;
+  const std::shared_ptr<const PeerList> members = session.peers();
+  const std::vector<std::string>& peers = members->names;
   const std::size_t others = peers.size() - std::ranges::count(peers, session.node());
   const std::size_t most = std::min<std::size_t>(others + 1, wire::kMostCopies);
   if (copies >= 1 && copies <= most) return {};
   if (copies > 1 && others == 0) {
-    return fail(ErrorCode::kInvalidArgument,
-                fmt::format("{} copies need other nodes, and {} knows none; start it with --peers",
-                            copies, session.node()));
+    return fail(
+        ErrorCode::kInvalidArgument,
+        fmt::format(
+            "{} copies need other nodes, and {} knows none; start it with --peers or --join",
+            copies, session.node()));
   }
-  return fail(
-      ErrorCode::kInvalidArgument,
-      fmt::format("copies must be from 1 to {}, since the --peers of {} name {} other nodes", most,
-                  session.node(), others));
+  return fail(ErrorCode::kInvalidArgument,
+              fmt::format("copies must be from 1 to {}, since {} knows {} other nodes", most,
+                          session.node(), others));
 }
 
 Call* Replicator::ask_for_more() {

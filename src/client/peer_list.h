@@ -1,4 +1,4 @@
-// A node's --peers, as that node last read it and looked its hosts up.
+// The members of a node's cluster, as that node last told its workers.
 #pragma once
 
 #include <map>
@@ -14,7 +14,9 @@ struct PeerList {
   // From the items of a Welcome or of Members.
   explicit PeerList(std::span<const char> items);
 
-  std::vector<std::string> names;
+  std::vector<std::string> names;    // Those that are gone too.
+  std::vector<std::string> present;  // Those that are not gone.
+  std::vector<std::string> up;       // Neither gone, down nor draining.
   std::vector<std::string> unknown;  // Those that the node has not found.
   std::map<std::string, Address, std::less<>> addresses;
   std::map<Address, std::string> first_names;

@@ -441,16 +441,17 @@ bool Session::read() {
 }
 
 std::shared_ptr<const PeerList> Session::peers() const {
-  if (is_inherited()) return greeting_.peers;
+  if (is_inherited()) return peers_;
   const std::lock_guard lock(mutex_);
-  return greeting_.peers;
+  if (!new_peers_.empty()) peers_ = std::make_shared<PeerList>(std::exchange(new_peers_, {}));
+  return peers_;
 }
 
 bool Session::on_message(const wire::Message& message) {
   if (message.kind == wire::Pong::kKind) return true;
   if (message.kind == wire::Recall::kKind) return on_recall();
   if (const auto members = message.as<wire::Members>()) {
-    greeting_.peers = std::make_shared<PeerList>(members->items);
+    new_peers_.assign(members->items.begin(), members->items.end());
     return true;
   }
   if (Directory::takes(message)) return ended_ || directory_.on_message(message, os::now());

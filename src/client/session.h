@@ -133,6 +133,9 @@ class Session final : private os::ForkObserver {
   void after_fork_in_child() override;
 
   Greeting greeting_;
+  mutable std::shared_ptr<const PeerList> peers_ = std::move(greeting_.peers);
+  // Parsed only when it is needed, since a large cluster's may change several times a second.
+  mutable std::string new_peers_;
   const pid_t process_ = os::this_process();
   StoreMemory memory_;
   SessionSocket socket_;

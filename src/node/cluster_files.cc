@@ -78,7 +78,8 @@ Result<std::vector<std::string>> read_lines(const std::string& path, std::string
   if ((text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) && text.find('\0') < 4) {
     return bad_file(option, path, "it is in UTF-16; save it as UTF-8");
   }
-  boost::erase_all(text, "\xef\xbb\xbf");  // A byte order mark, of each file that was joined.
+  boost::erase_all(text, "\xef\xbb\xbf");     // A byte order mark, of each file that was joined.
+  boost::replace_all(text, "\xc2\xa0", " ");  // A no-break space, as from a web page.
   boost::replace_all(text, "\r\n", "\n");
   std::vector<std::string> lines;
   boost::split(lines, text, boost::is_any_of("\r\n"));
@@ -110,7 +111,8 @@ std::string_view flaw_of(const std::string& name) {
   const Result<os::HostAndPort> parts = os::split_name(name);
   if (!parts) return "write HOST:PORT";
   const std::string& host = parts->host;
-  if (parts->port == 0 || host == "0.0.0.0" || host == "::") return "no node can be dialed there";
+  if (parts->port == 0 || host.find_first_not_of("0.:") == std::string::npos)
+    return "no node can be dialed there";
   if (host.find("://") != std::string::npos) return "write HOST:PORT, without a scheme";
   in6_addr ignored{};
   if (name.starts_with('[')) {
@@ -125,23 +127,36 @@ std::string_view flaw_of(const std::string& name) {
   return "a host's name has only letters, digits, dots and dashes, and IPv6 goes in brackets";
 }
 
+Result<> add_names(std::string_view text, bool are_seeds, std::vector<status::Member>& members) {
+  std::vector<std::string> names;
+  boost::split(names, text, boost::is_any_of(",; \t\r\n"));
+  std::erase(names, "");
+  for (const std::string& name : names) {
+    if (const std::string_view flaw = flaw_of(name); !flaw.empty()) {
+      return fail(ErrorCode::kInvalidArgument,
+                  fmt::format("{:?} is not a node's address: {}", name.substr(0, 80), flaw));
+    }
+    members.push_back({.name = name, .is_seed = are_seeds});
+  }
+  return {};
+}
+
 // Of the lines that name one node, the first stays.
 void drop_repeats(std::vector<status::Member>& peers) {
-  std::set<std::string> seen;
+  std::set<std::pair<bool, std::string>> seen;
   std::erase_if(peers, [&](const status::Member& peer) {
-    return !seen.insert(peer.address ? peer.address->to_string() : peer.name).second;
+    return !seen.emplace(peer.is_seed, peer.address ? peer.address->to_string() : peer.name).second;
   });
 }
 
-status::Member look_up(const std::string& name, std::span<const status::Member> earlier) {
-  const Result<Address> address = os::resolve(name);
-  if (address) return {name, *address};
-  const auto known = std::ranges::find(earlier, name, &status::Member::name);
-  status::Member member = known != earlier.end() ? *known : status::Member{name};
+void look_up(status::Member& member, std::span<const status::Member> earlier) {
+  const Result<Address> address = os::resolve(member.name);
+  if (address) return static_cast<void>(member.address = *address);
+  const auto known = std::ranges::find(earlier, member.name, &status::Member::name);
+  if (known != earlier.end()) member.address = known->address;
   log::warn("peer_unknown",
             member.address ? "its last address is kept" : "it is left out until it is found",
-            {{"peer", name}, {"error", address.error().message}});
-  return member;
+            {{"peer", member.name}, {"error", address.error().message}});
 }
 
 // A pipe, as from a shell's <(...), would now be empty or would block.
@@ -181,35 +196,27 @@ Result<std::vector<wire::Key>> read_secrets(const std::string& path, const Users
   return keys;
 }
 
-Result<std::vector<std::string>> split_names(std::string_view text) {
-  std::vector<std::string> names;
-  boost::split(names, text, boost::is_any_of(",; \t"));
-  std::erase(names, "");
-  for (const std::string& name : names) {
-    if (const std::string_view flaw = flaw_of(name); !flaw.empty()) {
-      return fail(ErrorCode::kInvalidArgument,
-                  fmt::format("{:?} is not a node's address: {}", name.substr(0, 80), flaw));
-    }
-  }
-  return names;
-}
-
-Result<std::vector<status::Member>> read_peers(const std::string& path,
+Result<std::vector<status::Member>> read_peers(const NodeOptions& options,
                                                std::span<const status::Member> earlier,
                                                const Users& owners) {
-  const auto lines = read_lines(path, "--peers", owners);
+  const std::string& path = options.peers_file;
+  const auto lines =
+      path.empty() ? std::vector<std::string>() : read_lines(path, "--peers", owners);
   if (!lines) return fail(lines.error());
   std::vector<status::Member> peers;
   for (std::size_t index = 0; index < lines->size(); ++index) {
     const std::string line = (*lines)[index].substr(0, (*lines)[index].find('#'));
-    const auto names = split_names(line);
-    if (!names) {
+    if (const Result<> added = add_names(line, false, peers); !added) {
       return bad_file("--peers", path,
-                      fmt::format("line {} ({:.80}): {}", index + 1, line, names.error().message));
+                      fmt::format("line {} ({:.80}): {}", index + 1, line, added.error().message));
     }
-    for (const std::string& name : *names) peers.push_back({name});
   }
-  for (status::Member& peer : peers) peer = look_up(peer.name, earlier);
+  for (const std::string& seeds : options.join) {
+    if (const Result<> added = add_names(seeds, true, peers); !added) {
+      return fail(ErrorCode::kInvalidArgument, "in --join: " + added.error().message);
+    }
+  }
+  for (status::Member& peer : peers) look_up(peer, earlier);
   drop_repeats(peers);
   return peers;
 }
@@ -230,22 +237,26 @@ Result<> check_reachable(const status::Member& self, std::span<const status::Mem
 }
 
 void recognise_self(const status::Member& self, std::vector<status::Member>& peers) {
-  for (auto& [name, address] : peers) {
+  for (status::Member& peer : peers) {
+    const std::optional<Address> address = peer.address;
     if (self.address->is_loopback()) break;
     if (!address || !address->is_loopback() || address->port != self.address->port) continue;
-    if (name != address->to_string()) address = self.address;
+    if (peer.name != address->to_string()) peer.address = self.address;
+    if (peer.name.starts_with("localhost"))
+      peer.name = self.name;  // It means another node to others.
   }
   drop_repeats(peers);
 }
 
 bool has_unknown(std::span<const status::Member> peers) {
-  return std::ranges::any_of(peers, [](const status::Member& peer) { return !peer.address; });
+  return std::ranges::any_of(
+      peers, [](const status::Member& peer) { return !peer.address && !peer.is_seed; });
 }
 
-std::vector<Address> addresses_of(std::span<const status::Member> peers) {
+std::vector<Address> addresses_of(std::span<const status::Member> peers, bool are_seeds) {
   std::vector<Address> addresses;
   for (const status::Member& peer : peers) {
-    if (peer.address) addresses.push_back(*peer.address);
+    if (peer.address && peer.is_seed == are_seeds) addresses.push_back(*peer.address);
   }
   return addresses;
 }
@@ -314,11 +325,14 @@ void Reloader::reload_secrets() {
 void Reloader::reload_peers() {
   const std::string& path = options_.peers_file;
   auto peers = check_can_reread(path, "--peers").and_then([&] {
-    return read_peers(path, peers_, peers_owners_);
+    return read_peers(options_, peers_, peers_owners_);
   });
   if (!peers) return log_bad_file(peers.error());
   // More likely a file that is being rewritten than a cluster of nobody.
-  if (peers->empty() && !peers_.empty()) {
+  const auto listed = [](const auto& all) {
+    return std::ranges::count(all, false, &status::Member::is_seed);
+  };
+  if (listed(*peers) == 0 && listed(peers_) > 0) {
     return log_bad_file(bad_file("--peers", path, "it names no node").value());
   }
   if (const Result<> reachable = check_reachable(self_, *peers); !reachable) {
@@ -335,7 +349,9 @@ void Reloader::reload_peers() {
 }
 
 void Reloader::plan_look_up(std::span<const status::Member> peers) {
-  look_up_at_ = has_unknown(peers) ? os::now() + backoff_ : kNever;
+  const bool are_all_found =
+      std::ranges::count(peers, std::optional<Address>(), &status::Member::address) == 0;
+  look_up_at_ = are_all_found ? kNever : os::now() + backoff_;
   backoff_ = std::min(2 * backoff_, kLongestRetry);
 }
 
@@ -345,7 +361,7 @@ void Reloader::look_up_unknown() {
     if (peer.address) continue;
     const Result<Address> address = os::resolve(peer.name);
     if (!address) continue;
-    const status::Member known{peer.name, *address};
+    const status::Member known{peer.name, *address, peer.is_seed};
     if (const Result<> reachable = check_reachable(self_, {&known, 1}); !reachable) {
       log::warn("peer_unknown", "it is left out", {{"error", reachable.error().message}});
       continue;

@@ -19,12 +19,10 @@ using Users = std::set<uid_t>;
 // A key for each secret in the file, in order. There is at least one.
 Result<std::vector<wire::Key>> read_secrets(const std::string& path, const Users& owners = {});
 
-// The HOST:PORTs in a list that has commas, semicolons or spaces between them.
-Result<std::vector<std::string>> split_names(std::string_view text);
-
+// The names in --peers, and then those in --join. They may have commas or spaces between them.
 // Blocks while it looks the hosts up. One that is not found keeps its address from `earlier`, if it
 // has one there, so that an outage of DNS does not shrink the cluster.
-Result<std::vector<status::Member>> read_peers(const std::string& path,
+Result<std::vector<status::Member>> read_peers(const NodeOptions& options,
                                                std::span<const status::Member> earlier = {},
                                                const Users& owners = {});
 
@@ -34,7 +32,8 @@ Result<> check_reachable(const status::Member& self, std::span<const status::Mem
 // Debian resolves a machine's own host name to 127.0.1.1. This gives such a line `self`'s address.
 void recognise_self(const status::Member& self, std::vector<status::Member>& peers);
 
-std::vector<Address> addresses_of(std::span<const status::Member> peers);
+std::vector<Address> addresses_of(std::span<const status::Member> peers, bool are_seeds = false);
+// Of those in --peers.
 bool has_unknown(std::span<const status::Member> peers);
 
 // Reads the files at each SIGHUP, first the secrets and then the peers. Each has a thread of its

@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <fmt/core.h>
+
 #include <cstdlib>
 #include <system_error>
 
@@ -10,6 +12,7 @@
 #include "node/io_threads.h"
 #include "node/job_thread.h"
 #include "node/log.h"
+#include "node/member_list.h"
 #include "node/memory_gauge.h"
 #include "node/network.h"
 #include "node/oom_guard.h"
@@ -25,22 +28,16 @@ namespace {
 // With nothing to do for this long, a node gives back the private memory that its last job left.
 constexpr Duration kTrimAfter = std::chrono::seconds(1);
 
-// What workers are told: this node's name, and then those of its peers, a line each.
-std::string names_of(const status::Member& self, std::span<const status::Member> peers) {
-  std::string names = self.name + '\n';
-  for (const status::Member& peer : peers) {
-    names += peer.name + '\t' + (peer.address ? peer.address->to_string() : "") + '\n';
-  }
-  return names;
-}
-
 struct Signals {
   os::Fd hangups;
   os::Fd stops;
 };
 
 // Each thread goes round: wait, hand the events to the Core, let it decide, send what it queued.
-class Node final : private IoThreads::Host, private Reloader::Host, private os::Poller::Handler {
+class Node final : private IoThreads::Host,
+                   private Reloader::Host,
+                   private WorkerServer::Host,
+                   private os::Poller::Handler {
  public:
   Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers)
       : self_(resources.self),
@@ -48,14 +45,13 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
         threads_(*this, poller_, options.threads),
         signals_(poller_, std::move(signals.stops), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
-        status_(self_, options.rack, resources.keyring, resources.peers, std::move(resources.http),
-                poller_, core_),
+        members_(self_, resources.peers, resources.has_seed_answered, core_),
+        status_(self_, options.rack, resources.keyring, std::move(resources.http), poller_, core_),
         network_(resources.settings, resources.keyring, poller_, std::move(resources.listening),
                  resources.store, threads_, core_,
                  std::bind_front(&status::Service::on_visitor, &status_)),
-        workers_({names_of(self_, resources.peers), os::find_group(options.group), oom_guard_},
-                 poller_, std::move(for_workers), resources.store, core_, status_,
-                 [this] { network_.find_descriptor(); }),
+        workers_({os::find_group(options.group), oom_guard_}, poller_, std::move(for_workers),
+                 resources.store, core_, status_, *this),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
                                                  resources.store.bytes(), core_)
@@ -87,8 +83,47 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
 
   void on_peers(std::vector<status::Member> peers) override {
     core_.set_roster(addresses_of(peers), has_unknown(peers));
-    workers_.set_names(names_of(self_, peers));
-    status_.set_peers(std::move(peers));
+    core_.membership().join(addresses_of(peers, true));
+    members_.set_peers(std::move(peers));
+  }
+
+  void make_room() override { network_.find_descriptor(); }
+
+  bool prepare_for_worker() override {
+    publish_members();
+    return !members_.is_about_to_join(os::now());
+  }
+
+  void publish_members() {
+    auto members = members_.take_if_changed();
+    if (!members) return;
+    workers_.set_names(members_.for_workers(*members));
+    status_.set_members(std::move(*members));
+  }
+
+  // The view may lag behind a death by most of --timeout, so the node is asked instead.
+  void remove(const Address& node, bool is_forced, std::function<void(Result<>)> reply) override {
+    const auto refuse = [node, reply](std::string_view why) {
+      reply(fail(ErrorCode::kInvalidArgument, fmt::format("{} {}", node.to_string(), why)));
+    };
+    if (node == self_.address) return refuse("is this node; stop it, and it leaves by itself");
+    if (core_.membership().view().find(node) == nullptr) {
+      return refuse("is not a member; `plasmid status` lists them");
+    }
+    const auto decide = [=, this](bool answers) {
+      if (answers) {
+        return refuse(
+            "is running, and its workers' objects would be lost; stop it, and it leaves by itself, "
+            "or use --force");
+      }
+      core_.membership().remove(node);
+      log::info("member_removed", "it is gone for good", {{"peer", node.to_string()}});
+      members_.invalidate();
+      publish_members();
+      reply({});
+    };
+    if (is_forced) return decide(false);
+    if (const Result<> begun = status_.probe(node, decide); !begun) reply(begun);
   }
 
   bool linger() override { return workers_.linger(); }
@@ -125,6 +160,9 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
     const Time now = os::now();
     core_.set_time(now);
     core_.flush();
+    members_.notice_join();
+    // It takes a pass over the members, which a node with nobody to tell is spared.
+    if (workers_.has_workers() || status_.serves_http()) publish_members();
     const bool has_lost_a_worker = workers_.flush(now);
     has_more_to_do_ = network_.flush(now) || has_lost_a_worker || network_.has_more_to_dial();
   }
@@ -138,6 +176,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   IoThreads threads_;
   os::PolledFd signals_;
   os::PolledFd exit_with_;
+  MemberList members_;
   status::Service status_;
   Network network_;
   WorkerServer workers_;

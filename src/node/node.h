@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "base/units.h"
@@ -34,10 +35,14 @@ struct NodeOptions {
   // cluster on loopback needs no set-up. Turn it on for any other address, which requires it. See
   // journal/encryption.md.
   std::string secret_file;
-  // Names the nodes that take further copies, a drain's objects and the status survey (no gain was
-  // measured). Off because only the operator knows them, and a get needs only its ref. Turn it on
-  // in any cluster that uses copies, datasets or drains. See journal/durability.md.
+  // The members to expect, so that one which never starts shows as down (no gain was measured). Off
+  // because only the operator knows them. Turn it on for a fixed set of machines. See
+  // journal/joining.md.
   std::string peers_file;
+  // Members through which to find the cluster, so that no file has to change as nodes come and go
+  // (journal/joining.md has the times). Off because the first node has nobody to join. Turn it on
+  // for every other node that is not in the others' --peers.
+  std::vector<std::string> join;
   // TLS between nodes: nobody on the path can read or alter payload or refs. Unless it is given, it
   // is on for a node that listens, or is named, beyond loopback. On loopback it is off, since only
   // root can overhear that, and TLS doubles the CPU time of a transfer. Turn it on there for a Dask

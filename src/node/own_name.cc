@@ -22,9 +22,7 @@ Member named_by(Address host, std::uint16_t port) {
 }
 
 bool has(const Locals& locals, const Address& address) {
-  return std::ranges::any_of(locals, [&](const auto& local) {
-    return local.host.ip == address.ip || (local.host.is_loopback() && address.is_loopback());
-  });
+  return std::ranges::any_of(locals, [&](const auto& each) { return each.host.ip == address.ip; });
 }
 
 // Keeps those that pass the test, unless none does.
@@ -33,24 +31,21 @@ void prefer(Locals& locals, Test test) {
   if (std::ranges::any_of(locals, test)) std::erase_if(locals, std::not_fn(test));
 }
 
-// The members that show which network the cluster is on. Loopback counts only if it is all on that.
+// The members that show which network the cluster is on. Every machine has loopback.
 std::vector<Member> telling(std::span<const Member> members) {
-  const auto is_local = [](const Member& each) {
-    return each.address && each.address->is_loopback();
-  };
-  const bool are_all_local = std::ranges::all_of(members, is_local);
   std::vector<Member> kept(members.begin(), members.end());
-  std::erase_if(kept, [&](const Member& each) {
-    return !each.address || only_seems_public(each) || (is_local(each) && !are_all_local);
-  });
+  std::erase_if(kept,
+                [](const Member& each) { return !each.address || each.address->is_loopback(); });
   return kept;
 }
 
 std::vector<Member> listed_among(const Locals& locals, std::uint16_t port,
                                  std::span<const Member> members) {
   std::vector<Member> listed = telling(members);
+  std::set<Address> seen;  // One may be in both --peers and --join.
   std::erase_if(listed, [&](const Member& each) {
-    return each.address->port != port || !has(locals, *each.address);
+    return each.address->port != port || !has(locals, *each.address) ||
+           !seen.insert(*each.address).second;
   });
   return listed;
 }
@@ -118,7 +113,7 @@ Result<Member> name_for(const Member& listening, std::span<const Member> members
   const bool has_network = std::ranges::any_of(locals, &os::LocalAddress::is_outward);
   if (!bound.is_wildcard()) {
     const auto listed = listed_among(locals, bound.port, members);
-    if (!listed.empty() && !bound.is_loopback() &&
+    if (!listed.empty() && !listed.front().is_seed && !bound.is_loopback() &&
         std::ranges::count(members, bound, &Member::address) == 0) {
       log::warn("name_unlisted", "--peers has another address of this machine; check --listen",
                 {{"node", bound.to_string()}, {"listed", listed.front().name}});

@@ -76,8 +76,7 @@ Result<> take_secrets(const NodeOptions& options, Resources& resources) {
 }
 
 Result<> take_peers(const NodeOptions& options, Resources& resources) {
-  if (options.peers_file.empty()) return {};
-  auto peers = read_peers(options.peers_file);
+  auto peers = read_peers(options);
   if (!peers) return fail(peers.error());
   resources.peers = std::move(*peers);
   return {};
@@ -123,8 +122,9 @@ Result<> take_name(const NodeOptions& options, const status::Member& listen, Res
   resources.self = *self;
   recognise_self(resources.self, resources.peers);
   resources.settings.roster = addresses_of(resources.peers);
+  resources.settings.seeds = addresses_of(resources.peers, true);
   resources.settings.has_unknown_peers = has_unknown(resources.peers);
-  if (options.peers_file.empty() && only_seems_public(*self)) {  // That may be what is wanted.
+  if (resources.peers.empty() && only_seems_public(*self)) {  // That may be what is wanted.
     log::warn("name_local",
               "no other machine can reach it; give --listen an address on the network",
               {{"node", self->name}, {"address", self->address->to_string()}});
@@ -251,6 +251,27 @@ Result<> check_name_is_free(const NodeOptions& options, Resources& resources) {
                 resources.self.name);
 }
 
+// A seed that is down may be about to start, so the node goes on. One that refuses it will do so
+// until somebody changes an option.
+Result<> ask_seeds(const NodeOptions& /*options*/, Resources& resources) {
+  constexpr std::size_t kMostAsked = 3;  // All of a cluster may be seeds, and all start at once.
+  std::vector<status::Member> seeds;
+  for (const status::Member& peer : resources.peers) {
+    if (peer.is_seed && peer.address != resources.self.address && seeds.size() < kMostAsked)
+      seeds.push_back(peer);
+  }
+  if (seeds.empty()) return {};
+  const std::vector<status::Answer> answers = status::survey(seeds, resources.keyring, {});
+  resources.has_seed_answered = std::ranges::count(answers, "", &status::Answer::failure) > 0;
+  if (resources.has_seed_answered) return {};
+  if (std::ranges::all_of(answers, &status::Answer::is_mismatch)) {
+    return refuse("cannot join {}: {}", seeds.front().name, answers.front().failure);
+  }
+  log::warn("join_pending", "no member answers yet; the node keeps trying",
+            {{"peer", seeds.front().name}, {"error", answers.front().failure}});
+  return {};
+}
+
 // Last, so that until the node can answer, peers are refused rather than kept waiting.
 Result<> start_listening(const NodeOptions& options, Resources& resources) {
   if (listen(resources.listening.get(), SOMAXCONN) != 0)
@@ -280,8 +301,8 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   Resources resources;
   for (const auto step :
        {take_limits, take_secrets, take_peers, take_port, take_http_port, check_socket,
-        take_exit_with, take_spill_file, check_descriptors, check_name_is_free, check_memory_limit,
-        take_store, try_immutability, check_address_space, start_listening}) {
+        take_exit_with, take_spill_file, check_descriptors, check_name_is_free, ask_seeds,
+        check_memory_limit, take_store, try_immutability, check_address_space, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }
   return resources;

@@ -24,18 +24,18 @@ constexpr Duration kLongestUnswept = std::chrono::milliseconds(100);
 
 WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening,
                            const os::StoreFile& store, Core& core, status::Service& status,
-                           std::function<void()> make_room)
+                           Host& host)
     : options_(std::move(options)),
       poller_(poller),
       store_(store),
       core_(core),
       status_(status),
-      make_room_(std::move(make_room)),
+      host_(host),
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { accept(std::move(fd)); },
           [this] {
-            make_room_();
-            return true;
+            host_.make_room();
+            return host_.prepare_for_worker();
           }) {}
 
 Buffer& WorkerServer::outbox(OwnerId worker) {
@@ -45,11 +45,15 @@ Buffer& WorkerServer::outbox(OwnerId worker) {
 }
 
 void WorkerServer::set_names(std::string names) {
-  if (names == options_.names) return;
-  options_.names = std::move(names);
-  for (const auto& [id, connection] : connections_) {
-    wire::append(outbox(id), wire::Members{}, options_.names);
-  }
+  if (names == names_) return;
+  names_ = std::move(names);
+  for (const auto& [id, connection] : connections_) send_names(*connection);
+}
+
+// A worker that does not read is sent only the latest, once it does.
+void WorkerServer::send_names(Connection& connection) {
+  connection.lacks_names = connection.outbox.size() >= kAlwaysUnread;
+  if (!connection.lacks_names) wire::append(outbox(connection.id), wire::Members{}, names_);
 }
 
 // The socket file's mode keeps other users out, and this check does too if that mode is loosened.
@@ -67,12 +71,12 @@ void WorkerServer::accept(os::Fd socket) {
     std::ignore = ::send(socket.get(), message.data(), message.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     return log::warn("worker_refused", "there is no memory left beside the store");
   }
-  make_room_();
+  host_.make_room();
   if (os::address_space_left().value_or(kLeastToAdmit) < kLeastToAdmit) {
     return log::warn("worker_refused", "the node has no memory left; raise its ulimit -v or -d");
   }
   os::Fd file = store_.open_for_worker(accepted_);
-  make_room_();
+  host_.make_room();
   os::Fd for_mapping = store_.open_for_mapping(accepted_);
   if (!file || !for_mapping) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
 
@@ -83,7 +87,7 @@ void WorkerServer::accept(os::Fd socket) {
   connection.store_file = std::move(file);
   connection.number = accepted_++;
   if (!welcome(connection, std::exchange(for_mapping, {}))) return close(connection);
-  make_room_();
+  host_.make_room();
   os::Fd process = os::watch_process(worker.pid);
   if (!process && errno == ESRCH) return close_after_reading(connection);
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
@@ -100,7 +104,7 @@ bool WorkerServer::welcome(Connection& connection, const os::Fd& for_mapping) {
                               core_.store().capacity(),
                               settings.spill_bytes,
                               core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U};
-  wire::append(buffer, message, options_.names);
+  wire::append(buffer, message, names_);
   for (const int file : {connection.store_file.get(), for_mapping.get()}) {
     if (os::send_with_fd(connection.socket.get(), Bytes(buffer).first(1), file) != 1) return false;
     buffer.erase(buffer.begin());
@@ -172,9 +176,11 @@ bool WorkerServer::Connection::on_message(const wire::Message& message) {
   if (!wire::FromOwnerKinds::include(message)) server.note_call();
   const auto ask = message.as<wire::AskOverview>();
   if (ask) server.send_overview(id, ask->tag, {ask->items.data(), ask->items.size()});
+  const auto removal = message.as<wire::Remove>();
+  if (removal) server.remove_member(id, *removal);
   const auto fork = message.as<wire::Forking>();
   if (fork) server.note_fork(*this);
-  return ask || fork || server.core_.on_worker_message(id, message);
+  return ask || removal || fork || server.core_.on_worker_message(id, message);
 }
 
 void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view node) {
@@ -184,9 +190,22 @@ void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view
     if (connection->outbox.size() >= kMostUnread)
       text = fail(ErrorCode::kTimeout, "too many replies are unread");
     if (text) return wire::append(outbox(worker), wire::Overview{tag}, *text);
-    const auto code = static_cast<std::uint64_t>(text.error().code);
-    wire::append(outbox(worker), wire::Rejected{tag, code}, text.error().message);
+    reject(worker, tag, text.error());
   });
+}
+
+void WorkerServer::remove_member(OwnerId worker, const wire::Remove& request) {
+  host_.remove(request.node, request.is_forced != 0,
+               [this, worker, tag = request.tag](const Result<>& done) {
+                 if (!connections_.contains(worker)) return;
+                 done ? wire::append(outbox(worker), wire::Done{tag})
+                      : reject(worker, tag, done.error());
+               });
+}
+
+void WorkerServer::reject(OwnerId worker, wire::Tag tag, const Error& error) {
+  wire::append(outbox(worker), wire::Rejected{tag, static_cast<std::uint64_t>(error.code)},
+               error.message);
 }
 
 void WorkerServer::note_fork(Connection& connection) {
@@ -273,6 +292,7 @@ bool WorkerServer::flush(Time now) {
     const std::size_t unsent = connection.outbox.size();
     if (connection.outbox.send(connection.socket.get())) {
       connection.note_traffic(0, unsent - connection.outbox.size());
+      if (connection.lacks_names) send_names(connection);
       connection.socket.watch(connection.has_room_for_replies(), connection.outbox.size() > 0);
     } else {
       close_after_reading(connection);

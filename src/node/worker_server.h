@@ -22,22 +22,36 @@ namespace plasmid {
 class WorkerServer final : public WorkerLinks {
  public:
   struct Options {
-    std::string names;           // For wire::Welcome.
     std::optional<gid_t> group;  // Whose members are admitted too.
     const OomGuard& oom_guard;
   };
 
-  // `core` is not used before the first event. `make_room` is called before a descriptor is
-  // taken, and closes a link if they are short. If it cannot, a worker may use the reserve.
+  class Host {
+   public:
+    // Before a descriptor is taken. Closes a link if they are short. If it cannot, a worker may use
+    // the reserve.
+    virtual void make_room() = 0;
+    // False if the worker is to wait. Otherwise set_names() has been given the latest.
+    virtual bool prepare_for_worker() = 0;
+    // `reply` is called at once, or as an event of the node.
+    virtual void remove(const Address& node, bool is_forced,
+                        std::function<void(Result<>)> reply) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  // `core` and `host` are not used before the first event.
   WorkerServer(Options options, os::Poller& poller, os::Fd listening, const os::StoreFile& store,
-               Core& core, status::Service& status, std::function<void()> make_room);
+               Core& core, status::Service& status, Host& host);
 
   Buffer& outbox(OwnerId worker) override;
   void recycle(Reservation room) override { recycler_.add(std::move(room)); }
   void renew(Renewal& renewal) override { recycler_.add(renewal); }
 
-  // Tells the workers that are connected too.
+  // For wire::Welcome. Tells the workers that are connected too.
   void set_names(std::string names);
+  bool has_workers() const { return !connections_.empty(); }
 
   // Writes. True if a worker has gone or room has come free, which gives the Core more to do.
   bool flush(Time now);
@@ -89,6 +103,7 @@ class WorkerServer final : public WorkerLinks {
     os::Fd store_file;         // Shares its locks with the worker's.
     std::uint64_t number = 0;  // That it was opened with.
     bool has_forked = false;
+    bool lacks_names = false;
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     std::optional<wire::BacklogShare> for_message;  // The heap of one that the inbox is holding.
@@ -100,8 +115,11 @@ class WorkerServer final : public WorkerLinks {
 
   void accept(os::Fd socket);
   bool welcome(Connection& connection, const os::Fd& for_mapping);
+  void send_names(Connection& connection);
   void note_fork(Connection& connection);
   void note_call();
+  void remove_member(OwnerId worker, const wire::Remove& request);
+  void reject(OwnerId worker, wire::Tag tag, const Error& error);
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
   void close_after_reading(Connection& connection);
   void close(Connection& connection);
@@ -109,11 +127,12 @@ class WorkerServer final : public WorkerLinks {
   void remove_unmapped_workers(Time now);
 
   Options options_;
+  std::string names_;
   os::Poller& poller_;
   const os::StoreFile& store_;
   Core& core_;
   status::Service& status_;
-  std::function<void()> make_room_;
+  Host& host_;
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;

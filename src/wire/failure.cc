@@ -40,7 +40,7 @@ std::string_view explain(Cause cause) {
     case Cause::kDraining:
       return "it is being drained; use another node, or run `plasmid drain --cancel` there";
     case Cause::kTooFewNodes:
-      return "too few of the nodes in its --peers answer";
+      return "too few of its cluster's members answer";
     case Cause::kCrowded:
       return "it has little room to spare";
     case Cause::kFull:

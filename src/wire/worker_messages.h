@@ -21,9 +21,11 @@ inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof
 // The most nodes that one request may name. Each costs a connection, and is remembered for good.
 inline constexpr std::size_t kMostNodes = 8192;
 
+enum class Standing : char { kUp = 'u', kDraining = 'r', kDown = 'd', kGone = 'g' };
+
 // The node's first message, which brings the descriptor of the store. Items: the
-// node's name, then a line for each peer: its name, a tab, and its address in digits if the node
-// has found it.
+// node's name, then a line for each member: its Standing, its name, a tab, and its address in
+// digits if the node has found it.
 struct Welcome {
   static constexpr std::uint32_t kKind = 64;
   using Item = char;
@@ -39,7 +41,7 @@ struct Welcome {
   std::uint64_t must_confirm_pushes;
 };
 
-// Comes unasked when --peers has changed. Items: as in Welcome.
+// Comes unasked when the members or their states have changed. Items: as in Welcome.
 struct Members {
   static constexpr std::uint32_t kKind = 182;
   using Item = char;
@@ -285,6 +287,15 @@ struct AskOverview {
   static constexpr std::uint32_t kKind = 180;
   using Item = char;
   Tag tag;
+};
+
+// Declares a member gone. The shell answers it too, with a Done that has no items.
+struct Remove {
+  static constexpr std::uint32_t kKind = 205;
+  Tag tag;
+  Address node;
+  std::uint16_t is_forced;  // Zero: it is refused if that node answers.
+  std::uint32_t unused = 0;
 };
 
 // Items: JSON.

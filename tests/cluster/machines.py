@@ -11,7 +11,7 @@ import plasmid
 from plasmid import machine
 from plasmid_bench import network
 from support import run, wait_until
-from watching import events, running
+from watching import running
 
 
 class Machines:
@@ -45,7 +45,7 @@ class Machines:
         """Gives a worker of the new node, whose log is then `self.log`."""
         process, self.log = self._launch(host, options)
         assert process.poll() is None, self.log.read_text()
-        return self._cleanup.enter_context(plasmid.connect(events(self.log)[-1]["socket"]))
+        return self._cleanup.enter_context(plasmid.connect(self.log.with_suffix(".sock")))
 
     def _launch(self, host: int, options: tuple[str, ...]) -> tuple[subprocess.Popen, Path]:
         self._started += 1

@@ -78,10 +78,12 @@ def test_machines_with_only_ipv6_take_such_names(machines):
     assert_they_share(*stores)
 
 
-def test_nodes_that_are_listed_on_loopback_take_those_names(machines):
-    peers = machines.peers(*(names := ["127.0.0.1:7000", "localhost:7001"]))
-    stores = [machines.start(0, f"--listen=0.0.0.0:{port}", peers) for port in (7000, 7001)]
-    assert [store.node for store in stores] == names
+@pytest.mark.parametrize("others", [[], ["10.99.0.1:7000", "10.99.0.2:7000"]])
+def test_a_line_for_localhost_does_not_give_all_machines_that_name(machines, others):
+    peers = machines.peers("localhost:7000", *others)
+    stores = [machines.start(index, "--listen=0.0.0.0:7000", peers) for index in range(2)]
+    assert [store.node for store in stores] == ["10.99.0.1:7000", "10.99.0.2:7000"]
+    assert all(store.nodes(all=True).count(store.node) == 1 for store in stores)
     assert_they_share(*stores)
 
 
@@ -103,6 +105,7 @@ def test_a_node_says_so_if_another_of_its_addresses_is_listed(machines):
         "{a},{b}\n",
         "{a}, {b},\n",
         "{a};{b}",
+        "{a}\u00a0\n{b}",
         "{a} \t{b} # both\n",
         "{a}\r{b}\r",
         "\ufeff{a}\r\n{b}\r\n",
@@ -140,7 +143,7 @@ def test_a_list_of_peers_is_read_however_it_was_saved(start_cluster, form):
         ("::1:2", "brackets"),
         ("n[01-16]:2", "only letters"),
         ("me@localhost:2", "only letters"),
-        ("\u00a0localhost:2", "only letters"),
+        ("[::0]:2", "dialed"),
     ],
 )
 def test_a_line_that_names_no_node_is_pointed_out(scratch, line, advice):

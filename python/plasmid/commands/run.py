@@ -48,10 +48,9 @@ def run(argv: list[str]) -> int:
 
 def _check_copies(store: plasmid.Store, copies: int) -> None:
     """A put would refuse them too, but only after the command, which may take hours."""
-    if copies > (most := 1 + sum(node != store.node for node in store.nodes())):
+    if copies > (most := 1 + sum(node != store.node for node in store.nodes(all=True))):
         raise plasmid.InvalidArgument(
-            f"--copies can be at most {most}, since the --peers of {store.node} "
-            f"name {most - 1} other nodes"
+            f"--copies can be at most {most}, since {store.node} knows {most - 1} other nodes"
         )
 
 

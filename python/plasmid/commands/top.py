@@ -49,7 +49,7 @@ def status(argv: list[str]) -> int:
 def top(argv: list[str]) -> int:
     args = _parser(
         "top",
-        "Watches every node in one node's --peers: memory and who holds it, rates, what calls wait "
+        "Watches every member of the cluster: memory and who holds it, rates, what calls wait "
         "for, and the nodes that are down, slow or full. `plasmid status` prints the same once.",
     ).parse_args(argv)
     if sys.stdout.isatty():

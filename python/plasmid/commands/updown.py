@@ -87,8 +87,7 @@ def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]
             for node in nodes:
                 node.start(detach=True)
                 print(*Process.of(node.pid), file=record)
-        for node in nodes:
-            node.wait_until_ready()
+        launch.wait_until_whole(nodes)
         undo.pop_all()
     return nodes
 

@@ -115,11 +115,18 @@ class Builder {
     if (previous_ != nullptr && previous_->racks.contains(node.name)) {
       overview_.racks[node.name] = previous_->racks.at(node.name);
     }
-    if (!answer.failure.empty()) return node.worsen("down", answer.failure);
+    if (!answer.failure.empty()) {
+      const bool has_left = member.standing == wire::Standing::kGone && !answer.is_mismatch;
+      return node.worsen("down", has_left ? "it has left or was removed, and is still in --peers"
+                                          : answer.failure);
+    }
     try {
       read(parse_report(answer.report), node);
     } catch (const json::exception&) {
       node = {member.name, "down", "its report cannot be read"};
+    }
+    if (member.standing == wire::Standing::kDown) {
+      node.worsen("slow", "it answers here, but the nodes that watch it have it down");
     }
     if (answer.took < kSlowAnswer) return;
     node.worsen("slow", fmt::format("it took {:.1f} s to answer", in_seconds(answer.took)));

@@ -159,6 +159,12 @@ constexpr std::array kMetrics{
     Metric{"dataset_read_bytes", "Read from master copies by this node's workers.", kCounter},
     Metric{"workers", "Connected workers."},
     Metric{"encrypts", "1 if the node's traffic with other nodes is in TLS."},
+    Metric{"members", "Nodes in this one's view that have not left, itself included."},
+    Metric{"members_up", "Members that are neither down nor draining."},
+    Metric{"silent_subjects", "Members that this node observes and has no link to."},
+    Metric{"members_suspect", "Members that have fallen silent, and are not yet down."},
+    Metric{"members_draining", "Members that take no new primary copies."},
+    Metric{"members_down", "Members that have stayed silent, and have not been removed."},
     Metric{"draining", "1 while the node takes no new primary copies."},
     Metric{"spill_limit_bytes", "The most that may be spilled; 0 if nothing spills."},
     Metric{"spilled_bytes", "Primary copies in the spill file."},
@@ -182,6 +188,20 @@ constexpr std::array kMetrics{
         kCounter},
 };
 
+void count_members(const membership::Membership& cluster, Snapshot& snapshot) {
+  using membership::State;
+  std::map<State, std::uint64_t> in;
+  for (const auto& [address, member] : cluster.view().members()) {
+    if (cluster.counts(member)) ++in[member.state()];
+  }
+  snapshot.stats.insert(
+      snapshot.stats.end(),
+      {{"members", in[State::kUp] + in[State::kSuspect] + in[State::kDraining] + in[State::kDown]},
+       {"members_suspect", in[State::kSuspect]},
+       {"members_draining", in[State::kDraining]},
+       {"members_down", in[State::kDown]}});
+}
+
 std::string heading(std::string_view name, std::string_view help, std::string_view type = "gauge") {
   return fmt::format("# HELP plasmid_{0} {1}\n# TYPE plasmid_{0} {2}\nplasmid_{0}", name, help,
                      type);
@@ -198,6 +218,7 @@ Snapshot take_snapshot(const Core& core) {
     for (const Layer::Wait& call : datasets->waits()) add_wait(core, call, 1, snapshot);
   }
   add_late_peers(core.transfer(), snapshot);
+  count_members(core.membership(), snapshot);
 
   snapshot.stats.emplace_back("waiting_calls", snapshot.waits.size());
   snapshot.stats.emplace_back("late_peers", snapshot.late_peers.size());

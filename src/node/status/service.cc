@@ -19,7 +19,7 @@ constexpr std::string_view kJson = "application/json";
 constexpr std::string_view kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
 constexpr std::string_view kOfNode = "/cluster/";
 constexpr std::string_view kBusy = "too many are asking at once";
-constexpr std::string_view kNoSuchNode = "that node is not among the names in --peers";
+constexpr std::string_view kNoSuchNode = "that is not the name of a member";
 
 Result<std::string_view> part_of(const Overview* overview, std::string_view node) {
   if (overview == nullptr) return fail(ErrorCode::kTimeout, std::string(kBusy));
@@ -38,8 +38,8 @@ HttpReply refusal(unsigned status, std::string_view why) {
 
 }  // namespace
 
-Service::Service(Member self, std::string rack, wire::Keyring keyring, std::vector<Member> peers,
-                 os::Fd http, os::Poller& poller, const Core& core)
+Service::Service(Member self, std::string rack, wire::Keyring keyring, os::Fd http,
+                 os::Poller& poller, const Core& core)
     : self_(std::move(self)),
       rack_(std::move(rack)),
       keyring_(std::move(keyring)),
@@ -47,7 +47,7 @@ Service::Service(Member self, std::string rack, wire::Keyring keyring, std::vect
       reports_(kReportsGoodFor, [this] { surveyor_.hand_back([this] { make_reports(); }); }),
       overview_(kOverviewGoodFor, [this] { order_overview(); }),
       surveyor_(poller) {
-  set_peers(std::move(peers));
+  set_members({});
   if (!http) return;
   http_ = std::make_unique<HttpServer>(std::move(http), std::bind_front(&Service::route, this));
 }
@@ -57,10 +57,21 @@ void Service::set_keys(std::vector<wire::Key> keys) {
   keyring_.keys = std::move(keys);
 }
 
-void Service::set_peers(std::vector<Member> peers) {
-  if (std::ranges::count(peers, self_.address, &Member::address) == 0) peers.push_back(self_);
+void Service::set_members(std::vector<Member> members) {
+  std::erase_if(members, [](const Member& member) {
+    return member.standing == wire::Standing::kGone && !member.is_expected;
+  });
+  if (std::ranges::count(members, self_.address, &Member::address) == 0) members.push_back(self_);
   const std::lock_guard lock(mutex_);
-  members_ = std::move(peers);
+  members_ = std::move(members);
+}
+
+Result<> Service::probe(const Address& node, std::function<void(bool answers)> reply) {
+  return surveyor_.submit([this, node, keyring = keyring_, reply = std::move(reply)] {
+    const Member member{.address = node};
+    const bool answers = survey({&member, 1}, keyring, stop_.get_token()).front().failure.empty();
+    surveyor_.hand_back(std::bind_front(reply, answers));
+  });
 }
 
 void Service::make_reports() {

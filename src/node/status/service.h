@@ -64,15 +64,20 @@ class Latest {
 class Service {
  public:
   // `http` is a listening socket, or empty. `core` is not used before the first event.
-  Service(Member self, std::string rack, wire::Keyring keyring, std::vector<Member> peers,
-          os::Fd http, os::Poller& poller, const Core& core);
+  Service(Member self, std::string rack, wire::Keyring keyring, os::Fd http, os::Poller& poller,
+          const Core& core);
   ~Service() { stop_.request_stop(); }
 
   // For a connection that has shaken hands as wire::kVisitor.
   void on_visitor(int socket, Connection& connection);
 
   void set_keys(std::vector<wire::Key> keys);
-  void set_peers(std::vector<Member> peers);
+  void set_members(std::vector<Member> members);
+  // Whether clients that are no workers may ask for an overview.
+  bool serves_http() const { return http_ != nullptr; }
+
+  // Calls `reply`, as an event of the node, with whether a node of this cluster answers there.
+  Result<> probe(const Address& node, std::function<void(bool answers)> reply);
 
   // The overview of one node, or of the cluster for no name. `reply` is called as an event of the
   // node, or at once.
@@ -101,7 +106,7 @@ class Service {
   const Time started_ = os::now();
   mutable std::mutex mutex_;  // For the next two, which only the node's own events change.
   wire::Keyring keyring_;
-  std::vector<Member> members_;  // The peers, and this node.
+  std::vector<Member> members_;  // This node is among them.
   const Core& core_;
   std::uint64_t work_done_ = 0;
   std::stop_source stop_;

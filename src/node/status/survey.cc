@@ -73,6 +73,7 @@ class Visit {
     const Cause failure = connection_.shake_hands(socket_.get(), !connection_.awaits_writable());
     if (failure == Cause::kReset && dial_again()) return;
     if (failure == Cause::kUnreachable) return on_break(explain(failure));
+    answer_.is_mismatch = failure != Cause::kNone && !Failure{.cause = failure}.is_silence();
     if (failure != Cause::kNone) return end(explain(failure));
     if (!connection_.is_open()) return;
     // As in Greeter::is_trusted(). The other end cannot have closed yet, since it awaits the Proof.

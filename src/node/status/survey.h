@@ -1,6 +1,6 @@
 // Asks every node of the cluster for its report, each on a brief connection of its own to the
-// node's ordinary port. So it needs nothing but --peers and the secret, queues behind no payload,
-// and changes nothing that any node believes about another.
+// node's ordinary port. So it needs nothing but the members and the secret, queues behind no
+// payload, and changes nothing that any node believes about another.
 #pragma once
 
 #include <optional>
@@ -11,19 +11,24 @@
 
 #include "base/time.h"
 #include "node/connection.h"
+#include "wire/worker_messages.h"
 
 namespace plasmid::status {
 
-// A node as --peers names it.
+// A node as people name it.
 struct Member {
   std::string name;
   std::optional<Address> address;  // None if its host was not found.
+  bool is_seed = false;            // It is from --join.
+  bool is_expected = true;         // Or else only the view knows of it.
+  wire::Standing standing = wire::Standing::kUp;
 };
 
 struct Answer {
   std::string report;
   std::string failure;  // Why there is no report.
   Duration took{};
+  bool is_mismatch = false;  // A node is there, and its options or this one's have to change.
 };
 
 // Blocks for some seconds if nodes are silent. Gives an answer for each member.

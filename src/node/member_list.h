@@ -1,0 +1,45 @@
+// The view of the cluster as people know it: by the names in --peers and in that order, and then
+// the members that have joined, by address.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/core.h"
+#include "node/status/survey.h"
+
+namespace plasmid {
+
+class MemberList {
+ public:
+  // `has_seed_answered`: a member of --join answered at the start, so its view is about to come.
+  // `core` is not used before the first event.
+  MemberList(status::Member self, std::vector<status::Member> peers, bool has_seed_answered,
+             const Core& core);
+
+  void set_peers(std::vector<status::Member> peers);
+  // For a change that the Core has yet to count.
+  void invalidate() { version_.reset(); }
+  // Nothing if they are as at the last call. The list may have members that are gone.
+  std::optional<std::vector<status::Member>> take_if_changed();
+  // As in wire::Welcome.
+  std::string for_workers(std::span<const status::Member> members) const;
+
+  // Logs the join. To be called after each flush of the Core.
+  void notice_join();
+  // Whether workers should wait a moment longer, so that their first call finds the whole cluster.
+  bool is_about_to_join(Time now) const { return !has_joined_ && now < expects_view_until_; }
+
+ private:
+  std::vector<status::Member> list() const;
+
+  const status::Member self_;
+  std::vector<status::Member> peers_;  // With the seeds.
+  const Core& core_;
+  const Time expects_view_until_;
+  bool has_joined_;
+  std::optional<std::uint64_t> version_;  // Of the Core's roster, at the last list.
+};
+
+}  // namespace plasmid

@@ -1,0 +1,238 @@
+"""Nodes that join, leave, die, come back and are removed, as workers and operators see them."""
+
+import asyncio
+import contextlib
+import json
+import signal
+
+import pytest
+
+import plasmid
+from faults import TIMEOUT
+from plasmid import launch
+from plasmid.aio import AsyncStore
+from support import PATIENCE_SECONDS, PROGRAM, run, wait_until, wait_until_empty
+from watching import events, get_json
+
+pytest_plugins = ["machines"]
+
+
+class Joining:
+    """Nodes on loopback that share a secret, and have no --peers."""
+
+    def __init__(self, scratch, cleanup: contextlib.ExitStack) -> None:
+        self._scratch, self._cleanup = scratch, cleanup
+        (secret := scratch / "secret").touch(0o600)
+        secret.write_text("a secret that is long enough")
+        self._common = ["--store=16MiB", f"--secret-file={secret}", f"--timeout={TIMEOUT}s"]
+        self.nodes: list[launch.Node] = []
+
+    def plan(self, *options: str) -> launch.Node:
+        [name] = launch.claim_names(1, self._cleanup)
+        self.nodes.append(node := launch.Node(self._scratch, len(self.nodes), name, self._common))
+        node.command += options
+        self._cleanup.callback(lambda: node.process and node.kill())
+        return node
+
+    def start(self, node: launch.Node) -> plasmid.Store:
+        node.start()
+        node.wait_until_ready()
+        return self.connect(node)
+
+    def connect(self, node: launch.Node) -> plasmid.Store:
+        return self._cleanup.enter_context(plasmid.connect(node.socket))
+
+    def grow_to(self, count: int, *options: str) -> list[plasmid.Store]:
+        stores = [self.start(first := self.plan(*options))]
+        stores += [
+            self.start(self.plan(f"--join={first.name}", *options)) for _ in range(count - 1)
+        ]
+        wait_until_seen(stores, self.nodes)
+        return stores
+
+
+@pytest.fixture
+def joining(scratch):
+    with contextlib.ExitStack() as cleanup:
+        yield Joining(scratch, cleanup)
+
+
+def wait_until_seen(stores, nodes, **options) -> None:
+    names = sorted(node.name for node in nodes)
+    wait_until(lambda: all(sorted(s.nodes(**options)) == names for s in stores), f"all see {names}")
+
+
+def on(node: launch.Node, command: str, *arguments: str):
+    return run(PROGRAM, command, f"--socket={node.socket}", *arguments)
+
+
+def test_a_node_that_joins_is_used_from_its_first_call(joining):
+    first = joining.start(seed := joining.plan())
+    assert first.nodes() == first.nodes(all=True) == [seed.name]
+    for count in (2, 3, 4):
+        store = joining.start(joining.plan(f"--join={joining.nodes[-1].name}"))
+        assert len(store.nodes()) >= 2
+        wait_until_seen([store, first], joining.nodes)
+        ref = store.put(b"GATTACA", copies=count)
+        assert sorted(store.locations(ref)) == sorted(store.nodes())
+    assert first.nodes() == store.nodes()
+    assert [event["event"] for event in events(joining.nodes[-1].log)] == ["ready", "joined"]
+
+
+def test_all_nodes_may_be_given_one_list_and_start_in_any_order(joining):
+    nodes = [joining.plan() for _ in range(4)]
+    for node in nodes:
+        node.command.append(f"--join={nodes[0].name},{nodes[1].name}")
+    early = joining.start(nodes[3])
+    assert early.nodes() == [nodes[3].name] and "event=join_pending" in nodes[3].log.read_text()
+    status = on(nodes[3], "status")
+    assert status.returncode == 1 and nodes[0].name in status.stdout
+    with pytest.raises(plasmid.NodeUnreachable):
+        early.put(b"GATTACA", copies=2)
+    wait_until_seen([early, *map(joining.start, nodes[1:3])], nodes[1:], all=True)
+    wait_until_seen([early, joining.start(nodes[0])], nodes)
+
+
+@pytest.mark.parametrize("form", ['"{},{}"', '["{}", "{}"]'])
+def test_the_members_to_join_may_be_in_the_file(joining, scratch, form):
+    absent, seed = joining.plan(), joining.plan()
+    (scratch / "node.toml").write_text(f"join = {form.format(absent.name, seed.name)}")
+    stores = [joining.start(seed), joining.start(joining.plan(f"--config={scratch}/node.toml"))]
+    wait_until_seen(stores, joining.nodes[1:], all=True)
+
+
+def test_a_node_that_its_seed_refuses_says_why_and_does_not_start(joining, scratch):
+    store = joining.start(seed := joining.plan())
+    with pytest.raises(plasmid.Error, match=f"cannot join {seed.name}.*--no-encrypt"):
+        joining.start(joining.plan(f"--join={seed.name}", "--encrypt"))
+    with pytest.raises(plasmid.Error, match=r"in --join.*without a scheme"):
+        joining.start(joining.plan(f"--join=tcp://{seed.name}"))
+    (scratch / "secret").write_text("the secret of another cluster")
+    with pytest.raises(plasmid.Error, match=f"cannot join {seed.name}.*different secret"):
+        joining.start(joining.plan(f"--join={seed.name}"))
+    assert store.nodes(all=True) == [seed.name]
+
+
+def test_a_node_may_join_a_cluster_that_has_a_list(start_cluster, joining, scratch):
+    cluster = start_cluster(2)
+    (scratch / "secret").write_text((cluster.directory / "secret").read_text())
+    new = joining.start(node := joining.plan(f"--join={cluster.names[1]}"))
+    wait_until_seen([old := cluster.connect(0), new], [*cluster.nodes, node])
+    assert old.nodes() == [*cluster.names, node.name]
+
+
+def test_a_wildcard_listener_takes_the_address_that_reaches_its_seed(machines):
+    machines.ip(0, "address add 10.0.2.15/32 dev eth0")
+    machines.ip(1, "address add 10.0.2.15/32 dev eth0")
+    options = ["--listen=0.0.0.0:7000", "--join=10.99.0.1:7000"]
+    stores = [machines.start(host, *options) for host in range(2)]
+    names = ["10.99.0.1:7000", "10.99.0.2:7000"]
+    wait_until(lambda: all(store.nodes() == names for store in stores), "both see both")
+
+
+@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGINT])
+def test_a_node_that_is_stopped_leaves_and_its_workers_objects_go(joining, stop):
+    *stores, leaving = joining.grow_to(3)
+    leaving.scatter([b"GATTACA"], [stores[0].node])
+    joining.nodes[2].process.send_signal(stop)
+    wait_until_seen(stores, joining.nodes[:2], all=True)
+    wait_until_empty(*stores)
+    wait_until(lambda: on(joining.nodes[0], "status").returncode == 0, "it is not missed")
+    with pytest.raises(plasmid.NodeUnreachable):
+        stores[0].put(b"GATTACA", copies=3)
+
+
+def test_a_dead_node_stays_down_with_its_objects_until_it_is_removed(joining):
+    *stores, dying = joining.grow_to(4)
+    *nodes, dead = joining.nodes
+    [ref] = dying.scatter([b"GATTACA"], [stores[0].node])
+    dead.kill()
+    wait_until_seen(stores, nodes)
+    assert dead.name in stores[0].nodes(all=True) and stores[0].stats()["objects"] == 1
+    assert AsyncStore(stores[0]).nodes(all=True) == stores[0].nodes(all=True)
+    assert on(nodes[0], "status").returncode == 1
+    for _ in range(2):
+        assert on(nodes[1], "remove", dead.name).returncode == 0
+    wait_until_seen(stores, nodes, all=True)
+    wait_until_empty(*stores)
+    with pytest.raises(plasmid.OwnerDied):
+        stores[2].get(ref)
+    wait_until(lambda: on(nodes[0], "status").returncode == 0, "it is not missed")
+
+
+def test_removing_a_frozen_node_fails_what_waits_for_it(start_cluster, background):
+    cluster = start_cluster(3, timeout="10m")
+    store, frozen = cluster.connect(0), cluster.nodes[2]
+    assert store.get(cluster.connect(2).put(b"known")) == b"known"
+    ref = cluster.connect(2).put(b"GATTACA")
+    frozen.freeze()
+    getting = background(store.get, ref)
+    asyncio.run(AsyncStore(store).remove_node(frozen.name))
+    assert store.nodes(all=True) == cluster.names[:2]
+    assert isinstance(getting.exception(PATIENCE_SECONDS), plasmid.OwnerDied)
+    assert "still in --peers" in store.overview(frozen.name)["note"]
+    frozen.thaw()
+    wait_until_seen([store, cluster.connect(1), cluster.connect(2)], cluster.nodes)
+
+
+def test_a_mistaken_removal_is_refused_and_loses_nothing(joining):
+    here, there = joining.grow_to(2)
+    first, second = joining.nodes
+    [ref] = there.scatter([b"GATTACA"], [first.name])
+    mistakes = {second.name: "is running", first.name: "is this node", "n1": "HOST:PORT"}
+    for name, why in (mistakes | {joining.plan().name: "not a member"}).items():
+        refused = on(first, "remove", name)
+        assert refused.returncode == 1 and why in refused.stderr
+    assert here.get(ref) == b"GATTACA"
+    assert on(first, "remove", "--force", second.name).returncode == 0
+    wait_until_seen([here, there], [first, second])
+
+
+@pytest.mark.parametrize("which", [0, 2], ids=["the seed", "another"])
+def test_a_node_that_is_killed_and_restarted_is_a_member_again(joining, which):
+    stores = joining.grow_to(3)
+    stores.pop(which).scatter([b"GATTACA"], [stores[0].node])
+    (node := joining.nodes[which]).kill()
+    wait_until(lambda: all(len(store.nodes()) == 2 for store in stores), "it is down")
+    wait_until_seen([*stores, joining.start(node)], joining.nodes)
+    wait_until_empty(*stores)
+
+
+def test_a_cut_takes_a_node_out_and_a_heal_brings_it_back(start_testbed):
+    testbed = start_testbed(4)
+    stores = [testbed.connect(index) for index in range(4)]
+    wait_until_seen(stores, testbed.nodes)
+    [ref] = stores[3].scatter([b"GATTACA"], [stores[0].node])
+    heal = testbed.strike(3, "cut")
+    wait_until_seen(stores[:3], testbed.nodes[:3])
+    wait_until_seen(stores, testbed.nodes, all=True)
+    heal()
+    assert stores[1].get(ref) == b"GATTACA"
+    wait_until_seen(stores, testbed.nodes)
+
+
+def test_a_draining_node_is_left_out_until_it_resumes(joining):
+    stores = joining.grow_to(3)
+    stores[2].drain()
+    wait_until_seen(stores, joining.nodes[:2])
+    wait_until_seen(stores, joining.nodes, all=True)
+    stores[2].resume()
+    wait_until_seen(stores, joining.nodes)
+
+
+def test_the_page_and_the_metrics_of_a_node_without_workers_follow_the_view(joining):
+    joining.start(seed := joining.plan("--http=127.0.0.1:0")).close()
+    http = events(seed.log)[0]["http"]
+
+    def shown() -> tuple[dict[str, str], int, int]:
+        stats = get_json(http, "/status")["stats"]
+        nodes = {node["node"]: node["state"] for node in get_json(http, "/cluster")["nodes"]}
+        return nodes, stats["members"], stats["members_down"]
+
+    joining.start(other := joining.plan(f"--join={seed.name}"))
+    wait_until(lambda: shown() == ({seed.name: "ok", other.name: "ok"}, 2, 0), "it has joined")
+    assert json.loads(on(seed, "status", "--json", f"--node={other.name}").stdout)["state"] == "ok"
+    other.kill()
+    wait_until(lambda: shown() == ({seed.name: "ok", other.name: "down"}, 2, 1), "it is down")
+    assert on(seed, "remove", other.name).returncode == 0
+    wait_until(lambda: shown() == ({seed.name: "ok"}, 1, 0), "it is gone")
