@@ -140,6 +140,7 @@ const Table kOfWorkers{
     {180, {8, 1}},    // AskOverview
     {181, {8, 1}},    // Overview
     {182, {0, 1}},    // Members
+    {205, {32, 0}},   // Remove
     {191, {24, 0}},   // Presence
     {192, {32, 0}},   // Undrained
     {193, {8, 8}},    // Owners
