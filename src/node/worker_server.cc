@@ -25,7 +25,7 @@ constexpr Duration kLongestUnswept = std::chrono::milliseconds(100);
 WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening,
                            const os::StoreFile& store, Core& core, status::Service& status,
                            Host& host)
-    : options_(std::move(options)),
+    : options_(options),
       poller_(poller),
       store_(store),
       core_(core),

@@ -19,7 +19,7 @@ constexpr std::string_view kJson = "application/json";
 constexpr std::string_view kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
 constexpr std::string_view kOfNode = "/cluster/";
 constexpr std::string_view kBusy = "too many are asking at once";
-constexpr std::string_view kNoSuchNode = "that is not the name of a member";
+constexpr std::string_view kNoSuchNode = "that name is not among the members' names";
 
 Result<std::string_view> part_of(const Overview* overview, std::string_view node) {
   if (overview == nullptr) return fail(ErrorCode::kTimeout, std::string(kBusy));
