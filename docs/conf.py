@@ -56,7 +56,8 @@ SIDEBAR = {
     "Getting started": "docs/guide docs/installing examples/README",
     "How-to guides": "docs/python docs/runtimes docs/datasets docs/durability docs/memory "
     "docs/operations docs/benchmarks",
-    "Explanations": "docs/architecture docs/failures docs/performance docs/testing journal/README",
+    "Explanations": "docs/architecture docs/membership docs/failures docs/performance "
+    "docs/testing journal/README",
     "Reference": "docs/guarantees docs/reference/python docs/reference/cpp docs/reference/command "
     "docs/protocol docs/queues docs/fault-test SECURITY",
     "Project": "CHANGELOG CONTRIBUTING",

@@ -66,7 +66,8 @@ class Cluster:
     """Node i runs on host i with a store of stores[i] bytes, under the command prefixes[i] if any.
 
     `options` go to every node. Those in `relayed` listen on the port after their name's, which is
-    left for a relay. Nodes and workers end with this process, even by `kill -9`.
+    left for a relay. With `joins`, nodes have no list and join through the first.
+    Nodes and workers end with this process, even by `kill -9`.
     """
 
     envelope = FOR_PLASMID
@@ -78,6 +79,7 @@ class Cluster:
         options: Sequence[str],
         prefixes: Mapping[int, Sequence[str]] | None = None,
         relayed: Sequence[int] = (),
+        joins: bool = False,
     ) -> None:
         require_room(memory_needed(stores, workers=len(stores)))
         progress(f"  starting {len(stores):,} nodes, {describe_size(sum(stores))} of stores")
@@ -94,6 +96,9 @@ class Cluster:
                 node.command += [] if own_store else [f"--store={stores[host]}"]
                 if network.racks and network.racks.labelled:
                     node.command.append(f"--rack=rack{network.racks.of(host)}")
+                if joins:
+                    at = node.command.index("--peers")
+                    node.command[at : at + 2] = [f"--join={self.names[0]}"] if host else []
                 if host in relayed:
                     listen = f"{network.address(host)}:{port + 1}"
                     node.command[node.command.index(node.name)] = listen

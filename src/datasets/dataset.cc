@@ -394,7 +394,7 @@ void Dataset::report(bool even_if_unchanged) {
     unanswered_since_ = site_.beats();
     answering_.clear();
   }
-  if (!keeper_) keeper_ = first_ranked(key_, site_.members());
+  if (!keeper_) keeper_ = first_ranked(key_, site_.keepers());
   reported_at_ = site_.beats();
   send_status(*keeper_);
 }
@@ -408,7 +408,7 @@ void Dataset::turn_to(const Address& keeper) {
 
 // Those that rank after the present keeper, up to this node, which is always the last.
 std::vector<Address> Dataset::next_keepers() const {
-  std::vector<Address> next = ranked(key_, site_.members());
+  std::vector<Address> next = ranked(key_, site_.keepers());
   next.erase(std::ranges::find(next, site_.self()), next.end());
   const auto present = std::ranges::find(next, keeper_);
   next.erase(next.begin(), present == next.end() ? present : present + 1);

@@ -95,6 +95,8 @@ class Detector {
   // Whether the node has failed and a call that began at `since` has sat through kPatience of its
   // silence, or its link is hopeless.
   bool has_timed_out(PeerId node, Time since) const;
+  // The view has the node down or gone, and it has not answered since.
+  bool is_absent(PeerId node) const;
   // For how many ticks a proof has been overdue.
   Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
   Ticks overdue(PeerId node) const;

@@ -60,6 +60,11 @@ bool Detector::is_hopeless(const Node& node, Time since) const {
          since <= context_.now - context_.length_of(LinkHealth::kHopelessAfter);
 }
 
+bool Detector::is_absent(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr && known->absent_since != kNever;
+}
+
 void Detector::look_at_view(Node& node) {
   const PeerId id = node.record.party.node;
   const membership::Member* member = roster_.view().find(peers_.address(id));
@@ -99,9 +104,8 @@ Ticks Detector::expiry_if_absent(const Record& record, Time since) const {
     return std::numeric_limits<Ticks>::max();
   }
   since = std::max(since, node.absent_since);
-  const Ticks end =
-      std::max(context_.tick_at(since + (context_.length_of(1) / 2)) + kPatienceIfAbsent,
-               record.due + kProbeAfter);
+  const Ticks end = std::max(context_.tick_at(since + (context_.length_of(1) / 2)), record.due) +
+                    kPatienceIfAbsent;
   // If this node is cut off itself, the other may be back without its knowing.
   const bool is_sure = node.is_gone || roster_.membership().is_current_at(since);
   return is_sure ? end : std::max(end, context_.ticks + 1);

@@ -387,7 +387,7 @@ std::vector<PeerId> PushQueues::tick() {
   for (const auto& [peer, to] : destinations_) {
     if (Queue* pushes = find_queue(peer, wire::QueueId::kPushes)) tick_monitors(*pushes);
     const auto is_due = [&, id = peer](Time since) { return detector_.has_timed_out(id, since); };
-    if (!is_due(Time::min())) continue;
+    if (!is_due(Time::min()) && !detector_.is_absent(peer)) continue;
     bool any = false;
     for (auto& [id, queue] : to->queues) any = fail_if(queue, is_due) || any;
     if (any) silent.push_back(peer);

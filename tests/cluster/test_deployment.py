@@ -108,7 +108,11 @@ def test_nodes_of_different_versions_refuse_each_other_and_all_are_told_why(star
     with pytest.raises(plasmid.NodeUnreachable, match="another protocol version"):
         ours.scatter([b"x"], [theirs.node])
 
-    dialed, accepted = (events(node.log)[-1] for node in testbed.nodes)
+    # Each node also dials the other for its view.
+    dialed, accepted = (
+        [line for line in events(node.log) if line["event"] == event][-1]
+        for node, event in zip(testbed.nodes, ("peer_unreachable", "peer_refused"), strict=True)
+    )
     assert (dialed["event"], dialed["peer"]) == ("peer_unreachable", theirs.node)
     assert (accepted["event"], accepted["its_protocol"]) == ("peer_refused", "999")
     assert "another protocol version" in dialed["msg"] and dialed["msg"] == accepted["msg"]

@@ -5,8 +5,6 @@ import socket
 import threading
 from collections.abc import Callable
 
-pytest_plugins = ["machines"]
-
 import pytest
 
 import plasmid
@@ -14,6 +12,8 @@ from faults import TIMEOUT
 from relay import ANSWER_BYTES, HELLO_BYTES, PROOF_BYTES
 from support import KIB, MIB, PROGRAM, plain_and_encrypted, random_bytes, run, run_small_job
 from watching import events
+
+pytest_plugins = ["machines"]
 
 RECORD_HEADER_BYTES = 5
 HOLDER, READER = 0, 1

@@ -23,8 +23,6 @@ from socket import (
 )
 from socket import socket as Socket
 
-pytest_plugins = ["machines"]
-
 import pytest
 
 import plasmid
@@ -41,6 +39,8 @@ from support import (
     wait_until,
 )
 from watching import events, running
+
+pytest_plugins = ["machines"]
 
 DAEMON, VICTIM, INTRUDER = 1, 60001, 60002
 

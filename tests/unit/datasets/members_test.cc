@@ -123,6 +123,16 @@ class DatasetsBesideTheAbsent : public testing::Test {
   Cluster cluster_{3, {.silent_members = 3}};
 };
 
+TEST_F(DatasetsBesideTheAbsent, NeitherAPutNorAnOpenWaitsForMembersThatAreDown) {
+  tell_all(membership::Record::kDown);
+  for (std::uint32_t number = 0; number < kCount; ++number) {
+    const Time began = cluster_.now();
+    EXPECT_EQ(cluster_.put(0, key_of(2, number)), kSuccess);
+    EXPECT_EQ(cluster_.read(2, key_of(2, number)), kSuccess);
+    EXPECT_LT(cluster_.now() - began, Cluster::kBeat) << number;
+  }
+}
+
 TEST_F(DatasetsBesideTheAbsent, OnlyMembersThatAreGoneAreKnownToHaveNoCopy) {
   const auto time_to_fail = [&] {
     const Time began = cluster_.now();

@@ -46,6 +46,16 @@ TEST_F(Absence, ACallToANodeThatIsDownAsksItAtOnceAndFailsInAFifthOfTheTimeout) 
   }
 }
 
+TEST_F(Absence, APushToANodeThatIsDownFailsAsSoon) {
+  gossip(5, 1, Record::kDown);
+  const Ref ref = ref_of(1, kKiB);
+  add_copy(ref);
+  hear_worker(encoded(wire::Push{.tag = 1, .to = node(1)}, {ref}));
+  pass(Detector::kPatienceIfAbsent);
+  EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code,
+            ErrorCode::kNodeUnreachable);
+}
+
 TEST_F(Absence, OneAnswerOutranksTheView) {
   gossip(5, 1, Record::kDown);
   begin({peer(1)});
