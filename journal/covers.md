@@ -22,7 +22,10 @@ Passthrough needs root and Linux 6.9. An overlay of the copy on the master was w
 
 ### One mount for each file, or for the directory
 A mount for each file leaves directories and links the master's own, so a tool can write an index beside its input, and a cleaner of `/dev/shm` cannot touch it. But a namespace holds at most 100,000 mounts.
-So files are mounted singly up to 4,096, and above that the fullest directories are mounted whole, as few as will do. For those, the node's copy must have the master's links, times and order of entries.
+So files are mounted singly up to 4,096, and above that the input is mounted whole. For that, the node's copy must have the master's links, times and order of entries.
+
+The first version (706f9fdc) also mounted subdirectories whole, when the input itself held an output, the working directory or a pipe. That put a filesystem's boundary inside the input,
+and `tar --one-file-system`, `rsync -x` and `find -xdev` silently gave 31 of 5,032 entries. Mounting the master's own directories back into a whole cover would do the same. Such an input now gets its 4,096 largest files, and a message.
 
 ### Who makes the namespace
 | Option | What it costs | |
@@ -44,9 +47,35 @@ So `path` is always right and never quick, for a path and for a put alike. `Data
 ## The decision
 `plasmid run` and `datasets.cover` mount. Whatever cannot be covered faithfully is read from the master copy, with a message. The Snakemake plugin (690 lines) went, and so did the watch on `/dev/shm` that killed commands.
 
+Seconds for `plasmid run`, as a user who is not root, on one node. Each cell has the median of three alternating runs, and the worst in brackets.
+The three cores were shared, at a load average of 30 to 90, so differences of under a third mean nothing. *Reading* is a later job that runs `cat` on every file.
+
+| Files | First job, e183981d | f6c70b5a | Next job, e183981d | f6c70b5a | Reading, e183981d | f6c70b5a |
+|---|--:|--:|--:|--:|--:|--:|
+| 10 of 100 MB | 1.36 (1.50) | 1.50 (1.51) | 0.13 (0.17) | 0.16 (0.24) | 0.52 (0.53) | 0.49 (0.57) |
+| 4,096 of 10 KB, a mount each | 0.56 (0.65) | 0.62 (0.73) | 0.42 (0.45) | 0.38 (0.54) | 0.58 (0.60) | 0.64 (0.92) |
+| 100,000 of 1 KB, one mount | 8.42 (9.03) | 5.27 (7.45) | 5.88 (6.15) | 3.90 (5.00) | 6.18 (8.68) | 7.14 (7.45) |
+
+An earlier series, at a load average of up to 500, had the new version slower for 100,000 files: 7.3 s against 4.7 for the next job. So the two are level, within the noise.
+Of such a job, the scan takes 0.6 s, the plan of the mounts 0.3 s and the check at the end 0.6 s. The rest, about 2.7 s, is the node comparing each small file with its image, as it did before. That is the place to gain.
+Making 4,096 mounts takes about 0.15 s.
+
 What it costs:
 - A user who is not root gets a user namespace, where other users show as `nobody` and set-uid programs lose their privileges. `--no-mount` is the way out.
 - A covered file has the node's owner and another inode, and a lock on it excludes nobody outside.
 - Each covered file is checked once more when the command ends. A file whose times have changed is compared byte by byte, so that a `touch` or a new hard link fails no job.
 
 `--immutable-datasets` stays. Mounts replace its defence against root's tools, but only it keeps a Slurm epilog from emptying a directory that is covered whole, which would fail the job.
+
+## Attempts to break it
+Two independent reviews tried it as users would: one with 39 tools on three shapes of directory, 27 odd inputs, 10 faults and NFS in a guest, and one with 59 cases of the Python interface. All of these are fixed, each with a test:
+- The boundary inside an input, above.
+- `Dataset.files()` left out what was under links to directories and under directories that the node has no copy of. `Dataset.open()` followed the master's present links, and so could mix two versions.
+- An open file's `name` was its bare name, so a library that opened it again read a namesake in the working directory. It is now the descriptor.
+- Each forked child made its own copy of a put for `path`, and left it. They now share one, under a name that is chosen at the open.
+- A file that the node's user overwrote in `/dev/shm` gave other bytes with status 0. The check at the end now looks at a path's copies too. A put's files have no write bits, and are not looked at.
+- `Cover.run` could not start in a put's directory.
+
+## Wrong guesses
+- We expected a plain directory to do as a Snakemake input. Snakemake checks only the directory's own time, where the plugin had looked at every file, so a file that was rewritten in place reran nothing. The recipe lists the files too.
+- We expected `--immutable-datasets` to go.

@@ -23,7 +23,10 @@ SANDBOX = "setpriv --pdeathsig KILL unshare --pid --fork --kill-child --mount --
 
 
 def record_run(profile, seconds, seed, changes) -> Path:
-    record = Path(tempfile.mkdtemp(prefix=f"promise-check-{profile}-{seed}-")).resolve()
+    # The record has the master copy, and nodes make no copy of one in tmpfs.
+    kind = subprocess.check_output(["stat", "-fc%T", tempfile.gettempdir()])
+    disk = "/var/tmp" if kind == b"tmpfs\n" else None
+    record = Path(tempfile.mkdtemp(prefix=f"promise-check-{profile}-{seed}-", dir=disk)).resolve()
     settings = {**profiles.settings(profile, seconds, seed), **changes}
     if record.is_relative_to("/dev/shm") or record.is_relative_to("/run"):
         raise RuntimeError("The sandbox hides /dev/shm and /run, so $TMPDIR must be elsewhere.")
