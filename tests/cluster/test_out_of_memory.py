@@ -37,13 +37,18 @@ def set_limit(group: Path, size: int) -> None:
         swap.write_text("0")
 
 
+def has_limit(group: Path) -> bool:
+    names = ("memory.limit_in_bytes", "memory.max", "memory.high")
+    limits = [(group / name).read_text().strip() for name in names if (group / name).exists()]
+    return any(limit != "max" and int(limit) < 2**62 for limit in limits)
+
+
 def kills(group: Path) -> int:
     [events] = [*group.glob("memory.oom_control"), *group.glob("memory.events")]
     return int(re.search(r"oom_kill (\d+)", events.read_text())[1])
 
 
 def score(pid: int) -> int:
-    """The kernel's own measure, which is of the whole machine, would not show a cgroup's order."""
     return int(Path(f"/proc/{pid}/oom_score_adj").read_text())
 
 
@@ -57,11 +62,11 @@ def test_a_smaller_process_that_fills_the_cgroup_is_killed_in_the_nodes_place(cg
         hog = [*inside(cgroup), "sh", "-c", "echo; read go; exec tail /dev/zero"]
         with running(*hog, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
             job.stdout.readline()
-            wait_until(lambda: score(job.pid) > score(node.pid), "the newcomer has been ranked")
-            # Even without memory of its own it would outrank the node, by the kernel's arithmetic.
+            # It must outrank the node even without memory of its own, by the kernel's arithmetic.
+            # A smaller raise may be inherited, from a large node that this process has used.
             point = 128 * MIB // mmap.PAGESIZE // 1000 * mmap.PAGESIZE
-            lead = (score(job.pid) - score(node.pid)) * point
-            assert lead > process_status(node.pid, "VmRSS") * KIB
+            needed = score(node.pid) + process_status(node.pid, "VmRSS") * KIB / point
+            wait_until(lambda: score(job.pid) > needed, "the newcomer has been ranked")
             job.communicate(b"\n")
         assert job.returncode == -9 and store.get(ref) == b"GATTACA"
 
@@ -84,6 +89,8 @@ def test_nodes_in_one_cgroup_rank_last_even_if_started_by_a_process_that_was_rai
 
 @measures_memory
 def test_no_score_changes_with_keep_oom_scores(cgroup):
+    if any(map(has_limit, cgroup.parents)):
+        pytest.skip("other tests' nodes share a limit with this one, and may change its scores")
     with (
         plasmid.LocalCluster(1, store="90MiB", inflight="1MiB", keep_oom_scores=True) as cluster,
         running(*inside(cgroup), "sleep", "1000") as neighbour,
