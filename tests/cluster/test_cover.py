@@ -168,6 +168,16 @@ def test_a_command_keeps_its_identity_and_gains_no_capability(any_site):
     assert any_site.output('ulimit -Sn 100; plasmid run -i ref -- sh -c "$1"', script) == alone
 
 
+def test_results_can_be_written_to_a_directory_of_another_of_the_users_groups(site):
+    if os.geteuid() != 0:
+        pytest.skip("only root can make another user's directory")
+    (shared := site.home / "shared").mkdir()
+    os.chown(shared, 0, LAB)
+    shared.chmod(0o2770)
+    site.output("plasmid run -i ref -- sh -ec 'mkdir shared/new; cp -r ref shared/new'")
+    assert (shared / "new/ref/genome.fa").stat().st_gid == LAB
+
+
 def test_a_private_file_keeps_its_mode_and_can_be_read(any_site):
     script = "chmod 600 $1; plasmid run -i ref -- sh -c 'stat -c%a $0; wc -l <$0' $1"
     done = any_site.sh(script, "ref/genome.fa")

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 import plasmid
+from sites import needs_mounts
 from support import MIB, ROOT, random_bytes, run
 
 
@@ -33,6 +34,16 @@ def test_an_outside_project_builds_against_the_installed_client(cluster, here, s
     freed = here.put(b"freed")
     here.free(freed)
     assert run(*command[:2], freed).stderr.startswith("ObjectFreed: ")
+
+
+@needs_mounts
+def test_an_outside_project_runs_a_command_under_a_cover(cluster, here, scratch):
+    program = build_outside_project(scratch).with_name("covered")
+    (master := scratch / "genome").write_text("GATTACA\n")
+    for source in (master, plasmid.datasets.put(here, master)):
+        script = 'cat "$0"; stat -fc%T "$0"'
+        done = run(program, cluster.nodes[1].socket, source, "sh", "-ec", script)
+        assert (done.returncode, done.stdout, done.stderr) == (0, "GATTACA\ntmpfs\n", "")
 
 
 def test_threads_share_a_client_to_its_end(start_cluster):

@@ -1,0 +1,36 @@
+// covered SOCKET SOURCE COMMAND...: runs the command on a path or a put, which it reads from the
+// node's memory. The source's path is added as the last argument.
+#include <plasmid/cover.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <string>
+#include <vector>
+
+int complain(const plasmid::Error& error) {
+  std::cerr << name_of(error.code) << ": " << error.message << '\n';
+  return 125;
+}
+
+int main(int argc, char** argv) {
+  if (argc < 4) return 2;
+  plasmid::Result<plasmid::Client> client = plasmid::Client::connect(argv[1]);
+  if (!client) return complain(client.error());
+  const plasmid::Result<plasmid::Cover> cover = plasmid::Cover::make(*client, {argv[2]});
+  if (!cover) return complain(cover.error());
+  for (const std::string& note : cover->notes()) std::cerr << note << '\n';
+
+  std::string path = cover->paths().front();
+  std::vector<char*> command(argv + 3, argv + argc);
+  command.insert(command.end(), {path.data(), nullptr});
+  const pid_t child = fork();
+  if (child == 0) {
+    if (cover->enter()) execvp(command.front(), command.data());
+    _exit(127);
+  }
+  int status = 0;
+  if (child < 0 || waitpid(child, &status, 0) != child || status != 0) return 1;
+  const plasmid::Result<> checked = cover->check();
+  return checked ? 0 : complain(checked.error());
+}
