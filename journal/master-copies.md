@@ -62,6 +62,10 @@ Three interleaved runs on three cores of a machine at a load average of 35, from
 | A put of that file | 1.41, 1.03, 1.41 | 0.82, 1.15, 0.84 |
 
 Links cost a fifth more, since each is now resolved name by name, for NFS. Direct reads from NFS were not timed: the only server that we had was emulated.
+A first open makes 6 requests for each small file with NFS 3, and 8 with NFS 4.2. A later one makes one.
+
+A loader used to wait 20 ms if any file had changed in the last five minutes, since a server's clock may be behind. With each of 2,000 new files as an input of its own, that made a command wait 52 s.
+A local filesystem has our own clock, so there the wait is now only for files that changed within the last tick.
 
 A sparse file still takes its whole length. A dataset's pages take the place of one range of the store, and a hole would not shorten that range.
 

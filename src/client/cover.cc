@@ -86,6 +86,7 @@ Result<> check_master(const Input& input) {
   const Dataset::State& dataset = input.dataset.state();
   const wire::Manifest& manifest = dataset.master->manifest();
   const std::vector<std::string> copies = manifest.paths();
+  dataset.master->refresh_names();
   std::vector<bool> is_covered = input.is_mounted;
   for (std::size_t i = 0; i < copies.size(); ++i) {
     const wire::Manifest::Entry& entry = manifest.entries[i];

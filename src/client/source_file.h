@@ -47,6 +47,9 @@ struct Filesystem {
 };
 
 inline bool shows_changes(Filesystem::Kind kind) { return kind < Filesystem::Kind::kMemory; }
+inline bool is_on_this_machine(Filesystem::Kind kind) {
+  return kind <= Filesystem::Kind::kOverlay || kind == Filesystem::Kind::kMemory;
+}
 
 // For a file in an overlay, which does not say what is below it. It errs towards no.
 bool is_on_a_disk(int file, const struct statx& status);

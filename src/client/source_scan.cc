@@ -168,11 +168,15 @@ class SourceTree::Scanner {
     note_tick(status);
   }
 
+  // A local filesystem has this machine's clock, so its tick is known to be over once it has
+  // passed.
   void note_tick(const struct statx& status) {
-    const Duration changed = since_epoch(status.stx_ctime);
-    if (changed > std::chrono::system_clock::now().time_since_epoch() - kMostSkew) {
-      const bool is_coarse = status.stx_ctime.tv_nsec == 0;
-      longest_tick_ = std::max(longest_tick_, is_coarse ? kCoarseTick : kFineTick);
+    const Duration tick = status.stx_ctime.tv_nsec == 0 ? kCoarseTick : kFineTick;
+    const auto known = filesystems_.find({status.stx_dev_major, status.stx_dev_minor});
+    const bool is_local = known != filesystems_.end() && is_on_this_machine(known->second.kind);
+    const Duration now = std::chrono::system_clock::now().time_since_epoch();
+    if (since_epoch(status.stx_ctime) > now - (is_local ? tick : kMostSkew)) {
+      longest_tick_ = std::max(longest_tick_, tick);
     }
   }
 
@@ -370,6 +374,14 @@ SourceTree::Status SourceTree::status_of(const struct statx& status) {
           status.stx_size,
           static_cast<std::uint64_t>(since_epoch(status.stx_mtime).count()),
           static_cast<std::uint64_t>(since_epoch(status.stx_ctime).count())};
+}
+
+void SourceTree::refresh_names() const {
+  PathResolver resolver;
+  for (std::size_t i = 0; i < manifest_.entries.size(); ++i) {
+    const Entry& entry = manifest_.entries[i];
+    if (entry.is_root() || entry.kind == Kind::kDirectory) resolver.resolve(master_path(i));
+  }
 }
 
 // A put's last name stays as it was given, even if it is a link, since tools look at its suffix. So

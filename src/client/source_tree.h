@@ -45,7 +45,9 @@ class SourceTree {
 
   // Of an entry of the manifest. Unless this is a put, the path leads through no link.
   std::filesystem::path master_path(std::size_t entry) const;
+  // On NFS, a directory that another client has replaced shows only after refresh_names().
   bool is_unchanged(std::size_t entry) const;
+  void refresh_names() const;
 
   // Writes the image's parts into the files of `directory` in `home`. False if the files have
   // changed since the scan, so that the parts may be a mixture.

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from plasmid import datasets
+from sites import site_of
 from support import KIB, MIB, random_bytes, read_dataset, run, write_tree
 
 pytestmark = pytest.mark.guest
@@ -125,3 +126,41 @@ def test_files_of_any_size_are_read_whole_and_this_clients_own_writes_too(here, 
         for value in range(3):
             byte[0] = value
             assert read_dataset(here, refs) == tree | {"1": bytes([value])}
+
+
+@pytest.fixture
+def site(scratch):
+    with site_of("ordinary user", scratch) as site:
+        yield site
+
+
+@pytest.mark.parametrize("files", [2, 4100], ids=["file by file", "whole"])
+def test_an_ordinary_users_command_reads_nfs_from_memory(site, export, mounted, files):
+    served = write_tree(export / "refs", {"0": b"1", "1": b"1"})
+    for name in range(2, files):  # An emulated machine is too slow to open so many.
+        (served / str(name)).hardlink_to(served / "1")
+    look = "cat $1/0; stat -fc%T $1/1; ls -U $1 | md5sum"
+    covered = f"plasmid run --input $1 -- sh -c '{look}' sh $1"
+    with mounted("refs") as refs:
+        assert site.output(covered, refs) == site.output(look, refs).replace("nfs", "tmpfs")
+        rewrite(export / "refs/0", b"2")
+        assert site.output(covered, refs).startswith("2tmpfs")
+
+
+@pytest.mark.parametrize("change", ["rewritten", "renamed over", "directory replaced"])
+def test_a_command_fails_if_another_client_changes_its_input(site, export, mounted, change):
+    served = write_tree(export / "refs", {"hg38/a": b"1", "next/a": b"2"})
+    with (
+        mounted("refs") as refs,
+        site.started(f"plasmid run --input {refs}/hg38 -- sh -c 'echo; read _'") as job,
+    ):
+        job.stdout.readline()
+        if change == "rewritten":
+            rewrite(served / "hg38/a", b"2")
+        elif change == "renamed over":
+            (served / "next/a").rename(served / "hg38/a")
+        else:
+            (served / "hg38").rename(served / "old")
+            (served / "next").rename(served / "hg38")
+        assert "changed while the command ran" in job.communicate("\n")[1]
+        assert job.returncode == 125
