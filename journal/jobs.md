@@ -18,11 +18,11 @@ So a copy and a record need no field for their job, and neither has room for one
 |---|---|---|
 | Member | every node | The living jobs, and the ids of the ended ones |
 | Holder | a node with a copy | For each copy: cache, provisional or primary. For each share: its job, copies, owner's address and *subscribers*, which are the stewards that may count on this node. Its open handovers |
-| Steward | the first in the share's ranking that is up and not draining, by its own view | The directory: each object's size, checksum and holders. All of it can be rebuilt |
+| Steward | the first in the share's ranking that is not down, gone or draining, by its own view | The directory: each object's size, checksum and holders. All of it can be rebuilt |
 | Recorder | the first four such nodes, the steward among them | The share's *freed set*: ranges of numbers, or a bitmap where they alternate |
 
 A share's **ranking** begins with its owner's address, in any life. The other members follow by rendezvous hashing of that address's *tag*, a hash of 24 bits. A steward that did not make the share is its **heir**.
-So all shares of a dead node have one heir, and a restarted node takes its own back.
+So all shares of a dead node have one heir, and a restarted node takes its own back. A node that is only *suspect* stays steward and counts as a holder: that state steers reads and new copies, and starts no census and no repair.
 
 ### Messages
 Each is batched by share, and repeated until it is answered. A link delivers in order, but may lose its tail.
@@ -39,7 +39,8 @@ Each is batched by share, and repeated until it is answered. A link delivers in 
 | anyone, recorder | `Record` these frees | `Recorded`, and whether it is draining |
 | steward, holder | `Drop` | `Dropped` |
 | anyone, member | `Ended`: this job | `Recorded` |
-| reader, member | `Query` | `Answers`, with its life, a count of departures, and a digest of its view |
+| reader, steward | `Lookup` | The holders and the silent members, or freed, or lost |
+| steward, member | `Query`, and later `Heard` | `Answers`, with its life and a digest of its view; later `Gained` |
 
 ### Rules
 **Puts**
@@ -48,7 +49,7 @@ Each is batched by share, and repeated until it is answered. A link delivers in 
 - **P3.** A put that raises while its node lives frees its numbers. A draining node passes the put's copy on to another, and commits it there.
 
 **Stewards**
-- **S1.** A node that finds itself the steward of a share that it has heard of asks every member for a census. It counts a holder only on a report from that holder's present life.
+- **S1.** A node that finds itself the steward of a share that it has heard of asks every member for a census. It counts a holder only on a report from that holder's present life, so one that rejoins with its primaries is asked again.
 - **S2.** A holder reports to the steward of its own view, and to any node that asks for a census. Each of those becomes a subscriber.
 - **S3.** A holder tells every subscriber of every change, until that subscriber answers `NotSteward` or restarts. Changes that pile up for a silent one collapse into "ask me again".
 - **S4.** A node that stops being the steward discards its directory. An object that a steward does not know is adopted, and is never taken for freed.
@@ -56,26 +57,30 @@ Each is batched by share, and repeated until it is answered. A link delivers in 
 **Repairs and handovers**
 - **R1.** A steward that sees too few primaries orders another, from any whole copy that is not provisional. A node that is draining, or knows of the free or the end, refuses.
 - **R2.** A steward that sees a surplus or draining primary names `copies` witnesses to its holder. That is only a hint, and so is everything else that a steward says but `Drop`.
+- **R3.** A steward clears [a holder's doubt about its cache](../docs/durability.md#sparing-last-copies) only after its census, and begins one if it has never heard of the share. No home answers in its place, and no silence of an owner's node excuses a share.
 - **H1.** A primary becomes cache only when `copies` other nodes have vouched, all in answer to this very handover. Nodes count by their proved address.
 - **H2.** A node vouches only for a primary that it has hashed since it heard of that handover. It must have no handover of its own for that object, and must not be draining.
 - **H3.** A node that is not draining ends its own handover when it is asked to vouch. All answers to that handover are then void.
 
 **Frees and ends**
-- **F1.** Every free is added to the freed set, and returns once the recorders in the caller's view have confirmed it, one of them on another node if the cluster has one. It waits briefly for the known holders too, as it does today.
-- **F2.** A steward has every reported copy dropped whose number is in the freed set. Nothing else drops a primary but a job's end, damage, and J3.
+- **F1.** Every free is added to the freed set, and returns once the recorders in the caller's view have confirmed it, one of them on another node if the cluster has one. Unless the steward says within a few ticks that it knows all holders and has told them, the caller's node tells every member itself.
+- **F2.** A steward has every reported copy dropped whose number is in the freed set. Nothing else drops a primary but a job's end, damage, and J4.
 - **F3.** A node that has a freed set tells it to each new recorder in its view, and sets merge by union. A set is kept for as long as its share has any object.
 - **J1.** A node takes a put only into a job that it knows as living. If it knows nothing of that job it asks the members, and raises unless one knows it as living and none as ended.
-- **J2.** An end goes to every member, and each passes it on by gossip and drops the job's shares. A job ends by `end_job`, or on proof that its creator's connection has ended, unless it is detached.
-- **J3.** A holder drops its own copies of a job that is not detached once the creator has been silent for `--orphan-time`, and tells only its subscribers. A `Place` carries that silence's age, so a repair does not restart it.
+- **J2.** `end_job` tells every member, and returns when each has confirmed or has been silent for `T`; gossip reaches the rest. A member drops the job's copies, and a steward records all numbers of its shares as freed.
+- **J3.** A job that is not detached also ends on proof that its creator's connection has ended.
+- **J4.** A holder drops its own copies of a job that is not detached once the creator has been silent for `--orphan-time`, and tells only its subscribers. A `Place` carries that silence's age, so a repair does not restart it.
 
 **Drains and reads**
-- **D1.** A draining node takes no primary, vouches for none, and counts as no recorder. It moves last copies first, and serves what it has handed over until it exits.
-- **D2.** A drain is over when no primary is left and its freed sets and ends have been confirmed anew by four nodes that are not draining, or by all members that are neither draining nor gone. An exit at the deadline is a crash like any other.
-- **L1.** A reader asks the ref's home, its second holder, the steward and then all members, and moves on as soon as one is suspect or stalls. Any whole copy that is not provisional serves, with no lease.
-- **L2.** `ObjectLost` takes two successive rounds of no, both begun after the call, with the same members silent, every life the same, and no count of departures changed. A member counts a *departure* when a former primary leaves its store, in one of 4,096 counters chosen by the object's id.
+- **D1.** A draining node takes no primary, vouches for none, and counts as no recorder. It waits for no steward: it asks its partners what they have, orders the missing copies and chooses its witnesses itself, last copies first.
+- **D2.** A drain is over when no primary is left, and its freed sets and ends have been confirmed anew by four nodes that are not draining, or by all such that are up. An exit at the deadline is a crash like any other.
+- **L1.** A reader asks the ref's home, its second holder and then the first in the ranking that it can reach, and moves on as soon as one is suspect or stalls. Any whole copy that is not provisional serves, with no lease.
+- **L2.** A steward that knows of no free and no copy asks every member, once for all the readers that are waiting. It says `ObjectLost` when each present life has said no or is silent, and names the silent ones, which the reader tries for itself.
+- **L3.** A member that has said no remembers the id. If it then gains a copy it tells the steward, and vouches for that copy only once the steward has heard.
 
-Clocks remain in three places, and none bears on the invariants below. J3 is one, and counts as a crash of that holder. An answer to a handover lapses after `T/2`, which only narrows the time in which a crash goes unnoticed.
-A record is forgotten `--orphan-time` after its share or job was last seen with a copy, and no sooner than every member is up or gone. That can cost a leak, and never an object.
+Clocks remain in four places, and none bears on I1 to I4. J4 is one, and counts as a crash of that holder. An answer to a handover lapses after `T/2`, which only narrows the time in which a crash goes unnoticed.
+A member forgets its no after `2 T`, and a steward counts it for `T`, so I5 needs clocks whose rates are within a factor of two.
+An end, or the freed set of an empty share, is forgotten after `--orphan-time`, whoever is still down. A holder that was away for longer brings its objects back, where they are listed and can be ended again. That is a leak, and never a loss.
 
 ## The invariants, and why they hold
 **I1. Only a crash or damage costs a primary.** After a put has returned, and until somebody frees the object or ends its job, its primaries and those lost to crashes number at least `copies`.
@@ -84,17 +89,17 @@ By P2 there were `copies` primaries. By F2 none is dropped, since a freed set on
 Of those that have succeeded, take the one that began last. By H1 and H2, each of its witnesses had a primary and no handover at some moment after that beginning. To let go, a witness would need a handover that began later still, and none has succeeded.
 So all `copies` witnesses have their primaries, or have crashed. The argument orders events but reads no clock, and uses no view and nothing that a steward says.
 
-**I2. A free or an end lasts** while one node that knows of it survives. Once views agree and messages pass, no copy is left.
+**I2. A free or an end lasts** while one node that knows of it survives and remembers it. Once views agree and messages pass, no copy is left.
 
 The knowledge only grows, so it merges in any order. By F3 it reaches the first node in the ranking, which is the steward. By S2 each copy is reported there, even one that lands later, and by F2 it is dropped.
-F1 puts the knowledge on four nodes if so many are in reach, and D2 keeps a rolling restart from wearing that down. Until the news reaches it, a node may still serve its copy, as [promise 10d](../docs/guarantees.md#10-datasets) allows for datasets.
+F1 puts the knowledge on four nodes if so many are in reach, and D2 keeps a rolling restart from wearing that down while four others are up. Until the news reaches it, a node may still serve its copy, as [promise 10d](../docs/guarantees.md#10-datasets) allows for datasets.
 
 **I3. A put that fails before its commit leaves nothing, and so does any that raises while its node lives.** The first follows from P1, and the second from P3 and I2.
 
 **I4. At rest, an object that has any copy has exactly `copies` primaries,** given nodes with room. By S1, S3 and S4 the one steward's directory is then the truth, and R1 and R2 act on any difference.
 
-**I5. `ObjectLost` is true of one moment in the call:** between the two rounds, no member that answered had a primary. A member that had one then, and later said no, has counted a departure or restarted.
-One that has left since is silent in the second round alone. This assumes that the members' views name every life that has taken a primary, so a node takes none until its observers know it.
+**I5. No drain causes a false `ObjectLost`.** By L3, a member that has said no is nobody's witness until the steward knows of its copy. So a primary can only move to a member that has yet to answer, and the last of those says yes, or is silent at the verdict.
+This assumes that the steward's view names every life that has taken a primary. So a node takes none until its observers know it, and a steward that gets another digest merges the views and asks the new lives.
 
 ### The hard cases
 | Case | What happens |
@@ -103,10 +108,10 @@ One that has left since is silent in the second round alone. This assumes that t
 | A free races a takeover | The free needs no directory: it is a record at the recorders. An heir that has not yet heard of it may repair the object, and drops the new copy too when the record comes |
 | A node returns after its heir took over | It is first in the ranking, so it is the steward again. Its old directory can only give bad hints, and S3 has every holder that it counted on correct it. It learns the frees by F3 |
 | A job ends across a partition | One side drops its copies. The other goes on reading and putting until the heal, and then drops them all. No silence ends a job, so a side that is cut off from the creator cannot end it for the other |
-| A put races its job's end | A node that has heard of the end refuses the `Offer` or the `Commit`, and the put raises. Otherwise it returns, and the end frees its object. Either way nothing stays |
+| A put races its job's end | After `end_job` has returned, only a node that was silent has not heard. A node that has heard of the end refuses the `Offer` or the `Commit`, and the put raises. Otherwise it returns, and the end frees its object. Either way nothing stays |
 | A put raises | I3. If its node dies between the first `Commit` and the return, the object may stay. It is whole, is listed by `refs(job)`, and ends with the job |
-| Drains move a copy between two questions | L2 sees a departure or a new silence, and takes another round |
-| An heir is short of memory | It keeps only the freed set and the list of holders, and repairs one window of 65,536 numbers at a time, in 2 MB. It sends frees to all the share's holders, and tells readers to ask the members. With no room even for a record, the free raises `StoreFull` |
+| Drains move a copy between two questions | The new holder's word reaches the searcher before the old holder can let go (L3) |
+| An heir is short of memory | It keeps only the freed set and the list of holders, and repairs one window of 65,536 numbers at a time, in 2 MB. It sends frees to all the share's holders, and answers a reader by asking the members. With no room even for a record, the free raises `StoreFull` |
 | The steward and all recorders crash | Holders report to the next, which adopts everything. Frees that a holder had missed are lost, which is a leak |
 
 ### Refs and names
@@ -121,6 +126,7 @@ A reader needs that hint. When a rack falls silent, the home and the steward may
 An heir cannot know an object's first home, so `refs(job)` would give refs that differ from the put's. Refs must therefore compare and hash by id, size and checksum alone.
 
 A **dataset's put** is an object of the standing job, whose bytes are its image. Its name keeps its form of 16 bytes: `copies`, and then the share's id, a number of 4 bytes, and the tag of the owner's address.
+Those 15 bytes pass through a fixed permutation that mixes every bit, such as a Feistel network. So a mistyped digit names a share that does not exist, and not the next dataset.
 The tag gives the ranking, and the steward gives the size, checksum and holders. An old name parses, and gives `ObjectLost`. A dataset from a path stays cache, with its keeper.
 
 A **worker's object** is in a share whose ranking is that worker alone. It uses R1, R2 and H1 to H3 unchanged, and its `Demote` carries `copies`, which must be fixed when the number is issued.
@@ -132,28 +138,46 @@ The first sketch had heirs too. Each of these was one of its rules.
 | The sketch | The counter-example | Now |
 |---|---|---|
 | A record of a free is made only if a holder has missed it, and goes once it is confirmed | B tells the steward that it has no copy, and then reads one from A. A obeys the free, all have confirmed, and the record goes. B reports its copy, which is adopted and repaired: the object is back for good. No node failed. The same follows from a repair that is under way | F1, F3 |
-| `ObjectLost` takes two rounds of no | B says no, A hands over to B, and A says no. In round two A says no, B hands back to A, and B says no. Three rounds fail to three moves, and a rolling restart makes any number | L2 |
+| `ObjectLost` takes two rounds of no | B says no, A hands over to B, and A says no. In round two A says no, B hands back to A, and B says no. Three rounds fail to three moves, and a rolling restart makes any number | L3 |
 | A put that raises leaves nothing for an heir to adopt | No protocol can do that. Holders cannot tell a node that died just before it answered its worker from one that died just after, and must keep the object in the second case | I3 |
-| A put needs a living job, so a forgotten end revives nothing | A node that missed the end still knows the job as living, and vouches for it. Only the record of the end prevents that | J2, and records outlast silent members |
+| A put needs a living job, so a forgotten end revives nothing | A node that missed the end still knows the job as living, and vouches for it. Only the record of the end prevents that | J1, which promises no more |
 | Nothing was said of records in a drain | A rolling restart replaces all four recorders without a crash, and a holder that was cut off brings the object back. So it does if two draining recorders count on each other | D2 |
 | A job's objects belong to the node's one resident owner, and a ref names the job | A record is full at 24 bytes, and a copy has one spare bit. Jobs would also interleave their numbers, so an end would be no range | shares |
 | An heir merges the records of frees before it repairs | That is not wrong, but it is not enough, since a recorder may be out of reach. I2 does not need it, and it remains a way to save copying | |
 
-Our own first cure for the second row was wrong too. It compared only the members that answered. The checker found a member that was silent in both rounds, and had started, taken the copy and handed it on in between. Hence the lives of silent members in L2.
-Our first D2 let a drain leave its records with whichever recorders were up. Seed 10,185 left them with one, which crashed.
+Our own first D2 let a drain leave its records with any one recorder. Seed 10,185 left them with one, which crashed. The model's drain now waits for enough. The rule waits only if enough are up, so with fewer a record survives fewer crashes.
+
+## An independent attack
+A review of the first whole version (0ed2098f), by reading, could not break I1. It found eleven other faults, and the rules above have the answers.
+
+| Finding | Answer |
+|---|---|
+| Dataset names counted up, so a typo could read or free another dataset, or a number not yet issued | Names are permuted. A ref has its check, so only a forgery can name an unissued number |
+| `ObjectLost` needed two rounds in which no member's count of departed primaries, life or silence changed. In a wave those never stop changing | The rule was safe and could starve. L3 replaces it: one round, exact for each object, and a new life costs one more question. The model was rewritten |
+| Dead spot machines stay down for ever, so records that waited for them grew without bound, and a drain in a small cluster never ended | Records go after `--orphan-time`, and D2 counts only nodes that are up |
+| With the steward just dead, a healthy node served a freed object for over `T` | F1: the caller then tells every member |
+| Nothing said when `end_job` returns | J2 |
+| After an end, a get said `ObjectLost`. And each reader asked every member | An end is recorded as a free of each share. Only the steward searches |
+| A drain waited for a steward that might be dead | D1. I1 never depended on who orders a copy or names a witness |
+| A suspect steward started a census, so overload added work | Only down, gone and draining move a steward |
+| The view ends every owner of a life that is gone, which would destroy its shares | The plan's first step. A share's id is random, and does not derive from its life |
+| A commit for one copy may miss the goal of 1.05 for the main job | It stays until it is raced. It is one round trip for a call, but two messages for each destination. Without it a killed scatter leaves all that it has sent, which may be acceptable in a job that will end, and is not in the standing one |
+| An heir could clear a holder's doubt for want of records | R3 |
+
+The checker had already broken a first version of the rule with counts. That one ignored the lives of silent members, and missed one that was silent in both rounds, but had started, taken the copy and handed it on in between.
 
 ## The models
 | Model | Kind | Size | Result | Mutations, all caught |
 |---|---|---|---|--:|
 | `handover.py` | every state | 4 nodes, 1 to 3 copies, one crash, any number of handovers: 24,965 states | I1 holds | 5 |
-| `search.py` | every state | 3 members, 4 moves, 4 rounds: 161,805 states | I5 holds | 6 |
+| `search.py` | every state | 5 members, any number of moves and restarts: 4,651 states | I5 holds | 4 |
 | `heirs.py` | random faults | 5 nodes, two recorders, 100,000 seeds of up to 300 steps | I1 to I4 hold | 16 |
 | `fellows.py` | the same | 500 seeds | I1 to I3 hold, and I4 fails | 3 |
 
 The random runs have one object, arbitrary views, cuts, stalls, crashes, restarts, drains, readers, frees and ends. A node repeats only what is unconfirmed, so a fact that nobody must pass on stays unknown, and a run must come to rest.
 Without whole turns of work between the faults, the first scheduler missed six mutations in 3,000 seeds. The rarest now takes 10,185, and two that 50,000 seeds miss have a scripted case.
 
-**They leave out** room, heap, damage, batches, J1, J3, the forgetting of records, a member that nobody has heard of, and all deadlines. The eviction of a cached last copy has [its own rule](../docs/durability.md#sparing-last-copies), which stays.
+**They leave out** room, heap, damage, batches, J1, J3, J4, R3, F1's word to every member, the forgetting of records, a member that nobody has heard of, and all deadlines. The eviction of a cached last copy has [its own rule](../docs/durability.md#sparing-last-copies), which stays.
 Under a lasting partial cut, two stewards can undo each other's work for ever. That costs only bandwidth, and a steward should wait a few timeouts before it hints at a surplus.
 
 ## Heirs, or fellows

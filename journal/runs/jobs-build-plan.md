@@ -6,22 +6,23 @@ The rules, such as H1, are those of [the protocol](../jobs.md). It needs the vie
 | Step | What | Changes | Deletes |
 |---|---|---|---|
 | 0. Interfaces | The messages, a `Share` (id, job, copies, owner's address), the ranking and the ref's kind and tag. Refs compare by id, size and checksum | `src/wire/{owner,repair}_messages.h`, `include/plasmid/ref.h`, `src/base/ref.cc`, a new `src/owner/share.h` | |
-| 1. Handovers | H1 to H3 and D1 for workers' objects: a holder asks its witnesses itself. `Store::demote` already retains a copy, and `Recheck` already hashes one. An owner fixes `copies` in `Directory::issue`, and `Demote` names the witnesses | `src/transfer/handovers.*`, rewritten on the pattern of `src/datasets/handover.cc`; `src/owner/repairs.cc` | `src/owner/inspections.*`, `AskSaved` and `Saved` |
+| 0b. No share ends with its node | **Before any share exists.** Two paths drop an owner's copies: `View::has_ended`, and a node's answer that it has no such owner. Neither may touch a share, on any holder, cached copies included. Nor may a lease's orphan time, but as J4 | `src/transfer/leases.cc`, `src/core/core.cc` | |
+| 1. Handovers | H1 to H3 for workers' objects: a holder asks its witnesses itself. `Store::demote` already retains a copy, and `Recheck` already hashes one. An owner fixes `copies` in `Directory::issue`, and `Demote` names the witnesses | `src/transfer/handovers.*`, rewritten on the pattern of `src/datasets/handover.cc`; `src/owner/repairs.cc` | `src/owner/inspections.*`, `AskSaved` and `Saved` |
 | 2. Placement | Eight partners on rings, from the view. A steward reads who is up from the view, and probes nobody | `src/owner/holders.*`, `repairs.cc` | `Racks`, the stride, scouting, `HolderProbe` |
 | 3. Shares | `Resident` keeps a `Directory` for each share, and they have one `Holders`. Then S4 and F2: such a directory has a freed set, and adopts what it does not know. J1 and J2, and the quota by job | `src/core/core.*`, `worker.cc` (`AskNumbers` names a job), `drafts.cc`, `src/owner/directory.cc`, `src/store/store.*` (`Holdings` names its job), a new `src/core/jobs.*` | `is_detached` and `mark_detached` |
 | 4. Commits | P1 to P3. A provisional copy is whole but not visible, a stage that `Copy` already has | `src/transfer/arrivals.cc`, `src/owner/replications.cc`, `src/core/long_calls.cc` | |
-| 5. Heirs | S1 to S3, F1, F3 and J3: the census in windows, subscribers, recorders. A message for a share goes to its steward, and no longer to `ref.owner_node` | `src/transfer/leases.*`, `src/core/owner_port.cc`, `owner_request.cc`, new `src/owner/{census,recorders}.*` | `HolderLost` and `follows_loss`, since the view tells `PromotionGate` of a loss |
-| 6. Reads | L1 and L2. A job's object waits for no owner and no lease | `src/core/read.cc`, `src/transfer/{search,questions,recovery}.cc`, `sender.cc` | |
-| 7. Drains | D2, SIGTERM with its deadline, and a draining node's puts | `src/transfer/handovers.cc`, `src/node/node.cc`, `src/core/drafts.cc`, `python/plasmid/commands/drain.py` | The refusal of a drain for detached objects |
+| 5. Heirs | S1 to S3, F1, F3, R3, J3 and J4: the census in windows, subscribers, recorders. A message for a share goes to its steward, and no longer to `ref.owner_node` | `src/transfer/leases.*`, `src/core/owner_port.cc`, `owner_request.cc`, new `src/owner/{census,recorders}.*` | `HolderLost` and `follows_loss`, since the view tells `PromotionGate` of a loss |
+| 6. Reads | L1 to L3. A job's object waits for no owner and no lease | `src/core/read.cc`, `src/transfer/{search,questions,recovery}.cc`, `sender.cc` | |
+| 7. Drains | D1, D2, SIGTERM with its deadline, and a draining node's puts | `src/transfer/handovers.cc`, `src/node/node.cc`, `src/core/drafts.cc`, `python/plasmid/commands/drain.py` | The refusal of a drain for detached objects |
 | 8. Datasets | A put's image is an object of the standing job. `Place` on such a share makes an `Image`, and a primary is `Image::set_kept`. Listings use `refs(job)` | `src/datasets/{dataset,datasets,image,keeper,listings}.*`, `DatasetKey` | `src/datasets/{custody.cc,handover.*,drains.*,frees.cc,primaries.cc,room.cc,keeper_loans.h,census_turns.h}`: 1,150 lines, and the doubts of datasets |
 | 9. Calls | `store.job`, `jobs`, `refs`, `end_job` and `job=`, in C++, Python and asyncio. `plasmid jobs`, and labels in `top` and in `StoreFull` | `src/client/{put,new_objects,session}.*`, `include/plasmid/client.h`, `python/`, `src/node/status` | |
 
-`PromotionGate` and `HolderChecks` stay. An heir must not answer `CheckHolders` before its census is over, since it would find no last copy among records that it does not yet have.
+`PromotionGate` and `HolderChecks` stay, under R3. `PromotionGate::pass_over` and `evicts_for` take an absent node's objects for ended, so they must leave shares in doubt.
 
 Step 8 has the most risk. Today each node gives an image an id of its own, so that it can serve the dataset after the first node has gone. A put's image must instead keep one id on every node, and through a move.
 
 ## Four people
-One of them writes step 0 first, which is a few hundred lines. After it, these touch different files, but for `src/owner/repairs.cc`, which A changes in a few lines before B begins on it.
+One of them writes steps 0 and 0b first, which is a few hundred lines. After it, these touch different files, but for `src/owner/repairs.cc`, which A changes in a few lines before B begins on it.
 
 | Who | Steps, in order | Waits for |
 |---|---|---|

@@ -114,7 +114,7 @@ class Node:
             self.world.on_asked_to("freed")
             self.learn("freed")
 
-    # Frees and ends: F1 to F3, J2.
+    # Frees and ends: F1 to F3, and the gossip of J2.
 
     def must_hear(self, fact: str) -> list[int]:
         """By default a fact goes to the next members, who pass it on, as gossip does."""
@@ -216,7 +216,7 @@ class Node:
             if len(self.vouchers) >= self.world.copies:
                 self.set_copy(CACHE)
 
-    # A drain: D1 and D2.
+    # A drain: D1 and D2. Here its copies are ordered like any others, which is slower and no safer.
 
     def drain(self) -> None:
         self.is_draining = True

@@ -1,8 +1,7 @@
-"""A reader's rounds of questions while drains move the only primary, in every order of events.
+"""A search of all members while drains move the only primary, in every order of events.
 
-Some member always has the primary and would answer, so any verdict of ObjectLost is false. A member
-answers at any moment of a round. One that has left is silent, and may come back empty. The
-reader learns the latest life of a silent member from the views of those that answer.
+Some member always has a primary and would answer, so any verdict of ObjectLost is false. A member
+that has left is silent, and may come back empty. The searcher's view names each member's life.
 """
 
 from collections.abc import Iterator
@@ -10,92 +9,56 @@ from typing import NamedTuple
 
 from explore import Verdict, explore, with_item
 
+ROUNDS_INSTEAD = {"two rounds of no are enough": 2, "three rounds of no are enough": 3}
 MUTATIONS = (
-    "two rounds of no are enough",
-    "three rounds of no are enough",
-    "the members that answer may differ",
-    "departures are not counted",
-    "a restart is not noticed",
-    "a silent member's restart is not noticed",
+    *ROUNDS_INSTEAD,
+    "a member vouches before the searcher has heard of its copy",
+    "the no of a former life counts",
 )
-MOST_ROUNDS = 4
-UNASKED, SILENT = "unasked", "silent"
 
 
 class Member(NamedTuple):
-    has_primary: bool = False
     is_up: bool = True
-    life: int = 0
-    departures: int = 0
+    has_primary: bool = False
+    is_watching: bool = False  # This life has said no.
+    is_counted: bool = False  # The searcher has its no.
 
 
 class State(NamedTuple):
     members: tuple[Member, ...]
-    answers: tuple  # Of this round.
-    earlier: tuple | None = None  # Of the last.
     rounds: int = 0
-    moves: int = 0
-    says_lost: bool = False
 
 
-def agree(earlier: tuple, answers: tuple, mutation: str | None) -> bool:
-    pairs = list(zip(earlier, answers, strict=True))
-    if mutation == "the members that answer may differ":
-        pairs = [pair for pair in pairs if all(answer[1] != SILENT for answer in pair)]
-    return all(first == second for first, second in pairs)
-
-
-def reader_steps(state: State, mutation: str | None) -> Iterator[tuple[str, State]]:
-    for index, member in enumerate(state.members):
-        if state.answers[index] != UNASKED or member.has_primary:
-            continue  # A yes ends the search well.
-        life = 0 if mutation == "a restart is not noticed" else member.life
-        departures = 0 if mutation == "departures are not counted" else member.departures
-        if not member.is_up and mutation == "a silent member's restart is not noticed":
-            life = 0
-        answer = life, departures if member.is_up else SILENT
-        name = f"{index} says no" if member.is_up else f"{index} is silent"
-        yield name, state._replace(answers=with_item(state.answers, index, answer))
-    if UNASKED in state.answers or state.rounds == MOST_ROUNDS:
+def own_steps(member: Member, is_spare: bool, mutation: str | None) -> Iterator[tuple[str, Member]]:
+    """A yes, or word of a new copy, ends the search well, so neither is a step."""
+    if not member.is_up:
+        keeps_count = mutation == "the no of a former life counts"
+        yield "starts", Member(is_counted=member.is_counted and keeps_count)
         return
-    rounds = state.rounds + 1
-    enough = {"two rounds of no are enough": 2, "three rounds of no are enough": 3}.get(mutation)
-    if enough:
-        says_lost = rounds == enough
-    else:
-        says_lost = state.earlier is not None and agree(state.earlier, state.answers, mutation)
-    fresh = (UNASKED,) * len(state.members)
-    yield (
-        f"round {rounds} ends",
-        State(state.members, fresh, state.answers, rounds, state.moves, says_lost),
-    )
+    if not member.has_primary:
+        yield "says no", member._replace(is_watching=True, is_counted=True)
+        yield "is given a primary", member._replace(has_primary=True)
+    elif is_spare:
+        yield "lets go", member._replace(has_primary=False)
+    if is_spare or not member.has_primary:
+        yield "exits", Member(is_up=False, is_counted=member.is_counted)
 
 
-def move_steps(state: State) -> Iterator[tuple[str, State]]:
-    source = next(index for index, member in enumerate(state.members) if member.has_primary)
-    holder = state.members[source]
-    ways = {
-        "evicts its own": holder._replace(has_primary=False, departures=holder.departures + 1),
-        "exits": Member(is_up=False, life=holder.life),
-    }
-    for index, member in enumerate(state.members):
-        if index != source and member.is_up:
-            given = with_item(state.members, index, member._replace(has_primary=True))
-            for way, after in ways.items():
-                moved = state._replace(members=with_item(given, source, after))
-                yield f"{source} hands over to {index}, and {way}", moved
+def check(members: int, mutation: str | None = None) -> Verdict:
+    rounds = ROUNDS_INSTEAD.get(mutation, 1)
+    obeys_watch = mutation in (None, "the no of a former life counts")
 
+    def can_vouch(member: Member) -> bool:
+        return member.has_primary and not (member.is_watching and obeys_watch)
 
-def check(members: int, moves: int, mutation: str | None = None) -> Verdict:
     def steps(state: State) -> Iterator[tuple[str, State]]:
-        yield from reader_steps(state, mutation)
-        if state.moves < moves:
-            for name, moved in move_steps(state):
-                yield name, moved._replace(moves=state.moves + 1)
         for index, member in enumerate(state.members):
-            if not member.is_up:
-                started = with_item(state.members, index, Member(life=member.life + 1))
-                yield f"{index} starts", state._replace(members=started)
+            is_spare = any(can_vouch(each) for i, each in enumerate(state.members) if i != index)
+            for name, after in own_steps(member, is_spare, mutation):
+                yield f"{index} {name}", State(with_item(state.members, index, after), state.rounds)
+        if all(member.is_counted or not member.is_up for member in state.members):
+            fresh = tuple(member._replace(is_counted=False) for member in state.members)
+            yield "a round ends", State(fresh, state.rounds + 1)
 
-    start = State(tuple(Member(index == 0) for index in range(members)), (UNASKED,) * members)
-    return explore(start, steps, lambda state: state.says_lost)
+    start = State(tuple(Member(has_primary=index == 0) for index in range(members)))
+    return explore(start, steps, lambda state: state.rounds == rounds)

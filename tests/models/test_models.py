@@ -30,12 +30,12 @@ def test_each_rule_of_handovers_is_needed(mutation):
 
 
 def test_no_order_of_moves_gives_a_false_object_lost():
-    assert search.check(3, 4).counter_example is None
+    assert search.check(5).counter_example is None
 
 
 @pytest.mark.parametrize("mutation", search.MUTATIONS)
 def test_each_rule_of_searches_is_needed(mutation):
-    assert search.check(3, 4, mutation).counter_example
+    assert search.check(3, mutation).counter_example
 
 
 def test_heirs_keep_every_invariant():
