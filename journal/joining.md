@@ -10,7 +10,7 @@ With a view in every node, four questions were left. None is a matter of speed, 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | What if the seeds refuse the node? | It surveys up to three before it commits its store, and exits if all that it asked have another secret, version, name or setting of encryption | Logging the refusal: the node would be `ready`, take puts, and never be a member |
-| What if no seed answers? | It starts, shows its seeds as down, and keeps dialing | Exiting or blocking: a scheduler starts all nodes at once, in any order, and the seed itself has the same command line |
+| What if no seed answers? | It starts, shows its seeds as down, and keeps dialing them and looking their names up | Exiting or blocking: a scheduler starts all nodes at once, in any order, and the seed itself has the same command line |
 | When may the first worker connect? | If a seed has answered, once the view has come, or after 5 s | At once: the first `put(copies=2)` after `ready` would race with the gossip |
 | Who may be removed? | A node that does not answer a survey now. `--force` skips that question | Any node: a mistyped name would free a living job's objects. Only a node that the view has down: the view lags a death by most of `--timeout` |
 

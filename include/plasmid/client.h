@@ -53,7 +53,7 @@ struct Wait {
 struct PutOptions {
   Wait wait{};
   // The object is saved on this many nodes before the call returns, and its owner replaces any of
-  // those copies that is lost. The other nodes are chosen from this node's --peers.
+  // those copies that is lost. The other nodes are chosen from the cluster's members.
   //
   // Further copies let an object survive its holder. They are off because each takes the object's
   // room again, and a put of 1 KB took 166 to 218 µs with two, against 39 to 50. Ask for them if

@@ -390,7 +390,7 @@ Result<> Client::drain(const DrainOptions& options) {
     if (os::now() - last_gain > options.patience) {
       return fail(ErrorCode::kTimeout,
                   fmt::format("{} objects or datasets have not left {}: their owner is silent, or "
-                              "too few other nodes in its --peers are up and have room",
+                              "too few other members are up and have room",
                               remaining->objects + unconfirmed->objects, session.node()));
     }
     if (auto paused = pause(session, remaining->objects, deadline); !paused) return paused;

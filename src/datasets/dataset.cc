@@ -152,10 +152,10 @@ void Dataset::serve_waiters() {
     if (use.is_put() && key_.copies > 1 && count_.primaries < key_.copies) {
       if (count_.stuck == ErrorCode{}) return;
       const bool are_full = count_.stuck == ErrorCode::kStoreFull;
-      return reject(use, {are_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable,
-                          fmt::format("cannot make {} copies: too few of the nodes in --peers {}{}",
-                                      key_.copies, are_full ? "have room" : "are in service",
-                                      site_.note_on_misfit())});
+      return reject(
+          use, {are_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable,
+                fmt::format("cannot make {} copies: too few members {}{}", key_.copies,
+                            are_full ? "have room" : "are in service", site_.note_on_misfit())});
     }
     if (use.checked.lock() == image_ && !image_->has_passed(use.check)) return;
     if (const auto& flaw = image_->flaw(); flaw && !use.is_put()) return reject(use, *flaw);
@@ -302,7 +302,7 @@ Error Dataset::lost_error() const {
   return search_.has_met_damage
              ? Error{ErrorCode::kObjectCorrupt, "every copy that was found is damaged"}
              : Error{ErrorCode::kObjectLost,
-                     "no node in --peers answers with a copy" + site_.note_on_misfit()};
+                     "no member answers with a copy" + site_.note_on_misfit()};
 }
 
 // A loader is not listening. It asks again when it has finished.
@@ -431,7 +431,7 @@ bool Dataset::on_broken(const BrokenLinks& links) {
   return true;
 }
 
-// Each refusal can take a beat, and most of --peers may be down.
+// Each refusal can take a beat, and most members may be down.
 void Dataset::on_keeper_refused() {
   if (++refusals_ < kRefusalsBeforeAllAreTried) {
     turn_to(next_keepers().front());

@@ -33,7 +33,7 @@ bool Datasets::on_free(const RequestId& id, const Key& key) {
     site_.reject(id.first, id.second,
                  {ErrorCode::kStoreFull,
                   fmt::format("{} has no memory left to remember another free, beside {} that some "
-                              "node in its --peers has missed; free it through another node",
+                              "member has missed; free it through another node",
                               site_.self().to_string(), tellings_.size())});
     return true;
   }
@@ -202,7 +202,7 @@ Error Datasets::unsafe_free_error(const Free& free, bool is_alone) const {
   const std::string self = site_.self().to_string();
   if (free.declining && !is_alone) {
     return {ErrorCode::kStoreFull,
-            fmt::format("some node in --peers has missed this free, and {} has no memory left to "
+            fmt::format("some member has missed this free, and {} has no memory left to "
                         "remember that; the others have dropped their copies, and {} will go on "
                         "telling that node, but free it again if {} restarts first",
                         free.declining->to_string(), self, self)};

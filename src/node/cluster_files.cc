@@ -159,6 +159,11 @@ void look_up(status::Member& member, std::span<const status::Member> earlier) {
             {{"peer", member.name}, {"error", address.error().message}});
 }
 
+// A seed that does not answer may have been replaced by another machine under its name.
+bool needs_look_up(bool has_joined, const status::Member& peer) {
+  return !peer.address || (peer.is_seed && !has_joined && peer.name != peer.address->to_string());
+}
+
 // A pipe, as from a shell's <(...), would now be empty or would block.
 Result<> check_can_reread(const std::string& path, std::string_view option) {
   struct stat status{};
@@ -288,7 +293,8 @@ void Reloader::on_ready(bool /*readable*/, bool /*writable*/) {
 void Reloader::on_time(Time now) {
   if (now >= reload_at_) reload();
   if (now < look_up_at_) return;
-  look_up_at_ = peers_thread_.submit([this] { look_up_unknown(); }) ? kNever : now + backoff_;
+  const auto job = [this, has_joined = host_.has_joined()] { look_up_unknown(has_joined); };
+  look_up_at_ = peers_thread_.submit(job) ? kNever : now + backoff_;
 }
 
 void Reloader::reload() {
@@ -349,18 +355,17 @@ void Reloader::reload_peers() {
 }
 
 void Reloader::plan_look_up(std::span<const status::Member> peers) {
-  const bool are_all_found =
-      std::ranges::count(peers, std::optional<Address>(), &status::Member::address) == 0;
-  look_up_at_ = are_all_found ? kNever : os::now() + backoff_;
+  const auto is_wanted = std::bind_front(needs_look_up, host_.has_joined());
+  look_up_at_ = std::ranges::any_of(peers, is_wanted) ? os::now() + backoff_ : kNever;
   backoff_ = std::min(2 * backoff_, kLongestRetry);
 }
 
-void Reloader::look_up_unknown() {
+void Reloader::look_up_unknown(bool has_joined) {
   std::size_t found = 0;
   for (status::Member& peer : peers_) {
-    if (peer.address) continue;
+    if (!needs_look_up(has_joined, peer)) continue;
     const Result<Address> address = os::resolve(peer.name);
-    if (!address) continue;
+    if (!address || *address == peer.address) continue;
     const status::Member known{peer.name, *address, peer.is_seed};
     if (const Result<> reachable = check_reachable(self_, {&known, 1}); !reachable) {
       log::warn("peer_unknown", "it is left out", {{"error", reachable.error().message}});

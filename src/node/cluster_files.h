@@ -40,7 +40,8 @@ bool has_unknown(std::span<const status::Member> peers);
 // own, since a file system or DNS may hang. So neither a mistake in --peers, nor look-ups that an
 // earlier SIGHUP is still waiting for, keep a secret from being withdrawn.
 //
-// Hosts that were not found are looked up again until they are, with no SIGHUP.
+// Hosts that were not found are looked up again until they are, with no SIGHUP. So are seeds, until
+// the node has joined.
 class Reloader final : private os::Poller::Handler {
  public:
   // Called as events of the node, and only for a file that is good.
@@ -48,6 +49,7 @@ class Reloader final : private os::Poller::Handler {
    public:
     virtual void on_secrets(std::vector<wire::Key> keys) = 0;
     virtual void on_peers(std::vector<status::Member> peers) = 0;
+    virtual bool has_joined() const = 0;
 
    protected:
     ~Host() = default;
@@ -70,7 +72,7 @@ class Reloader final : private os::Poller::Handler {
   void reload_secrets();
   void reload_peers();
   void plan_look_up(std::span<const status::Member> peers);
-  void look_up_unknown();
+  void look_up_unknown(bool has_joined);
 
   const NodeOptions& options_;
   const status::Member self_;

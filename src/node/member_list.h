@@ -28,6 +28,7 @@ class MemberList {
 
   // Logs the join. To be called after each flush of the Core.
   void notice_join();
+  bool has_joined() const { return has_joined_; }
   // Whether workers should wait a moment longer, so that their first call finds the whole cluster.
   bool is_about_to_join(Time now) const { return !has_joined_ && now < expects_view_until_; }
 

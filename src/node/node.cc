@@ -87,6 +87,7 @@ class Node final : private IoThreads::Host,
     members_.set_peers(std::move(peers));
   }
 
+  bool has_joined() const override { return members_.has_joined(); }
   void make_room() override { network_.find_descriptor(); }
 
   bool prepare_for_worker() override {

@@ -20,6 +20,7 @@ import pytest
 
 import plasmid
 from faults import DROPS, TIMEOUT, NamespacedTestbed, RelayedTestbed
+from machines import Machines
 from support import PROGRAM, run
 
 # A shell starts background jobs with Ctrl-C ignored, and what the tests start would inherit that.
@@ -54,7 +55,7 @@ def no_sanitizer_reports(monkeypatch):
 def encrypt():
     """Whether clusters get --encrypt. A test chooses with support.plain_and_encrypted."""
     # The variable covers TLS with every test (the gain was not measured). Unset by default, as
-    # --encrypt is off on a node. Set it after a change to links. See journal/encryption.md.
+    # --encrypt is off on loopback. Set it after a change to links. See journal/encryption.md.
     return os.environ.get("PLASMID_TEST_ENCRYPT") == "1"
 
 
@@ -80,6 +81,13 @@ def start_testbed(start_cluster):
             return kind(start_cluster(nodes, timeout=timeout, **options), cleanup)
 
         yield start
+
+
+@pytest.fixture
+def machines(scratch):
+    """Two machines on a network of their own, with no nodes yet."""
+    with contextlib.ExitStack() as cleanup:
+        yield Machines(2, scratch, cleanup)
 
 
 @pytest.fixture

@@ -58,10 +58,3 @@ class Machines:
             lambda: process.poll() is not None or "event=ready" in log.read_text(), "it has started"
         )
         return process, log
-
-
-@pytest.fixture
-def machines(scratch):
-    """Two machines on a network of their own, with no nodes yet."""
-    with contextlib.ExitStack() as cleanup:
-        yield Machines(2, scratch, cleanup)

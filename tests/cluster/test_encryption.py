@@ -13,8 +13,6 @@ from relay import ANSWER_BYTES, HELLO_BYTES, PROOF_BYTES
 from support import KIB, MIB, PROGRAM, plain_and_encrypted, random_bytes, run, run_small_job
 from watching import events
 
-pytest_plugins = ["machines"]
-
 RECORD_HEADER_BYTES = 5
 HOLDER, READER = 0, 1
 

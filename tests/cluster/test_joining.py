@@ -14,8 +14,6 @@ from plasmid.aio import AsyncStore
 from support import PATIENCE_SECONDS, PROGRAM, run, wait_until, wait_until_empty
 from watching import events, get_json
 
-pytest_plugins = ["machines"]
-
 
 class Joining:
     """Nodes on loopback that share a secret, and have no --peers."""

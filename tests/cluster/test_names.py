@@ -5,8 +5,6 @@ import pytest
 from plasmid import machine
 from support import restart_under, run
 
-pytest_plugins = ["machines"]
-
 # As a virtual machine's NAT has it: the same on all, and the first that the kernel lists.
 SHARED = "10.0.2.15"
 

@@ -40,8 +40,6 @@ from support import (
 )
 from watching import events, running
 
-pytest_plugins = ["machines"]
-
 DAEMON, VICTIM, INTRUDER = 1, 60001, 60002
 
 

@@ -304,6 +304,22 @@ def test_a_peer_that_was_unknown_at_the_start_is_found_without_a_reload(start_cl
         assert dataset.path.read_text() == switch.read_text()
 
 
+@pytest.mark.parametrize("at_first", ["", "127.0.0.2 seed\n"], ids=["unknown", "stale"])
+def test_a_seeds_name_is_looked_up_until_the_node_has_joined(start_cluster, scratch, at_first):
+    cluster = start_cluster(1)
+    with contextlib.ExitStack() as cleanup:
+        node = add_node(cluster, cleanup)
+        at = node.command.index("--peers")
+        node.command[at : at + 2] = ["--join", f"seed:{cluster.names[0].split(':')[1]}"]
+        # Or the seed, which has met the node, would find it by itself.
+        cluster.nodes[0].kill()
+        hosts = restart_with_hosts(node, scratch, at_first)
+        cluster.nodes[0].restart()
+        hosts.write_text(f"{machine.HOST} seed\n")
+        store = cluster.connect(1)
+        wait_until(lambda: sorted(store.nodes()) == sorted(cluster.names), "it has joined")
+
+
 @acts_as_others
 @pytest.mark.parametrize("taken", ["secret", "."], ids=["the file", "its directory"])
 def test_a_secret_in_tmp_that_has_become_another_users_is_not_read(cluster, taken):
