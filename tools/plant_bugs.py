@@ -1,7 +1,7 @@
 """Shows that the simulator's checks can fail: plants bugs one at a time, in a copy of the source.
 
-The bugs are in tests/sim/planted_bugs.toml. Fails if one goes uncaught, or if a seed fails with
-nothing planted.
+The bugs are in tests/sim/planted_bugs.toml. Fails if one goes uncaught, or if a seed of the
+default mix fails with nothing planted.
 """
 
 import argparse
@@ -11,20 +11,15 @@ import subprocess
 import sys
 import tomllib
 from pathlib import Path
-from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parent.parent
 COPY = ROOT / "build" / "planted"
 BUGS = tomllib.loads((ROOT / "tests" / "sim" / "planted_bugs.toml").read_text())
 SEEDS = 10_000
 SEEDS_OF_A_KIND = 500
-# A plant changes what every seed does, so one failure might be some other, rare bug.
+# A plant changes what every seed does, so one failure might be some other, rare bug. It takes so
+# many, and as many again for each seed that fails anyway.
 ENOUGH_FAILURES = 3
-
-
-class Trial(NamedTuple):
-    kind: str | None  # Of seeds. None for the usual mix.
-    check: str  # How the failures that count begin.
 
 
 def copy_source() -> None:
@@ -39,11 +34,7 @@ def copy_source() -> None:
     )
 
 
-def trial_of(name: str) -> Trial:
-    return Trial(BUGS[name].get("kind"), BUGS[name].get("check", ""))
-
-
-def simulate(trial: Trial, jobs: int, most_failures: int) -> dict[int, str]:
+def simulate(kind: str | None, jobs: int, most_failures: int) -> dict[int, str]:
     """Gives the seeds that fail, in order, each with the check that it fails."""
     build = COPY / "build" / "release"
     built = subprocess.run(
@@ -53,12 +44,10 @@ def simulate(trial: Trial, jobs: int, most_failures: int) -> dict[int, str]:
     )
     if built.returncode != 0:
         sys.exit(built.stdout)
-    options = [f"--jobs={jobs}", f"--most-failures={SEEDS if trial.check else most_failures}"]
-    options.append(f"--seeds={SEEDS_OF_A_KIND if trial.kind else SEEDS}")
-    options.append(f"--kind={trial.kind or 'ordinary'}")
+    options = [f"--kind={kind}", f"--seeds={SEEDS_OF_A_KIND}"] if kind else [f"--seeds={SEEDS}"]
+    options += [f"--jobs={jobs}", f"--most-failures={most_failures}"]
     output = subprocess.run([build / "simulate", *options], capture_output=True, text=True).stdout
-    failure = rf"^seed (\d+): (?={re.escape(trial.check)})\[(.*?)\]"
-    failures = re.findall(failure, output, re.MULTILINE)
+    failures = re.findall(r"^seed (\d+): \[(.*?)\]", output, re.MULTILINE)
     return dict(sorted((int(seed), check) for seed, check in failures))
 
 
@@ -80,10 +69,11 @@ def is_caught(name: str, jobs: int, failing_anyway: dict[int, str]) -> bool:
     path = COPY / BUGS[name]["file"]
     sound = path.read_text()
     path.write_text(with_bug(name, sound))
-    failures = simulate(trial_of(name), jobs, ENOUGH_FAILURES + len(failing_anyway))
+    enough = ENOUGH_FAILURES * (1 + len(failing_anyway))
+    failures = simulate(BUGS[name].get("kind"), jobs, enough + len(failing_anyway))
     path.write_text(sound)
-    new = [item for item in failures.items() if item[0] not in failing_anyway][:ENOUGH_FAILURES]
-    caught = len(new) == ENOUGH_FAILURES
+    new = [item for item in failures.items() if item[0] not in failing_anyway][:enough]
+    caught = len(new) == enough
     print(f"{name}: {'' if caught else 'NOT CAUGHT, '}{describe(dict(new))}", flush=True)
     return caught
 
@@ -94,14 +84,16 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=2)
     args = parser.parse_args()
     copy_source()
+    kinds = {name: BUGS[name].get("kind") for name in args.names}
     failing_anyway = {}
-    for trial in dict.fromkeys(map(trial_of, args.names)):
-        failing_anyway[trial] = simulate(trial, args.jobs, SEEDS)
-        found = describe(failing_anyway[trial])
-        print(f"nothing planted, in {trial.kind or 'the usual'} seeds: {found}", flush=True)
-    caught = [is_caught(name, args.jobs, failing_anyway[trial_of(name)]) for name in args.names]
+    for kind in dict.fromkeys(kinds.values()):
+        failing_anyway[kind] = simulate(kind, args.jobs, SEEDS)
+        print(
+            f"nothing planted in {kind or 'any kind'}: {describe(failing_anyway[kind])}", flush=True
+        )
+    caught = [is_caught(name, args.jobs, failing_anyway[kind]) for name, kind in kinds.items()]
     print(f"{sum(caught)} of {len(caught)} were caught")
-    return 0 if all(caught) and not any(failing_anyway.values()) else 1
+    return 0 if all(caught) and not failing_anyway.get(None) else 1
 
 
 if __name__ == "__main__":

@@ -33,7 +33,8 @@ void shrink_limits(Settings& settings, std::uint64_t variety) {
 
 Settings settings_for(NodeId id, Run& run) {
   std::vector<Address> roster;
-  for (NodeId node = 0; node < run.scenario.nodes; ++node) roster.push_back(address_of(node));
+  for (NodeId node = 0; !run.scenario.joins && node < run.scenario.nodes; ++node)
+    roster.push_back(address_of(node));
   Settings settings{.self = address_of(id),
                     .incarnation = run.dice.below(~std::uint64_t{0}),
                     .inflight_bytes = run.scenario.inflight_bytes,
@@ -45,6 +46,7 @@ Settings settings_for(NodeId id, Run& run) {
                     .quota_bytes = run.scenario.quota_bytes,
                     .spill_bytes = run.scenario.spill_bytes,
                     .spill_buffer_bytes = spill_buffer_bytes(run.scenario)};
+  if (run.scenario.joins) settings.seeds = {address_of(0)};
   if (!run.scenario.is_experiment) shrink_limits(settings, run.scenario.calls);
   if (run.scenario.kind == Kind::kLongCall) settings.drops_in_step *= 1000;
   return settings;
@@ -71,6 +73,8 @@ Machine::Machine(World& world, NodeId id)
     }
   };
   world.catalog.add_owner(core_.resident(), id).is_resident = true;
+  world.views.on_started(id, core_.membership());
+  wake();
 }
 
 Machine::~Machine() {
@@ -79,6 +83,7 @@ Machine::~Machine() {
   world_.primaries.on_node_died(id_);
   world_.census.on_node_died(id_);
   world_.datasets.on_node_died(id_);
+  world_.views.on_died(id_);
   world_.calls.on_step(id_, false);
 }
 
@@ -165,6 +170,7 @@ bool Machine::is_worth_a_look() {
 }
 
 void Machine::check_state() {
+  world_.views.take(id_);
   if (run_.scenario.is_experiment) return;
   if (is_worth_a_look()) {
     world_.primaries.take(id_, core_.store(), core_.context().draining);

@@ -7,6 +7,7 @@
 #include "sim/checks/durability.h"
 #include "sim/checks/primaries.h"
 #include "sim/checks/spread.h"
+#include "sim/checks/views.h"
 #include "sim/checks/wiretap.h"
 #include "sim/cluster/tcp.h"
 #include "sim/engine/cores.h"
@@ -30,6 +31,7 @@ struct World {
   Durability durability{run, outages, catalog, primaries};
   Spread spread{run, outages, primaries};
   DatasetChecks datasets{run, outages, primaries};
+  Views views{run, outages};
   Wiretap wiretap{run, catalog};
   Calls calls{run, outages, catalog, primaries, durability, spread};
 };

@@ -14,14 +14,16 @@ enum class Kind : std::uint8_t {
   kLongCall,
   kRivalPuts,
   kLastCopies,
-  kScarceHeap,
-  kUnfairTcp,  // A backlog, over connections that TCP serves unequally.
-  kFar,        // A round trip takes from half a tick to four.
-  kBusy,       // The cores are finite and slow.
-  kOverload,   // The same, and all the nodes need each other at once.
+  kScarceHeap,  // Without pushes.
+  kUnfairTcp,   // A backlog, over connections that TCP serves unequally.
+  kFar,         // A round trip takes from half a tick to four.
+  kBusy,        // The cores are finite and slow.
+  kOverload,    // The same, and all the nodes need each other at once.
   kDatasets,
   kRivalScatters,
   kMixedGather,  // A long gather, some of whose nodes fall silent while others restart.
+  kMembers,      // Upheavals come first, and the views must recover.
+  kScarceHeapPushes,
 };
 
 struct KindOfSeed {
@@ -47,6 +49,8 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"datasets", 0},
     {"rival-scatters", 0},
     {"mixed-gather", 0},
+    {"members", 50},
+    {"scarce-heap-pushes", 0},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

@@ -138,6 +138,7 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
     case Kind::kLastCopies:
       return draw_script(scenario, dice, 7, dice.spread(256 * kKiB, 2 * kMiB));
     case Kind::kScarceHeap:
+    case Kind::kScarceHeapPushes:
       scenario.heap_bytes = dice.spread(48 * kKiB, 4 * kMiB);
       return draw_shape(scenario, dice, roll < 50 ? Shape::kCrumbs : Shape::kMixed);
     case Kind::kUnfairTcp:
@@ -150,6 +151,10 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
       draw_shape(scenario, dice, unscripted);
       scenario.cores = nodes(1, scenario.nodes);
       scenario.slowdown = static_cast<std::uint32_t>(dice.spread(1, 16));
+      return;
+    case Kind::kMembers:
+      draw_script(scenario, dice, static_cast<NodeId>(dice.spread(4, 64)), Scenario::kRoomyStore);
+      scenario.joins = dice.one_in(2);
       return;
     case Kind::kOverload:
       return draw_overload(scenario, dice);
@@ -201,14 +206,15 @@ std::string Scenario::to_string() const {
   constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog", "ambush"};
   const auto ms = [](Duration length) { return std::chrono::duration<double, std::milli>(length); };
   return fmt::format(
-      "{}, {}: {} nodes{}, cores {} slowed {} times, heap {}, store {}, spill {}, quota {}, "
+      "{}, {}: {} nodes{}{}, cores {} slowed {} times, heap {}, store {}, spill {}, quota {}, "
       "inflight {}, timeout {}, full-timeout {}, "
       "orphan-time {}; "
       "links of "
       "{}/s and {}; {} calls and {} faults in {}",
       kKinds.at(static_cast<std::size_t>(kind)).name, kShapes.at(static_cast<std::size_t>(shape)),
-      nodes, racks.empty() ? "" : fmt::format(" in racks {}", fmt::join(racks, "")), cores,
-      slowdown, format_size(heap_bytes), format_size(store_bytes), format_size(spill_bytes),
+      nodes, joins ? " that join" : "",
+      racks.empty() ? "" : fmt::format(" in racks {}", fmt::join(racks, "")), cores, slowdown,
+      format_size(heap_bytes), format_size(store_bytes), format_size(spill_bytes),
       format_size(quota_bytes), format_size(inflight_bytes), ms(timeout), ms(full_timeout),
       ms(orphan_time), format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
 }

@@ -25,11 +25,12 @@ bool storm(const Knobs& knobs);
 bool all_to_all(const Knobs& knobs);
 bool idle_owners(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
+bool members(const Knobs& knobs);
 bool unit_costs(const Knobs& knobs);
 
 inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"storm", storm},         {"all-to-all", all_to_all}, {"idle-owners", idle_owners},
-    {"dead-node", dead_node}, {"costs", unit_costs},
+    {"dead-node", dead_node}, {"members", members},       {"costs", unit_costs},
 };
 
 }  // namespace plasmid::sim

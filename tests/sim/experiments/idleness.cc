@@ -1,5 +1,6 @@
 // Experiments on what it costs to know who is alive, when little is going on.
 #include "sim/experiments/lab.h"
+#include "sim/seeds/faults.h"
 
 namespace plasmid::sim {
 namespace {
@@ -58,7 +59,8 @@ bool dead_node(const Knobs& knobs) {
     }
     return longest;
   };
-  lab.machines[kDead]->pause();
+  Faults faults(lab.world, lab.machines);
+  faults.pause(kDead, 1000 * timeout);
   lab.wait(3 * timeout);
   const Duration put = time("a put with two copies", [&](Client& worker) {
     return !lab.save(worker, {{kOwnedBytes, kCaller}}, 2).empty();
@@ -71,7 +73,7 @@ bool dead_node(const Knobs& knobs) {
       time("a get of what it owns", [&](Client& one) { return lab.get(one, owned_there) == 0; }),
       time("a get of what it holds", [&](Client& one) { return lab.get(one, held_there) == 0; }),
   });
-  lab.machines[kDead]->resume();
+  faults.heal();
   const bool recovers = lab.get(lab.worker_on(kCaller), owned_there) == 0;
   fmt::print("a get just after it thaws: {}\n", recovers ? "succeeds" : "fails");
   return conclude("a put waits for nothing, no call for T/5, and the thaw is seen at once",

@@ -24,6 +24,7 @@ Scenario scenario_for(const Knobs& knobs, Lab::Defaults defaults) {
   scenario.is_experiment = true;
   scenario.nodes = knobs.nodes.value_or(defaults.nodes);
   scenario.cores = knobs.cores.value_or(defaults.cores);
+  scenario.joins = defaults.joins;
   scenario.slowdown = knobs.slowdown;
   scenario.store_bytes = defaults.store_bytes;
   scenario.inflight_bytes = std::max(kMiB, defaults.store_bytes / 4);
@@ -52,11 +53,11 @@ std::string Lab::Usage::rates(Duration length) const {
   std::ranges::sort(kinds, std::greater());
   kinds.resize(std::min(kinds.size(), kKindsShown));
   const auto rate = [&](std::uint64_t count) {
-    return static_cast<double>(count) / seconds(length);
+    return std::round(10 * static_cast<double>(count) / seconds(length)) / 10;
   };
-  std::string text = fmt::format("a second: {:.0f} dials", rate(dials));
+  std::string text = fmt::format("a second: {:.6g} dials", rate(dials));
   for (const auto& [count, kind] : kinds) {
-    text += fmt::format(", {:.0f} {}", rate(count), name_of_kind(kind, wire::AllKinds{}));
+    text += fmt::format(", {:.6g} {}", rate(count), name_of_kind(kind, wire::AllKinds{}));
   }
   return text;
 }
@@ -69,7 +70,7 @@ Lab::Lab(const Knobs& knobs, Defaults defaults)
     machines.push_back(std::make_unique<Machine>(world, node));
     workers_.push_back(&machines.back()->add_client());
   }
-  wait(3s);
+  if (!defaults.joins) wait(3s);
 }
 
 Objects Lab::save(Client& worker, const std::vector<Client::NewObject>& objects,

@@ -15,6 +15,7 @@ class Lab {
     NodeId nodes;
     std::uint32_t cores;
     std::uint64_t store_bytes = 6 * kMiB;
+    bool joins = false;
   };
 
   // What the nodes have used so far.

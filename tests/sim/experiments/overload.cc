@@ -104,8 +104,9 @@ Crowd gather_at_once(const Knobs& knobs) {
   lab.await([&] { return answered == lab.nodes() || lab.run.now() - start >= kLongestCrowd; });
   if (answered < lab.nodes()) fmt::print("stopped with {} gathers to go\n", lab.nodes() - answered);
   const Crowd crowd{lab.run.now() - start, lab.world.fabric.most_open_sockets, failed};
-  fmt::print("{:.2f} s, {} gathers failed, at most {} sockets\n    {}\n", seconds(crowd.took),
-             failed, crowd.sockets, (lab.usage() - before).rates(crowd.took));
+  fmt::print("{:.2f} s, {} gathers failed, {} members seen down, at most {} sockets\n    {}\n",
+             seconds(crowd.took), failed, lab.world.views.false_downs(), crowd.sockets,
+             (lab.usage() - before).rates(crowd.took));
   return crowd;
 }
 
@@ -126,6 +127,7 @@ bool storm(const Knobs& knobs) {
   const double share = gathers.report("20 to 50 s after it", 30s) / before;
   fmt::print("throughput is {:.2f} of what it was, after {} false errors and at most {} sockets\n",
              share, gathers.failed(), lab.world.fabric.most_open_sockets);
+  fmt::print("{} times a node had a member down\n", lab.world.views.false_downs());
   return conclude("0.9, and no false error", share >= 0.9 && gathers.failed() == 0);
 }
 

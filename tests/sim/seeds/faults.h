@@ -23,6 +23,8 @@ class Faults {
   void kill(NodeId node, Duration length);
   void isolate(NodeId node, Duration length);
   void separate(NodeId one, NodeId other, Duration length);
+  // One way, the other, or both.
+  void cut_any_way(Outage outage, Duration length);
   // Kills all its nodes, or cuts its uplink.
   void fail_rack(RackId rack, bool kills, Duration length);
   void damage(Presence& presence);
@@ -37,7 +39,6 @@ class Faults {
 
   void reset_connection();
   void cut();
-  void cut_any_way(Outage outage, Duration length);
   void pause_owner();
   void slow_down();
   void squeeze_heap();

@@ -70,7 +70,7 @@ class LastCopies : Script {
     constexpr NodeId kDoomed = 1;
     constexpr NodeId kCache = 3;  // The next in line after the second primaries' node.
     const std::uint64_t store = run_.scenario.store_bytes;
-    const std::uint64_t size = dice_.spread(store / 60, store / 12);
+    const std::uint64_t size = round_up(dice_.spread(store / 60, store / 12), kPage);
     const auto tenths = [&](std::uint64_t count, NodeId home) {
       return std::vector<Client::NewObject>(store * count / 10 / Layout(size).footprint(),
                                             {size, home});

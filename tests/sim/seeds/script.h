@@ -51,6 +51,8 @@ void make_long_call(const Stage& stage);
 void race_for_room(const Stage& stage);
 // A loss that makes cached copies the last ones, just as repairs want their room.
 void endanger_last_copies(const Stage& stage);
+// Some Upheavals, before any object exists.
+void shake_membership(const Stage& stage);
 // An all-to-all gather on too few cores.
 void overload(const Stage& stage);
 

@@ -8,6 +8,7 @@
 #include "sim/seeds/dataset_workload.h"
 #include "sim/seeds/faults.h"
 #include "sim/seeds/script.h"
+#include "sim/seeds/upheavals.h"
 #include "sim/seeds/workload.h"
 
 namespace plasmid::sim {
@@ -45,6 +46,7 @@ class Simulation {
     if (datasets_ && run_.violation().empty()) datasets_->wind_down(patience());
     run_.note("PHASE clean-up");
     await_nothing_left();
+    Upheavals(world_, machines_, faults_).await_agreement("view converges", scenario_.timeout);
     return outcome();
   }
 
@@ -64,6 +66,7 @@ class Simulation {
     if (scenario_.kind == Kind::kRivalPuts || scenario_.kind == Kind::kRivalScatters)
       race_for_room(stage);
     if (scenario_.kind == Kind::kLastCopies) endanger_last_copies(stage);
+    if (scenario_.kind == Kind::kMembers) shake_membership(stage);
     if (scenario_.kind == Kind::kOverload) overload(stage);
   }
 

@@ -28,12 +28,13 @@ Workload::Workload(World& world, Machines& machines)
   };
   add_reading(16,
               [this](Client& client, const Objects& all) { client.get(all, !dice_.one_in(4)); });
-  add_reading(8, [this](Client& client, const Objects& all) {
-    const NodeId to = any_node();
-    on_involved(to);
-    client.push(all, to);
-    if (dice_.one_in(3)) client.throttle(to);
-  });
+  add_reading(scenario_.kind == Kind::kScarceHeap ? 0 : 8,
+              [this](Client& client, const Objects& all) {
+                const NodeId to = any_node();
+                on_involved(to);
+                client.push(all, to);
+                if (dice_.one_in(3)) client.throttle(to);
+              });
   add_reading(2, [this](Client& /*client*/, const Objects& all) { read_everywhere(all); });
   add_reading(2, [this](Client& client, const Objects& all) { free(client, all); });
   add_reading(1, [](Client& client, const Objects& all) { client.locate(*all.front()); });

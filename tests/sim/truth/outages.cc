@@ -58,6 +58,15 @@ Time Outages::last_broken(const Path& path, Time until) const {
   return last;
 }
 
+bool Outages::was_widely_cut(NodeId node, Time since) const {
+  return std::ranges::any_of(all_, [&](const Outage& outage) {
+    if (outage.kind != Outage::Kind::kCut || outage.end < since) return false;
+    if (!outage.from[node] && !outage.to[node]) return false;
+    const std::vector<bool>& beyond = outage.from[node] ? outage.to : outage.from;
+    return 5 * std::count(beyond.begin(), beyond.end(), true) >= run_.scenario.nodes;
+  });
+}
+
 bool Outages::was_sidestepped(const Path& path, Time since) const {
   return std::ranges::any_of(all_, [&](const Outage& outage) {
     return outage.has_detour && outage.end >= since && breaks(outage, path);

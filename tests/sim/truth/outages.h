@@ -51,6 +51,8 @@ class Outages {
 
   // The last moment, up to `until`, at which the path was broken.
   Time last_broken(const Path& path, Time until) const;
+  // Whether, after `since`, a cut has kept the node from a fifth of the cluster.
+  bool was_widely_cut(NodeId node, Time since) const;
   // Whether, after `since`, a cut that a third node could get around has broken the path.
   bool was_sidestepped(const Path& path, Time since) const;
 

@@ -1,0 +1,48 @@
+// Holds each node's view of the cluster against the truth: gone is never wrong and is final, and a
+// member is down only after an outage of half a timeout.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "membership/membership.h"
+#include "sim/truth/outages.h"
+
+namespace plasmid::sim {
+
+class Views {
+ public:
+  Views(Run& run, const Outages& outages)
+      : run_(run), outages_(outages), nodes_(run.scenario.nodes) {}
+
+  void on_started(NodeId node, const membership::Membership& membership);
+  void on_died(NodeId node) { nodes_[node] = {}; }
+  // An operator has declared that incarnation gone.
+  void on_removed(NodeId node, std::uint64_t incarnation) { removed_.emplace(node, incarnation); }
+  // After each of a node's rounds.
+  void take(NodeId node);
+
+  // Where the view of `node` differs from a cluster whose living nodes are all in touch, or empty.
+  std::string fault_in(NodeId node) const;
+  // An experiment counts these, where a seed would fail.
+  std::uint64_t false_downs() const { return false_downs_; }
+
+ private:
+  using Life = std::pair<NodeId, std::uint64_t>;
+
+  struct Node {
+    const membership::Membership* membership = nullptr;  // Null while it is dead.
+    Time next_look{};
+    std::set<Life> gone{};  // As it has shown them.
+  };
+
+  bool may_be_down(const Path& path, Time when) const;
+
+  Run& run_;
+  const Outages& outages_;
+  std::vector<Node> nodes_;
+  std::set<Life> removed_;
+  std::uint64_t false_downs_ = 0;
+};
+
+}  // namespace plasmid::sim
