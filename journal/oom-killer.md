@@ -22,11 +22,11 @@ Only the first and the last two were built. The others were rejected by reading 
 | **Raise every process under the same limit, by the node's share** | Built. Within that limit it is the same order as lowering the node's own, and it needs no privilege |
 
 ## The decision
-`OomGuard` lowers its own score as far as it may. If that is not -999, a thread lists the processes under the outermost limit of which the node has a thirty-second or more,
+`OomGuard` lowers its own score as far as it may. If that is not -999, a thread lists the processes under the outermost limit of which the node has 0.4% or more,
 and raises them to the node's score plus its share. Where the limit is the machine, only workers are raised: the user's other processes on a workstation are not the job's.
 
 Would a user expect a library to change other processes' scores? Not as such. But the only effect inside the limit is the one that they do expect, that the task dies and the store lives.
-The rule is kept narrow: no limit or a small node means no change, so `LocalCluster` on a laptop touches nothing. Scores below the node's are somebody's choice, and stay. `--keep-oom-scores` turns it off.
+The rule is kept narrow: without a limit only workers change, and a small node makes a small change. Scores below the node's are somebody's choice, and stay. `--keep-oom-scores` turns it off.
 
 What it costs:
 - If the whole machine runs out, the raised processes go before others of their size. The scores outlive the node, since children have inherited them and cannot be told from processes that chose theirs.
@@ -44,6 +44,13 @@ Twelve processes of 64 MiB overran a Slurm job of 600 MiB, whose node had a stor
 
 Those runs were under cgroups of version 1, without `CAP_SYS_RESOURCE`. Under version 2, on Linux 6.1 with systemd, `tests/cluster/test_systemd.py` shows a node outliving an overrun both as root and as `nobody`.
 There a store of 400 MiB under a `memory.high` of 200 MiB is refused in 0.4 s, and the node outlives the `touch` case too.
+
+## An independent attempt to break it
+It tried default sizes in cgroups of 64 to 256 MiB with 1 to 16 nodes and a full page cache, nine shapes of Slurm job, and crowds of small processes. It found three faults, each now with a test:
+- 100 processes of 5 MB in the batch script got `plasmid slurm` itself killed, which ended the job. It had been raised like any task. It and its `srun` are now left alone, as nodes are.
+  The batch script's shell is not, so tasks of under 3 MB could still end the job.
+- A node with a sixty-fourth of its limit was killed beside 100 smaller processes, since only nodes with a thirty-second took part. Now a smaller node looks less often instead, which bounds the cost as well.
+- `plasmid slurm --mem` without `--store` left the node to size itself from the whole machine, where Slurm enforces nothing.
 
 ## Wrong guesses
 - **That root can always lower a score.** Our own test machines lack the capability.

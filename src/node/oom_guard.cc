@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <condition_variable>
 #include <filesystem>
 #include <fstream>
@@ -24,10 +25,11 @@ namespace fs = std::filesystem;
 // At -1000 the kernel could kill nothing in a cgroup that has only the node, and it would hang.
 constexpr int kLowestScore = -999;
 constexpr int kHighestScore = 1000;
-// A node with a smaller share is seldom the largest process, and disturbs nobody. So at most 32
-// nodes watch one cgroup.
-constexpr int kLeastShare = 1000 / 32;
-// The pause between two looks for new processes, which keeps them to about 1% of a core.
+// With a smaller share, a node is the largest process only in a crowd of over 250.
+constexpr int kLeastShare = 5;
+// The pause between two looks for new processes, which keeps them to about 1% of a core. Below
+// this share it is longer, so that all the nodes that fit in a cgroup cost no more than 32.
+constexpr int kShareForLeastPause = 1000 / 32;
 constexpr auto kLeastPause = std::chrono::milliseconds(50);
 constexpr auto kPauseForEachProcess = std::chrono::milliseconds(1);
 
@@ -64,19 +66,23 @@ int share_of(std::uint64_t all) {
   return static_cast<int>(std::min(bytes, all) / (pages * os::page_size())) + 1;
 }
 
-bool is_node(pid_t pid) {
-  std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
-  std::string word;
-  std::getline(arguments, word, '\0');
-  std::getline(arguments, word, '\0');
-  return word == "node" && os::process_name(pid) == os::process_name(getpid());
+// A node, or `plasmid slurm` or its srun, whose end would be that of all the job's nodes.
+bool keeps_objects_alive(pid_t pid) {
+  using namespace std::string_view_literals;
+  std::string words;
+  std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), words);
+  return pid == getpid() ||
+         std::ranges::any_of(
+             std::array{"plasmid\0node\0"sv, "-m\0plasmid\0slurm\0"sv,
+                        "-m\0plasmid.commands.slurm\0"sv},
+             [&](std::string_view each) { return words.find(each) != std::string::npos; });
 }
 
 // A score below the node's own is an administrator's choice, and stays. Another user's cannot be
 // changed.
 void raise_score(pid_t pid, int own, int wanted) {
   const auto score = score_of(pid);
-  if (score && *score >= own && *score < wanted && !is_node(pid))
+  if (score && *score >= own && *score < wanted && !keeps_objects_alive(pid))
     set_score(pid, std::min(wanted, kHighestScore));
 }
 
@@ -139,7 +145,8 @@ void OomGuard::watch_cgroups(const std::stop_token& stop) const {
     if (!watched.path.empty()) list_processes(watched.path, processes);
     for (const pid_t pid : processes) raise_score(pid, own_, own_ + watched.share);
     const Duration pause = kLeastPause + (std::ssize(processes) * kPauseForEachProcess);
-    stopped.wait_for(lock, stop, pause, [] { return false; });
+    const int slower = std::max(1, kShareForLeastPause / std::max(watched.share, kLeastShare));
+    stopped.wait_for(lock, stop, slower * pause, [] { return false; });
   }
 }
 

@@ -72,6 +72,22 @@ def test_a_smaller_process_that_fills_the_cgroup_is_killed_in_the_nodes_place(cg
 
 
 @measures_memory
+def test_a_node_with_a_small_share_outlives_a_crowd_of_smaller_processes(cgroup, scratch):
+    set_limit(cgroup, 512 * MIB)
+    crowd = """echo; read go; { for each in $(seq 128); do
+        (dd if=/dev/zero bs=5M count=1 2> /dev/null || touch killed) &
+    done; wait; } | until test -e killed; do sleep 0.1; done"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "cwd": scratch}
+    with plasmid.LocalCluster(1, store="2MiB", inflight="1MiB") as cluster:
+        restart_under(node := cluster.nodes[0], *inside(cgroup))
+        with running(*inside(cgroup), "sh", "-c", crowd, **pipes) as job:
+            job.stdout.readline()
+            wait_until(lambda: score(job.pid) > score(node.pid), "the crowd has been ranked")
+            job.communicate(b"\n")
+        assert kills(cgroup) > 0 and node.running
+
+
+@measures_memory
 def test_nodes_in_one_cgroup_rank_last_even_if_started_by_a_process_that_was_raised(cgroup):
     job = """if True:
         import os, time, plasmid

@@ -10,7 +10,7 @@ import pytest
 
 import plasmid
 from slurm import start_slurm
-from support import PROGRAM, ROOT, run, wait_until
+from support import MIB, PROGRAM, ROOT, run, wait_until
 from test_memory_limits import cgroup  # noqa: F401
 
 # Each task saves an object, and reads those of all the others.
@@ -35,14 +35,13 @@ print(f"read {ranks} on {store.node} of {len(store.nodes())}")
 meet("read")
 """
 
-# The store outweighs each of the processes that fill the memory together.
+# The node, `plasmid slurm` and srun each outweigh any of the processes that fill the memory.
 OVERRUN = """
 saved=$(srun --ntasks=1 python3 -c 'import plasmid
 print(plasmid.connect().put(b"GATTACA", detached=True))')
-hog='import time; kept = b"x" * 2**26; time.sleep(3)'
-fill='for each in $(seq 12); do python3 -c "$0" & all="$all $!"; done
-for each in $all; do wait $each || echo killed; done'
-{launcher} sh -c "$fill" "$hog"
+{launcher} sh -c '(for each in $(seq 120); do
+    (dd if=/dev/zero bs=5M count=1 2> /dev/null || touch killed) &
+done; wait) | until ls killed 2> /dev/null; do sleep 0.1; done'
 python3 -c "import plasmid; print(bytes(plasmid.connect().get(plasmid.Ref.parse('$saved'))))"
 """
 
@@ -118,13 +117,14 @@ def test_tasks_that_overrun_their_memory_are_killed_and_the_node_is_not(
     with start_slurm(home, cgroup=cgroup) as as_user:
         script = recipe(**changes, **{"srun python task.py": "sh overrun"})
         _, said = finish(as_user, submit(as_user, home, script))
-    assert "killed" in said and "GATTACA" in said, said
+    assert "oom-kill" in said and "GATTACA" in said, said
 
 
 @pytest.mark.parametrize(
     "options, status, complaint",
     [
         ("--store 590MiB -- touch ran", 1, "ask Slurm for more"),
+        ("--mem 400 -- touch ran", 1, "give a unit"),
         ("--interface net1 -- touch ran", 1, "on m2: --interface net1: No such device"),
         ("--timeout soon -- touch ran", 1, "plasmid node: --timeout"),
         ("-- sh -c 'exit 7'", 7, "2 of 2 nodes are ready"),
@@ -136,6 +136,14 @@ def test_a_failure_ends_the_job_with_its_reason(home, options, status, complaint
         script = recipe(**{"--store 256MiB -- srun python task.py": options})
         ended, said = finish(as_user, submit(as_user, home, script))
     assert ended == status and complaint in said and not (home / "ran").exists(), said
+
+
+def test_a_nodes_limit_alone_sets_its_store_where_slurm_enforces_nothing(home):
+    show = "python3 -c \"import plasmid; print(plasmid.connect().stats()['store_capacity_bytes'])\""
+    with start_slurm(home, machines=2) as as_user:
+        script = recipe(**{"--store 256MiB -- srun python task.py": f"--mem 200MiB -- {show}"})
+        _, said = finish(as_user, submit(as_user, home, script))
+    assert 50 * MIB < int(said.split()[-1]) < 100 * MIB
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 The nodes are one job step, whose tasks run this module. Each task picks a free port and prints its
 name, reads the secret and all the names from srun's standard input, and then becomes the node.
+src/node/oom_guard.cc knows this module's name, and spares its processes.
 """
 
 import argparse
@@ -34,6 +35,8 @@ _READY = re.compile(r"level=info event=ready ")
 _FAILED = re.compile(r"srun: error: .*: tasks? [-,\d]+: ")
 _ROUTINE = re.compile(r"srun: cluster configuration lacks support for cpu binding")
 _SIOCGIFADDR = 0x8915
+_FOR_PROCESS = 96 * MIB  # With the Python that starts it, and slurmstepd.
+_LEAST_LIMIT = 128 * MIB
 
 
 def slurm(argv: list[str]) -> int:
@@ -95,12 +98,21 @@ def _share_memory(args: argparse.Namespace) -> tuple[dict[str, int], int]:
     configured = launch.read_config(args.config)
     given = {name: vars(args)[name] or configured.get(name) for name in ("store", "inflight")}
     sizes = {name: parse_size(str(size)) for name, size in given.items() if size is not None}
-    limit = parse_size(args.mem) if args.mem else 0
-    job = _job_memory()
-    if job and not limit:
+    limit, job = 0, _job_memory()
+    if args.mem:
+        if (limit := parse_size(args.mem)) < _LEAST_LIMIT:
+            raise ClusterError(
+                f"--mem is {format_size(limit)}, and a node needs {format_size(_LEAST_LIMIT)}: "
+                "give a unit, as in --mem 40GiB"
+            )
+        inflight = sizes.setdefault("inflight", min(machine.DEFAULT_INFLIGHT_BYTES, limit // 8))
+        store = sizes.setdefault("store", max(MIB, (limit - inflight - _FOR_PROCESS) // 9 * 8))
+        if store + inflight >= limit:
+            raise ClusterError(f"--store and --inflight do not fit in --mem {args.mem}")
+    elif job:
         store = sizes.setdefault("store", job // 4 // MIB * MIB)
         inflight = sizes.setdefault("inflight", min(machine.DEFAULT_INFLIGHT_BYTES, store // 4))
-        limit = store + inflight + store // 8 + 96 * MIB
+        limit = store + inflight + store // 8 + _FOR_PROCESS
     limit = -(-limit // MIB) * MIB
     if job and limit >= job:
         raise ClusterError(
