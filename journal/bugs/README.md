@@ -44,6 +44,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
+- [A dataset's put that `close()` failed went on, and stayed for good](datasets-closed-put-stayed.md)
 - [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
 - [Links through a busy directory that changed places made a dataset of two versions](datasets-busy-directory-mixed-versions.md)
 - [A node whose room was only in use by short jobs got no primary of a dataset](datasets-busy-node-counted-as-full.md)

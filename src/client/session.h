@@ -28,6 +28,7 @@
 #include "os/unix_socket.h"
 #include "owner/directory.h"
 #include "wire/codec.h"
+#include "wire/dataset_messages.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -218,6 +219,8 @@ class Call {
     if (!begin()) return;
     request.tag = tag_;
     is_scatter_ = std::is_same_v<M, wire::Scatter>;
+    may_be_dataset_put_ =
+        std::is_same_v<M, wire::OpenDataset> || std::is_same_v<M, wire::DatasetProgress>;
     Buffer& outbox = session_.outbox();
     const std::size_t start = outbox.size();
     wire::append(outbox, request, items...);
@@ -334,6 +337,7 @@ class Call {
   bool is_throttled_ = false;
   bool kept_pins_ = false;
   bool is_scatter_ = false;
+  bool may_be_dataset_put_ = false;
   bool is_preempted_ = false;
   const Call* whole_ = nullptr;
   std::optional<Result<Reply>> result_;

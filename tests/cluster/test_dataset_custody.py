@@ -76,6 +76,22 @@ def test_a_put_that_times_out_just_as_it_succeeds_leaves_nothing(here, there, di
     wait_until_empty(here, there)
 
 
+def test_a_put_that_close_fails_leaves_nothing(start_cluster, directory, background):
+    cluster = start_cluster(2)
+    store, watcher = cluster.connect(0), cluster.connect(0)
+    view = store.get(store.put(random_bytes(MIB)))  # It keeps the connection open after close().
+    cluster.nodes[1].freeze()
+    putting = background(lambda: datasets.put(store, directory, copies=2))
+    wait_until(lambda: watcher.stats()["dataset_primaries"] == 1 or putting.done(), "a primary")
+    store.close()
+    with pytest.raises(plasmid.NodeUnreachable):
+        putting.result(PATIENCE_SECONDS)
+    cluster.nodes[1].thaw()
+    wait_until(lambda: watcher.stats()["datasets"] == 0, "the dataset to go")
+    wait_until_empty(cluster.connect(1))
+    assert len(view) == MIB
+
+
 @pytest.mark.parametrize("call", [datasets.put, datasets.open])
 def test_a_loader_whose_files_go_with_its_node_blames_the_node(
     start_cluster, scratch, background, call
