@@ -69,6 +69,12 @@ A local filesystem has our own clock, so there the wait is now only for files th
 
 A sparse file still takes its whole length. A dataset's pages take the place of one range of the store, and a hole would not shorten that range.
 
+## The attempt to break it
+An independent review compared 12 odd trees with `find` and `cksum`, raced six kinds of writer against opens and puts, and made 18 kinds of change on NFS 3 and 4.2. It found no wrong or stale byte, and these:
+- One link to a directory that was too large or too deep cost the whole input its copy, after a scan of all of it. The scan now stops there, and leaves all further roots out. `test_a_link_to_what_cannot_be_copied_costs_only_that` shows that.
+- A file's count of links leaves out its names outside the dataset. The node has nowhere to put those, so the manual says so.
+- One pipe or private file keeps a large directory from being covered whole. That is still so. It costs time, and the command says so.
+
 ## Wrong guesses
 - We expected to lose a quarter of the speed of loading with `sendfile`. The difference is within the noise.
 - `POSIX_FADV_DONTNEED` looked like enough for [stale pages on NFS](bugs/datasets-nfs-stale-pages-were-saved.md). It leaves pages that a process has mapped, so NFS is read directly.

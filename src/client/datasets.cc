@@ -84,7 +84,8 @@ class Opener {
   }
 
   Result<SourceTree> scan(Purpose purpose) {
-    return SourceTree::scan(source_, purpose, [this](auto /*bytes*/) { return check_deadline(); });
+    return SourceTree::scan(source_, purpose, session_->capacity(),
+                            [this](auto /*bytes*/) { return check_deadline(); });
   }
 
   Opened without_copy(std::string why) const {

@@ -217,7 +217,8 @@ class SourceTree::Scanner {
       tree_.has_lost_entry_ = true;
       return {};
     }
-    const bool is_readable = is_there && reach(found);
+    const bool is_further = tree_.roots_.size() > 1;
+    const bool is_readable = is_there && !(is_further && tree_.room_ == 0) && reach(found);
     if (!is_readable && (is_first || is_put())) return unreadable(path);
 
     Entry entry{.name = name_for(found), .parent = parent, .kind = Kind::kOther};
@@ -230,6 +231,8 @@ class SourceTree::Scanner {
                                                  entry.mode, entry.same_as}));
     const bool is_directory = entry.kind == Kind::kDirectory;
     if (!is_directory) ++files_;
+    room_so_far_ += wire::Manifest::room_for(entry);
+    if (is_further && is_readable && room_so_far_ > tree_.room_) return refuse(path, "no room");
     entries().push_back(std::move(entry));
     tree_.versions_.push_back(version);
     return is_directory ? add_children(found) : Result<>();
@@ -363,6 +366,7 @@ class SourceTree::Scanner {
   std::map<std::pair<std::uint32_t, std::uint32_t>, Filesystem> filesystems_;  // By device.
   std::map<Status, std::uint32_t> first_names_;
   std::uint64_t directory_times_ = 0;
+  std::uint64_t room_so_far_ = 0;
   std::size_t files_ = 0;  // All entries but the directories.
   Duration longest_tick_{};
 };
@@ -386,7 +390,8 @@ void SourceTree::refresh_names() const {
 
 // A put's last name stays as it was given, even if it is a link, since tools look at its suffix. So
 // does the last name of a path that has no real one, such as a pipe's in /dev/fd.
-Result<SourceTree> SourceTree::scan(const fs::path& path, Purpose purpose, const Step& step) {
+Result<SourceTree> SourceTree::scan(const fs::path& path, Purpose purpose, std::uint64_t room,
+                                    const Step& step) {
   std::error_code error;
   fs::path given = fs::absolute(path, error);
   if (error) return refuse(path, error.message());
@@ -401,16 +406,22 @@ Result<SourceTree> SourceTree::scan(const fs::path& path, Purpose purpose, const
   }
   if (!root) return refuse(path, "it has no name that stays the same");
   if (!root->has_filename()) return refuse(path, "it is the whole filesystem");
-  return scan_from(*root, purpose, step);
+  return scan_from(*root, purpose, room, step);
 }
 
-Result<SourceTree> SourceTree::scan_from(const fs::path& root, Purpose purpose, const Step& step) {
+Result<SourceTree> SourceTree::scan_from(const fs::path& root, Purpose purpose, std::uint64_t room,
+                                         const Step& step) {
   check(root.is_absolute(), "a scan starts from an absolute path");
   SourceTree tree;
   tree.purpose_ = purpose;
+  tree.room_ = room;
   tree.manifest_.label = root.string().substr(0, wire::kLongestLabel);
   tree.manifest_.user = geteuid();
-  return Scanner(tree, step).scan(root).map([&] { return std::move(tree); });
+  const Result<> scanned = Scanner(tree, step).scan(root);
+  if (scanned) return tree;
+  const bool is_refused = scanned.error().code == ErrorCode::kInvalidArgument;
+  if (is_refused && tree.roots_.size() > 1 && room > 0) return scan_from(root, purpose, 0, step);
+  return fail(scanned.error());
 }
 
 }  // namespace plasmid

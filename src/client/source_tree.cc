@@ -159,7 +159,7 @@ Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& di
       [&] { return Loader(*this, home, directory, step).copy(); });
   // The scans before and after show that all else was as it is now.
   if (Result<bool> in_place = ways_.are_in_place(step); !in_place || !*in_place) return in_place;
-  const Result<SourceTree> again = scan_from(roots_.at(0), purpose_, step);
+  const Result<SourceTree> again = scan_from(roots_.at(0), purpose_, room_, step);
   if (!again) return fail(again.error());
   return again->key_ == key_ && again->route_ == route_ ? copied : false;
 }

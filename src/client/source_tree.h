@@ -29,9 +29,10 @@ class SourceTree {
     kPathOfMember,
   };
 
-  // Fails unless this process can read the root.
+  // Fails unless this process can read the root. Further roots are all left out if one cannot be
+  // scanned, or if the dataset would take more than `room` with them.
   static Result<SourceTree> scan(const std::filesystem::path& path, Purpose purpose,
-                                 const Step& step);
+                                 std::uint64_t room, const Step& step);
 
   // Any change to any file gives another key.
   const wire::DatasetKey& key() const { return key_; }
@@ -70,10 +71,11 @@ class SourceTree {
   static Result<os::Fd> open_to_read(const std::filesystem::path& path, const Step& step);
   // REQUIRES: `root` is absolute, and as resolved as `purpose` needs.
   static Result<SourceTree> scan_from(const std::filesystem::path& root, Purpose purpose,
-                                      const Step& step);
+                                      std::uint64_t room, const Step& step);
   Result<> wait_until_changes_show(const Step& step) const;
 
   Purpose purpose_ = Purpose::kPut;
+  std::uint64_t room_ = 0;                              // Zero if further roots are left out.
   std::map<std::size_t, std::filesystem::path> roots_;  // By entry.
   wire::Manifest manifest_;
   std::vector<Version> versions_;  // For each entry.

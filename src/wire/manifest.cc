@@ -228,6 +228,12 @@ Manifest::Plan Manifest::plan() const {
   return plan;
 }
 
+std::uint64_t Manifest::room_for(const Entry& entry) {
+  const std::uint64_t size = entry.has_own_bytes() ? entry.size : 0;
+  return kBytesForEntry + kBytesForIndex + round_up(size, kPage) +
+         (size < kSmallestPart ? size : 0);
+}
+
 std::vector<std::string> Manifest::paths() const {
   std::vector<std::string> all;
   all.reserve(entries.size());

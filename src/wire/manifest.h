@@ -108,6 +108,8 @@ struct Manifest {
   static Result<Manifest> decode(Bytes pack);
 
   Plan plan() const;
+  // About what an entry adds to a plan's room, if it is among the largest or is small.
+  static std::uint64_t room_for(const Entry& entry);
   // For each entry, its path from the directory that holds the roots.
   std::vector<std::string> paths() const;
   // A file of several names counts once.

@@ -103,6 +103,18 @@ def test_what_links_lead_to_outside_is_copied_once(here, scratch):
     assert here.stats()["dataset_read_bytes"] == 2 * len(GENOME) + 5
 
 
+@pytest.mark.parametrize("obstacle", ["large", "deep"])
+def test_a_link_to_what_cannot_be_copied_costs_only_that(here, scratch, obstacle):
+    outside = {"large": {"reads": bytes(33 * MIB)}, "deep": {"a/" * 300: None}}[obstacle]
+    project = write_tree(scratch / "project", {"notes": b"1"})
+    (project / "raw").symlink_to(write_tree(scratch / "raw", outside))
+    with datasets.open(here, project) as dataset:
+        assert (dataset._copy / "notes").read_bytes() == b"1" and (
+            dataset._copy / "raw"
+        ).is_symlink()
+    assert here.stats()["dataset_read_bytes"] == 1
+
+
 def test_links_to_one_master_copy_share_one_dataset(here, master, scratch):
     for job in "ab":
         (scratch / job).symlink_to(master)
