@@ -12,3 +12,5 @@ Reproducer: `client_array_over_a_sealed_draft_hits_the_next_object`
 **Test.** `test_an_array_that_keeps_no_export_outlives_its_draft_and_reaches_no_object`, `test_a_draft_gives_its_memory_only_through_its_buffer`.
 
 **Cost.** None. A draft that is kept only for its ref still takes no mapping.
+
+**Review.** An independent review tried arrays over drafts that were abandoned, collected, asynchronous or of a closed store, and through `ctypes`. It found nothing.

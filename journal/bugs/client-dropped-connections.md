@@ -12,3 +12,5 @@ Reproducer: `client_dropped_connections_are_never_closed`
 **Test.** `test_a_dropped_connection_that_owns_nothing_is_closed_with_its_last_handle`, `test_a_dropped_connection_lasts_for_as_long_as_its_objects`.
 
 **Cost.** Once such a connection has closed, a get of one of its freed objects raises `OwnerDied` instead of `ObjectFreed`. Promise 3b allows both.
+
+**Review.** An independent review dropped stores that had each kind of handle. No object was lost, and no descriptor left.

@@ -12,3 +12,5 @@ Reproducer: `client_put_of_a_fortran_array_reorders_it`
 **Test.** `test_a_buffer_in_fortran_order_is_refused_by_every_call`, `test_an_array_that_is_in_both_orders_is_put`.
 
 **Cost.** A program that relied on the old order must put `array.T`. To reorder the bytes instead would have given that program wrong results in silence.
+
+**Review.** An independent review tried ten odd orders, and found nothing.

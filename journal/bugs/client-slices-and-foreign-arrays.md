@@ -12,3 +12,5 @@ Reproducer: `client_arrow_slice_stores_its_whole_table`, `client_some_arrays_are
 **Test.** `tests/cluster/test_values_of_libraries.py`.
 
 **Cost.** A slice of a nested Arrow type is copied once as it is put. A reader of a Polars frame needs PyArrow.
+
+**Review.** An independent review compared 3,998 random slices of nested Arrow types with pickle, and tried 13 layouts of subclasses. It found nothing. It did not try Polars or PyTorch.

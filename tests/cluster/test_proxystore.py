@@ -184,3 +184,12 @@ def test_parsl_tasks_read_their_arguments_through_the_store(
         look_up = parsl.python_app(lambda table, place: int(table[place]))
         assert [task.result() for task in [look_up(index, n) for n in range(4)]] == [0, 1, 2, 3]
     assert 8 * MIB < there.stats()["received_bytes"] < 9 * MIB
+
+
+def test_a_connector_refuses_an_array_in_fortran_order(cluster, here):
+    columns = np.arange(6).reshape(2, 3).T
+    with Connector(cluster.nodes[0].socket) as connector:
+        for put in (connector.put, lambda last: connector.put_batch([b"sound", last])):
+            with pytest.raises(plasmid.InvalidArgument, match="Fortran order"):
+                put(columns)
+    assert here.stats()["objects"] == 0

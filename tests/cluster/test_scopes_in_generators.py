@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -14,8 +15,9 @@ from support import wait_until_empty
 has_eager_tasks = pytest.mark.skipif(sys.version_info < (3, 12), reason="new in Python 3.12")
 
 
-def start_eagerly(awaitable) -> asyncio.Task:
-    return asyncio.Task(awaitable, loop=asyncio.get_running_loop(), eager_start=True)
+def eager_starter():
+    """It has no frame of its own, so the task runs directly on top of its creator."""
+    return functools.partial(asyncio.Task, loop=asyncio.get_running_loop(), eager_start=True)
 
 
 @has_eager_tasks
@@ -29,7 +31,7 @@ def test_a_generators_scope_spares_an_eager_task_that_runs_on_top_of_it(here, ki
 
     async def producer():
         with here.scope():
-            yield start_eagerly(load() if kind == "coroutine" else anext(loads()))
+            yield eager_starter()(load() if kind == "coroutine" else anext(loads()))
 
     async def main():
         return await asyncio.gather(*[task async for task in producer()])
@@ -47,7 +49,7 @@ def test_an_eager_task_has_a_scope_of_its_own_after_its_creator_has_yielded(here
 
     async def producer():
         with here.scope():
-            yield start_eagerly(work())
+            yield eager_starter()(work())
 
     async def main():
         async for task in producer():
