@@ -19,6 +19,9 @@ So a node without workers or `--http` builds none, a worker parses one only when
 
 A node in `--peers` that is gone still makes `plasmid status` exit with 1, as a stopped node did in version 1. A node that had only joined disappears from it.
 
+Two nodes behind a NAT that advertised one address both joined, and nothing said so: each could dial out, and so refuted its observers. A node now logs `name_unreached` if no member dials it within `2 T`.
+It does not exit, since an overloaded seed or a one-way cut looks the same.
+
 ## What it takes
 These are single runs of a script that starts every node with `--join` of the first, on three cores of a busy machine, with the default `--timeout` of 10 s. The times include starting the processes and asking each node.
 

@@ -43,7 +43,15 @@ void MemberList::set_peers(std::vector<status::Member> peers) {
   invalidate();
 }
 
-void MemberList::notice_join() {
+void MemberList::notice_join(Time now, bool was_dialed) {
+  if (was_dialed) expects_dial_by_ = kNever;
+  if (now >= expects_dial_by_) {
+    expects_dial_by_ = kNever;
+    log::warn("name_unreached",
+              "no member has reached this node by its name, which a firewall may block or another "
+              "node may have; check --listen and --advertise",
+              {{"node", self_.name}});
+  }
   if (has_joined_) return;
   const auto& members = core_.membership().view().members();
   has_joined_ = std::ranges::any_of(members, [this](const auto& each) {
@@ -51,6 +59,7 @@ void MemberList::notice_join() {
   });
   if (!has_joined_) return;
   invalidate();
+  expects_dial_by_ = now + (2 * core_.context().settings.timeout);
   log::info("joined", "the node has found the cluster",
             {{"members", std::to_string(core_.membership().members().size())}});
 }

@@ -26,8 +26,8 @@ class MemberList {
   // As in wire::Welcome.
   std::string for_workers(std::span<const status::Member> members) const;
 
-  // Logs the join. To be called after each flush of the Core.
-  void notice_join();
+  // Logs the join, and if no observer then dials this node. To be called after each flush.
+  void notice_join(Time now, bool was_dialed);
   bool has_joined() const { return has_joined_; }
   // Whether workers should wait a moment longer, so that their first call finds the whole cluster.
   bool is_about_to_join(Time now) const { return !has_joined_ && now < expects_view_until_; }
@@ -40,6 +40,7 @@ class MemberList {
   const Core& core_;
   const Time expects_view_until_;
   bool has_joined_;
+  Time expects_dial_by_ = kNever;
   std::optional<std::uint64_t> version_;  // Of the Core's roster, at the last list.
 };
 

@@ -161,7 +161,7 @@ class Node final : private IoThreads::Host,
     const Time now = os::now();
     core_.set_time(now);
     core_.flush();
-    members_.notice_join();
+    members_.notice_join(now, network_.was_dialed());
     // It takes a pass over the members, which a node with nobody to tell is spared.
     if (workers_.has_workers() || status_.serves_http()) publish_members();
     const bool has_lost_a_worker = workers_.flush(now);

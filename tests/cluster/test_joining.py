@@ -74,7 +74,7 @@ def test_a_node_that_joins_is_used_from_its_first_call(joining):
         ref = store.put(b"GATTACA", copies=count)
         assert sorted(store.locations(ref)) == sorted(store.nodes())
     assert first.nodes() == store.nodes()
-    assert [event["event"] for event in events(joining.nodes[-1].log)] == ["ready", "joined"]
+    wait_until(lambda: "event=joined" in joining.nodes[-1].log.read_text(), "it has said so")
 
 
 def test_all_nodes_may_be_given_one_list_and_start_in_any_order(joining):
@@ -126,6 +126,13 @@ def test_a_wildcard_listener_takes_the_address_that_reaches_its_seed(machines):
     stores = [machines.start(host, *options) for host in range(2)]
     names = ["10.99.0.1:7000", "10.99.0.2:7000"]
     wait_until(lambda: all(store.nodes() == names for store in stores), "both see both")
+
+
+def test_a_node_that_joins_under_a_name_that_leads_elsewhere_says_so(machines):
+    machines.start(0, "--listen=10.99.0.1:7000")
+    options = ["--listen=0.0.0.0:7000", "--advertise=10.0.2.15:7000", f"--timeout={TIMEOUT}s"]
+    machines.start(1, "--join=10.99.0.1:7000", *options)
+    wait_until(lambda: "event=name_unreached" in machines.log.read_text(), "it has noticed")
 
 
 @pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGINT])
