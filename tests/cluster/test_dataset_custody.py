@@ -82,7 +82,7 @@ def test_a_put_that_close_fails_leaves_nothing(start_cluster, directory, backgro
     view = store.get(store.put(random_bytes(MIB)))  # It keeps the connection open after close().
     cluster.nodes[1].freeze()
     putting = background(lambda: datasets.put(store, directory, copies=2))
-    wait_until(lambda: watcher.stats()["dataset_primaries"] == 1 or putting.done(), "a primary")
+    wait_until(lambda: watcher.stats()["datasets"] == 1, "the first copy")
     store.close()
     with pytest.raises(plasmid.NodeUnreachable):
         putting.result(PATIENCE_SECONDS)

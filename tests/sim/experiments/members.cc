@@ -4,7 +4,7 @@
 
 namespace plasmid::sim {
 
-// All nodes start at once, and join through one address.
+// The nodes start a thousand at once, and join through one address.
 bool members(const Knobs& knobs) {
   Lab lab(knobs, {.nodes = 1000, .cores = 20'000, .store_bytes = kMiB, .joins = true});
   const Duration timeout = lab.run.scenario.timeout;
