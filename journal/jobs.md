@@ -171,8 +171,8 @@ The checker had already broken a first version of the rule with counts. That one
 |---|---|---|---|--:|
 | `handover.py` | every state | 4 nodes, 1 to 3 copies, one crash, any number of handovers: 24,965 states | I1 holds | 5 |
 | `search.py` | every state | 5 members, any number of moves and restarts: 4,651 states | I5 holds | 4 |
-| `heirs.py` | random faults | 5 nodes, two recorders, 100,000 seeds of up to 300 steps | I1 to I4 hold | 16 |
-| `fellows.py` | the same | 500 seeds | I1 to I3 hold, and I4 fails | 3 |
+| `heirs.py` | random faults | 5 nodes, two recorders, 200,000 seeds of up to 300 steps | I1 to I4 hold | 16 |
+| `fellows.py` | the same | 30,000 seeds | I1 to I3 hold, and I4 fails | 3 |
 
 The random runs have one object, arbitrary views, cuts, stalls, crashes, restarts, drains, readers, frees and ends. A node repeats only what is unconfirmed, so a fact that nobody must pass on stays unknown, and a run must come to rest.
 Without whole turns of work between the faults, the first scheduler missed six mutations in 3,000 seeds. The rarest now takes 10,185, and two that 50,000 seeds miss have a scripted case.

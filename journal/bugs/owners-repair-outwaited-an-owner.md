@@ -25,6 +25,10 @@ An owner answers from a scan of its records, which replaces the counting of swee
 `Gated.AnOwnerThatNeverAnswersOnlyDelaysARepair` demanded the eviction, and was replaced. Four tests of the owner's answer now confirm the promotions before they expect it.
 
 **Cost.** Two messages, `CheckHome` and `HomeChecked`. A lease lists its objects' homes, at 4 bytes each. Each round costs an owner one scan of its records, and another each tick while the asker has last copies.
-If an owner dies with one of its homes, its cache keeps further copies out of that room until readers evict it, or `--orphan-time`.
+If an owner dies with one of its homes, its cache keeps repairs and drains out of that room until calls evict it, or `--orphan-time`.
 
-**What it does not cover.** A reader still evicts any cache, as promise 6c allows. A silent owner's own node is taken to have the primaries that were put there. That is wrong only if the node was drained by force and kept running, or if its copy was damaged, and the other holder was then lost too.
+**Review.** An independent tester ran 25 cases of killed, frozen and restarted homes and owners, against both versions. The old one lost copies in five, and this one in none. Two cases gave a put with two copies a new `StoreFull`:
+- A home whose objects had all been freed did not answer for its dead owner, since it looked like one that had restarted. A node now remembers the owners that have freed all their primaries there.
+- An owner and its home had both died, as in the loss of a rack. A put's further copy may now evict that cache if nothing else will do and the owner's node is down, as the put's first copy always could. `Place` and `Offer` say that they are for a put.
+
+**What it does not cover.** A call still evicts any cache, as promise 6c allows. A silent owner's own node is taken to have the primaries that were put there. That is wrong only if the node was drained by force and kept running, or if its copy was damaged, and the other holder was then lost too.

@@ -14,10 +14,10 @@ namespace plasmid {
 class PushRequest final : public Request, private Deferred {
  public:
   PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep,
-              Time since, wire::Tag scatter = 0, bool follows_loss = false)
+              Time since, wire::Tag scatter = 0, PushOrder::Occasion occasion = {})
       : Request(worker, tag),
-        order_(std::make_shared<PushOrder>(PushOrder{std::move(items), [this] { on_done(); }, keep,
-                                                     since, scatter, follows_loss})) {}
+        order_(std::make_shared<PushOrder>(
+            PushOrder{std::move(items), [this] { on_done(); }, keep, since, scatter, occasion})) {}
   // For a worker's push that is too long for one round.
   PushRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs, PeerId to);
 

@@ -103,7 +103,7 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::In<wire::Release>& release) { return views_.release(release.items); },
           [&](const wire::In<wire::Push>& push) {
             return start_push(push.tag, push.items, transfer.peers().id_of(push.to),
-                              wire::Keep::kCache, false);
+                              wire::Keep::kCache, {});
           },
           [&](const wire::Throttle& throttle) {
             return start<Throttle>(throttle.tag, transfer.peers().id_of(throttle.to));
@@ -130,7 +130,8 @@ bool Worker::on_repair_request(const wire::Message& message) {
             const PeerId to = tools_.transfer.peers().id_of(place.to);
             owner_->add_holder(to);
             return wire::is_placement(place.keep) &&
-                   start_push(place.tag, place.items, to, place.keep, place.follows_loss != 0);
+                   start_push(place.tag, place.items, to, place.keep,
+                              {place.follows_loss != 0, place.is_for_put != 0});
           },
           [&](const wire::In<wire::Replicate>& request) {
             return request.items.size() <= wire::kMostItems &&
@@ -154,7 +155,7 @@ bool Worker::on_ask_numbers(const wire::AskNumbers& ask) {
 }
 
 bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,
-                        bool follows_loss) {
+                        PushOrder::Occasion occasion) {
   if (keep == wire::Keep::kCache && refs.size() > tools_.pace.step()) {
     return start<PushRequest>(tag, refs, to);
   }
@@ -162,7 +163,7 @@ bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wir
   items.reserve(refs.size());
   for (const Ref& ref : refs) items.push_back({ref, to});
   return !items.empty() && start<PushRequest>(tag, std::move(items), keep, tools_.context.now,
-                                              wire::Tag{0}, follows_loss);
+                                              wire::Tag{0}, occasion);
 }
 
 void Worker::on_drain(const wire::Drain& drain) {

@@ -142,7 +142,7 @@ class Worker {
   bool on_request(const wire::Message& message);
   bool on_repair_request(const wire::Message& message);
   bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,
-                  bool follows_loss);
+                  PushOrder::Occasion occasion);
   void on_drain(const wire::Drain& drain);
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);

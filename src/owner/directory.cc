@@ -294,6 +294,7 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
     Record* record = records_.find(number);
     if (record == nullptr || copies <= record->copies) continue;
     if (std::exchange(record->copies, copies) == 1) ++replicated_;
+    record->is_being_put = true;
     for (Location& location : record->locations) {
       if (location.role() == Role::kAbsent) location.set(Role::kUnsure);
       if (location.role() != Role::kKept) continue;

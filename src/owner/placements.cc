@@ -42,8 +42,10 @@ void Placements::send(const Flow& flow, Batch& batch) {
   if (told_of_loss_ && told_of_loss_->insert(flow.to).second && !follows_loss_) {
     wire::append(outbox_, wire::HolderLost{holders_.route_to(flow.to)});
   }
-  wire::append(outbox_, wire::Place{batch.tag, flow.keep, holders_.address(flow.to), follows_loss_},
-               batch.refs);
+  wire::append(
+      outbox_,
+      wire::Place{batch.tag, flow.keep, holders_.address(flow.to), follows_loss_, flow.is_for_put},
+      batch.refs);
   batch = {};
 }
 

@@ -24,6 +24,7 @@ struct Flow {
   HolderIndex to;
   wire::Keep keep;
   int size_class;
+  bool is_for_put = false;
 };
 
 struct Placement : Flow {

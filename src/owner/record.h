@@ -177,14 +177,15 @@ class Locations {
 // One object. There may be millions, so it is packed.
 struct Record {
   static constexpr std::uint8_t kMostHistories = 63;
-  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 48) - 1;
+  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 47) - 1;
 
   Locations locations;
   std::uint64_t checksum = 0;
-  std::uint64_t size : 48 = 0;
-  std::uint8_t copies = 1;     // The primaries that it should have.
-  bool damaged : 1 = false;    // It has had no primary since a copy failed its checksum.
-  bool is_parked : 1 = false;  // It waits for its turn in Placements, which takes no Task.
+  std::uint64_t size : 47 = 0;
+  bool is_being_put : 1 = false;  // A call waits for it to have all its copies for the first time.
+  std::uint8_t copies = 1;        // The primaries that it should have.
+  bool damaged : 1 = false;       // It has had no primary since a copy failed its checksum.
+  bool is_parked : 1 = false;     // It waits for its turn in Placements, which takes no Task.
   // If it is parked so: which of the histories that Repairs shares is its own, counting from 1.
   std::uint8_t history : 6 = 0;
 

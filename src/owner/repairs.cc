@@ -212,6 +212,7 @@ void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
   if (const Location* back = best_of(record, is_to_confirm)) {
     return place(number, record, back->holder(), back->holder(), wire::Keep::kPromoted);
   }
+  record.is_being_put = record.is_being_put && !record.is_saved();
   if (record.is_saved()) demote_spares(number, record);
   if (!needs_work(record)) return static_cast<void>(tasks_.erase(number));
   if (record.is_saved()) return give_up(number, task.last_refusal);  // The home is asked later.
@@ -409,7 +410,7 @@ bool Repairs::make_room_in(Record& record) const {
 // The new location is recorded first, since the copy may be made even if its answer is lost.
 void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
                     wire::Keep keep) {
-  const Flow flow{from, to, keep, wire::size_class(keep, record.size)};
+  const Flow flow{from, to, keep, wire::size_class(keep, record.size), record.is_being_put};
   if (!placements_.has_room(flow)) return park(number, record, flow);
   if (record.find(to) == nullptr && !make_room_in(record)) {
     return give_up(number, {ErrorCode::kStoreFull, Cause::kNoRoom, self_.node});

@@ -79,24 +79,6 @@ void Store::evict_coldest(Evicts evicts) {
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
 }
 
-void Store::doubt(OwnerId owner, bool is_in_doubt) {
-  Holdings* holdings = find_in(owners_, owner);
-  if (holdings == nullptr || std::exchange(holdings->is_in_doubt, is_in_doubt) == is_in_doubt)
-    return;
-  const std::uint64_t bytes = holdings->bytes - holdings->primary_bytes;
-  is_in_doubt ? doubted_bytes_ += bytes : doubted_bytes_ -= bytes;
-  if (!is_in_doubt) ++releases_;
-}
-
-bool Store::is_in_doubt(OwnerId owner) const {
-  const auto found = owners_.find(owner);
-  return found != owners_.end() && found->second.is_in_doubt;
-}
-
-bool Store::has_kept_primaries_of(OwnerId owner) const {
-  return primary_bytes_of(owner) > 0 && !owners_.at(owner).has_lost_primary;
-}
-
 void Store::mark_staged(Reservation& reservation) {
   reservation.staged_ = true;
   staged_bytes_ += reservation.extent_.length;
@@ -278,9 +260,9 @@ void Store::remove_from_table(Copy& copy, ErrorCode why) {
   auto& copies = owner->second.copies;
   const std::uint64_t bytes = copy.layout().footprint();
   count_bytes(owner->second, -static_cast<std::int64_t>(bytes));
-  if (copy.primary && why != ErrorCode::kObjectFreed) note_lost_primary(copy.id.owner);
   if (copy.primary) count_footprint(copy, -1);
   if (copy.primary) count_primary(owner->second, -static_cast<std::int64_t>(bytes));
+  if (copy.primary) note_dropped_primary(copy.id.owner, owner->second, why);
   copies.at(copy.id.number).release()->dropped = why;
   copies.erase(copy.id.number);
   if (copies.empty()) owners_.erase(owner);

@@ -224,9 +224,9 @@ class Store {
   std::uint64_t spared_bytes(Evicts evicts) const {
     return evicts == Evicts::kAnyCache ? 0 : std::min(doubted_bytes_, cache_bytes_);
   }
-  // Whether that owner has primaries here, and has lost none here except by freeing it.
+  // Whether that owner has had primaries here, and has lost none here except by freeing it.
   bool has_kept_primaries_of(OwnerId owner) const;
-  void note_lost_primary(OwnerId owner) { owners_.at(owner).has_lost_primary = true; }
+  void note_lost_primary(OwnerId owner);
 
   // The table's order is not that of memory, so the copies are fetched into cache a few at a time.
   template <class Visit>
@@ -383,6 +383,7 @@ class Store {
 
   bool can_evict(Evicts evicts) const { return cache_bytes_ > spared_bytes(evicts); }
   void evict_coldest(Evicts evicts);
+  void note_dropped_primary(OwnerId owner, const Holdings& holdings, ErrorCode why);
   void count_bytes(Holdings& holdings, std::int64_t bytes);
   Copy& add_to_table(const Ref& ref);
   Pin add_replacement(const Copy& old, const Pin& source);
@@ -422,6 +423,7 @@ class Store {
   // counts as an adopter of the old, which keeps the old one alive.
   Map<const Copy*, Copy*> fallbacks_;
   Tombstones tombstones_;
+  Set<OwnerId> have_freed_all_;  // Of their primaries here, at some time.
   std::vector<ObjectId> evicted_;
   std::vector<Extent> freed_spill_ranges_;
   std::uint64_t objects_ = 0;

@@ -258,7 +258,8 @@ bool Arrivals::awaits_promotions(Arrival& arrival) {
   const std::uint64_t bytes = Layout(offer.ref.size).footprint();
   const Time until = promotion_gate_.closed_until(bytes, arrival.since);
   if (until <= context_.now) {
-    if (offer.keep != wire::Keep::kReplica && promotion_gate_.is_doubt_in_the_way(bytes)) {
+    if (offer.keep != wire::Keep::kReplica && promotion_gate_.is_doubt_in_the_way(bytes) &&
+        promotion_gate_.evicts_for(offer) == Store::Evicts::kNoneInDoubt) {
       arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
     }
     return false;
@@ -292,8 +293,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   if (store_.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = Layout(ref.size).footprint();
-  const auto evicts = wire::is_placement(arrival.offer.keep) ? Store::Evicts::kNoneInDoubt
-                                                             : Store::Evicts::kAnyCache;
+  const Store::Evicts evicts = promotion_gate_.evicts_for(arrival.offer);
   const std::uint64_t wanted =
       std::max((arrival.is_primary() ? admission_.with_headroom(bytes) : bytes) +
                    (arrival.may_be_for_a_call() ? admission_.booked() : 0),

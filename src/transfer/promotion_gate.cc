@@ -45,6 +45,18 @@ bool PromotionGate::is_doubt_in_the_way(std::uint64_t bytes) const {
   return spared > 0 && bytes + spared > admission_.obtainable_within_limit();
 }
 
+Store::Evicts PromotionGate::evicts_for(const wire::Offer& offer) const {
+  if (!wire::is_placement(offer.keep)) return Store::Evicts::kAnyCache;
+  const auto may_go = [this](OwnerId owner) {
+    const std::optional<PeerId> node = leases_.node_of(owner);
+    return !store_.is_in_doubt(owner) || !node || detector_.is_absent(*node);
+  };
+  const bool yields = offer.is_for_put != 0 && awaited_.empty() &&
+                      is_doubt_in_the_way(Layout(offer.ref.size).footprint()) &&
+                      std::ranges::all_of(std::views::keys(passed_over_), may_go);
+  return yields ? Store::Evicts::kAnyCache : Store::Evicts::kNoneInDoubt;
+}
+
 // A new round voids the answers that are on their way, so it waits for the owners that are alive.
 bool PromotionGate::may_begin_round() const {
   const auto is_silent = [this](const auto& watch) { return detector_.overdue(watch) >= kBriefly; };

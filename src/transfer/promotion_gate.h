@@ -41,12 +41,15 @@ class PromotionGate {
   void on_home_checked(PeerId home, const wire::HomeChecked& checked);
 
   // For a new copy of so many bytes that was ordered at `since`. If this is in the future, it must
-  // ask again then. Otherwise it may take its room, with Store::Evicts::kNoneInDoubt.
+  // ask again then. Otherwise it may take its room, evicting none in doubt.
   Time closed_until(std::uint64_t bytes, Time since, std::uint64_t alignment = kGranule);
   // For one that has passed the gate, and has since waited for room.
   void before_taking_room(std::uint64_t bytes, Time since, std::uint64_t alignment);
   // Whether so many bytes could be had only by evicting copies that are in doubt.
   bool is_doubt_in_the_way(std::uint64_t bytes) const;
+  // A put's further copy may evict them, as its first may, if their owners' nodes are all absent.
+  // Otherwise dead machines' cache would fail calls for --orphan-time.
+  Store::Evicts evicts_for(const wire::Offer& offer) const;
 
   // It changes when a round begins.
   std::uint64_t round() const { return round_; }

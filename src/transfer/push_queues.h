@@ -54,14 +54,20 @@ struct PushOrder {
     wire::BacklogShare for_items;
   };
 
+  // See wire::Place.
+  struct Occasion {
+    bool follows_loss;
+    bool is_for_put;
+  };
+
   std::size_t size() const { return intake ? intake->refs.items().size() : items.size(); }
 
   std::vector<Item> items;
   std::function<void()> on_done;  // Not after cancel().
   wire::Keep keep = wire::Keep::kCache;
-  Time since{};               // When its call began.
-  wire::Tag scatter = 0;      // The call, if the order is one of a scatter's batches.
-  bool follows_loss = false;  // See wire::Place.
+  Time since{};           // When its call began.
+  wire::Tag scatter = 0;  // The call, if the order is one of a scatter's batches.
+  Occasion occasion{};
   std::vector<std::pair<PeerId, wire::QueueId>> queues{};
   std::vector<Need> needs{};  // What its destination has been told to expect.
   std::unique_ptr<Intake> intake{};

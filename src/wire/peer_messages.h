@@ -185,9 +185,10 @@ struct Offer {
   QueueId queue{};
   std::uint64_t number = 0;       // One more than the queue's last offer.
   std::uint32_t age_ms = 0;       // Of the call, whose timeout has been running for that long.
-  std::uint16_t is_repeat = 0;    // An earlier offer may have been stored, and its answer lost.
+  std::uint8_t is_repeat = 0;     // An earlier offer may have been stored, and its answer lost.
   std::uint8_t is_detached = 0;   // Its owner is the sender's resident.
   std::uint8_t follows_loss = 0;  // As in Place.
+  std::uint8_t is_for_put = 0;    // As in Place.
 };
 
 // "Offers that I have yet to make will need this node, or this owner on it." The destination probes

@@ -66,7 +66,7 @@ struct Place {
   Address to;
   // Not zero: a holder has just been lost, so copies that `to` caches may be about to be promoted.
   std::uint8_t follows_loss = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t is_for_put = 0;  // Not zero: a put or a scatter waits for these copies.
 };
 
 inline bool is_placement(Keep keep) { return keep >= Keep::kReplica && keep <= Keep::kPromoted; }

@@ -54,3 +54,14 @@ def test_a_repair_evicts_the_cache_of_a_dead_owner_whose_home_has_the_primaries(
     cluster.nodes[3].kill()
     cluster.nodes[1].kill()
     wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
+
+
+def test_a_put_evicts_the_cache_of_an_owner_that_died_with_its_home(start_cluster):
+    cluster = start_cluster(5, store="64MiB", timeout=1, full_timeout=5)
+    keeper, _, reader, owner, home = map(cluster.connect, range(5))
+    for ref in owner.scatter(SMALL * 2, [home.node] * 40):
+        cache_on(reader, ref)
+    keeper.put(b"so that the owner hears of a loss", copies=5)
+    for index in (1, 3, 4):
+        cluster.nodes[index].kill()
+    assert reader.node in keeper.locations(keeper.put(bytes(36 * MIB), copies=2))

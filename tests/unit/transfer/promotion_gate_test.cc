@@ -130,7 +130,11 @@ TEST_F(Gated, AHomeVouchesOnlyWhileItHasKeptEveryPrimaryThatWasNotFreed) {
   for (const std::uint64_t number : {1, 2, 3}) add_copy(ref_of(number, kKiB), true);
   store_.drop(*store_.find({kOwner, 1}), ErrorCode::kObjectFreed);
   EXPECT_TRUE(vouches());
-  store_.demote({kOwner, 2});
+  for (const std::uint64_t number : {2, 3})
+    store_.drop(*store_.find({kOwner, number}), ErrorCode::kObjectFreed);
+  EXPECT_TRUE(vouches());
+  add_copy(ref_of(4, kKiB), true);
+  store_.demote({kOwner, 4});
   EXPECT_FALSE(vouches());
 }
 
