@@ -45,7 +45,8 @@ Which end comes first has changed twice in Linux 6, so the node tries it with tw
 
 ### Modes
 A copy has the master's mode bits, or `cp` would make a read-only output from a writable input, and a public one from a private one. But its owner is the node's user. So a member of `--group` could not read a copy of his own file of mode 0600.
-Widening the mode would open that file to the group. Such a file is left out instead, as are set-uid files and pipes. On a node with a group, directories lose the write bits of group and others, since a member could otherwise put a link where the node is about to write.
+Widening the mode would open that file to the group. Such a file is left out instead, as are set-uid files and pipes. On a node with a group, everything loses the write bits of group and others. A member could otherwise change a file, or put a link where the node is about to write.
+Such files are covered all the same. To leave them out would keep every file of a lab with a umask of 002 out of memory.
 
 ### Reading
 `sendfile` needed a fallback for `EINVAL`, and then [two more](bugs/datasets-sendfile-errors-failed-a-load.md). It is gone: the loader reads 256 KiB at a time, which stays in the core's cache, and writes it.
@@ -73,6 +74,7 @@ A sparse file still takes its whole length. A dataset's pages take the place of 
 An independent review compared 12 odd trees with `find` and `cksum`, raced six kinds of writer against opens and puts, and made 18 kinds of change on NFS 3 and 4.2. It found no wrong or stale byte, and these:
 - One link to a directory that was too large or too deep cost the whole input its copy, after a scan of all of it. The scan now stops there, and leaves all further roots out. `test_a_link_to_what_cannot_be_copied_costs_only_that` shows that.
 - A file's count of links leaves out its names outside the dataset. The node has nowhere to put those, so the manual says so.
+- A second review found that files kept their group's write bit at first, so that a member of `--group` could change a copy under another's job. `test_a_group_gets_no_private_file_and_can_change_nothing` now shows that he cannot.
 - One pipe or private file keeps a large directory from being covered whole. That is still so. It costs time, and the command says so.
 
 ## Wrong guesses

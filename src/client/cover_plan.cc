@@ -29,13 +29,13 @@ struct Subtree {
   std::uint64_t gain = 0;
 };
 
-// A --group node takes the right to write from its directories, which a cover does anyway.
+// A --group node takes the right to write from group and others, which a cover does anyway.
 bool looks_the_same(int tree, const std::string& copy, const Entry& entry) {
   struct stat status{};
   if (fstatat(tree, copy.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) return false;
-  const mode_t other_bits = (status.st_mode ^ entry.mode) & ALLPERMS;
+  const mode_t other_bits = (status.st_mode ^ entry.mode) & ALLPERMS & ~(S_IWGRP | S_IWOTH);
   if (entry.kind == Kind::kLink) return S_ISLNK(status.st_mode);
-  if (entry.kind == Kind::kDirectory) return S_ISDIR(status.st_mode) && (other_bits & ~0222) == 0;
+  if (entry.kind == Kind::kDirectory) return S_ISDIR(status.st_mode) && other_bits == 0;
   return entry.kind == Kind::kFile && S_ISREG(status.st_mode) && other_bits == 0 &&
          std::cmp_equal(status.st_size, entry.size);
 }

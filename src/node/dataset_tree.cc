@@ -32,6 +32,7 @@ bool lists_newest_first(const fs::path& probe) {
 
 // Whether the name is free afterwards.
 bool remove_entry(const fs::path& path) {
+  if (os::is_mount_point(path)) return false;
   for (const fs::path& each : {path.parent_path(), path}) os::set_immutable(each, false);
   chmod(path.parent_path().c_str(), 0755);
   return unlink(path.c_str()) == 0 || (errno == EISDIR && os::remove_tree(path)) || errno == ENOENT;
@@ -99,11 +100,12 @@ Result<> DatasetTree::make(std::uint32_t i, const std::function<Result<>()>& mak
   return make_file();
 }
 
-// A member of the group who could write to a directory could put a link where the node then writes.
+// Members of the group, who may not be the master's, must not change the copy. Through a directory
+// they could even put a link where the node then writes.
 mode_t DatasetTree::mode_of(const Entry& entry) const {
   if (entry.kind == Kind::kLink) return ACCESSPERMS;
-  if (entry.kind == Kind::kFile) return entry.mode | S_IRUSR;
-  return (entry.mode | S_IRUSR | S_IXUSR) & ~(group_ ? S_IWGRP | S_IWOTH : 0);
+  const mode_t needed = entry.kind == Kind::kFile ? S_IRUSR : S_IRUSR | S_IXUSR;
+  return (entry.mode | needed) & ~(group_ ? S_IWGRP | S_IWOTH : 0);
 }
 
 bool DatasetTree::is_finished(std::uint32_t i) const {

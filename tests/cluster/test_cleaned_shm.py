@@ -83,3 +83,25 @@ def test_an_open_does_not_read_a_truncated_copy(here, master):
         (dataset._copy / "genome.fa").chmod(0o644)
         os.truncate(dataset._copy / "genome.fa", 0)
     assert read_dataset(here, master) == TREE
+
+
+@pytest.mark.parametrize("where", ["notes", "added", "added/deeper"])
+@pytest.mark.parametrize("then", ["open", "free"])
+def test_files_that_are_mounted_in_a_dataset_are_not_removed(cluster, master, scratch, where, then):
+    restart_under(node := cluster.nodes[0], *with_own_shm("64m"))
+    theses = write_tree(scratch / "theses", {"mine": b"years of work", "small": b"more"})
+    script = """export PLASMID_SOCKET=$1; name=$("$0" put "$2")
+        place=$(echo /dev/shm/plasmid-datasets-*/*/hg38)/$4
+        mkdir -p "$place"; mount --bind "$3" "$place"; echo mounted
+        if [ "$5" = free ]; then
+            "$0" free "$name"
+            while [ -e "$place" ]; do sleep 0.01; done  # The tree gets another name, and then goes.
+            while [ -e /dev/shm/plasmid-datasets-*/*/hg38/unused ]; do sleep 0.01; done
+        fi
+        "$0" run -i X="$name" true"""
+    enter = ["nsenter", f"--target={node.pid}", "--user", "--mount", "--preserve-credentials"]
+    ran = run(*enter, "sh", "-ec", script, PROGRAM, node.socket, master, theses, where, then)
+    cluster.close()  # The node removes all that it can.
+    assert (ran.stdout, ran.returncode) == ("mounted\n", 125), ran.stderr
+    assert contents_of(theses) == {"mine": b"years of work", "small": b"more"}
+    assert (theses / "mine").stat().st_mode & 0o200 and theses.stat().st_mode & 0o200

@@ -56,6 +56,11 @@ def test_tools_get_the_same_results_from_memory(any_site, fill):
     assert in_memory(any_site, "-i ref", "ref/sub") == [bool(fill)]
 
 
+def test_files_that_their_group_may_write_come_from_memory_too(any_site):
+    any_site.output("chmod -R g+w ref")
+    assert in_memory(any_site, "-i ref", "ref/genome.fa") == [True]
+
+
 def test_a_name_is_the_masters_own_and_its_neighbours_are_found(site):
     script = 'cd /; echo "$1" "$REF"; cat "$1.alt"'
     printed = site.output('plasmid run -i REF=latest/genome.fa -- sh -c "$1" sh {REF}', script)

@@ -149,11 +149,11 @@ def test_a_directory_that_is_covered_whole_has_its_present_time(here, master):
 
 
 @acts_as_others
-def test_a_group_gets_no_private_file_and_can_write_to_no_directory(start_cluster, scratch):
+def test_a_group_gets_no_private_file_and_can_change_nothing(start_cluster, scratch):
     cluster = start_cluster(1, group="users")
     for directory in (scratch, cluster.directory):
         directory.chmod(0o711)
-    modes = {"shared": 0o640, "own": 0o600, "own program": 0o744, "root's": 0o640, ".": 0o777}
+    modes = {"shared": 0o666, "own": 0o600, "own program": 0o744, "root's": 0o640, ".": 0o777}
     root = write_tree(scratch / "master", dict.fromkeys(list(modes)[:-1], b"1"))
     for name, mode in modes.items():
         os.chown(root / name, 0 if name == "root's" else 60001, 0)
@@ -163,7 +163,8 @@ def test_a_group_gets_no_private_file_and_can_write_to_no_directory(start_cluste
         os.setgroups([grp.getgrnam("users").gr_gid]), os.setgid(60001), os.setuid(60001)
         with plasmid.datasets.open(plasmid.connect(sys.argv[1]), sys.argv[2]) as dataset:
             files = {path.name: path.read_text() for path in dataset._copy.iterdir()}
-            print(json.dumps([files, os.access(dataset._copy, os.W_OK)]))
+            paths = [dataset._copy, *dataset._copy.iterdir()]
+            print(json.dumps([files, any(os.access(path, os.W_OK) for path in paths)]))
     """
     done = run(sys.executable, "-c", script, cluster.nodes[0].socket, root, check=True)
     assert json.loads(done.stdout) == [{"shared": "1"}, False]
