@@ -124,7 +124,15 @@ def flip_bit(node, data: bytes, offset: int) -> None:
 
 
 def descriptors(pid: int) -> list[Path]:
-    return list(Path(f"/proc/{pid}/fd").iterdir())
+    """Without the kernel's own files, which a node under a memory limit opens now and then."""
+
+    def is_lasting(descriptor: Path) -> bool:
+        try:
+            return not os.readlink(descriptor).startswith(("/proc/", "/sys/"))
+        except FileNotFoundError:
+            return False
+
+    return list(filter(is_lasting, Path(f"/proc/{pid}/fd").iterdir()))
 
 
 def wait_for_view_links(cluster: plasmid.LocalCluster) -> None:

@@ -219,6 +219,8 @@ def test_idle_clients_cannot_keep_others_out(address):
 
 @measures_memory
 def test_a_node_that_is_only_surveyed_keeps_to_one_thread(cluster, address):
+    cluster.nodes[1].command.append("--keep-oom-scores")  # Under a memory limit, that takes one.
+    cluster.nodes[1].restart()
     assert get_json(address, "/cluster")["states"]["down"] == 0
     assert process_status(cluster.nodes[1].pid, "Threads") == 1
 
