@@ -10,7 +10,10 @@ In one, 1,000 workers connected while a dataset of 20,000 files was being remove
 **Fix.** The look counts what is owed to other datasets, and comes after the search for open files, which can be long. From the look until the room is back, no call may borrow that slack.
 A request for 8 MiB of heap or more now always gets a new reading, since one from just before the look would still offer the slack.
 
-**Test.** `tests/cluster/test_owed_memory.py`. The node is killed in both tests without the fix.
+**Test.** `tests/cluster/test_owed_memory.py`. Without the fix the node is killed in both cases.
 
 **Cost.** On a node whose heap is full, a large call can raise `StoreFull` during a removal. A removal that waits for memory searches for open files at each beat.
 Smaller requests can still take up to 8 MiB by an older reading. That is within the margin of 4 MiB and `--inflight`, unless `--inflight` is smaller than 4 MiB or in full use.
+
+**Wrong guess.** At first the gauge subtracted the slack for as long as the removal lasted. Once the room had most of its pages again, the slack counted twice, and small gets raised `StoreFull` with plenty to spare.
+The suite showed that once, and `test_calls_have_their_heap_while_a_datasets_room_is_taken_back` shows it every time. The slack now lowers the heap's ceiling for the change instead.

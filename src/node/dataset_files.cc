@@ -368,8 +368,9 @@ Result<> DatasetFiles::remove_files(Extent room) {
     image.debt->set(pack);
     return fail(ErrorCode::kStoreFull, "a dataset's files are open, or the heap has its memory");
   }
-  os::Debt not_for_calls(store_.owed->slack_due);
-  not_for_calls.set(image.slack->bytes());
+  // The debt has the slack in it, and no call may borrow that from now on.
+  store_.owed->take_in_change(image.slack->bytes());
+  image.slack->set(0);
   const bool is_removed = std::ranges::all_of(trees, os::remove_unless_kept);
   if (is_removed && image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // The slack is due now.
   if (!is_removed || !store_.commit(room, image.debt.get()))

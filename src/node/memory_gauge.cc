@@ -26,7 +26,6 @@ MemoryGauge::MemoryGauge(const Settings& settings, std::uint64_t store_bytes, os
 // A node that is out of descriptors cannot open the kernel's files, and goes by what it last saw.
 HeapGauge::Reading MemoryGauge::read() {
   const bool was_manifest_read = owed_.is_manifest_read;
-  const std::uint64_t slack_due = owed_.slack_due;
   const auto heap = os::read_kibibytes("/proc/self/status", "RssAnon:");
   const auto tables = os::read_kibibytes("/proc/self/status", "VmPTE:");
   const auto free = owed_.free_for_heap();
@@ -35,7 +34,7 @@ HeapGauge::Reading MemoryGauge::read() {
   // The kernel's index of the store's pages is about as large as their page tables.
   const std::uint64_t kept =
       for_buffers_ + less(for_page_tables_, 2 * tables.value_or(0)) + kMargin + for_holes;
-  std::uint64_t spare = std::max(less(*free, kept + slack_due), less(kLeastHeap, *heap));
+  std::uint64_t spare = std::max(less(*free, kept), less(kLeastHeap, *heap));
   os::keep_address_space_in_reserve();
   // These limits also count what a table has reserved and not yet touched, and allow no least heap.
   if (const auto left = os::address_space_left()) spare = std::min(spare, less(*left / 2, kMargin));

@@ -29,6 +29,10 @@ std::int64_t OwedMemory::gain_in_change() const {
   return ceiling == kUnknown || ceiling_ == kUnknown ? 0 : ceiling - ceiling_;
 }
 
+void OwedMemory::take_in_change(std::uint64_t bytes) {
+  if (ceiling_ != kUnknown) ceiling_ -= static_cast<std::int64_t>(bytes);
+}
+
 // To subtract a debt that is too high would fail calls whenever a large dataset is removed. So
 // during a change, the heap may have what it could have had when that began.
 std::optional<std::uint64_t> OwedMemory::free_for_heap() {

@@ -24,6 +24,8 @@ class OwedMemory {
   // For the holder of that lock: by how much the memory that is not `moving` has grown since.
   // Zero if that cannot be told.
   std::int64_t gain_in_change() const;
+  // For that holder too: the change will leave so much less free than there was before it.
+  void take_in_change(std::uint64_t bytes);
 
   // The free memory less what is `moving`. During a change that is an estimate.
   std::optional<std::uint64_t> free_for_heap();
@@ -34,8 +36,6 @@ class OwedMemory {
   std::atomic<std::uint64_t> moving = 0;
   // What installed files take less than their room has given up. It is due at their removal.
   std::atomic<std::uint64_t> slack = 0;
-  // The part of that which a removal under way is about to take, so that no call may borrow it.
-  std::atomic<std::uint64_t> slack_due = 0;
   std::atomic<bool> is_manifest_read = false;  // A large one, whose heap the slack pays for.
 
  private:

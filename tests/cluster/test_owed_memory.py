@@ -55,6 +55,22 @@ def test_workers_take_none_of_the_memory_of_a_dataset_that_is_being_removed(
         wait_until(lambda: store.stats()["store_used_bytes"] < 60 * MIB, "the room has come back")
 
 
+def test_calls_have_their_heap_while_a_datasets_room_is_taken_back(cluster, deep_files, scratch):
+    preload, switch = build_preload("hang_removal.cc", scratch), scratch / "hang"
+    restart_under(cluster.nodes[0], "env", f"LD_PRELOAD={preload}", f"HANG_AT_END={switch}")
+    store = cluster.connect()
+    refs = [ref for _ in range(10) for ref in store.put_many([b"x"] * 5000)]
+    name = plasmid.datasets.put(store, deep_files)
+    switch.touch()
+    plasmid.datasets.free(store, name)
+    wait_until(lambda: switch.stat().st_size, "most of the room has pages again")
+    try:
+        for _ in range(20):
+            assert len(store.get_many(refs[:5000])) == 5000
+    finally:
+        switch.unlink()
+
+
 def test_a_removal_takes_none_of_the_memory_of_a_dataset_that_is_loading(
     cluster, deep_files, scratch
 ):
