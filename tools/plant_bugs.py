@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 import tomllib
+from collections import Counter
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -18,7 +19,7 @@ BUGS = tomllib.loads((ROOT / "tests" / "sim" / "planted_bugs.toml").read_text())
 SEEDS = 10_000
 SEEDS_OF_A_KIND = 500
 # A plant changes what every seed does, so one failure might be some other, rare bug. It takes so
-# many, and as many again for each seed that fails anyway.
+# many, and as many again for each seed that fails the same check anyway.
 ENOUGH_FAILURES = 3
 
 
@@ -69,11 +70,12 @@ def is_caught(name: str, jobs: int, failing_anyway: dict[int, str]) -> bool:
     path = COPY / BUGS[name]["file"]
     sound = path.read_text()
     path.write_text(with_bug(name, sound))
-    enough = ENOUGH_FAILURES * (1 + len(failing_anyway))
-    failures = simulate(BUGS[name].get("kind"), jobs, enough + len(failing_anyway))
+    failures = simulate(BUGS[name].get("kind"), jobs, SEEDS if failing_anyway else ENOUGH_FAILURES)
     path.write_text(sound)
-    new = [item for item in failures.items() if item[0] not in failing_anyway][:enough]
-    caught = len(new) == enough
+    rise = Counter(failures.values())
+    rise.subtract(list(failing_anyway.values()) * ENOUGH_FAILURES)
+    new = [(seed, check) for seed, check in failures.items() if rise[check] > 0][:ENOUGH_FAILURES]
+    caught = (+rise).total() >= ENOUGH_FAILURES
     print(f"{name}: {'' if caught else 'NOT CAUGHT, '}{describe(dict(new))}", flush=True)
     return caught
 

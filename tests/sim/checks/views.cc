@@ -32,17 +32,19 @@ void Views::take(NodeId node) {
       continue;
     if (may_be_down({node, life.first}, member.absent_since)) continue;
     ++false_downs_;
-    if (run_.scenario.is_experiment) continue;
+    if (run_.scenario.kind != Kind::kMembers) continue;
     run_.violate("view down", "n{} has n{} down, without cause", node, life.first);
   }
 }
 
+// A call then still gives the member a few ticks, so it may be down a little before half a timeout.
 // A wide cut can keep a refutation from a node that could itself reach the member.
 bool Views::may_be_down(const Path& path, Time when) const {
   const Duration timeout = run_.scenario.timeout;
+  const Duration least = timeout * 2 / 5;
   const Time since = when - (2 * timeout);
-  return outages_.broken_since(path) <= when - (timeout / 2) ||
-         outages_.longest_break(path, since) >= timeout / 2 ||
+  return outages_.broken_since(path) <= when - least ||
+         outages_.longest_break(path, since) >= least ||
          outages_.was_widely_cut(path.near, since) || outages_.was_widely_cut(path.far, since);
 }
 

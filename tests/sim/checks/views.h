@@ -1,5 +1,6 @@
-// Holds each node's view of the cluster against the truth: gone is never wrong and is final, and a
-// member is down only after an outage of half a timeout.
+// Holds each node's view of the cluster against the truth: gone is never wrong and is final. Down
+// is only advice, so it needs a cause only in the seeds for members, whose paths are short and
+// whose cores are ample.
 #pragma once
 
 #include <set>
@@ -24,7 +25,7 @@ class Views {
 
   // Where the view of `node` differs from a cluster whose living nodes are all in touch, or empty.
   std::string fault_in(NodeId node) const;
-  // An experiment counts these, where a seed would fail.
+  // How often a member was seen down without cause.
   std::uint64_t false_downs() const { return false_downs_; }
 
  private:

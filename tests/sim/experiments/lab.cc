@@ -67,8 +67,6 @@ Lab::Lab(const Knobs& knobs, Defaults defaults)
   fmt::print("{} nodes on {} cores, with a timeout of {} s\n", nodes(), run.scenario.cores,
              knobs.timeout_seconds);
   for (NodeId node = 0; node < nodes(); ++node) {
-    // The gossip of ten thousand at once is 4 MB for each node, which one process cannot hold.
-    if (defaults.joins && node > 0 && node % 1000 == 0) wait(500ms);
     machines.push_back(std::make_unique<Machine>(world, node));
     workers_.push_back(&machines.back()->add_client());
   }
