@@ -1,6 +1,5 @@
 #include "os/mount_namespace.h"
 
-#include <fmt/core.h>
 #include <linux/capability.h>
 #include <sched.h>
 #include <sys/mount.h>
@@ -11,6 +10,7 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <cstdio>
 #include <filesystem>
 #include <ranges>
 
@@ -87,8 +87,8 @@ bool write_file(const char* path, std::string_view text) {
 
 bool map_to_itself(const char* path, unsigned id) {
   std::array<char, 32> line{};
-  const auto written = fmt::format_to_n(line.data(), line.size(), "{0} {0} 1", id);
-  return write_file(path, {line.data(), written.size});
+  std::snprintf(line.data(), line.size(), "%u %u 1", id, id);
+  return write_file(path, line.data());
 }
 
 bool make_read_only(int directory, const char* path) {
