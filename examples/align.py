@@ -78,7 +78,7 @@ def split(path: Path) -> list[bytes]:
 @contextlib.contextmanager
 def built_index(reference: Path) -> Iterator[Path]:
     with tempfile.TemporaryDirectory() as directory:
-        command = ["bowtie2-build", "--quiet", reference, Path(directory, "genome")]
+        command = ["bowtie2-build", "--quiet", str(reference), f"{directory}/genome"]
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
         yield Path(directory)
 

@@ -31,7 +31,8 @@ _Work = tuple[Callable[[], None], _native.Ticket | None]
 def wake(waiter: Waiter, error: Error | None = None) -> None:
     """From any thread."""
     with contextlib.suppress(RuntimeError):  # Its loop is closed.
-        waiter.get_loop().call_soon_threadsafe(lambda: waiter.done() or waiter.set_result(error))
+        loop = waiter.get_loop()
+        loop.call_soon_threadsafe(lambda: None if waiter.done() else waiter.set_result(error))
 
 
 def _closed() -> Error:

@@ -28,7 +28,7 @@ class Error(Exception):
     def results(self, results: list | None) -> None:
         self._results, self._failures = results, None
 
-    def __reduce__(self):
+    def __reduce__(self) -> tuple:
         results, state = self.results, dict(self.__dict__)
         if results is not None:
             state["_results"] = [None if isinstance(r, memoryview) else r for r in results]

@@ -40,8 +40,14 @@ class Node:
         return f"<plasmid node {self.name}, {f'pid {self.pid}' if self.running else 'not running'}>"
 
     @property
+    def _started(self) -> subprocess.Popen:
+        if self.process is None:
+            raise ClusterError(f"node {self.name} has not been started")
+        return self.process
+
+    @property
     def pid(self) -> int:
-        return self.process.pid
+        return self._started.pid
 
     @property
     def running(self) -> bool:
@@ -65,22 +71,22 @@ class Node:
                 raise ClusterError(f"node {self.name} was not ready after {START_SECONDS} s")
             time.sleep(0.005)
         said = self.log.read_text(errors="replace").strip()[-2000:]
-        status = self.process.returncode
+        status = self._started.returncode
         raise ClusterError(f"node {self.name} did not start: {said or f'exit status {status}'}")
 
     def kill(self) -> None:
         """Ends the node as a crash would, and returns once it is gone."""
-        self.process.kill()
-        self.process.wait()
+        self._started.kill()
+        self._started.wait()
 
     def freeze(self) -> None:
         """Stops the node without closing its connections, and returns once it has stopped."""
-        self.process.send_signal(signal.SIGSTOP)
+        self._started.send_signal(signal.SIGSTOP)
         if self.running:
             os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def thaw(self) -> None:
-        self.process.send_signal(signal.SIGCONT)
+        self._started.send_signal(signal.SIGCONT)
 
     def restart(self) -> None:
         """Kills the node if it runs, and brings it back empty, with the same name and socket."""
@@ -141,7 +147,7 @@ def stop(nodes: Sequence[Node]) -> None:
     running = [node for node in nodes if node.running]
     processes.stop([processes.Process.of(node.pid) for node in running])
     for node in running:
-        node.process.wait()
+        node._started.wait()
     sweep_datasets()
 
 

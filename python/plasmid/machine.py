@@ -51,7 +51,7 @@ def claim_ports(
     end = ephemeral if ephemeral >= _FIRST_PORT + 2 * count else _USUAL_FIRST_EPHEMERAL_PORT
     blocks = list(range(_FIRST_PORT, end - _PORTS_IN_A_BLOCK, _PORTS_IN_A_BLOCK))
     start = random.SystemRandom().randrange(len(blocks))
-    ports = []
+    ports: list[int] = []
     for block in blocks[start:] + blocks[:start]:
         claim = socket.socket(socket.AF_UNIX)
         if not _binds(claim, f"\0plasmid-ports-{block}"):

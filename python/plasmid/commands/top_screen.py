@@ -176,7 +176,7 @@ def _racks(racks: dict[str, list[dict]], view: View, width: int) -> list[Line]:
     """A line for each, with its part of the map. They are ranked by their worst nodes."""
 
     def row(name: str) -> list[str]:
-        stats = Counter()
+        stats: Counter[str] = Counter()
         for node in racks[name]:
             stats.update(node["stats"])
         up = sum(node["state"] != "down" for node in racks[name])

@@ -146,7 +146,7 @@ class Connection:
 
     def fetch(self, offers: dict[K, Offer]) -> dict[K, Fetched]:
         """Takes copies of another worker's snapshots. Those that cannot be had are left out."""
-        fetched = {}
+        fetched: dict = {}
         with self._attempt():
             here = {key: self._first_here(offer) for key, offer in offers.items()}
             missing = sum(offers[key].own.size for key, ref in here.items() if not ref)

@@ -112,7 +112,7 @@ class Worker(distributed.Worker):
         if uses_tls or self.security.require_encryption:
             self._connection.require_encryption()
 
-    async def close(self, *args: Any, **kwargs: Any) -> str | None:
+    async def close(self, *args: Any, **kwargs: Any) -> Any:
         try:
             return await super().close(*args, **kwargs)
         finally:
@@ -293,7 +293,8 @@ class Nanny(distributed.Nanny):
     """
 
     def __init__(self, *args: Any, worker_class: type = Worker, **kwargs: Any) -> None:
-        super().__init__(*args, worker_class=worker_class, **kwargs)
+        kwargs["worker_class"] = worker_class
+        super().__init__(*args, **kwargs)
         if monitor := self.periodic_callbacks.get("memory_monitor"):
             monitor.callback = self._check_private_memory
 
