@@ -126,10 +126,11 @@ def test_every_page_is_in_its_index(index, directory):
 
 
 def test_the_known_issues_are_the_open_bugs():
-    issues = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    issues = (ROOT / "docs/known-issues.md").read_text()
     entries = ROOT.glob("journal/bugs/*.md")
     still_open = {entry.name for entry in entries if "\nStatus: open." in entry.read_text()}
     assert set(re.findall(r"journal/bugs/([\w-]+\.md)", issues)) == still_open
+    assert f"There are {len(still_open)} [known issues]" in (ROOT / "README.md").read_text()
 
 
 def test_the_changelog_has_this_version_and_a_patch_release_keeps_its_protocol():
