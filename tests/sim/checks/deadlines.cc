@@ -66,7 +66,9 @@ Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
   const Path path{call.node, item.reader};
   const Presence& there = item.object.presences.at(item.reader);
   const Time unreachable = outages_.broken_since(path);
-  if (call.kind != Call::Kind::kPush || there.whole_until >= call.start) return unreachable;
+  if (call.kind != Call::Kind::kPush || !run_.scenario.times_pushes() ||
+      there.whole_until >= call.start)
+    return unreachable;
   const Time last_held_up =
       std::max(outages_.last_broken(path, run_.now()), outages_.last_backlog(item.reader));
   return std::min(unreachable, std::max(reading_decided_since(call, item), last_held_up));

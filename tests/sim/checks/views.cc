@@ -6,15 +6,21 @@ using membership::Member;
 using membership::State;
 
 void Views::on_started(NodeId node, const membership::Membership& membership) {
-  nodes_[node] = {&membership};
+  nodes_[node] = {&membership, membership.incarnation()};
 }
 
 // A look takes a pass over the members, so a large cluster gets few.
 void Views::take(NodeId node) {
   Node& own = nodes_[node];
+  // A node that is told that it is gone rejoins at once, so no look might find it gone.
+  const std::uint64_t before = std::exchange(own.incarnation, own.membership->incarnation());
+  if (before != own.incarnation && !removed_.contains({node, before})) {
+    run_.violate("view gone", "n{} was told that it is gone, and nobody had removed it", node);
+  }
   if (run_.now() < own.next_look) return;
-  const Time last_look = run_.now() - (run_.scenario.tick() * run_.scenario.nodes / 25);
-  own.next_look = run_.now() + (run_.now() - last_look);
+  const Duration period = run_.scenario.tick() * run_.scenario.nodes / 25;
+  const Time last_look = run_.now() - period;
+  own.next_look = run_.now() + period;
   const membership::View& view = own.membership->view();
   for (const auto& [address, member] : view.members()) {
     const Life life{node_at(address), member.record.incarnation};

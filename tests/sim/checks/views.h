@@ -33,6 +33,7 @@ class Views {
 
   struct Node {
     const membership::Membership* membership = nullptr;  // Null while it is dead.
+    std::uint64_t incarnation = 0;
     Time next_look{};
     std::set<Life> gone{};  // As it has shown them.
   };

@@ -24,6 +24,7 @@ enum class Kind : std::uint8_t {
   kMixedGather,  // A long gather, some of whose nodes fall silent while others restart.
   kMembers,      // Upheavals come first, and the views must recover.
   kScarceHeapPushes,
+  kTimedPushes,
 };
 
 struct KindOfSeed {
@@ -51,6 +52,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"mixed-gather", 0},
     {"members", 50},
     {"scarce-heap-pushes", 0},
+    {"timed-pushes", 0},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

@@ -90,6 +90,13 @@ void draw_script(Scenario& scenario, Dice& dice, NodeId nodes, std::uint64_t sto
   scenario.bytes_per_second = dice.spread(100 * kMiB, 2 * kGiB);
 }
 
+void draw_long_call(Scenario& scenario, Dice& dice) {
+  scenario.full_timeout = 5 * scenario.timeout;
+  draw_script(scenario, dice, static_cast<NodeId>(dice.between(7, 9)), 40 * kMiB);
+  scenario.latency = dice.spread(250us, 4ms);
+  if (dice.one_in(2)) scenario.calls = 7;  // Which leaves gathers only a few open reads.
+}
+
 // An all-to-all gather keeps the cores busy for a quarter of a timeout, or for up to two.
 void draw_overload(Scenario& scenario, Dice& dice) {
   constexpr Duration kForPair = 400us;
@@ -125,11 +132,7 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
       return draw_racks(scenario, dice);
     case Kind::kLongCall:
     case Kind::kMixedGather:
-      scenario.full_timeout = 5 * scenario.timeout;
-      draw_script(scenario, dice, nodes(7, 9), 40 * kMiB);
-      scenario.latency = dice.spread(250us, 4ms);
-      if (dice.one_in(2)) scenario.calls = 7;  // Which leaves gathers only a few open reads.
-      return;
+      return draw_long_call(scenario, dice);
     case Kind::kRivalPuts:
     case Kind::kRivalScatters: {
       const NodeId count = nodes(2, 4);
@@ -141,6 +144,8 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
     case Kind::kScarceHeapPushes:
       scenario.heap_bytes = dice.spread(48 * kKiB, 4 * kMiB);
       return draw_shape(scenario, dice, roll < 50 ? Shape::kCrumbs : Shape::kMixed);
+    case Kind::kTimedPushes:
+      return draw_shape(scenario, dice, unscripted);
     case Kind::kUnfairTcp:
       return draw_shape(scenario, dice, Shape::kBacklog);
     case Kind::kFar:

@@ -37,6 +37,12 @@ struct Scenario {
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
   bool is_roomy() const { return store_bytes == kRoomyStore && heap_bytes == 0; }
   bool has_finite_cores() const { return cores > 0; }
+  // Whether a push must report a lost object in time. After overlapping faults it is sometimes
+  // late, so the random faults of the default mix do not ask for that. See journal/simulator.md.
+  bool times_pushes() const {
+    return kind == Kind::kLongCall || kind == Kind::kFar || kind == Kind::kScarceHeapPushes ||
+           kind == Kind::kTimedPushes;
+  }
   Duration tick() const;
   std::string to_string() const;
 

@@ -17,6 +17,7 @@ void acquaint(Lab& lab) {
     machine->core().set_time(lab.run.now());
     membership::Membership& membership = machine->core().membership();
     membership.join({});
+    membership.set_room(machine->core().store().capacity());
     membership.flush();
     records.push_back(membership.view().find(address_of(machine->id()))->record);
   }
