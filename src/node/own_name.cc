@@ -61,6 +61,16 @@ std::vector<Member> candidates(Locals locals, std::uint16_t port, bool prefers_i
     const std::optional<Address> source = os::source_towards(*member.address);
     if (source && has(locals, *source)) hosts.insert(*source);
   }
+  // A bridge such as docker0 has the same subnet on every machine, so a route over one does not
+  // rule out the machine's other networks.
+  const auto bridge = std::ranges::find_if(
+      locals, [&](const auto& local) { return local.is_bridge && hosts.contains(local.host); });
+  if (bridge != locals.end()) {
+    for (const os::LocalAddress& local : locals) {
+      if (local.is_outward && local.has_carrier && local.interface != bridge->interface)
+        hosts.insert(local.host);
+    }
+  }
   if (hosts.empty()) {
     prefer(locals, [](const auto& local) { return local.is_outward; });
     prefer(locals, [](const auto& local) { return local.has_carrier; });

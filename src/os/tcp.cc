@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
@@ -160,6 +163,17 @@ std::optional<inet_diag_msg> find_socket(const Fd& kernel, const Address& local,
   return is_open ? std::optional(answer.found) : std::nullopt;
 }
 
+// Asks the kernel directly, since /sys may show the interfaces of another network namespace.
+bool is_bridge(std::string_view interface) {
+  ethtool_drvinfo info{};
+  info.cmd = ETHTOOL_GDRVINFO;
+  ifreq request{};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = reinterpret_cast<char*>(&info);
+  const Fd fd(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return ioctl(fd.get(), SIOCETHTOOL, &request) == 0 && std::string_view(info.driver) == "bridge";
+}
+
 }  // namespace
 
 Result<HostAndPort> split_name(std::string_view name) {
@@ -208,7 +222,7 @@ std::vector<LocalAddress> local_addresses() {
     if (host.ip[0] == 0xfe && (host.ip[1] & 0xc0) == 0x80) continue;
     const bool is_link_local = host.is_ipv4() && host.ip[12] == 169 && host.ip[13] == 254;
     locals.push_back({each->ifa_name, host, (each->ifa_flags & IFF_LOOPBACK) == 0 && !is_link_local,
-                      (each->ifa_flags & kCarrier) != 0});
+                      (each->ifa_flags & kCarrier) != 0, is_bridge(each->ifa_name)});
   }
   return locals;
 }

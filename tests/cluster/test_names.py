@@ -60,6 +60,30 @@ def test_an_idle_bridge_and_addresses_that_repeat_on_all_machines_are_passed_ove
     assert machines.start(0, "--listen=0.0.0.0:7000").node == "10.99.0.1:7000"
 
 
+def add_bridge(machines, host: int, is_busy: bool = True) -> None:
+    bridge = ["link add docker0 up type bridge", "address add 172.17.0.1/16 dev docker0"]
+    port = ["link add port up master docker0 type veth peer name container"]
+    machines.ip(host, *bridge, *port, *["link set container up"] * is_busy)
+
+
+@pytest.mark.parametrize("is_busy", [True, False])
+def test_a_route_over_a_bridge_does_not_choose_between_addresses(machines, is_busy):
+    add_bridge(machines, 0, is_busy)
+    for members in (machines.peers("172.17.0.2:7000"), "--join=172.17.0.2:7000"):
+        said = machines.refusal(0, "--listen=0.0.0.0:7000", members)
+        assert all(word in said for word in ("172.17.0.1:7000", "10.99.0.1:7000", "--advertise"))
+    assert machines.start(0, "--listen=docker0:7000", members).node == "172.17.0.1:7000"
+
+
+def test_a_bridge_is_no_obstacle_if_the_route_passes_it_by_or_it_is_the_only_network(machines):
+    for host in range(2):
+        add_bridge(machines, host)
+    machines.ip(1, "address flush dev eth0")
+    options = ["--listen=0.0.0.0:7000"]
+    assert machines.start(0, *options, machines.peers("10.99.0.9:7000")).node == "10.99.0.1:7000"
+    assert machines.start(1, *options, machines.peers("172.17.0.2:7000")).node == "172.17.0.1:7000"
+
+
 def test_an_interface_names_a_node_that_listens_on_all(machines):
     machines.ip(0, "link add ib0 type veth", "address add 10.7.0.1/16 dev ib0")
     options = ["--listen=0.0.0.0:7000", "--advertise=ib0:7000"]
@@ -149,3 +173,13 @@ def test_a_line_that_names_no_node_is_pointed_out(scratch, line, advice):
     options = ["--listen=127.0.0.1:0", f"--socket={scratch}/s", f"--peers={scratch}/peers"]
     ended = run(machine.native_binary(), "node", "--store=8MiB", *options)
     assert ended.returncode == 1 and "line 3" in ended.stderr and advice in ended.stderr
+
+
+@pytest.mark.xfail(reason="journal/bugs/node-two-behind-nat-share-a-name.md")
+def test_a_node_whose_route_gives_it_anothers_name_gives_no_false_owner_died(machines):
+    stores = []
+    for host in range(2):
+        machines.ip(host, f"address add {SHARED}/32 dev eth0")
+        machines.ip(host, f"route add 10.99.0.9/32 dev eth0 src {SHARED}")
+        stores.append(machines.start(host, "--listen=0.0.0.0:7000", "--join=10.99.0.9:7000"))
+    assert_they_share(*stores)
