@@ -19,6 +19,7 @@ class MemberList {
              const Core& core);
 
   void set_peers(std::vector<status::Member> peers);
+  std::span<const status::Member> peers() const { return peers_; }
   // For a change that the Core has yet to count.
   void invalidate() { version_.reset(); }
   // Nothing if they are as at the last call. The list may have members that are gone.
@@ -26,7 +27,7 @@ class MemberList {
   // As in wire::Welcome.
   std::string for_workers(std::span<const status::Member> members) const;
 
-  // Logs the join, and if no observer then dials this node. To be called after each flush.
+  // Logs the join, and if no observer then dials this node. To be called at each flush.
   void notice_join(Time now, bool was_dialed);
   bool has_joined() const { return has_joined_; }
   // Whether workers should wait a moment longer, so that their first call finds the whole cluster.

@@ -62,7 +62,9 @@ class Node final : private IoThreads::Host,
         gauge_(resources.settings, options.store_bytes, *resources.store.owed),
         core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get(),
               &gauge_),
-        datasets_(core_, dataset_files_) {}
+        datasets_(core_, dataset_files_) {
+    if (!members_.has_joined()) set_roster();
+  }
 
   void run() { threads_.run(); }
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
@@ -82,9 +84,15 @@ class Node final : private IoThreads::Host,
   }
 
   void on_peers(std::vector<status::Member> peers) override {
-    core_.set_roster(addresses_of(peers), has_unknown(peers));
-    core_.membership().join(addresses_of(peers, true));
     members_.set_peers(std::move(peers));
+    set_roster();
+    core_.membership().join(addresses_of(members_.peers(), true));
+  }
+
+  // Until the node has joined, it does not know who else has copies.
+  void set_roster() {
+    core_.set_roster(addresses_of(members_.peers()),
+                     has_unknown(members_.peers()) || !members_.has_joined());
   }
 
   bool has_joined() const override { return members_.has_joined(); }
@@ -160,8 +168,10 @@ class Node final : private IoThreads::Host,
   void flush() {
     const Time now = os::now();
     core_.set_time(now);
-    core_.flush();
+    const bool had_joined = members_.has_joined();
     members_.notice_join(now, network_.was_dialed());
+    if (!had_joined && members_.has_joined()) set_roster();
+    core_.flush();
     // It takes a pass over the members, which a node with nobody to tell is spared.
     if (workers_.has_workers() || status_.serves_http()) publish_members();
     const bool has_lost_a_worker = workers_.flush(now);

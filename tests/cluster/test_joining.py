@@ -91,6 +91,19 @@ def test_all_nodes_may_be_given_one_list_and_start_in_any_order(joining):
     wait_until_seen([early, joining.start(nodes[0])], nodes)
 
 
+def test_a_free_does_not_succeed_on_a_node_that_has_yet_to_join(joining, scratch):
+    _, holder = joining.grow_to(2)
+    (path := scratch / "data").write_bytes(b"GATTACA")
+    name = plasmid.datasets.put(holder, path)
+    (seed := joining.nodes[0]).kill()
+    early = joining.start(joining.plan(f"--join={seed.name}"))
+    with pytest.raises(plasmid.NodeUnreachable, match="--join"):
+        plasmid.datasets.free(early, name)
+    joining.start(seed)
+    wait_until(lambda: not plasmid.datasets.ls(holder), "the holder has been told")
+    plasmid.datasets.free(early, name)
+
+
 @pytest.mark.parametrize("form", ['"{},{}"', '["{}", "{}"]'])
 def test_the_members_to_join_may_be_in_the_file(joining, scratch, form):
     absent, seed = joining.plan(), joining.plan()
