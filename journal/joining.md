@@ -32,5 +32,22 @@ These are single runs of a script that starts every node with `--join` of the fi
 
 With 333 nodes to a core the views still converge, but four times more slowly than the square of their number would explain. The cause was not traced.
 
+## An independent attempt to break it
+An independent review ran 18 cases on clusters of up to 12 joined nodes on loopback, with `--timeout` at 2 s and no load. They covered:
+- objects and datasets with two copies, while three of five nodes, the seed first, were killed, removed or stopped in turn;
+- a paused node that was removed and came back, and `remove --force` of a healthy one;
+- repeated restarts at one address, and a seed that restarted without `--join`;
+- replacing nodes by join, drain and stop, and opening a dataset as a new node's first call;
+- `--peers` beside `--join`, and a reload that dropped a peer which held the only copy of an object and of two datasets.
+
+No get gave wrong bytes, and nothing that a remaining member owned was lost. It found:
+
+| Finding | Outcome |
+|---|---|
+| On a node that had yet to join, a dataset's free succeeded with nobody told | [Fixed](bugs/datasets-free-before-joining.md) |
+| A seed that was removed, and restarted without `--join`, gave `ObjectLost` for a dataset until a member dialed it | It cannot know of a cluster. The manual now says to give it `--join` |
+| `datasets.ls` on a node that has yet to join is empty, with no error | Left: it lists the nodes that answer |
+| A removed node that came back had lost an object whose only copy was elsewhere. Its others gave `OwnerDied` meanwhile, and could be read again afterwards | Left: that is the stated price of a removal |
+
 ## What it costs
 A start takes up to 3 s longer if one of the first three seeds is silent. Members that have only joined are shown by address, since the view carries no host names.

@@ -16,6 +16,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [At the spill limit, a dataset's primary can split the room to read a spilled object back](datasets-primary-splits-the-headroom.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
+- [Two machines that reach the members from the same private address can take one name](node-two-behind-nat-share-a-name.md)
 - [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
@@ -66,6 +67,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
 - [A link that was moved and moved back during a load made a dataset of two versions](datasets-flipped-link-mixed-versions.md)
 - [An open gave ObjectLost if a firewall had forgotten its node's connections](datasets-forgotten-connections-gave-object-lost.md)
+- [A free succeeded on a node that had yet to join, and the dataset stayed](datasets-free-before-joining.md)
 - [A holder that missed a free kept its copy if the free's node restarted and the others were short of heap](datasets-free-forgotten-after-a-restart.md)
 - [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
 - [Records of frees, and of other nodes' datasets, got a node killed for lack of memory](datasets-frees-and-keepers-exhausted-the-heap.md)

@@ -12,8 +12,9 @@ Link-local addresses, those on the loopback interface and those of a bridge with
 The default route was rejected as evidence: under Vagrant and QEMU it leads through the very NAT whose address all share.
 
 An independent attempt to break this tried 17 forms of the options on 12 layouts of two machines. It found that the first fix let a line for `localhost` name every machine alike, so members on loopback are now no evidence.
-It also found a case that no node can see: if a member's address lies in the subnet of a busy bridge that every machine has, the routes lead there. That member cannot be reached either, and the log says so.
+It also found that if a member's address lies in the subnet of a bridge that every machine has, such as `docker0`, the routes lead there. So a route over a bridge no longer rules out the machine's other networks, and the node refuses to start.
+To ask for a member that answers was rejected: a machine with several addresses could then not start before its seed. Machines [behind NAT](node-two-behind-nat-share-a-name.md) can still share a name.
 
 **Test.** `tests/cluster/test_names.py`.
 
-**Cost.** A machine with several addresses, and no member to go by, now needs an address or an interface in `--listen`. An operator can still give two nodes one address explicitly. The node then warns if `--peers` lists another of its addresses.
+**Cost.** A machine with several addresses, and no member to go by, now needs an address or an interface in `--listen`. So does an unlisted one whose real network is on a bridge, if it has a second network. An operator can still give two nodes one address explicitly. The node then warns if `--peers` lists another of its addresses.

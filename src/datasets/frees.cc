@@ -208,9 +208,10 @@ Error Datasets::unsafe_free_error(const Free& free, bool is_alone) const {
                         free.declining->to_string(), self, self)};
   }
   return {ErrorCode::kNodeUnreachable,
-          fmt::format(
-              "no other node answers {}, which will go on telling them{}", self,
-              site_.has_unknown_members() ? "; it cannot find all the hosts in its --peers or --join" : "")};
+          fmt::format("no other node answers {}, which will go on telling them{}", self,
+                      site_.has_unknown_members()
+                          ? "; it cannot find all the hosts in its --peers or --join"
+                          : "")};
 }
 
 // A free that only this node is sure to remember would be lost with it, so that is not called a
