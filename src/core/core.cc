@@ -99,6 +99,7 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
     for_each_member(find_or_make(tools_.holder_probes, peer), std::mem_fn(&HolderProbe::on_stored));
   }
   if (const auto pong = message.as<wire::NodePong>()) {
+    tools_.guards.on_pong(peer, Time(Duration(pong->sent)));
     for_each_member(find_or_make(tools_.holder_probes, peer),
                     [&](HolderProbe& probe) { probe.on_pong(Time(Duration(pong->sent))); });
   }
@@ -270,12 +271,17 @@ void Core::flush() {
 
 bool Core::needs_ticks() const {
   return transfer_.needs_ticks() || !admission_.idle() || !spill_file_.idle() ||
-         !tools_.throttles.empty();
+         !tools_.throttles.empty() || !tools_.guards.idle();
 }
 
 void Core::tick() {
   context_.tick();
   for (const PeerId link : transfer_.tick()) on_reset(link, Cause::kSilent);
+  for (const PeerId holder : tools_.guards.tick()) {
+    for (auto& [id, worker] : workers_) {
+      if (OwnerPort* owner = worker->owner()) owner->on_overdue(holder);
+    }
+  }
   spill_file_.tick(context_.length_of(2));
   restorer_.tick();
   // A put that yields has until the next tick to free its room.

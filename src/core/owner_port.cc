@@ -10,7 +10,7 @@ constexpr std::size_t kMostUnread = 4 * kMiB;
 // Beyond this they are dropped too, if there is no heap for them.
 constexpr std::size_t kAlwaysUnread = 64 * kKiB;
 // A holder may have been lost just after the ping that it answers. The pong's age, the wait for the
-// owner's next beat and the next probe must together stay under one and a half timeouts.
+// next warning and the next probe must together stay under one and a half timeouts.
 constexpr Ticks kOldestPong =
     (kTicksPerTimeout * 3 / 2) - 1 - kAskAfter - Detector::kProbeAfter - Detector::kPatience;
 
@@ -64,7 +64,7 @@ Buffer& OwnerPort::inbox() { return tools_.links.outbox(id_); }
 
 bool OwnerPort::takes_from_owner(const wire::Message& message) {
   return wire::FromOwnerKinds::include(message) ||
-         wire::Kinds<wire::Pong, wire::Probe>::include(message);
+         wire::Kinds<wire::Pong, wire::Probe, wire::Guard>::include(message);
 }
 
 bool OwnerPort::from_owner(const wire::Message& message) {
@@ -78,6 +78,13 @@ bool OwnerPort::from_owner(const wire::Message& message) {
     const PeerId holder = peers.id_of(probe->route.node);
     add_holder(holder);
     probes_.try_emplace(holder, tools_, id_, holder).first->second.start();
+    return true;
+  }
+  if (const auto guard = message.as<wire::Guard>()) {
+    const PeerId holder = peers.id_of(guard->route.node);
+    add_holder(holder);
+    if (guard->is_wanted != 0 && guarded_.insert(holder).second) tools_.guards.add(holder);
+    if (guard->is_wanted == 0 && guarded_.erase(holder) > 0) tools_.guards.remove(holder);
     return true;
   }
   if (sizeof(wire::Prefix) + message.body.size() > wire::kMostMessageBytesInFrame) return false;
@@ -178,6 +185,11 @@ void OwnerPort::on_link_lost(PeerId peer) {
   wire::append(inbox(), wire::LinkLost{{id_, tools_.transfer.peers().address(peer)}});
 }
 
+void OwnerPort::on_overdue(PeerId peer) {
+  if (!guarded_.contains(peer) || inbox().size() >= kMostUnread) return;
+  wire::append(inbox(), wire::Overdue{{id_, tools_.transfer.peers().address(peer)}});
+}
+
 void OwnerPort::on_timed_out(PeerId peer) {
   const wire::Route route{id_, tools_.transfer.peers().address(peer)};
   wire::append(inbox(), wire::Probed{.route = route, .is_alive = 0, .has_timed_out = 1});
@@ -209,6 +221,7 @@ void OwnerPort::end() {
   asked_ = next_ = {};
   aside_.clear();
   probes_.clear();
+  for (const PeerId holder : std::exchange(guarded_, {})) tools_.guards.remove(holder);
 }
 
 }  // namespace plasmid

@@ -57,6 +57,7 @@ class OwnerPort {
   // when that node restarts or loses its link.
   void add_holder(PeerId peer) { holders_.insert(peer); }
   void on_link_lost(PeerId peer);
+  void on_overdue(PeerId peer);
   // A scatter has sat through a timeout of that node's silence, so the owner need not.
   void on_timed_out(PeerId peer);
   void on_restarted(PeerId peer);
@@ -83,6 +84,7 @@ class OwnerPort {
   WorkerTools& tools_;
   OwnerId id_;
   Set<PeerId> holders_{kSelf};
+  Set<PeerId> guarded_;
   bool has_roster_ = false;
   bool is_roster_stale_ = false;  // It changed while the owner was not reading.
   Time pinged_at_ = kNever;       // While a ping is open.

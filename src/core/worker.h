@@ -12,6 +12,7 @@
 
 #include "base/containers.h"
 #include "core/gather_replies.h"
+#include "core/guards.h"
 #include "core/owner_port.h"
 #include "core/owner_request.h"
 #include "core/request.h"
@@ -83,6 +84,7 @@ struct WorkerTools {
   List<Scatter> scatters;
   HalfMetPuts half_met_puts{};
   Pace pace{context.settings};
+  Guards guards{context, transfer.peers()};
 };
 
 class Worker {

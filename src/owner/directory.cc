@@ -72,6 +72,7 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
       message, wire::Cases{
                    [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
                    [&](const wire::Probed& probed) { on_probed(probed, now); },
+                   [&](const wire::Overdue& late) { holders_.check(holders_.index_of(late.route.node)); },
                    [&](const wire::LinkLost& lost) {
                      holders_.on_link_lost(lost.route.node);
                      repairs_.on_link_lost(lost.route.node);

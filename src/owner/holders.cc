@@ -64,6 +64,7 @@ void Holders::on_heard(HolderIndex index) {
 }
 
 void Holders::on_probed(HolderIndex index, bool is_alive) {
+  node_silent_for_ = 0;
   if (!std::exchange(holders_[index].probing, false)) return;
   ++holders_[index].answers;
   holders_[index].answering_for = is_alive ? 2 : 0;
@@ -201,8 +202,9 @@ std::size_t Holders::place_after(HolderIndex index) const {
 }
 
 void Holders::guard(HolderIndex index) {
-  holders_[index].guarded = true;
-  idle_ = idle_ && index == kOwnNode;
+  if (std::exchange(holders_[index].guarded, true) || index == kOwnNode) return;
+  idle_ = false;
+  wire::append(outbox_, wire::Guard{route_to(index), 1});
 }
 
 void Holders::shun(HolderIndex index) {
@@ -246,13 +248,28 @@ void Holders::beat(bool anything_to_guard) {
     holder.probed = false;
     if (holder.down) ++holder.down_for;
     if (holder.answering_for > 0) --holder.answering_for;
-    holder.guarded = holder.guarded && anything_to_guard;
+    if (!anything_to_guard && std::exchange(holder.guarded, false) && index != kOwnNode) {
+      wire::append(outbox_, wire::Guard{route_to(index), 0});
+    }
     // A running node answers within a timeout. So this owner's own node has been frozen, perhaps
     // for so long that the holder has dropped its copies as orphans.
     if (holder.probing && ++holder.probe_age == kBeatsInTimeout) doubt(index);
-    if (holder.probing || holder.wanted || holder.guarded || holder.down) check(index);
+    if (holder.probing || holder.wanted || holder.down) check(index);
     if (holder.shunned_for > 0 && --holder.shunned_for > 0) idle_ = false;
   }
+  check_own_node();
+}
+
+// A node that is frozen gives no warnings, so one guarded holder is probed at each beat. If no probe
+// is answered for a timeout, all of them are in doubt.
+void Holders::check_own_node() {
+  for (std::size_t step = 0; step < holders_.size(); ++step) {
+    last_in_turn_ = static_cast<HolderIndex>((last_in_turn_ + 1) % holders_.size());
+    if (last_in_turn_ == kOwnNode || !holders_[last_in_turn_].guarded) continue;
+    if (node_silent_for_++ == kBeatsInTimeout) doubt_the_guarded();
+    return check(last_in_turn_);
+  }
+  node_silent_for_ = 0;
 }
 
 // Racks

@@ -1,9 +1,9 @@
 // The nodes that one owner deals with, and which of them it takes for dead.
 //
 // The owner's node does the probing, and its Detector gives the verdict. The owner only chooses
-// when to ask: at every beat for a holder that keeps an object with several copies, is being given
-// one, or is taken for dead. Any other holder is probed only for a reason: a broken link, or a
-// reader that cannot find a copy.
+// when to ask: at every beat for a holder that is being given a copy, or is taken for dead. Any other
+// holder is probed only for a reason: a broken link, a reader that cannot find a copy, or the node's
+// word that a holder of objects with several copies is overdue.
 #pragma once
 
 #include <algorithm>
@@ -75,7 +75,7 @@ class Holders {
   // Probes the nodes that are next in line after a failing one, eight for each that is known dead.
   // So nodes that fall silent together cost one timeout, and a whole rack a few.
   void scout_beyond(HolderIndex failing);
-  // Probes it at every beat, until beat() is told that there is nothing to guard.
+  // Has the node watch it, until beat() is told that there is nothing to guard.
   void guard(HolderIndex index);
   // Makes it a last choice for a while.
   void shun(HolderIndex index);
@@ -193,6 +193,7 @@ class Holders {
   }
   void add_news(Holder& holder, News news);
   void send_probe(HolderIndex index);
+  void check_own_node();
 
   OwnerId self_;
   Buffer& outbox_;
@@ -205,6 +206,8 @@ class Holders {
   std::size_t down_count_ = 0;
   std::uint32_t times_found_full_ = 0;
   Beat beats_ = 0;
+  HolderIndex last_in_turn_ = kOwnNode;  // See check_own_node().
+  Ticks node_silent_for_ = 0;  // In beats.
   bool has_list_ = false;  // The node has --peers.
   bool has_news_ = false;
   bool idle_ = true;

@@ -35,6 +35,18 @@ struct Probed {
   std::uint8_t unused = 0;
 };
 
+// An owner to its node: "Say Overdue whenever this holder is slow to answer", or "No longer".
+struct Guard {
+  static constexpr std::uint32_t kKind = 151;
+  Route route;
+  std::uint64_t is_wanted;
+};
+
+struct Overdue {
+  static constexpr std::uint32_t kKind = 152;
+  Route route;
+};
+
 // A node to an owner on it: its link to this holder broke, or could not be made.
 struct LinkLost {
   static constexpr std::uint32_t kKind = 122;

@@ -75,6 +75,7 @@ class Racked : public testing::Test {
   void lose(const Address& holder) {
     silent_rack_ = racks_.at(holder);
     beat();
+    hear(encoded(wire::Overdue{{kOwner, holder}}));
     hear(encoded(wire::Probed{{kOwner, holder}, 0}));
   }
 
@@ -179,7 +180,10 @@ TEST_F(Racked, ALastCopyInTheHomesRackGivesWayWhenTheHoldersReturn) {
   const std::set<Address> first = put(1, 2);
   ASSERT_FALSE(probed_.contains(node(2)));
   directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
-  for (const Address& holder : first) hear(encoded(wire::Probed{{kOwner, holder}, 0}));
+  for (const Address& holder : first) {
+    hear(encoded(wire::Overdue{{kOwner, holder}}));
+    hear(encoded(wire::Probed{{kOwner, holder}, 0}));
+  }
   directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
   outbox_.clear();
   hear(encoded(wire::Report{{kOwner, node(2)}, 1}, {{1, wire::Change::kHeld}}));

@@ -44,6 +44,9 @@ class Repair : public testing::Test {
 
   // Returns the nodes that the owner has asked about since the last call.
   std::vector<Address> take_probes() {
+    for (const wire::Guard& guard : take<wire::Guard>(outbox_)) {
+      guard.is_wanted != 0 ? static_cast<void>(guarded_.insert(guard.route.node)) : static_cast<void>(guarded_.erase(guard.route.node));
+    }
     std::vector<Address> probed;
     for (const wire::Probe& probe : take<wire::Probe>(outbox_)) {
       probed.push_back(probe.route.node);
@@ -73,6 +76,9 @@ class Repair : public testing::Test {
   std::vector<Address> beat(std::initializer_list<int> silent = {}) {
     take_probes();
     directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
+    for (const int number : silent) {
+      if (guarded_.contains(node(number))) hear(encoded(wire::Overdue{from(number)}));
+    }
     take_probes();
     std::vector<Address> probed;
     for (const auto& [holder, since] : std::map(open_probes_)) {
@@ -87,6 +93,7 @@ class Repair : public testing::Test {
   }
 
   std::map<Address, Time> open_probes_;
+  Set<Address> guarded_;
   Time now_;
   Buffer outbox_;
   Directory directory_{from(0), kTimeout, outbox_};

@@ -12,9 +12,11 @@ using wire::Keep;
 TEST_F(Repair, OnlyTheHoldersOfSeveralCopiesAreProbedAndOnlyWhileThereAreAny) {
   Ref single{.home = node(7)};
   directory_.issue(single);
-  EXPECT_THAT(beat(), UnorderedElementsAre(node(1), node(2)));
+  for (const int next : {1, 2, 1}) EXPECT_THAT(beat(), ElementsAre(node(next)));
+  EXPECT_THAT(guarded_, UnorderedElementsAre(node(1), node(2)));
   hear(encoded(wire::Free{from(0), 3}, {1}));
   EXPECT_THAT(beat(), IsEmpty());
+  EXPECT_THAT(guarded_, IsEmpty());
 }
 
 // Two homes restart, the second when the sweep for the first has passed some of its objects.

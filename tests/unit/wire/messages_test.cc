@@ -107,6 +107,8 @@ const Table kOfOwners{
     {148, {16, 0}},   // CheckHome
     {149, {16, 0}},   // HomeChecked
     {150, {32, 0}},   // Throttle
+    {151, {40, 0}},   // Guard
+    {152, {32, 0}},   // Overdue
 };
 
 const Table kOfWorkers{
