@@ -35,6 +35,8 @@ Membership::Membership(const Options& options, const Time& now, ViewLinks& links
 void Membership::expect(std::span<const Address> listed) {
   const std::vector<Address> before = std::exchange(listed_, {listed.begin(), listed.end()});
   std::ranges::sort(listed_);
+  is_self_listed_ = listed_.empty() || std::ranges::binary_search(listed_, options_.self);
+  must_speak_ = true;
   for (const Address& address : before) {
     if (address != options_.self && !std::ranges::binary_search(listed_, address))
       view_.set_listed(address, false);
@@ -47,6 +49,7 @@ void Membership::expect(std::span<const Address> listed) {
 
 void Membership::join(std::vector<Address> seeds) {
   has_seeds_ = !seeds.empty();
+  must_speak_ = true;
   observer_.set_seeds(std::move(seeds));
 }
 
@@ -64,6 +67,7 @@ void Membership::leave() {
 
 void Membership::bury(const Address& address, std::uint64_t incarnation) {
   if (view_.is_gone(address, incarnation)) return;
+  must_speak_ = true;
   gossip_.say({.incarnation = incarnation,
                .stamp = view_.next_stamp(),
                .address = address,
@@ -88,7 +92,9 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
         speak_for_self();
         return gossip_.on_digests(link, digests.items);
       },
-      [&](const wire::In<wire::Gossip>& gossip) { gossip_.on_records(link, gossip.items); },
+      [&](const wire::In<wire::Gossip>& gossip) {
+ gossip_.on_records(link, gossip.items);
+ must_speak_ = true; },
   };
   return wire::Kinds<wire::Heartbeat, wire::HeartbeatAck, wire::Digests, wire::Gossip>::dispatch(
       message, cases);
@@ -99,6 +105,7 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
 bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) {
   if (link.is_dialed) return false;
   callers_[link.peer] = 0;
+  must_speak_ = true;
   if (observe.expected != 0 && observe.expected != incarnation_)
     bury(options_.self, observe.expected);
   const Member* caller = view_.find(link.peer);
@@ -118,15 +125,14 @@ void Membership::on_reset(const ViewLink& link) {
 // another incarnation. A node that rejoins takes the number below its last: the ids of its owners,
 // which count up from its first, are then still its own.
 void Membership::speak_for_self() {
-  if (has_left_) return;
+  if (has_left_ || !std::exchange(must_speak_, false)) return;
   while (incarnation_ == 0 || view_.is_gone(options_.self, incarnation_)) --incarnation_;
   const Member& known = *view_.find(options_.self);
   const bool has_rival = known.is_heard_of() && known.state() != State::kGone &&
                          known.record.incarnation != incarnation_;
   if (has_rival && callers_.empty()) return;
   if (counter_ == 0) room_ = rough(free_bytes_);
-  const bool is_guest =
-      !has_seeds_ && !listed_.empty() && !std::ranges::binary_search(listed_, options_.self);
+  const bool is_guest = !has_seeds_ && !is_self_listed_;
   Record own{.incarnation = incarnation_,
              .counter = counter_,
              .address = options_.self,
@@ -155,8 +161,10 @@ void Membership::tick() {
     links_.close(link);
     on_reset(link);
   }
+  if (!is_heartbeat) return;
+  must_speak_ = true;
   speak_for_self();
-  if (is_heartbeat) gossip_.send_news();
+  gossip_.send_news();
 }
 
 Set<Address> Membership::flush() {

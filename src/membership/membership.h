@@ -36,7 +36,9 @@ class Membership {
   // Any members, through which to find the others, which is --join.
   void join(std::vector<Address> seeds);
   // What this node says of itself.
-  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  void set_draining(bool is_draining) {
+    must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
+  }
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
   // Declares the member's present incarnation gone. False if the view has no such member.
   bool remove(const Address& address);
@@ -95,6 +97,8 @@ class Membership {
   bool has_seeds_ = false;
   bool is_draining_ = false;
   bool has_left_ = false;
+  bool is_self_listed_ = true;  // Or there is no list.
+  bool must_speak_ = true;  // Its own record in the view may be out of date.
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
   std::uint32_t counter_ = 0;

@@ -224,7 +224,7 @@ void Observer::tick(bool sends_heartbeats, bool counts) {
 // then waits longer before it accuses again, but still seconds another observer.
 void Observer::count_silence(const Address& address, Watch& watch) {
   if (watch.stage != Stage::kClosed) ++watch.link_silent_for;
-  const Member* member = view_.find(address);
+  const Member* member = watch.owes_answer ? view_.find(address) : nullptr;
   if (member == nullptr) return;
   Record record = member->record;
   if (std::exchange(watch.counter, record.counter) != record.counter && watch.owed_for > 0) {
@@ -234,7 +234,6 @@ void Observer::count_silence(const Address& address, Watch& watch) {
     watch.has_refused = false;
     watch.owed_for = 0;
   }
-  if (!watch.owes_answer) return;
   if (++watch.owed_for == kSilentAfter) on_changed();
   const Ticks patience = record.accusers == 0 ? watch.patience : kSilentAfter;
   if (watch.owed_for < patience || member->state() >= State::kDown) return;

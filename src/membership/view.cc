@@ -1,8 +1,6 @@
 #include "membership/view.h"
 
 #include <bit>
-#include <functional>
-#include <numeric>
 
 #include "base/bytes.h"
 
@@ -126,7 +124,9 @@ void View::replace(Member& member, const Record& record) {
 void View::account(const Record& record, bool is_added) {
   Record shared = record;
   shared.flags &= ~Record::kDown;
-  digests_[hash_of(record.address) % kParts] ^= checksum_of(bytes_of(shared));
+  const std::uint64_t checksum = checksum_of(bytes_of(shared));
+  digests_[hash_of(record.address) % kParts] ^= checksum;
+  digest_ ^= checksum;
   if (!record.has(Record::kGone) && !has_majority(record)) return;
   const Absence absence{record.stamp, record.address, record.incarnation,
                         record.has(Record::kGone)};
@@ -182,10 +182,6 @@ bool View::has_ended(const Address& node, OwnerId owner) const {
            !could_own(now->record.incarnation, owner);
   }
   return false;
-}
-
-std::uint64_t View::digest() const {
-  return std::accumulate(digests_.begin(), digests_.end(), std::uint64_t{0}, std::bit_xor());
 }
 
 // Tombstones come first, so that no record of theirs displaces a living one.

@@ -70,7 +70,7 @@ class View {
   bool has_ended(const Address& node, OwnerId owner) const;
 
   const Digests& digests() const { return digests_; }
-  std::uint64_t digest() const;
+  std::uint64_t digest() const { return digest_; }
   std::vector<Record> records_unlike(const Digests& theirs) const;
 
   // The addresses whose state, incarnation or part in the roster has changed, or that have a new
@@ -95,6 +95,7 @@ class View {
   std::set<Absence> absences_;
   Map<Address, Ticks> suspected_for_;  // Of the suspects that are not yet down.
   Digests digests_{};
+  std::uint64_t digest_ = 0;
   std::uint32_t last_stamp_ = 0;
   Set<Address> changed_;
 };
