@@ -249,6 +249,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Surplus primaries stayed after a pause](owners-surplus-primaries-stayed.md)
 - [A drain counted on a copy that was sound in memory and damaged on disk](owners-unchecked-bytes-on-disk.md)
 - [A large scatter to a node that cannot be dialed failed late](owners-undialed-node-failed-a-scatter-late.md)
+- [The objects of a node that had left could not be freed, and blocked every drain](owner-that-left-blocked-drains.md)
+- [Each idle owner probed each of its holders](owner-each-idle-one-probed-each-holder.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
@@ -419,6 +421,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [While any node was silent, every open stream went through its whole list at each tick](transfer-streams-rescanned-for-a-strangers-silence.md)
 - [A node that thawed during a dial gave its frozen owner more time](transfer-thaw-renewed-a-frozen-owner.md)
 - [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
+- [A dead node cost every later call a timeout](transfer-dead-node-was-never-remembered.md)
 
 ## The client and Python
 - [A slice stored its whole table, and some arrays were copied for each reader](client-slices-and-foreign-arrays.md)

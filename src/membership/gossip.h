@@ -27,6 +27,7 @@ class Gossip {
   bool on_digests(const ViewLink& from, std::span<const std::uint64_t> digests);
   void on_closed(const ViewLink& link) { open_.erase(link); }
 
+  void set_spacing(Duration spacing) { spacing_ = spacing; }
   void flush() {
     if (deadline() <= now_) send_news();
   }
@@ -47,7 +48,7 @@ class Gossip {
   void send(const ViewLink& link, std::span<const Record> records);
 
   const Time& now_;
-  const Duration spacing_;
+  Duration spacing_;
   View& view_;
   ViewLinks& links_;
   std::map<ViewLink, Source> open_;

@@ -9,6 +9,8 @@ namespace {
 // A node says that it is behind for this long after a late tick, and counts no silence at first.
 constexpr Ticks kBehindFor = kTicksPerTimeout;
 constexpr Ticks kCatchUp = 2;
+// Overload brings accusations and refutations, which must not add to it.
+constexpr int kSlowerIfBehind = 4;
 // Every change of a node's record reaches every other node, so its room is told only this often.
 constexpr Ticks kTellRoomEvery = kTicksPerTimeout;
 
@@ -93,8 +95,9 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
         return gossip_.on_digests(link, digests.items);
       },
       [&](const wire::In<wire::Gossip>& gossip) {
- gossip_.on_records(link, gossip.items);
- must_speak_ = true; },
+        gossip_.on_records(link, gossip.items);
+        must_speak_ = true;
+      },
   };
   return wire::Kinds<wire::Heartbeat, wire::HeartbeatAck, wire::Digests, wire::Gossip>::dispatch(
       message, cases);
@@ -174,6 +177,7 @@ Set<Address> Membership::flush() {
   speak_for_self();
   if (view_.has_changed() && !is_alone()) observer_.on_changed();
   observer_.flush();
+  gossip_.set_spacing(gossip_spacing(options_.timeout) * (is_behind() ? kSlowerIfBehind : 1));
   gossip_.flush();
   ticker_.run_if(!is_alone(), now_);
   return view_.take_changed();
@@ -203,7 +207,9 @@ std::vector<Member> Membership::members() const {
 // A node that has heard nobody for as long as it takes to find one down has no better word to wait
 // for.
 bool Membership::is_current_at(Time since) const {
+  if (observer_.has_slow_link()) return false;
   const Time in_touch_at = observer_.in_touch_at();
+  if (in_touch_at == Time::min()) return options_.is_fixed;  // It knows nothing of its paths.
   return in_touch_at >= since ||
          in_touch_at <= now_ - ticks_length(options_.timeout, kSilentAfter + kDownAfter);
 }

@@ -64,7 +64,7 @@ class Membership {
   bool counts(const Member& member) const;
   // Those that count, this node among them, by address. Empty if it is in no cluster.
   std::vector<Member> members() const;
-  // Whether the view is no older than that, as far as any can be.
+  // Whether the view is no older than that, as far as any can be. Over slow links it never is.
   bool is_current_at(Time since) const;
 
   // It differs from Options::incarnation once this node has been told that it is gone.
@@ -98,7 +98,7 @@ class Membership {
   bool is_draining_ = false;
   bool has_left_ = false;
   bool is_self_listed_ = true;  // Or there is no list.
-  bool must_speak_ = true;  // Its own record in the view may be out of date.
+  bool must_speak_ = true;      // Its own record in the view may be out of date.
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
   std::uint32_t counter_ = 0;

@@ -164,6 +164,7 @@ bool Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   watch.owes_answer = watch.has_refused = false;
   watch.owed_for = watch.link_silent_for = 0;
   watch.patience = kSilentAfter;
+  watch.was_slow = Time(Duration(ack.sent)) <= now_ - (tick_ / 2);
   in_touch_at_ = std::max(in_touch_at_, std::min(Time(Duration(ack.sent)), now_));
 
   // Only a dial that begins now can show which of two incarnations has the address.
@@ -197,6 +198,10 @@ void Observer::close(const Address& address, Watch& watch) {
   gossip_.on_closed({address, true});
   watch.stage = Stage::kClosed;
   if (watch.is_wanted) plan_by(now_);
+}
+
+bool Observer::has_slow_link() const {
+  return std::ranges::any_of(watches_, [](const auto& subject) { return subject.second.was_slow; });
 }
 
 std::size_t Observer::unconnected() const {

@@ -43,6 +43,7 @@ class Observer {
 
   // When the latest heartbeat that anybody has answered was sent.
   Time in_touch_at() const { return in_touch_at_; }
+  bool has_slow_link() const;
   // The members that it should watch, and has no working link to.
   std::size_t unconnected() const;
   std::uint64_t dials() const { return dials_; }
@@ -55,6 +56,7 @@ class Observer {
     std::uint8_t rings = 0;  // Those on which this node is its observer.
     bool is_wanted = false;
     bool owes_answer = false;
+    bool was_slow = false;     // Its last answer took half a tick or more.
     bool has_refused = false;  // Its last dial failed, so the ring's next member is watched too.
     Ticks owed_for = 0;
     Ticks patience = kSilentAfter;  // Until it is accused. Each refutation doubles this.

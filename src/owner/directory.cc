@@ -69,22 +69,23 @@ bool Directory::on_message(const wire::Message& message, Time now) {
 
 bool Directory::on_notice(const wire::Message& message, Time now) {
   return wire::NoticeKinds::dispatch(
-      message, wire::Cases{
-                   [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
-                   [&](const wire::Probed& probed) { on_probed(probed, now); },
-                   [&](const wire::Overdue& late) { holders_.check(holders_.index_of(late.route.node)); },
-                   [&](const wire::LinkLost& lost) {
-                     holders_.on_link_lost(lost.route.node);
-                     repairs_.on_link_lost(lost.route.node);
-                   },
-                   [&](const wire::Restarted& restarted) { on_restarted(restarted.route); },
-                   [&](const wire::In<wire::Roster>& roster) { holders_.on_roster(roster); },
-                   [&](const wire::In<wire::Placed>& placed) {
-                     apply_news();
-                     return Inspections::has_ordered(placed) ? inspections_.on_placed(placed)
-                                                             : repairs_.on_placed(placed);
-                   },
-               });
+      message,
+      wire::Cases{
+          [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
+          [&](const wire::Probed& probed) { on_probed(probed, now); },
+          [&](const wire::Overdue& late) { holders_.check(holders_.index_of(late.route.node)); },
+          [&](const wire::LinkLost& lost) {
+            holders_.on_link_lost(lost.route.node);
+            repairs_.on_link_lost(lost.route.node);
+          },
+          [&](const wire::Restarted& restarted) { on_restarted(restarted.route); },
+          [&](const wire::In<wire::Roster>& roster) { holders_.on_roster(roster); },
+          [&](const wire::In<wire::Placed>& placed) {
+            apply_news();
+            return Inspections::has_ordered(placed) ? inspections_.on_placed(placed)
+                                                    : repairs_.on_placed(placed);
+          },
+      });
 }
 
 // The news may be of a second node with the same name, which then denies the first one's copies.

@@ -260,8 +260,8 @@ void Holders::beat(bool anything_to_guard) {
   check_own_node();
 }
 
-// A node that is frozen gives no warnings, so one guarded holder is probed at each beat. If no probe
-// is answered for a timeout, all of them are in doubt.
+// A node that is frozen gives no warnings, so one guarded holder is probed at each beat. If no
+// probe is answered for a timeout, all of them are in doubt.
 void Holders::check_own_node() {
   for (std::size_t step = 0; step < holders_.size(); ++step) {
     last_in_turn_ = static_cast<HolderIndex>((last_in_turn_ + 1) % holders_.size());

@@ -1,9 +1,9 @@
 // The nodes that one owner deals with, and which of them it takes for dead.
 //
 // The owner's node does the probing, and its Detector gives the verdict. The owner only chooses
-// when to ask: at every beat for a holder that is being given a copy, or is taken for dead. Any other
-// holder is probed only for a reason: a broken link, a reader that cannot find a copy, or the node's
-// word that a holder of objects with several copies is overdue.
+// when to ask: at every beat for a holder that is being given a copy, or is taken for dead. Any
+// other holder is probed only for a reason: a broken link, a reader that cannot find a copy, or the
+// node's word that a holder of objects with several copies is overdue.
 #pragma once
 
 #include <algorithm>
@@ -207,8 +207,8 @@ class Holders {
   std::uint32_t times_found_full_ = 0;
   Beat beats_ = 0;
   HolderIndex last_in_turn_ = kOwnNode;  // See check_own_node().
-  Ticks node_silent_for_ = 0;  // In beats.
-  bool has_list_ = false;  // The node has --peers.
+  Ticks node_silent_for_ = 0;            // In beats.
+  bool has_list_ = false;                // The node has --peers.
   bool has_news_ = false;
   bool idle_ = true;
 };

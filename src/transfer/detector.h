@@ -201,6 +201,7 @@ class Detector {
     Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
     Ticks troubled_at = 0;
     Time absent_since = kNever;  // By the view, unless the node has answered since.
+    Time answered_at = Time::min();
     bool is_gone = false;
   };
 
@@ -228,7 +229,7 @@ class Detector {
   Ticks expiry(const Record& record, Time since) const;
   Ticks expiry_if_absent(const Record& record, Time since) const;
   void look_at_view(Node& node);
-  static void on_sign_of_life(Node& node, Time asked);
+  void on_sign_of_life(Node& node, Time asked) const;
   Ticks end_of_patience(const Record& record, Ticks call_began) const;
   Ticks slow_until(const Record& record) const;
   Failure blame(const Record& record) const;

@@ -92,17 +92,20 @@ void Detector::on_view_changed(PeerId id) {
 
 // The view is only advice, and what this node hears for itself outranks it. But a node that has
 // left may have answered an earlier question on its way out.
-void Detector::on_sign_of_life(Node& node, Time asked) {
+void Detector::on_sign_of_life(Node& node, Time asked) const {
+  node.answered_at = context_.now;
   if (!node.is_gone || asked >= node.absent_since) node.absent_since = kNever;
 }
 
-// A call that began before its node was found down has the usual patience: the cluster's wait and
-// its own overlap, and together could be shorter than an outage that must cause no error.
+// A call has the usual patience unless its node was already down, and long silent to this one, when
+// it began. Otherwise the two waits could add up to less than an outage that must cause no error.
+// A path that was last known to be slow needs that patience too.
 Ticks Detector::expiry_if_absent(const Record& record, Time since) const {
   const Node& node = record.node;
-  if (node.absent_since == kNever || (node.absent_since > since && !node.is_gone)) {
-    return std::numeric_limits<Ticks>::max();
-  }
+  if (node.absent_since == kNever) return std::numeric_limits<Ticks>::max();
+  const bool may_answer = node.absent_since > since || node.handshake_way > 0 ||
+                          node.answered_at + (context_.settings.timeout / 2) > since;
+  if (may_answer && !node.is_gone) return std::numeric_limits<Ticks>::max();
   since = std::max(since, node.absent_since);
   const Ticks end = std::max(context_.tick_at(since + (context_.length_of(1) / 2)), record.due) +
                     kPatienceIfAbsent;

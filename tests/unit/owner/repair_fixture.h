@@ -45,7 +45,8 @@ class Repair : public testing::Test {
   // Returns the nodes that the owner has asked about since the last call.
   std::vector<Address> take_probes() {
     for (const wire::Guard& guard : take<wire::Guard>(outbox_)) {
-      guard.is_wanted != 0 ? static_cast<void>(guarded_.insert(guard.route.node)) : static_cast<void>(guarded_.erase(guard.route.node));
+      guard.is_wanted != 0 ? static_cast<void>(guarded_.insert(guard.route.node))
+                           : static_cast<void>(guarded_.erase(guard.route.node));
     }
     std::vector<Address> probed;
     for (const wire::Probe& probe : take<wire::Probe>(outbox_)) {

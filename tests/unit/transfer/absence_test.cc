@@ -63,6 +63,21 @@ TEST_F(Absence, OneAnswerOutranksTheView) {
   EXPECT_EQ(ticks_until_failure(), kFull);
 }
 
+TEST_F(Absence, AnAnswerFromJustBeforeTheNodeWasFoundDownOutranksTheViewToo) {
+  hear(1, encoded(wire::NodePong{0, 5}));
+  gossip(5, 1, Record::kDown);
+  begin({peer(1)});
+  EXPECT_EQ(ticks_until_failure(), kFull);
+}
+
+TEST_F(Absence, ANodeOnALongPathHasItsFullTime) {
+  transfer_.detector().on_handshake(peer(1), now_ - ticks_length(kTimeout, 2));
+  pass(2 * kTicksPerTimeout);
+  gossip(5, 1, Record::kDown);
+  begin({peer(1)});
+  EXPECT_GE(ticks_until_failure(), kFull);
+}
+
 TEST_F(Absence, ARefutationGivesAWaitingCallItsFullTime) {
   gossip(5, 1, Record::kDown);
   begin({peer(1)});

@@ -1,0 +1,46 @@
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+// Three owners rely on node 1.
+class Guarding : public CoreFixture {
+ protected:
+  Guarding() {
+    for (const OwnerId owner : owners_) guard(owner, true);
+  }
+
+  void guard(OwnerId owner, bool is_wanted) {
+    const Buffer message = encoded(wire::Guard{{owner, node(1)}, is_wanted ? 1U : 0U});
+    ASSERT_TRUE(core_.on_worker_message(owner, first_in(message)));
+  }
+
+  const std::array<OwnerId, 3> owners_{worker_, core_.add_worker(), core_.add_worker()};
+};
+
+TEST_F(Guarding, ManyOwnersShareOnePingAndAreWarnedOnlyIfItIsLate) {
+  pass(kAskAfter);
+  for (int round = 0; round < 3; ++round) {
+    const auto pings = take<wire::NodePing>(sent_to(1));
+    ASSERT_THAT(pings, SizeIs(1));
+    hear(1, encoded(wire::NodePong{pings[0].sent, 1}));
+    pass(Guards::kPingAfter);
+  }
+  for (const OwnerId owner : owners_) EXPECT_THAT(to_workers_[owner], IsEmpty());
+  pass(Guards::kWarnAfter);
+  for (const OwnerId owner : owners_) {
+    EXPECT_THAT(take<wire::Overdue>(to_workers_[owner]), SizeIs(1));
+  }
+}
+
+TEST_F(Guarding, EndsWithTheLastOwnerThatWantsIt) {
+  guard(owners_[0], false);
+  guard(owners_[0], false);
+  core_.remove_worker(owners_[1]);
+  EXPECT_TRUE(core_.needs_ticks());
+  core_.remove_worker(owners_[2]);
+  EXPECT_FALSE(core_.needs_ticks());
+}
+
+}  // namespace
+}  // namespace plasmid
