@@ -107,6 +107,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
 - [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
 - [A repair could evict the last copy of a dataset](datasets-repair-evicts-a-last-copy.md)
+- [A put's path could not be made while other threads made theirs](datasets-sweep-beat-a-new-directory.md)
 - [A drain of datasets can wait for a silent owner that has nothing to do with it](datasets-drain-waits-for-a-silent-owner.md)
 - [A dataset's last copy stayed evictable on a node that had no heap for its keeper](datasets-no-heap-left-a-last-copy-evictable.md)
 - [A dataset's repair evicted last copies that were in use when it was ordered](datasets-repair-passed-the-gate-beside-views.md)

@@ -36,14 +36,19 @@ Result<TemporaryDirectory> TemporaryDirectory::create(const fs::path& parent, co
   std::error_code error;
   const fs::path real = fs::canonical(parent, error);
   errno = error.value();
-  // Another process's sweep may remove the directory before it is locked.
-  for (int tries = 0; !error && tries < 5; ++tries) {
+  // Another's sweep may remove the directory before it is locked, any number of times.
+  while (!error) {
     const fs::path path = real / file_name_of(name.number);
     if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) break;
     Fd lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    if (!lock && errno == ENOENT) continue;
+    struct stat status{};
+    if (!lock || fstat(lock.get(), &status) != 0) break;
+    errno = EEXIST;
+    if (status.st_uid != geteuid()) break;
     // A filesystem that has no locks gets no sweeps either.
-    const bool is_swept = !lock || (flock(lock.get(), LOCK_SH | LOCK_NB) != 0 && would_block());
-    if (is_swept || !is_own_directory(path) || !is_named(path, lock)) continue;
+    const bool was_interrupted = flock(lock.get(), LOCK_SH) != 0 && errno == EINTR;
+    if (was_interrupted || !is_named(path, lock)) continue;
     sweep(parent);
     return TemporaryDirectory(path, std::move(lock), name.owner);
   }
