@@ -134,17 +134,24 @@ def site(scratch):
         yield site
 
 
+@pytest.mark.timeout(1800)  # It asks an emulated server about each name six times.
 @pytest.mark.parametrize("files", [2, 4100], ids=["file by file", "whole"])
 def test_an_ordinary_users_command_reads_nfs_from_memory(site, export, mounted, files):
     served = write_tree(export / "refs", {"0": b"1", "1": b"1"})
     for name in range(2, files):  # An emulated machine is too slow to open so many.
         (served / str(name)).hardlink_to(served / "1")
-    look = "cat $1/0; stat -fc%T $1/1; ls -U $1 | md5sum"
-    covered = f"plasmid run --input $1 -- sh -c '{look}' sh $1"
     with mounted("refs") as refs:
-        assert site.output(covered, refs) == site.output(look, refs).replace("nfs", "tmpfs")
-        rewrite(export / "refs/0", b"2")
-        assert site.output(covered, refs).startswith("2tmpfs")
+        look = f"cat {refs}/0; stat -fc%T {refs}/1; ls -U {refs} | md5sum"
+
+        def look_under_cover() -> str:
+            with site.started(f"plasmid run --input {refs} -- sh -c '{look}'") as job:
+                printed, said = job.communicate()
+            assert (job.returncode, said) == (0, "")
+            return printed
+
+        assert look_under_cover() == site.output(look).replace("nfs", "tmpfs")
+        rewrite(served / "0", b"2")
+        assert look_under_cover().startswith("2tmpfs")
 
 
 @pytest.mark.parametrize("change", ["rewritten", "renamed over", "directory replaced"])
