@@ -69,6 +69,7 @@ class Node final : private IoThreads::Host,
   void run() { threads_.run(); }
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
   void stop() {
+    const std::lock_guard lock(threads_.core_lock());
     dataset_files_.close();
     workers_.stop();
     core_.membership().leave();
