@@ -31,4 +31,9 @@ If an owner dies with one of its homes, its cache keeps repairs and drains out o
 - A home whose objects had all been freed did not answer for its dead owner, since it looked like one that had restarted. A node now remembers the owners that have freed all their primaries there.
 - An owner and its home had both died, as in the loss of a rack. A put's further copy may now evict that cache if nothing else will do and the owner's node is down, as the put's first copy always could. `Place` and `Offer` say that they are for a put.
 
-**What it does not cover.** A call still evicts any cache, as promise 6c allows. A silent owner's own node is taken to have the primaries that were put there. That is wrong only if the node was drained by force and kept running, or if its copy was damaged, and the other holder was then lost too.
+**A second review** found that a drain still lost 20 of 20 last copies, if their home had died while their owner was frozen. A doubt began only when some owner told of a loss, and the drained objects' owner had lost nothing. Datasets' drains always began one.
+An owner that hears of a drain now warns its destinations as after a loss, at most once in a timeout, since each warning may cost a round. `test_a_drain_spares_last_copies_though_no_owner_has_told_of_the_loss` fails without that.
+Restarted homes, and a dead home with a living owner, lost nothing.
+
+**What it does not cover.** A call still evicts any cache, as promise 6c allows. In the second review's case a put with two copies, of an object or a dataset, evicted all 20 with its *second* copy: it begins no doubt, and a dataset's put heeds none.
+A home that dies less than a timeout after a drain's warning is missed too. To begin a doubt whenever the view loses a member would narrow both. A silent owner's own node is taken to have the primaries that were put there. That is wrong only if the node was drained by force and kept running, or if its copy was damaged, and the other holder was then lost too.

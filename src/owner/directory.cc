@@ -115,7 +115,7 @@ bool Directory::on_request(const wire::Message& message, Time now) {
       },
       [&](const wire::In<wire::Lookup>& lookup) { on_lookup(lookup); },
       [&](const wire::In<wire::Replicate>& request) { on_replicate(request); },
-      [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving); },
+      [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving, now); },
       [&](const wire::In<wire::AskSaved>& request) { inspections_.add(request); },
       [&](const wire::Advancing& advancing) { on_advancing(advancing); },
       [&](const wire::CheckHolders& request) { holder_checks_.add(request); },
@@ -309,7 +309,13 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
                     std::chrono::milliseconds(request.age_ms) / ticks_length(timeout_, kAskAfter));
 }
 
-void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
+// A drain's destinations must allow for a loss that only some other owner could know of. They are
+// told once in a timeout, since each time costs them a round of questions.
+void Directory::on_leaving(const wire::In<wire::Leaving>& leaving, Time now) {
+  if (now >= warn_again_at_) {
+    warn_again_at_ = now + timeout_;
+    repairs_.warn_of_loss();
+  }
   const HolderIndex holder = holders_.index_of(leaving.route.node);
   holders_.shun(holder);
   Drops::Numbers freed;

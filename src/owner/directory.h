@@ -73,7 +73,7 @@ class Directory {
   void on_locate(const wire::Locate& locate);
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   void on_replicate(const wire::In<wire::Replicate>& request);
-  void on_leaving(const wire::In<wire::Leaving>& leaving);
+  void on_leaving(const wire::In<wire::Leaving>& leaving, Time now);
   void on_advancing(const wire::Advancing& advancing);
   void on_census(const wire::AskCensus& request);
   void free(std::span<const std::uint64_t> numbers, std::optional<wire::Freed> answer, Time now);
@@ -105,7 +105,8 @@ class Directory {
   Ticks beat_count_ = 0;
   bool is_loss_new_ = false;    // A holder has been lost since the last on_time().
   Time lost_at_ = Time::min();  // When the repairs after the latest loss began.
-  Time due_ = kNever;           // Work is put off to on_time(), so that many messages share it.
+  Time warn_again_at_ = Time::min();
+  Time due_ = kNever;  // Work is put off to on_time(), so that many messages share it.
 };
 
 }  // namespace plasmid

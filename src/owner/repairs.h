@@ -42,6 +42,8 @@ class Repairs {
   void on_reported(std::uint64_t number, HolderIndex holder, bool held);
   // The holder is draining, so a confirmation of its that is on its way no longer holds.
   void on_leaving(std::uint64_t number, HolderIndex holder);
+  // Each destination is told, before its next placement, that a holder may have been lost.
+  void warn_of_loss() { placements_.on_loss(); }
   void on_freed(std::uint64_t number);
   void on_link_lost(const Address& address);
   // False if it is malformed.

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+import plasmid
 from load import primary_bytes
 from plasmid import datasets
 from support import MIB, cache_on, frozen, wait_until
@@ -65,3 +66,16 @@ def test_a_put_evicts_the_cache_of_an_owner_that_died_with_its_home(start_cluste
     for index in (1, 3, 4):
         cluster.nodes[index].kill()
     assert reader.node in keeper.locations(keeper.put(bytes(36 * MIB), copies=2))
+
+
+@pytest.mark.parametrize("kind", ["object", "dataset"])
+def test_a_drain_spares_last_copies_though_no_owner_has_told_of_the_loss(
+    start_cluster, tmp_path, kind
+):
+    cluster = start_cluster(5, store="64MiB", timeout=1)
+    reader, refs = crowd(cluster, tmp_path, kind, home=4)
+    with frozen(cluster.nodes[3]):
+        cluster.nodes[4].kill()
+        with pytest.raises(plasmid.Timeout):
+            cluster.connect(1).drain(timeout=4)
+    assert reader.get_many(refs) == SMALL
