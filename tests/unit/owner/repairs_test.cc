@@ -129,27 +129,38 @@ TEST_F(Repair, ACheckIsNotAnsweredWhileTheAskerIsTakenForDeadAndHasALastCopy) {
 }
 
 // Sixteen are probed in the first tick, and twice as many in each of the next.
-TEST_F(Repair, ACheckIsAnsweredOnlyAfterTwoHundredSilentReadersHaveBeenPassedOver) {
-  constexpr int kAsker = 208;
-  Ref last{.size = 1, .home = node(7)};
-  directory_.issue(last);
-  for (int reader = 8; reader <= kAsker; ++reader) {
-    hear(encoded(wire::Report{from(reader), 1}, {{last.id.number, wire::Change::kHeld}}));
+class SilentReaders : public Repair {
+ protected:
+  void expect_promotion_before_answer(int silent, int ticks) {
+    const int asker = 8 + silent;
+    Ref last{.size = 1, .home = node(7)};
+    directory_.issue(last);
+    for (int reader = 8; reader <= asker; ++reader) {
+      hear(encoded(wire::Report{from(reader), 1}, {{last.id.number, wire::Change::kHeld}}));
+    }
+    hear(encoded(wire::CheckHolders{from(asker), 5}));
+    take_probes();
+    answer_probe(node(1), true);
+    answer_probe(node(2), true);
+    answer_probe(node(7), false);
+    bool is_promoted = false;
+    for (int tick = 0; tick < ticks && !is_promoted; ++tick) {
+      ASSERT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
+      if (std::ranges::count(take_probes(), node(asker)) > 0) answer_probe(node(asker), true);
+      directory_.on_time(now_ += tick_length(kTimeout));
+      is_promoted = std::ranges::any_of(take<wire::Place>(outbox_),
+                                        [&](const auto& place) { return place.to == node(asker); });
+    }
+    EXPECT_TRUE(is_promoted);
   }
-  hear(encoded(wire::CheckHolders{from(kAsker), 5}));
-  take_probes();
-  answer_probe(node(1), true);
-  answer_probe(node(2), true);
-  answer_probe(node(7), false);
-  bool is_promoted = false;
-  for (int tick = 0; tick < 5 && !is_promoted; ++tick) {
-    ASSERT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
-    if (std::ranges::count(take_probes(), node(kAsker)) > 0) answer_probe(node(kAsker), true);
-    directory_.on_time(now_ += tick_length(kTimeout));
-    is_promoted = std::ranges::any_of(take<wire::Place>(outbox_),
-                                      [](const auto& place) { return place.to == node(kAsker); });
-  }
-  EXPECT_TRUE(is_promoted);
+};
+
+TEST_F(SilentReaders, ACheckIsAnsweredOnlyAfterFortyHaveBeenPassedOver) {
+  expect_promotion_before_answer(40, 4);
+}
+
+TEST_F(SilentReaders, ACheckIsAnsweredOnlyAfterTwoHundredHaveBeenPassedOver) {
+  expect_promotion_before_answer(200, 5);
 }
 
 TEST_F(Repair, ALastCopyIsPromotedBeforeALongSweepHasReachedIt) {
