@@ -166,11 +166,45 @@ A review of the first whole version (0ed2098f), by reading, could not break I1. 
 
 The checker had already broken a first version of the rule with counts. That one ignored the lives of silent members, and missed one that was silent in both rounds, but had started, taken the copy and handed it on in between.
 
+## Open points, from a second attack
+A second review went after L3 and the rules that no model covers. It could not break I1 either. **The rules above do not yet answer these.** O1 was shown in `search.py`, which now obeys its rule. The others are by reasoning alone, and so are their rules.
+
+**Losses**
+
+| | Rule | Counter-example | Proposed rule |
+|---|---|---|---|
+| O2 | D2 | The only primary crashes with its steward, and A has a cached copy. A drains at once, has no primary left, and exits with the last copy | A drain also needs a vouch for each cached copy, or else hands it on as a primary |
+| O3 | J4 | B has been cut off from a living creator for nearly `--orphan-time`, and A has not. A drains, B vouches, A lets go, and B drops the only copy a second later. Nothing crashed | A question and a `Place` carry the age of the sender's last word from the creator. The receiver keeps the *younger* of that and its own, so one steward's cut cannot age a holder's other copies either |
+| O4 | R3 | An heir that is short of memory has finished its census, but holds one window. Its scan finds no last copy among the records that it has discarded, and clears the doubt | The holder names its cached numbers, and each is cleared only by a primary that has answered since the doubt began. An absent record clears nothing |
+| O5 | R3, D1 | A copy that a draining node orders comes from no steward, so nobody tells its target of a loss. It evicts the last copies of a share whose steward is silent. [Today's drains did the same](bugs/owners-repair-outwaited-an-owner.md) | Such an order always begins a doubt. Since a drain must not wait for a steward, any holder's fresh word that it has the primary ends it |
+
+**False errors**
+
+| | Rule | Counter-example | Proposed rule |
+|---|---|---|---|
+| O1 | L3, I5 | All say no but A. Then N starts, its observers learn of it, and it takes A's primary. It never said no, so it vouches, and A exits. Every digest that the steward has is older than N, and the verdict is `ObjectLost` | A life vouches only once every search that is open must know of it: `2 T` after its observers do. If drains to new nodes cannot wait so long, a member that has said no reports each new life as it would a copy, before it admits that life |
+| O6 | L2 | A and B are silent for the steward, but not for the reader. B tells the reader no, A hands over to B, and A says no. L3 bound neither | A reader's own question is a `Query` too. L3 is owed to each node that was told no, and not to the steward of the member's view, which may have changed since |
+| O7 | L3 | B says no, and then fetches from A. A evicts its cached copy, or restarts, and says no while `Gained` is on its way. No vouch was needed, and B has the object | A member that is fetching says so instead of no. One that has said no begins a fetch only once the asker has heard, or the no has lapsed |
+| O8 | L2's clocks | A silent member takes `T` to count as silent, and the others' noes last `T`, so they have just lapsed. If they are counted from their arrival instead, one that was delayed by over `T` outlives the member's memory of it | A no counts from when its `Query` was sent, and the steward asks again every `T/2` |
+| O9 | L3, D1 | B says no to a steward, which dies. B can never be heard, so it cannot vouch for `2 T`, and a drain to B waits for a steward after all | B refuses such a copy at once, and the drain takes another partner. The proven end of the asker's life releases B |
+| O10 | J1 | A detached job is made, and its node crashes or drains before gossip has left it. No member knows the job, so every put raises | Making a job returns as a free does (F1), and D2 covers living jobs too |
+
+**Frees and ends that do not hold**
+
+| | Rule | Counter-example | Proposed rule |
+|---|---|---|---|
+| O11 | F1 | B has fetched from A and not yet reported. The steward drops A's copy, says that it knows all holders, and dies. B is healthy and serves the freed object until an heir has its report, which is over `T` | `Dropped` names the nodes that were sent bytes since the holder's last confirmed report, and the steward's word waits for their `Dropped` too. A member that is told of a free while it has no copy remembers it for `2 T` |
+| O12 | F1 | With the steward dead, 1,000 nodes that each free one of its objects in a tick send a million messages in that tick | The first recorder that has confirmed tells the members, in one batch for each tick |
+| O13 | J1, J2 | B confirms an end and restarts, so a node that was never silent has not heard. It asks, one that missed the end answers first, and the put returns after `end_job` has | A new life takes a put or an `Offer` only once it has merged the ends from its observers. J1 waits for every member that is up |
+| O14 | J3, J4 | A creator's machine vanishes, so there is no proof. J4 drops copies but ends nothing: every member lists the job for ever, and a put into it returns and is then dropped | A member forgets a job when J4 would drop its copies, and J1 refuses from then on. A view's *down* is never J3's proof |
+| O15 | forgetting | Only the steward can know that a share is empty, and not while a holder is cut off. And a recorder that has forgotten is taught again by F3, with a new clock, so under churn nothing is ever forgotten | Records carry their age, which merges as the greater. Only a steward starts that clock, after a census, and any reported copy stops it |
+| O16 | names | A name has 4 bytes for its number, and the share also numbers detached objects. After 2^32 puts a name cannot be formed, or is an earlier one's | Datasets have shares of their own, and a share that reaches 2^32 gives way to a new one |
+
 ## The models
 | Model | Kind | Size | Result | Mutations, all caught |
 |---|---|---|---|--:|
 | `handover.py` | every state | 4 nodes, 1 to 3 copies, one crash, any number of handovers: 24,965 states | I1 holds | 5 |
-| `search.py` | every state | 5 members, any number of moves and restarts: 4,651 states | I5 holds | 4 |
+| `search.py` | every state | 5 members, any number of moves and restarts: 40,951 states | I5 holds, with the rule of O1 | 5 |
 | `heirs.py` | random faults | 5 nodes, two recorders, 200,000 seeds of up to 300 steps | I1 to I4 hold | 16 |
 | `fellows.py` | the same | 30,000 seeds | I1 to I3 hold, and I4 fails | 3 |
 
