@@ -116,8 +116,8 @@ Every seed checks that *gone* is final and never wrong, and that views agree in 
 | | 1,000 nodes | 10,000 nodes |
 |---|--:|--:|
 | All join through one address | 0.25 s | not run |
-| An idle node's share of a core, and its messages in a second | 0.035%, 10 | not run |
-| One dies | 6.4 s | not run |
+| An idle node's share of a core, and its messages in a second | 0.035%, 10 | 0.036%, 10 |
+| One dies | 6.4 s | stopped unfinished, after 13 minutes in all |
 | A tenth die | 7.0 s | not run |
 | They restart | 0.75 s | not run |
 | After a cut of `3 T` around one node, or a split of `6 T` | 0.4 s | not run |
