@@ -1,0 +1,93 @@
+# The promise check for version 2.0
+
+**The one full pass, at 97d56caf, ended with `FAIL`: 953 faults and 695,093 calls showed 7 violations.** All are delays, of two kinds that version 1.1 has too.
+There were no wrong bytes, lost data, false errors or crashes. The machine was starved, so the pass says little about deadlines. **It was not repeated after the later changes to the source**, of which only [three profiles](#three-profiles-at-86b2db89) saw any.
+A review of the changed tests and a run of the earlier reproducers found two regressions, both in datasets and both fixed.
+
+An independent review ran [the check](../../docs/testing.md#the-promise-check). The timeout `T` is 2 s, and 3.5 s in `slow`. Only `secure` encrypts, though that is now the default between machines.
+
+## All 24 profiles, at 97d56caf
+Three runs at a time shared 6 cores with builds of low priority, on a machine whose load was 60 to 110.
+
+    .venv/bin/python tests/promises/check.py --seed 5101 --parallel 3
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Violations | Noisy |
+|---|---|---|---|---|---|---|
+| `crashes` | 51 | 0 | 46,306 | 46.7% |  | 1 `copies_in_time`, 1 `lost_in_time[push]`, 3 `owner_in_time` |
+| `partitions` | 39 | 0 | 46,248 | 51.3% |  | 1 `owner_in_time`, 1 `timeout_cause[late]` |
+| `calm` | 0 | 0 | 55,121 | 61.6% | 6 `copies_in_time` |  |
+| `flapping` | 61 | 0 | 40,937 | 32.6% |  | 1 `owner_in_time` |
+| `resets` | 27 | 0 | 73,264 | 53.5% |  |  |
+| `choked` | 15 | 0 | 49,286 | 45.4% |  |  |
+| `scarce` | 24 | 1,109 | 51,370 | 24.9% |  |  |
+| `churn` | 47 | 0 | 56,374 | 45.6% |  |  |
+| `datasets` | 43 | 0 | 15,198 | 22.7% |  |  |
+| `mixed` | 50 | 223 | 55,536 | 37.3% |  | 3 `owner_in_time` |
+| `busy` | 56 | 0 | 38,528 | 24.2% | 1 `no_hang` | 1 `gather_in_time`, 2 `owner_in_time`, 1 `scatter_in_time` |
+| `secure` | 41 | 0 | 53,616 | 50.8% |  | 4 `owner_in_time` |
+| `slow` | 28 | 0 | 258 | 20.4% |  |  |
+| `swarm` | 43 | 257 | 1,633 | 28.6% |  | 1 `owner_in_time` |
+| `bulk` | 26 | 0 | 29,006 | 29.0% |  | 1 `lost_in_time[push]`, 3 `owner_in_time`, 1 `scatter_in_time` |
+| `starve` | 0 | 0 | 429 | 1.8% |  |  |
+| `shares` | 6 | 0 | 127 | 2.6% |  |  |
+| `drains` | 45 | 0 | 38,843 | 26.5% |  |  |
+| `dataset_drains` | 51 | 0 | 11,348 | 21.3% |  |  |
+| `handovers` | 173 | 0 | 839 | 2.1% |  |  |
+| `cramped` | 21 | 0 | 288 | 0.8% |  |  |
+| `detached` | 24 | 0 | 6,655 | 4.8% |  |  |
+| `forks` | 60 | 0 | 23,115 | 6.9% |  |  |
+| `masses` | 22 | 0 | 768 | 5.4% |  |  |
+
+| Violation | What was seen | Cause |
+|---|---|---|
+| 6 `copies_in_time` in `calm` | With no fault, scatters with several copies left the links idle for `1.01 T` to `1.46 T` | Starvation. Stalls covered about 90% of each call, and plain puts and gets took up to 2.2 s in that run. Version 1.1 does the same (below) |
+| 1 `no_hang` in `busy` | A drain with a patience of 4 s succeeded after 20.1 s, against a limit of 20 s | Cuts overlapped throughout, and it ended 0.16 s after one from its node had healed. Its primaries did not change for 8 s. The record does not show owners' answers, which count as progress, so the cause is not proved. [Version 1.1](promise-check-1.1.md#at-7b50c34) had such a drain. This seed was not run there |
+
+Outside `choked`, the notes were 22 `owner_in_time[across faults]`, 10 `gather_in_time` and 1 `scatter_in_time`.
+
+### The same seed on both versions
+These three ran at once on the same 6 cores, for most of the time beside a cluster of 81 nodes. They were a comparison, and no second try. A further run at e183981d, started by mistake, was stopped unjudged.
+
+| Commit | Profile | Faults | Calls | Time stalled | Violations | Noisy |
+|---|---|---|---|---|---|---|
+| e183981d, version 1.1 | `calm` | 0 | 46,296 | 61.4% | 18 `copies_in_time` | 3 |
+| a33c0476 | `calm` | 0 | 48,294 | 62.8% | 26 `copies_in_time` | 3 |
+| a33c0476 | `crashes` | 51 | 52,612 | 49.8% | | 5 |
+
+## Three profiles at 86b2db89
+This commit has the later change to how owners watch their holders. The runs had seed 5102, on the same cores, and ended with `NOISY`: no violation, and 11 errors that were late while hosts stalled.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Noisy |
+|---|---|---|---|---|---|
+| `crashes` | 61 | 0 | 55,296 | 33.4% | |
+| `scarce` | 14 | 1,118 | 54,353 | 37.5% | |
+| `partitions` | 48 | 0 | 48,410 | 30.2% | 8 `owner_in_time`, 1 `gather_in_time`, 1 `lost_in_time[push]`, 1 `node_in_time` |
+
+**The next pass needs quiet cores, and `--set '{"encrypt": true}'`.**
+
+## The tests that changed since e183981d
+The review read the changes to the check, to the simulator's checks, and to the tests that the guarantees named. It judged the deleted tests of the Snakemake plugin, of watched writers and of added files mostly by their names.
+No rule of the promise check changed, nor did the fault test. The simulator's new excuses apply only to its new kinds of seed.
+
+| Finding | Outcome |
+|---|---|
+| The test of read-only files gave way to one of the master's modes. On a `--group` node, a member who could not write a master of mode 0664 could write its copy, and another job then read the wrong bytes (10e) | Fixed in 5fb305e0, and seen to be |
+| The test that a node removes nothing that is mounted in a dataset was deleted, though its guard stayed | Restored in 5fb305e0 |
+| The unit tests of verdicts and the fuzzers' clusters have a fixed roster, so they run without the view | Left. The simulator and the view's own tests have it |
+| Two of the simulator's new checks were narrowed after they had failed. Ordinary seeds do not time a push's report of a lost object (2f4a9198). A member may be down after `0.4 T`, and only the seeds for members ask for a cause (a33c0476) | Left. Version 1.1 had neither check |
+
+## The reproducers, at a33c0476
+These scripts are kept outside the project. Four or five ran at a time on the same 6 cores.
+
+Of the 15 for this version's wrong answers and losses, 10 were sound. Four were not tried, since they need NFS, cgroups of version 2 or Python 3.12.
+The one for Snakemake names the deleted plugin by default, and so had 13 of 21 cases wrong. With plain paths under `plasmid run` it had none.
+
+Of the 125 for earlier bugs, 113 were sound, 2 showed a fault, and 10 failed in their set-up.
+
+| Scripts | Why | What was done |
+|---|---|---|
+| 1, of two keepers | **A regression.** A put's `.path` raised `SystemFailure` if another thread's sweep had locked its new directory. With 16 threads, 18 of 5,439 opens failed, against 0 of 28,701 at e183981d | Fixed in 866bdaf9, after which 0 of 14,607 failed. The script itself was not run again |
+| 5, one of which showed a fault | They reach the node's copy through `.path`, which is now the master's name | All are sound with the copy's own path. So are five others that had come to prove less, one of them once its master was moved out of tmpfs |
+| 4 | They use the Snakemake plugin | `test_snakemake.py` has each one's trigger and result, with plain paths |
+| 1, of a broadcast whose source falls silent | On shared cores, 6 of 40 readers still waited after `5 T` | Probably load. On shared cores, 7 of 40 waited for over `10 T` at e183981d, and the run beside it was cut off without figures. A pair of runs passed on both. On quiet cores, five rounds took 4.0 to 10.3 s, against 3.6 to 8.1 s at e183981d |
+| 1, of an incast | It gives a gather 25 s, which probably ran out | Load. Beside three runs of the check it had not ended after 80 s. Without them, gathers took 18.3 and 19.4 s, against 17.9 and 17.2 s at e183981d, and the script passed |
