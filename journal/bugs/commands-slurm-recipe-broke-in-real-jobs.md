@@ -12,4 +12,8 @@ It wraps a command instead of printing variables for `eval`, which would hide a 
 
 **Test.** `tests/cluster/test_slurm.py` submits the recipe's text, with smaller sizes, to Slurm 22.05 on two machines that are namespaces. Limits are enforced by its `task/cgroup` plugin, under cgroups of version 1. Other versions of Slurm were not tried.
 
+**A hang that was Slurm's.** On a busy machine, the test of an overrun in a step once never ended. The step's cgroup counted one kill in the group that holds only `slurmstepd`, and its tasks lived on as orphans. The job's own limit had not been reached.
+The same step without Plasmid hung in 4 runs of 4, with the same counts, and the kernel's log named `slurmstepd`. That machine lacks `CAP_SYS_RESOURCE`, so `slurmstepd` keeps a score of 0, and its 7.5 MB outweigh each of the test's processes.
+The test had passed only because the node usually raises the tasks' scores before they fill the step. Its task now starts once it outranks `slurmstepd`, which is at once where Slurm can shield it. The test changes no score itself.
+
 **Cost.** A Python process and an `srun` on the job's first machine.

@@ -45,6 +45,13 @@ done; wait) | until ls killed 2> /dev/null; do sleep 0.1; done'
 python3 -c "import plasmid; print(bytes(plasmid.connect().get(plasmid.Ref.parse('$saved'))))"
 """
 
+# Slurm shields slurmstepd, a task's parent, from the kernel's killer. Without CAP_SYS_RESOURCE it
+# cannot, and a step whose slurmstepd is killed never ends. This starts a task that outranks it.
+ABOVE_SLURMSTEPD = """
+until [ $(cat /proc/$$/oom_score_adj) -gt $(cat /proc/$PPID/oom_score_adj) ]; do sleep 0.02; done
+exec "$@"
+"""
+
 
 @pytest.fixture
 def home(scratch):
@@ -102,7 +109,9 @@ def test_two_jobs_with_many_tasks_share_two_machines_and_leave_nothing(home):
 
 
 @pytest.mark.parametrize("memory", ["--mem=600M", "--mem-per-cpu=600M"])
-@pytest.mark.parametrize("launcher", ["srun", ""], ids=["in a step", "in the batch script"])
+@pytest.mark.parametrize(
+    "launcher", ["srun sh above", ""], ids=["in a step", "in the batch script"]
+)
 def test_tasks_that_overrun_their_memory_are_killed_and_the_node_is_not(
     home,
     cgroup,  # noqa: F811
@@ -112,6 +121,7 @@ def test_tasks_that_overrun_their_memory_are_killed_and_the_node_is_not(
     if not (cgroup / "memory.limit_in_bytes").exists():
         pytest.skip("Slurm needs systemd to enforce limits with cgroups of version 2")
     (cgroup / "memory.limit_in_bytes").write_text("-1")
+    (home / "above").write_text(ABOVE_SLURMSTEPD)
     (home / "overrun").write_text(OVERRUN.format(launcher=launcher))
     changes = {"--nodes=4": "--nodes=1", "--ntasks=64": "--ntasks=1", "--mem=200G": memory}
     with start_slurm(home, cgroup=cgroup) as as_user:
