@@ -9,7 +9,11 @@ Status: open.
 A silent holder did the same, and for longer, as at seed 1000023615. The `OwnerSweep` began only after 14 ticks and needed a recent list, so an owner that died before then made the error late by up to `0.7 T`.
 
 **Fix.** The case of a silent holder is mended. The sweep begins with the searches, and a list stays good while its owner is silent, as a search's does.
-The first case is left, and is late by at most `0.1 T`. A real node opens up to 262,144 reads at a time, so it takes a gather with more lost objects than it has places or heap for, and an owner that dies between the second tick and the fourth.
+The first case is left, and with one holder is late by at most `0.1 T`. A real node opens up to 262,144 reads at a time, so it takes a gather with more lost objects than it has places or heap for, and an owner that dies between the second tick and the fourth.
+
+Seed 3184 at 17ec9973 showed a longer delay. The home had restarted, the other holder was cut off, and the owner died after five ticks. The first slice failed after 18, and the second then named the same object and searched again.
+A later slice now shares the verdict of any of the first 256 objects that failed (`LostInBulk.OneThatIsNamedInEverySliceFailsInTimeThoughItsOwnerDiesMeanwhile`). That is all that it mends. By reading, *other* objects of a later slice
+still wait in this case for their owner to fail, since no sweep covers a home that answers. They are then late by as long as the owner lived into the call.
 
 **Two ways were worked through, and not built.** The owner's last proof is from tick 4 at the latest, so 16 ticks instead of 18 would be in time. But that takes half the time to reconnect from an owner that was only cut off, and the object may have a second holder. Or the sweep could ask the home about each object and then the owner, both within the first two ticks. It would then declare losses on lists that are not final, since reports may be held back for three.
 

@@ -23,6 +23,7 @@ void Gather::Slice::on_settled(Read& read) {
   ReadTarget& target = gather.targets_[read.index];
   target.copy = std::move(read.copy);
   target.failure = read.failure;
+  if (read.failure) gather.remember_failure(read.index);
   settled.push_back(read.index - first);
   const bool is_worth_freeing = --unsettled == 0 || settled.size() > reads.size() / 16;
   if (is_worth_freeing || gather.stage_ == Stage::kInLine) enlist(tools().deferred, gather);
@@ -282,12 +283,26 @@ void Gather::watch(std::span<const ReadTarget> targets) {
   }
 }
 
+void Gather::remember_failure(std::size_t index) {
+  constexpr std::size_t kMostRemembered = 256;
+  if (opened_ == size_ || failed_.size() == kMostRemembered) return;
+  failed_.try_emplace(targets_[index].ref.id, index);
+}
+
+Failure Gather::earlier_failure_of(const Ref& ref) const {
+  const auto found = failed_.find(ref.id);
+  if (found == failed_.end()) return {};
+  const ReadTarget& earlier = targets_[found->second];
+  return earlier.ref == ref ? earlier.failure : Failure{};
+}
+
 void Gather::begin(Slice& slice) {
   slice.has_begun = true;
   for (Read& read : slice.live_reads()) {
     if (read.failure) continue;
     read.copy = std::move(targets_[read.index].copy);
-    read.begin(slice);
+    const Failure earlier = earlier_failure_of(read.ref);
+    earlier ? read.fail(slice, earlier) : read.begin(slice);
   }
   transfer_.fetcher().start_together();
 }

@@ -95,6 +95,8 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   std::size_t size_of_next_slice();
   void watch(std::span<const ReadTarget> targets);
   void watch_all_nodes();
+  void remember_failure(std::size_t index);
+  Failure earlier_failure_of(const Ref& ref) const;
   void begin(Slice& slice);
   void monitor(Slice& slice);
   void poll_if_late(const Slice& slice);
@@ -114,6 +116,9 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   std::size_t found_here_ = 0;      // How far retry_if_all_here() has come.
   std::size_t opened_ = 0;          // The targets before this one have had a Read.
   std::list<Slice> slices_;
+  // The first few objects to fail, with their places in `targets_`. A later slice that names one
+  // again shares its verdict, since a new search would wait anew for an owner that has died since.
+  Map<ObjectId, std::size_t> failed_;
   // So that a target whose slice opens late starts no new timeout.
   std::optional<Watchlist> watchlist_;
   std::shared_ptr<Watchlist> all_nodes_;
