@@ -13,7 +13,7 @@ The default route was rejected as evidence: under Vagrant and QEMU it leads thro
 
 An independent attempt to break this tried 17 forms of the options on 12 layouts of two machines. It found that the first fix let a line for `localhost` name every machine alike, so members on loopback are now no evidence.
 It also found that if a member's address lies in the subnet of a bridge that every machine has, such as `docker0`, the routes lead there. So a route over a bridge no longer rules out the machine's other networks, and the node refuses to start.
-To ask for a member that answers was rejected: a machine with several addresses could then not start before its seed. Machines [behind NAT](node-two-behind-nat-share-a-name.md) can still share a name.
+To ask for a member that answers was rejected: a machine with several addresses could then not start before its seed. Machines [behind NAT](node-two-behind-nat-share-a-name.md) can still share a name, and then say so.
 
 **Test.** `tests/cluster/test_names.py`.
 

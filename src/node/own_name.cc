@@ -95,6 +95,13 @@ Result<Member> the_only(const std::vector<Member>& found, std::string_view optio
 
 }  // namespace
 
+bool may_be_shared(const Member& self, std::span<const Member> members) {
+  const auto is_elsewhere = [&](const Member& each) {
+    return !each.address || (each.address != self.address && !each.address->is_loopback());
+  };
+  return !self.address->is_loopback() && std::ranges::any_of(members, is_elsewhere);
+}
+
 bool only_seems_public(const Member& member) {
   return member.address && member.address->is_loopback() &&
          member.name != member.address->to_string() && !member.name.starts_with("localhost");

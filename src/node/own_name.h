@@ -20,6 +20,9 @@ Result<status::Member> resolve_own(std::string_view option, const std::string& t
 Result<status::Member> name_for(const status::Member& listening,
                                 std::span<const status::Member> members);
 
+// Whether another machine could have the name too, and there is a member whose dial would tell.
+bool may_be_shared(const status::Member& self, std::span<const status::Member> members);
+
 // Such as a machine's own host name, which Debian resolves to 127.0.1.1.
 bool only_seems_public(const status::Member& member);
 

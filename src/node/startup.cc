@@ -124,6 +124,7 @@ Result<> take_name(const NodeOptions& options, const status::Member& listen, Res
   resources.settings.roster = addresses_of(resources.peers);
   resources.settings.seeds = addresses_of(resources.peers, true);
   resources.settings.has_unknown_peers = has_unknown(resources.peers);
+  resources.settings.may_share_name = may_be_shared(resources.self, resources.peers);
   if (resources.peers.empty() && only_seems_public(*self)) {  // That may be what is wanted.
     log::warn("name_local",
               "no other machine can reach it; give --listen an address on the network",

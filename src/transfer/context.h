@@ -32,6 +32,7 @@ struct Settings {
   std::vector<Address> roster{};   // The members to expect, from --peers.
   std::vector<Address> seeds{};    // From --join.
   bool has_unknown_peers = false;  // Hosts in --peers that were not found, and so are not in it.
+  bool may_share_name = false;     // See Dialbacks::doubts_name().
   std::uint64_t quota_bytes = 0;   // Of one owner's primaries. Zero: no limit.
   std::uint64_t spill_bytes = 0;   // The limit of the spill file, if there is a Disk.
   std::uint64_t spill_buffer_bytes = 0;   // For SpillBuffers, at the end of the memory.

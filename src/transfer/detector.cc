@@ -164,6 +164,8 @@ Failure Detector::blame(const Record& record) const {
   const auto& [node, owner] = record.party;
   if (record.has_ended || record.is_buried)
     return {ErrorCode::kOwnerDied, Cause::kEnded, peers_.address(node)};
+  if (record.is_doubted)
+    return {ErrorCode::kNodeUnreachable, Cause::kNameInDoubt, peers_.address(node)};
   return blame(owner ? ErrorCode::kOwnerDied : ErrorCode::kNodeUnreachable, node);
 }
 

@@ -129,6 +129,10 @@ class Detector {
   bool is_probing(PeerId link) const;
   // Says why a party does not answer.
   Failure blame(ErrorCode code, PeerId node) const;
+  Failure blame_owner(const Watch& watch) const {
+    return watch.record_.is_doubted ? blame(watch.record_)
+                                    : blame(ErrorCode::kOwnerDied, watch.node());
+  }
 
   // `asked` is when the question that was answered was sent.
   void on_proof(const Party& party, Time asked);
@@ -139,6 +143,10 @@ class Detector {
   }
   void on_acknowledged(PeerId peer, std::uint64_t bytes) { node_at(peer).link.on_carried(bytes); }
   void on_ended(const Party& owner);
+  // The owner has this node's name, and either has ended or is on another machine.
+  void on_doubted(const Party& owner) {
+    if (Record* record = find(owner)) record->is_doubted = true;
+  }
   // The view's entry for the node has changed.
   void on_view_changed(PeerId id);
   void on_dial(PeerId link);
@@ -171,6 +179,7 @@ class Detector {
     // The latest unanswered ping on the usual link, the probe link and the spare.
     std::array<Time, 3> pinged{kNever, kNever, kNever};
     bool has_ended = false;
+    bool is_doubted = false;
     bool is_buried = false;  // An owner whose node is gone. It comes back if that node rejoins.
     std::uint32_t watches = 0;
     List<Wait> waits;

@@ -51,12 +51,17 @@ class Dialbacks {
   // Whether this node may act as a holder for that peer. If not, the peer is asked to dial back.
   bool may_hold_for(PeerId peer);
   bool has_proof() const { return peers_.links().was_dialed(); }
+  // Whether a ref with this node's name may be another machine's, as behind NAT, and not from an
+  // earlier life. The first proof settles that for good.
+  bool doubts_name() const { return context_.settings.may_share_name && !had_proof_; }
 
   // For a message that its sender repeats. It is kept for as long as a dial should take.
   void hold(PeerId from, const wire::Message& message);
   // Those that may now be acted on.
   std::vector<Held> take_held() {
-    return has_proof() ? std::exchange(held_, {}) : std::vector<Held>();
+    if (!has_proof()) return {};
+    had_proof_ = true;
+    return std::exchange(held_, {});
   }
 
   // At the other end. is_misled() is true if the answer to the dial is not from the node that asked
@@ -70,6 +75,7 @@ class Dialbacks {
  private:
   const Context& context_;
   Peers& peers_;
+  bool had_proof_ = false;
   Set<PeerId> asked_;  // Since the last tick.
   std::vector<Held> held_;
   Map<PeerId, std::uint64_t> callers_;  // The incarnations that have asked to be dialed back.

@@ -236,7 +236,7 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
 Failure Search::verdict(Time since) const {
   const Ticks silence = tools_.detector.overdue(owner_watch_) + Detector::kProbeAfter;
   const bool is_stale = listed_ < since + grace() && silence >= Detector::kPatience;
-  if (listed_ < since || is_stale) return tools_.detector.blame(ErrorCode::kOwnerDied, owner_.node);
+  if (listed_ < since || is_stale) return tools_.detector.blame_owner(owner_watch_);
   if (loss_.code == ErrorCode::kObjectCorrupt) return loss_;
   Failure failure = loss_;
   for (const auto& [peer, candidate] : candidates_) {

@@ -37,7 +37,14 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
                 handovers_, promotion_gate_, spill_buffers_, restorer_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
-  if (const auto gone = message.as<wire::OwnerGone>()) return on_owner_gone(link, *gone);
+  if (const auto gone = message.as<wire::OwnerGone>()) {
+    if (link != kSelf || gone->ran_here != 0 || !dialbacks_.doubts_name())
+      return on_owner_gone(link, *gone);
+    detector_.on_doubted({kSelf, gone->owner});
+    dialbacks_.hold(kSelf, message);
+    ask_members_to_dial();
+    return true;
+  }
   if (on_probe_message(link, message)) return true;
   if (is_probe_link(link)) return on_question_message(link, message);
   detector_.on_message(link);
@@ -88,6 +95,14 @@ bool Transfer::on_owner_gone(PeerId link, const wire::OwnerGone& gone) {
   peers_.send(dialed_probe_link(link),
               wire::OwnerPing{context_.now.time_since_epoch().count(), gone.owner});
   return true;
+}
+
+// Observers dial a member anyway, but a guest may have none.
+void Transfer::ask_members_to_dial() {
+  constexpr std::size_t kMostAsked = 4;
+  const std::span<const Address> members = roster_.nodes();
+  for (const Address& member : members.first(std::min(members.size(), kMostAsked)))
+    dialbacks_.may_hold_for(peers_.id_of(member));
 }
 
 // What is sent on it next goes to the node that answers at the peer's address.

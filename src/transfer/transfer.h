@@ -92,6 +92,7 @@ class Transfer {
  private:
   bool on_probe_message(PeerId link, const wire::Message& message);
   bool on_owner_gone(PeerId link, const wire::OwnerGone& gone);
+  void ask_members_to_dial();
   PeerId dialed_probe_link(PeerId peer);
   void on_owner_pong(PeerId link, const wire::OwnerPong& pong);
   void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);

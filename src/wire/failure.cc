@@ -50,6 +50,10 @@ std::string_view explain(Cause cause) {
              "detached objects of all nodes, even of dead ones, count as one owner's";
     case Cause::kDiskFailed:
       return "it cannot read the copy in its --spill-dir: the disk hangs, or its log says why";
+    case Cause::kNameInDoubt:
+      return "no member has reached this node by that name, so the owner may be on another "
+             "machine that has it too; start the other members, or give this node an --advertise "
+             "that they can connect to";
     case Cause::kNone:
       break;
   }
@@ -61,6 +65,7 @@ namespace {
 // {0} is the object, {1} the node and {2} the cause.
 std::string_view pattern(const Failure& failure) {
   if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
+  if (failure.cause == Cause::kNameInDoubt) return "the owner of object {0} is not on {1}: {2}";
   switch (failure.code) {
     case ErrorCode::kObjectLost:
       return "object {0} has no copy that can be reached; of its holder {1}: {2}";

@@ -32,6 +32,7 @@ enum class Cause : std::uint8_t {
   kUnreachable,  // A dial failed in another way, which says nothing of whether the node runs.
   kWrongEncryption,
   kFull,  // As kCrowded, but the object would not fit at all just now.
+  kNameInDoubt,
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The

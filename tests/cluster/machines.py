@@ -42,9 +42,9 @@ class Machines:
         return log.read_text()
 
     def start(self, host: int, *options: str) -> plasmid.Store:
-        """Gives a worker of the new node, whose log is then `self.log`."""
-        process, self.log = self._launch(host, options)
-        assert process.poll() is None, self.log.read_text()
+        """Gives a worker of the new node, which is then `self.process` and writes `self.log`."""
+        self.process, self.log = self._launch(host, options)
+        assert self.process.poll() is None, self.log.read_text()
         return self._cleanup.enter_context(plasmid.connect(self.log.with_suffix(".sock")))
 
     def _launch(self, host: int, options: tuple[str, ...]) -> tuple[subprocess.Popen, Path]:

@@ -1,7 +1,10 @@
 """The name that a node takes, and the names that it reads from --peers."""
 
+import contextlib
+
 import pytest
 
+import plasmid
 from plasmid import machine
 from support import restart_under, run
 
@@ -175,11 +178,49 @@ def test_a_line_that_names_no_node_is_pointed_out(scratch, line, advice):
     assert ended.returncode == 1 and "line 3" in ended.stderr and advice in ended.stderr
 
 
-@pytest.mark.xfail(reason="journal/bugs/node-two-behind-nat-share-a-name.md")
-def test_a_node_whose_route_gives_it_anothers_name_gives_no_false_owner_died(machines):
-    stores = []
-    for host in range(2):
-        machines.ip(host, f"address add {SHARED}/32 dev eth0")
-        machines.ip(host, f"route add 10.99.0.9/32 dev eth0 src {SHARED}")
-        stores.append(machines.start(host, "--listen=0.0.0.0:7000", "--join=10.99.0.9:7000"))
-    assert_they_share(*stores)
+def start_behind_nat(machines, host: int, *options: str) -> plasmid.Store:
+    machines.ip(host, f"address add {SHARED}/32 dev eth0")
+    machines.ip(host, f"route add 10.99.0.9/32 dev eth0 src {SHARED}")
+    return machines.start(host, "--listen=0.0.0.0:7000", "--timeout=1s", *options)
+
+
+@pytest.mark.parametrize("named_by", ["route", "advertise", "peers"])
+def test_a_node_whose_route_gives_it_anothers_name_gives_no_false_owner_died(machines, named_by):
+    options = {
+        "route": ["--join=10.99.0.9:7000"],
+        "advertise": ["--join=10.99.0.9:7000", f"--advertise={SHARED}:7000"],
+        "peers": [machines.peers("10.99.0.9:7000", f"{SHARED}:7000")],
+    }[named_by]
+    first, second = (start_behind_nat(machines, host, *options) for host in range(2))
+    assert first.node == second.node
+    ref, detached = first.put(b"GATTACA"), first.put(b"GATTACA", detached=True)
+    for call, argument in (second.get, ref), (second.free, ref), (second.free, detached):
+        with pytest.raises(plasmid.NodeUnreachable, match=r"another machine.*--advertise"):
+            call(argument)
+    assert first.get(ref) == first.get(detached) == b"GATTACA"
+
+    with plasmid.connect(machines.log.with_suffix(".sock")) as worker:
+        ended = worker.put(b"GATTACA")
+    second.free(ended)  # An owner that ran on this very node is in no doubt.
+
+
+@pytest.mark.parametrize("is_guest", [False, True])
+def test_a_node_that_a_member_can_reach_knows_the_refs_of_its_earlier_life(machines, is_guest):
+    machines.start(0, "--listen=10.99.0.1:7000")
+    members = machines.peers("10.99.0.1:7000") if is_guest else "--join=10.99.0.1:7000"
+    ref = machines.start(1, "--listen=0.0.0.0:7000", members).put(b"GATTACA")
+    machines.process.kill()
+    machines.process.wait()
+    store = machines.start(1, "--listen=0.0.0.0:7000", members)
+    with pytest.raises(plasmid.OwnerDied, match="restarted"):
+        store.get(ref)
+    store.free(ref)
+
+
+@pytest.mark.xfail(reason="journal/bugs/node-namesake-of-a-reachable-node.md")
+def test_a_node_that_shares_its_name_but_is_in_no_doubt_gives_no_false_owner_died(machines):
+    machines.ip(0, f"address add {SHARED}/32 dev eth0")
+    seed = machines.start(0, f"--listen={SHARED}:7000")
+    hidden = start_behind_nat(machines, 1, "--join=10.99.0.9:7000")
+    with contextlib.suppress(plasmid.NodeUnreachable):
+        assert seed.get(hidden.put(b"GATTACA")) == b"GATTACA"
