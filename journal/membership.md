@@ -85,3 +85,16 @@ Each owner also probes one holder at each beat, to notice that its own node has 
 
 The same attempt ran 1,400 seeds of deaths, restarts, removals, flapping, partial cuts and long splits, and found no wrong *gone*, and no *down* without a cause.
 It also found that a get of an object whose only holder is down fails after 4 ticks, just over `T/5`, since the owner's last list is asked for only then. That remains.
+
+## A frozen owner that was once reported as ended
+`test_a_failure_costs_its_readers_one_timeout_and_others_nothing[owner frozen, with the copy on its node-before]` did this once, on a crowded machine, while the view was being built. Its output was not kept, and **the cause is unknown**.
+
+It did not recur in 530 runs of that case, twelve to sixteen at a time on four cores. Nor did it in 3,000 freezes of an owner for up to `1.5 T` on 250 newly restarted clusters, mixed with frozen nodes, cuts and broken connections.
+
+An owner counts as ended only after one of these:
+- Its node loses its connection or sees its process exit. To kill a frozen owner does give the same error.
+- The node at its address has never had it.
+- Its node's own incarnation is gone. That takes a signal, a removal, or a dial that reaches a later process. An earlier incarnation's tombstone cannot end an owner that the present record covers.
+- It has been silent for `--orphan-time`, which is an hour in that test.
+
+Reading found no way for a freeze to cause any of them. If it recurs, keep the nodes' logs and the owner's exit status: they show whether something killed the owner, or its node dropped it (`worker_dropped`).
