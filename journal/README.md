@@ -22,6 +22,9 @@ A healthy cluster under load still gave 144,000 false errors. [One failure detec
 
 **Version 1.1 only fixes bugs,** most of which an independent review reproduced. [Each has an entry](bugs/README.md).
 
+**Version 2.0 removes causes.** Seven bugs of datasets came from giving tools a second name for their files, so commands now get [a mount over the master copy](covers.md). Each call used to find out for itself who was alive,
+and nodes now share [one view of the cluster](membership.md). [Jobs](jobs.md), whose objects outlive any machine, are designed and not yet built.
+
 ## The records
 | Subject | Decisions |
 |---|---|

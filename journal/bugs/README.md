@@ -21,6 +21,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
+- [A push hears late of its owner's death if a cut has delayed its offer](pushes-delayed-offer-restarts-the-timeout.md)
 - [A push of a worker's own objects can raise `OwnerDied`](pushes-owner-is-told-that-it-has-died.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)

@@ -38,6 +38,12 @@ def test_a_stream_hears_in_time_of_a_free_before_its_owners_death():
     simulate(567653)
 
 
+@pytest.mark.xfail(reason="journal/bugs/pushes-delayed-offer-restarts-the-timeout.md", run=False)
+def test_a_push_whose_offer_was_delayed_fails_in_time():
+    command = [ROOT / "build/release/simulate", "--kind", "timed-pushes", "--seeds", "100000"]
+    subprocess.run(command, check=True)
+
+
 def run_disabled_unit_test(name: str) -> None:
     flags = ["--gtest_also_run_disabled_tests", f"--gtest_filter={name}"]
     command = [ROOT / "build/release/tests/unit_tests", *flags]
