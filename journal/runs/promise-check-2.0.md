@@ -1,10 +1,12 @@
 # The promise check for version 2.0
 
-**The one full pass, at 97d56caf, ended with `FAIL`: 953 faults and 695,093 calls showed 7 violations.** All are delays, of two kinds that version 1.1 has too.
-There were no wrong bytes, lost data, false errors or crashes. The machine was starved, so the pass says little about deadlines. **It was not repeated after the later changes to the source**, of which only [three profiles](#three-profiles-at-86b2db89) saw any.
+**[The last full pass](#all-24-profiles-encrypted-at-2ea92e6a), at 2ea92e6a and encrypted, ended with `NOISY`: no violation, but 25 false errors and 2 late ones in storms of resets, while hosts stalled.**
+
+**The first full pass, at 97d56caf, ended with `FAIL`: 953 faults and 695,093 calls showed 7 violations.** All are delays, of two kinds that version 1.1 has too.
+There were no wrong bytes, lost data, false errors or crashes. The machine was starved, so the pass says little about deadlines.
 A review of the changed tests and a run of the earlier reproducers found two regressions, both in datasets and both fixed.
 
-An independent review ran [the check](../../docs/testing.md#the-promise-check). The timeout `T` is 2 s, and 3.5 s in `slow`. Only `secure` encrypts, though that is now the default between machines.
+An independent review ran [the check](../../docs/testing.md#the-promise-check). The timeout `T` is 2 s, and 3.5 s in `slow`. Before the last pass only `secure` encrypted, though that is now the default between machines.
 
 ## All 24 profiles, at 97d56caf
 Three runs at a time shared 6 cores with builds of low priority, on a machine whose load was 60 to 110.
@@ -63,7 +65,25 @@ This commit has the later change to how owners watch their holders. The runs had
 | `scarce` | 14 | 1,118 | 54,353 | 37.5% | |
 | `partitions` | 48 | 0 | 48,410 | 30.2% | 8 `owner_in_time`, 1 `gather_in_time`, 1 `lost_in_time[push]`, 1 `node_in_time` |
 
-**The next pass needs quiet cores, and `--set '{"encrypt": true}'`.**
+## All 24 profiles, encrypted, at 2ea92e6a
+An independent review ran this once, on 32 cores. **It ended with `NOISY`, not `PASS`: 1,009 faults, 1,654 flipped bits and 811,016 calls showed no violation, and 27 findings that stalls may explain.**
+
+    .venv/bin/python tests/promises/check.py --seed 5201 --parallel 10 --set '{"encrypt": true}' --show 10
+
+The first ten profiles, `calm` to `mixed`, ran together and stalled for 20% to 45% of the time, so they say little about deadlines. The other 14 stalled for at most 1.3%, and had no violation or noisy finding.
+
+| Profile | Time stalled | Noisy |
+|---|---|---|
+| `resets` | 45.0% | 6 `unreachable_cause`, 5 `owner_died_cause`, 2 `dataset_lasts[read later]`, 1 `dataset_call_cause`, 1 `owner_in_time` |
+| `churn` | 42.3% | 9 `owner_died_cause`, 2 `unreachable_cause`, 1 `owner_in_time` |
+
+25 are false errors: `OwnerDied` or `NodeUnreachable` for live nodes, and `ObjectLost` twice for a dataset that was read later. Two of those calls were also late, at `1.09 T` and `1.50 T`.
+Each came during a storm of resets at the caller's node or the blamed one, with stalls of 1.4 to 2.2 s. Most say that the node "cannot be connected to".
+
+**The cause is untraced.** The unencrypted pass at 97d56caf stalled more in both profiles and had no false error, so encryption or a later change may have a part. The seeds differ too.
+The next runs should be `resets` and `churn` on quiet cores, with and without encryption.
+
+Outside `choked`, the notes were 14 `owner_in_time[across faults]` and 2 `gather_in_time`.
 
 ## The tests that changed since e183981d
 The review read the changes to the check, to the simulator's checks, and to the tests that the guarantees named. It judged the deleted tests of the Snakemake plugin, of watched writers and of added files mostly by their names.
