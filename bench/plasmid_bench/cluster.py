@@ -23,12 +23,14 @@ _PORTS = range(10_000, 30_000)  # Below the ephemeral ones.
 _LOG_LINES_SHOWN = 10
 
 
-def build_network(rates: Sequence[float], racks: Racks | None = None) -> Network | Loopback:
+def build_network(
+    rates: Sequence[float], racks: Racks | None = None, connection_rate: float = 0
+) -> Network | Loopback:
     """Hosts with these link rates, or plain loopback if none is capped."""
     if not any(rates):
         return Loopback()
     progress(f"building a network of {len(rates):,} hosts")
-    return Network(rates, racks)
+    return Network(rates, racks, connection_rate)
 
 
 def store_for(content_bytes: int) -> int:

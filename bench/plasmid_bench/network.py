@@ -21,6 +21,7 @@ MAX_HOSTS = 1023  # The ports of one Linux bridge.
 
 _MTU = 9000
 _QUEUE_BYTES = 8 << 20
+_CONNECTION_CLASSES = 256  # The most buckets that a u32 hash table can have.
 _CLONE_NEWNET = 0x40000000
 _DROP_ALL = "bpf da bytecode '1,6 0 0 2,'"  # One instruction: return TC_ACT_SHOT.
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -110,11 +111,37 @@ def _address(prefix: str, number: int) -> str:
     return f"{prefix}.{number // 250}.{number % 250 + 1}"
 
 
+def _burst(rate: float) -> int:
+    return max(128 << 10, int(rate / 8 / 1000))  # A millisecond, or two offloaded packets.
+
+
 def _cap(device: str, rate: float | None) -> list[str]:
     if not rate:
         return []
-    burst = max(128 << 10, int(rate / 8 / 1000))  # A millisecond, or two offloaded packets.
-    return [f"qdisc add dev {device} root tbf rate {rate:.0f} burst {burst} limit {_QUEUE_BYTES}"]
+    bucket = f"rate {rate:.0f} burst {_burst(rate)} limit {_QUEUE_BYTES}"
+    return [f"qdisc add dev {device} root handle 1: tbf {bucket}"]
+
+
+def _cap_connections(device: str, rate: float, link_rate: float | None) -> list[str]:
+    """Goes under a _cap(). Connections are classed by ephemeral port, so two may share a cap.
+
+    The fq qdisc would be exact, but not every kernel has it.
+    """
+    if not rate or not link_rate:
+        return []
+    burst = _burst(link_rate)
+    bucket = f"rate {rate:.0f} burst {burst} cburst {burst} quantum 65536"
+    rule = f"filter add dev {device} parent 2: protocol ip prio 1"
+    classes = range(_CONNECTION_CLASSES)
+    lines = [f"qdisc add dev {device} parent 1:1 handle 2: htb"]
+    lines += [f"class add dev {device} parent 2: classid 2:{n + 1:x} htb {bucket}" for n in classes]
+    # Ephemeral ports have their top bit set, and connect() prefers even ones.
+    for table, port, mask in ((1, "sport", "0x01fe0000"), (2, "dport", "0x000001fe")):
+        lines.append(f"{rule} handle {table}: u32 divisor {_CONNECTION_CLASSES}")
+        lines += [f"{rule} u32 ht {table}:{n:x}: match u8 0 0 flowid 2:{n + 1:x}" for n in classes]
+        key = f"hashkey mask {mask} at 20 link {table}:"
+        lines.append(f"{rule} u32 match ip {port} 0x8000 0x8000 {key}")
+    return lines
 
 
 def _mac(host: int) -> str:
@@ -157,15 +184,19 @@ class Network:
 
     `rates` has each host's link rate in bits a second, or None for no cap. The hosts share one
     bridge. With `racks`, each rack has a bridge of its own instead, and an uplink to that one.
+    `connection_rate` also caps each TCP connection of a capped host, as clouds do.
     """
 
-    def __init__(self, rates: Sequence[float | None], racks: Racks | None = None) -> None:
+    def __init__(
+        self, rates: Sequence[float | None], racks: Racks | None = None, connection_rate: float = 0
+    ) -> None:
         if len(rates) > MAX_HOSTS:
             raise NetworkError(f"one bridge joins at most {MAX_HOSTS} hosts, not {len(rates)}")
         if not can_make_namespaces():
             raise NetworkError("capped links need network namespaces: run this as root")
         allow_many_descriptors()
         self._rates = rates
+        self._connection_rate = connection_rate
         self.racks = racks
         self._numbers = racks.address_numbers(len(rates)) if racks else range(len(rates))
         self._cut: set[str] = set()
@@ -288,4 +319,6 @@ class Network:
             "link set eth0 up",
         ]
         self._hosts[host].run("ip", [*links, *neighbours])
-        self._hosts[host].run("tc", _cap("eth0", self._rates[host]))
+        rate = self._rates[host]
+        caps = _cap("eth0", rate) + _cap_connections("eth0", self._connection_rate, rate)
+        self._hosts[host].run("tc", caps)

@@ -7,7 +7,9 @@ import re
 import signal
 import socket
 import subprocess
+import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -106,6 +108,30 @@ def test_the_job_runs_cold_and_warm_and_checks_every_byte(gather):
         assert cold["checked_bytes"] == warm["checked_bytes"] == cold["delivered_bytes"]
         assert warm["delivered_bytes"] == cold["delivered_bytes"] - index_bytes > 0
     assert results["cold"]["worst"]["seconds"] == max(r["seconds"] for r in results["cold"]["runs"])
+
+
+def test_each_worker_of_a_node_runs_a_task_and_the_index_is_delivered_once():
+    results = bench(f"{SMALL_JOB} --runs 1 --mode cold --workers 3")
+    (run,) = results["cold"]["runs"]
+    shared = 5 * 2 * results["profile"]["index_bytes"]
+    assert run["checked_bytes"] == run["delivered_bytes"] + shared
+
+
+@needs_root
+def test_no_connection_beats_its_cap():
+    size, rate = 2_000_000, 40e6
+    with Network([1e9] * 2, connection_rate=rate) as network, contextlib.ExitStack() as stack:
+        with network.inside(0):
+            server = stack.enter_context(socket.create_server((network.address(0), 7400)))
+        with network.inside(1):
+            ends = [stack.enter_context(socket.create_connection(server.getsockname()))]
+        ends.append(stack.enter_context(server.accept()[0]))
+        for sender, receiver in (ends, ends[::-1]):
+            with ThreadPoolExecutor(1) as pool, receiver.makefile("rb") as stream:
+                start = time.monotonic()
+                pool.submit(sender.sendall, bytes(size))
+                assert len(stream.read(size)) == size
+            assert time.monotonic() - start > 0.8 * size * 8 / rate  # A token bucket starts full.
 
 
 @needs_root

@@ -202,11 +202,11 @@ class _Host:
         if self._is_task:
             inbox = Inbox(listener, (password(producer, rank) for producer in profile.producers))
             delay, eager = float(self._workload.start_delays[rank]), options.gather == "eager"
-            return Task(store, job=job, node=rank, mailbox=inbox, delay=delay, eager=eager)
+            return Task(store, job=job, worker=rank, mailbox=inbox, delay=delay, eager=eager)
         with ThreadPoolExecutor(_DIALS_AT_ONCE) as pool:
             boxes = dict(zip(profile.tasks, pool.map(open_outbox, profile.tasks), strict=True))
         return Producer(
-            store, job=job, node=rank, names=hosts.names, mailboxes=boxes, batch=options.batch
+            store, job=job, worker=rank, names=hosts.names, mailboxes=boxes, batch=options.batch
         )
 
     def _ask(self, what: str, method: str, *arguments: object) -> Any:

@@ -81,7 +81,9 @@ def measure(network: Network, workload: Workload, algorithm: str, segment: int) 
     if done.returncode != 0:
         raise BenchError(f"mpirun failed: {done.stderr.strip()[-2000:]}")
     waits = dict(zip(hosts, json.loads(done.stdout), strict=True))
-    figures = one_run.wait_figures(workload, np.array([waits[n] for n in profile.healthy_tasks]))
+    figures = one_run.wait_figures(
+        workload, np.repeat([waits[n] for n in profile.healthy_tasks], profile.workers)
+    )
     progress(f"  {one_run.headline(figures)}")
     return figures | meter.figures()
 

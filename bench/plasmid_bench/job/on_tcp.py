@@ -5,6 +5,7 @@ checksums. Bytes go by sendfile from shared memory into committed pages, as a no
 """
 
 import contextlib
+import math
 import mmap
 import os
 import socket
@@ -78,17 +79,20 @@ class _Host:
 
 
 def _flows(workload: Workload, network: Network) -> list[tuple[int, int, int]]:
-    """The arguments as one stream for each pair of nodes, and the index along a chain."""
+    """The arguments of each pair of nodes as one mass of bytes, and the index along a chain."""
     profile = workload.profile
     pairs = np.zeros((profile.nodes, profile.nodes), np.int64)
     for job in workload.jobs:
         np.add.at(pairs, (job.producer, job.holder), job.size)
         np.add.at(pairs, (job.holder, job.task), job.size)
     np.fill_diagonal(pairs, 0)
-    flows = [(int(a), int(b), int(pairs[a, b])) for a, b in np.argwhere(pairs)]
-    if share := workload.moving_index_bytes // _INDEX_STREAMS:
+    # One more than fills the link, since two connections may share a cap.
+    ways = 1 + math.ceil(profile.rate / profile.connection_rate) if profile.connection_rate else 1
+    flows = [(int(a), int(b), -(-int(pairs[a, b]) // ways)) for a, b in np.argwhere(pairs)] * ways
+    ways = max(ways, _INDEX_STREAMS)
+    if share := workload.moving_index_bytes // ways:
         chain = [DRIVER, *network.in_address_order(profile.tasks)]
-        flows += [(a, b, share) for a, b in pairwise(chain)] * _INDEX_STREAMS
+        flows += [(a, b, share) for a, b in pairwise(chain)] * ways
     return flows
 
 
@@ -117,6 +121,8 @@ def measure(network: Network, workload: Workload) -> one_run.Figures:
         busy = machine.busy_seconds()
         waits = np.array(answers(hosts))
         cost = (machine.busy_seconds() - busy) / (workload.task_bytes().sum() / 1e9)
-    figures = one_run.wait_figures(workload, waits[workload.profile.healthy_tasks])
+    figures = one_run.wait_figures(
+        workload, waits[workload.profile.healthy_tasks].repeat(workload.profile.workers)
+    )
     progress(f"  {one_run.headline(figures)}")
     return figures | meter.figures() | {"cpu_seconds_per_gb": float(cost)}

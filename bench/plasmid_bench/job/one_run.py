@@ -39,7 +39,9 @@ class Crew:
 def store_sizes(workload: Workload, batch: int) -> list[int]:
     """Stores that fit each node's part, since many nodes of the real size would fit no machine."""
     produced, sizes = workload.produced_bytes(), workload.jobs[0].size
-    largest_batch = batch * workload.profile.jobs * sizes.sum() / max(len(sizes), 1)
+    largest_batch = (
+        batch * workload.profile.jobs * workload.profile.workers * sizes.sum() / max(len(sizes), 1)
+    )
     # A scatter stages through a quarter of the store at most. At the real size a whole batch fits.
     staged = 4 * np.minimum(produced, largest_batch)
     return [store_for(int(size)) for size in workload.stored_bytes() + staged]
@@ -111,28 +113,30 @@ def start_crew(
     """Forks one job's workers."""
     profile = workload.profile
     driver = cluster.start_worker(DRIVER, partial(Driver, job=job))
-    expected = np.bincount(job.task, minlength=profile.nodes).tolist()
+    readers = profile.workers_on(profile.tasks)
+    expected = np.bincount(job.reader, minlength=readers.stop).tolist()
     with contextlib.ExitStack() as stack:
         mailboxes = {
-            node: stack.enter_context(contextlib.closing(Mailbox(expected[node], cluster.envelope)))
-            for node in profile.tasks
+            w: stack.enter_context(contextlib.closing(Mailbox(expected[w], cluster.envelope)))
+            for w in readers
         }
         producer = partial(
             Producer, job=job, names=cluster.names, mailboxes=mailboxes, batch=options.batch
         )
         producers = [
-            cluster.start_worker(n, partial(producer, node=n))
-            for n in profile.producers
-            if n not in profile.victims
+            cluster.start_worker(w // profile.workers, partial(producer, worker=w))
+            for w in profile.workers_on(profile.producers)
+            if w // profile.workers not in profile.victims
         ]
         task = partial(Task, job=job, eager=options.gather == "eager")
         delays = workload.start_delays.tolist()
-        tasks = {
-            n: cluster.start_worker(n, partial(task, node=n, mailbox=mailboxes[n], delay=delays[n]))
-            for n in profile.tasks
-        }
-    victims = [tasks.pop(n) for n in profile.victims if n in tasks]
-    return Crew(driver, producers, list(tasks.values()), victims)
+        crew = Crew(driver, producers, [], [])
+        for w in readers:
+            node = w // profile.workers
+            role = partial(task, worker=w, mailbox=mailboxes[w], delay=delays[node])
+            group = crew.victims if node in profile.victims else crew.tasks
+            group.append(cluster.start_worker(node, role))
+    return crew
 
 
 def _run_clock(
@@ -166,13 +170,15 @@ def figures_of(workload: Workload, phases: list[dict], usage: Figures) -> Figure
 
 
 def _awaited_tasks(workload: Workload) -> list[int]:
-    return sorted({*workload.profile.tasks} - {*workload.profile.victims})
+    """The node of each task of one job, but for the victims."""
+    profile = workload.profile
+    return sorted([*({*profile.tasks} - {*profile.victims})] * profile.workers)
 
 
 def wait_figures(workload: Workload, waits: np.ndarray) -> Figures:
     """The figures that follow from the waits of each job's healthy tasks."""
     profile = workload.profile
-    nodes = np.tile(profile.healthy_tasks, profile.jobs)
+    nodes = np.tile(np.repeat(profile.healthy_tasks, profile.workers), profile.jobs)
     seconds = float((workload.start_delays[nodes] + waits).max())
     limit = workload.wire_limit() if profile.rate else None
     ratio = seconds / limit if limit else None
@@ -215,8 +221,8 @@ def headline(figures: Figures) -> str:
 
 def require_all_bytes(workload: Workload, checked: int) -> int:
     """Returns the count of bytes that the tasks have checked, if none is missing."""
-    task_nodes = len(_awaited_tasks(workload))
-    expected = sum(job.index_bytes * task_nodes + int(job.size.sum()) for job in workload.jobs)
+    tasks = len(_awaited_tasks(workload))
+    expected = sum(job.index_bytes * tasks + int(job.size.sum()) for job in workload.jobs)
     if checked != expected:
         raise BenchError(f"the tasks hold {checked} bytes, not {expected}")
     return checked

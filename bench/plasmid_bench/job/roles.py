@@ -42,19 +42,19 @@ class Producer:
         store: plasmid.Store,
         *,
         job: Job,
-        node: int,
+        worker: int,
         names: Sequence[str],
         mailboxes: Mapping[int, Mailbox | Outbox],
         batch: int,
     ) -> None:
         self._store = store
         self._calls = []
-        first, end = np.searchsorted(job.producer, [node, node + 1]).tolist()
+        first, end = np.searchsorted(job.writer, [worker, worker + 1]).tolist()
         for begin in range(first, end, batch):
             call = slice(begin, min(begin + batch, end))
             nodes = [names[holder] for holder in job.holder[call].tolist()]
             mail = defaultdict(list)
-            for place, task in enumerate(job.task[call].tolist()):
+            for place, task in enumerate(job.reader[call].tolist()):
                 mail[mailboxes[task]].append(place)
             self._calls.append((begin, _make_arguments(job, call), nodes, mail))
 
@@ -85,7 +85,7 @@ class Task:
         store: plasmid.Store,
         *,
         job: Job,
-        node: int,
+        worker: int,
         mailbox: Mailbox | Inbox,
         delay: float,
         eager: bool,
@@ -95,7 +95,7 @@ class Task:
         self._mailbox = mailbox
         self._delay = delay
         self._eager = eager
-        self._expected = np.flatnonzero(job.task == node)
+        self._expected = np.flatnonzero(job.reader == worker)
         self._index_thread = ThreadPoolExecutor(1)
         self._index_ref: plasmid.Ref | None = None
         self._index = memoryview(b"")

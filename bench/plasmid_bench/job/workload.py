@@ -24,6 +24,8 @@ class Profile:
     index_bytes: int
     arguments_per_task: float
     largest_argument: int = 200_000
+    workers: int = 1  # On each node, for each job. Worker w is on node w // workers.
+    connection_rate: float = 0  # The cap on one TCP connection, if the links are capped.
     jobs: int = 1  # They share the index's bytes and the arguments out among them.
     slow_links: float = 0
     stagger: bool = False
@@ -32,13 +34,17 @@ class Profile:
 
     @property
     def tasks(self) -> range:
-        """The nodes that run a task."""
+        """The nodes whose workers each run a task."""
         return range(1, 1 + self.nodes * 5 // 6)
 
     @property
     def producers(self) -> range:
         """The nodes that scatter arguments."""
         return range(self.tasks.stop, self.nodes)
+
+    def workers_on(self, nodes: range) -> range:
+        """The numbers of these nodes' workers."""
+        return range(nodes.start * self.workers, nodes.stop * self.workers)
 
     @property
     def slow_tasks(self) -> list[int]:
@@ -75,26 +81,32 @@ PROFILES = {
     "wide": Profile(600, 100e6, 96_000_000, 128),
     "swarm": Profile(1000, 100e6, 48_000_000, 64),
     "crumbs": Profile(600, 0, 0, 4000, largest_argument=20_000),
+    "dense": Profile(7, 25e9, 3_000_000_000, 500, workers=32, connection_rate=5e9),
+    "cohort": Profile(100, 0, 0, 4000, largest_argument=2000, workers=8),
     "larkspur": Profile(600, 0, 3_000_000_000, 4000),
 }
 
 
 class Job:
-    """One job's data. Each array has an entry for every argument, and a producer's are adjacent."""
+    """One job's data. Each array has an entry for every argument, and a producer's are adjacent.
+
+    `writer` and `reader` are workers. `producer` and `task` are their nodes.
+    """
 
     def __init__(
         self, profile: Profile, random: np.random.Generator, key: np.random.SeedSequence
     ) -> None:
-        tasks, producers = profile.tasks, profile.producers
+        tasks, producers = profile.workers_on(profile.tasks), profile.workers_on(profile.producers)
         count = round(profile.arguments_per_task * len(tasks) / profile.jobs)
         spread = profile.largest_argument / _SMALLEST_ARGUMENT
         self.size = (_SMALLEST_ARGUMENT * spread ** random.random(count)).astype(np.int64)
-        self.producer = producers.start + np.arange(count) * len(producers) // max(count, 1)
+        writer = producers.start + np.arange(count) * len(producers) // max(count, 1)
         self.holder = random.integers(profile.nodes, size=count)
-        self.task = random.integers(tasks.start, tasks.stop, size=count)
-        path = np.stack([self.producer, self.holder, self.task])
+        reader = random.integers(tasks.start, tasks.stop, size=count)
+        path = np.stack([writer // profile.workers, self.holder, reader // profile.workers])
         spared = ~np.isin(path, profile.victims).any(axis=0)
         self.size, (self.producer, self.holder, self.task) = self.size[spared], path[:, spared]
+        self.writer, self.reader = writer[spared], reader[spared]
         padded = -(-self.size // WORD) * WORD
         self.position = np.cumsum(padded) - padded
         self.argument_noise, self.index_noise = map(Noise, key.spawn(2))
@@ -144,7 +156,7 @@ class Workload:
         return self._index_bytes * 8 / self.profile.rate / 3
 
     def task_bytes(self) -> np.ndarray:
-        """For each node, what its tasks must be given on the clock."""
+        """For each node, what its tasks must be given on the clock. They share one index."""
         return self._by_node(self._task, self._size) + self._is_task * self.moving_index_bytes
 
     def produced_bytes(self) -> np.ndarray:

@@ -53,6 +53,8 @@ def add_options(add: Callable[..., object]) -> None:
     add("--arguments", type=parse.at_least(0), help="a task, instead of the profile's")
     add("--nodes", type=parse.at_least(FEWEST_NODES), help="instead of the profile's")
     add("--rate", type=parse.rate, help="25Gbit, 100Mbit, none; with --hosts, what the links have")
+    add("--connection-rate", type=parse.rate, help="the cap on each TCP connection, or none")
+    add("--workers", type=parse.at_least(1), help="on each node, instead of the profile's")
     add("--jobs", type=parse.at_least(1), default=1, help="split the load into jobs run at once")
     add("--slow-links", type=parse.fraction, default=0, help="share of tasks at a quarter rate")
     # A harder workload, with no gain of its own: readers join a broadcast that is under way. Off
@@ -148,7 +150,9 @@ def _choose_variants(profile: Profile, options: Namespace, hosts: Hosts | None) 
 def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]:
     _check_machine(profile, options)
     head = [0] if options.against == "ray" else []  # It has a host of its own, and no cap.
-    with cluster.build_network(profile.link_rates + head, profile.racks) as network:
+    with cluster.build_network(
+        profile.link_rates + head, profile.racks, profile.connection_rate
+    ) as network:
 
         def measure(number: int, warm: bool, variant: str) -> one_run.Figures:
             workload = Workload(profile, options.seed, number, warm=warm)
@@ -192,6 +196,9 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
         named = dataclasses.replace(named, nodes=len(hosts.names), rate=0)
     nodes = options.nodes or named.nodes
     rate = named.rate if options.rate is None else options.rate
+    connection = (
+        named.connection_rate if options.connection_rate is None else options.connection_rate
+    )
     arguments = 0 if options.against == "mpi" else options.arguments
     profile = dataclasses.replace(
         named,
@@ -201,12 +208,18 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
         arguments_per_task=named.arguments_per_task * options.scale
         if arguments is None
         else arguments,
+        workers=options.workers or named.workers,
+        connection_rate=connection if rate else 0,
         jobs=options.jobs,
         slow_links=options.slow_links,
         stagger=options.stagger,
         racks=racks.from_options(options, nodes, rate),
         fault=options.fault,
     )
+    if hosts and (profile.workers > 1 or options.connection_rate):
+        raise BenchError("--hosts runs one worker a host, and caps nothing: give --workers 1")
+    if options.connection_rate and not profile.rate:
+        raise BenchError("--connection-rate needs capped links: add --rate")
     if (profile.slow_links or profile.stagger) and not profile.rate:
         raise BenchError("--slow-links and --stagger need capped links: add --rate")
     if profile.fault and not (profile.rate and profile.index_bytes):
@@ -227,11 +240,10 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
 def _check_machine(profile: Profile, options: Namespace) -> None:
     workload = Workload(profile, options.seed, 0, warm=False)
     stores = one_run.store_sizes(workload, options.batch)
-    needed = cluster.memory_needed(stores, profile.nodes * profile.jobs)
+    workers = profile.nodes * profile.jobs * profile.workers
+    needed = cluster.memory_needed(stores, workers)
     needed += int(workload.produced_bytes().sum())
-    fixed = cluster.memory_needed(
-        [cluster.store_for(0)] * profile.nodes, profile.nodes * profile.jobs
-    )
+    fixed = cluster.memory_needed([cluster.store_for(0)] * profile.nodes, workers)
     room = cluster.memory_room()
     if needed > room:
         # Give up nodes only if they would leave less than half of the room for data.
@@ -259,6 +271,10 @@ def _describe(name: str, profile: Profile, hosts: Hosts | None) -> str:
         f"{describe_size(profile.index_bytes)} index" if profile.index_bytes else "no index",
         f"{profile.arguments_per_task:,.0f} arguments a task",
     ]
+    if profile.workers > 1:
+        parts[0] += f" of {profile.workers} workers"
+    if profile.connection_rate:
+        parts[1] += f" ({describe_rate(profile.connection_rate)} for one connection)"
     if profile.racks:
         parts.append(profile.racks.describe())
     if profile.fault:
