@@ -32,6 +32,15 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool has_passed_large_packets(PeerId link) const override { return ended_moving_.contains(link); }
   bool take_path_trouble(PeerId link) override;
 
+  std::size_t open_links() const { return connected_.size() + view_links_.size(); }
+  // REQUIRES: index < open_links()
+  PeerId peer_of_open_link(std::size_t index) const {
+    const bool is_view = index >= connected_.size();
+    return peer_at(
+        *std::next((is_view ? view_links_ : connected_).begin(),
+                   static_cast<std::ptrdiff_t>(index - (is_view ? connected_.size() : 0))));
+  }
+
   // Ticks, and allows more dials.
   void begin_round(Time now);
   // Dials and writes. True if a link failed, which gives the Core more to do.

@@ -14,6 +14,7 @@
 #include "node/log.h"
 #include "node/member_list.h"
 #include "node/memory_gauge.h"
+#include "node/name_check.h"
 #include "node/network.h"
 #include "node/oom_guard.h"
 #include "node/startup.h"
@@ -46,6 +47,8 @@ class Node final : private IoThreads::Host,
         signals_(poller_, std::move(signals.stops), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
         members_(self_, resources.peers, resources.has_seed_answered, core_),
+        name_check_(options.advertise.empty() && resources.settings.self.is_loopback(),
+                    options.timeout),
         status_(self_, options.rack, resources.keyring, std::move(resources.http), poller_, core_),
         network_(resources.settings, resources.keyring, poller_, std::move(resources.listening),
                  resources.store, threads_, core_,
@@ -67,6 +70,7 @@ class Node final : private IoThreads::Host,
   }
 
   void run() { threads_.run(); }
+  bool is_name_taken() { return core_.transfer().dialbacks().is_name_taken(); }
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
   void stop() {
     const std::lock_guard lock(threads_.core_lock());
@@ -141,7 +145,7 @@ class Node final : private IoThreads::Host,
   Time deadline() override {
     if (has_more_to_do_) return {};
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(),
-                     reloader_.deadline(), trim_at_});
+                     reloader_.deadline(), name_check_.deadline(), trim_at_});
   }
 
   void serve(os::Poller& poller) override {
@@ -172,6 +176,8 @@ class Node final : private IoThreads::Host,
     const bool had_joined = members_.has_joined();
     members_.notice_join(now, network_.was_dialed());
     if (!had_joined && members_.has_joined()) set_roster();
+    name_check_.flush(now, network_, core_.transfer().dialbacks());
+    if (is_name_taken()) threads_.stop();
     core_.flush();
     // It takes a pass over the members, which a node with nobody to tell is spared.
     if (workers_.has_workers() || status_.serves_http()) publish_members();
@@ -189,6 +195,7 @@ class Node final : private IoThreads::Host,
   os::PolledFd signals_;
   os::PolledFd exit_with_;
   MemberList members_;
+  NameCheck name_check_;
   status::Service status_;
   Network network_;
   WorkerServer workers_;
@@ -226,6 +233,14 @@ Result<> serve(const NodeOptions& options) {
   os::notify_supervisor("STOPPING=1");
   node.stop();
   socket_file.remove();  // While it still listens, so that no successor has taken the path.
+  if (node.is_name_taken()) {
+    log::warn("name_taken",
+              "another node answers at this name, so this one stops; give each node an --advertise "
+              "of its own, that the others can connect to",
+              {{"node", resources->self.name}});
+    log::flush();
+    std::_Exit(1);
+  }
   log::info("stopped", "the node has stopped");
   // The disk or the log may hang, and nothing in the spill file outlives the node anyway.
   if (!log::flush() || node.has_blocking_job()) std::_Exit(0);

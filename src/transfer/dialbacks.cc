@@ -18,10 +18,18 @@ void Dialbacks::hold(PeerId from, const wire::Message& message) {
   held_.push_back({from, message.kind, {message.body.begin(), message.body.end()}, context_.ticks});
 }
 
+void Dialbacks::expect(PeerId peer, std::uint64_t incarnation) {
+  Caller& caller = callers_[peer];
+  if (caller.incarnation != incarnation) caller = {incarnation, context_.now};
+}
+
+// The answer to an older ping may be from the caller's earlier life.
 bool Dialbacks::is_misled(PeerId link, const wire::NodePong& pong) {
-  const std::uint64_t* caller = is_probe_link(link) ? find_in(callers_, peer_at(link)) : nullptr;
+  const Caller* caller = is_probe_link(link) ? find_in(callers_, peer_at(link)) : nullptr;
   if (caller == nullptr || peers_.links().was_accepted(link)) return false;
-  const bool is_another = *caller != pong.incarnation;
+  if (Time(Duration(pong.sent)) < caller->since) return false;
+  const bool is_another = caller->incarnation != pong.incarnation;
+  if (is_another) peers_.send(peer_at(link), wire::NameTaken{caller->incarnation});
   callers_.erase(peer_at(link));
   return is_another;
 }

@@ -55,6 +55,13 @@ class Dialbacks {
   // earlier life. The first proof settles that for good.
   bool doubts_name() const { return context_.settings.may_share_name && !had_proof_; }
 
+  // Whether the name leads to another node. Its peers would take the owners in this node's refs for
+  // ended, so it must stop.
+  bool is_name_taken() const { return is_name_taken_; }
+  void on_name_taken(const wire::NameTaken& news) {
+    if (news.incarnation == context_.settings.incarnation && !has_proof()) is_name_taken_ = true;
+  }
+
   // For a message that its sender repeats. It is kept for as long as a dial should take.
   void hold(PeerId from, const wire::Message& message);
   // Those that may now be acted on.
@@ -65,20 +72,26 @@ class Dialbacks {
   }
 
   // At the other end. is_misled() is true if the answer to the dial is not from the node that asked
-  // for it.
-  void expect(PeerId peer, std::uint64_t incarnation) { callers_[peer] = incarnation; }
+  // for it, which is then told so.
+  void expect(PeerId peer, std::uint64_t incarnation);
   bool is_misled(PeerId link, const wire::NodePong& pong);
 
   void tick();
   bool idle() const { return asked_.empty() && held_.empty(); }
 
  private:
+  struct Caller {
+    std::uint64_t incarnation = 0;
+    Time since;
+  };
+
   const Context& context_;
   Peers& peers_;
   bool had_proof_ = false;
+  bool is_name_taken_ = false;
   Set<PeerId> asked_;  // Since the last tick.
   std::vector<Held> held_;
-  Map<PeerId, std::uint64_t> callers_;  // The incarnations that have asked to be dialed back.
+  Map<PeerId, Caller> callers_;  // Those that have asked to be dialed back.
 };
 
 }  // namespace plasmid

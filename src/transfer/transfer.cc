@@ -53,6 +53,10 @@ bool Transfer::on_message(PeerId link, const wire::Message& message) {
     peers_.send(dialed_probe_link(link), wire::NodePing{context_.now.time_since_epoch().count()});
     return true;
   }
+  if (const auto news = message.as<wire::NameTaken>()) {
+    dialbacks_.on_name_taken(*news);
+    return true;
+  }
   if (wire::BlockKinds::include(message)) return on_block_message(link, message);
   if (wire::SwarmKinds::include(message)) return on_swarm_message(link, message);
   if (wire::PushKinds::include(message)) return on_push_message(link, message);

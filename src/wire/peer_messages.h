@@ -50,6 +50,12 @@ struct DialBack {
   std::uint64_t incarnation;
 };
 
+// The dial that this incarnation asked for has reached another.
+struct NameTaken {
+  static constexpr std::uint32_t kKind = 199;
+  std::uint64_t incarnation;
+};
+
 // The owner's node answers it, once the owner has shown that it lives.
 struct OwnerPing {
   static constexpr std::uint32_t kKind = 17;

@@ -6,7 +6,7 @@ import pytest
 
 import plasmid
 from plasmid import machine
-from support import restart_under, run
+from support import restart_under, run, wait_until
 
 # As a virtual machine's NAT has it: the same on all, and the first that the kernel lists.
 SHARED = "10.0.2.15"
@@ -217,10 +217,51 @@ def test_a_node_that_a_member_can_reach_knows_the_refs_of_its_earlier_life(machi
     store.free(ref)
 
 
-@pytest.mark.xfail(reason="journal/bugs/node-namesake-of-a-reachable-node.md")
-def test_a_node_that_shares_its_name_but_is_in_no_doubt_gives_no_false_owner_died(machines):
+def start_rightful(machines, *options: str) -> plasmid.Store:
     machines.ip(0, f"address add {SHARED}/32 dev eth0")
-    seed = machines.start(0, f"--listen={SHARED}:7000")
-    hidden = start_behind_nat(machines, 1, "--join=10.99.0.9:7000")
+    return machines.start(0, f"--listen={SHARED}:7000", "--timeout=2s", *options)
+
+
+def start_hidden(machines, *options: str) -> plasmid.Store:
+    """Its name leads to it only from its own machine, and its dials leave from another address."""
+    machines.ip(1, f"address add {SHARED}/32 dev lo")
+    return machines.start(1, f"--listen={SHARED}:7000", "--timeout=2s", *options)
+
+
+def assert_gives_way(process, log) -> None:
+    wait_until(lambda: process.poll() is not None, "the second node has stopped")
+    assert process.returncode == 1 and "event=name_taken" in log.read_text()
+
+
+@pytest.mark.parametrize("comes_first", [False, True])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_node_whose_name_leads_members_to_another_stops(machines, is_listed, comes_first):
+    seed = "10.99.0.1:7000"
+    members = machines.peers(seed, f"{SHARED}:7000") if is_listed else f"--join={seed}"
+    rightful = None if comes_first else start_rightful(machines, members)
+    ref = start_hidden(machines, members).put(b"GATTACA")
+    hidden = machines.process, machines.log
+    reader = machines.start(0, f"--listen={seed}", "--timeout=2s", members)
+    rightful = rightful or start_rightful(machines, members)
+    kept = rightful.put(b"CATTAG")
+    assert_gives_way(*hidden)
+    assert reader.get(kept) == b"CATTAG"
+    for store in reader, rightful:
+        with pytest.raises(plasmid.OwnerDied):
+            store.get(ref)
+
+
+def test_such_a_node_stops_even_if_it_was_told_of_no_members(machines):
+    other = machines.start(0, "--listen=10.99.0.1:7000")
+    start_rightful(machines)
+    hidden = start_hidden(machines)
     with contextlib.suppress(plasmid.NodeUnreachable):
-        assert seed.get(hidden.put(b"GATTACA")) == b"GATTACA"
+        hidden.get(other.put(b"GATTACA"))
+    assert_gives_way(machines.process, machines.log)
+
+
+def test_a_node_that_nobody_can_dial_reads_on_if_no_other_has_its_name(machines):
+    ref = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s").put(b"GATTACA")
+    hidden = start_hidden(machines, "--join=10.99.0.1:7000")
+    wait_until(lambda: "event=name_unreached" in machines.log.read_text(), "it has noticed")
+    assert hidden.get(ref) == b"GATTACA"

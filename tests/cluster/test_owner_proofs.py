@@ -79,7 +79,8 @@ def test_a_second_node_with_a_copied_name_is_given_no_primary(start_cluster, cal
             [ref] = owner.scatter([b"a result"], [rightful.node])
         else:
             ref = owner.put(b"a result", copies=2)
-        assert primary_bytes(second) == 0
+        with contextlib.suppress(plasmid.NodeUnreachable):  # It stops once it is found out.
+            assert primary_bytes(second) == 0
     assert rightful.contains(ref)
 
 

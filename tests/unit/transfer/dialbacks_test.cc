@@ -97,9 +97,30 @@ TEST_F(Dialback, TheCallerKeepsItsLinkOnlyIfItAnswersTheDial) {
     ASSERT_TRUE(hear(1, encoded(wire::DialBack{7})));
     const wire::NodePing ping = take<wire::NodePing>(probes_to(1)).at(0);
     ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{ping.sent, answering})));
+    EXPECT_THAT(take<wire::NameTaken>(sent_to(1)), SizeIs(answering == 7 ? 0 : 1));
     pass(1);
     EXPECT_EQ(accepted_.contains(peer(1)), answering == 7);
   }
+}
+
+TEST_F(Dialback, ALateAnswerOfTheCallersEarlierLifeDoesNotStopIt) {
+  ASSERT_TRUE(hear(1, encoded(wire::DialBack{7})));
+  const wire::NodePing ping = take<wire::NodePing>(probes_to(1)).at(0);
+  ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{ping.sent - 1, 6})));
+  EXPECT_THAT(take<wire::NameTaken>(sent_to(1)), IsEmpty());
+}
+
+TEST_F(Dialback, OnlyANodeThatAskedAndHasNoProofGivesUpItsName) {
+  const std::uint64_t own = core_.context().settings.incarnation;
+  const auto gives_up = [&](std::uint64_t incarnation) {
+    EXPECT_TRUE(hear(1, encoded(wire::NameTaken{incarnation})));
+    return transfer_.dialbacks().is_name_taken();
+  };
+  EXPECT_FALSE(gives_up(own + 1));
+  was_dialed_ = true;
+  EXPECT_FALSE(gives_up(own));
+  was_dialed_ = false;
+  EXPECT_TRUE(gives_up(own));
 }
 
 }  // namespace
