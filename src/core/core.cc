@@ -84,7 +84,8 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   }
   if (wire::Kinds<wire::OwnerPing, wire::Lookup>::include(message))
     return forward_to_owner(link, message);
-  note_incarnation(peer, message);
+  // Owners would ask again on the usual link, which may yet prove to lead to a namesake.
+  if (!transfer_.dialbacks().checks_a_name_on(link)) note_incarnation(peer, message);
   if (!is_probe_link(link)) {
     if (wire::ToOwnerKinds::include(message)) return forward_to_owner(link, message);
     if (on_owner_answer(message)) return true;

@@ -25,8 +25,8 @@ void Dialbacks::expect(PeerId peer, std::uint64_t incarnation) {
 
 // The answer to an older ping may be from the caller's earlier life.
 bool Dialbacks::is_misled(PeerId link, const wire::NodePong& pong) {
-  const Caller* caller = is_probe_link(link) ? find_in(callers_, peer_at(link)) : nullptr;
-  if (caller == nullptr || peers_.links().was_accepted(link)) return false;
+  if (!checks_a_name_on(link)) return false;
+  const Caller* caller = find_in(callers_, peer_at(link));
   if (Time(Duration(pong.sent)) < caller->since) return false;
   const bool is_another = caller->incarnation != pong.incarnation;
   if (is_another) peers_.send(peer_at(link), wire::NameTaken{caller->incarnation});

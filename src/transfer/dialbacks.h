@@ -74,6 +74,10 @@ class Dialbacks {
   // At the other end. is_misled() is true if the answer to the dial is not from the node that asked
   // for it, which is then told so.
   void expect(PeerId peer, std::uint64_t incarnation);
+  bool checks_a_name_on(PeerId link) const {
+    return is_probe_link(link) && callers_.contains(peer_at(link)) &&
+           !peers_.links().was_accepted(link);
+  }
   bool is_misled(PeerId link, const wire::NodePong& pong);
 
   void tick();
