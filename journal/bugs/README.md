@@ -16,7 +16,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [At the spill limit, a dataset's primary can split the room to read a spilled object back](datasets-primary-splits-the-headroom.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
-- [A machine that nobody can dial can take the name of a working node](node-namesake-of-a-reachable-node.md)
 - [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
@@ -529,6 +528,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Data crossed the network in clear text by default, even beside Dask's TLS](node-clear-text-by-default.md)
 - [A list of peers with commas, `tcp://` or a repeated line was misread](node-misread-its-peers.md)
 - [With a wildcard `--listen`, all nodes could take one name](node-wildcard-shared-a-name.md)
+- [A machine that nobody could dial took the name of a working node](node-namesake-of-a-reachable-node.md)
 - [Two machines that nobody could dial took each other's objects for their own dead ones](node-two-behind-nat-share-a-name.md)
 - [A node under `ulimit -v` or `-d` aborted with `bad_alloc`](node-address-space.md)
 - [A node stopped serving when its log was not read](node-blocked-log.md)

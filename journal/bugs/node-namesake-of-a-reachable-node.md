@@ -1,16 +1,21 @@
-# A machine that nobody can dial can take the name of a working node
+# A machine that nobody could dial took the name of a working node
 
-Status: open.
+Status: fixed.
 
-**How it showed.** By reasoning about what [the doubt of a name](node-two-behind-nat-share-a-name.md) leaves. One node has no reason to doubt its name: a member has reached it there, or it was started with no other member, as a first seed is.
-A second machine has the same private address, and takes the same name. The first node then raises `OwnerDied` for the second's objects, and its free of one frees nothing. So does any node whose dial to that name leads to the first.
-The second node raises `NodeUnreachable` for the first's objects, unless it too was started with no other member.
+**How it showed.** By reasoning about what [the doubt of a name](node-two-behind-nat-share-a-name.md) left. Members reach one node at its name. A second machine has the same private address, takes the same name, and can dial them.
+They then raised `OwnerDied` for the second's objects though it lived and talked to them, and a free of one freed nothing.
 
-**Cause.** A ref has only a name and an owner's id. To the node that rightly has the name, an id that it never gave out looks like one from its earlier life.
+**Cause.** A ref has only a name and an owner's id. To the node that rightly has the name, an id that it never gave out looks like one from its earlier life. So only the second node can prevent it.
 
-**Why it is open.** Only the second node can prevent it, by giving out no refs before a member has dialed it. It could then not work before its seed is up, or while all its members are down. That was not built.
-It logs `name_unreached` if it has joined. Give such a machine `--advertise` with an address or an interface that the others can reach.
+**Fix.** A node that has connections, but that no peer has dialed, asks one peer every three ticks to dial its name. If the dial reaches another incarnation the peer says so, and the node logs `name_taken` and exits with status 1.
+Its workers get `NodeUnreachable`, and its owners have then truly ended. Silence stops no node, so one behind a firewall goes on reading.
 
-**Test.** `test_a_node_that_shares_its_name_but_is_in_no_doubt_gives_no_false_owner_died`, expected to fail.
+Two other designs were not built. To give out no ref before a dial would keep a node from working until its seed is up. To mark such refs would slow the errors for half of all old refs, which have no spare bit in their owner's id.
+A node that reaches no peer at all is not found out. Its owners are cut off, and `OwnerDied` is what promise 3a gives for those. It stops when the cut heals.
 
-**Cost.** None.
+**Wrong guesses.** The first version began its wait anew whenever it had no connection. The two namesakes replace each other's connections every tick, so it never asked.
+The dial's answer also made owners ask the holder to report again, on the link that still led to the namesake, so they forgot its cached copies. That answer no longer counts as news of a restart.
+
+**Test.** `test_a_node_whose_name_leads_members_to_another_stops`, in either order of starting, and `test_such_a_node_stops_even_if_it_was_told_of_no_members`.
+
+**Cost.** A node that nobody can dial costs its peers one dial every three ticks.

@@ -12,7 +12,7 @@ A member that answers proves nothing, since it answers through the NAT too. The 
 If one does, the call ends as before. If none does within the timeout, it raises `NodeUnreachable` with the cause, and asks for `--advertise`.
 
 The other design was to serve no worker before the proof, and to exit if a member answers but no dial comes. It was not built: a node could no longer work before its seed is up, or while all its members are down.
-It would also cover [the case that remains](node-namesake-of-a-reachable-node.md).
+A node that reaches its members [is found out in another way](node-namesake-of-a-reachable-node.md).
 
 **Test.** `test_a_node_whose_route_gives_it_anothers_name_gives_no_false_owner_died`, for gets and frees, and `test_a_node_that_a_member_can_reach_knows_the_refs_of_its_earlier_life`. The fix has had no independent attempt to break it.
 
