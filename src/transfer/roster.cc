@@ -5,6 +5,19 @@ namespace plasmid {
 using membership::Member;
 using membership::State;
 
+namespace {
+
+wire::RosterEntry entry_for(const Member& member) {
+  using wire::Health;
+  const Health health = member.is_absent()                   ? Health::kAbsent
+                        : member.state() == State::kDraining ? Health::kDraining
+                        : member.state() == State::kSuspect  ? Health::kSuspect
+                                                             : Health::kUp;
+  return {member.record.address, member.record.rack, health, !member.is_heard_of()};
+}
+
+}  // namespace
+
 Roster::Roster(const Context& context, Peers& peers)
     : context_(context),
       peers_(peers),
@@ -56,13 +69,16 @@ bool Roster::refresh() {
   std::vector<Address> nodes;
   std::vector<Address> closed;
   std::vector<State> states;
+  std::vector<wire::RosterEntry> entries;
   for (const Member& member : membership_.members()) {
     if (member.state() == State::kGone && !member.is_listed) continue;
+    entries.push_back(entry_for(member));
     (member.state() < State::kDraining ? nodes : closed).push_back(member.record.address);
     if (member.state() >= State::kDraining) states.push_back(member.state());
   }
   nodes.insert(nodes.end(), closed.begin(), closed.end());
   const bool has_changed = nodes != nodes_ || states != closed_;
+  ring_ = Ring::of(std::move(entries));
   nodes_ = std::move(nodes);
   closed_ = std::move(states);
   return has_changed;

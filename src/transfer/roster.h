@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "membership/membership.h"
+#include "owner/ring.h"
 #include "transfer/peers.h"
 
 namespace plasmid {
@@ -32,6 +33,8 @@ class Roster final : private membership::ViewLinks {
   // is in order of address.
   std::span<const Address> nodes() const { return nodes_; }
   std::size_t closed() const { return closed_.size(); }
+  // The same members, with their racks and states, for choosing where a copy goes.
+  const Ring& ring() const { return ring_; }
   // Rises with each change of the members or of their states.
   std::uint64_t version() const { return version_; }
   // Whether the view has the node down or gone.
@@ -63,6 +66,7 @@ class Roster final : private membership::ViewLinks {
   membership::Membership membership_;
   std::vector<Address> nodes_;
   std::vector<membership::State> closed_;
+  Ring ring_;
   std::uint64_t version_ = 0;
   Time refresh_at_ = kNever;
   Time refreshed_at_ = Time::min();
