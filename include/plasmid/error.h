@@ -20,6 +20,7 @@ enum class ErrorCode : std::uint8_t {
   kCancelled,        // The caller cancelled or interrupted the call.
   kInvalidArgument,  // The call makes no sense as it was made.
   kSystem,           // The operating system refused something.
+  kJobEnded,         // The job has ended, or no member knows of it.
 };
 
 // "ObjectLost", "OwnerDied" and so on.

@@ -36,7 +36,7 @@ class Error(Exception):
 
 
 class ObjectLost(Error):
-    """The owner lives, but no copy of the object can be reached."""
+    """The object has not ended, but no copy of it can be reached."""
 
 
 class OwnerDied(Error):
@@ -45,6 +45,10 @@ class OwnerDied(Error):
 
 class ObjectFreed(Error):
     """Someone freed the object."""
+
+
+class JobEnded(Error):
+    """The job has ended, or no member of the cluster knows of it."""
 
 
 class ObjectCorrupt(Error):

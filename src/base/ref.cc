@@ -81,6 +81,8 @@ std::string_view name_of(ErrorCode code) {
       return "Cancelled";
     case ErrorCode::kInvalidArgument:
       return "InvalidArgument";
+    case ErrorCode::kJobEnded:
+      return "JobEnded";
     case ErrorCode::kSystem:
       break;
   }

@@ -148,6 +148,14 @@ const Table kOfWorkers{
     {192, {32, 0}},   // Undrained
     {193, {8, 8}},    // Owners
     {194, {16, 0}},   // Numbers
+    {240, {184, 0}},  // MakeJob
+    {241, {16, 0}},   // EndJob
+    {242, {8, 0}},    // ListJobs
+    {243, {8, 192}},  // JobList
+    {244, {32, 0}},   // ListRefs
+    {245, {24, 72}},  // RefList
+    {246, {32, 0}},   // AskShare
+    {247, {32, 0}},   // ShareNumbers
 };
 
 const Table kOfDatasets{

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+namespace plasmid {
+
+// Random. Zero stands for no job.
+enum class JobId : std::uint64_t {};
+
+// The cluster's own job, which has the detached objects and never ends.
+inline constexpr JobId kStandingJob{1};
+
+// A set of objects that outlive their workers and their nodes, and that end together. A plain
+// value: holding one keeps nothing alive, and only its id counts.
+struct Job {
+  static constexpr std::size_t kLongestLabel = 128;  // In bytes.
+
+  JobId id{};
+  std::string label{};
+  std::uint32_t copies = 1;
+  std::uint64_t quota = 0;  // Of its primaries on each node. Zero leaves it to the node's --quota.
+  bool detached = false;    // It does not end with the connection that made it.
+  // What it had saved when Client::jobs() listed it. Copies are not counted.
+  std::uint64_t objects = 0;
+  std::uint64_t bytes = 0;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,100 @@
+// What a worker and its node say to each other about jobs. Any request may be answered by Rejected,
+// which has kJobEnded if its job is not a living one.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "plasmid/job.h"
+#include "plasmid/ref.h"
+#include "wire/codec.h"
+#include "wire/route.h"
+
+namespace plasmid::wire {
+
+// All that is fixed when a job is made.
+struct JobInfo {
+  JobId id{};
+  std::uint64_t quota = 0;  // For each node, or zero.
+  OwnerId creator{};        // The connection that it ends with. Zero: it is detached.
+  Address creator_node{};
+  std::uint16_t copies = 1;
+  std::uint32_t unused = 0;
+  std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
+
+  std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }
+};
+
+// The worker draws the id, so that it can end a job whose answer it did not wait for. A creator
+// must be this connection. Answered by Done with no items, once the job is recorded.
+struct MakeJob {
+  static constexpr std::uint32_t kKind = 240;
+  Tag tag;
+  JobInfo job;
+};
+
+// Answered by Done with no items, also if the job has ended before. Cancel does not stop it.
+struct EndJob {
+  static constexpr std::uint32_t kKind = 241;
+  Tag tag;
+  JobId job;
+};
+
+struct ListJobs {
+  static constexpr std::uint32_t kKind = 242;
+  Tag tag;
+};
+
+struct JobTotal {
+  JobInfo job;
+  std::uint64_t objects = 0;
+  std::uint64_t bytes = 0;
+};
+
+// Answers ListJobs. Items: the cluster's living jobs.
+struct JobList {
+  static constexpr std::uint32_t kKind = 243;
+  using Item = JobTotal;
+  Tag tag;
+};
+
+struct ListRefs {
+  static constexpr std::uint32_t kKind = 244;
+  Tag tag;
+  JobId job;
+  ObjectId from{};
+};
+
+// Answers ListRefs. Items: the job's objects with ids of at least `from` and under `next`.
+struct RefList {
+  static constexpr std::uint32_t kKind = 245;
+  using Item = Ref;
+  Tag tag;
+  ObjectId next{};  // Zero: there are no more.
+};
+
+// "Let me seal this many objects in this job." The seal, or an Adopt, is followed by a Replicate
+// if they need more than one copy.
+struct AskShare {
+  static constexpr std::uint32_t kKind = 246;
+  Tag tag;
+  JobId job;
+  std::uint64_t copies;  // Zero: as many as the job has.
+  std::uint64_t count;
+};
+
+// Answers AskShare.
+struct ShareNumbers {
+  static constexpr std::uint32_t kKind = 247;
+  Tag tag;
+  OwnerId share;
+  std::uint64_t first;
+  std::uint64_t copies;
+};
+
+using JobCallKinds = Kinds<MakeJob, EndJob, ListJobs, ListRefs, AskShare>;
+using JobReplyKinds = Kinds<JobList, RefList, ShareNumbers>;
+
+}  // namespace plasmid::wire
