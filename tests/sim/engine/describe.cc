@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <boost/core/demangle.hpp>
+#include <boost/pfr/core.hpp>
 
 #include "all_messages.h"
 #include "sim/engine/run.h"
@@ -44,8 +45,17 @@ std::string words(const wire::Listing& listing) {
 }
 
 // Numbers that count on from an incarnation are told apart by their last digits.
-std::string words(auto number) {
-  return std::to_string(static_cast<std::uint64_t>(number) % 100'000'000);
+template <class T>
+std::string words(const T& value) {
+  if constexpr (std::ranges::range<T>) {
+    return "..";
+  } else if constexpr (std::is_class_v<T>) {
+    std::string text;
+    boost::pfr::for_each_field(value, [&](const auto& field) { text += "," + words(field); });
+    return "{" + text.substr(1) + "}";
+  } else {
+    return std::to_string(static_cast<std::uint64_t>(value) % 100'000'000);
+  }
 }
 
 #define SHOW(field) \
@@ -58,6 +68,8 @@ std::string show(const wire::In<M>& message) {
   SHOW(tag);
   SHOW(route);
   SHOW(owner);
+  SHOW(job);
+  SHOW(share);
   SHOW(object);
   SHOW(ref);
   SHOW(to);
