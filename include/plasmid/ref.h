@@ -1,18 +1,21 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "plasmid/address.h"
 #include "plasmid/error.h"
 
 namespace plasmid {
 
-// Derived from its node's incarnation, so no later owner at that address has the same one.
+// A worker's is derived from its node's incarnation, so no later owner at that address has the same
+// one. That of a job's share is random.
 enum class OwnerId : std::uint64_t {};
 
 struct ObjectId {
@@ -26,6 +29,8 @@ struct ObjectId {
 
 std::size_t hash_value(const ObjectId& id);
 
+enum class RefKind : std::uint8_t { kOfWorker, kOfJob };
+
 // All that a reader needs to fetch and check an object. A plain value: holding one keeps
 // nothing alive.
 struct Ref {
@@ -33,8 +38,15 @@ struct Ref {
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
   Address owner_node;
-  Address home;                // Where the object was first placed.
-  std::uint32_t reserved = 0;  // For later versions. A ref that uses it is refused.
+  Address home;  // Where the object was first placed.
+  RefKind kind{};
+  std::array<std::uint8_t, 3> second{};  // A digest of its second holder's address, or zeros.
+
+  bool is_of_job() const { return kind == RefKind::kOfJob; }
+  bool has_second() const { return second != decltype(second){}; }
+  void set_second(const Address& holder);
+  // Rarely, it is true of another address too.
+  bool is_second(const Address& holder) const;
 
   // Both forms carry a check of their own, so a damaged ref is refused, not followed.
   std::string to_bytes() const;
@@ -42,7 +54,11 @@ struct Ref {
   [[nodiscard]] static Result<Ref> from_bytes(std::span<const std::byte> bytes);
   [[nodiscard]] static Result<Ref> parse(std::string_view text);
 
-  auto operator<=>(const Ref&) const = default;
+  // The nodes that a ref names are only hints, and differ in a listing made after a loss.
+  std::strong_ordering operator<=>(const Ref& other) const {
+    return std::tie(id, size, checksum) <=> std::tie(other.id, other.size, other.checksum);
+  }
+  bool operator==(const Ref& other) const { return std::is_eq(*this <=> other); }
 };
 
 }  // namespace plasmid

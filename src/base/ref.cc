@@ -29,6 +29,11 @@ struct Packed {
 
 Packed pack(const Ref& ref) { return {ref, checksum_of(bytes_of(ref))}; }
 
+std::array<std::uint8_t, 3> short_digest(const Address& address) {
+  const std::uint64_t hash = 1 + (hash_value(address) % 0xffffff);
+  return load<std::array<std::uint8_t, 3>>(bytes_of(hash));
+}
+
 tl::unexpected<Error> malformed(std::string_view why) {
   return fail(ErrorCode::kInvalidArgument,
               fmt::format("malformed ref: {}; pass all of what str(ref) or bytes(ref) gave", why));
@@ -98,6 +103,10 @@ std::size_t hash_value(const ObjectId& id) {
   return (static_cast<std::uint64_t>(id.owner) * kOdd) + id.number;
 }
 
+void Ref::set_second(const Address& holder) { second = short_digest(holder); }
+
+bool Ref::is_second(const Address& holder) const { return second == short_digest(holder); }
+
 std::string Ref::to_bytes() const {
   const Packed packed = pack(*this);
   return {reinterpret_cast<const char*>(&packed), sizeof packed};
@@ -117,7 +126,8 @@ Result<Ref> Ref::from_bytes(Bytes bytes) {
   }
   const auto packed = load<Packed>(bytes);
   if (packed.check != pack(packed.ref).check) return malformed("it was altered");
-  if (packed.ref.reserved != 0) return malformed("it comes from a later version of Plasmid");
+  if (packed.ref.kind > RefKind::kOfJob)
+    return malformed("it comes from a later version of Plasmid");
   return packed.ref;
 }
 

@@ -1,5 +1,7 @@
 #include "transfer/roster.h"
 
+#include "transfer/shares.h"
+
 namespace plasmid {
 
 using membership::Member;
@@ -26,11 +28,14 @@ Roster::Roster(const Context& context, Peers& peers)
                    .timeout = context.settings.timeout,
                    .rack = context.settings.rack,
                    .is_fixed = context.settings.has_fixed_roster},
-                  context.now, *this) {
+                  context.now, *this),
+      shares_(std::make_unique<Shares>(context, peers, *this)) {
   membership_.expect(context.settings.roster);
   membership_.join(context.settings.seeds);
   refresh();
 }
+
+Roster::~Roster() = default;
 
 PeerId Roster::id_of(const membership::ViewLink& link) {
   const PeerId peer = peers_.id_of(link.peer);

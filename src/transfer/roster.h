@@ -2,6 +2,7 @@
 // keeps the list of the members that this node counts on.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -11,9 +12,15 @@
 
 namespace plasmid {
 
+class Shares;
+
 class Roster final : private membership::ViewLinks {
  public:
   Roster(const Context& context, Peers& peers);
+  ~Roster();
+
+  // The shares of jobs, whose stewards follow from this view.
+  Shares& shares() const { return *shares_; }
 
   membership::Membership& membership() { return membership_; }
   const membership::Membership& membership() const { return membership_; }
@@ -70,6 +77,7 @@ class Roster final : private membership::ViewLinks {
   std::uint64_t version_ = 0;
   Time refresh_at_ = kNever;
   Time refreshed_at_ = Time::min();
+  std::unique_ptr<Shares> shares_;
 };
 
 }  // namespace plasmid

@@ -47,8 +47,11 @@ using Tag = std::uint64_t;
 struct Route {
   OwnerId owner;
   Address node{};
-  std::array<std::uint8_t, 6> unused{};
+  RefKind kind{};  // In a worker's request. That for a job's share goes to its steward.
+  std::array<std::uint8_t, 5> unused{};
 };
+
+inline Route route_of(const Ref& ref) { return {ref.id.owner, ref.owner_node, ref.kind}; }
 
 // What became of one of a request's objects. The value is an offset in the store, if the reply has
 // one.

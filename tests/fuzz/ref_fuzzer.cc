@@ -36,7 +36,7 @@ void run(Input& input) {
   Buffer fields = input.bytes(sizeof(Ref));
   fields.resize(sizeof(Ref));
   auto ref = load<Ref>(fields);
-  if (!input.one_in(8)) ref.reserved = 0;
+  if (!input.one_in(8)) ref.kind = input.one_in(2) ? RefKind::kOfJob : RefKind::kOfWorker;
   check_layout(ref.size >> input.below(64), input);
   check(!ref.home.to_string().empty(), "any address has a name");
 
@@ -45,9 +45,10 @@ void run(Input& input) {
   const std::string given = spliced(input, form);
   const Result<Ref> parsed = as_text ? Ref::parse(given) : from_string(given);
   if (parsed) {
-    check(*parsed == ref && ref.reserved == 0, "an altered ref is refused");
+    check(parsed->to_bytes() == ref.to_bytes() && ref.kind <= RefKind::kOfJob,
+          "an altered ref is refused");
   } else {
-    check(given != form || ref.reserved != 0, "an intact ref is taken");
+    check(given != form || ref.kind > RefKind::kOfJob, "an intact ref is taken");
     check(parsed.error().code == ErrorCode::kInvalidArgument, "a bad ref is an invalid argument");
   }
 }

@@ -36,7 +36,7 @@ TEST(Ref, IsRefusedIfCutShortOrAddedTo) {
 
 TEST(Ref, FromALaterVersionIsRefusedAsSuch) {
   Ref later = kRef;
-  later.reserved = 1;
+  later.kind = RefKind{2};
   EXPECT_THAT(Ref::parse(later.to_string()).error().message, HasSubstr("later version"));
 }
 
