@@ -12,6 +12,8 @@ constexpr int kMostTries = 8;
 // About a millisecond of hashing, after which the caller may be interrupted.
 constexpr std::uint64_t kBytesInStep = 8 * kMiB;
 constexpr std::uint64_t kEffortForEach = 256;
+// A smaller object is hashed here in less time than it takes to wake the threads of the node.
+constexpr std::uint64_t kLeastForNode = 16 * kMiB;
 
 }  // namespace
 
@@ -30,9 +32,10 @@ std::vector<Ref> one_of_each_kind(std::span<const Ref> refs) {
 Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
                 const wire::Outcome& outcome) {
   if (outcome.failure) return fail(describe(outcome.failure, ref.id));
-  const auto stored = session->add_view({outcome.value, Layout(ref.size).stored_size()});
+  const std::uint64_t offset = wire::Got::offset_in(outcome);
+  const auto stored = session->add_view({offset, Layout(ref.size).stored_size()});
   if (!stored) return fail_for(ref, stored.error());
-  return std::make_unique<View::State>(session, outcome.value, *stored, ref.size);
+  return std::make_unique<View::State>(session, offset, *stored, ref.size);
 }
 
 Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify,
@@ -41,7 +44,8 @@ Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool
       refs_(refs),
       verify_(verify),
       will_adopt_(will_adopt),
-      places_(refs.size()) {
+      places_(refs.size()),
+      is_vouched_for_(refs.size()) {
   pinned_.resize(refs.size());
   std::iota(places_.begin(), places_.end(), 0);
   if (!refs.empty()) ask();
@@ -53,6 +57,7 @@ Getter::Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, 
       verify_(true),
       watch_tag_(watch),
       places_{0},
+      is_vouched_for_(1),
       tries_(1) {
   pinned_.push_back(std::move(pinned));
 }
@@ -66,7 +71,10 @@ void Getter::ask() {
   ++tries_;
   Call& call = get_.emplace(*session_);
   call.throttle();
-  const wire::Get get{.verify = watch_tag_, .will_adopt = will_adopt_ ? 1U : 0U};
+  // Memory that has just damaged one copy may damage the next, so that is hashed as late as can be.
+  const wire::Get get{.verify = watch_tag_,
+                      .will_adopt = will_adopt_ ? 1U : 0U,
+                      .marks_checked = tries_ == 1 ? 1U : 0U};
   if (refs_.size() == 1 && refs_.front().home == session_->address()) call.mark_local();
   if (places_.size() == refs_.size()) return call.send(get, refs_);
   std::vector<Ref> again;
@@ -82,8 +90,29 @@ Result<> Getter::receive(Deadline& deadline) {
   session_->memory().expect_views(places_.size());
   for (std::size_t i = 0; i < places_.size(); ++i) {
     pinned_[places_[i]] = take_pin(session_, refs_[places_[i]], (*outcomes)[i]);
+    is_vouched_for_[places_[i]] = ((*outcomes)[i].value & wire::Got::kChecked) != 0;
   }
   get_.reset();
+  return {};
+}
+
+// A stream names no call, since it may have begun long before its caller takes this object.
+//
+// The view is at hand, so neither a timeout nor a node that has failed need fail the call: the
+// worker then hashes it. A caller that may wait again keeps the request open instead.
+Result<> Getter::ask_node_to_check(std::size_t place, Deadline& deadline) {
+  if (!check_) {
+    check_.emplace(*session_).send(
+        wire::Check{0, (*pinned_[place])->offset, watch_ && tries_ == 1 ? watch_tag_ : 0});
+  }
+  const auto answer = check_->wait_for<wire::Done>(deadline, 1);
+  const ErrorCode code = answer ? ErrorCode{} : answer.error().code;
+  if (code == ErrorCode::kCancelled ||
+      (code == ErrorCode::kTimeout && deadline.timeout_ends_verifying())) {
+    return fail(answer.error());
+  }
+  is_vouched_for_[place] = answer && answer->front().value != 0;
+  check_.reset();
   return {};
 }
 
@@ -132,8 +161,18 @@ Result<> Getter::check(Deadline& deadline) {
         return fail(gave_up(*ended, session_->node()));
       }
     }
-    if (!Layout(refs_[places_[checked_]].size).is_small()) deadline.before_sleeping();
-    effort += check_some(places_[checked_]);
+    const std::size_t place = places_[checked_];
+    const std::uint64_t size = refs_[place].size;
+    if (size >= kLeastForNode && !is_vouched_for_[place] && checked_blocks_ == 0 &&
+        pinned_[place]) {
+      if (auto asked = ask_node_to_check(place, deadline); !asked) return asked;
+    }
+    if (is_vouched_for_[place]) {
+      ++checked_;
+      continue;
+    }
+    if (!Layout(size).is_small()) deadline.before_sleeping();
+    effort += check_some(place);
   }
   return {};
 }

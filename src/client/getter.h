@@ -1,8 +1,9 @@
 // What all reads share: asking the node for pins, and checking the bytes under them.
 //
-// The worker hashes a copy itself, after it is pinned. So damage is found wherever it came from,
-// and the node's thread does none of the work. A damaged copy is reported to the node, which drops
-// it, and is then asked for again.
+// Each byte must have been hashed in its place since the call began. The node says so of objects
+// that arrived during the call, and is asked to check large ones, once for all their readers. The
+// worker hashes the rest itself. A damaged copy is reported to the node, which drops it, and is
+// then asked for again.
 #pragma once
 
 #include <memory>
@@ -59,6 +60,7 @@ class Getter {
   void ask();
   Result<> receive(Deadline& deadline);
   Result<> check(Deadline& deadline);
+  Result<> ask_node_to_check(std::size_t place, Deadline& deadline);
   std::uint64_t check_some(std::size_t place);
 
   std::shared_ptr<Session> session_;
@@ -68,9 +70,11 @@ class Getter {
   std::optional<Call> watch_;  // A wire::Verify, so that asking again starts no new timeout.
   wire::Tag watch_tag_ = 0;    // Of `watch_`, or of a stream's.
   std::optional<Call> get_;    // While it is unanswered.
+  std::optional<Call> check_;  // A wire::Check of the object that is next.
   std::vector<Pinned> pinned_;
-  std::vector<std::size_t> places_;  // In `refs_`, of the objects of this try.
-  std::size_t checked_ = 0;          // Of `places_`, and of the next one's blocks.
+  std::vector<std::size_t> places_;   // In `refs_`, of the objects of this try.
+  std::vector<bool> is_vouched_for_;  // By the node, for each of `refs_`.
+  std::size_t checked_ = 0;           // Of `places_`, and of the next one's blocks.
   std::uint32_t checked_blocks_ = 0;
   std::vector<std::size_t> damaged_;
   int tries_ = 0;

@@ -485,7 +485,7 @@ void Session::on_free_reply(wire::Tag tag, const wire::Message& reply) {
 // Releases the pins in a reply that no caller waits for any more.
 void Session::unpin_all(const wire::Message& reply) {
   const auto unpin = [&](const wire::Outcome& outcome) {
-    if (!outcome.failure) unpinned_.push_back(outcome.value);
+    if (!outcome.failure) unpinned_.push_back(wire::Got::offset_in(outcome));
   };
   if (const auto got = reply.as<wire::Got>()) std::ranges::for_each(got->items, unpin);
   if (const auto streamed = reply.as<wire::Streamed>()) {

@@ -160,6 +160,7 @@ class Core {
   const Layer* layer() const { return layer_; }
   Store& store() { return store_; }
   const Store& store() const { return store_; }
+  Checks& checks() { return tools_.checks; }
   Admission& admission() { return admission_; }
   const SpillFile& spill_file() const { return spill_file_; }
   bool needs_ticks() const;

@@ -23,6 +23,7 @@ void Gather::Slice::on_settled(Read& read) {
   ReadTarget& target = gather.targets_[read.index];
   target.copy = std::move(read.copy);
   target.failure = read.failure;
+  target.is_checked = read.is_checked && gather.marks_checked_;
   if (read.failure) gather.remember_failure(read.index);
   settled.push_back(read.index - first);
   const bool is_worth_freeing = --unsettled == 0 || settled.size() > reads.size() / 16;
@@ -53,6 +54,7 @@ Gather::Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get)
       size_(get.items.size()),
       since_(Verify::start_of_call(worker, get.verify)),
       will_adopt_(get.will_adopt != 0 && size_ == 1),
+      marks_checked_(get.marks_checked != 0),
       for_reply_(worker.tools().heap.promised(), size_ * GatherReplies::kBytesForEach),
       unsettled_(size_ + 1) {
   intake_.emplace(worker, get.items);

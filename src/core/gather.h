@@ -108,6 +108,7 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   const std::size_t size_;
   const Time since_;
   const bool will_adopt_;
+  const bool marks_checked_;
   Stage stage_ = Stage::kTakingIn;
   std::optional<Intake> intake_;
   std::vector<ReadTarget> targets_;

@@ -22,7 +22,7 @@ void GatherReplies::add_outcomes(std::span<ReadTarget> targets, Buffer& message)
   outcomes.reserve(targets.size());
   for (ReadTarget& target : targets) {
     const std::uint64_t offset = target.failure ? 0 : worker_.views().add(std::move(target.copy));
-    outcomes.push_back({offset, target.failure});
+    outcomes.push_back({offset | (target.is_checked ? wire::Got::kChecked : 0), target.failure});
   }
   extend(message, std::as_bytes(std::span(outcomes)));
 }

@@ -51,6 +51,7 @@ void Read::begin(Reader& reader) {
   WorkerTools& tools = reader.tools();
   const Address& self = tools.context.settings.self;
   stop_monitoring();
+  is_checked = copy->is_blank();
   if (!copy->matches(ref)) {
     settle({ErrorCode::kInvalidArgument, Cause::kWrongRef, self});
   } else if (copy->is_dropped() &&

@@ -9,6 +9,7 @@ struct ReadTarget {
   Ref ref;
   Pin copy{};  // Of no use after a failure.
   Failure failure{};
+  bool is_checked = false;  // All of `copy` has arrived, and so been hashed, during the call.
 
   // REQUIRES of both: `copy` is what the store has of this object, if anything.
   bool needs_room() const {

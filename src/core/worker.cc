@@ -87,6 +87,10 @@ bool Worker::on_request(const wire::Message& message) {
             return start<Verify>(verify.tag, verify.items);
           },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get); },
+          [&](const wire::Check& check) {
+            const Pin* viewed = views_.find(check.offset);
+            return viewed != nullptr && start<Check>(check.tag, check, *viewed);
+          },
           [&](const wire::In<wire::Stream>& stream) {
             return !stream.items.empty() && start<StreamRequest>(stream.tag, stream);
           },

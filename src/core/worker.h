@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "core/checks.h"
 #include "core/gather_replies.h"
 #include "core/guards.h"
 #include "core/owner_port.h"
@@ -84,6 +85,7 @@ struct WorkerTools {
   List<Scatter> scatters;
   HalfMetPuts half_met_puts{};
   Pace pace{context.settings};
+  Checks checks{context, store};
   Guards guards{context, transfer.peers()};
 };
 

@@ -9,6 +9,7 @@
 #include "datasets/datasets.h"
 #include "node/cluster_files.h"
 #include "node/dataset_files.h"
+#include "node/hash_threads.h"
 #include "node/io_threads.h"
 #include "node/job_thread.h"
 #include "node/log.h"
@@ -205,6 +206,7 @@ class Node final : private IoThreads::Host,
   MemoryGauge gauge_;
   Core core_;  // After the links, since its requests may still say something as they are destroyed.
   datasets::Datasets datasets_;
+  HashThreads hash_threads_{poller_, core_.checks()};
 };
 
 Result<> serve(const NodeOptions& options) {

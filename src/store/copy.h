@@ -72,20 +72,33 @@ class Copy : public ListHook<Copy> {
   // Last it is visible. REQUIRES of these calls: the copy is pinned.
   void begin_arrival() {
     stage_ = Stage::kArriving;
-    if (!layout().is_small()) landed_ = std::make_unique<Bitmap>(layout().all_blocks());
+    has_begun_ = true;
+    if (!layout().is_small()) blocks_ = std::make_unique<Blocks>(layout().all_blocks());
   }
-  void mark_landed(std::uint32_t block) {
-    if (landed_) landed_->set(block);
+  // The block was hashed in its place, no earlier than `asked_at`.
+  void mark_landed(std::uint32_t block, Time asked_at = Time::min()) {
+    if (!blocks_) return;
+    blocks_->landed.set(block);
+    blocks_->hashed_at[block] = asked_at;
   }
-  void mark_damaged(std::uint32_t block) { landed_->reset(block); }
-  void abandon_arrival() { landed_.reset(); }
-  void mark_whole() {
-    landed_.reset();
-    stage_ = Stage::kWhole;
-  }
+  void mark_damaged(std::uint32_t block) { blocks_->landed.reset(block); }
+  void abandon_arrival() { blocks_.reset(); }
+  void mark_whole() { stage_ = Stage::kWhole; }
   void mark_visible() { stage_ = Stage::kVisible; }
   // The checked blocks of a large object that is arriving, and otherwise null.
-  const Bitmap* landed() const { return landed_.get(); }
+  const Bitmap* landed() const { return blocks_ && !is_whole() ? &blocks_->landed : nullptr; }
+  // None of its bytes has been asked for yet.
+  bool is_blank() const { return !is_whole() && !has_begun_; }
+
+  // For each block, a time since which it has been hashed in its place and found sound. The times
+  // go with the last pin, since the bytes may then move. REQUIRES: it is pinned, and is not small.
+  const std::vector<Time>& hashed_at() { return blocks().hashed_at; }
+  void mark_hashed(std::uint32_t block, Time since) {
+    blocks().hashed_at[block] = std::max(blocks().hashed_at[block], since);
+  }
+  void forget_hashes() {
+    if (is_whole()) blocks_.reset();
+  }
 
   // The latest time at which the object is known to have been live.
   Time live_at() const { return live_at_; }
@@ -133,13 +146,13 @@ class Copy : public ListHook<Copy> {
 
   bool has(std::uint64_t block) const {
     if (block >= layout().all_blocks()) return false;
-    return is_whole() || (landed_ && landed_->test(static_cast<std::uint32_t>(block)));
+    return is_whole() || (blocks_ && blocks_->landed.test(static_cast<std::uint32_t>(block)));
   }
 
   std::uint64_t arrived_bytes() const {
-    if (!landed_) return is_whole() ? size : 0;
+    if (landed() == nullptr) return is_whole() ? size : 0;
     std::uint64_t blocks = 0;
-    for (const std::uint64_t word : landed_->words()) blocks += std::popcount(word);
+    for (const std::uint64_t word : landed()->words()) blocks += std::popcount(word);
     return std::min<std::uint64_t>(blocks * layout().block_size(), size);
   }
 
@@ -152,6 +165,18 @@ class Copy : public ListHook<Copy> {
  private:
   enum class Stage : std::uint8_t { kArriving, kWhole, kVisible };
 
+  struct Blocks {
+    explicit Blocks(std::uint32_t count) : landed(count), hashed_at(count, Time::min()) {}
+
+    Bitmap landed;
+    std::vector<Time> hashed_at;
+  };
+
+  Blocks& blocks() {
+    if (!blocks_) blocks_ = std::make_unique<Blocks>(layout().all_blocks());
+    return *blocks_;
+  }
+
   Stage stage_ : 2 = Stage::kArriving;
   bool recorded_ : 1 = false;
   bool declined_ : 1 = false;
@@ -160,7 +185,8 @@ class Copy : public ListHook<Copy> {
   bool unreadable_ : 1 = false;
   bool is_adopted_ : 1 = false;
   bool is_dataset_room_ : 1 = false;
-  std::unique_ptr<Bitmap> landed_;
+  bool has_begun_ : 1 = false;
+  std::unique_ptr<Blocks> blocks_;
   Time live_at_ = Time::min();
 };
 

@@ -405,6 +405,7 @@ void Store::on_first_pin(Copy& copy, bool is_use) {
 }
 
 void Store::on_last_unpin(Copy& copy) {
+  copy.forget_hashes();
   if (copy.adopters == 0) set_staged(copy, false);
   // An unloaded copy may have been given an extent that was then not read into.
   if (copy.unloaded) unload(copy);

@@ -111,7 +111,7 @@ bool Download::land(Want& from, const Landed& piece) {
   tools_.receiver.note_sound_piece(from.peer(), layout.extent(piece.block).length);
   tools_.store.note_progress(*copy_);
   copy_->mark_live_at(piece.vouched);
-  copy_->mark_landed(piece.block);
+  copy_->mark_landed(piece.block, piece.granted_at);
   if (--missing_blocks_ > 0) return true;
   copy_->mark_whole();
   enlist(tools_.changed, *this);

@@ -110,7 +110,18 @@ struct Get {
   using Item = Ref;
   Tag tag;
   Tag verify = 0;
-  std::uint64_t will_adopt = 0;  // Its one object waits for the room that a new primary needs.
+  std::uint32_t will_adopt = 0;     // Its one object waits for the room that a new primary needs.
+  std::uint32_t marks_checked = 0;  // See Got.
+};
+
+// Asks the node to vouch for this worker's view at `offset`. Answered by Done with one item, whose
+// value is 1 if each byte has been hashed since the call began, and is sound. After 0, the worker
+// must hash the view itself.
+struct Check {
+  static constexpr std::uint32_t kKind = 79;
+  Tag tag;
+  std::uint64_t offset;
+  Tag verify = 0;  // The call. Without one, it begins now.
 };
 
 // Items: offsets.
@@ -237,9 +248,12 @@ struct Done {
   Tag tag;
 };
 
-// Items: offsets, each pinned until Release.
+// Items: offsets, each pinned until Release. If the Get asks for that, kChecked is added to those
+// whose bytes were all hashed in place, as they arrived, after the Get was made.
 struct Got {
   static constexpr std::uint32_t kKind = 78;
+  static constexpr std::uint64_t kChecked = 1;
+  static std::uint64_t offset_in(const Outcome& outcome) { return outcome.value & ~kChecked; }
   using Item = Outcome;
   Tag tag;
 };
@@ -308,7 +322,7 @@ struct Overview {
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds = Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync,
                            AskPresence, Close, Audit, Locate, Free, Stream, Next, NextFailures,
-                           Widen, Return, Adopt, Throttle, Verify, Renew>;
+                           Widen, Return, Adopt, Throttle, Verify, Check, Renew>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners, Numbers>;

@@ -165,6 +165,7 @@ class Scene : ClusterScene {
       const auto refs = forge_.make_few<Ref>();
       if (input_.one_in(4)) worker.request(wire::Verify{}, refs);
       worker.request(wire::Get{.verify = input_.below(8)}, refs);
+      worker.check_last_view(4);
     });
   }
 

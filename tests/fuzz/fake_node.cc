@@ -10,6 +10,7 @@ FakeNode::FakeNode(const Settings& settings, MutableBytes memory, std::vector<Re
       memory_(memory),
       refs_(refs),
       core_(settings, memory, *this, *this, settings.spill_bytes > 0 ? &disk_ : nullptr) {
+  core_.checks().use(hasher_, 128 * kKiB);
   owners_.push_back(core_.resident());
   set_time(now);
 }
@@ -173,8 +174,12 @@ void FakeNode::send_to_nobody(const Remote& peer) {
 }
 
 bool FakeNode::turn_disk(bool succeeds) {
-  if (!disk_.is_busy()) return false;
-  core_.on_disk_done(disk_.finish_oldest(succeeds));
+  if (!disk_.is_busy() && hasher_.jobs.empty()) return false;
+  for (HashJob* job : std::exchange(hasher_.jobs, {})) {
+    job->run();
+    core_.checks().on_hashed(*job);
+  }
+  if (disk_.is_busy()) core_.on_disk_done(disk_.finish_oldest(succeeds));
   return stirred_ = true;
 }
 

@@ -18,6 +18,16 @@ struct Remote {
   bool is_for_probes = false;
 };
 
+struct FakeHasher final : Hasher {
+  std::size_t threads() const override { return 1; }
+  bool submit(HashJob& job) override {
+    jobs.push_back(&job);
+    return true;
+  }
+
+  std::vector<HashJob*> jobs;
+};
+
 // A real Core and real Channels, with buffers in place of sockets. It treats a breach of the
 // protocol as a node does: the link is reset, or the worker is dropped.
 class FakeNode final : private Links, private WorkerLinks {
@@ -66,7 +76,7 @@ class FakeNode final : private Links, private WorkerLinks {
   void flush();
   bool is_stirred() const { return stirred_; }
 
-  // Ends the disk's oldest job. False if there is none.
+  // Ends the disk's oldest job, and the hasher's. False if there is none.
   bool turn_disk(bool succeeds);
 
   // Flips a bit in this node's copy, if it has one.
@@ -97,6 +107,7 @@ class FakeNode final : private Links, private WorkerLinks {
   std::map<PeerId, Channel> channels_;
   std::vector<Remote> hung_up_on_;
   FakeDisk disk_{memory_};
+  FakeHasher hasher_;
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

@@ -24,6 +24,10 @@ void FakeWorker::release_views() {
   wire::append(outbox_, wire::Release{}, std::exchange(views_, {}));
 }
 
+void FakeWorker::check_last_view(wire::Tag verify) {
+  if (!views_.empty()) wire::append(outbox_, wire::Check{next_tag_++, views_.back(), verify});
+}
+
 void FakeWorker::cancel_recent(std::size_t age) {
   const wire::Tag tag = next_tag_ - 1 - age;
   drafts_.erase(tag);
@@ -49,7 +53,7 @@ void FakeWorker::read_inbox(Time now) {
       on_done(*done);
     } else if (const auto got = message.as<wire::Got>()) {
       for (const wire::Outcome& outcome : got->items) {
-        if (!outcome.failure) views_.push_back(outcome.value);
+        if (!outcome.failure) views_.push_back(wire::Got::offset_in(outcome));
       }
     }
   }

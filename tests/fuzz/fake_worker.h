@@ -26,6 +26,7 @@ class FakeWorker {
   void put(std::vector<Ref> refs);
   void put_small(std::uint64_t size);
   void release_views();
+  void check_last_view(wire::Tag verify);
   void cancel_recent(std::size_t age);
   void say_forged(Bytes message);
 

@@ -147,22 +147,55 @@ void Client::abandon(const std::vector<Object*>& objects) {
 void Client::get(const std::vector<Object*>& objects, bool verify) {
   const wire::Tag tag = verify ? next_tag_++ : 0;
   if (verify) wire::append(outbox(), wire::Verify{tag}, refs_of(objects));
-  gather(objects, tag);
+  gather(objects, tag, run_.now());
 }
 
-void Client::gather(const std::vector<Object*>& objects, wire::Tag verify) {
+void Client::gather(const std::vector<Object*>& objects, wire::Tag verify, Time began) {
   const auto end_verify = [=, this] {
     if (verify != 0) wire::append(outbox(), wire::Cancel{verify});
   };
   const auto on_outcomes = [=, this](Outcomes outcomes) {
     std::vector<Object*> damaged;
     for (std::size_t i = 0; i < objects.size(); ++i) {
-      if (outcomes[i].failure || on_got(*objects[i], outcomes[i].value, verify != 0)) continue;
-      damaged.push_back(objects[i]);
+      if (outcomes[i].failure) continue;
+      const View view{objects[i], wire::Got::offset_in(outcomes[i])};
+      if (view.offset != outcomes[i].value) {
+        on_vouched_for(view, began);
+      } else if (verify != 0 && !Layout(view.object->ref.size).is_small()) {
+        ask_for_check(view, verify, began);
+      } else if (!on_got(*view.object, view.offset, verify != 0)) {
+        damaged.push_back(view.object);
+      }
     }
-    damaged.empty() ? end_verify() : gather(damaged, verify);
+    damaged.empty() ? end_verify() : gather(damaged, verify, began);
   };
-  wire::append(outbox(), wire::Get{expect({on_outcomes, end_verify}), verify}, refs_of(objects));
+  const wire::Get get{expect({on_outcomes, end_verify}), verify, 0, verify != 0 ? 1U : 0U};
+  wire::append(outbox(), get, refs_of(objects));
+}
+
+void Client::ask_for_check(const View& view, wire::Tag verify, Time began) {
+  const auto on_answer = [=, this](Outcomes answer) {
+    if (answer.front().value != 0) return on_vouched_for(view, began);
+    if (!on_got(*view.object, view.offset, true)) get({view.object});
+  };
+  const auto release = [=, this] {
+    wire::append(outbox(), wire::Release{}, std::span(&view.offset, 1));
+  };
+  wire::append(
+      outbox(),
+      wire::Check{expect({.on_outcomes = on_answer, .on_cancelled = release, .has_view = true}),
+                  view.offset, verify});
+}
+
+// The node's hash serves if it came after the call began, so it may have missed later damage.
+void Client::on_vouched_for(const View& view, Time began) {
+  check_bytes(view, "1a right bytes");
+  if (world_.catalog.presence(*view.object, node_).damaged_at < began &&
+      !view.object->content.is_at(memory_->subspan(view.offset))) {
+    run_.violate("1c checked", "n{} vouches to {} for damaged bytes of {}", node_, short_name(id_),
+                 short_name(view.object->ref.id));
+  }
+  views_.push_back(view);
 }
 
 void Client::get_then(const std::vector<Object*>& objects,
@@ -286,7 +319,9 @@ void Client::cancel_any() {
 
 void Client::close() {
   is_closed_ = true;
-  replies_.clear();
+  for (const auto& [tag, pending] : std::exchange(replies_, {})) {
+    if (pending.has_view) pending.on_cancelled();
+  }
   datasets_.withdraw_puts();
   wire::append(outbox(), wire::Close{});
 }
@@ -341,7 +376,7 @@ void Client::on_reply(const wire::Message& message) {
     if (std::is_same_v<M, wire::Rejected> && !call.empty()) call.mapped().on_cancelled();
     const auto release = [&](const wire::Outcome& crossed_cancel) {
       if (crossed_cancel.failure) return;
-      wire::append(outbox(), wire::Release{}, std::span(&crossed_cancel.value, 1));
+      wire::append(outbox(), wire::Release{}, std::array{wire::Got::offset_in(crossed_cancel)});
     };
     if constexpr (std::is_same_v<M, wire::Got>) std::ranges::for_each(reply.items, release);
     if constexpr (std::is_same_v<M, wire::Streamed>) {

@@ -83,6 +83,7 @@ class Client final : public Process {
     std::vector<Object*> streamed{};  // Null once it has come.
     // For a reply that has no items.
     std::function<void(const wire::Message&)> on_answer = [](const wire::Message&) {};
+    bool has_view = false;  // Which `on_cancelled` releases.
   };
 
   struct PutRun {
@@ -113,7 +114,9 @@ class Client final : public Process {
                        const OnSaved& on_saved);
   void abandon(const std::vector<Object*>& objects);
   void on_streamed(const wire::In<wire::Streamed>& streamed, Pending pending);
-  void gather(const std::vector<Object*>& objects, wire::Tag verify);
+  void gather(const std::vector<Object*>& objects, wire::Tag verify, Time began);
+  void ask_for_check(const View& view, wire::Tag verify, Time began);
+  void on_vouched_for(const View& view, Time began);
   // False if it is found damaged.
   bool on_got(Object& object, std::uint64_t offset, bool verify);
   void check_bytes(const View& view, std::string_view rule);

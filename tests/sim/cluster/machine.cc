@@ -66,6 +66,7 @@ Machine::Machine(World& world, NodeId id)
       core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_,
             world.run.scenario.heap_bytes > 0 ? &heap_ : nullptr) {
   if (run_.scenario.kind == Kind::kDatasets) datasets_.emplace(core_, files_);
+  core_.checks().use(hashing_, 1);
   drive_.on_failed_read = [this] {
     for (Presence* presence : world_.catalog.presences_on(id_)) {
       const Copy* copy = core_.store().find(presence->object.ref.id);
@@ -105,12 +106,14 @@ Time Machine::step() {
     return to_be_continued();
   }
   if (shell_.take_more_to_do()) return run_.now();
-  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline(), files_.deadline()});
+  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline(), hashing_.deadline(),
+                   files_.deadline()});
 }
 
 void Machine::begin_round() {
   core_.set_time(run_.now());
   drive_.dispatch(core_);
+  hashing_.dispatch(core_.checks());
   files_.dispatch();
   shell_.begin_round();
 }

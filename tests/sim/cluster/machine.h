@@ -7,6 +7,7 @@
 #include "datasets/datasets.h"
 #include "sim/cluster/client.h"
 #include "sim/cluster/drive.h"
+#include "sim/cluster/hashing.h"
 #include "sim/cluster/heap.h"
 #include "sim/cluster/shell.h"
 
@@ -54,6 +55,7 @@ class Machine final : public Process, private WorkerLinks {
   Drive drive_;
   Files files_;
   Heap heap_;
+  Hashing hashing_{run_};
   std::uint64_t steps_ = 0;
   std::array<std::uint64_t, 6> last_look_{};
   Phase phase_ = Phase::kWaiting;

@@ -246,6 +246,7 @@ void Faults::damage(Presence& presence) {
   for (Presence* sharer : world_.catalog.presences_on(machine->id())) {
     if (!sharer->object.content.is_same_as(presence.object.content)) continue;
     sharer->was_damaged = true;
+    sharer->damaged_at = run_.now();
     sharer->may_look_wrong = sharer->may_look_wrong || copy->is_in_memory();
   }
 }
