@@ -6,15 +6,23 @@
 namespace plasmid::membership {
 namespace {
 
-// A node says that it is behind for this long after a late tick, and counts no silence at first.
+// A node is behind for this long after a late tick, and counts no silence at first.
 constexpr Ticks kBehindFor = kTicksPerTimeout;
 constexpr Ticks kCatchUp = 2;
 // Overload brings accusations and refutations, which must not add to it.
 constexpr int kSlowerIfBehind = 4;
+// From the last late timer, however long --timeout is.
+constexpr Duration kLongestOverload = std::chrono::seconds(2);
 // Every change of a node's record reaches every other node, so its room is told only this often.
 constexpr Ticks kTellRoomEvery = kTicksPerTimeout;
 
 std::uint8_t rough(std::uint64_t bytes) { return static_cast<std::uint8_t>(std::bit_width(bytes)); }
+
+// The larger the cluster, the more its probes could cost, and the less it takes to ration them.
+Duration lateness_of_overload(std::size_t members) {
+  using std::chrono::milliseconds;
+  return std::max(milliseconds(2000 / members), milliseconds(4));
+}
 
 Duration gossip_spacing(Duration timeout) {
   return std::min<Duration>(tick_length(timeout) / 4, std::chrono::milliseconds(125));
@@ -142,7 +150,7 @@ void Membership::speak_for_self() {
              .rack = options_.rack,
              .room = room_,
              .flags = static_cast<std::uint8_t>((is_draining_ ? Record::kDraining : 0) |
-                                                (is_behind() ? Record::kBehind : 0) |
+                                                (silent_owner_for_ > 0 ? Record::kSilentOwner : 0) |
                                                 (is_guest ? Record::kGuest : 0))};
   if (own == known.record) return;
   own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
@@ -151,7 +159,20 @@ void Membership::speak_for_self() {
 
 void Membership::fall_behind() { behind_for_ = kBehindFor; }
 
-void Membership::tick() {
+// The cap lets the mean fall again soon after a pause.
+void Membership::note_lateness(Duration lateness) {
+  constexpr int kSamples = 4;
+  const Duration limit = lateness_of_overload(view_.members().size());
+  mean_lateness_ += (std::min(lateness, kSamples * limit) - mean_lateness_) / kSamples;
+  if (mean_lateness_ < limit || !is_large()) return;
+  overloaded_until_ =
+      now_ + std::min(ticks_length(options_.timeout, kSilentAfter), kLongestOverload);
+}
+
+void Membership::tick(Duration lateness) {
+  if (lateness > tick_length(options_.timeout) / 2) fall_behind();
+  note_lateness(lateness);
+  if (silent_owner_for_ > 0) --silent_owner_for_;
   const bool counts = behind_for_ + kCatchUp <= kBehindFor;
   if (behind_for_ > 0) --behind_for_;
   const bool is_heartbeat = ++ticks_ % kHeartbeatEvery == 0;
@@ -172,8 +193,7 @@ void Membership::tick() {
 
 Set<Address> Membership::flush() {
   if (has_left_) return {};
-  if (ticker_.deadline() < now_ - (tick_length(options_.timeout) / 2)) fall_behind();
-  if (ticker_.take_tick(now_)) tick();
+  if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);
   speak_for_self();
   if (view_.has_changed() && !is_alone()) observer_.on_changed();
   observer_.flush();

@@ -18,6 +18,8 @@ namespace plasmid::membership {
 
 class Membership {
  public:
+  static constexpr std::size_t kLargeCluster = 16;
+
   struct Options {
     Address self;
     std::uint64_t incarnation;
@@ -38,6 +40,10 @@ class Membership {
   // What this node says of itself.
   void set_draining(bool is_draining) {
     must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
+  }
+  // To be called at each tick for as long as an owner on this node does not answer.
+  void note_silent_owner() {
+    must_speak_ = std::exchange(silent_owner_for_, kAskAfter) == 0 || must_speak_;
   }
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
   // Declares the member's present incarnation gone. False if the view has no such member.
@@ -70,13 +76,20 @@ class Membership {
   // It differs from Options::incarnation once this node has been told that it is gone.
   std::uint64_t incarnation() const { return incarnation_; }
   bool is_behind() const { return behind_for_ > 0; }
+  // One of this node's timers has gone off that late.
+  void note_lateness(Duration lateness);
+  // This node has to wait for a core, in a cluster so large that probes could add much to that.
+  bool is_overloaded() const { return overloaded_until_ > now_; }
+  bool is_large() const { return view_.members().size() >= kLargeCluster; }
+  // None of its subjects answers, so its view says nothing of who lives.
+  bool is_cut_off() const { return !observer_.hears_anybody(); }
   std::size_t silent_subjects() const { return observer_.unconnected(); }
   std::uint64_t dials() const { return observer_.dials(); }
 
  private:
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
   void bury(const Address& address, std::uint64_t incarnation);
-  void tick();
+  void tick(Duration lateness);
   void speak_for_self();
   bool is_alone() const {
     return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty());
@@ -91,7 +104,10 @@ class Membership {
   Observer observer_;
   Ticker ticker_;
   Ticks ticks_ = 0;
-  Ticks behind_for_ = 0;              // Counts down from the last tick that came late.
+  Ticks behind_for_ = 0;  // Counts down from the last tick that came late.
+  Duration mean_lateness_{};
+  Time overloaded_until_ = Time::min();
+  Ticks silent_owner_for_ = 0;        // Counts down.
   std::map<Address, Ticks> callers_;  // Who has dialed this node, and for how long it is silent.
   std::vector<Address> listed_;
   bool has_seeds_ = false;

@@ -204,6 +204,12 @@ bool Observer::has_slow_link() const {
   return std::ranges::any_of(watches_, [](const auto& subject) { return subject.second.was_slow; });
 }
 
+bool Observer::hears_anybody() const {
+  return std::ranges::any_of(watches_, [](const auto& subject) {
+    return subject.second.stage == Stage::kOpen && subject.second.owed_for < kSilentAfter;
+  });
+}
+
 std::size_t Observer::unconnected() const {
   return std::ranges::count_if(watches_, [](const auto& subject) {
     return subject.second.is_wanted && subject.second.stage != Stage::kOpen;

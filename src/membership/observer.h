@@ -44,6 +44,7 @@ class Observer {
   // When the latest heartbeat that anybody has answered was sent.
   Time in_touch_at() const { return in_touch_at_; }
   bool has_slow_link() const;
+  bool hears_anybody() const;
   // The members that it should watch, and has no working link to.
   std::size_t unconnected() const;
   std::uint64_t dials() const { return dials_; }

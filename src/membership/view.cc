@@ -81,8 +81,7 @@ View::News View::merge(Record record) {
   replace(member_at(record.address), record);
   forget_oldest();
   const bool is_minor = known != nullptr && record.incarnation == old.incarnation &&
-                        record.accusers == old.accusers &&
-                        ((record.flags ^ old.flags) & ~Record::kBehind) == 0;
+                        record.accusers == old.accusers && record.flags == old.flags;
   return is_minor ? News::kMinor : News::kMajor;
 }
 

@@ -51,6 +51,7 @@ Detector::Record& Detector::start_probing(const Party& party) {
   Record& record = party.owner ? find_or_make(node.owners, *party.owner, node, party) : node.record;
   if (!record.is_linked()) {
     record.due = context_.ticks + kProbeAfter;
+    record.put_off_for = 0;
     record.pinged.fill(kNever);
     watched_.push_back(record);
     ++parties_;
@@ -97,7 +98,8 @@ Ticks Detector::overdue(PeerId node) const {
 // A ping that was sent just before a tick is overdue at that tick, but has had no time.
 bool Detector::is_suspect(PeerId node) const {
   const Ticks late = overdue(node);
-  return late > 1 || (late == 1 && is_late(find_node(node)->record.pinged[kUsualLink]));
+  if (late == 0 || presumes_alive(node)) return false;
+  return late > 1 || is_late(find_node(node)->record.pinged[kUsualLink]);
 }
 
 bool Detector::is_silent_with_an_owner(PeerId node) const {
@@ -179,10 +181,16 @@ void Detector::on_proof(const Party& party, Time asked) {
     node.refused = Time::min();
   }
   if (due >= node.record.due) node.round_trip = (context_.now - asked) / context_.length_of(1);
-  node.record.due = std::max(node.record.due, due);
+  const auto renew = [due](Record& record) {
+    record.put_off_for = std::min(record.put_off_for, record.due - std::min(record.due, due));
+    record.due = std::max(record.due, due);
+  };
+  renew(node.record);
+  node.was_reset = false;
+  node.unacknowledged_for = 0;
   if (!is_late(asked)) node.prompt_proof = context_.now;
   shorten_allowance(node, asked);
-  if (Record* owner = party.owner ? find(party) : nullptr) owner->due = std::max(owner->due, due);
+  if (Record* owner = party.owner ? find(party) : nullptr) renew(*owner);
 }
 
 // The node answers, so an owner that lives needs only another round trip, and no longer the time
@@ -331,6 +339,7 @@ void Detector::on_reset(PeerId link, Cause cause) {
   const bool is_refusal = !is_probe_link(link) && cause == Cause::kRefused;
   if (!is_probe_link(link)) {
     note_trouble(node, cause);
+    node.was_reset = true;
     node.link.on_reset(context_.ticks);
   }
   if (is_refusal) node.refused = node.dialed;
@@ -375,7 +384,7 @@ bool Detector::needs_spare(const Record& record) const {
 void Detector::probe_if_due(Record& record) {
   const PeerId node = record.party.node;
   if (node == kSelf && !record.party.owner) record.due = context_.ticks + kProbeAfter;
-  if (record.has_ended || record.is_buried) return;
+  if (record.has_ended || record.is_buried || put_off_probe(record)) return;
   const bool is_due = record.due <= context_.ticks;
   const bool may_repeat = overdue(record) <= kProbeAfter || overdue(record) >= kTicksPerTimeout / 2;
   const auto needs_ping = [&](Time pinged, Ticks repeat_after) {
@@ -437,6 +446,7 @@ void Detector::look_for_stall(const Record& record, std::vector<PeerId>& links) 
 std::vector<PeerId> Detector::tick() {
   std::vector<PeerId> stalled;
   suspects_.clear();
+  const bool rations = is_rationing();
   for_each_member(watched_, [&](Record& record) {
     const auto [node, owner] = record.party;
     if (record.watches == 0 && record.waits.empty()) {
@@ -445,6 +455,7 @@ std::vector<PeerId> Detector::tick() {
       if (owner) node_at(node).owners.erase(*owner);
       return;
     }
+    if (rations && record.due <= context_.ticks) look_at_path(record.node);
     if (!owner && is_suspect(node)) suspects_.push_back(node);
     look_for_stall(record, stalled);
     ask_whether_pings_arrive(record);
@@ -454,8 +465,9 @@ std::vector<PeerId> Detector::tick() {
       record.lapsed_at = context_.ticks;
     }
     const bool is_absent = record.node.absent_since != kNever;
-    if (overdue(record) >= kPatience || is_absent) fail_expired_waits(record);
+    if (record.owes_since() + kPatience <= context_.ticks || is_absent) fail_expired_waits(record);
   });
+  if (rations) probe_longest_presumed();
   return stalled;
 }
 

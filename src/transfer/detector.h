@@ -97,6 +97,9 @@ class Detector {
   bool has_timed_out(PeerId node, Time since) const;
   // The view has the node down or gone, and it has not answered since.
   bool is_absent(PeerId node) const;
+  // This node is overloaded, and nothing speaks against that one. Optional questions to it are to
+  // be left out, and its slowness is no reason to look elsewhere.
+  bool presumes_alive(PeerId node) const;
   // For how many ticks a proof has been overdue.
   Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
   Ticks overdue(PeerId node) const;
@@ -170,12 +173,17 @@ class Detector {
 
   struct Record : ListHook<Record> {
     Record(Node& on, const Party& of) : node(on), party(of) {}
+    bool is_pinged() const { return pinged.front() != kNever; }
+    // Putting off a probe must not put off the verdict, so the party has that much less time. What
+    // is left still outlasts an outage of half a timeout.
+    Ticks owes_since() const { return due - std::min(put_off_for, membership::kSilentAfter); }
 
     Node& node;
     const Party party;
     Ticks due = 0;            // The party owes a proof from this tick on.
     Ticks due_from_afar = 0;  // The same, allowing for a long round trip on the probe link.
     Ticks lapsed_at = 0;      // When a proof last became too overdue for any handshake to excuse.
+    Ticks put_off_for = 0;    // For how long it has been presumed alive since its last proof.
     // The latest unanswered ping on the usual link, the probe link and the spare.
     std::array<Time, 3> pinged{kNever, kNever, kNever};
     bool has_ended = false;
@@ -212,6 +220,9 @@ class Detector {
     Time absent_since = kNever;  // By the view, unless the node has answered since.
     Time answered_at = Time::min();
     bool is_gone = false;
+    bool was_reset = false;  // Its usual link, since its last proof.
+    Ticks unacknowledged_for = 0;
+    Ticks looked_at = 0;
   };
 
   Node& node_at(PeerId id);
@@ -252,6 +263,13 @@ class Detector {
   void probe_if_due(Record& record);
   void ping(Record& record, PeerId link);
   void fail_expired_waits(Record& record);
+
+  // In rationing.cc.
+  bool is_rationing() const;
+  bool presumes_alive(const Record& record) const;
+  void look_at_path(Node& node);
+  bool put_off_probe(Record& record) const;
+  void probe_longest_presumed();
 
   const Context& context_;
   Peers& peers_;

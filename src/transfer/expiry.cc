@@ -23,7 +23,7 @@ Ticks Detector::expiry(const Record& record, Time since) const {
 
 // When the party's silence has lasted too long, allowing for a long path and for slow handshakes.
 Ticks Detector::end_of_patience(const Record& record, Ticks call_began) const {
-  const Ticks usual = std::max(record.due, record.due_from_afar) + kPatience;
+  const Ticks usual = std::max(record.owes_since(), record.due_from_afar) + kPatience;
   // A failure resets the link. The handshake that follows is no excuse for the silence before it.
   const bool saw_failure = has_lapsed(record) && call_began < record.lapsed_at;
   return saw_failure ? usual : std::max(usual, slow_until(record));

@@ -155,7 +155,7 @@ void Fetcher::audit(const ObjectId& id, std::uint32_t block) {
 
 bool Fetcher::is_healthy(PeerId peer) const {
   return peer != kSelf && !detector_.is_suspect(peer) && !detector_.is_unreachable(peer) &&
-         !receiver_.is_stalled(peer);
+         (!receiver_.is_stalled(peer) || detector_.presumes_alive(peer));
 }
 
 // A search for each object of a shared swarm would flood the holder and the owner. So none starts
@@ -198,6 +198,7 @@ void Fetcher::keep_polling(Fetch& fetch) {
 // A fetch that waits for its turn, or for room, would not otherwise notice that its holder has lost
 // the object.
 void Fetcher::poll(PeerId holder, List<Fetch, Polled>& fetches) {
+  if (detector_.presumes_alive(holder)) return;
   const Ticks every = detector_.is_backed_up(holder) ? kTicksPerTimeout : kPollEvery;
   const Ticks now = context_.ticks;
   for (std::size_t count = 0; count < wire::kMostItems && !fetches.empty(); ++count) {

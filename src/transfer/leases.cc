@@ -277,6 +277,7 @@ void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
 }
 
 void Leases::on_view_changed(PeerId node) {
+  if (next_ration_at_ > context_.now) report_now();
   List<Lease, AtNode>* leases = find_stable(by_node_, node);
   if (leases == nullptr) return;
   for (Lease& lease : *leases) {
@@ -371,8 +372,32 @@ void Leases::end(Lease& lease) {
 Time Leases::report_time() const {
   if (unreported_.empty()) return kNever;
   constexpr std::uint64_t kManyOwners = 3;
-  if (owner_switches_ < kManyOwners) return unreported_since_ + milliseconds(2);
-  return unreported_since_ + context_.length_of(kReportWithin);
+  const Duration hold =
+      owner_switches_ < kManyOwners ? milliseconds(2) : context_.length_of(kReportWithin);
+  return std::max(unreported_since_ + hold, next_ration_at_);
+}
+
+// An overloaded node reports to only a few nodes in each tick. A report is urgent only if a holder
+// has failed, and all go at once then.
+void Leases::send_reports() {
+  constexpr std::size_t kNodesInTick = 4;
+  const bool is_rationed =
+      !std::exchange(is_urgent_, false) && roster_.membership().is_overloaded();
+  Homes told;
+  for_each_member(unreported_, [&](Lease& lease) {
+    if (is_rationed && !lease.changes.empty()) {
+      if (told.size() == kNodesInTick && !told.contains(lease.node)) return;
+      told.insert(lease.node);
+    }
+    lease.ListHook<Unreported>::unlink();
+    if (!lease.changes.empty()) start_round(lease);
+  });
+  if (!unreported_.empty()) next_ration_at_ = context_.now + context_.length_of(1);
+}
+
+void Leases::report_now() {
+  is_urgent_ = !unreported_.empty();
+  next_ration_at_ = unreported_since_ = context_.now - context_.length_of(kReportWithin);
 }
 
 void Leases::flush() {
@@ -382,11 +407,7 @@ void Leases::flush() {
     lease.check_at = kNever;
     check(lease);
   }
-  if (report_time() > context_.now) return;
-  while (!unreported_.empty()) {
-    Lease& lease = take_front(unreported_);
-    if (!lease.changes.empty()) start_round(lease);
-  }
+  if (report_time() <= context_.now) send_reports();
 }
 
 Time Leases::deadline() const {

@@ -95,7 +95,7 @@ class Leases {
   void ask_again(PeerId node);
   // Sends the reports that are being held back. If a holder has died, the copies that it gave this
   // node may be the only ones left.
-  void report_now() { unreported_since_ = context_.now - context_.length_of(kReportWithin); }
+  void report_now();
 
   void flush();
   Time deadline() const;
@@ -149,6 +149,7 @@ class Leases {
   void remember_orphaned(const Lease& lease);
   static void wake_waiters(Lease& lease);
   Time report_time() const;
+  void send_reports();
 
   Context& context_;
   Peers& peers_;
@@ -164,6 +165,8 @@ class Leases {
   Set<PeerId> with_orphans_;  // Of those nodes, the ones that have not pinged since.
   List<Lease, Unreported> unreported_;
   Time unreported_since_;
+  Time next_ration_at_ = Time::min();  // These two: see send_reports().
+  bool is_urgent_ = false;
   OwnerId last_changed_{};
   Time last_switch_ = Time::min();
   // How often successive changes were of different owners, lately.

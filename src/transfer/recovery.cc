@@ -59,7 +59,7 @@ void Fetcher::lose_holder(Fetch& fetch) {
 
 void Fetcher::on_slow(PeerId peer) {
   Holder* holder = find_stable(holders_, peer);
-  if (holder == nullptr) return;
+  if (holder == nullptr || detector_.presumes_alive(peer)) return;
   for_each_member(holder->polled, [&](Fetch& fetch) {
     if (is_fed_by_others(fetch)) return;
     fetch.ListHook<Polled>::unlink();

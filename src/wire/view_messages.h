@@ -13,7 +13,7 @@ namespace plasmid::wire {
 // What is said of one address. Of two records, the one with the higher counter stands.
 struct MemberRecord {
   static constexpr std::uint8_t kDraining = 1;
-  static constexpr std::uint8_t kBehind = 2;
+  static constexpr std::uint8_t kSilentOwner = 2;  // An owner there does not answer its node.
   // Its own --peers leaves it out, so it gets copies only from the nodes that list it.
   static constexpr std::uint8_t kGuest = 4;
   // A tombstone: this incarnation has ended for good, whatever its counter.

@@ -156,11 +156,8 @@ TEST_F(Members, OneCutPathMakesNobodyDown) {
   }
 }
 
-TEST_F(Members, ANodeThatIsBehindSaysSoAndAccusesNobody) {
+TEST_F(Members, ANodeThatIsBehindAccusesNobody) {
   start(2);
-  cluster_.pause(0, 2 * kTick);
-  cluster_.run(5 * kTick);
-  EXPECT_TRUE(cluster_[1].view().find(Cluster::address(0))->record.has(Record::kBehind));
   cluster_.vanish(1);
   for (int i = 0; i < 40; ++i) {
     cluster_.pause(0, 2 * kTick);
