@@ -7,17 +7,26 @@
 #include "wire/backlog.h"
 
 namespace plasmid::sim {
+namespace {
+
+// By a node that is draining.
+bool must_be_passed_on(const Call& call, const Call::Item& item) {
+  return item.object.owner.job != nullptr && item.reader == call.node;
+}
+
+}  // namespace
 
 Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
-             Durability& durability, Spread& spread)
+             Durability& durability, Spread& spread, JobNews& news, JobChecks& jobs)
     : run_(run),
       outages_(outages),
       catalog_(catalog),
       primaries_(primaries),
       durability_(durability),
       spread_(spread),
+      news_(news),
       crowding_(run.scenario.nodes),
-      verdicts_(run, outages, crowding_),
+      verdicts_(run, outages, crowding_, jobs),
       deadlines_(run, outages, crowding_),
       push_order_(run) {}
 
@@ -77,7 +86,9 @@ void Calls::on_request_to_owner(NodeId node, OwnerId worker, const wire::Message
     Call& call = begin(Call::Kind::kFree, node, {worker, free->tag});
     for (const std::uint64_t number : free->items) {
       add_item(call, {free->route.owner, number}, node);
-      call.items.back().object.is_free_asked = true;
+      Object& object = call.items.back().object;
+      object.is_free_asked = true;
+      if (object.owner.job != nullptr && !object.is_saved) news_.on_failed_put(object, node);
     }
   } else if (const auto locate = message.as<wire::Locate>()) {
     Call& call = begin(Call::Kind::kLocate, node, {worker, locate->tag});
@@ -155,6 +166,9 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
   if (call.kind == Call::Kind::kAllocate)
     return verdicts_.judge_allocation(call, outcomes[0].failure);
   if (call.kind == Call::Kind::kSeal && outcomes.empty()) return;  // A Put that was declined.
+  const bool frees_of_job =
+      call.kind == Call::Kind::kFree && call.items[0].object.owner.job != nullptr;
+  if (frees_of_job && !outcomes[0].failure) news_.on_freed(call);
   for (std::size_t i = 0; i < call.items.size(); ++i) {
     const Call::Item& item = call.items[i];
     const Failure& failure = outcomes[call.kind == Call::Kind::kFree ? 0 : i].failure;
@@ -165,7 +179,7 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
     if (call.kind == Call::Kind::kReplicate) {
       primaries_.judge_replication(call, item.object, failure);
       spread_.judge(item.object);
-    } else if (failure.cause == Cause::kDraining) {
+    } else if (failure.cause == Cause::kDraining && !must_be_passed_on(call, item)) {
       primaries_.judge_refusal(call, failure);
     } else if (failure.cause == Cause::kOverQuota) {
       if (!primaries_.is_over_quota(call, item.object.ref.id.owner, item.reader, 0)) {

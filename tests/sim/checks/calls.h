@@ -18,7 +18,7 @@ namespace plasmid::sim {
 class Calls {
  public:
   Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
-        Durability& durability, Spread& spread);
+        Durability& durability, Spread& spread, JobNews& news, JobChecks& jobs);
 
   // As the node reads or writes them.
   void on_request(NodeId node, OwnerId worker, const wire::Message& message);
@@ -51,6 +51,7 @@ class Calls {
   Primaries& primaries_;
   Durability& durability_;
   Spread& spread_;
+  JobNews& news_;
   Crowding crowding_;
   Verdicts verdicts_;
   Deadlines deadlines_;

@@ -25,6 +25,7 @@ void Census::take(NodeId node, const Store& store) {
 void Census::on_appeared(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.push_back({run_.now()});
+  if (object.owner.job != nullptr) return;
   presence.is_primary = !object.is_saved && presence.node == node_at(object.ref.home);
   if (presence.is_primary) presence.recorded = run_.now();
 }
@@ -45,7 +46,13 @@ void Census::on_vanished(Presence& presence) {
   const Duration slack = run_.scenario.timeout;
   const Duration silence =
       outages_.longest_break(object.path_to_owner(presence.node), run_.now() - slack);
-  const bool is_orphan = silence >= run_.scenario.orphan_time - slack;
+  const JobRecord* job = object.owner.job;
+  const bool is_orphan = job == nullptr
+                             ? silence >= run_.scenario.orphan_time - slack
+                             : job->creator != nullptr &&
+                                   outages_.may_have_orphaned({presence.node, job->creator->node});
+  // A node frees the objects of a put that has failed, before its worker hears of that.
+  if (job != nullptr && !object.is_saved) return;
   // A free that is still on its way to a cut-off owner is not what took an orphan.
   const bool is_taken_by_free = object.is_free_asked && !may_be_evicted && !is_orphan;
   if (is_taken_by_free) presence.freed_since = presence.recorded;

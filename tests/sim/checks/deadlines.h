@@ -17,6 +17,7 @@ class Deadlines {
  private:
   void check_each(const Call& stream);
   Time reading_decided_since(const Call& call, const Call::Item& item) const;
+  Time decided_since_without_owner(const Call& call, const Call::Item& item) const;
   Time decided_since(const Call& call, const Call::Item& item) const;
   Time owner_lost_since(const Call::Item& item) const;
   Time lost_since(const Call::Item& item) const;

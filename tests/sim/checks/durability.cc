@@ -13,6 +13,7 @@ bool is_sound(const Presence& holder) { return holder.is_visible() && !holder.wa
 }  // namespace
 
 void Durability::judge_locations(const Call& call, std::span<const Address> named) {
+  if (call.items.front().object.owner.job != nullptr) return;
   for (const auto& [node, holder] : call.items.front().object.presences) {
     const bool is_named = std::ranges::find(named, address_of(node)) != named.end();
     if (is_named && should_be_missed(holder, call.start)) {
@@ -46,6 +47,7 @@ bool Durability::should_be_missed(const Presence& holder, Time asked) const {
 
 void Durability::check_homes() {
   for (const Object& object : catalog_.objects()) {
+    if (object.owner.job != nullptr) continue;  // An heir cannot know its home.
     if (!object.is_home_unharmed() || !object.presences.at(node_at(object.ref.home)).was_demoted)
       continue;
     run_.violate("2a home kept", "{} is no primary at home", short_name(object.ref.id));
@@ -56,7 +58,7 @@ void Durability::check_homes() {
 std::string Durability::unrepaired() const {
   if (!run_.scenario.is_roomy()) return {};
   for (const Object& object : catalog_.objects()) {
-    if (!object.is_live() || object.copies == 1) continue;
+    if (!object.is_live() || object.copies == 1 || object.owner.job != nullptr) continue;
     const std::uint64_t primaries = object.count_holders([&](const Presence& holder) {
       return holder.primary_until == kNever && is_within_reach(object, holder.node);
     });

@@ -13,6 +13,14 @@ bool is_saved(const Presence& holder) {
   return holder.primary_until != Time{} && !holder.was_demoted;
 }
 
+// Invariant I1. A witness may crash after it has vouched, but its word lapses.
+bool has_stand_ins(const Presence& leaving, Time lapsed) {
+  return leaving.object.count_holders([&](const Presence& holder) {
+    const bool is_primary = holder.primary_until == kNever || holder.primary_lost >= lapsed;
+    return &holder != &leaving && is_primary;
+  }) >= leaving.object.copies;
+}
+
 }  // namespace
 
 // A demoted copy stays in the table, unless it is evicted in the same step. The Census judges any
@@ -32,6 +40,7 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
     if (quota > 0 && detached > quota) {
       run_.violate("9d quota", "n{} keeps too many detached objects", node);
     }
+    if (object.owner.job != nullptr && !copy.is_visible()) return;  // It is provisional.
     Presence& presence = catalog_.presence(object, node);
     if (presence.primary_until != kNever) check_promotion(presence, store, copy);
     presence.primary_until = kNever;
@@ -49,14 +58,18 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
     if (copy != nullptr && copy->primary) continue;
     presence->primary_until = run_.now();
     const Object& object = presence->object;
-    const bool is_spare = object.count_holders(is_saved) > object.copies;
+    const bool is_spare = object.owner.job != nullptr
+                              ? has_stand_ins(*presence, run_.now() - run_.scenario.timeout)
+                              : object.count_holders(is_saved) > object.copies;
     // One that is arriving is a new copy, begun in the step in which the primary went.
     const bool is_cache = copy != nullptr && copy->is_whole() && !presence->was_damaged;
     presence->was_demoted =
         is_cache || (is_spare && !run_.scenario.is_roomy() && !presence->was_damaged);
     if (presence->was_demoted) presence->is_primary = false;
+    if (!presence->was_demoted) presence->primary_lost = run_.now();
     if (!is_cache || is_spare || !object.is_live()) continue;
-    run_.violate("2a stand-in", "n{} demoted {} too soon", node, short_name(object.ref.id));
+    run_.violate(object.owner.job != nullptr ? "I1 primaries" : "2a stand-in",
+                 "n{} demoted {} too soon", node, short_name(object.ref.id));
   }
 }
 
@@ -71,7 +84,8 @@ void Primaries::check_promotion(const Presence& presence, const Store& store, co
 void Primaries::on_node_died(NodeId node) {
   drained_until_[node] = std::min(drained_until_[node], run_.now());
   for (Presence* presence : catalog_.presences_on(node)) {
-    presence->primary_until = std::min(presence->primary_until, run_.now());
+    if (presence->primary_until == kNever)
+      presence->primary_until = presence->primary_lost = run_.now();
   }
 }
 
@@ -95,7 +109,8 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
 }
 
 void Primaries::judge_replication(const Call& call, Object& object, const Failure& failure) {
-  if (!object.is_live()) return;
+  // A job's object is not saved until this has succeeded.
+  if (object.owner.job != nullptr ? object.is_free_asked : !object.is_live()) return;
   if (failure) {
     if (!could_be_replicated(call, object)) return;
     return run_.violate("6a no false error", "{} gave {} for {}, without cause", call.name,
@@ -120,10 +135,13 @@ bool Primaries::could_be_replicated(const Call& call, const Object& object) cons
            outages_.longest_break({node, home}, since) == Duration{};
   };
   const auto is_damaged = [](const Presence& holder) { return holder.was_damaged; };
+  const auto is_source = [](const Presence& holder) {
+    return holder.object.owner.job != nullptr ? holder.whole_until == kNever : holder.is_visible();
+  };
   if (!run_.scenario.is_roomy() || !was_sound(home) || object.count_holders(is_damaged) > 0) {
     return false;
   }
-  if (object.count_holders(std::mem_fn(&Presence::is_visible)) == 0) return false;
+  if (object.count_holders(is_source) == 0) return false;
   std::uint64_t sound = 0;
   for (NodeId node = 0; node < run_.scenario.nodes && sound < call.copies; ++node) {
     sound += was_sound(node) ? 1 : 0;
@@ -138,6 +156,22 @@ void Primaries::on_drain_started(NodeId node) {
   }
 }
 
+// A cached copy may have become the last before the drain began.
+void Primaries::judge_left(NodeId node, const Store& store) {
+  judge_drained(node, store);
+  const Time began = drains_.at(node).first;
+  for (const Presence* left : catalog_.presences_on(node)) {
+    const Object& object = left->object;
+    if (object.owner.job == nullptr || !object.is_live() || !left->is_visible()) continue;
+    const auto stays = [&](const Presence& holder) {
+      return holder.node != node && holder.primary_until >= began;
+    };
+    if (left->was_damaged || object.count_holders(stays) > 0) continue;
+    run_.violate("sigterm", "n{} has left with a copy of {}, which has no primary", node,
+                 short_name(object.ref.id));
+  }
+}
+
 // A holder may fail just after it has answered, so those that had a primary during the drain count.
 // A copy that was damaged on the draining node is no help, and is not asked about.
 void Primaries::judge_drained(NodeId node, const Store& store) {
@@ -147,14 +181,14 @@ void Primaries::judge_drained(NodeId node, const Store& store) {
   };
   for (const Presence* left : drain.second) {
     const Object& object = left->object;
-    if (!object.is_live() || object.owner.node == node || !left->is_visible()) continue;
+    if (!object.is_live() || object.ends_with(node) || !left->is_visible()) continue;
     if (object.count_holders(counts) >= object.copies) continue;
     run_.violate("8a saved elsewhere", "n{} is said to be drained, and {} lacks primaries", node,
                  short_name(object.ref.id));
   }
   store.for_each_primary([&](const Copy& copy) {
     const Object* object = catalog_.find(copy.id);
-    if (object == nullptr || object->owner.node == node) return;
+    if (object == nullptr || object->ends_with(node)) return;
     run_.violate("8a drained", "n{} is said to be drained, and keeps {}", node,
                  short_name(copy.id));
   });

@@ -27,6 +27,8 @@ class Primaries {
   bool is_over_quota(const Call& call, OwnerId owner, NodeId node, std::uint64_t more) const;
   void judge_replication(const Call& call, Object& object, const Failure& failure);
   void judge_drained(NodeId node, const Store& store);
+  // After SIGTERM, before the deadline.
+  void judge_left(NodeId node, const Store& store);
 
   bool was_draining(NodeId node, Time since) const { return drained_until_[node] >= since; }
 

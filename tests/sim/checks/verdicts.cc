@@ -26,10 +26,21 @@ std::uint64_t least_footprint(const Call& call) {
 }  // namespace
 
 void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& failure) {
+  const bool is_lost =
+      failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kObjectCorrupt;
+  if (item.object.owner.job != nullptr && (!failure || (is_lost && item.object.is_saved)))
+    return judge_of_job(call, item, failure);
   if (!failure) return judge_success(call, item);
   if (has_cause(call, item, failure)) return;
   run_.violate("2b no false error", "{} gave {} for {}, without cause", call.name,
                describe(failure), short_name(item.object.ref.id));
+}
+
+void Verdicts::judge_of_job(const Call& call, const Call::Item& item, const Failure& failure) {
+  if (failure) return jobs_.judge_loss(call, item, failure);
+  if (call.kind == Call::Kind::kGet) return jobs_.judge_read(call, item);
+  // A seal's copy may be provisional, or passed on. The whole put is judged when it returns.
+  if (call.kind != Call::Kind::kSeal) judge_success(call, item);
 }
 
 void Verdicts::judge_allocation(const Call& call, const Failure& failure) {
@@ -38,6 +49,8 @@ void Verdicts::judge_allocation(const Call& call, const Failure& failure) {
 }
 
 void Verdicts::judge_rejection(const Call& call, ErrorCode code) {
+  if (code == ErrorCode::kJobEnded && !call.items.empty() && call.items[0].object.is_free_asked)
+    return;
   if (code == ErrorCode::kStoreFull && outages_.was_short_of_heap(call.node, call.start)) return;
   const bool may_never_fit = call.footprint > run_.scenario.store_bytes;
   const bool may_fit = least_footprint(call) <= run_.scenario.store_bytes;
@@ -79,8 +92,10 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
   const Object& object = item.object;
   switch (failure.code) {
     case ErrorCode::kOwnerDied:
+      if (object.owner.job != nullptr) return false;
       return object.owner.ended != kNever ||
              was_unreachable(object.path_to_owner(item.reader), call.verify_start);
+    case ErrorCode::kJobEnded:
     case ErrorCode::kObjectFreed:
       return object.is_free_asked;
     case ErrorCode::kObjectLost:
@@ -92,6 +107,7 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
     case ErrorCode::kObjectCorrupt:
       return is_lost(call, item) && !was_long_gone(call, object);
     case ErrorCode::kNodeUnreachable:
+      if (object.owner.job != nullptr && jobs_.lacks_nodes(call, item)) return true;
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.scatter_start);
     case ErrorCode::kStoreFull:
       if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;

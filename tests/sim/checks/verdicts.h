@@ -2,15 +2,15 @@
 // must not outlive its object (3b).
 #pragma once
 
-#include "sim/checks/call.h"
+#include "sim/checks/jobs.h"
 #include "wire/failure.h"
 
 namespace plasmid::sim {
 
 class Verdicts {
  public:
-  Verdicts(Run& run, const Outages& outages, const Crowding& crowding)
-      : run_(run), outages_(outages), crowding_(crowding) {}
+  Verdicts(Run& run, const Outages& outages, const Crowding& crowding, JobChecks& jobs)
+      : run_(run), outages_(outages), crowding_(crowding), jobs_(jobs) {}
 
   void judge(const Call& call, const Call::Item& item, const Failure& failure);
   void judge_allocation(const Call& call, const Failure& failure);
@@ -18,6 +18,7 @@ class Verdicts {
 
  private:
   void judge_success(const Call& call, const Call::Item& item);
+  void judge_of_job(const Call& call, const Call::Item& item, const Failure& failure);
   bool has_cause(const Call& call, const Call::Item& item, const Failure& failure) const;
   bool is_lost(const Call& call, const Call::Item& item) const;
   bool waited_to_refetch(const Call& call, const Call::Item& item) const;
@@ -27,6 +28,7 @@ class Verdicts {
   Run& run_;
   const Outages& outages_;
   const Crowding& crowding_;
+  JobChecks& jobs_;
 };
 
 }  // namespace plasmid::sim

@@ -20,9 +20,7 @@ std::vector<std::uint64_t> numbers_of(const std::vector<Object*>& objects) {
   return numbers;
 }
 
-wire::Route route_to_owner(const Object& object) {
-  return {object.ref.id.owner, object.ref.owner_node};
-}
+wire::Route route_to_owner(const Object& object) { return wire::route_of(object.ref); }
 
 }  // namespace
 
@@ -61,6 +59,20 @@ void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved 
   std::vector<Ref> refs;
   for (const auto& [size, home] : objects) {
     refs.push_back({.size = size, .owner_node = address_of(node_), .home = address_of(home)});
+  }
+  if (saving.job != nullptr) {
+    const auto on_put = [=, this, start = run_.now()](Object& object) {
+      world_.jobs.judge_put(object, node_, start);
+      on_saved(object);
+    };
+    const auto on_numbers = [=, this](ObjectId next) mutable {
+      for (Ref& ref : refs) {
+        ref.id = {next.owner, next.number++};
+        ref.kind = RefKind::kOfJob;
+      }
+      allocate(refs, saving.copies, on_put);
+    };
+    return jobs_.ask_for_numbers(*saving.job, saving.copies, refs.size(), on_numbers);
   }
   if (!saving.detached) return allocate(refs, saving.copies, on_saved);
   const wire::Tag tag = expect_answer<wire::Numbers>([=, this](wire::Numbers numbers) mutable {
@@ -107,7 +119,7 @@ std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {
     Content content(ref.size, run_.dice);
     content.write_to(memory_->subspan(offsets[written.size()].value));
     ref.checksum = content.checksum();
-    if (ref.id.owner != resident_) directory_.issue(ref);
+    if (ref.id.owner == OwnerId{}) directory_.issue(ref);
     written.push_back(&world_.catalog.add(ref, std::move(content)));
   }
   return written;
@@ -124,7 +136,7 @@ Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::u
     }
     abandon(failed);
     for (Object* object : saved) {
-      object->is_saved = true;
+      object->is_saved = copies == 1 || object->owner.job == nullptr;
       if (copies == 1) on_saved(*object);
     }
     if (copies == 1 || saved.empty()) return;
@@ -139,6 +151,10 @@ Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::u
 
 void Client::abandon(const std::vector<Object*>& objects) {
   for (Object* object : objects) object->is_free_asked = true;
+  if (!objects.empty() && objects[0]->owner.job != nullptr) {
+    return wire::append(outbox(), wire::Free{route_to_owner(*objects[0]), next_tag_++},
+                        numbers_of(objects));
+  }
   if (!objects.empty() && objects[0]->owner.is_resident) return free(objects);
   directory_.abandon(numbers_of(objects), run_.now());
   wake();
@@ -368,6 +384,7 @@ void Client::on_owner_message(const wire::Message& message) {
 void Client::on_reply(const wire::Message& message) {
   wire::ReplyKinds::dispatch(message, [&]<class M>(const wire::In<M>& reply) {
     auto call = replies_.extract(reply.tag);
+    if (!call.empty() && call.mapped().on_any_reply) return call.mapped().on_any_reply(message);
     if constexpr (!wire::HasItems<M>) {
       if (!call.empty()) return call.mapped().on_answer(message);
     } else if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {

@@ -8,6 +8,7 @@
 
 #include "owner/directory.h"
 #include "sim/cluster/dataset_calls.h"
+#include "sim/cluster/job_calls.h"
 #include "sim/cluster/world.h"
 #include "sim/engine/process.h"
 
@@ -22,6 +23,7 @@ class Client final : public Process {
   struct Saving {
     std::uint64_t copies = 1;
     bool detached = false;
+    JobRecord* job = nullptr;
   };
   using OnSaved = std::function<void(Object&)>;
   using OnAllSaved = std::function<void(const Objects& saved, std::size_t failed)>;
@@ -34,6 +36,7 @@ class Client final : public Process {
   Owner& owner() { return owner_; }
   bool is_usable() const { return !is_closed_ && !is_dead_ && !is_paused(); }
   DatasetCalls& datasets() { return datasets_; }
+  JobCalls& jobs() { return jobs_; }
   bool is_dead() const { return is_dead_; }
   bool is_idle() const { return replies_.empty() && !put_run_; }
 
@@ -72,6 +75,7 @@ class Client final : public Process {
  private:
   friend class BatchedSave;
   friend class DatasetCalls;
+  friend class JobCalls;
 
   struct View {
     Object* object;
@@ -84,6 +88,8 @@ class Client final : public Process {
     // For a reply that has no items.
     std::function<void(const wire::Message&)> on_answer = [](const wire::Message&) {};
     bool has_view = false;  // Which `on_cancelled` releases.
+    // If set, it takes the place of all those.
+    std::function<void(const wire::Message&)> on_any_reply{};
   };
 
   struct PutRun {
@@ -107,7 +113,7 @@ class Client final : public Process {
                      handle(reply.as<M>().value());
                    }});
   }
-  // The refs of detached objects have their ids.
+  // The refs of jobs' objects have their ids.
   void allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved);
   std::vector<Object*> write(std::vector<Ref> refs, std::span<const wire::Outcome> offsets);
   Pending expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
@@ -130,6 +136,7 @@ class Client final : public Process {
   Owner& owner_;
   Directory directory_;
   DatasetCalls datasets_;
+  JobCalls jobs_{*this, world_};
   wire::Tag next_tag_ = 1;
   std::map<wire::Tag, Pending> replies_;
   std::vector<View> views_;

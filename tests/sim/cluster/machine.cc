@@ -75,11 +75,12 @@ Machine::Machine(World& world, NodeId id)
   };
   world.catalog.add_owner(core_.resident(), id).is_resident = true;
   world.views.on_started(id, core_.membership());
+  world.news.on_started(id);
   wake();
 }
 
 Machine::~Machine() {
-  for (const auto& client : clients_) on_owner_ended(*client);
+  for (const auto& client : clients_) on_owner_ended(*client, true);
   world_.catalog.owner(core_.resident()).ended = run_.now();
   world_.primaries.on_node_died(id_);
   world_.census.on_node_died(id_);
@@ -105,9 +106,10 @@ Time Machine::step() {
   } else if (!do_part_of_round()) {
     return to_be_continued();
   }
+  const Time for_leaving = is_leaving() ? leave() : kNever;
   if (shell_.take_more_to_do()) return run_.now();
-  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline(), hashing_.deadline(),
-                   files_.deadline()});
+  return std::min({for_leaving, core_.deadline(), shell_.deadline(), drive_.deadline(),
+                   hashing_.deadline(), files_.deadline()});
 }
 
 void Machine::begin_round() {
@@ -199,7 +201,7 @@ void Machine::read_from(Client& client) {
     }
     if (!run_.scenario.is_experiment) world_.calls.on_request(id_, client.id(), *message);
     if (datasets_) world_.datasets.on_request(id_, client.id(), *message);
-    if (message->kind == wire::Close::kKind) on_owner_ended(client);
+    if (message->kind == wire::Close::kKind) on_owner_ended(client, false);
     const std::size_t replied = replies_[client.id()].size();
     if (!core_.on_worker_message(client.id(), *message)) {
       run_.violate("protocol", "n{} refuses {}", id_, describe(*message));
@@ -208,7 +210,7 @@ void Machine::read_from(Client& client) {
     }
   }
   if (!client.is_dead()) return;
-  on_owner_ended(client);
+  on_owner_ended(client, false);
   core_.remove_worker(client.id());
 }
 
@@ -220,7 +222,8 @@ void Machine::on_drain_answer(wire::Drain::Step step, Bytes reply) {
     world_.primaries.judge_drained(id_, store);
 }
 
-void Machine::on_owner_ended(Client& client) {
+void Machine::on_owner_ended(Client& client, bool with_this_node) {
+  world_.news.on_worker_ended(client.owner(), with_this_node);
   client.owner().ended = std::min(client.owner().ended, run_.now());
   world_.calls.on_worker_ended(client.id());
   world_.datasets.on_worker_ended(client.id());

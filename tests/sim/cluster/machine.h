@@ -25,6 +25,11 @@ class Machine final : public Process, private WorkerLinks {
   Heap& heap() { return heap_; }
   MutableBytes memory() const { return *memory_; }
 
+  // SIGTERM. The workers leave after `notice`, and `on_exit` must have this destroyed.
+  void terminate(Duration notice, std::function<void()> on_exit);
+  bool is_leaving() const { return deadline_to_leave_ != kNever; }
+  bool has_drained() const { return has_drained_; }
+
   Client& add_client();
   const std::vector<std::unique_ptr<Client>>& clients() const { return clients_; }
   Client* find_client(OwnerId id) const;
@@ -43,8 +48,10 @@ class Machine final : public Process, private WorkerLinks {
   Buffer& outbox(OwnerId worker) override { return replies_[worker]; }
   void read_from(Client& client);
   void on_drain_answer(wire::Drain::Step step, Bytes reply);
-  void on_owner_ended(Client& client);
+  void on_owner_ended(Client& client, bool with_this_node);
   void send_replies();
+  // Returns when it is next to be called.
+  Time leave();
 
   World& world_;
   NodeId id_;
@@ -59,6 +66,10 @@ class Machine final : public Process, private WorkerLinks {
   std::uint64_t steps_ = 0;
   std::array<std::uint64_t, 6> last_look_{};
   Phase phase_ = Phase::kWaiting;
+  Time workers_leave_ = kNever;
+  Time deadline_to_leave_ = kNever;
+  std::function<void()> on_exit_;
+  bool has_drained_ = false;
   Core core_;  // Late, since its requests may still say something as they are destroyed.
   std::optional<datasets::Datasets> datasets_;
 };

@@ -33,7 +33,9 @@ struct World {
   DatasetChecks datasets{run, outages, primaries};
   Views views{run, outages};
   Wiretap wiretap{run, catalog};
-  Calls calls{run, outages, catalog, primaries, durability, spread};
+  JobNews news{run, outages, catalog, primaries};
+  JobChecks jobs{run, outages, catalog, primaries, news};
+  Calls calls{run, outages, catalog, primaries, durability, spread, news, jobs};
 };
 
 }  // namespace plasmid::sim

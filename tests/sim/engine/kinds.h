@@ -25,6 +25,8 @@ enum class Kind : std::uint8_t {
   kMembers,      // Upheavals come first, and the views must recover.
   kScarceHeapPushes,
   kTimedPushes,
+  kJobs,      // All objects are in jobs, and nodes leave, are removed, or never return.
+  kJobCases,  // The same, after one of the hard cases of journal/jobs.md.
 };
 
 struct KindOfSeed {
@@ -53,6 +55,8 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"members", 50},
     {"scarce-heap-pushes", 0},
     {"timed-pushes", 0},
+    {"jobs", 0},
+    {"job-cases", 0},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

@@ -107,10 +107,43 @@ void draw_overload(Scenario& scenario, Dice& dice) {
       static_cast<std::uint32_t>(1 + (work / kForPair / scenario.nodes / scenario.nodes));
 }
 
+void draw_datasets(Scenario& scenario, Dice& dice) {
+  draw_shape(scenario, dice, Shape::kMixed);
+  scenario.nodes = static_cast<NodeId>(dice.spread(3, 16));
+  scenario.orphan_time = 3600 * scenario.timeout;
+}
+
+// Half of the storms are long, so that whole takeovers and repairs fit between two faults.
+void draw_jobs(Scenario& scenario, Dice& dice, std::uint64_t roll) {
+  draw_shape(scenario, dice, roll < 10 ? Shape::kCrumbs : Shape::kMixed);
+  scenario.nodes = static_cast<NodeId>(dice.spread(3, 12));
+  scenario.joins = dice.one_in(8);
+  scenario.orphan_time = 3600 * scenario.timeout;
+  if (dice.one_in(2)) scenario.storm = dice.spread(4 * scenario.timeout, 24 * scenario.timeout);
+  const std::uint64_t racks = dice.among({0, 0, 0, 3});
+  for (NodeId node = 0; racks > 0 && node < scenario.nodes; ++node)
+    scenario.racks.push_back(static_cast<RackId>(node % racks));
+}
+
+// The cases of room need small stores, and those of silent creators a short orphan time.
+void draw_job_case(Scenario& scenario, Dice& dice, std::uint64_t roll) {
+  const std::uint64_t store = roll < 10 ? dice.spread(256 * kKiB, 2 * kMiB) : Scenario::kRoomyStore;
+  draw_script(scenario, dice, static_cast<NodeId>(dice.between(6, 8)), store);
+  scenario.orphan_time = (roll >= 90 ? 8 : 3600) * scenario.timeout;
+}
+
 // Their scripts count on having whole stores, in memory.
 bool is_scripted_for_room(Kind kind) {
   return kind == Kind::kLongCall || kind == Kind::kMixedGather || kind == Kind::kRivalPuts ||
-         kind == Kind::kRivalScatters || kind == Kind::kLastCopies;
+         kind == Kind::kRivalScatters || kind == Kind::kLastCopies || kind == Kind::kJobCases;
+}
+
+Shape ordinary_shape(std::uint64_t roll) {
+  return roll < 15   ? Shape::kSwarm
+         : roll < 16 ? Shape::kBacklog
+         : roll < 24 ? Shape::kCrumbs
+         : roll < 32 ? Shape::kAmbush
+                     : Shape::kMixed;
 }
 
 void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
@@ -120,12 +153,7 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
   };
   switch (scenario.kind) {
     case Kind::kOrdinary:
-      return draw_shape(scenario, dice,
-                        roll < 15   ? Shape::kSwarm
-                        : roll < 16 ? Shape::kBacklog
-                        : roll < 24 ? Shape::kCrumbs
-                        : roll < 32 ? Shape::kAmbush
-                                    : Shape::kMixed);
+      return draw_shape(scenario, dice, ordinary_shape(roll));
     case Kind::kExtraAmbush:
       return draw_shape(scenario, dice, Shape::kAmbush);
     case Kind::kRacks:
@@ -161,13 +189,14 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
       draw_script(scenario, dice, static_cast<NodeId>(dice.spread(4, 64)), Scenario::kRoomyStore);
       scenario.joins = dice.one_in(2);
       return;
+    case Kind::kJobs:
+      return draw_jobs(scenario, dice, roll);
+    case Kind::kJobCases:
+      return draw_job_case(scenario, dice, roll);
     case Kind::kOverload:
       return draw_overload(scenario, dice);
     case Kind::kDatasets:
-      draw_shape(scenario, dice, Shape::kMixed);
-      scenario.nodes = static_cast<NodeId>(dice.spread(3, 16));
-      scenario.orphan_time = 3600 * scenario.timeout;
-      return;
+      return draw_datasets(scenario, dice);
   }
   check(false, "a seed is of a known kind");
 }

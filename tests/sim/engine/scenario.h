@@ -36,6 +36,7 @@ struct Scenario {
 
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
   bool is_roomy() const { return store_bytes == kRoomyStore && heap_bytes == 0; }
+  bool is_of_jobs() const { return kind == Kind::kJobs || kind == Kind::kJobCases; }
   bool has_finite_cores() const { return cores > 0; }
   // Whether a push must report a lost object in time. After overlapping faults it is sometimes
   // late, so the random faults of the default mix do not ask for that. See journal/simulator.md.
@@ -44,6 +45,8 @@ struct Scenario {
            kind == Kind::kTimedPushes;
   }
   Duration tick() const;
+  // From SIGTERM to a node's deadline.
+  Duration grace() const { return timeout * 5 / 2; }
   std::string to_string() const;
 
   Kind kind = Kind::kOrdinary;

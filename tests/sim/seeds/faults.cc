@@ -31,6 +31,7 @@ Faults::Faults(World& world, Machines& machines)
   }
   if (run_.scenario.heap_bytes > 0) menu_.add(6, [this] { squeeze_heap(); });
   if (run_.scenario.has_finite_cores()) menu_.add(4, [this] { crowd_cores(); });
+  if (run_.scenario.is_of_jobs()) add_faults_of_jobs();
   if (run_.scenario.spill_bytes == 0) return;
   menu_.add(6, [this] { damage_copy(); });
   menu_.add(4, [this] { fail_disk(); });
@@ -54,6 +55,7 @@ Duration Faults::any_length() {
 
 void Faults::until_healed(Duration length, std::function<void()> undo) {
   run_.note("  for {} s", seconds(length));
+  if (length == kNeverReturns) return;
   to_undo_.emplace(next_fault_, std::move(undo));
   run_.after(length, [this, fault = next_fault_++] {
     if (auto entry = to_undo_.extract(fault)) entry.mapped()();
@@ -170,16 +172,23 @@ void Faults::kill(NodeId node, Duration length) {
   if (!machines_[node] || machines_[node]->is_paused()) return;
   const bool loses_power = dice_.one_in(3);
   run_.note("FAULT n{} {}", node, loses_power ? "loses power" : "is killed");
+  world_.news.on_crashed();
   Outage* silence = nullptr;
   if (loses_power) {
     for (const auto& socket : machines_[node]->shell().sockets()) socket->abort();
     silence = &world_.outages.begin(isolation_of(node));
+    silence->is_death = true;
   }
+  stop(node, length, silence);
+}
+
+void Faults::stop(NodeId node, Duration length, Outage* silence) {
   machines_[node].reset();
-  suffer({Outage::Kind::kStopped, node}, length, [this, node, silence] {
-    if (silence != nullptr) world_.outages.end(*silence);
-    machines_[node] = std::make_unique<Machine>(world_, node);
-  });
+  suffer({.kind = Outage::Kind::kStopped, .node = node, .is_death = true}, length,
+         [this, node, silence] {
+           if (silence != nullptr) world_.outages.end(*silence);
+           machines_[node] = std::make_unique<Machine>(world_, node);
+         });
 }
 
 // So slow that one block may take longer than the timeout.

@@ -11,6 +11,9 @@ namespace plasmid::sim {
 
 class Faults {
  public:
+  // The length of a death that heal() does not end either.
+  static constexpr Duration kNeverReturns = std::chrono::hours(1000);
+
   Faults(World& world, Machines& machines);
 
   void strike();
@@ -21,6 +24,10 @@ class Faults {
   void pause(NodeId node, Duration length);
   void pause(Client& worker, Duration length);
   void kill(NodeId node, Duration length);
+  // SIGTERM. Its workers leave after `notice`. It restarts `length` after it has exited.
+  void terminate(NodeId node, Duration notice, Duration length);
+  // An operator at `from` declares it gone, whether it lives or not.
+  void remove(NodeId node, NodeId from);
   void isolate(NodeId node, Duration length);
   void separate(NodeId one, NodeId other, Duration length);
   // One way, the other, or both.
@@ -36,6 +43,11 @@ class Faults {
   void until_healed(Duration length, std::function<void()> undo);
   void suffer(Outage outage, Duration length, std::function<void()> undo = [] {});
   Outage isolation_of(NodeId node) const;
+
+  void add_faults_of_jobs();
+  void stop(NodeId node, Duration length, Outage* silence);
+  void on_exit(NodeId node, Time terminated, Duration length);
+  Duration any_absence();
 
   void reset_connection();
   void cut();
@@ -53,6 +65,7 @@ class Faults {
   Machines& machines_;
   Menu menu_;
   NodeId target_ = 0;
+  NodeId never_returning_ = 0;
   std::map<std::uint64_t, std::function<void()>> to_undo_;
   std::uint64_t next_fault_ = 0;
 };

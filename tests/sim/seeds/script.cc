@@ -8,9 +8,9 @@ void Script::await_answers() {
 }
 
 Objects Script::save(Client& owner, const std::vector<Client::NewObject>& objects,
-                     std::uint64_t copies) {
+                     Client::Saving saving) {
   const auto saved = std::make_shared<Objects>();
-  owner.save(objects, {copies}, [&workload = workload_, saved](Object& object) {
+  owner.save(objects, saving, [&workload = workload_, saved](Object& object) {
     workload.remember(object);
     saved->push_back(&object);
   });

@@ -28,7 +28,10 @@ class Script {
   Client& worker_on(NodeId node) { return machines_[node]->add_client(); }
   void await_answers();
   // Waits until they are saved. Later calls may name them.
-  Objects save(Client& owner, const std::vector<Client::NewObject>& objects, std::uint64_t copies);
+  Objects save(Client& owner, const std::vector<Client::NewObject>& objects, Client::Saving saving);
+  Objects save(Client& owner, const std::vector<Client::NewObject>& objects, std::uint64_t copies) {
+    return save(owner, objects, Client::Saving{copies});
+  }
   void cache_on(NodeId node, const Objects& objects);
   void silence(NodeId node, Duration length);
   void fail(NodeId node, Duration length);
@@ -53,6 +56,8 @@ void race_for_room(const Stage& stage);
 void endanger_last_copies(const Stage& stage);
 // Some Upheavals, before any object exists.
 void shake_membership(const Stage& stage);
+// One of the hard cases and counter-examples of journal/jobs.md.
+void play_job_case(const Stage& stage);
 // An all-to-all gather on too few cores.
 void overload(const Stage& stage);
 

@@ -38,11 +38,12 @@ class Simulation {
     await_repairs("6b repair under faults");
     if (!run_.violation().empty()) return outcome();
     run_.note("PHASE healed");
-    faults_.heal();
+    heal();
     run_.advance(run_.dice.spread(microseconds(1), 2 * scenario_.timeout));
     workload_.read_back();
     await_answers("2c progress after healing");
     await_repairs("6b repair", [this] { return workload_.end_drains(); });
+    await_jobs_at_rest();
     if (datasets_ && run_.violation().empty()) datasets_->wind_down(patience());
     run_.note("PHASE clean-up");
     await_nothing_left();
@@ -68,6 +69,31 @@ class Simulation {
     if (scenario_.kind == Kind::kLastCopies) endanger_last_copies(stage);
     if (scenario_.kind == Kind::kMembers) shake_membership(stage);
     if (scenario_.kind == Kind::kOverload) overload(stage);
+    if (scenario_.is_of_jobs() && scenario_.joins)
+      Upheavals(world_, machines_, faults_).await_agreement("view joins", 3 * scenario_.timeout);
+    if (scenario_.kind == Kind::kJobCases) play_job_case(stage);
+  }
+
+  // Also restarts the nodes that are still leaving.
+  void heal() {
+    faults_.heal();
+    const auto is_leaving = [](const auto& machine) { return machine && machine->is_leaving(); };
+    if (std::ranges::none_of(machines_, is_leaving)) return;
+    run_.advance(scenario_.grace() + scenario_.tick());
+    if (std::ranges::any_of(machines_, is_leaving))
+      run_.violate("sigterm", "a node outstays its deadline");
+    faults_.heal();
+  }
+
+  void await_jobs_at_rest() {
+    if (std::ranges::all_of(world_.catalog.jobs(), &Objects::empty, &JobRecord::objects)) return;
+    const JobChecks& jobs = world_.jobs;
+    run_.advance((3 * scenario_.timeout) + scenario_.tick());
+    if (!run_.advance_until([&] { return jobs.unfreed().empty(); }, patience()))
+      run_.violate("I2 free lasts", "{}", jobs.unfreed());
+    if (!run_.advance_until([&] { return (jobs.unrepaired() + jobs.surplus()).empty(); },
+                            patience()))
+      run_.violate("I4 at rest", "{}", jobs.unrepaired() + jobs.surplus());
   }
 
   // A node that does not get to run cannot be on time. That excuses no false error.
@@ -120,22 +146,33 @@ class Simulation {
 
   std::string unanswered() const {
     const Call* call = world_.calls.unanswered();
-    return call != nullptr ? call->name : world_.datasets.unanswered();
+    if (call != nullptr) return call->name;
+    for (const auto& machine : machines_) {
+      if (!machine || machine->is_paused()) continue;
+      for (const auto& client : machine->clients()) {
+        if (client->is_usable() && client->jobs().is_waiting())
+          return fmt::format("a call about a job on n{}", machine->id());
+      }
+    }
+    return world_.datasets.unanswered();
   }
 
   void await_repairs(
       std::string_view rule, const std::function<bool()>& is_busy = [] { return false; }) {
     world_.durability.check_homes();
-    const auto is_repaired = [&] { return !is_busy() && world_.durability.unrepaired().empty(); };
+    const auto unrepaired = [&] {
+      return world_.durability.unrepaired() + world_.jobs.unrepaired();
+    };
+    const auto is_repaired = [&] { return !is_busy() && unrepaired().empty(); };
     if (!run_.advance_until(is_repaired, patience())) {
-      return run_.violate(rule, "{}", world_.durability.unrepaired());
+      return run_.violate(rule, "{}", unrepaired());
     }
     for (const Object& object : world_.catalog.objects()) world_.spread.judge(object);
   }
 
   std::string leftovers() {
     for (const auto& machine : machines_) {
-      const std::string left = leftovers_in(machine->core());
+      const std::string left = machine ? leftovers_in(machine->core()) : "";
       if (!left.empty()) return fmt::format("n{} still has{}", machine->id(), left);
     }
     return {};

@@ -26,6 +26,8 @@ Workload::Workload(World& world, Machines& machines)
   const auto add_reading = [this](std::uint64_t weight, auto act) {
     menu_.add(weight, [this, act] { with_objects(act); });
   };
+  // Workers own nothing where living nodes are removed.
+  const std::uint64_t if_owned = scenario_.is_of_jobs() ? 0 : 1;
   add_reading(16,
               [this](Client& client, const Objects& all) { client.get(all, !dice_.one_in(4)); });
   add_reading(scenario_.kind == Kind::kScarceHeap ? 0 : 8,
@@ -40,21 +42,53 @@ Workload::Workload(World& world, Machines& machines)
   add_reading(1, [](Client& client, const Objects& all) { client.locate(*all.front()); });
   add(4, [this](Client& client) { save(client, false); });
   add(4, [this](Client& client) { save(client, true); });
-  add(4, [this](Client& client) { put_in_a_run(client); });
+  add(4 * if_owned, [this](Client& client) { put_in_a_run(client); });
   add(6, [this](Client& client) { client.release_views(dice_.below(3)); });
   add(1, [this](Client& client) { dice_.one_in(2) ? client.close() : client.die(); });
   add(1, [this](Client& client) { client.drain(dice_.below(kTicksPerTimeout)); });
   add(1, [](Client& client) { client.end_drain(); });
   add(1, [this](Client& client) { broadcast(client); });
   menu_.add(scenario_.shape == Shape::kSwarm ? 6 : 1, [this] { gather_from_many(); });
+  if (scenario_.is_of_jobs()) add_calls_on_jobs();
   if (!scenario_.is_thrifty) return;
   add_reading(8, [](Client& client, const Objects& all) { client.stream(all); });
-  add(4,
+  add(4 * if_owned,
       [this](Client& client) { client.adopt([this](Object& mine) { saved_.push_back(&mine); }); });
   add(4, [this](Client& client) { save(client, false); });
 }
 
+void Workload::add_calls_on_jobs() {
+  const auto add = [this](std::uint64_t weight, std::function<void(JobCalls&, JobRecord&)> act) {
+    menu_.add(weight, [this, act] {
+      with_client([&](Client& client) {
+        jobs_.empty() ? make_job(client) : act(client.jobs(), *dice_.any_of(jobs_));
+      });
+    });
+  };
+  menu_.add(2, [this] { with_client([this](Client& client) { make_job(client); }); });
+  menu_.add(6, [this] { with_client([this](Client& client) { save(client, dice_.one_in(2)); }); });
+  add(1, [](JobCalls& calls, JobRecord& job) { calls.end(job); });
+  add(1, [](JobCalls& calls, JobRecord& job) { calls.list_refs(job); });
+  add(1, [](JobCalls& calls, JobRecord& /*job*/) { calls.list(); });
+}
+
+void Workload::make_job(Client& client) {
+  const std::uint64_t copies = dice_.among({1, 2, 2, 3});
+  client.jobs().make(copies, dice_.one_in(2), [this](JobRecord& job) { remember(job); });
+}
+
+Client::Saving Workload::any_saving() {
+  if (!jobs_.empty() && !dice_.one_in(5)) {
+    JobRecord* job = dice_.any_of(jobs_);
+    return {.copies = job->copies, .job = job};
+  }
+  const auto copies = std::min<std::uint64_t>(dice_.among({1, 1, 1, 2, 2, 3}), machines_.size());
+  if (scenario_.is_of_jobs()) return {.copies = copies, .job = &world_.catalog.jobs().front()};
+  return {.copies = copies, .detached = dice_.one_in(5)};
+}
+
 void Workload::begin() {
+  if (scenario_.is_of_jobs()) with_client([this](Client& client) { make_job(client); });
   with_client([this](Client& client) { save(client, false); });
   with_client([this](Client& client) { save(client, true); });
   if (scenario_.shape == Shape::kSwarm) with_client([this](Client& client) { broadcast(client); });
@@ -128,9 +162,7 @@ void Workload::save(Client& client, bool scatters) {
   std::vector<Client::NewObject> objects(any_count());
   for (auto& object : objects) object = {any_size(), scatters ? any_node() : client.node()};
   on_involved(objects.front().home);
-  const std::uint64_t copies = dice_.among({1, 1, 1, 2, 2, 3});
-  client.save(objects, {std::min<std::uint64_t>(copies, machines_.size()), dice_.one_in(5)},
-              [this](Object& object) { saved_.push_back(&object); });
+  client.save(objects, any_saving(), [this](Object& object) { saved_.push_back(&object); });
 }
 
 // One node after another, so that the holders of small objects pass the later ones on.
@@ -162,7 +194,7 @@ void Workload::broadcast(Client& source) {
   if (!can_afford(size * machines_.size() / 2)) return;
   const NodeId home = dice_.one_in(2) ? source.node() : any_node();
   const Duration spread = dice_.spread(std::chrono::microseconds(100), scenario_.storm);
-  source.save({{size, home}}, [this, home, spread](Object& object) {
+  source.save({{size, home}}, plain_saving(), [this, home, spread](Object& object) {
     saved_.push_back(&object);
     on_involved(home);
     for (NodeId node = 0; node < machines_.size(); ++node) {
@@ -180,7 +212,8 @@ void Workload::gather_from_many() {
   for (NodeId node = 0; node < std::min<std::size_t>(machines_.size(), 300); ++node) {
     Client* client = client_on(any_node());
     if (client == nullptr) continue;
-    client->save({{any_size(), client->node()}},
+    const std::uint64_t size = any_size();
+    client->save({{size, client->node()}}, plain_saving(),
                  [parts](Object& part) { parts->push_back(&part); });
   }
   world_.run.after(std::chrono::milliseconds(1), [this, parts] {
@@ -214,8 +247,8 @@ void Workload::read_back() {
 bool Workload::end_drains() {
   bool any = false;
   for (const auto& machine : machines_) {
-    if (!machine->core().context().draining) continue;
-    machine->add_client().end_drain();
+    if (!machine || !machine->core().context().draining) continue;
+    if (!machine->is_leaving()) machine->add_client().end_drain();
     any = true;
   }
   return any;
@@ -230,12 +263,25 @@ void Workload::release_views() {
   }
 }
 
+Client& Workload::any_new_worker() {
+  NodeId node = any_node();
+  while (!machines_[node]) node = any_node();
+  return machines_[node]->add_client();
+}
+
 void Workload::clean_up() {
+  for (JobRecord& job : world_.catalog.jobs()) {
+    if (job.id != kStandingJob) any_new_worker().jobs().end(job);
+  }
   std::map<OwnerId, Objects> by_owner;
   for (Object& object : world_.catalog.objects()) {
     if (object.owner.ended == kNever) by_owner[object.ref.id.owner].push_back(&object);
   }
   for (const auto& [id, objects] : by_owner) {
+    if (const JobRecord* job = objects.front()->owner.job) {
+      if (job->id == kStandingJob) any_new_worker().free(objects);
+      continue;
+    }
     if (objects.front()->owner.is_resident) {
       machines_[objects.front()->owner.node]->add_client().free(objects);
       continue;

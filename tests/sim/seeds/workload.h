@@ -19,6 +19,8 @@ class Workload {
   // Does nothing if the node that is drawn is down or paused.
   void with_client(const std::function<void(Client&)>& act);
 
+  // Later calls may put into it.
+  void remember(JobRecord& job) { jobs_.push_back(&job); }
   // Later calls may name it.
   void remember(Object& object) { saved_.push_back(&object); }
 
@@ -44,6 +46,13 @@ class Workload {
   bool can_afford(std::uint64_t bytes);
   Objects any_objects();
 
+  void add_calls_on_jobs();
+  void make_job(Client& client);
+  Client::Saving any_saving();
+  // For objects that are to be read at once.
+  Client::Saving plain_saving() { return scenario_.is_of_jobs() ? any_saving() : Client::Saving{}; }
+  Client& any_new_worker();
+
   void save(Client& client, bool scatters);
   void read_everywhere(Objects objects);
   void put_in_a_run(Client& client);
@@ -57,6 +66,7 @@ class Workload {
   Machines& machines_;
   Menu menu_;
   Objects saved_;
+  std::vector<JobRecord*> jobs_;
   std::uint64_t traffic_bytes_ = 0;
 };
 

@@ -55,7 +55,14 @@ bool Object::is_home_unharmed() const {
 
 Object& Catalog::add(const Ref& ref, Content content) {
   objects_.push_back({ref, std::move(content), owners_.at(ref.id.owner)});
-  return *(by_id_[ref.id] = &objects_.back());
+  Object& object = objects_.back();
+  if (JobRecord* job = object.owner.job) {
+    object.copies = object.owner.copies;
+    object.is_free_asked = job->may_have_ended;
+    object.free_news = job->ended;
+    job->objects.push_back(&object);
+  }
+  return *(by_id_[ref.id] = &object);
 }
 
 Presence& Catalog::presence(Object& object, NodeId node) {

@@ -9,6 +9,7 @@
 
 #include "base/containers.h"
 #include "base/layout.h"
+#include "sim/truth/job_record.h"
 #include "sim/truth/outages.h"
 
 namespace plasmid::sim {
@@ -33,10 +34,13 @@ class Content {
   std::vector<std::uint64_t> sums_;  // Of a large object.
 };
 
+// A worker, a node's resident, or a share of a job.
 struct Owner {
   NodeId node;
   bool is_resident = false;
-  Time ended = kNever;  // When its node knew, or died.
+  JobRecord* job = nullptr;  // Of a share, which never ends.
+  std::uint64_t copies = 1;  // Of a share's objects.
+  Time ended = kNever;       // When its node knew, or died.
 };
 
 struct Object;
@@ -59,6 +63,7 @@ struct Presence {
   Time last_block{};          // When any of it last landed.
   bool was_declined = false;  // The owner has told its node to evict it, and not recorded it since.
   Time primary_until{};       // kNever while its node keeps it as a primary.
+  Time primary_lost{};        // When a primary here last went other than by a handover.
   bool is_primary = false;    // Of the current stay.
   bool was_demoted = false;   // That is how it last ceased to be a primary.
   bool was_damaged = false;   // By a flipped bit in this node's memory or file, or a failed read.
@@ -74,6 +79,7 @@ struct Presence {
 
 struct Object {
   Path path_to_owner(NodeId from) const { return {from, owner.node, ref.id.owner}; }
+  bool ends_with(NodeId node) const { return owner.job == nullptr && owner.node == node; }
   bool is_live() const { return is_saved && !is_free_asked && owner.ended == kNever; }
   // It is live, and its home has at most been paused or cut off, which must not cost it.
   bool is_home_unharmed() const;
@@ -89,7 +95,8 @@ struct Object {
   Time replicated = kNever;  // When they were.
   Time first_asked{};        // When they were asked for.
   bool is_free_asked = false;
-  Time freed = kNever;  // When the first free returned.
+  Time freed = kNever;              // When the first free returned.
+  const News* free_news = nullptr;  // Of a job's object: its free, or its job's end.
   std::map<NodeId, Presence> presences{};
 };
 
@@ -101,6 +108,11 @@ class Catalog {
 
   Owner& add_owner(OwnerId id, NodeId node) { return owners_[id] = {node}; }
   Owner& owner(OwnerId id) { return owners_.at(id); }
+  // The first is the standing job.
+  std::deque<JobRecord>& jobs() { return jobs_; }
+  void add_share(OwnerId id, NodeId node, JobRecord& job, std::uint64_t copies) {
+    owners_.try_emplace(id, Owner{.node = node, .job = &job, .copies = copies});
+  }
   Object& add(const Ref& ref, Content content);
   Object& at(const ObjectId& id) { return *by_id_.at(id); }
   // Null for a dataset's image.
@@ -116,6 +128,7 @@ class Catalog {
 
  private:
   std::map<OwnerId, Owner> owners_;
+  std::deque<JobRecord> jobs_{JobRecord{}};
   std::deque<Object> objects_;
   Map<ObjectId, Object*> by_id_;
   std::vector<std::vector<Presence*>> by_node_;

@@ -49,6 +49,12 @@ Time Outages::severed_since(const Path& path) const {
   return kNever;
 }
 
+Time Outages::last_onset(const Path& path) const {
+  Time last;
+  for (const Outage& outage : all_) last = breaks(outage, path) ? outage.begin : last;
+  return last;
+}
+
 Time Outages::last_broken(const Path& path, Time until) const {
   Time last;
   for (const Outage& outage : all_) {
@@ -73,18 +79,44 @@ bool Outages::was_sidestepped(const Path& path, Time since) const {
   });
 }
 
-Duration Outages::longest_break(const Path& path, Time since) const {
+Duration Outages::longest_break(const Path& path, Time since, Time until) const {
   const Duration recovery = run_.scenario.timeout / 2;
   Duration longest{};
   Time begin;
   Time end;
   for (const Outage& outage : all_) {
-    if (!breaks(outage, path)) continue;
+    if (outage.begin >= until || !breaks(outage, path)) continue;
     if (outage.begin > end + recovery) begin = outage.begin;
     end = std::max(end, std::min(outage.end, run_.now()));
     if (end >= since) longest = std::max(longest, end - begin);
   }
   return longest;
+}
+
+bool Outages::may_have_orphaned(const Path& path) const {
+  return longest_break(path, Time{}) >= run_.scenario.orphan_time - run_.scenario.timeout;
+}
+
+bool Outages::was_hindered(NodeId node, Time since, Time until) const {
+  const auto hinders = [&](const Outage& outage) {
+    if (outage.is_death || outage.begin > until || outage.end < since) return false;
+    return outage.kind == Outage::Kind::kCut ? outage.from[node] || outage.to[node]
+                                             : breaks(outage, {node, node});
+  };
+  return last_backlog_[node] >= since || std::ranges::any_of(all_, hinders);
+}
+
+bool Outages::has_lasting_cut() const {
+  return std::ranges::any_of(current_, [](const Outage* outage) {
+    return outage->kind == Outage::Kind::kCut && !outage->is_death;
+  });
+}
+
+Time Outages::calm_since() const {
+  Time since = last_trouble_;
+  for (const Outage* outage : current_)
+    since = std::max(since, outage->is_death ? outage->begin : kNever);
+  return since;
 }
 
 }  // namespace plasmid::sim

@@ -23,6 +23,7 @@ struct Outage {
   std::vector<bool> from{};
   std::vector<bool> to{};
   bool has_detour = false;  // Some node can still talk to both sides of the cut.
+  bool is_death = false;    // The node is dead, or this is the silence of its machine.
   Time begin{};
   Time end = kNever;
 };
@@ -49,6 +50,8 @@ class Outages {
   // The same, counting only outages that no third node can get around.
   Time severed_since(const Path& path) const;
 
+  // When the latest outage that has broken the path began.
+  Time last_onset(const Path& path) const;
   // The last moment, up to `until`, at which the path was broken.
   Time last_broken(const Path& path, Time until) const;
   // Whether, after `since`, a cut has kept the node from a fifth of the cluster.
@@ -57,8 +60,16 @@ class Outages {
   bool was_sidestepped(const Path& path, Time since) const;
 
   // The longest break in the path that reaches past `since`, with breaks that leave no time to
-  // recover in between counted as one.
-  Duration longest_break(const Path& path, Time since) const;
+  // recover in between counted as one. Those that began at `until` or later are left out.
+  Duration longest_break(const Path& path, Time since, Time until = kNever) const;
+  // Whether the path has ever been broken for so long that one end may have given the other up.
+  bool may_have_orphaned(const Path& path) const;
+
+  // Whether a pause, a cut or a backlog may have kept news from the node between these times.
+  bool was_hindered(NodeId node, Time since, Time until) const;
+  bool has_lasting_cut() const;
+  // Since when nothing has been amiss, but that some nodes stay dead. kNever if something is.
+  Time calm_since() const;
 
   // Not an outage: a connection of this node is moving, but what it sends has waited for a tick.
   // Or the node has waited that long for a core.

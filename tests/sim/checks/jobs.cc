@@ -1,0 +1,199 @@
+#include "sim/checks/jobs.h"
+
+#include <fmt/format.h>
+
+#include "sim/engine/describe.h"
+
+namespace plasmid::sim {
+namespace {
+
+bool is_sound_copy(const Presence& holder) { return holder.is_visible() && !holder.was_damaged; }
+
+}  // namespace
+
+void JobChecks::judge_read(const Call& call, const Call::Item& item) {
+  const Object& object = item.object;
+  const auto may_hold = [&](NodeId node) { return object.presences.contains(node); };
+  if (!news_.has_spread(object.free_news, call.start, may_hold)) return;
+  run_.violate("3b freed", "{} read {}, which was freed at {:.6f}", call.name,
+               short_name(object.ref.id), seconds(object.free_news->returned));
+}
+
+void JobChecks::judge_loss(const Call& call, const Call::Item& item, const Failure& failure) {
+  const Object& object = item.object;
+  if (was_in_reach_throughout(call, item)) {
+    return run_.violate("I5 false loss", "{} gave {} for {}, of which a copy was in reach",
+                        call.name, describe(failure), short_name(object.ref.id));
+  }
+  if (news_.has_spread(object.free_news, call.start) &&
+      !news_.may_be_forgotten(*object.free_news) &&
+      !was_hindered_anywhere(call.start - run_.scenario.timeout)) {
+    run_.violate("3b freed", "{} gave {} for {}, which was freed at {:.6f}", call.name,
+                 describe(failure), short_name(object.ref.id), seconds(object.free_news->returned));
+  }
+}
+
+// It need not be the same copy all the time: a drain may move it, or a reader's may outlast it.
+bool JobChecks::was_in_reach_throughout(const Call& call, const Call::Item& item) const {
+  const Time since = std::max(call.verify_start, call.start - run_.scenario.tick());
+  std::vector<Presence::Stay> stays;
+  for (const auto& [node, holder] : item.object.presences) {
+    for (const Presence::Stay& stay : holder.stays) {
+      const Duration away = outages_.longest_break({item.reader, node}, since, stay.end);
+      if (!holder.was_damaged && away < run_.scenario.timeout / 2) stays.push_back(stay);
+    }
+  }
+  std::ranges::sort(stays, {}, &Presence::Stay::begin);
+  Time covered = call.start;
+  for (const Presence::Stay& stay : stays) {
+    if (stay.begin <= covered) covered = std::max(covered, stay.end);
+  }
+  return covered == kNever;
+}
+
+bool JobChecks::was_hindered_anywhere(Time since) const {
+  for (NodeId node = 0; node < run_.scenario.nodes; ++node) {
+    if (outages_.was_hindered(node, since, run_.now())) return true;
+  }
+  return false;
+}
+
+bool JobChecks::is_alone(NodeId node, Time start) const {
+  for (NodeId other = 0; other < run_.scenario.nodes; ++other) {
+    const Duration away = outages_.longest_break({node, other}, start);
+    if (other != node && away < run_.scenario.timeout / 2 && !primaries_.was_draining(other, start))
+      return false;
+  }
+  return true;
+}
+
+bool JobChecks::lacks_nodes(const Call& call, const Call::Item& item) const {
+  if (call.kind == Call::Kind::kFree) return is_alone(call.node, call.start);
+  if (call.kind != Call::Kind::kSeal) return false;
+  std::uint64_t willing = 0;
+  for (NodeId node = 0; node < run_.scenario.nodes; ++node) {
+    const Duration away = std::max(outages_.longest_break({call.node, node}, call.scatter_start),
+                                   outages_.longest_break({item.reader, node}, call.scatter_start));
+    willing += away < run_.scenario.timeout / 2 && !primaries_.was_draining(node, call.start);
+  }
+  return willing < item.object.copies;
+}
+
+bool JobChecks::must_be_known(const JobRecord& job, NodeId node, Time start) const {
+  if (job.may_have_ended || job.made == nullptr || job.made->recorders == 0) return false;
+  if (job.creator != nullptr && outages_.may_have_orphaned({node, job.creator->node})) return false;
+  return !was_hindered_anywhere(start - run_.scenario.timeout);
+}
+
+void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start) {
+  const bool is_unheard = code == ErrorCode::kNodeUnreachable;
+  if (is_unheard && is_alone(node, start)) return;
+  const bool may_be_unknown =
+      job != nullptr && job->id != kStandingJob && !must_be_known(*job, node, start);
+  if (may_be_unknown && (is_unheard || code == ErrorCode::kJobEnded)) return;
+  run_.violate("job lives", "a call on n{} at {:.6f} gave {}, without cause", node, seconds(start),
+               name_of(code));
+}
+
+// A node that has restarted since the job's end must have asked the others.
+void JobChecks::judge_put(const Object& object, NodeId node, Time start) {
+  const std::uint64_t primaries =
+      object.count_holders([](const Presence& holder) { return holder.primary_until != Time{}; });
+  if (primaries < object.copies && !object.is_free_asked) {
+    return run_.violate("I1 primaries", "a put returned with {} primaries of {}", primaries,
+                        short_name(object.ref.id));
+  }
+  const JobRecord& job = *object.owner.job;
+  const News* end = job.ended;
+  if (end == nullptr || end->recorders == 0 || start <= end->returned) return;
+  const Time before = end->start - run_.scenario.timeout;
+  const bool was_told = end->is_of_a_call &&
+                        outages_.last_broken({end->from, node}, end->returned) < before &&
+                        (outages_.last_broken({node, node}, start) < before ||
+                         !outages_.was_hindered(node, start - run_.scenario.timeout, run_.now()));
+  if (news_.may_be_forgotten(*end) || (!was_told && !news_.has_spread(end, start))) return;
+  run_.violate("put after end", "n{} took a put of {}, whose job ended at {:.6f}", node,
+               short_name(object.ref.id), seconds(end->returned));
+}
+
+void JobChecks::judge_jobs(const std::set<JobId>& listed, NodeId node, Time start) {
+  for (const JobRecord& job : catalog_.jobs()) {
+    if (listed.contains(job.id) && news_.has_spread(job.ended, start)) {
+      run_.violate("listing", "n{} lists job {:x}, which has ended", node, fmt::underlying(job.id));
+    } else if (!listed.contains(job.id) && must_be_known(job, node, start) &&
+               job.made->returned < start) {
+      run_.violate("listing", "n{} leaves out job {:x}, which lives", node,
+                   fmt::underlying(job.id));
+    }
+  }
+}
+
+void JobChecks::judge_refs(const JobRecord& job, std::span<const Ref> listed, NodeId node,
+                           Time start) {
+  Set<ObjectId> ids;
+  for (const Ref& ref : listed) {
+    const Object* object = catalog_.find(ref.id);
+    if (object == nullptr || object->owner.job != &job || object->ref != ref ||
+        !ids.insert(ref.id).second || news_.has_spread(object->free_news, start)) {
+      run_.violate("listing", "n{} wrongly lists {}", node, short_name(ref.id));
+    }
+  }
+  for (Object* object : job.objects) {
+    if (!object->is_live() || ids.contains(object->ref.id)) continue;
+    const Call as_get{Call::Kind::kGet, node, {}, start, 0, {}};
+    if (!was_in_reach_throughout(as_get, {*object, node})) continue;
+    run_.violate("listing", "n{} leaves out {}", node, short_name(object->ref.id));
+  }
+}
+
+// Across a cut, a steward may reach neither a copy nor a node with room. A full store takes none.
+std::string JobChecks::unrepaired() const {
+  if (!run_.scenario.is_roomy() || outages_.has_lasting_cut()) return {};
+  std::uint64_t willing = 0;
+  for (NodeId node = 0; node < run_.scenario.nodes; ++node)
+    willing += is_running(node) && !primaries_.was_draining(node, run_.now()) ? 1 : 0;
+  for (const JobRecord& job : catalog_.jobs()) {
+    for (const Object* object : job.objects) {
+      const std::uint64_t sources = object->count_holders(
+          [&](const Presence& holder) { return is_sound_copy(holder) && is_running(holder.node); });
+      const std::uint64_t primaries = object->count_holders([&](const Presence& holder) {
+        return holder.primary_until == kNever && is_running(holder.node);
+      });
+      if (!object->is_live() || sources == 0 || primaries >= std::min(object->copies, willing))
+        continue;
+      return fmt::format("{} has {} of {} primaries", short_name(object->ref.id), primaries,
+                         object->copies);
+    }
+  }
+  return {};
+}
+
+std::string JobChecks::surplus() const {
+  for (const JobRecord& job : catalog_.jobs()) {
+    for (const Object* object : job.objects) {
+      const std::uint64_t primaries = object->count_holders(
+          [](const Presence& holder) { return holder.primary_until == kNever; });
+      if (!object->is_live() || primaries <= object->copies) continue;
+      return fmt::format("{} has {} primaries, and needs {}", short_name(object->ref.id), primaries,
+                         object->copies);
+    }
+  }
+  return {};
+}
+
+std::string JobChecks::unfreed() const {
+  for (const JobRecord& job : catalog_.jobs()) {
+    for (const Object* object : job.objects) {
+      const bool must_be_gone = news_.has_spread(object->free_news, run_.now());
+      for (const auto& [node, holder] : object->presences) {
+        const bool is_provisional = !object->is_saved && !holder.is_visible();
+        if (holder.whole_until != kNever || !(must_be_gone || is_provisional)) continue;
+        return fmt::format("n{} still has {}, {}", node, short_name(object->ref.id),
+                           object->is_saved ? "which was freed" : "whose put failed");
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace plasmid::sim

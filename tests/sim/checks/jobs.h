@@ -1,0 +1,50 @@
+// Holds the answers about jobs and their objects against the truth, and the stores at rest. The
+// invariants I2 to I5 are those of journal/jobs.md. Primaries checks I1.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "sim/checks/job_news.h"
+
+namespace plasmid::sim {
+
+class JobChecks {
+ public:
+  JobChecks(Run& run, const Outages& outages, Catalog& catalog, const Primaries& primaries,
+            const JobNews& news)
+      : run_(run), outages_(outages), catalog_(catalog), primaries_(primaries), news_(news) {}
+
+  // REQUIRES of these three: the item is a job's object.
+  void judge_read(const Call& call, const Call::Item& item);
+  void judge_loss(const Call& call, const Call::Item& item, const Failure& failure);
+  // Whether a put or a free may have found too few nodes.
+  bool lacks_nodes(const Call& call, const Call::Item& item) const;
+
+  // These are for a call that began on `node` at `start`.
+  void judge_put(const Object& object, NodeId node, Time start);
+  // `job` is the one that the call needed to be living, if any.
+  void judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start);
+  void judge_jobs(const std::set<JobId>& listed, NodeId node, Time start);
+  void judge_refs(const JobRecord& job, std::span<const Ref> listed, NodeId node, Time start);
+
+  // What is amiss for a cluster at rest, or empty.
+  std::string unrepaired() const;
+  std::string surplus() const;
+  std::string unfreed() const;
+
+ private:
+  bool is_alone(NodeId node, Time start) const;
+  bool was_in_reach_throughout(const Call& call, const Call::Item& item) const;
+  bool was_hindered_anywhere(Time since) const;
+  bool must_be_known(const JobRecord& job, NodeId node, Time start) const;
+  bool is_running(NodeId node) const { return outages_.broken_since({node, node}) == kNever; }
+
+  Run& run_;
+  const Outages& outages_;
+  Catalog& catalog_;
+  const Primaries& primaries_;
+  const JobNews& news_;
+};
+
+}  // namespace plasmid::sim

@@ -1,0 +1,29 @@
+// A node between SIGTERM and its exit.
+#include "sim/cluster/machine.h"
+
+namespace plasmid::sim {
+
+void Machine::terminate(Duration notice, std::function<void()> on_exit) {
+  workers_leave_ = run_.now() + notice;
+  deadline_to_leave_ = run_.now() + run_.scenario.grace();
+  on_exit_ = std::move(on_exit);
+  core_.set_time(run_.now());
+  world_.primaries.take(id_, core_.store(), true);
+  world_.primaries.on_drain_started(id_);
+  wake();
+}
+
+Time Machine::leave() {
+  const bool do_workers_leave = run_.now() >= workers_leave_;
+  for (const auto& client : clients_) {
+    if (do_workers_leave && !client->is_dead()) client->die();
+  }
+  if (run_.now() < deadline_to_leave_)
+    return std::min(deadline_to_leave_, do_workers_leave ? kNever : workers_leave_);
+  if (has_drained_) world_.primaries.judge_left(id_, core_.store());
+  pause();
+  on_exit_();
+  return kNever;
+}
+
+}  // namespace plasmid::sim

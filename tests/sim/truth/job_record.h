@@ -1,0 +1,35 @@
+// The truth about a job, and about who must still know of a free or an end.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "plasmid/job.h"
+#include "sim/engine/scenario.h"
+
+namespace plasmid::sim {
+
+struct Object;
+struct Owner;
+
+// A free, or the making or the end of a job, once its call has returned.
+struct News {
+  NodeId from;
+  Time start;
+  Time returned;
+  // So many nodes have it for sure. Which ones is the system's business, so any crash takes one.
+  std::uint64_t recorders;
+  bool is_of_a_call = false;  // A call that ends a job has told every member in reach.
+};
+
+struct JobRecord {
+  JobId id = kStandingJob;
+  std::uint64_t copies = 1;
+  const Owner* creator = nullptr;  // Null if it is detached.
+  bool may_have_ended = false;
+  const News* made = nullptr;
+  const News* ended = nullptr;
+  std::vector<Object*> objects{};
+};
+
+}  // namespace plasmid::sim
