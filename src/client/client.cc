@@ -118,8 +118,8 @@ Result<wire::Undrained> start_unless_objects_would_die(Session& session, Deadlin
   return fail(safe.error());
 }
 
-Result<> pause(const Session& session, std::uint64_t objects, Deadline& deadline) {
-  const Time until = os::now() + wire::Drain::pause_after(objects);
+Result<> pause(const Session& session, Deadline& deadline) {
+  const Time until = os::now() + wire::Drain::kBetweenPolls;
   while (os::now() < until) {
     std::this_thread::sleep_until(std::min(until, deadline.wake_at()));
     if (const auto ended = deadline.check()) return fail(gave_up(*ended, session.node()));
@@ -393,7 +393,7 @@ Result<> Client::drain(const DrainOptions& options) {
                               "too few other members are up and have room",
                               remaining->objects + unconfirmed->objects, session.node()));
     }
-    if (auto paused = pause(session, remaining->objects, deadline); !paused) return paused;
+    if (auto paused = pause(session, deadline); !paused) return paused;
   }
 }
 

@@ -121,7 +121,7 @@ bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
   }
   // No repair is possible until the owner has heard of a second holder, or been asked for one.
   const bool needs_roster =
-      wire::Kinds<wire::Replicate, wire::Leaving, wire::AskSaved, wire::Report>::include(message);
+      wire::Kinds<wire::Replicate, wire::Leaving, wire::Report>::include(message);
   if (needs_roster && !std::exchange(has_roster_, true)) on_new_roster();
   return wire::ToOwnerKinds::dispatch(message, [&](auto decoded) {
     if constexpr (requires { decoded.items; }) {

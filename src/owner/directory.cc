@@ -23,7 +23,6 @@ Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox, 
       holders_(self, outbox),
       repairs_(self, records_, holders_, outbox, may_grow_),
       replications_(records_, holders_, repairs_, outbox),
-      inspections_(self, records_, holders_, repairs_, outbox, static_cast<bool>(may_grow_)),
       beats_(timeout, kAskAfter) {}
 
 void Directory::issue(Ref& ref) {
@@ -82,8 +81,7 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
           [&](const wire::In<wire::Roster>& roster) { holders_.on_roster(roster); },
           [&](const wire::In<wire::Placed>& placed) {
             apply_news();
-            return Inspections::has_ordered(placed) ? inspections_.on_placed(placed)
-                                                    : repairs_.on_placed(placed);
+            return repairs_.on_placed(placed);
           },
       });
 }
@@ -116,7 +114,6 @@ bool Directory::on_request(const wire::Message& message, Time now) {
       [&](const wire::In<wire::Lookup>& lookup) { on_lookup(lookup); },
       [&](const wire::In<wire::Replicate>& request) { on_replicate(request); },
       [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving, now); },
-      [&](const wire::In<wire::AskSaved>& request) { inspections_.add(request); },
       [&](const wire::Advancing& advancing) { on_advancing(advancing); },
       [&](const wire::CheckHolders& request) { holder_checks_.add(request); },
       [&](const wire::AskCensus& request) { on_census(request); },
@@ -312,23 +309,49 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
 // A drain's destinations must allow for a loss that only some other owner could know of. They are
 // told once in a timeout, since each time costs them a round of questions.
 void Directory::on_leaving(const wire::In<wire::Leaving>& leaving, Time now) {
-  if (now >= warn_again_at_) {
+  const bool is_draining = leaving.is_in_service == 0;
+  if (is_draining && now >= warn_again_at_) {
     warn_again_at_ = now + timeout_;
     repairs_.warn_of_loss();
   }
   const HolderIndex holder = holders_.index_of(leaving.route.node);
-  holders_.shun(holder);
-  Drops::Numbers freed;
+  if (is_draining) holders_.shun(holder);
+  Demotions answer;
   for (const std::uint64_t number : leaving.items) {
-    if (Record* record = records_.find(number)) {
-      record->find_or_add(holder).step_down(true);
-      repairs_.on_leaving(number, holder);
+    Record* record = records_.find(number);
+    if (record != nullptr) {
+      discount(*record, holder, leaving);
+      if (is_draining) repairs_.on_leaving(number, holder);
       repairs_.look_at(number, *record);
-    } else {
-      freed.push_back(number);
+      const Location* own = record->find(holder);
+      if (!record->is_saved() || (own != nullptr && own->may_be_surplus() && !own->is_home())) {
+        continue;  // Repairs will answer.
+      }
     }
+    answer.add(holder, number, record);
   }
-  wire::append_in_parts(outbox_, wire::Demote{leaving.route}, freed);
+  answer.send(holders_, outbox_);
+}
+
+// Takes the role of primary from the holders that cannot be witnesses, so that Repairs replaces
+// them. The leaving copy is recorded, since it may be the only source. If it is cache, and would
+// take heap that is limited, it is left to the holder's report, which the owner can decline.
+void Directory::discount(Record& record, HolderIndex holder, const wire::Leaving& leaving) {
+  if (leaving.has_no_primaries == 0) record.find_or_add(holder).step_down(true);
+  if (!may_grow_ || record.locations.growth() == 0) record.find_or_add(holder);
+  for (Location& at : record.locations) {
+    const bool counts = at.holder() != holder && !holders_.is_down(at.holder()) &&
+                        holders_.may_count_on(at) &&
+                        holders_.address(at.holder()) != leaving.doubted;
+    if (at.role() == Role::kKept && !counts) at.set(Role::kSpare);
+  }
+  Location* own = record.find(holder);
+  if (own == nullptr) return;
+  own->note_copy();
+  own->set_demoted(false);
+  if (leaving.is_in_service != 0) return;
+  own->set_home(false);
+  if (!record.is_saved()) own->doubt();
 }
 
 // A node that drains is shunned, for as long as it keeps asking.
@@ -340,7 +363,7 @@ void Directory::on_advancing(const wire::Advancing& advancing) {
   for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
     const HolderIndex holder = record->locations[i].holder();
     if (!record->locations[i].has_copy() || holders_.is_down(holder)) continue;
-    if (!holders_.is_shunned(holder) && !inspections_.is_asking(holder)) continue;
+    if (!holders_.is_shunned(holder)) continue;
     wire::append(outbox_,
                  wire::Advanced{holders_.route_to(holder), advancing.number, advancing.bytes});
   }
@@ -403,7 +426,6 @@ void Directory::on_time(Time now) {
   }
   apply_news();
   if (repairs_.can_sweep()) repairs_.sweep_some();
-  inspections_.flush();
   if (std::exchange(is_loss_new_, false)) lost_at_ = now;
   repairs_.flush(now < lost_at_ + promotion_grace(timeout_));
   replications_.flush();
@@ -429,7 +451,7 @@ void Directory::beat() {
 }
 
 void Directory::schedule(Time now) {
-  const bool has_calls = !replications_.idle() || !inspections_.idle() || !holder_checks_.idle();
+  const bool has_calls = !replications_.idle() || !holder_checks_.idle();
   if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || has_calls) due_ = now;
   ticks_.run_if(holders_.needs_tick() || holder_checks_.needs_tick(), now);
   beats_.run_if(!holders_.idle() || !repairs_.idle() || has_calls, now);

@@ -1,6 +1,6 @@
 // An owner's table of its objects and of the nodes that hold them. It answers the questions that
-// nodes ask about those objects, and leaves the rest to its parts: Drops, Holders, Repairs,
-// Replications and Inspections.
+// nodes ask about those objects, and leaves the rest to its parts: Drops, Holders, Repairs and
+// Replications.
 //
 // The directory decides whether an object is live. Numbers count up and are never reused, so an
 // object that is absent has been freed for good, and nothing about it need be remembered.
@@ -16,7 +16,6 @@
 #include "owner/drops.h"
 #include "owner/holder_checks.h"
 #include "owner/holders.h"
-#include "owner/inspections.h"
 #include "owner/record.h"
 #include "owner/repairs.h"
 #include "owner/replications.h"
@@ -74,6 +73,7 @@ class Directory {
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   void on_replicate(const wire::In<wire::Replicate>& request);
   void on_leaving(const wire::In<wire::Leaving>& leaving, Time now);
+  void discount(Record& record, HolderIndex holder, const wire::Leaving& leaving);
   void on_advancing(const wire::Advancing& advancing);
   void on_census(const wire::AskCensus& request);
   void free(std::span<const std::uint64_t> numbers, std::optional<wire::Freed> answer, Time now);
@@ -98,7 +98,6 @@ class Directory {
   Holders holders_;
   Repairs repairs_;
   Replications replications_;
-  Inspections inspections_;
   HolderChecks holder_checks_{records_, holders_, unrecorded_, outbox_};
   Ticker beats_;
   Ticker ticks_{timeout_};

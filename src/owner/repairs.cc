@@ -188,10 +188,7 @@ void Repairs::flush(bool follows_loss) {
     }
   }
   placements_.send();
-  for (const auto& [holder, numbers] : std::exchange(demotions_, {})) {
-    wire::append_in_parts(outbox_, wire::Demote{holders_.route_to(holder)}, numbers);
-    demoted_.insert(holder);
-  }
+  demotions_.send(holders_, outbox_);
   if (tasks_.empty()) tasks_ = decltype(tasks_)();
   if (idle()) interrupters_.clear();
 }
@@ -430,7 +427,8 @@ void Repairs::demote_spares(std::uint64_t number, Record& record) {
     if (holders_.is_down(location.holder())) continue;
     location.set(location.has_copy() ? Role::kCached : Role::kAbsent);
     location.set_demoted(true);
-    demotions_[location.holder()].push_back(number);
+    demotions_.add(location.holder(), number, &record);
+    demoted_.insert(location.holder());
   }
 }
 

@@ -10,10 +10,10 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <map>
 #include <optional>
 #include <vector>
 
+#include "owner/demotions.h"
 #include "owner/holders.h"
 #include "owner/placements.h"
 #include "owner/record.h"
@@ -176,7 +176,7 @@ class Repairs {
 
   Placements placements_;
   // Empty but during flush().
-  std::map<HolderIndex, std::vector<std::uint64_t>> demotions_;
+  Demotions demotions_;
 };
 
 }  // namespace plasmid

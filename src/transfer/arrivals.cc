@@ -12,13 +12,6 @@ constexpr std::size_t kFewestOffersOfSender = 16;
 // Bytes of one sender's cached copies that are checked in one flush.
 constexpr std::uint64_t kMostHashedAtOnce = 4 * kMiB;
 
-// Each retention voids a drain's answers. No drain waits for an owner on this node, so the retries
-// of such an owner must not.
-void retain_last_copy(Store& store, const ObjectId& id, PeerId owner_node) {
-  const Copy* copy = store.find(id);
-  if (owner_node != kSelf || (copy != nullptr && !copy->retained)) store.retain(id);
-}
-
 }  // namespace
 
 void Arrivals::Arrival::stop() {
@@ -37,9 +30,10 @@ void Arrivals::Arrival::on_fetched(const Failure& failure) {
 }
 
 Allocated Arrivals::OfferQueue::try_allocate() {
-  // Others may have taken the room while it was in line.
+  // Others may have taken the room while it was in line, or its copy may have been dropped.
   Arrival& first = offers[started];
-  if (first.offer.keep == wire::Keep::kIfItFits && !first.outcome) {
+  const wire::Keep keep = first.offer.keep;
+  if ((keep == wire::Keep::kIfItFits || keep == wire::Keep::kVouch) && !first.outcome) {
     if (const Failure refusal = arrivals.decline(first)) first.outcome = refusal;
   }
   if (!arrivals.awaits_promotions(first)) {
@@ -97,7 +91,7 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   }
   // It will be refused, but may be the last copy, which the owner has yet to save elsewhere.
   if (context_.draining && offer.keep == wire::Keep::kPromoted) {
-    retain_last_copy(store_, offer.ref.id, peer);
+    handovers_.retain_until_saved(offer.ref.id);
   }
   queue.note_change();
   return true;
@@ -199,6 +193,9 @@ void Arrivals::tell_of_progress(OfferQueue& queue) {
   const std::pair progress{
       id, front.copy->arrived_bytes() + hashed * front.copy->layout().block_size()};
   if (std::exchange(queue.told, progress) == progress) return;
+  if (front.offer.is_handover != 0) {
+    return peers_.send(queue.peer, wire::Advanced{{id.owner}, id.number, progress.second});
+  }
   peers_.send(queue.peer,
               wire::Advancing{
                   {id.owner}, id.number, progress.second, is_over_quota(*front.copy) ? 1U : 0U});
@@ -473,7 +470,7 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   if (arrival.copy->is_dropped()) return why_dropped(*arrival.copy, ref, context_.settings.self);
   if (const Failure refusal = arrival.is_primary() ? why_not_primary(arrival) : Failure{}) {
     if (refusal.code == ErrorCode::kStoreFull && arrival.offer.keep == wire::Keep::kPromoted) {
-      handovers_.retain_until_saved(*arrival.copy);
+      handovers_.retain_until_saved(ref.id);
     }
     return refusal;
   }

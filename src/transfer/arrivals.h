@@ -70,7 +70,8 @@ class Arrivals {
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
     // A drain's placements look the same as the further copies of a put.
     bool may_be_for_a_call() const {
-      return is_primary() && offer.keep != wire::Keep::kPromoted && offer.follows_loss == 0;
+      return is_primary() && offer.keep != wire::Keep::kPromoted && offer.follows_loss == 0 &&
+             offer.is_handover == 0;
     }
     // An orphan may have been dropped just as its owner came back. The next fetch finds out.
     bool must_start_again() const {

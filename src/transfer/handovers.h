@@ -1,145 +1,128 @@
-// Lets go of primaries, and decides when a drain is over. docs/durability.md has the argument.
+// Lets go of primaries. docs/durability.md has the argument that this loses nothing.
 //
-// An owner's Demote is only a hint, since it may be old, or rest on old news. The demoted copy is
-// *retained*: it no longer counts as a primary, but cannot be evicted. This node then asks the
-// owners, in rounds, whether those objects are saved elsewhere. In the first round each owner has
-// the other primaries hashed. In the later ones it only probes their holders, so that the last
-// round is short. Copies become cache, and a drain succeeds, only on a round that has just ended.
+// An owner's Demote is only a hint, since it may rest on old news. The demoted copy is *retained*:
+// it is no primary, so it vouches for nobody, but it cannot be evicted. A handover then asks the
+// witnesses that the owner has named. The copy becomes cache once as many have vouched, in answer
+// to that very handover, as the object should have copies.
 //
-// A drain asks about every copy on the node, since a cached one may have become the last.
+// A drain has a handover for every copy on the node, since a cached one may have become the last.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "store/store.h"
 #include "transfer/detector.h"
 #include "transfer/leases.h"
-#include "transfer/retained.h"
+#include "transfer/vouches.h"
 #include "wire/repair_messages.h"
 
 namespace plasmid {
 
 class Handovers {
  public:
-  Handovers(Context& context, Peers& peers, Detector& detector, Store& store, Leases& leases)
+  Handovers(const Context& context, Peers& peers, Detector& detector, Store& store, Leases& leases,
+            PushQueues& pushes)
       : context_(context),
         peers_(peers),
         detector_(detector),
         store_(store),
         leases_(leases),
-        next_tag_(context.settings.incarnation) {}
-
-  // A drain goes on only while it is polled. The answer lacks its tag.
-  wire::Undrained on_drain(wire::Drain::Step step);
+        vouches_(context, pushes) {}
 
   // The copies that lie in this owner's rooms are datasets, which have handovers of their own.
   void leave_to_datasets(OwnerId rooms) { dataset_rooms_ = rooms; }
 
-  void on_demote(OwnerId owner, std::span<const std::uint64_t> numbers);
-  // An owner wants this copy promoted. REQUIRES: the offer has yet to retain it.
-  void on_promotion(const ObjectId& id);
+  void on_witnesses(const wire::In<wire::Witnesses>& witnesses);
+  void on_demote(const wire::In<wire::Demote>& demote);
   // For a copy that may be the last, and cannot be promoted here. It is let go as if demoted.
-  void retain_until_saved(const Copy& copy);
-  void on_saved(PeerId peer, const wire::In<wire::Saved>& saved);
-  void on_advanced(const wire::Advanced& advanced);
+  void retain_until_saved(const ObjectId& id);
   // What was sent to that node's owners may have been lost.
   void ask_again(PeerId node);
+  Vouches& vouches() { return vouches_; }
 
-  void tick();
-  bool idle() const { return retained_.empty() && drained_.empty() && !is_drain_open_; }
+  // Forgets all answers, and hands over every copy. None is let go before end_drain().
+  void begin_drain();
+  // Without success, each retained copy gets a new handover, as on a node in service.
+  void end_drain(bool has_succeeded);
+  // An upper bound on the copies that a drain still waits for.
+  std::uint64_t unconfirmed() const;
+  // Grows with each handover that succeeds.
+  std::uint64_t successes() const { return successes_; }
+
+  void flush();
+  Time deadline() const { return vouches_.has_answers() ? context_.now : wake_at_; }
 
  private:
-  using Numbers = Retained::Numbers;
+  using Numbers = std::vector<std::uint64_t>;
+  using Nodes = boost::container::small_vector<PeerId, 2>;
 
-  // The questions to one owner, with one batch open at a time.
-  struct Inquiry final : Detector::Wait {
-    enum class State : std::uint8_t { kOpen, kAnswered, kSilent, kRefused, kEnded };
+  struct Handover {
+    bool awaits_witnesses() const { return copies == 0; }
 
-    Inquiry(Handovers& of, const Party& to, bool hashes)
-        : handovers(of), party(to), inspects(hashes) {}
-    void on_party_failed(const Failure& failure) override;
-
-    Handovers& handovers;
-    Party party;
-    bool inspects;  // The other primaries have yet to be hashed.
-    State state = State::kAnswered;
-    std::optional<Detector::Watch> node_watch;  // While it is open.
-    Numbers numbers;
-    Numbers unsaved;
-    Numbers retained_anew;     // Outside a drain, since its first round began.
-    std::size_t answered = 0;  // Of `numbers`, from the front. The open batch is up to `asked`.
-    std::size_t asked = 0;
-    wire::Tag tag = 0;
+    Vouches::Serial serial = 0;
+    Time began{};
+    std::uint8_t copies = 0;
+    std::uint8_t vouches = 0;  // Each is from another node.
   };
 
-  // What one call of a drain has achieved, so that doing the same again is not taken for progress.
-  struct Best {
-    std::uint64_t primaries = UINT64_MAX;
-    std::uint64_t unconfirmed = UINT64_MAX;
-    Map<ObjectId, std::uint64_t> advanced{};
+  // One owner's copies on their way out. Only a window of them have handovers, since the node's
+  // heap may be full.
+  struct Line {
+    Line(Detector& detector, OwnerId of, PeerId at) : owner(of), watch(detector, Party{at}) {}
+    bool is_scanning() const { return scan_from || must_scan; }
+
+    OwnerId owner;
+    Detector::Watch watch;   // On the owner's node.
+    bool must_scan = false;  // The store may have copies that no list here has.
+    std::optional<std::uint64_t> scan_from;
+    std::deque<std::uint64_t> waiting;
+    Map<std::uint64_t, Handover> open;
+    std::deque<std::uint64_t> confirmed;  // In a drain, and still retained.
+    bool has_kept_copies = false;         // The drain has met a primary or a retained copy.
+    Time ask_again_at = Time::min();
+    int lapses = 0;  // How often answers have come too late. Each time doubles the limit.
+    Time lapsed_at = Time::min();
   };
 
-  bool is_of_dataset(const Copy& copy) const { return copy.host().id.owner == dataset_rooms_; }
-  void start_drain();
-  void stop_drain();
-  void close_drain();
-  std::uint64_t poll_drain();
-  void judge_round();
-  bool is_confirmed() const;
-  std::uint64_t finish_drain();
-  std::uint64_t ask_primaries_to_leave();
-  std::uint64_t sift_primaries();
-  void let_go_of_drained();
-  std::uint64_t list_all_copies();
-  bool is_excused(const Inquiry& inquiry, const Copy& copy) const;
-  std::uint64_t count_unconfirmed() const;
-  void note_gain(std::uint64_t& best, std::uint64_t now);
+  Line* line_of(OwnerId owner);
+  bool takes_part(const Line& line, const Copy& copy) const;
+  bool is_excused(const Line& line) const;
+  void scan_all();
+  void add(Line& line, std::uint64_t number);
+  std::size_t window() const;
 
-  void forget_retained();
-  void ask_about_later(const ObjectId& id);
-  void let_go_of_demoted();
-  void end_round_of_demoted();
+  bool advance(Line& line);
+  void release(Line& line);
+  void scan(Line& line);
+  void requeue_unanswered(Line& line, Time begun_by);
+  void open_more(Line& line);
+  Handover& begin(Line& line, std::uint64_t number);
+  void ask_owner(const Line& line, const Numbers& numbers, bool are_primaries,
+                 std::optional<PeerId> doubted = std::nullopt);
+  void take_answers();
+  void succeed(Line& line, std::uint64_t number);
+  Ref ref_of(const Line& line, const Copy& copy) const;
 
-  void forget_rounds();
-  void begin_round();
-  bool is_round_fresh();
-  void ask(Inquiry& inquiry);
-  void close(Inquiry& inquiry, Inquiry::State state);
-  void release(Inquiry& inquiry);
-
-  Context& context_;
+  const Context& context_;
   Peers& peers_;
   Detector& detector_;
   Store& store_;
   Leases& leases_;
+  Vouches vouches_;
   std::optional<OwnerId> dataset_rooms_;
-  wire::Tag next_tag_;  // Starts at random, so an answer to an earlier life matches nothing.
 
-  Retained retained_{store_};  // Empty during a drain.
-  Ticks rests_until_ = 0;
-  Map<OwnerId, std::deque<std::uint64_t>> maybe_primaries_;  // Of a drain.
-  // Confirmed by a drain that has just succeeded, and still retained.
-  std::vector<std::pair<OwnerId, Numbers>> drained_;
-  std::uint64_t retentions_seen_ = 0;  // When the last round began.
-
-  StableMap<OwnerId, Inquiry> inquiries_;
-  std::size_t open_ = 0;  // Inquiries.
-  std::optional<Time> round_began_;
-  bool round_inspects_ = false;
-  Duration longest_round_{};  // For its answers to count as fresh.
-
-  bool is_drain_open_ = false;  // It has started, and has not succeeded, lapsed or been cancelled.
-  Ticks polled_at_ = 0;
-  Ticks lapses_after_ = kTicksPerTimeout;  // Without a poll.
-  std::uint64_t stops_ = 0;
-  std::uint64_t gains_ = 0;
-  std::uint64_t unconfirmed_ = 0;
-  Time confirmed_ = Time::min();  // When the last round began, if it found nothing missing.
-  Best best_;
+  std::map<OwnerId, Line> lines_;
+  std::pair<OwnerId, Nodes> witnesses_;  // For that owner's next Demote.
+  bool is_draining_ = false;             // From begin_drain() to end_drain().
+  Vouches::Serial last_serial_ = 0;
+  std::uint64_t successes_ = 0;
+  std::size_t step_left_ = 0;  // The copies that this flush may still scan or release.
+  Time wake_at_ = kNever;
 };
 
 }  // namespace plasmid

@@ -115,8 +115,8 @@ void PushQueues::enter(const std::shared_ptr<PushOrder>& order) {
   order->queues.assign(queues.begin(), queues.end());
   queued_ += order->items.size() - order->entered;
   order->entered = order->items.size();
-  // A scatter needs no party but its sender.
-  if (order->keep != wire::Keep::kScattered) started_.push_back(order);
+  // A scatter or a handover needs no party but its sender.
+  if (order->keep != wire::Keep::kScattered && !order->is_handover) started_.push_back(order);
 }
 
 void PushQueues::cancel(PushOrder& order) {
@@ -464,11 +464,11 @@ void PushQueues::offer_more(Queue& queue) {
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
     const bool is_detached = item.ref.id.owner == context_.settings.resident();
-    peers_.send(
-        to.peer,
-        wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep, queue.id, entry.number,
-                    age_ms(*entry.order), std::exchange(entry.was_offered, true), is_detached,
-                    entry.order->occasion.follows_loss, entry.order->occasion.is_for_put});
+    peers_.send(to.peer, wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep,
+                                     queue.id, entry.number, age_ms(*entry.order),
+                                     std::exchange(entry.was_offered, true), is_detached,
+                                     entry.order->occasion.follows_loss,
+                                     entry.order->occasion.is_for_put, entry.order->is_handover});
   }
 }
 

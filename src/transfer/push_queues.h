@@ -68,6 +68,7 @@ struct PushOrder {
   Time since{};           // When its call began.
   wire::Tag scatter = 0;  // The call, if the order is one of a scatter's batches.
   Occasion occasion{};
+  bool is_handover = false;  // See wire::Offer.
   std::vector<std::pair<PeerId, wire::QueueId>> queues{};
   std::vector<Need> needs{};  // What its destination has been told to expect.
   std::unique_ptr<Intake> intake{};

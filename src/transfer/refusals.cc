@@ -9,13 +9,15 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
   const Ref& ref = arrival.offer.ref;
   const Copy* copy = store_.find(ref.id);
-  if (copy == nullptr && arrival.offer.keep == wire::Keep::kPromoted) {
+  const wire::Keep keep = arrival.offer.keep;
+  if ((keep == wire::Keep::kPromoted && copy == nullptr) ||
+      (keep == wire::Keep::kVouch && (copy == nullptr || !copy->primary))) {
     return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
   }
   if (copy != nullptr && store_.is_fetched_anew(*copy)) {
     return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
-  return why_no_room(arrival.offer, copy);
+  return keep == wire::Keep::kVouch ? Failure{} : why_no_room(arrival.offer, copy);
 }
 
 // A scatter has no other node to go to, and a last copy is retained even if it is refused.
@@ -44,6 +46,9 @@ Failure Arrivals::why_not_primary(const Arrival& arrival) const {
   const Copy& copy = *arrival.copy;
   if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
   if (copy.is_unreadable()) return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
+  if (arrival.offer.keep == wire::Keep::kVouch && !copy.primary) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
+  }
   if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   const bool may_decline = wire::is_placement(arrival.offer.keep) &&
                            (copy.is_visible() || arrival.has_joined) && !copy.host().must_be_kept();

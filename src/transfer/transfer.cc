@@ -21,7 +21,6 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       sweeps_(context, peers_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, roster_, detector_, store_),
-      handovers_(context, peers_, detector_, store_, leases_),
       promotion_gate_(context, peers_, detector_, store_, memory.admission, leases_),
       spill_buffers_(context, memory.bytes, store_, memory.spill_file, leases_),
       receiver_(context, peers_, detector_, budget_),
@@ -75,6 +74,7 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
       [&](const wire::NodePong& pong) {
         if (dialbacks_.is_misled(link, pong)) misled_.insert(peer_at(link));
         on_pong(link, {}, time_of(pong.sent));
+        drain_.on_pong(peer_at(link), pong);
       },
       [&](const wire::OwnerPong& pong) { on_owner_pong(link, pong); },
   };
@@ -206,13 +206,15 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::Offer& offer) {
         if (wire::is_placement(offer.keep)) restorer_.try_again(offer.ref.id);
-        if (offer.keep == wire::Keep::kPromoted) handovers_.on_promotion(offer.ref.id);
         return arrivals_.on_offer(peer, offer);
       },
       [&](const wire::Expect& expect) { expected_.on_expect(peer, expect); },
       [&](const wire::Withdraw& withdraw) { arrivals_.on_withdraw(peer, withdraw); },
       [&](const wire::Noted&) { arrivals_.on_noted(peer); },
-      [&](const wire::Stored& stored) { return pushes_.on_stored(peer, stored); },
+      [&](const wire::Stored& stored) {
+        handovers_.vouches().on_stored(peer, stored);
+        return pushes_.on_stored(peer, stored);
+      },
       [&](const wire::Refused& refused) { return pushes_.on_refused(peer, refused); },
       [&](const wire::Full& full) { pushes_.on_full(peer, full); },
       [&](const wire::Waiting& waiting) { pushes_.on_waiting(peer, waiting); },
@@ -227,9 +229,9 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
 }
 
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
-  using ToHolder =
-      wire::Kinds<wire::Confirm, wire::Drop, wire::Found, wire::Listed, wire::Demote, wire::Saved,
-                  wire::Advanced, wire::HolderLost, wire::HoldersChecked, wire::AskAgain>;
+  using ToHolder = wire::Kinds<wire::Confirm, wire::Drop, wire::Found, wire::Listed, wire::Demote,
+                               wire::Witnesses, wire::Advanced, wire::HolderLost,
+                               wire::HoldersChecked, wire::AskAgain>;
   const wire::Cases cases{
       [&](const wire::In<wire::Confirm>& confirm) {
         if (confirm.declined > confirm.items.size()) return false;
@@ -251,11 +253,9 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
         sweeps_.on_listed(peer, listed);
         fetcher_.on_listed(peer, listed);
       },
-      [&](const wire::In<wire::Demote>& demote) {
-        handovers_.on_demote(demote.route.owner, demote.items);
-      },
-      [&](const wire::In<wire::Saved>& saved) { handovers_.on_saved(peer, saved); },
-      [&](const wire::Advanced& advanced) { handovers_.on_advanced(advanced); },
+      [&](const wire::In<wire::Demote>& demote) { handovers_.on_demote(demote); },
+      [&](const wire::In<wire::Witnesses>& witnesses) { handovers_.on_witnesses(witnesses); },
+      [&](const wire::Advanced& advanced) { drain_.on_advanced(advanced); },
       [&](const wire::HolderLost&) { promotion_gate_.on_repair(context_.now); },
       [&](const wire::HoldersChecked& checked) { promotion_gate_.on_checked(checked); },
       [&](const wire::AskAgain&) {
@@ -336,7 +336,7 @@ std::vector<PeerId> Transfer::tick() {
   sweeps_.tick();
   arrivals_.tick();
   monitors_.tick();
-  handovers_.tick();
+  drain_.tick();
   promotion_gate_.tick();
   spill_buffers_.tick();
   receiver_.tick();
@@ -367,7 +367,7 @@ bool Transfer::needs_reset(PeerId suspect) const {
 }
 
 bool Transfer::needs_ticks() const {
-  return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !handovers_.idle() ||
+  return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !drain_.idle() ||
          !dialbacks_.idle() || !misled_.empty();
 }
 
@@ -383,6 +383,7 @@ bool Transfer::flush() {
   }
   fetcher_.flush();
   swarms_.flush();
+  handovers_.flush();
   pushes_.flush();
   questions_.flush();
   sweeps_.flush();
@@ -398,7 +399,7 @@ bool Transfer::flush() {
 Time Transfer::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), leases_.deadline(),
                    fetcher_.deadline(), sweeps_.deadline(), arrivals_.deadline(),
-                   pushes_.deadline(), peers_.deadline()});
+                   pushes_.deadline(), handovers_.deadline(), peers_.deadline()});
 }
 
 Transfer::Counts Transfer::counts() const {

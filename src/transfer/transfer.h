@@ -7,6 +7,7 @@
 #include "store/admission.h"
 #include "store/spill.h"
 #include "transfer/arrivals.h"
+#include "transfer/drain.h"
 #include "transfer/fetcher.h"
 #include "transfer/handovers.h"
 #include "transfer/monitors.h"
@@ -46,7 +47,8 @@ class Transfer {
   Detector& detector() { return detector_; }
   Dialbacks& dialbacks() { return dialbacks_; }
   Leases& leases() { return leases_; }
-  Handovers& handovers() { return handovers_; }
+  Drain& handovers() { return drain_; }
+  Drain& drain() { return drain_; }
   PromotionGate& promotion_gate() { return promotion_gate_; }
   Fetcher& fetcher() { return fetcher_; }
   Sweeps& sweeps() { return sweeps_; }
@@ -119,7 +121,6 @@ class Transfer {
   Sweeps sweeps_;
   Budget budget_;
   Leases leases_;
-  Handovers handovers_;
   PromotionGate promotion_gate_;
   SpillBuffers spill_buffers_;
   Receiver receiver_;
@@ -128,6 +129,8 @@ class Transfer {
   Swarms swarms_;
   Fetcher fetcher_;
   PushQueues pushes_;
+  Handovers handovers_{context_, peers_, detector_, store_, leases_, pushes_};
+  Drain drain_{context_, peers_, roster_, store_, handovers_};
   Expected expected_;
   Monitors monitors_;
   Arrivals arrivals_;

@@ -159,10 +159,10 @@ struct OwnerGone {
 };
 
 using ToOwnerKinds = Kinds<Report, Dropped, Locate, Lookup, Free, Leaving, Replicate, AskCensus,
-                           AskSaved, Advancing, CheckHolders>;
+                           Advancing, CheckHolders>;
 // From an owner's own node, and never from a peer.
 using NoticeKinds = Kinds<Ping, Probed, Overdue, LinkLost, Restarted, Roster, Placed>;
 using FromOwnerKinds = Kinds<Confirm, Drop, Located, Found, Listed, Freed, Demote, Replicated,
-                             Census, Saved, Advanced, HolderLost, HoldersChecked>;
+                             Census, Witnesses, Advanced, HolderLost, HoldersChecked>;
 
 }  // namespace plasmid::wire

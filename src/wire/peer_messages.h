@@ -176,6 +176,7 @@ enum class Keep : std::uint32_t {
   kIfItFits,   // The same, but only if you need not wait for others to give up room.
   kIfRoomy,    // The same, but only if that leaves your readers ample room.
   kPromoted,   // The same, but only if you have it already.
+  kVouch,      // Only if it is your primary already.
 };
 
 // One of a sender's queues to a destination. The sender numbers them, and never reuses a number.
@@ -195,6 +196,7 @@ struct Offer {
   std::uint8_t is_detached = 0;   // Its owner is the sender's resident.
   std::uint8_t follows_loss = 0;  // As in Place.
   std::uint8_t is_for_put = 0;    // As in Place.
+  std::uint64_t is_handover = 0;  // The sender asks for its own sake, and no owner has ordered it.
 };
 
 // "Offers that I have yet to make will need this node, or this owner on it." The destination probes

@@ -96,37 +96,31 @@ struct Placed {
   Tag tag;
 };
 
-// An owner to a holder. Items: objects that seem to be saved elsewhere. The holder makes sure with
-// AskSaved before its copies become cache.
+// An owner to a holder, just ahead of a Demote. Items: the nodes that seem to have the primaries.
+struct Witnesses {
+  static constexpr std::uint32_t kKind = 45;
+  using Item = Address;
+  Route route;
+};
+
+// An owner to a holder. Items: objects that seem to be saved elsewhere. The holder asks the
+// witnesses before its copies become cache.
 struct Demote {
   static constexpr std::uint32_t kKind = 127;
   using Item = std::uint64_t;
   Route route;
+  std::uint64_t copies = 0;  // So many must vouch. Zero: the objects have been freed.
 };
 
-// A draining holder to an owner, until it is answered by Demote. Items: its primaries.
+// A holder to an owner, until it is answered by Demote. Items: copies that it wants to let go of.
 struct Leaving {
   static constexpr std::uint32_t kKind = 128;
   using Item = std::uint64_t;
   Route route;
-};
-
-// A holder to an owner: "I have these, and none as a primary. Are they saved on other nodes?"
-struct AskSaved {
-  static constexpr std::uint32_t kKind = 45;
-  using Item = std::uint64_t;
-  Route route;
-  Tag tag;
-  std::uint32_t inspects;  // Not zero: have those nodes hash their copies, as well as probing them.
-  std::uint32_t is_draining;
-};
-
-// Answers AskSaved. Items: the objects that are not.
-struct Saved {
-  static constexpr std::uint32_t kKind = 46;
-  using Item = std::uint64_t;
-  Route route;
-  Tag tag;
+  Address doubted{};                  // If it is set, that witness has failed to vouch for them.
+  std::uint8_t has_no_primaries = 0;  // Not zero: they are cached or retained.
+  std::uint8_t is_in_service = 0;     // Zero: the holder is draining.
+  std::uint32_t unused = 0;
 };
 
 // The destination of a placement to its owner, once a tick while the placement moves.
@@ -138,7 +132,7 @@ struct Advancing {
   std::uint64_t is_over_quota = 0;  // The copy will be refused, unless the owner frees others.
 };
 
-// The same, passed on to the object's holders that may be draining.
+// The same, passed on to the object's holders that may be draining, or sent to one that asks.
 struct Advanced {
   static constexpr std::uint32_t kKind = 48;
   Route route;
@@ -201,19 +195,12 @@ struct Census {
   std::uint64_t bytes;
 };
 
-// A worker to its node. Each poll asks the owners once more, and none starts a drain. Finish
+// A worker to its node. No poll takes the node out of service. Finish
 // follows a poll that found nothing left, and lets go of the copies if that is still fresh.
 struct Drain {
   static constexpr std::uint32_t kKind = 133;
   enum Step : std::uint64_t { kStop, kStart, kPoll, kFinish };
-  // The objects that one poll asks owners to move. Its lists take heap, of which a node that is
-  // full of small objects has little.
-  static constexpr std::uint64_t kMostInPoll = 131'072;
-
-  // Between polls. It grows with the work that a poll gives, and not with all that is left.
-  static std::chrono::microseconds pause_after(std::uint64_t objects_left) {
-    return std::chrono::microseconds(20'000 + (2 * std::min(objects_left, kMostInPoll)));
-  }
+  static constexpr std::chrono::milliseconds kBetweenPolls{20};
 
   Tag tag;
   Step step;

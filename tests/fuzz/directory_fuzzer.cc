@@ -92,8 +92,6 @@ class Owner {
       if (std::ranges::any_of(placed->items, lacks_copy)) unsure_.merge(promotions_[placed->tag]);
     } else if (const auto leaving = message.as<wire::Leaving>()) {
       note_copies(leaving->route.node, leaving->items);
-    } else if (const auto asking = message.as<wire::AskSaved>()) {
-      note_copies(asking->route.node, asking->items);
     }
   }
 

@@ -79,7 +79,7 @@ TEST_F(Declined, EvenALastCopyIsIfItWouldTakeHeapThatTheNodeLacks) {
   pass(1);  // Node 2 is told to promote its copy, and so may have a primary.
   take_for_dead(ref, 2);
   EXPECT_TRUE(report(3, ref));
-  hear(3, encoded(wire::AskSaved{{ref.id.owner}, 1, 0, 1}, {ref.id.number}));
+  hear(3, encoded(wire::Leaving{{ref.id.owner}, {}, 1}, {ref.id.number}));
   EXPECT_TRUE(report(3, ref));
   gauge_.reading = {100 * kMiB, 20 * kMiB};
   EXPECT_FALSE(report(3, ref));
@@ -139,7 +139,7 @@ TEST_F(Declined, DISABLED_TheHolderOfAPushedCopyIsIdle) {
 TEST_F(Declined, ADrainHasItsCopyRecordedOnlyIfThatMayBeTheLast) {
   const Ref ref = detach();
   const auto is_recorded_by_a_question = [&] {
-    hear(3, encoded(wire::AskSaved{{ref.id.owner}, 1, 0, 1}, {ref.id.number}));
+    hear(3, encoded(wire::Leaving{{ref.id.owner}, {}, 1}, {ref.id.number}));
     hear(4, encoded(wire::Locate{{ref.id.owner}, 1, ref.id.number}));
     return std::ranges::count(take<wire::Located>(sent_to(4)).at(0).items, node(3)) == 1;
   };

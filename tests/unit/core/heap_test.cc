@@ -181,11 +181,12 @@ TEST_F(Heap, ATableOfViewsGrowsOnlyIfThereIsHeapForIt) {
 TEST_F(Heap, ADrainListsOnlySomeOfItsPrimariesAtOnce) {
   constexpr std::uint64_t kObjects = 150'000;
   for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
-  transfer_.handovers().on_drain(wire::Drain::kStart);
-  EXPECT_EQ(transfer_.handovers().on_drain(wire::Drain::kPoll).objects, kObjects);
+  transfer_.drain().take_step(wire::Drain::kStart);
+  for (int step = 0; step < 3; ++step) pass_time(std::chrono::milliseconds(1));
+  EXPECT_EQ(transfer_.drain().take_step(wire::Drain::kPoll).objects, kObjects);
   std::uint64_t listed = 0;
   for (const auto& leaving : take<wire::Leaving>(sent_to(1))) listed += leaving.items.size();
-  EXPECT_EQ(listed, 131'072);
+  EXPECT_EQ(listed, 16'384);
 }
 
 TEST_F(Heap, ACallThatThereIsNoHeapForIsRefused) {

@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "unit/core_fixture.h"
+#include "unit/transfer/handover_fixture.h"
 
 namespace plasmid {
 namespace {
@@ -73,220 +73,106 @@ TEST_F(LongPushes, OneThatIsCancelledWhileEnteringMakesWayForTheNext) {
   EXPECT_EQ(transfer_.pushes().queued(), 0);
 }
 
-class DrainOfManyOwners : public CoreFixture {
- protected:
-  static constexpr std::uint64_t kOwners = 300;
-  static constexpr std::uint64_t kObjects = 1000 * kOwners;
-
-  DrainOfManyOwners() : CoreFixture(32 * kMiB) {
-    for (std::uint64_t number = 0; number < kObjects; ++number) {
-      Ref ref = ref_of(number, 8);
-      ref.id.owner = OwnerId{1 + (number % kOwners)};
-      add_copy(ref);
-    }
-    hear_worker(encoded(wire::Drain{1, wire::Drain::kStart}));
-    hear_worker(encoded(wire::Drain{2, wire::Drain::kPoll}));
-  }
-};
-
-TEST_F(DrainOfManyOwners, AsksAllOfThemAtOnceButAboutOnlySoManyObjects) {
-  std::uint64_t asked = 0;
-  while (asked < kObjects) {
-    const auto questions = take<wire::AskSaved>(sent_to(1));
-    ASSERT_EQ(questions.size(), kOwners);
-    const std::uint64_t before = asked;
-    for (const auto& question : questions) {
-      asked += question.items.size();
-      hear(1, encoded(wire::Saved{question.route, question.tag}, Items<wire::Saved>{}));
-    }
-    EXPECT_LE(asked - before, 32'768);
-  }
-  EXPECT_EQ(asked, kObjects);
-}
-
-class LongDrains : public CoreFixture {
+class LongDrains : public HandoverFixture {
  protected:
   static constexpr std::uint64_t kObjects = 300'000;
 
-  LongDrains() : CoreFixture(32 * kMiB) {
-    for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
+  LongDrains() : HandoverFixture(32 * kMiB) {}
+
+  void start(std::uint64_t owners = 1) {
+    for (std::uint64_t number = 0; number < kObjects; ++number) {
+      Ref ref = ref_of(number, 8);
+      if (owners > 1) ref.id.owner = OwnerId{1 + (number % owners)};
+      add_copy(ref, true);
+    }
     drain(wire::Drain::kStart);
   }
 
-  std::uint64_t drain(wire::Drain::Step step) {
-    hear_worker(encoded(wire::Drain{1, step}));
-    return take<wire::Undrained>(replies()).at(0).objects;
-  }
-
-  // As the owner, who has all objects but the `stuck` one saved elsewhere. True if the drain ends.
-  bool hand_over(std::optional<std::uint64_t> stuck = {}) {
-    for (int poll = 0; poll < 12; ++poll) {
-      if (drain(wire::Drain::kPoll) == 0) return drain(wire::Drain::kFinish) == 0;
-      for (auto& leaving : take<wire::Leaving>(sent_to(1))) {
-        Items<wire::Demote> numbers(leaving.items.begin(), leaving.items.end());
-        std::erase(numbers, stuck);
-        hear(1, encoded(wire::Demote{{kOwner}}, numbers));
-      }
-      while (answer_question()) {
-      }
+  // As the owners, who have all objects but the `stuck` one saved elsewhere.
+  void hand_over(std::optional<std::uint64_t> stuck = {}) {
+    for (int quiet_steps = 0; quiet_steps < 3; step()) {
+      const std::size_t vouched = answer_once(stuck);
+      EXPECT_LE(vouched, 32'768);
+      vouched_ += vouched;
+      quiet_steps = vouched == 0 ? quiet_steps + 1 : 0;
     }
-    return false;
   }
 
-  bool answer_question() {
-    const auto questions = take<wire::AskSaved>(sent_to(1));
-    for (const auto& question : questions) {
-      asked_ += question.items.size();
-      hear(1, encoded(wire::Saved{{kOwner}, question.tag}, Items<wire::Saved>{}));
+  std::size_t answer_once(std::optional<std::uint64_t> stuck = {}) {
+    for (auto& asked : take<wire::Leaving>(sent_to(1))) {
+      std::erase(asked.items, stuck);
+      demote(asked.items, {2}, asked.route.owner);
     }
-    return !questions.empty();
+    return vouch_for_all();
   }
 
-  std::uint64_t asked_ = 0;
+  void step(int count = 1) {
+    for (; count > 0; --count) pass_time(std::chrono::milliseconds(1));
+  }
+
+  std::uint64_t vouched_ = 0;
 };
 
+TEST_F(LongDrains, OneAsksManyOwnersAtOnceButAboutOnlySoManyObjects) {
+  start(300);
+  step(10);
+  Buffer sent = sent_to(1);
+  EXPECT_THAT(take<wire::Leaving>(sent), SizeIs(300));
+  hand_over();
+  EXPECT_EQ(vouched_, kObjects);
+}
+
 TEST_F(LongDrains, OneAsksAboutEveryCopyAndLetsGoOfThemInSteps) {
-  ASSERT_TRUE(hand_over());
-  EXPECT_GE(asked_, 2 * kObjects);
+  start();
+  hand_over();
+  ASSERT_TRUE(is_drained());
+  EXPECT_EQ(vouched_, kObjects);
   EXPECT_LT(store_.cache_bytes(), store_.used() / 2);
-  pass(3);
+  step(10);
   EXPECT_EQ(store_.cache_bytes(), store_.used());
 }
 
-// Otherwise the pauses add up to the square of the count, and the drain lapses between its polls.
-TEST(DrainPause, StopsGrowingWithTheObjectsThatAreLeft) {
-  EXPECT_LT(wire::Drain::pause_after(100'000'000), std::chrono::milliseconds(300));
-}
-
 TEST_F(LongDrains, APrimaryThatCannotLeaveHoldsUpTheDrainButNoOtherPrimary) {
-  EXPECT_FALSE(hand_over(0));
+  start();
+  hand_over(0);
+  EXPECT_FALSE(is_drained());
   EXPECT_EQ(store_.primary_bytes(), kGranule);
-  EXPECT_EQ(drain(wire::Drain::kPoll), 1);
+  EXPECT_EQ(drain(wire::Drain::kPoll).objects, 1);
 }
 
 TEST_F(LongDrains, ACopyThatBecomesTheLastBeforeItIsLetGoStaysRetained) {
-  ASSERT_TRUE(hand_over());
-  Ref last = ref_of(0, 8);
-  while (!store_.find(last.id)->retained) ++last.id.number;
-  hear(1, encoded(wire::Offer{last, 0, wire::Keep::kPromoted, wire::QueueId{1}}));
-  pass(3);
+  start();
+  hand_over();
+  ASSERT_TRUE(is_drained());
+  Ref last = ref_of(kObjects - 1, 8);
+  ASSERT_TRUE(store_.find(last.id)->retained);
+  promote(last);
+  step(10);
   EXPECT_TRUE(store_.find(last.id)->retained);
-  EXPECT_TRUE(answer_question());
+  hand_over();
+  EXPECT_EQ(store_.cache_bytes(), store_.used());
 }
 
 TEST_F(LongDrains, WhatIsStillRetainedAtACancelNeedsANewAnswer) {
-  ASSERT_TRUE(hand_over());
+  start();
+  hand_over();
+  ASSERT_TRUE(is_drained());
   const std::uint64_t before = store_.cache_bytes();
   drain(wire::Drain::kStop);
-  pass(3);
+  step(10);
   EXPECT_EQ(store_.cache_bytes(), before);
 }
 
 TEST_F(LongDrains, ACancelLetsGoOfAllItsCopiesInSteps) {
+  start();
   hand_over(0);
   drain(wire::Drain::kStop);
-  while (answer_question()) {
-  }
+  answer_once();
   EXPECT_GT(store_.cache_bytes(), 0);
   EXPECT_LT(store_.cache_bytes(), store_.used() * 2 / 3);
-  for (int tick = 0; tick < 3; ++tick) {
-    pass(1);
-    while (answer_question()) {
-    }
-  }
+  hand_over();
   EXPECT_EQ(store_.cache_bytes(), store_.used() - kGranule);
-  EXPECT_TRUE(transfer_.handovers().idle());
-}
-
-class LongDemotions : public CoreFixture {
- protected:
-  static constexpr std::uint64_t kObjects = 600'000;
-
-  LongDemotions() : CoreFixture(64 * kMiB) {
-    for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
-  }
-
-  static std::size_t heap_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
-};
-
-// The owner answers no question meanwhile.
-TEST_F(LongDemotions, TakeNoHeapForEachCopy) {
-  const std::size_t before = heap_in_use();
-  Items<wire::Demote> numbers(1000);
-  for (std::uint64_t first = 0; first < kObjects; first += numbers.size()) {
-    std::iota(numbers.begin(), numbers.end(), first);
-    hear(1, encoded(wire::Demote{{kOwner}}, numbers));
-  }
-  EXPECT_LT(heap_in_use(), before + (3 * kMiB));
-}
-
-// The copies of one owner, who has recorded them all.
-class LongLeases : public CoreFixture {
- protected:
-  static constexpr std::uint64_t kObjects = 100'000;
-
-  LongLeases() : CoreFixture(32 * kMiB) {
-    for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
-    pass(1);
-  }
-
-  // False if there was no report.
-  bool confirm() {
-    const auto reports = take<wire::Report>(sent_to(1));
-    for (const auto& report : reports) {
-      if (report.has_dropped_all != 0) reported_.clear();
-      for (const wire::Reported& item : report.items) reported_.insert(item.number);
-      hear(1, encoded(wire::Confirm{{kOwner}, report.round, 1}));
-    }
-    return !reports.empty();
-  }
-
-  void confirm_all() {
-    do {
-      pass_time(std::chrono::milliseconds(3));
-    } while (confirm());
-  }
-
-  void stay_silent_until_the_first_drop() {
-    while (store_.objects() == kObjects) pass(1);
-  }
-
-  bool is_fresh(std::uint64_t number) {
-    return transfer_.leases().was_fresh(*store_.find(ref_of(number, 8).id), now_);
-  }
-
-  Set<std::uint64_t> reported_;
-};
-
-TEST_F(LongLeases, AllAreReportedAgainInStepsAndNoneIsRenewedBeforeItsTurn) {
-  pass(kTicksPerTimeout);
-  hear(1, encoded(wire::Drop{{kOwner}, 1}, Items<wire::Drop>{}));
-  EXPECT_TRUE(store_.find(ref_of(kObjects - 1, 8).id)->is_recorded());
-  pass(1);
-  ASSERT_TRUE(confirm());
-  EXPECT_FALSE(is_fresh(kObjects - 1));
-  confirm_all();
-  EXPECT_THAT(reported_, SizeIs(kObjects));
-  EXPECT_TRUE(is_fresh(0) && is_fresh(kObjects - 1));
-}
-
-TEST_F(LongLeases, OrphansAreDroppedInStepsAndTheirOwnerIsNotToldAtEach) {
-  stay_silent_until_the_first_drop();
-  EXPECT_GT(store_.objects(), kObjects / 2);
-  for (int step = 0; step < 100; ++step) pass_time(std::chrono::milliseconds(1));
-  EXPECT_EQ(store_.objects(), 0);
-  const auto reports = take<wire::Report>(sent_to(1));
-  EXPECT_EQ(std::ranges::count(reports, 1U, &wire::Report::has_dropped_all), 2);
-}
-
-TEST_F(LongLeases, AnOwnerThatComesBackBetweenTwoDropsLearnsExactlyWhatIsLeft) {
-  stay_silent_until_the_first_drop();
-  for (std::uint64_t number = 0; number < kObjects; ++number) reported_.insert(number);
-  for (const PeerId link : {peer(1), probe_link_to(peer(1))}) answer_owner_pings(link);
-  confirm_all();
-  EXPECT_GT(store_.objects(), kObjects / 2);
-  EXPECT_THAT(reported_, SizeIs(store_.objects()));
-  EXPECT_TRUE(is_fresh(kObjects - 1));
+  EXPECT_EQ(transfer_.handovers().deadline(), kNever);
 }
 
 }  // namespace

@@ -189,7 +189,8 @@ TEST_F(Repair, ADemotionIsRepeatedAfterEachResetUntilItsHolderHasAskedAboutIt) {
     ASSERT_THAT(take<wire::Demote>(outbox_), SizeIs(1));
   }
   outbox_.clear();
-  hear(encoded(wire::AskSaved{from(2), 1, 0, 0}, {1}));
+  hear(encoded(wire::Leaving{from(2), {}, 1, 1}, {1}));
+  outbox_.clear();
   break_link(2);
   EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
 }

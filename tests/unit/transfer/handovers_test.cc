@@ -1,192 +1,185 @@
-// When a node lets go of a primary, and calls itself drained. The test plays the owner, and holds
-// back or repeats its answers.
-#include "unit/core_fixture.h"
+// When a node lets go of a primary, and calls itself drained.
+#include "unit/transfer/handover_fixture.h"
 
 namespace plasmid {
 namespace {
 
 // It starts with object 1 as a primary.
-class Handover : public CoreFixture {
+class Handover : public HandoverFixture {
  protected:
-  Handover() { add(1, true); }
+  Handover() { add_copy(ref_of(1, 8), true); }
 
-  void add(std::uint64_t number, bool is_primary) {
-    Ref ref = ref_of(number, 0);
-    ref.checksum = checksum_of({});
-    const Pin copy = store_.add_whole(ref, {});
-    if (is_primary) store_.make_primary(copy);
-    transfer_.leases().publish(copy, ref.owner_node, ref.home);
-  }
-
-  void demote() { ASSERT_TRUE(hear(1, encoded(wire::Demote{{kOwner}}, {1}))); }
-  bool is_kept() { return store_.find({kOwner, 1})->must_be_kept(); }
-
-  Kept<wire::AskSaved> question() {
-    const auto questions = take<wire::AskSaved>(sent_to(1));
-    EXPECT_THAT(questions, SizeIs(1));
-    return questions.at(0);
-  }
-  void answer(const wire::AskSaved& asked, const Items<wire::Saved>& unsaved = {}) {
-    ASSERT_TRUE(hear(1, encoded(wire::Saved{{kOwner}, asked.tag}, unsaved)));
-  }
-
-  wire::Undrained drain(wire::Drain::Step step) {
-    EXPECT_TRUE(hear_worker(encoded(wire::Drain{1, step})));
-    return take<wire::Undrained>(replies()).at(0);
-  }
-  bool is_drained() {
-    return drain(wire::Drain::kPoll).objects == 0 && drain(wire::Drain::kFinish).objects == 0;
-  }
-
-  // Gives the question of the round that can end the drain.
-  wire::AskSaved drain_until_last_round() {
+  void drain_until_roll_call() {
     drain(wire::Drain::kStart);
-    EXPECT_FALSE(is_drained());
-    demote();
-    EXPECT_FALSE(is_drained());
-    answer(question());
-    EXPECT_FALSE(is_drained());
-    return question();
+    demote(leaving());
+    EXPECT_GT(drain(wire::Drain::kPoll).objects, 0);
+    vouch_for_all();
   }
 };
 
-TEST_F(Handover, ADemotedCopyIsKeptUntilTheOthersHaveBeenHashedAndThenProbed) {
-  demote();
-  const auto first = question();
-  EXPECT_EQ(first.inspects, 1);
-  answer(first);
+TEST_F(Handover, ADemotedCopyIsKeptUntilEveryWitnessHasVouched) {
+  demote({1}, {2, 3});
+  const wire::Offer asked = questions(2).at(0);
+  EXPECT_EQ(asked.keep, wire::Keep::kVouch);
+  vouch(asked);
   EXPECT_TRUE(is_kept());
-  answer(question());
+  vouch_for_all(3);
   EXPECT_FALSE(is_kept());
+  EXPECT_EQ(transfer_.handovers().deadline(), kNever);
 }
 
-TEST_F(Handover, AStaleDemoteCostsNoCopy) {
+TEST_F(Handover, NoWitnessCountsTwiceAndTheHolderIsNone) {
+  for (const std::vector<int>& witnesses : {std::vector{2, 2}, std::vector{2, 0}}) {
+    demote({1}, witnesses);
+    vouch_for_all();
+    EXPECT_TRUE(is_kept());
+  }
+}
+
+TEST_F(Handover, AStaleDemoteCostsNoCopyAndTheOwnerHearsWhoRefused) {
   demote();
-  answer(question(), {1});
-  answer(question(), {1});
+  refuse_all();
   EXPECT_TRUE(is_kept());
-  pass(kAskAfter);
-  EXPECT_THAT(question().items, ElementsAre(1));
+  EXPECT_EQ(take<wire::Leaving>(sent_to(1)).at(0).doubted, node(2));
+}
+
+TEST_F(Handover, ANodeThatHasAHandoverOrIsDrainingDoesNotVouch) {
+  Ref empty = ref_of(2, 0);
+  empty.checksum = checksum_of({});
+  add_copy(empty, true);
+  const auto vouches = [&] {
+    hear(3, encoded(wire::Offer{empty, 1, wire::Keep::kVouch, wire::QueueId{1}}));
+    return !take<wire::Stored>(sent_to(3)).empty();
+  };
+  EXPECT_TRUE(vouches());
+  drain(wire::Drain::kStart);
+  EXPECT_FALSE(vouches());
+  drain(wire::Drain::kStop);
+  EXPECT_TRUE(vouches());
+  demote({2});
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Handover, ANodeDoesNotVouchForADamagedPrimary) {
+  hear(3, encoded(wire::Offer{ref_of(1, 8), 1, wire::Keep::kVouch, wire::QueueId{1}}));
+  EXPECT_THAT(take<wire::Refused>(sent_to(3)), SizeIs(1));
+  EXPECT_EQ(store_.objects(), 0);
 }
 
 TEST_F(Handover, AnAnswerThatLayInAPausedNodeDoesNotCount) {
   demote();
-  answer(question());
-  const auto last = question();
+  const wire::Offer asked = questions().at(0);
   core_.set_time(now_ += kTimeout);
-  answer(last);
+  vouch(asked);
   EXPECT_TRUE(is_kept());
-  answer(question());
+  demote(leaving());
+  vouch_for_all();
   EXPECT_FALSE(is_kept());
-}
-
-TEST_F(Handover, AnAnswerFromAnOldConnectionDoesNotCount) {
-  demote();
-  answer(question());
-  const auto old = question();
-  reset(1);
-  answer(old);
-  EXPECT_TRUE(is_kept());
 }
 
 TEST_F(Handover, ACopyThatIsPromotedMeanwhileStaysAPrimary) {
   demote();
-  answer(question());
-  const auto last = question();
   store_.make_primary(store_.pin({kOwner, 1}));
-  answer(last);
+  vouch_for_all();
   EXPECT_TRUE(store_.find({kOwner, 1})->primary);
 }
 
-TEST_F(Handover, ACopyThatIsPromotedAndDemotedAgainIsAskedAboutAgain) {
+TEST_F(Handover, ACopyThatIsPromotedAndDemotedAgainNeedsANewAnswer) {
   demote();
-  const auto first = question();
+  const wire::Offer first = questions().at(0);
   store_.make_primary(store_.pin({kOwner, 1}));
-  answer(first, {1});
-  const auto last = question();
-  ASSERT_THAT(last.items, IsEmpty());
   demote();
-  answer(last);
+  vouch(first);
   EXPECT_TRUE(is_kept());
-  pass(1);
-  EXPECT_THAT(question().items, ElementsAre(1));
+  vouch_for_all();
+  EXPECT_FALSE(is_kept());
 }
 
 TEST_F(Handover, ADemotedCopyThatIsBeingFetchedAnewIsAskedAboutToo) {
   const Pin fetching = store_.fetch_anew(store_.pin({kOwner, 1}));
   demote();
-  EXPECT_THAT(question().items, ElementsAre(1));
+  EXPECT_THAT(questions(), SizeIs(1));
   drain(wire::Drain::kStart);
-  ASSERT_FALSE(is_drained());
-  EXPECT_THAT(question().items, ElementsAre(1));
+  EXPECT_THAT(leaving(), ElementsAre(1));
 }
 
 TEST_F(Handover, ADrainKeepsWhatHasMovedUntilItSucceeds) {
-  answer(drain_until_last_round(), {1});
-  EXPECT_FALSE(is_drained());
-  answer(question());
+  drain_until_roll_call();
   EXPECT_TRUE(is_kept());
   EXPECT_TRUE(is_drained());
   EXPECT_FALSE(is_kept());
 }
 
 TEST_F(Handover, ADrainAsksAboutCachedCopiesToo) {
-  add(2, false);
+  add_copy(ref_of(2, 8));
   drain(wire::Drain::kStart);
-  demote();
-  EXPECT_FALSE(is_drained());
-  EXPECT_THAT(question().items, UnorderedElementsAre(1, 2));
+  EXPECT_THAT(leaving(), UnorderedElementsAre(1, 2));
 }
 
 TEST_F(Handover, ACachedCopyThatIsNotSavedElsewhereIsKeptUntilItIs) {
   store_.make_cache({kOwner, 1});
   drain(wire::Drain::kStart);
-  EXPECT_FALSE(is_drained());
-  answer(question(), {1});
+  demote(leaving());
+  refuse_all();
   EXPECT_TRUE(is_kept());
   EXPECT_FALSE(is_drained());
-  answer(question());
+  demote(leaving());
+  vouch_for_all();
   EXPECT_TRUE(is_drained());
   EXPECT_FALSE(is_kept());
 }
 
-TEST_F(Handover, ADrainDoesNotSucceedOnAnAnswerFromBeforeAPause) {
-  answer(drain_until_last_round());
-  pass_time(kTimeout);
+TEST_F(Handover, ADrainStartsAgainIfAWitnessHasFallenSilent) {
+  drain_until_roll_call();
+  for (Ticks i = 0; i <= kTicksPerTimeout; ++i, pass(1)) {
+    ASSERT_GT(drain(wire::Drain::kPoll).objects, 0);
+  }
+  EXPECT_THAT(leaving(), ElementsAre(1));
+}
+
+TEST_F(Handover, ADrainStartsAgainIfAWitnessHasRestarted) {
+  drain_until_roll_call();
+  drain(wire::Drain::kPoll);
+  hear(2, encoded(wire::NodePong{now_.time_since_epoch().count(), 2}));
   EXPECT_FALSE(is_drained());
+  EXPECT_THAT(leaving(), ElementsAre(1));
+}
+
+TEST_F(Handover, ADrainDoesNotSucceedOnARollCallFromBeforeAPause) {
+  drain_until_roll_call();
+  const std::uint64_t gains = drain(wire::Drain::kPoll).gains;
+  answer_pings(2);
+  pass_time(kTimeout);
+  const wire::Undrained polled = drain(wire::Drain::kPoll);
+  EXPECT_GT(polled.objects, 0);
+  EXPECT_GT(polled.gains, gains);  // It may only have been slow.
 }
 
 TEST_F(Handover, ADrainThatWasPausedAfterItsLastPollDoesNotFinish) {
-  answer(drain_until_last_round());
-  ASSERT_EQ(drain(wire::Drain::kPoll).objects, 0);
+  drain_until_roll_call();
+  ASSERT_TRUE(may_finish());
   pass_time(kTimeout);
   EXPECT_GT(drain(wire::Drain::kFinish).objects, 0);
   EXPECT_TRUE(is_kept());
 }
 
-TEST_F(Handover, ARoundThatWasOnlyTooSlowIsProgress) {
-  wire::AskSaved asked = drain_until_last_round();
-  std::uint64_t gains = drain(wire::Drain::kPoll).gains;
-  for (int round = 0; round < 3; ++round, asked = question()) {
-    pass(kAWhile);
-    answer_as_owner({});
-    answer(asked);
-    const wire::Undrained polled = drain(wire::Drain::kPoll);
-    ASSERT_GT(polled.objects, 0);
-    EXPECT_GT(polled.gains, gains);
-    gains = polled.gains;
-  }
-}
-
 TEST_F(Handover, ASecondDrainDoesNotSucceedOnTheAnswersToTheFirst) {
-  answer(drain_until_last_round());
+  drain_until_roll_call();
   drain(wire::Drain::kStart);
   EXPECT_FALSE(is_drained());
-  EXPECT_EQ(question().inspects, 1);
+}
+
+TEST_F(Handover, ADrainThatOutlastsAnotherStartsAgain) {
+  drain_until_roll_call();
+  ASSERT_TRUE(is_drained());
+  EXPECT_FALSE(is_drained());
+  demote(leaving());
+  vouch_for_all();
+  EXPECT_TRUE(is_drained());
 }
 
 TEST_F(Handover, ASilentOwnerHoldsUpADrain) {
-  drain_until_last_round();
+  drain(wire::Drain::kStart);
   for (Ticks i = 0; i < 3 * kTicksPerTimeout; ++i, pass(1)) ASSERT_FALSE(is_drained());
 }
 
@@ -211,7 +204,7 @@ TEST_F(Handover, AnOwnerIsExcusedOnlyWhileItsNodeRefuses) {
   pass(kTicksPerTimeout);  // Say, while datasets are moving.
   answer_as_owner({});
   ASSERT_FALSE(is_drained());
-  EXPECT_THAT(question().items, ElementsAre(1));
+  EXPECT_THAT(leaving(), testing::Contains(1));
 }
 
 TEST_F(Handover, ARefusalAtTheEndOfAnOwnersSilenceExcusesNothing) {
@@ -245,68 +238,78 @@ TEST_F(Handover, NoRefusalExcusesAnOwnerWhoseObjectHasItsHomeElsewhere) {
 TEST_F(Handover, ADrainingNodeKeepsTheLastCopyThoughItRefusesToPromoteIt) {
   store_.make_cache({kOwner, 1});
   drain(wire::Drain::kStart);
-  Ref ref = ref_of(1, 0);
-  ref.checksum = checksum_of({});
-  ASSERT_TRUE(hear(1, encoded(wire::Offer{ref, 0, wire::Keep::kPromoted, wire::QueueId{1}})));
+  promote(ref_of(1, 8));
   EXPECT_EQ(take<wire::Refused>(sent_to(1)).at(0).failure.cause, Cause::kDraining);
   EXPECT_TRUE(is_kept());
 }
 
-TEST_F(Handover, ADrainedNodeLetsGoOfALastCopyOnceThatIsSavedElsewhere) {
-  answer(drain_until_last_round());
-  ASSERT_TRUE(is_drained());
-  question();  // Of the round that the last poll began.
-  Ref ref = ref_of(1, 0);
-  ref.checksum = checksum_of({});
-  ASSERT_TRUE(hear(1, encoded(wire::Offer{ref, 0, wire::Keep::kPromoted, wire::QueueId{1}})));
-  demote();
-  answer(question());
-  EXPECT_TRUE(is_kept());
-  answer(question());
-  EXPECT_FALSE(is_kept());
-}
-
-TEST_F(Handover, ADrainThatOutlastsAnotherGoesThroughBothRoundsAgain) {
-  answer(drain_until_last_round());
-  ASSERT_TRUE(is_drained());
-  question();  // Of the round that the last poll began.
-  EXPECT_FALSE(is_drained());
-  const auto first = question();
-  EXPECT_EQ(first.inspects, 1);
-  answer(first);
-  EXPECT_FALSE(is_drained());
-  answer(question());
+TEST_F(Handover, ACopyThatBecomesTheLastAfterItsAnswerHoldsUpTheDrain) {
+  drain_until_roll_call();
+  promote(ref_of(1, 8));
+  ASSERT_FALSE(is_drained());
+  demote(leaving());
+  vouch_for_all();
   EXPECT_TRUE(is_drained());
 }
 
+TEST_F(Handover, ALastCopyThatNoAnswerCoversIsNotLetGoAtTheFinish) {
+  drain_until_roll_call();
+  add_copy(ref_of(2, 8));
+  ASSERT_TRUE(may_finish());
+  promote(ref_of(2, 8));
+  EXPECT_GT(drain(wire::Drain::kFinish).objects, 0);
+  EXPECT_TRUE(is_kept(2));
+}
+
+TEST_F(Handover, ALastCopyThatIsNotHereHoldsUpNothing) {
+  drain_until_roll_call();
+  promote(ref_of(2, 8));
+  EXPECT_TRUE(is_drained());
+}
+
+// The drain has been forced, so they are given up.
+TEST_F(Handover, TheRetriesOfAnOwnerOnThisNodeHoldUpNothing) {
+  Ref own = ref_of(1, 8);
+  own.id.owner = worker_;
+  own.owner_node = node(0);
+  add_copy(own);
+  drain_until_roll_call();
+  promote(own, 0);
+  EXPECT_TRUE(is_drained());
+  EXPECT_TRUE(store_.find(own.id)->retained);
+}
+
+TEST_F(Handover, ADrainedNodeLetsGoOfALastCopyOnlyOnALaterAnswerThoughAResetLosesTheDemote) {
+  drain_until_roll_call();
+  ASSERT_TRUE(is_drained());
+  promote(ref_of(1, 8));
+  demote(leaving());
+  promote(ref_of(1, 8));
+  vouch_for_all();
+  EXPECT_TRUE(is_kept());
+  reset(1);
+  demote(leaving());
+  vouch_for_all();
+  EXPECT_FALSE(is_kept());
+}
+
 TEST_F(Handover, WhatAnAbandonedDrainHasMovedBecomesCacheOnceItIsConfirmed) {
-  answer(drain_until_last_round(), {1});
+  drain_until_roll_call();
   pass(kTicksPerTimeout);
-  const auto first = question();
-  EXPECT_EQ(first.inspects, 1);
-  answer(first);
-  answer(question(), {1});
   EXPECT_TRUE(is_kept());
-  pass(kTicksPerTimeout);
-  answer(question());
-  EXPECT_TRUE(is_kept());
-  answer(question());
+  demote(leaving());
+  vouch_for_all();
   EXPECT_FALSE(is_kept());
   EXPECT_TRUE(core_.context().draining);
 }
 
 TEST_F(Handover, ADrainThatIsPolledSlowlyStartsAgainAndThenHasMoreTime) {
-  answer(drain_until_last_round());
-  pass(kTicksPerTimeout);
-  const auto after_lapse = question();
-  EXPECT_FALSE(is_drained());
-  const auto first = question();
-  EXPECT_EQ(first.inspects, 1);
-  answer(after_lapse);
-  answer(first);
+  drain_until_roll_call();
   pass(kTicksPerTimeout);
   EXPECT_FALSE(is_drained());
-  answer(question());
+  demote();
+  vouch_for_all();
+  pass(kTicksPerTimeout);
   EXPECT_TRUE(is_drained());
 }
 
@@ -315,14 +318,23 @@ TEST_F(Handover, ADeclinedCopyThatIsTheLastOutlastsItsPinUntilItIsSavedElsewhere
   Pin view = store_.pin({kOwner, 1});
   store_.decline(*view);
   drain(wire::Drain::kStart);
-  EXPECT_FALSE(is_drained());
-  answer(question(), {1});
+  demote();
+  refuse_all();
   view = {};
   pass(kTicksPerTimeout);
-  answer(question());
+  demote();
   ASSERT_EQ(store_.objects(), 1);
-  answer(question());
+  vouch_for_all();
   EXPECT_EQ(store_.objects(), 0);
+}
+
+TEST_F(Handover, WhatACancelledDrainHasMovedBecomesCacheOnceItIsConfirmed) {
+  drain_until_roll_call();
+  drain(wire::Drain::kStop);
+  demote(leaving());
+  EXPECT_TRUE(is_kept());
+  vouch_for_all();
+  EXPECT_FALSE(is_kept());
 }
 
 TEST_F(Handover, APollDoesNotRestartADrain) {
@@ -330,15 +342,6 @@ TEST_F(Handover, APollDoesNotRestartADrain) {
   drain(wire::Drain::kStop);
   EXPECT_NE(drain(wire::Drain::kPoll).stops, started.stops);
   EXPECT_FALSE(core_.context().draining);
-}
-
-TEST_F(Handover, WhatACancelledDrainHasMovedBecomesCacheOnceItIsConfirmed) {
-  drain_until_last_round();
-  drain(wire::Drain::kStop);
-  answer(question());
-  EXPECT_TRUE(is_kept());
-  answer(question());
-  EXPECT_FALSE(is_kept());
 }
 
 TEST_F(Handover, MovingTheSameBytesAgainIsNoProgress) {

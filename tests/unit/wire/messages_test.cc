@@ -36,7 +36,7 @@ const Table kOfNodes{
     {8, {16, 8}},    // Have
     {9, {8, 0}},     // More
     {10, {24, 0}},   // Audit
-    {11, {104, 0}},  // Offer
+    {11, {112, 0}},  // Offer
     {12, {16, 0}},   // Withdraw
     {13, {24, 0}},   // Stored
     {14, {40, 0}},   // Refused
@@ -80,8 +80,9 @@ const Table kOfOwners{
     {58, {16, 0}},    // NeedsDisk
     {61, {88, 0}},    // Monitor
     {62, {32, 0}},    // MonitorFailed
-    {45, {48, 8}},    // AskSaved
-    {46, {40, 8}},    // Saved
+    {45, {32, 18}},   // Witnesses
+    {79, {24, 0}},    // Check
+    {300, {208, 0}},  // Describe
     {47, {56, 0}},    // Advancing
     {48, {48, 0}},    // Advanced
     {120, {32, 0}},   // Probe
@@ -91,8 +92,8 @@ const Table kOfOwners{
     {124, {8, 18}},   // Roster
     {125, {32, 72}},  // Place
     {126, {8, 32}},   // Placed
-    {127, {32, 8}},   // Demote
-    {128, {32, 8}},   // Leaving
+    {127, {40, 8}},   // Demote
+    {128, {56, 8}},   // Leaving
     {129, {48, 8}},   // Replicate
     {130, {40, 24}},  // Replicated
     {131, {40, 0}},   // AskCensus

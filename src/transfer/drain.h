@@ -1,0 +1,69 @@
+// Takes the node out of service, and decides when it is safe to stop.
+//
+// Handing each copy over once is not enough, since a node that took an early one may die while the
+// later ones move. So the copies stay retained, and the drain ends with a roll call: each witness
+// must answer a new ping, in the life in which it vouched. If one does not, the drain starts again.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+
+#include "transfer/handovers.h"
+#include "transfer/roster.h"
+
+namespace plasmid {
+
+class Drain {
+ public:
+  Drain(Context& context, Peers& peers, const Roster& roster, const Store& store,
+        Handovers& handovers)
+      : context_(context), peers_(peers), roster_(roster), store_(store), handovers_(handovers) {}
+
+  // A drain goes on only while it is polled. The answer lacks its tag.
+  wire::Undrained take_step(wire::Drain::Step step);
+  wire::Undrained on_drain(wire::Drain::Step step) { return take_step(step); }
+  void leave_to_datasets(OwnerId rooms) { handovers_.leave_to_datasets(rooms); }
+  Time deadline() const { return handovers_.deadline(); }
+
+  void on_pong(PeerId node, const wire::NodePong& pong);
+  void on_advanced(const wire::Advanced& advanced);
+
+  void tick();
+  bool idle() const { return !is_open_; }
+
+ private:
+  struct RollCall {
+    Time began;
+    std::uint64_t successes;  // Of the handovers that it covers.
+    std::set<PeerId> missing{};
+    Ticks age = 0;
+  };
+
+  void start();
+  void close(bool has_succeeded);
+  std::uint64_t poll();
+  void call_roll();
+  void ping_the_missing();
+  bool is_confirmed() const;
+
+  Context& context_;
+  Peers& peers_;
+  const Roster& roster_;
+  const Store& store_;
+  Handovers& handovers_;
+
+  bool is_open_ = false;  // It has started, and has not succeeded, lapsed or been cancelled.
+  Ticks polled_at_ = 0;
+  Ticks lapses_after_ = kTicksPerTimeout;  // Without a poll.
+  std::uint64_t stops_ = 0;
+  std::uint64_t gains_ = 0;
+  Map<ObjectId, std::uint64_t> advanced_;  // So that moving the same bytes again is no gain.
+  std::uint64_t advanced_since_ = 0;       // The count of successes when that was last emptied.
+
+  std::optional<RollCall> calling_;
+  std::optional<RollCall> answered_;
+  Duration fresh_for_{};  // How long after its beginning a roll call counts.
+};
+
+}  // namespace plasmid
