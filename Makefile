@@ -62,9 +62,11 @@ docs: needs-docs all
 # The build's tools are pure Python, so any version borrows those of .venv, and all share one build.
 wheel: needs-wheel
 	@rm -f build/wheel/*.whl
+	@tools/fetch_openssl.sh build/wheel/openssl
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) PYTHONPATH=$$(echo "$(CURDIR)"/.venv/lib/*/site-packages) \
 	    $(PYTHON) -m build --quiet --quiet --wheel --no-isolation --outdir build/wheel \
-	    -Cbuild-dir=build/wheel -Ccmake.toolchain-file="$(CURDIR)"/cmake/wheel/Manylinux.cmake
+	    -Cbuild-dir=build/wheel -Ccmake.toolchain-file="$(CURDIR)"/cmake/wheel/Manylinux.cmake \
+	    -Ccmake.define.PLASMID_OPENSSL="$(CURDIR)"/build/wheel/openssl
 	PATH="$(CURDIR)/$(BIN):$$PATH" auditwheel repair --only-plat --plat manylinux_2_28_$$(uname -m) \
 	    --wheel-dir $(DIST) build/wheel/*.whl
 

@@ -35,6 +35,19 @@ Once, the cluster tests other than those of the benchmarks were run on the wheel
 The wheel also ran a small encrypted cluster as `nobody`, in a minimal Debian 12 without a compiler. The oldest glibc is checked from the symbols
 that the binaries need. The wheel has not been run on a machine with glibc 2.28.
 
+## A newer OpenSSL
+2027-01-08. Debian 12's OpenSSL 3.0 has no AES-GCM for VAES, and encryption is now the default. The wheel takes the static archives of 3.5 from Debian 13 instead.
+This change alone, before TLS records were batched, for an encrypted get of 1 GB between two nodes on loopback, in interleaved runs on a busy machine:
+
+| Node | GB/s | CPU s/GB, both nodes |
+|---|---|---|
+| GCC, OpenSSL 3.0 | 1.22, 1.00, 1.13 | 1.51, 1.78, 1.55 |
+| The wheel, OpenSSL 3.5 | 1.52, 1.76, 1.65 | 1.15, 1.02, 1.05 |
+
+apt fetches the archives in two seconds and checks their signature, and Debian keeps them patched. They need zlib, Zstandard, and one function of glibc 2.38, which is `strtol` by another name.
+Two other sources were not built. Compiling OpenSSL would add minutes to each cold build, and conda-forge's would need a second package manager.
+A build from source keeps the system's library, so that the system's updates reach it.
+
 ## Wrong guesses
 - **That xxHash rules out static linking.** Only Debian's shared xxHash picks its vector instructions at run time. But the header can
   be compiled once for each instruction set, and choosing among the three takes five lines.

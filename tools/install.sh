@@ -14,7 +14,9 @@ build_packages=(
   libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libsodium-dev libspdlog-dev libxxhash-dev
   libssl-dev libtomlplusplus-dev nlohmann-json3-dev
 )
+wheel_packages=(debian-archive-keyring libzstd-dev zlib1g-dev)
 test_packages=(
+  "${wheel_packages[@]}"
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
   bowtie2 bowtie2-examples bubblewrap e2fsprogs iperf3 nftables openmpi-bin procps util-linux valgrind
   chromium-headless-shell fonts-dejavu-core munge prometheus slurm-client slurmctld slurmd systemd tmux
@@ -84,7 +86,8 @@ PYTHON
 }
 
 case "${1:-}" in
-  build | wheel) install_system_packages "${build_packages[@]}" ;;
+  build) install_system_packages "${build_packages[@]}" ;;
+  wheel) install_system_packages "${build_packages[@]}" "${wheel_packages[@]}" ;;
   docs) install_system_packages "${build_packages[@]}" doxygen ;;
   test) install_system_packages "${build_packages[@]}" "${test_packages[@]}" ;;
   guest) install_system_packages debootstrap e2fsprogs qemu-system-x86 && exit ;;

@@ -15,10 +15,15 @@ function(ship_licence name file)
           COMPONENT wheel)
 endfunction()
 
-foreach(library libboost1.81 libcli11 libexpected libfmt libsodium libspdlog libssl libtomlplusplus
+foreach(library libboost1.81 libcli11 libexpected libfmt libsodium libspdlog libtomlplusplus
                 libxxhash nlohmann-json3)
   ship_licence(${library} /usr/share/doc/${library}-dev/copyright)
 endforeach()
+ship_licence(libssl ${PLASMID_OPENSSL}/usr/share/doc/libssl-dev/copyright)
+if(PLASMID_OPENSSL)
+  ship_licence(zlib1g /usr/share/doc/zlib1g-dev/copyright)
+  ship_licence(libzstd /usr/share/doc/libzstd-dev/copyright)
+endif()
 foreach(text Apache-2.0 CC0-1.0)  # Debian's files refer to these instead of quoting them.
   ship_licence(${text} /usr/share/common-licenses/${text})
 endforeach()
