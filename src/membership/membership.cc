@@ -141,6 +141,7 @@ void Membership::speak_for_self() {
   const Member& known = *view_.find(options_.self);
   const bool has_rival = known.is_heard_of() && known.state() != State::kGone &&
                          known.record.incarnation != incarnation_;
+  if (has_rival) rival_seen_at_ = now_;
   if (has_rival && callers_.empty()) return;
   if (counter_ == 0) room_ = rough(free_bytes_);
   const bool is_guest = !has_seeds_ && !is_self_listed_;

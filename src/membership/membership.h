@@ -75,6 +75,8 @@ class Membership {
 
   // It differs from Options::incarnation once this node has been told that it is gone.
   std::uint64_t incarnation() const { return incarnation_; }
+  // When the view last had another incarnation at this node's name.
+  Time rival_seen_at() const { return rival_seen_at_; }
   bool is_behind() const { return behind_for_ > 0; }
   // One of this node's timers has gone off that late.
   void note_lateness(Duration lateness);
@@ -115,6 +117,7 @@ class Membership {
   bool has_left_ = false;
   bool is_self_listed_ = true;  // Or there is no list.
   bool must_speak_ = true;      // Its own record in the view may be out of date.
+  Time rival_seen_at_ = Time::min();
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
   std::uint32_t counter_ = 0;

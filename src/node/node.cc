@@ -177,7 +177,8 @@ class Node final : private IoThreads::Host,
     const bool had_joined = members_.has_joined();
     members_.notice_join(now, network_.was_dialed());
     if (!had_joined && members_.has_joined()) set_roster();
-    name_check_.flush(now, network_, core_.transfer().dialbacks());
+    name_check_.flush(now, network_, core_.transfer().dialbacks(),
+                      core_.membership().rival_seen_at());
     if (is_name_taken()) threads_.stop();
     core_.flush();
     // It takes a pass over the members, which a node with nobody to tell is spared.

@@ -9,8 +9,12 @@ constexpr std::size_t kMostHeld = 1024;
 
 bool Dialbacks::may_hold_for(PeerId peer) {
   if (peer == kSelf || has_proof()) return true;
-  if (asked_.insert(peer).second) peers_.send(peer, wire::DialBack{context_.settings.incarnation});
+  ask(peer);
   return false;
+}
+
+void Dialbacks::ask(PeerId peer) {
+  if (asked_.insert(peer).second) peers_.send(peer, wire::DialBack{context_.settings.incarnation});
 }
 
 void Dialbacks::hold(PeerId from, const wire::Message& message) {

@@ -50,6 +50,7 @@ class Dialbacks {
 
   // Whether this node may act as a holder for that peer. If not, the peer is asked to dial back.
   bool may_hold_for(PeerId peer);
+  void ask(PeerId peer);
   bool has_proof() const { return peers_.links().was_dialed(); }
   // Whether a ref with this node's name may be another machine's, as behind NAT, and not from an
   // earlier life. The first proof settles that for good.
@@ -58,8 +59,10 @@ class Dialbacks {
   // Whether the name leads to another node. Its peers would take the owners in this node's refs for
   // ended, so it must stop.
   bool is_name_taken() const { return is_name_taken_; }
-  void on_name_taken(const wire::NameTaken& news) {
-    if (news.incarnation == context_.settings.incarnation && !has_proof()) is_name_taken_ = true;
+  // A peer that this node has not dialed may be hidden with the namesake, so proof outweighs it.
+  void on_name_taken(PeerId link, const wire::NameTaken& news) {
+    if (has_proof() && peers_.links().was_accepted(link)) return;
+    if (news.incarnation == context_.settings.incarnation) is_name_taken_ = true;
   }
 
   // For a message that its sender repeats. It is kept for as long as a dial should take.

@@ -53,7 +53,7 @@ bool Transfer::on_message(PeerId link, const wire::Message& message) {
     return true;
   }
   if (const auto news = message.as<wire::NameTaken>()) {
-    dialbacks_.on_name_taken(*news);
+    dialbacks_.on_name_taken(link, *news);
     return true;
   }
   if (wire::BlockKinds::include(message)) return on_block_message(link, message);

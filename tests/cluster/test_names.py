@@ -260,6 +260,16 @@ def test_such_a_node_stops_even_if_it_was_told_of_no_members(machines):
     assert_gives_way(machines.process, machines.log)
 
 
+def test_such_a_node_stops_even_if_a_neighbour_that_is_hidden_with_it_dials_it(machines):
+    reader = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s")
+    kept = start_rightful(machines, join := "--join=10.99.0.1:7000").put(b"CATTAG")
+    machines.ip(1, "address add 10.0.2.16/32 dev lo")
+    machines.start(1, "--listen=10.0.2.16:7000", "--timeout=2s", join)
+    start_hidden(machines, join)
+    assert_gives_way(machines.process, machines.log)
+    assert reader.get(kept) == b"CATTAG"
+
+
 def test_a_node_that_nobody_can_dial_reads_on_if_no_other_has_its_name(machines):
     ref = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s").put(b"GATTACA")
     hidden = start_hidden(machines, "--join=10.99.0.1:7000")

@@ -110,7 +110,7 @@ TEST_F(Dialback, ALateAnswerOfTheCallersEarlierLifeDoesNotStopIt) {
   EXPECT_THAT(take<wire::NameTaken>(sent_to(1)), IsEmpty());
 }
 
-TEST_F(Dialback, OnlyANodeThatAskedAndHasNoProofGivesUpItsName) {
+TEST_F(Dialback, AProvedNameIsNotGivenUpOnTheWordOfACaller) {
   const std::uint64_t own = core_.context().settings.incarnation;
   const auto gives_up = [&](std::uint64_t incarnation) {
     EXPECT_TRUE(hear(1, encoded(wire::NameTaken{incarnation})));
@@ -118,6 +118,7 @@ TEST_F(Dialback, OnlyANodeThatAskedAndHasNoProofGivesUpItsName) {
   };
   EXPECT_FALSE(gives_up(own + 1));
   was_dialed_ = true;
+  accepted_ = {peer(1)};
   EXPECT_FALSE(gives_up(own));
   was_dialed_ = false;
   EXPECT_TRUE(gives_up(own));
