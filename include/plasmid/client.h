@@ -17,6 +17,7 @@
 
 #include "plasmid/address.h"
 #include "plasmid/error.h"
+#include "plasmid/job.h"
 #include "plasmid/ref.h"
 
 namespace plasmid {
@@ -64,6 +65,19 @@ struct PutOptions {
   // Off because nothing then frees the object if its program dies; a put takes about as long either
   // way (38 to 55 µs for 1 KB). Turn it on for a result that must outlive its maker. See
   // journal/durability.md.
+  bool detached = false;
+  // The object belongs to this job instead of this Client, and has at least the job's copies.
+  std::optional<Job> job{};
+};
+
+struct JobOptions {
+  Wait wait{};
+  std::optional<std::uint32_t> copies{};  // The default is 2, or 1 in a cluster of one node.
+  std::uint64_t quota = 0;                // As in Job.
+  // The job lasts until it is ended, and not only as long as this Client.
+  //
+  // That costs nothing, but is off because nothing then ends the job if its program dies. Turn it
+  // on for work that must survive its driver. See journal/jobs.md.
   bool detached = false;
 };
 
@@ -312,8 +326,8 @@ class Push {
 };
 
 // A worker's connection to its node. The connection is the owner of every object that it creates,
-// unless the object is detached. Those objects end when it is closed or destroyed, or when the
-// process exits.
+// unless the object is detached or a job's. Those objects end when it is closed or destroyed, or
+// when the process exits.
 //
 // All calls are safe from any thread. In a forked child they fail, and the child must connect anew.
 // A call that takes many inputs returns one result for each, in order.
@@ -389,6 +403,17 @@ class Client {
   // A new object, owned by this client, that shares the bytes of `ref` on this node. It is fetched
   // if it is not here. Either object can be freed, or lose its owner, without harm to the other.
   [[nodiscard]] Result<Ref> adopt(const Ref& ref, const Wait& wait = {});
+  // The same, but the new object is the job's.
+  [[nodiscard]] Result<Ref> adopt_into(const Job& job, const Ref& ref, const Wait& wait = {});
+
+  // Makes a job, which any worker can then name in PutOptions. Labels need not be unique.
+  [[nodiscard]] Result<Job> job(std::string_view label, const JobOptions& options = {});
+  // The cluster's jobs, by label.
+  [[nodiscard]] Result<std::vector<Job>> jobs(const Wait& wait = {});
+  // All that the job has saved.
+  [[nodiscard]] Result<std::vector<Ref>> refs(const Job& job, const Wait& wait = {});
+  // Frees all its objects, and later puts into it give kJobEnded. Ending twice is not an error.
+  [[nodiscard]] Result<> end_job(const Job& job, const Wait& wait = {});
 
   // Starts to copy the objects to `node`.
   // Returns as soon as this node is sure to get the request, which then outlives the worker.

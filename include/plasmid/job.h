@@ -13,7 +13,7 @@ enum class JobId : std::uint64_t {};
 inline constexpr JobId kStandingJob{1};
 
 // A set of objects that outlive their workers and their nodes, and that end together. A plain
-// value: holding one keeps nothing alive, and only its id counts.
+// value: holding one keeps nothing alive.
 struct Job {
   static constexpr std::size_t kLongestLabel = 128;  // In bytes.
 

@@ -38,10 +38,12 @@ void bind_scope(nb::module_& module);
 void bind_stream(nb::module_& module);
 void bind_store(nb::module_& module);
 void bind_datasets(nb::module_& module);
+void bind_jobs(nb::module_& module);
 void bind_event_loop(nb::module_& module);
 
 // These raise TypeError for anything else.
 Client& client_of(nb::handle store);
+Job to_job(nb::handle object);
 const Ref& to_ref(nb::handle object);
 std::vector<Ref> to_refs(nb::handle iterable);
 std::vector<Ref> one_or_many_refs(nb::handle object);

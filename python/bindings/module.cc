@@ -67,4 +67,5 @@ NB_MODULE(_native, module) {
   bind_event_loop(module);
   bind_store(module);
   bind_datasets(module);
+  bind_jobs(module);
 }

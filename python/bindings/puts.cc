@@ -25,6 +25,11 @@ nb::object advance_put(PausablePut& call, Timeout patience) {
 
 }  // namespace
 
+PutKeywords::PutKeywords(std::int64_t copies, bool detached, nb::handle job)
+    : copies_(to_copies(copies)), detached_(detached) {
+  if (!job.is_none()) job_ = to_job(job);
+}
+
 Ref hand_over(Client& client, Result<Ref> made, bool detached) {
   free_if_interrupted(client, {&made, 1});
   if (!detached) add_to_scope(client, {&made, 1});

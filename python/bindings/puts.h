@@ -14,10 +14,24 @@
 namespace plasmid::python {
 
 // A number out of range becomes one that the client refuses, with the range.
-inline PutOptions to_put_options(const Wait& wait, std::int64_t copies, bool detached) {
-  return {wait, std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
-          detached};
+inline std::uint32_t to_copies(std::int64_t copies) {
+  return std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0;
 }
+
+// The keywords of a put. Making one needs the GIL, and using it does not.
+class PutKeywords {
+ public:
+  PutKeywords(std::int64_t copies, bool detached, nb::handle job);
+
+  PutOptions with(const Wait& wait) const { return {wait, copies_, detached_, job_}; }
+  // Whether the objects outlast their maker, and so its scopes.
+  bool detaches() const { return detached_ || job_; }
+
+ private:
+  std::uint32_t copies_;
+  bool detached_;
+  std::optional<Job> job_;
+};
 
 // Every object made reaches the caller and its scope, as a value or in an error's `results`, or is
 // freed.

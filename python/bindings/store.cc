@@ -69,33 +69,37 @@ class Store {
   const std::string& node() const { return client_->node(); }
   std::vector<std::string> nodes(bool all) const { return client_->nodes(all); }
 
-  Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached) {
+  Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
+    const PutKeywords how(copies, detached, job);
     const Buffer buffer(object);
     const auto put = [&](const Wait& wait) {
-      return client_->put(buffer.bytes(), to_put_options(wait, copies, detached));
+      return client_->put(buffer.bytes(), how.with(wait));
     };
     return hand_over(*client_, blocking(timeout, put, are_quick_to_put(std::array{buffer.bytes()})),
-                     detached);
+                     how.detaches());
   }
 
-  nb::list put_many(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached) {
+  nb::list put_many(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
+    const PutKeywords how(copies, detached, job);
     const Buffers buffers(objects);
     const auto put = [&](const Wait& wait) {
-      return client_->put_many(buffers.bytes(), to_put_options(wait, copies, detached));
+      return client_->put_many(buffers.bytes(), how.with(wait));
     };
-    return hand_over(*client_, blocking(timeout, put, are_quick_to_put(buffers.bytes())), detached);
+    return hand_over(*client_, blocking(timeout, put, are_quick_to_put(buffers.bytes())), how.detaches());
   }
 
-  Ref put_joined(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached) {
+  Ref put_joined(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
+    const PutKeywords how(copies, detached, job);
     const Buffers parts(objects);
     Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
-      return client_->put_joined(parts.bytes(), to_put_options(wait, copies, detached));
+      return client_->put_joined(parts.bytes(), how.with(wait));
     });
-    return hand_over(*client_, std::move(made), detached);
+    return hand_over(*client_, std::move(made), how.detaches());
   }
 
   nb::list scatter(nb::handle objects, nb::handle names, Timeout timeout, std::int64_t copies,
-                   bool detached) {
+                   bool detached, nb::handle job) {
+    const PutKeywords how(copies, detached, job);
     const Buffers buffers(objects);
     const Countdown countdown(timeout);
     const std::vector<Address> places = homes_for(buffers, names, countdown);
@@ -103,37 +107,41 @@ class Store {
                      blocking(countdown.left(),
                               [&](const Wait& wait) {
                                 return client_->scatter(buffers.bytes(), places,
-                                                        to_put_options(wait, copies, detached));
+                                                        how.with(wait));
                               }),
-                     detached);
+                     how.detaches());
   }
 
-  PausablePut start_put_many(nb::handle objects, std::int64_t copies, bool detached) {
+  PausablePut start_put_many(nb::handle objects, std::int64_t copies, bool detached, nb::handle job) {
+    const PutKeywords how(copies, detached, job);
     auto buffers = std::make_unique<Buffers>(objects);
     std::vector homes(buffers->bytes().size(), address_of(node(), {}));
-    return start_placing(std::move(buffers), std::move(homes), copies, detached);
+    return start_placing(std::move(buffers), std::move(homes), how);
   }
 
   PausablePut start_scatter(nb::handle objects, nb::handle names, std::int64_t copies,
-                            bool detached) {
+                            bool detached, nb::handle job) {
+    const PutKeywords how(copies, detached, job);
     auto buffers = std::make_unique<Buffers>(objects);
     std::vector<Address> homes = homes_for(*buffers, names, Countdown({}));
-    return start_placing(std::move(buffers), std::move(homes), copies, detached);
+    return start_placing(std::move(buffers), std::move(homes), how);
   }
 
-  PausablePut start_put_joined(nb::handle objects, std::int64_t copies, bool detached) {
+  PausablePut start_put_joined(nb::handle objects, std::int64_t copies, bool detached, nb::handle job) {
+    const PutKeywords how(copies, detached, job);
     auto parts = std::make_unique<Buffers>(objects);
     PendingPut put =
-        client_->start_put_joined(parts->bytes(), to_put_options({}, copies, detached));
-    return {client_.get(), std::move(parts), std::move(put), detached, true};
+        client_->start_put_joined(parts->bytes(), how.with({}));
+    return {client_.get(), std::move(parts), std::move(put), how.detaches(), true};
   }
 
-  nb::object create(std::int64_t size, Timeout timeout, std::int64_t copies, bool detached) {
+  nb::object create(std::int64_t size, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
+    const PutKeywords how(copies, detached, job);
     if (size < 0) raise({ErrorCode::kInvalidArgument, fmt::format("size {} is negative", size)});
     Draft draft = unwrap(blocking(timeout, [&](const Wait& wait) {
-      return client_->create(size, to_put_options(wait, copies, detached));
+      return client_->create(size, how.with(wait));
     }));
-    return to_draft(std::move(draft), *client_, detached);
+    return to_draft(std::move(draft), *client_, how.detaches());
   }
 
   nb::object scope() { return to_scope(*client_); }
@@ -166,11 +174,12 @@ class Store {
         unwrap(blocking({}, [&](const Wait&) { return client_->stream(refs, verify); })), timeout);
   }
 
-  Ref adopt(nb::handle object, Timeout timeout) {
+  Ref adopt(nb::handle object, Timeout timeout, nb::handle into) {
+    const auto job = into.is_none() ? std::nullopt : std::optional(to_job(into));
     const Ref& ref = to_ref(object);
     Result<Ref> made =
-        blocking(timeout, [&](const Wait& wait) { return client_->adopt(ref, wait); });
-    return hand_over(*client_, std::move(made), false);
+        blocking(timeout, [&](const Wait& wait) { return job ? client_->adopt_into(*job, ref, wait) : client_->adopt(ref, wait); });
+    return hand_over(*client_, std::move(made), job.has_value());
   }
 
   Push push(nb::handle objects, std::string_view name) {
@@ -288,10 +297,10 @@ class Store {
   }
 
   PausablePut start_placing(std::unique_ptr<Buffers> buffers, std::vector<Address> homes,
-                            std::int64_t copies, bool detached) {
+                            const PutKeywords& how) {
     PendingPut put = unwrap(client_->start_scatter(buffers->bytes(), std::move(homes),
-                                                   to_put_options({}, copies, detached)));
-    return {client_.get(), std::move(buffers), std::move(put), detached, false};
+                                                   how.with({})));
+    return {client_.get(), std::move(buffers), std::move(put), how.detaches(), false};
   }
 
   std::unique_ptr<Client> client_;
@@ -304,24 +313,23 @@ void bind_writing(nb::class_<Store>& store) {
   // PutOptions in plasmid/client.h says what these gain, why they are off and when to use them.
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
+  const auto job = "job"_a = nb::none();
   store
-      .def("put", &Store::put, "buffer"_a, timeout_argument(), nb::kw_only(), copies, detached,
+      .def("put", &Store::put, "buffer"_a, timeout_argument(), nb::kw_only(), copies, detached, job,
            "Copies a contiguous buffer into the store, and returns its ref once it is saved.\n\n"
            "An array must be in C order. put_value takes any, and keeps its shape and type.\n"
            "With `copies`, it is saved on that many nodes, and copied again when one is lost.\n"
-           "If `detached`, this node owns it, and it outlives this connection and any scope.")
-      .def("put_many", &Store::put_many, "buffers"_a, timeout_argument(), nb::kw_only(), copies,
-           detached,
+           "With `job`, or if `detached`, it outlives this connection, its node and any scope.")
+      .def("put_many", &Store::put_many, "buffers"_a, timeout_argument(), nb::kw_only(), copies, detached, job,
            "Puts each buffer, far faster than one call each, and returns their refs.\n\n"
            "If some fail, the error's `results` has a ref or an error for each buffer.")
-      .def("put_joined", &Store::put_joined, "parts"_a, timeout_argument(), nb::kw_only(), copies,
-           detached, "The same as put(b''.join(parts)), without making that copy.")
+      .def("put_joined", &Store::put_joined, "parts"_a, timeout_argument(), nb::kw_only(), copies, detached, job, "The same as put(b''.join(parts)), without making that copy.")
       .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, timeout_argument(), nb::kw_only(),
-           copies, detached,
+           copies, detached, job,
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
-      .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached,
+      .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached, job,
            nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
@@ -331,10 +339,10 @@ void bind_writing(nb::class_<Store>& store) {
             return innermost_scope(self.client(), rival);
           },
           "rival"_a = nb::none())
-      .def("adopt", &Store::adopt, "ref"_a, timeout_argument(),
+      .def("adopt", &Store::adopt, "ref"_a, timeout_argument(), nb::kw_only(), job,
            "Returns a new ref, owned by this worker, to the same bytes on this node.\n\n"
            "Nothing is copied, though the object is fetched if it is not here. The new object\n"
-           "outlives the first and its owner.")
+           "outlives the first and its owner. With `job`, it is that job's, and gets its copies.")
       .def("_start_free", &Store::start_free, "refs"_a)
       .def("free", &Store::free, "refs"_a, timeout_argument(),
            "Ends one object or many, whoever owns them. Every copy goes.\n\n"
@@ -345,14 +353,13 @@ void bind_pausable_writing(nb::class_<Store>& store) {
   // As in bind_writing().
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
+  const auto job = "job"_a = nb::none();
   const nb::keep_alive<0, 1> keeps_store;
   store
-      .def("_start_put_many", &Store::start_put_many, "buffers"_a, nb::kw_only(), copies, detached,
+      .def("_start_put_many", &Store::start_put_many, "buffers"_a, nb::kw_only(), copies, detached, job,
            keeps_store)
-      .def("_start_put_joined", &Store::start_put_joined, "parts"_a, nb::kw_only(), copies,
-           detached, keeps_store)
-      .def("_start_scatter", &Store::start_scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies,
-           detached, keeps_store);
+      .def("_start_put_joined", &Store::start_put_joined, "parts"_a, nb::kw_only(), copies, detached, job, keeps_store)
+      .def("_start_scatter", &Store::start_scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies, detached, job, keeps_store);
 }
 
 void bind_reading(nb::class_<Store>& store) {

@@ -18,6 +18,7 @@ from plasmid.errors import (
     ClusterError,
     Error,
     InvalidArgument,
+    JobEnded,
     NodeUnreachable,
     ObjectCorrupt,
     ObjectFreed,
@@ -27,6 +28,7 @@ from plasmid.errors import (
     SystemFailure,
     Timeout,
 )
+from plasmid.jobs import Job
 from plasmid.store import Store
 
 if TYPE_CHECKING:
@@ -40,6 +42,8 @@ __all__ = [
     "Draft",
     "Error",
     "InvalidArgument",
+    "Job",
+    "JobEnded",
     "LocalCluster",
     "NodeUnreachable",
     "ObjectCorrupt",

@@ -22,6 +22,7 @@ COMMANDS = {
     "ls": ("plasmid.commands.datasets", "ls"),
     "sweep": ("plasmid.commands.datasets", "sweep"),
     "run": ("plasmid.commands.run", "run"),
+    "jobs": ("plasmid.commands.jobs", "jobs"),
     "drain": ("plasmid.commands.drain", "drain"),
     "remove": ("plasmid.commands.remove", "remove"),
     "bench": ("plasmid_bench", "main"),

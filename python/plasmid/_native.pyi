@@ -7,6 +7,8 @@ from typing import IO, Any, Self, TypeVar, final, overload
 
 from typing_extensions import Buffer
 
+from plasmid.jobs import Job
+
 _T = TypeVar("_T")
 _Refs = TypeVar("_Refs", bound=Ref | Iterable[Ref])
 __version__: str
@@ -286,13 +288,13 @@ class Store:
         timeout: float | None = None,
         *,
         copies: int = 1,
-        detached: bool = False,
+        detached: bool = False, job: Job | None = None,
     ) -> Ref:
         """Copies a contiguous buffer into the store, and returns its ref once it is saved.
 
         An array must be in C order. put_value takes any, and keeps its shape and type.
         With `copies`, it is saved on that many nodes, and copied again when one is lost.
-        If `detached`, this node owns it, and it outlives this connection and any scope.
+        With `job`, or if `detached`, it outlives this connection, its node and any scope.
         """
 
     def put_many(
@@ -301,7 +303,7 @@ class Store:
         timeout: float | None = None,
         *,
         copies: int = 1,
-        detached: bool = False,
+        detached: bool = False, job: Job | None = None,
     ) -> list[Ref]:
         """Puts each buffer, far faster than one call each, and returns their refs.
 
@@ -314,7 +316,7 @@ class Store:
         timeout: float | None = None,
         *,
         copies: int = 1,
-        detached: bool = False,
+        detached: bool = False, job: Job | None = None,
     ) -> Ref:
         """The same as put(b''.join(parts)), without making that copy."""
 
@@ -325,7 +327,7 @@ class Store:
         timeout: float | None = None,
         *,
         copies: int = 1,
-        detached: bool = False,
+        detached: bool = False, job: Job | None = None,
     ) -> list[Ref]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there.
 
@@ -334,18 +336,18 @@ class Store:
         """
 
     def create(
-        self, size: int, timeout: float | None = None, *, copies: int = 1, detached: bool = False
+        self, size: int, timeout: float | None = None, *, copies: int = 1, detached: bool = False, job: Job | None = None
     ) -> Draft:
         """Returns a Draft of `size` bytes, to be written in place."""
 
     def scope(self) -> Scope:
         """`with store.scope():` frees what this thread or task puts inside it, unless detached."""
 
-    def adopt(self, ref: Ref, timeout: float | None = None) -> Ref:
+    def adopt(self, ref: Ref, timeout: float | None = None, *, job: Job | None = None) -> Ref:
         """Returns a new ref, owned by this worker, to the same bytes on this node.
 
         Nothing is copied, though the object is fetched if it is not here. The new object
-        outlives the first and its owner.
+        outlives the first and its owner. With `job`, it is that job's, and gets its copies.
         """
 
     def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
@@ -371,10 +373,10 @@ class Store:
 
     def _innermost_scope(self, rival: Scope | None = None) -> Scope | None: ...
     def _start_put_many(
-        self, buffers: Iterable[Buffer], *, copies: int = 1, detached: bool = False
+        self, buffers: Iterable[Buffer], *, copies: int = 1, detached: bool = False, job: Job | None = None
     ) -> PausablePut: ...
     def _start_put_joined(
-        self, parts: Iterable[Buffer], *, copies: int = 1, detached: bool = False
+        self, parts: Iterable[Buffer], *, copies: int = 1, detached: bool = False, job: Job | None = None
     ) -> PausablePut: ...
     def _start_scatter(
         self,
@@ -382,7 +384,7 @@ class Store:
         nodes: Iterable[str],
         *,
         copies: int = 1,
-        detached: bool = False,
+        detached: bool = False, job: Job | None = None,
     ) -> PausablePut: ...
     def _start_free(self, refs: Ref | Iterable[Ref]) -> PendingFree: ...
     def _has_ended(self) -> bool: ...
@@ -456,3 +458,8 @@ def is_dataset_name(text: str | PathLike) -> bool: ...
 def inode_if_own(path: str | PathLike) -> int | None: ...
 def stands_for_many_users(user: int) -> bool: ...
 def sweep_datasets() -> None: ...
+
+def make_job(store: Store, label: str, copies: int | None, quota: int, detached: bool, timeout: float | None) -> tuple: ...
+def list_jobs(store: Store, timeout: float | None) -> list[tuple]: ...
+def refs_of_job(store: Store, job: Job, timeout: float | None) -> list[Ref]: ...
+def end_job(store: Store, job: Job, timeout: float | None) -> None: ...

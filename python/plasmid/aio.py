@@ -8,13 +8,13 @@ their thread up while they wait.
 import asyncio
 import contextlib
 import os
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sized
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable, Sized
 from concurrent.futures import Future
 from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import plasmid
-from plasmid import Draft, Push, Ref, Scope, Store, _native, datasets, values
+from plasmid import Draft, Job, Push, Ref, Scope, Store, _native, datasets, values
 from plasmid._native import Dataset
 from plasmid.background import Pool
 from plasmid.errors import Cancelled, Error, NodeUnreachable
@@ -23,7 +23,7 @@ from plasmid.waiting import StartPut, Waiting, copy_of, for_each_of, time_limit
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
-__all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "connect"]
+__all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "NewJob", "connect"]
 
 _MOST_LOCATING = 16_384  # The node keeps only so many of one worker's requests.
 
@@ -82,7 +82,7 @@ class AsyncStore:
     def close(self) -> None:
         """Ends this owner and its objects, and fails the calls that wait.
 
-        It waits only to free what unfinished calls have made with `detached=True`.
+        It waits only to free what unfinished calls have made with `detached` or `job`.
         """
         self.store.close()
 
@@ -143,7 +143,7 @@ class AsyncStore:
         return AsyncPush(await self._ask(partial(self.store.push, refs, node)), self._waiting)
 
     def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Pending[Ref]:
-        """Copies a buffer into the store. The options are `copies` and `detached`."""
+        """Copies a buffer into the store. The options are `copies`, `detached` and `job`."""
         return self._write(StartPut(self.store._start_put_joined, [buffer], **options), timeout)
 
     def put_many(
@@ -213,9 +213,31 @@ class AsyncStore:
         call = partial(datasets.open, self.store, source, verify=verify)
         return await self._make(self._waiting.writers, call, None, timeout, {})
 
-    def adopt(self, ref: Ref, timeout: float | None = None) -> Pending[Ref]:
-        """Returns a new ref, owned by this worker, to the same bytes on this node."""
-        return self._adopt(ref, self.store._innermost_scope(), timeout)
+    def adopt(self, ref: Ref, timeout: float | None = None, *, job: Job | None = None) -> Pending[Ref]:
+        """Returns a new ref, this worker's or the job's, to the same bytes on this node."""
+        return self._adopt(ref, job, self.store._innermost_scope(), timeout)
+
+    def job(self, label: str, timeout: float | None = None, **options: Any) -> "NewJob":
+        """`async with store.job(label) as job`, which ends it on leaving, or `await` it.
+
+        The options are `copies`, `quota` and `detached`.
+        """
+        make = partial(self.store.job, label, **options)
+        return NewJob(self, self._make(self._waiting.askers, make, None, timeout, options))
+
+    async def jobs(self, timeout: float | None = None) -> list[Job]:
+        """The cluster's jobs, by label."""
+        return await self._ask(self.store.jobs, timeout)
+
+    async def refs(self, job: Job, timeout: float | None = None) -> list[Ref]:
+        """All that the job has saved."""
+        return await self._ask(partial(self.store.refs, job), timeout)
+
+    async def end_job(self, job: Job, timeout: float | None = None) -> None:
+        """Frees all the job's objects. If this is cancelled, the job ends all the same."""
+        end = self._waiting.start(self._waiting.askers, partial(self.store.end_job, job))
+        async with time_limit(timeout, self.store):
+            await self._waiting.finish(end)
 
     async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
         """Ends one object or many, whoever owns them."""
@@ -292,11 +314,11 @@ class AsyncStore:
             finally:
                 job.give_up()
 
-    async def _adopt(self, ref: Ref, scope: Scope | None, timeout: float | None) -> Ref:
+    async def _adopt(self, ref: Ref, job: Job | None, scope: Scope | None, timeout: float | None) -> Ref:
         async with time_limit(timeout, self.store):
             with await self.get(ref):
-                adopt = partial(self.store.adopt, ref)
-                return await self._make(self._waiting.writers, adopt, scope, None, {})
+                adopt = partial(self.store.adopt, ref, job=job)
+                return await self._make(self._waiting.writers, adopt, scope, None, adopt.keywords)
 
     def _start_put_value(self, value: object, **options: Any) -> _native.PausablePut:
         return self.store._start_put_joined(values.to_parts(value), **options)
@@ -317,7 +339,7 @@ class AsyncStore:
         inputs: object = None,
     ) -> T:
         async with time_limit(timeout, self.store):
-            detached = bool(options.get("detached"))
+            detached = bool(options.get("detached") or options.get("job"))
             job = self._waiting.start(pool, call, scope, self._undo, detached=detached)
             del call  # Or an error's traceback would keep the caller's buffers.
             try:
@@ -339,9 +361,30 @@ class AsyncStore:
             made.discard()
         elif isinstance(made, Dataset):
             made.close()
+        elif isinstance(made, Job):
+            self.store.end_job(made)
         else:
             refs = [made] if isinstance(made, Ref) else [r for r in made if isinstance(r, Ref)]
             self.store.free(refs)
+
+
+class NewJob:
+    """From AsyncStore.job: await it, or use it in `async with`."""
+
+    def __init__(self, store: AsyncStore, making: Pending[Job]) -> None:
+        self._store = store
+        self._making = making
+
+    def __await__(self) -> Generator[Any, None, Job]:
+        return self._making.__await__()
+
+    async def __aenter__(self) -> Job:
+        self._job = await self._making
+        return self._job
+
+    async def __aexit__(self, *exception: object) -> None:
+        waiting = self._store._waiting
+        await waiting.finish(waiting.start(waiting.askers, partial(self._job.__exit__, *exception)))
 
 
 class AsyncStream:

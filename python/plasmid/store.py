@@ -7,6 +7,7 @@ from typing import Any, Protocol
 from plasmid import _native, values
 from plasmid._native import Ref
 from plasmid.errors import InvalidArgument
+from plasmid.jobs import Job, quota_bytes
 
 
 class Undoing(Protocol):
@@ -48,6 +49,42 @@ class Store(_native.Store):
                 super().close()
                 self._is_undoing = False
 
+    # JobOptions in plasmid/client.h says why `detached` is off, and when to turn it on.
+    def job(
+        self,
+        label: str,
+        timeout: float | None = None,
+        *,
+        copies: int | None = None,
+        quota: int | str | None = None,
+        detached: bool = False,
+    ) -> Job:
+        """Makes a job. What any worker puts with `job=` outlives that worker and its node.
+
+        The job ends on leaving `with`, at end_job, or with this connection unless it is `detached`.
+        `copies` defaults to 2, or to 1 in a cluster of one node. `quota` is for each node.
+        """
+        if not isinstance(label, str):
+            raise TypeError(f"a job's label is a str, not {type(label).__name__}")
+        label = label.encode(errors="backslashreplace").decode()
+        fields = _native.make_job(self, label, copies, quota_bytes(quota), detached, timeout)
+        return Job(*fields, _store=self)
+
+    def jobs(self, timeout: float | None = None) -> list[Job]:
+        """The cluster's jobs, by label, each with its `objects` and `bytes`."""
+        return [Job(*fields) for fields in _native.list_jobs(self, timeout)]
+
+    def refs(self, job: Job, timeout: float | None = None) -> list[Ref]:
+        """All that the job has saved, whoever put it."""
+        return _native.refs_of_job(self, job, timeout)
+
+    def end_job(self, job: Job, timeout: float | None = None) -> None:
+        """Frees all the job's objects. Later puts into it raise JobEnded.
+
+        Anyone may end a job, and ending it twice is not an error.
+        """
+        _native.end_job(self, job, timeout)
+
     def put_value(
         self,
         value: object,
@@ -55,13 +92,14 @@ class Store(_native.Store):
         *,
         copies: int = 1,
         detached: bool = False,
+        job: Job | None = None,
     ) -> Ref:
         """Puts anything that pickles. The bytes of its arrays go straight into the store.
 
         What pickle loses is lost here too, such as an attribute that was set on a data frame.
         """
         parts = values.to_parts(value)
-        return self.put_joined(parts, copies=copies, detached=detached, timeout=timeout)
+        return self.put_joined(parts, copies=copies, detached=detached, job=job, timeout=timeout)
 
     # values.loads says what `writable` gains, why it is off and when to turn it on.
     def get_value(

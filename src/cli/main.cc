@@ -280,6 +280,8 @@ constexpr std::array kCommands{
     Command{"ls", "List the cluster's datasets", python_command},
     Command{"sweep", "Remove the files that killed nodes have left in /dev/shm", python_command},
     Command{"drain", "Move a node's objects to others, so that it can be stopped", python_command},
+    Command{"jobs", "List the cluster's jobs, or end one",
+            python_command},
     Command{"remove", "Declare a dead node gone, and reclaim what its workers owned",
             python_command},
     Command{"bench", "Run a benchmark", python_command},

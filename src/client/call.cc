@@ -66,8 +66,7 @@ void Call::start_free(std::vector<Frees::Batch> batches) {
   detached_ = true;
   session_.outbox();
   // As in close(): nobody may have the refs of these detached objects.
-  const bool has_detached = std::ranges::any_of(
-      batches, [&](const Frees::Batch& batch) { return batch.owner.owner == session_.resident(); });
+  const bool has_detached = std::ranges::any_of(batches, &Frees::Batch::is_lasting);
   const Duration patience = ticks_length(session_.timeout(), kGiveUpAfter);
   session_.frees_.start(tag_, std::move(batches),
                         has_detached ? os::ExitDelay(patience) : os::ExitDelay());

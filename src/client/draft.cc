@@ -20,8 +20,7 @@ struct Draft::State {
   State(std::shared_ptr<Session> of, std::uint64_t object_size, const PutOptions& options)
       : session(std::move(of)),
         size(object_size),
-        copies(options.copies),
-        is_detached(options.detached),
+        saving(Saving::of(options)),
         object(new_object()) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
@@ -39,7 +38,7 @@ struct Draft::State {
 
   std::unique_ptr<NewObjects> new_object() const {
     return std::make_unique<NewObjects>(
-        *session, std::vector<Ref>{{.size = size, .home = session->address()}}, is_detached);
+        *session, std::vector<Ref>{{.size = size, .home = session->address()}}, saving);
   }
 
   Extent pages() const { return {offset, Layout(size).footprint()}; }
@@ -52,8 +51,7 @@ struct Draft::State {
 
   std::shared_ptr<Session> session;
   std::uint64_t size;
-  std::uint32_t copies;
-  bool is_detached;
+  Saving saving;
   std::unique_ptr<NewObjects> object;
   std::uint64_t offset = 0;
   Extent shared{};  // The part of the store that `mapping` has, if any.
@@ -163,7 +161,7 @@ Result<Ref> Draft::seal(const Wait& wait) {
     Unclaimed unclaimed(session);
     draft.object->seal(unclaimed);
     std::vector<Result<Ref>> made = draft.object->wait_until_saved(deadline);
-    make_copies(session, made, draft.copies, deadline);
+    make_copies(session, made, draft.saving.copies, deadline);
     unclaimed.claim(made);
     return made.front();
   });
@@ -172,7 +170,7 @@ Result<Ref> Draft::seal(const Wait& wait) {
 }
 
 Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
-  if (auto possible = check_copies(*state_->session, options.copies); !possible)
+  if (auto possible = check_options(*state_->session, options); !possible)
     return fail(possible.error());
   auto draft = std::make_unique<Draft::State>(state_->session, size, options);
   NewObjects& object = *draft->object;

@@ -100,9 +100,9 @@ std::size_t Frees::first_unfinished(wire::Tag call) const {
   return std::ranges::find_if(batches, is_unfinished) - batches.begin();
 }
 
-bool Frees::has_unfinished(OwnerId owner, wire::Tag before) const {
+bool Frees::has_lasting(wire::Tag before) const {
   const auto is_open = [&](const Part& part) {
-    return part.call < before && jobs_.at(part.call).batches[part.batch].owner.owner == owner;
+    return part.call < before && jobs_.at(part.call).batches[part.batch].is_lasting;
   };
   return std::ranges::any_of(refused_, is_open) ||
          std::ranges::any_of(sent_, [&](const auto& entry) { return is_open(entry.second); });

@@ -22,6 +22,7 @@ class Frees {
   struct Batch {
     wire::Route owner;
     std::vector<std::uint64_t> numbers{};  // At most wire::kMostItems.
+    bool is_lasting = false;  // No worker's end would free them.
   };
 
   // What the caller of a free is told. The outcome's value is the index of the batch that failed.
@@ -41,8 +42,8 @@ class Frees {
   std::optional<Answer> on_reply(wire::Tag tag, const wire::Message& reply);
   // The first of that call's batches that is not known to be freed, or zero.
   std::size_t first_unfinished(wire::Tag call) const;
-  // Whether a call with a tag below `before` has yet to free objects of that owner.
-  bool has_unfinished(OwnerId owner, wire::Tag before) const;
+  // Whether a call with a tag below `before` has yet to free a lasting batch.
+  bool has_lasting(wire::Tag before) const;
   // About how much memory the unfinished frees take.
   std::size_t bytes() const { return bytes_; }
   void clear();

@@ -4,6 +4,7 @@
 
 #include "client/client_state.h"
 #include "client/getter.h"
+#include "client/new_objects.h"
 #include "client/session.h"
 #include "client/stream_call.h"
 
@@ -41,20 +42,41 @@ struct Adopted {
 
 // `source` pins the bytes until the node has given them their second id.
 Result<Adopted> try_to_adopt(const std::shared_ptr<Session>& session, const Ref& ref,
-                             bool waits_for_room, Deadline& deadline) {
+                             Saving saving, bool waits_for_room, Unclaimed& unclaimed, Deadline& deadline) {
   Getter getter(session, std::span(&ref, 1), true, waits_for_room);
   const Pinned source = std::move(getter.take(getter.wait(deadline)).front());
   if (!source) return fail(source.error());
   Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session->address()};
-  session->issue(std::span(&mine, 1));
+  if (saving.is_in_job()) {
+    const Result<> named = name_in_job(*session, std::span(&mine, 1), saving, deadline);
+    if (!named) return fail_for(ref, named.error());
+    unclaimed.add(std::span(&mine, 1));
+  } else {
+    session->issue(std::span(&mine, 1));
+  }
   Call call(*session);
   call.send(wire::Adopt{0, (*source)->offset, mine, waits_for_room ? 1U : 0U});
   const auto done = call.wait_for<wire::Done>(deadline, 1);
   // First, or the node could save the object just after it has been told to drop it.
   if (!done) call.cancel();
-  if (!done || done->front().failure) session->abandon(std::span(&mine.id.number, 1));
+  if (!done || done->front().failure) abandon(*session, std::span(&mine.id, 1));
   if (!done) return fail_for(ref, done.error());
   return Adopted{mine, done->front().failure};
+}
+
+Result<Ref> adopt_here(const std::shared_ptr<Session>& session, const Ref& ref, Saving saving, Unclaimed& unclaimed, Deadline& deadline) {
+  bool waits_for_room = false;  // Not at first, since that also waits for spilling.
+  for (int tries = 1;; ++tries) {
+    const Result<Adopted> adopted = try_to_adopt(session, ref, saving, waits_for_room, unclaimed, deadline);
+    if (!adopted) return fail(adopted.error());
+    const Failure& failure = adopted->failure;
+    if (!failure) return adopted->ref;
+    const bool lacks_room = failure.cause == Cause::kNoRoom;
+    if (tries == kMostAdoptions || (!lacks_room && failure.code != ErrorCode::kObjectCorrupt)) {
+      return fail(describe(failure, ref.id));
+    }
+    waits_for_room = waits_for_room || lacks_room;
+  }
 }
 
 }  // namespace
@@ -95,18 +117,19 @@ Result<PendingGet> Client::start_get(std::span<const Ref> refs, bool verify) {
 
 Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
   Deadline deadline(wait);
-  bool waits_for_room = false;  // Not at first, since that also waits for spilling.
-  for (int tries = 1;; ++tries) {
-    const Result<Adopted> adopted = try_to_adopt(state_->session, ref, waits_for_room, deadline);
-    if (!adopted) return fail(adopted.error());
-    const Failure& failure = adopted->failure;
-    if (!failure) return adopted->ref;
-    const bool lacks_room = failure.cause == Cause::kNoRoom;
-    if (tries == kMostAdoptions || (!lacks_room && failure.code != ErrorCode::kObjectCorrupt)) {
-      return fail(describe(failure, ref.id));
-    }
-    waits_for_room = waits_for_room || lacks_room;
-  }
+  Unclaimed none(*state_->session);
+  return adopt_here(state_->session, ref, {}, none, deadline);
+}
+
+Result<Ref> Client::adopt_into(const Job& job, const Ref& ref, const Wait& wait) {
+  Session& session = *state_->session;
+  if (const auto valid = check_options(session, {.job = job}); !valid) return fail(valid.error());
+  Deadline deadline(wait);
+  Unclaimed unclaimed(session);
+  Result<Ref> made = adopt_here(state_->session, ref, {job.id, job.copies}, unclaimed, deadline);
+  make_copies(session, std::span(&made, 1), job.copies, deadline);
+  unclaimed.claim(std::span(&made, 1));
+  return made;
 }
 
 Result<View> Client::get(const Ref& ref, const GetOptions& options) {

@@ -15,12 +15,17 @@ namespace {
 // millions of objects.
 constexpr std::size_t kMostBatchesAsked = 4;
 
+wire::Route route_to(const Session& session, OwnerId owner) {
+  const bool is_share = owner != session.owner() && owner != session.resident();
+  return {owner, session.address(), is_share ? RefKind::kOfJob : RefKind::kOfWorker};
+}
+
 }  // namespace
 
 void Session::add_unclaimed(const void* put, std::span<const Ref> refs) {
   if (is_inherited()) return;
   const std::lock_guard lock(mutex_);
-  for (const Ref& ref : refs) unclaimed_[put].push_back(ref.id.number);
+  for (const Ref& ref : refs) unclaimed_[put].push_back(ref.id);
 }
 
 Result<> Session::take_unclaimed(const void* put) {
@@ -31,17 +36,29 @@ Result<> Session::take_unclaimed(const void* put) {
   return {};
 }
 
-std::vector<std::uint64_t> Session::unclaimed_of(const void* put) const {
+std::vector<ObjectId> Session::unclaimed_of(const void* put) const {
   if (is_inherited()) return {};
   const std::lock_guard lock(mutex_);
   const auto found = unclaimed_.find(put);
-  return found != unclaimed_.end() ? found->second : std::vector<std::uint64_t>();
+  return found != unclaimed_.end() ? found->second : std::vector<ObjectId>();
+}
+
+std::vector<Frees::Batch> Session::batches_of(std::span<const ObjectId> objects) const {
+  std::vector<Frees::Batch> batches;
+  for (const ObjectId& id : objects) {
+    if (batches.empty() || batches.back().owner.owner != id.owner ||
+        batches.back().numbers.size() == wire::kMostItems) {
+      batches.push_back({route_to(*this, id.owner), {}, id.owner != owner()});
+    }
+    batches.back().numbers.push_back(id.number);
+  }
+  return batches;
 }
 
 // The free comes first, so that a close() in between knows of the objects one way or the other.
 Unclaimed::~Unclaimed() {
   if (!has_any_) return;
-  start_free(session_, session_.resident(), session_.unclaimed_of(this));
+  abandon(session_, session_.unclaimed_of(this));
   std::ignore = session_.take_unclaimed(this);
 }
 
@@ -64,27 +81,35 @@ NewObjects::~NewObjects() {
   // Cancel first, so that no offer of an object can follow the owner's order to drop it.
   call_.cancel();
   if (step_ != Step::kSealed) return;
-  std::vector<std::uint64_t> numbers;
-  numbers.reserve(refs_.size());
-  for (const Ref& ref : refs_) numbers.push_back(ref.id.number);
-  abandon(numbers);
+  std::vector<ObjectId> ids(refs_.size());
+  std::ranges::transform(refs_, ids.begin(), &Ref::id);
+  abandon(session_, ids);
 }
 
-void NewObjects::abandon(std::span<const std::uint64_t> numbers) {
-  detached_ ? start_free(session_, session_.resident(), numbers) : session_.abandon(numbers);
+Saving Saving::of(const PutOptions& options) {
+  if (options.job) return {options.job->id, std::max(options.copies, options.job->copies)};
+  return {options.detached ? kStandingJob : JobId{}, options.copies};
 }
 
 // The ids are fetched before the seal, so that a caller who gives up on the seal knows which
 // objects to free.
-Result<> NewObjects::name_as_detached(Deadline& deadline) {
-  Call call(session_);
-  call.send(wire::AskNumbers{0, refs_.size()});
-  return call.wait_for<wire::Numbers>(deadline).map([this](auto numbers) {
-    for (std::uint64_t number = numbers.first; Ref & ref : refs_) {
-      ref.id = {session_.resident(), number++};
-      ref.owner_node = session_.address();
+Result<> name_in_job(Session& session, std::span<Ref> refs, Saving saving, Deadline& deadline) {
+  Call call(session);
+  const auto name = [&](OwnerId share, std::uint64_t number) {
+    for (Ref& ref : refs) {
+      ref.id = {share, number++};
+      ref.owner_node = session.address();
+      ref.kind = route_to(session, share).kind;
     }
-  });
+  };
+  if (saving.job == kStandingJob) {
+    call.send(wire::AskNumbers{0, refs.size()});
+    return call.wait_for<wire::Numbers>(deadline).map(
+        [&](auto numbers) { name(session.resident(), numbers.first); });
+  }
+  call.send(wire::AskShare{0, saving.job, saving.copies, refs.size()});
+  return call.wait_for<wire::ShareNumbers>(deadline).map(
+      [&](auto numbers) { name(numbers.share, numbers.first); });
 }
 
 std::uint64_t NewObjects::count_staged() const {
@@ -105,13 +130,15 @@ void NewObjects::ask_for_room(std::uint64_t page_size, wire::Tag scatter) {
 }
 
 Result<std::span<const wire::Outcome>> NewObjects::wait_for_room(Deadline& deadline) {
-  if (auto named = detached_ ? name_as_detached(deadline) : Result<>(); !named)
-    return fail(named.error());
+  if (saving_.is_in_job()) {
+    const Result<> named = name_in_job(session_, refs_, saving_, deadline);
+    if (!named) return fail(named.error());
+  }
   return call_.wait_for<wire::Done>(deadline, refs_.size());
 }
 
 void NewObjects::seal(Unclaimed& unclaimed) {
-  detached_ ? unclaimed.add(refs_) : session_.issue(refs_);
+  saving_.is_in_job() ? unclaimed.add(refs_) : session_.issue(refs_);
   if (count_staged() > 0) call_.throttle();  // The node answers any other seal at once.
   call_.send(wire::Seal{}, refs_);
   step_ = Step::kSealed;
@@ -127,15 +154,15 @@ std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
   const auto outcomes = call_.wait_for<wire::Done>(deadline, refs_.size());
   if (!outcomes) return {refs_.size(), Result<Ref>(fail(outcomes.error()))};
   std::vector<Result<Ref>> results(refs_.begin(), refs_.end());
-  std::vector<std::uint64_t> failed;
+  std::vector<ObjectId> failed;
   for (std::size_t i = 0; i < refs_.size(); ++i) {
     const Failure& failure = (*outcomes)[i].failure;
     if (!failure) continue;
     results[i] = fail(describe(failure, refs_[i].id));
-    failed.push_back(refs_[i].id.number);
+    failed.push_back(refs_[i].id);
     if (failure.too_large != 0) too_large_[refs_[i].home] = failure.too_large * kGranule;
   }
-  abandon(failed);
+  abandon(session_, failed);
   step_ = Step::kSettled;
   return results;
 }
@@ -159,31 +186,34 @@ Result<> check_copies(const Session& session, std::uint32_t copies) {
                           session.node(), others));
 }
 
-Call* Replicator::ask_for_more() {
-  while (copies_ > 1 && !unasked_.empty() && asked_.size() < kMostBatchesAsked) {
-    const std::size_t count = std::min<std::size_t>(unasked_.size(), wire::kMostItems);
-    ask(std::exchange(unasked_, unasked_.subspan(count)).first(count));
+Result<> check_options(const Session& session, const PutOptions& options) {
+  if (options.job && options.detached) {
+    return fail(ErrorCode::kInvalidArgument,
+                "an object is either a job's or detached; make the job detached instead");
   }
+  if (options.job && options.job->id == JobId{}) {
+    return fail(ErrorCode::kInvalidArgument, "that Job is empty; Client::job makes one");
+  }
+  return check_copies(session, options.copies == 0 ? 0 : Saving::of(options).copies);
+}
+
+Call* Replicator::ask_for_more() {
+  while (copies_ > 1 && !unasked_.empty() && asked_.size() < kMostBatchesAsked) ask_for_batch();
   if (!asked_.empty()) return &asked_.front().call;
-  if (session_.is_inherited()) return nullptr;
-  // A Free would go to the node and back, and the caller's next put could overtake it.
-  const std::vector<std::uint64_t> failed = std::exchange(failed_, {});
-  for_each_part(failed, wire::kMostItems, [this](auto part) {
-    owner_ == session_.resident() ? start_free(session_, owner_, part) : session_.abandon(part);
-  });
+  if (!session_.is_inherited()) abandon(session_, std::exchange(failed_, {}));
   return nullptr;
 }
 
-void Replicator::ask(std::span<Result<Ref>> part) {
+void Replicator::ask_for_batch() {
   std::vector<Result<Ref>*> objects;
   std::vector<std::uint64_t> numbers;
-  for (Result<Ref>& object : part) {
+  OwnerId owner{};
+  for (; !unasked_.empty() && objects.size() < wire::kMostItems; unasked_ = unasked_.subspan(1)) {
+    Result<Ref>& object = unasked_.front();
+    if (object && stopped_) undo(object, *stopped_);
     if (!object) continue;
-    owner_ = object->id.owner;
-    if (stopped_) {
-      undo(object, *stopped_);
-      continue;
-    }
+    if (!objects.empty() && object->id.owner != owner) break;
+    owner = object->id.owner;
     objects.push_back(&object);
     numbers.push_back(object->id.number);
   }
@@ -193,7 +223,7 @@ void Replicator::ask(std::span<Result<Ref>> part) {
   if (scatter_ != nullptr) batch.call.make_part_of(*scatter_);
   const Duration age = std::min<Duration>(os::now() - deadline_.began(), std::chrono::days(1));
   const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
-  batch.call.send(wire::Replicate{{owner_, session_.address()}, 0, copies_, age_ms}, numbers);
+  batch.call.send(wire::Replicate{route_to(session_, owner), 0, copies_, age_ms}, numbers);
 }
 
 // After a failure that later batches would only wait for again, no more are asked for.
@@ -212,13 +242,15 @@ void Replicator::settle_oldest() {
         stopped_ = error;
       }
       undo(object, error);
+    } else if (object->is_of_job() && failure.node != Address{}) {
+      object->set_second(failure.node);
     }
   }
   asked_.pop_front();
 }
 
 void Replicator::undo(Result<Ref>& object, const Error& error) {
-  failed_.push_back(object->id.number);
+  failed_.push_back(object->id);
   object = fail(error);
 }
 
@@ -228,11 +260,17 @@ void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t co
   while (replicator.ask_for_more() != nullptr) replicator.settle_oldest();
 }
 
-void start_free(Session& session, OwnerId owner, std::span<const std::uint64_t> numbers) {
-  if (numbers.empty()) return;
+void abandon(Session& session, std::span<const ObjectId> objects) {
+  if (objects.empty()) return;
+  std::vector<Frees::Batch> batches = session.batches_of(objects);
+  if (objects.front().owner == session.owner()) {
+    // A Free would go to the node and back, and the caller's next put could overtake it.
+    for (const Frees::Batch& batch : batches) session.abandon(batch.numbers);
+    return;
+  }
   Call call(session);
   call.detach();
-  call.start_free(session.batches_of(owner, numbers));
+  call.start_free(std::move(batches));
 }
 
 }  // namespace plasmid

@@ -12,8 +12,27 @@
 
 namespace plasmid {
 
-// The detached objects that one put has sealed, and whose refs its caller does not have yet. Nobody
-// else could free them, so they are freed if the session is closed or this is destroyed.
+// Whose new objects are, and how many copies each gets.
+struct Saving {
+  static Saving of(const PutOptions& options);
+
+  bool is_in_job() const { return job != JobId{}; }
+
+  JobId job{};
+  std::uint32_t copies = 1;
+};
+
+Result<> check_copies(const Session& session, std::uint32_t copies);
+Result<> check_options(const Session& session, const PutOptions& options);
+
+// Fills in the ids and the owner of a job's new objects.
+Result<> name_in_job(Session& session, std::span<Ref> refs, Saving saving, Deadline& deadline);
+
+// Frees objects that this session has made, and does not wait.
+void abandon(Session& session, std::span<const ObjectId> objects);
+
+// The objects that one put has sealed in a job, and whose refs its caller does not have yet. They
+// would outlast the session, so they are freed if that is closed or this is destroyed.
 class Unclaimed {
  public:
   explicit Unclaimed(Session& session) : session_(session) {}
@@ -35,8 +54,8 @@ class Unclaimed {
 class NewObjects {
  public:
   // The refs have their sizes and homes, and are all of one kind.
-  NewObjects(Session& session, std::vector<Ref> refs, bool detached)
-      : session_(session), call_(session), refs_(std::move(refs)), detached_(detached) {}
+  NewObjects(Session& session, std::vector<Ref> refs, Saving saving)
+      : session_(session), call_(session), refs_(std::move(refs)), saving_(saving) {}
   NewObjects(const NewObjects&) = delete;
   NewObjects& operator=(const NewObjects&) = delete;
   ~NewObjects();
@@ -66,22 +85,18 @@ class NewObjects {
   enum class Step : std::uint8_t { kNew, kDrafted, kSealed, kSettled };
 
   std::uint64_t count_staged() const;
-  Result<> name_as_detached(Deadline& deadline);
-  void abandon(std::span<const std::uint64_t> numbers);
 
   Session& session_;
   Call call_;
   std::vector<Ref> refs_;
-  bool detached_;
+  Saving saving_;
   Step step_ = Step::kNew;
   Map<Address, std::uint64_t> too_large_;
 };
 
-Result<> check_copies(const Session& session, std::uint32_t copies);
-
 // Asks the owner of new objects to save each on `copies` nodes. An object that cannot be saved so
 // is freed, and its ref is replaced by the error.
-// REQUIRES: the objects have one owner, which is on this node.
+// REQUIRES: this session has made the objects.
 class Replicator {
  public:
   Replicator(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
@@ -104,7 +119,7 @@ class Replicator {
     std::vector<Result<Ref>*> objects;
   };
 
-  void ask(std::span<Result<Ref>> part);
+  void ask_for_batch();
   void undo(Result<Ref>& object, const Error& error);
 
   Session& session_;
@@ -112,17 +127,13 @@ class Replicator {
   std::uint32_t copies_;
   Deadline& deadline_;
   const Call* scatter_;  // That the requests are part of.
-  OwnerId owner_{};
   std::deque<Batch> asked_;
-  std::vector<std::uint64_t> failed_;
+  std::vector<ObjectId> failed_;
   std::optional<Error> stopped_;
 };
 
 // Runs a Replicator to its end.
 void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
                  Deadline& deadline);
-
-// Frees objects of an owner on this node, and does not wait.
-void start_free(Session& session, OwnerId owner, std::span<const std::uint64_t> numbers);
 
 }  // namespace plasmid

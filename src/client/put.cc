@@ -38,13 +38,13 @@ class BatchWriter {
         sources_(sources),
         homes_(homes),
         watch_(session),
-        options_(options),
+        saving_(Saving::of(options)),
         deadline_(options.wait),
         capacity_(session.capacity()),
         reserve_(std::min(capacity_ / 4, kLargestReserve)),
         backlog_(homes),
         results_(homes.size()) {
-    if (auto possible = check_copies(session_, options_.copies); !possible)
+    if (auto possible = check_options(session_, options); !possible)
       stopped_ = possible.error();
     send_scatter();
   }
@@ -88,7 +88,7 @@ class BatchWriter {
       if (must_pause_for(sealed_.front().objects->call())) return false;
       settle(sealed_.begin());
     }
-    if (!replicator_) replicator_.emplace(session_, results_, options_.copies, deadline_, &watch_);
+    if (!replicator_) replicator_.emplace(session_, results_, saving_.copies, deadline_, &watch_);
     while (Call* oldest = replicator_->ask_for_more()) {
       if (must_pause_for(*oldest)) return false;
       replicator_->settle_oldest();
@@ -105,15 +105,13 @@ class BatchWriter {
     if (!watch_.is_preempted() || std::ranges::none_of(results_, is_cancelled)) return false;
     const bool was_full = stopped_ && stopped_->code == ErrorCode::kStoreFull;
     is_final_.resize(results_.size());
-    std::vector<std::uint64_t> numbers;
+    std::vector<ObjectId> undone;
     for (std::size_t index = 0; const Result<Ref>& result : results_) {
-      is_final_[index] = result ? result->home != session_.address() && options_.copies == 1
+      is_final_[index] = result ? result->home != session_.address() && saving_.copies == 1
                                 : was_full && result.error().code == ErrorCode::kStoreFull;
-      if (!is_final_[index++] && result) numbers.push_back(result->id.number);
+      if (!is_final_[index++] && result) undone.push_back(result->id);
     }
-    for_each_part(numbers, wire::kMostItems, [this](auto part) {
-      options_.detached ? start_free(session_, session_.resident(), part) : session_.abandon(part);
-    });
+    abandon(session_, undone);
     preemptions_ = was_full ? kMostPreemptions : preemptions_ + 1;
     backlog_ = ScatterOrder(homes_);
     kept_here_ = 0;
@@ -129,7 +127,7 @@ class BatchWriter {
     std::vector<Address> others = backlog_.homes();
     std::erase(others, session_.address());
     const std::uint64_t bytes_here = bytes_if_several_batches();
-    if (others.empty() && bytes_here == 0 && options_.copies == 1) return;
+    if (others.empty() && bytes_here == 0 && saving_.copies == 1) return;
     watch_.send(wire::Scatter{0, bytes_here, preemptions_ < kMostPreemptions ? 1U : 0U}, others);
   }
 
@@ -202,7 +200,7 @@ class BatchWriter {
       batch.bytes += bytes;
     }
     likely_batch_size_ = refs.size() * 9 / 8;
-    batch.objects = std::make_unique<NewObjects>(session_, std::move(refs), options_.detached);
+    batch.objects = std::make_unique<NewObjects>(session_, std::move(refs), saving_);
     batch.objects->call().make_part_of(watch_);
     return batch;
   }
@@ -349,7 +347,7 @@ class BatchWriter {
   Sources sources_;
   std::span<const Address> homes_;
   Call watch_;
-  const PutOptions& options_;
+  Saving saving_;
   Deadline deadline_;
   const Wait* patience_ = nullptr;
   std::uint64_t capacity_;
@@ -420,7 +418,7 @@ std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
 }
 
 Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
-  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 && !options.detached) {
+  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 && !Saving::of(options).is_in_job()) {
     if (auto result = put_in_one_trip(*state_->session, buffer, options.wait)) return *result;
   }
   return std::move(put_many(std::span(&buffer, 1), options).front());
@@ -438,7 +436,7 @@ struct PendingPut::State {
       : session(std::move(of)),
         sources(bytes),
         homes(std::move(nodes)),
-        options{{}, how.copies, how.detached} {}
+        options{{}, how.copies, how.detached, how.job} {}
 
   std::shared_ptr<Session> session;
   Sources sources;

@@ -147,15 +147,6 @@ bool Session::free_if_only_here(OwnerId owner, std::span<const std::uint64_t> nu
   return true;
 }
 
-std::vector<Frees::Batch> Session::batches_of(OwnerId owner,
-                                              std::span<const std::uint64_t> numbers) const {
-  std::vector<Frees::Batch> batches;
-  for_each_part(numbers, wire::kMostItems, [&](auto part) {
-    batches.push_back({{owner, address()}, {part.begin(), part.end()}});
-  });
-  return batches;
-}
-
 // Holds the lock, because a closed session unmaps the store as soon as it has no views.
 Result<Bytes> Session::add_view(Extent extent) {
   const std::lock_guard lock(mutex_);
@@ -222,8 +213,8 @@ void Session::free_unclaimed() {
       call->send_cancel();
     }
   }
-  for (const auto& [put, numbers] : std::exchange(unclaimed_, {})) {
-    frees_.start(next_tag_++, batches_of(resident(), numbers));
+  for (const auto& [put, objects] : std::exchange(unclaimed_, {})) {
+    frees_.start(next_tag_++, batches_of(objects));
   }
   send();
 }
@@ -231,7 +222,7 @@ void Session::free_unclaimed() {
 // Nobody has the refs of a detached put that has failed, so what is not freed now stays for good.
 void Session::finish_detached_frees(std::unique_lock<std::mutex>& lock) {
   const auto is_done = [this, before = next_tag_] {
-    return !frees_.has_unfinished(resident(), before);
+    return !frees_.has_lasting(before);
   };
   std::uint64_t reads = reads_;
   for (Ticks silence = 0; silence < kGiveUpAfter;) {
@@ -468,6 +459,7 @@ bool Session::on_message(const wire::Message& message) {
     calls_.erase(call);
   };
   return wire::ReplyKinds::dispatch(message, settle) ||
+         wire::JobReplyKinds::dispatch(message, settle) ||
          wire::DatasetReplyKinds::dispatch(message, settle);
 }
 

@@ -29,6 +29,7 @@
 #include "owner/directory.h"
 #include "wire/codec.h"
 #include "wire/dataset_messages.h"
+#include "wire/job_calls.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -48,6 +49,7 @@ class Session final : private os::ForkObserver {
   std::shared_ptr<const PeerList> peers() const;
   const Address& address() const { return greeting_.welcome.self.node; }
   uid_t node_user() const { return greeting_.user; }
+  OwnerId owner() const { return greeting_.welcome.self.owner; }
   OwnerId resident() const { return greeting_.welcome.resident; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }
@@ -72,11 +74,15 @@ class Session final : private os::ForkObserver {
   // them. The order to drop them is queued but not sent.
   bool free_if_only_here(OwnerId owner, std::span<const std::uint64_t> numbers);
 
+  // A job that would end with this session keeps it open, as an object does.
+  void set_own_job(JobId job, bool lives);
+
   // For Unclaimed, whose address names the put. Taking fails once close() has taken them.
   void add_unclaimed(const void* put, std::span<const Ref> refs);
-  std::vector<std::uint64_t> unclaimed_of(const void* put) const;
+  std::vector<ObjectId> unclaimed_of(const void* put) const;
   Result<> take_unclaimed(const void* put);
-  std::vector<Frees::Batch> batches_of(OwnerId owner, std::span<const std::uint64_t> numbers) const;
+  // REQUIRES: this session has made the objects.
+  std::vector<Frees::Batch> batches_of(std::span<const ObjectId> objects) const;
 
   // Takes over a pin that the node has given, until end_view().
   Result<Bytes> add_view(Extent extent);
@@ -115,7 +121,7 @@ class Session final : private os::ForkObserver {
   void free_unclaimed();
   void finish_detached_frees(std::unique_lock<std::mutex>& lock);
   void hang_up_if_unused();
-  bool is_needed() const { return !ended_ && (directory_.objects() > 0 || frees_.bytes() > 0); }
+  bool is_needed() const { return !ended_ && (directory_.objects() > 0 || frees_.bytes() > 0 || !own_jobs_.empty()); }
   bool on_message(const wire::Message& message);
   void on_free_reply(wire::Tag tag, const wire::Message& reply);
   void unpin_all(const wire::Message& reply);
@@ -158,7 +164,8 @@ class Session final : private os::ForkObserver {
   Ticker listeners_ticker_{timeout()};
   wire::Tag next_tag_ = 1;
   Frees frees_{throttle_, next_tag_, outbox_.buffer()};
-  Map<const void*, std::vector<std::uint64_t>> unclaimed_;
+  Map<const void*, std::vector<ObjectId>> unclaimed_;
+  Set<JobId> own_jobs_;
   bool is_closing_ = false;  // From then on only frees and pushes begin.
   // Counts reads from the node, and the node's own reads from a full socket, since a ping waits
   // behind long requests. Any increase shows that the node is alive.

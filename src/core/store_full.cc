@@ -4,17 +4,20 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "core/core.h"
+#include "transfer/shares.h"
 
 namespace plasmid {
 namespace {
 
 constexpr std::size_t kNamed = 3;
 
-using Shares = std::vector<std::pair<std::uint64_t, OwnerId>>;
+using Amounts = std::vector<std::pair<std::uint64_t, OwnerId>>;
 
 std::string name_of(const WorkerTools& tools, OwnerId owner) {
+  if (const Share* share = tools.transfer.roster().shares().find(owner)) return share->job.name();
   if (owner == tools.resident.id()) return "detached objects";
   if (const Worker* worker = find_stable(tools.workers, owner)) {
     return worker->process() == 0 ? "datasets" : fmt::format("process {}", worker->process());
@@ -25,23 +28,30 @@ std::string name_of(const WorkerTools& tools, OwnerId owner) {
 }
 
 // Names the few that have the most.
-std::string list(const WorkerTools& tools, std::string_view lead, Shares shares) {
+std::string list(const WorkerTools& tools, std::string_view lead, const Amounts& amounts) {
+  std::map<std::string, std::uint64_t> totals;  // A job has an owner for each node that put into it.
+  for (const auto& [bytes, owner] : amounts) {
+    if (bytes > 0) totals[name_of(tools, owner)] += bytes;
+  }
+  std::vector<std::pair<std::uint64_t, std::string_view>> shares;
+  shares.reserve(totals.size());
+  for (const auto& [name, bytes] : totals) shares.emplace_back(bytes, name);
   std::ranges::sort(shares, std::greater());
   std::vector<std::string> parts;
-  for (const auto& [bytes, owner] : shares) {
-    if (bytes == 0 || parts.size() == kNamed) break;
-    parts.push_back(fmt::format("{} of {}", format_size(bytes), name_of(tools, owner)));
+  for (const auto& [bytes, name] : shares) {
+    if (parts.size() == kNamed) break;
+    parts.push_back(fmt::format("{} of {}", format_size(bytes), name));
   }
   return parts.empty() ? "" : fmt::format(" {}: {}.", lead, fmt::join(parts, ", "));
 }
 
 std::string holders(const WorkerTools& tools) {
-  Shares primaries;
+  Amounts primaries;
   for (const Store::Share& share : tools.store.shares()) {
     primaries.emplace_back(share.primary_bytes, share.owner);
   }
-  Shares views;
-  Shares datasets;
+  Amounts views;
+  Amounts datasets;
   for (const auto& [id, worker] : tools.workers) {
     views.emplace_back(worker->views().bytes(), id);
     if (tools.layer != nullptr) datasets.emplace_back(tools.layer->open_bytes(id), id);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "plasmid/job.h"
@@ -25,6 +26,8 @@ struct JobInfo {
   std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
 
   std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }
+  // For messages.
+  std::string name() const { return "job \"" + std::string(label_text()) + '"'; }
 };
 
 // The worker draws the id, so that it can end a job whose answer it did not wait for. A creator

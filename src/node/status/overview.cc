@@ -202,6 +202,9 @@ class Builder {
         node.scope.pins.push_back(std::move(worker));
     }
     for (const json& owner : report.at("owners")) {
+      if (const std::string job = owner.value("job", ""); !job.empty()) {
+        processes_[owner.at("owner")] = {{"pid", nullptr}, {"process", job}};
+      }
       json& kept = node.scope.owners[owner.at("owner")];
       kept = {{"owner", owner.at("owner")},
               {"owner_node", name_of(owner.at("owner_node"))},

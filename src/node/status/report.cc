@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "os/process.h"
+#include "transfer/shares.h"
 
 namespace plasmid::status {
 namespace {
@@ -30,11 +31,28 @@ void keep_largest(std::vector<T>& all, std::size_t count, Measure measure) {
 
 void add_owners(const Core& core, Snapshot& snapshot) {
   const Transfer& transfer = core.transfer();
-  std::vector<Store::Share> shares = core.store().shares();
+  std::vector<Store::Share> shares;
+  Map<OwnerId, std::pair<std::size_t, const wire::JobInfo*>> jobs;  // With its place in `shares`.
+  for (const Store::Share& held : core.store().shares()) {
+    const Share* share = transfer.roster().shares().find(held.owner);
+    if (share == nullptr || share->job.id == JobId{}) {
+      shares.push_back(held);
+      continue;
+    }
+    const auto id = static_cast<OwnerId>(share->job.id);
+    const auto [job, is_new] = jobs.try_emplace(id, shares.size(), &share->job);
+    if (is_new) shares.push_back({id, 0, 0, 0});
+    Store::Share& total = shares[job->second.first];
+    total.objects += held.objects;
+    total.bytes += held.bytes;
+    total.primary_bytes += held.primary_bytes;
+  }
   keep_largest(shares, kMostListed, &Store::Share::bytes);
   for (const Store::Share& share : shares) {
     Snapshot::Owner& owner = snapshot.owners.emplace_back(Snapshot::Owner{share});
-    if (core.workers().contains(share.owner)) {
+    if (const auto* job = find_in(jobs, share.owner)) {
+      owner.job = job->second->name();
+    } else if (core.workers().contains(share.owner)) {
       owner.node = core.context().settings.self;
     } else if (const auto node = transfer.leases().node_of(share.owner)) {
       owner.node = transfer.peers().address(*node);
@@ -109,6 +127,7 @@ json describe(const Snapshot::Owner& owner, const wire::Key& key) {
   const Store::Share& share = owner.share;
   return {{"owner", label_of(share.owner, key)},
           {"owner_node", address_or_null(owner.node)},
+          {"job", owner.job},
           {"objects", share.objects},
           {"primary_bytes", share.primary_bytes},
           {"cache_bytes", share.bytes - share.primary_bytes}};

@@ -16,7 +16,8 @@ namespace plasmid::status {
 struct Snapshot {
   struct Owner {
     Store::Share share;
-    std::optional<Address> node;
+    std::optional<Address> node{};
+    std::string job{};  // Its name, if this stands for all the shares of a job.
   };
 
   struct Worker {

@@ -1,0 +1,77 @@
+// The native half of jobs. plasmid.Job is in python/plasmid/jobs.py.
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string_view.h>
+#include <nanobind/stl/vector.h>
+
+#include "bindings/bindings.h"
+#include "bindings/blocking.h"
+#include "bindings/errors.h"
+#include "bindings/interpreter.h"
+#include "bindings/puts.h"
+
+namespace plasmid::python {
+namespace {
+
+using namespace nb::literals;
+
+// The arguments of plasmid.Job. A C++ program's label need not be UTF-8.
+nb::tuple fields_of(const Job& job) {
+  const nb::bytes label(job.label.data(), job.label.size());
+  return nb::make_tuple(static_cast<std::uint64_t>(job.id),
+                        label.attr("decode")("utf-8", "backslashreplace"), job.copies,
+                        job.quota != 0 ? std::optional(job.quota) : std::nullopt, job.detached,
+                        job.objects, job.bytes);
+}
+
+nb::tuple make_job(nb::handle store, std::string_view label, std::optional<std::int64_t> copies,
+                   std::uint64_t quota, bool detached, Timeout timeout) {
+  Client& client = client_of(store);
+  JobOptions options{.quota = quota, .detached = detached};
+  if (copies) options.copies = to_copies(*copies);
+  return fields_of(unwrap(blocking(timeout, [&](const Wait& wait) {
+    options.wait = wait;
+    return client.job(label, options);
+  })));
+}
+
+nb::list list_jobs(nb::handle store, Timeout timeout) {
+  Client& client = client_of(store);
+  nb::list all;
+  const auto ask = [&](const Wait& wait) { return client.jobs(wait); };
+  for (const Job& job : unwrap(blocking(timeout, ask))) all.append(fields_of(job));
+  return all;
+}
+
+std::vector<Ref> refs_of_job(nb::handle store, nb::handle object, Timeout timeout) {
+  Client& client = client_of(store);
+  const Job job = to_job(object);
+  return unwrap(blocking(timeout, [&](const Wait& wait) { return client.refs(job, wait); }));
+}
+
+void end_job(nb::handle store, nb::handle object, Timeout timeout) {
+  Client& client = client_of(store);
+  const Job job = to_job(object);
+  unwrap(blocking(timeout, [&](const Wait& wait) { return client.end_job(job, wait); }));
+}
+
+}  // namespace
+
+Job to_job(nb::handle object) {
+  if (!nb::hasattr(object, "_job_id")) {
+    PyErr_Format(PyExc_TypeError, "expected a plasmid.Job, not %s (see store.job and store.jobs)",
+                 Py_TYPE(object.ptr())->tp_name);
+    throw nb::python_error();
+  }
+  return {.id = JobId{nb::cast<std::uint64_t>(object.attr("_job_id"))},
+          .copies = nb::cast<std::uint32_t>(object.attr("copies"))};
+}
+
+void bind_jobs(nb::module_& module) {
+  module.def("make_job", &make_job, "store"_a, "label"_a, "copies"_a.none(), "quota"_a,
+             "detached"_a, "timeout"_a.none());
+  module.def("list_jobs", &list_jobs, "store"_a, "timeout"_a.none());
+  module.def("refs_of_job", &refs_of_job, "store"_a, "job"_a.none(), "timeout"_a.none());
+  module.def("end_job", &end_job, "store"_a, "job"_a.none(), "timeout"_a.none());
+}
+
+}  // namespace plasmid::python

@@ -1,0 +1,53 @@
+"""`plasmid jobs`: lists the cluster's jobs, or ends one."""
+
+import json
+
+import plasmid
+from plasmid import InvalidArgument, Job
+from plasmid._native import format_size
+from plasmid.commands.common import node_parser, utf8
+
+_KEYS = ("id", "label", "copies", "quota", "detached", "objects", "bytes")
+_ROW = "{:16}  {:>10}  {:>10}  {:>6}  {:>10}  {:8}  {}"
+
+
+def jobs(argv: list[str]) -> int:
+    parser = node_parser("jobs", "Lists the cluster's jobs, or ends one and frees its objects.")
+    parser.add_argument("--json", action="store_true", help="print a list of objects in JSON")
+    parser.add_argument(
+        "--end", type=utf8, metavar="JOB", help="its id, or its label if no other job has that"
+    )
+    args = parser.parse_args(argv)
+    with plasmid.connect(args.socket) as store:
+        found = store.jobs()
+        if args.end is not None:
+            found = [_named(args.end, found)]
+            store.end_job(found[0])
+    if args.json:
+        print(json.dumps([{key: getattr(job, key) for key in _KEYS} for job in found], indent=2))
+    elif args.end is not None:
+        job = found[0]
+        print(f"Ended {job.label!r}, and freed {job.objects:,} objects, {format_size(job.bytes)}.")
+    else:
+        _print_table(found)
+    return 0
+
+
+def _named(name: str, living: list[Job]) -> Job:
+    matches = [job for job in living if job.id == name] or [j for j in living if j.label == name]
+    if not matches:
+        raise InvalidArgument(f"no job has the id or label {name!r}; `plasmid jobs` lists them")
+    if len(matches) > 1:
+        ids = ", ".join(job.id for job in matches)
+        raise InvalidArgument(f"{len(matches)} jobs are labelled {name!r}; name one of {ids}")
+    return matches[0]
+
+
+def _print_table(living: list[Job]) -> None:
+    print(_ROW.format("JOB", "OBJECTS", "SIZE", "COPIES", "QUOTA", "DETACHED", "LABEL"))
+    for job in living:
+        size = format_size(job.bytes)
+        quota = format_size(job.quota) if job.quota else "-"
+        detached = "yes" if job.detached else "no"
+        label = job.label if job.label.isprintable() else repr(job.label)
+        print(_ROW.format(job.id, f"{job.objects:,}", size, job.copies, quota, detached, label))

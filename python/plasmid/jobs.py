@@ -1,0 +1,86 @@
+"""plasmid.Job, the value that names a job."""
+
+from typing import TYPE_CHECKING, Self
+
+from plasmid import _native
+from plasmid.errors import Error, InvalidArgument
+
+if TYPE_CHECKING:
+    from plasmid.store import Store
+
+
+class Job:
+    """A set of objects that outlive their workers and their nodes, and that end together.
+
+    From Store.job or Store.jobs. A small immutable value: compare it, hash it, or pickle it for
+    another worker. Leaving `with store.job(...)` ends the job.
+    """
+
+    __module__ = "plasmid"
+    _FIELDS = ("_job_id", "label", "copies", "quota", "detached", "objects", "bytes")
+
+    _job_id: int
+    label: str
+    """For listings and messages. Two jobs may have the same."""
+    copies: int
+    """Each of its objects is saved on at least this many nodes."""
+    quota: int | None
+    """The most bytes that it may save on each node."""
+    detached: bool
+    """Whether it outlasts the connection that made it."""
+    objects: int
+    """How many it had when Store.jobs listed it."""
+    bytes: int
+    """Their size, without their further copies."""
+    _store: "Store | None"
+
+    def __init__(self, *fields: object, _store: "Store | None" = None) -> None:
+        if len(fields) != len(self._FIELDS):
+            raise TypeError("a Job comes from store.job(label) or store.jobs()")
+        vars(self).update(zip(self._FIELDS, fields, strict=True), _store=_store)
+
+    @property
+    def id(self) -> str:
+        """Sixteen hexadecimal digits, which `plasmid jobs --end` takes."""
+        return f"{self._job_id:016x}"
+
+    def __setattr__(self, name: str, value: object) -> None:
+        raise AttributeError("a Job is immutable")
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Job) and other._job_id == self._job_id
+
+    def __hash__(self) -> int:
+        return hash(self._job_id)
+
+    def __repr__(self) -> str:
+        return f"<plasmid.Job {self.id}, {self.label!r}>"
+
+    def __reduce__(self) -> tuple:
+        return Job, tuple(getattr(self, name) for name in self._FIELDS)
+
+    def __enter__(self) -> Self:
+        if self._store is None:
+            raise InvalidArgument("`with` needs the job that store.job() gave; use store.end_job")
+        return self
+
+    def __exit__(self, kind: object, *exception: object) -> None:
+        store = self._store
+        # A closed connection has ended its own jobs, and a forked child must not end its parent's.
+        if store is None or (store._has_ended() and not self.detached):
+            return
+        try:
+            store.end_job(self)
+        except Error:
+            if kind is None:
+                raise
+
+
+def quota_bytes(quota: int | str | None) -> int:
+    """What the native calls take, with zero for no quota."""
+    if quota is None:
+        return 0
+    size = _native.parse_size(quota) if isinstance(quota, str) else quota
+    if not isinstance(size, int) or not 0 < size < 2**63:
+        raise InvalidArgument(f"a quota is a positive size, such as '16GiB', and not {quota!r}")
+    return size

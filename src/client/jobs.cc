@@ -1,0 +1,110 @@
+// The calls that make, list and end jobs.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <random>
+
+#include "client/client_state.h"
+#include "client/new_objects.h"
+
+namespace plasmid {
+namespace {
+
+JobId draw_job_id() {
+  std::random_device source;
+  const auto least = static_cast<std::uint64_t>(kStandingJob) + 1;
+  return JobId{std::uniform_int_distribution<std::uint64_t>(least)(source)};
+}
+
+Result<> check_job_label(std::string_view label) {
+  if (label.size() <= Job::kLongestLabel && label.find('\0') == std::string_view::npos) return {};
+  return fail(ErrorCode::kInvalidArgument,
+              fmt::format("a job's label has at most {} bytes, and no NUL", Job::kLongestLabel));
+}
+
+Job to_job(const wire::JobTotal& total) {
+  return {.id = total.job.id,
+          .label = std::string(total.job.label_text()),
+          .copies = total.job.copies,
+          .quota = total.job.quota,
+          .detached = total.job.creator == OwnerId{},
+          .objects = total.objects,
+          .bytes = total.bytes};
+}
+
+}  // namespace
+
+void Session::set_own_job(JobId job, bool lives) {
+  if (is_inherited()) return;
+  const std::lock_guard lock(mutex_);
+  if (lives) {
+    own_jobs_.insert(job);
+  } else {
+    own_jobs_.erase(job);
+  }
+}
+
+Result<Job> Client::job(std::string_view label, const JobOptions& options) {
+  Session& session = *state_->session;
+  const std::uint32_t copies = options.copies.value_or(check_copies(session, 2) ? 2 : 1);
+  const auto valid = check_job_label(label).and_then([&] { return check_copies(session, copies); });
+  if (!valid) return fail(valid.error());
+
+  wire::JobInfo job{.id = draw_job_id(),
+                    .quota = options.quota,
+                    .creator = options.detached ? OwnerId{} : session.owner(),
+                    .creator_node = session.address(),
+                    .copies = static_cast<std::uint16_t>(copies)};
+  std::ranges::copy(label, job.label.begin());
+  Deadline deadline(options.wait);
+  Call call(session);
+  call.send(wire::MakeJob{0, job});
+  const auto done = call.wait_for<wire::Done>(deadline, 0);
+  if (done && !options.detached) session.set_own_job(job.id, true);
+  if (done) return to_job({job});
+  Call undo(session);
+  undo.detach();
+  undo.send(wire::EndJob{0, job.id});
+  return fail(done.error());
+}
+
+Result<> Client::end_job(const Job& job, const Wait& wait) {
+  if (job.id == kStandingJob) {
+    return fail(ErrorCode::kInvalidArgument,
+                "the job of detached objects never ends; free what refs() lists of it");
+  }
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::EndJob{0, job.id});
+  state_->session->set_own_job(job.id, false);
+  return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
+}
+
+Result<std::vector<Job>> Client::jobs(const Wait& wait) {
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::ListJobs{});
+  return call.wait_for<wire::JobList>(deadline, std::nullopt).map([](auto totals) {
+    std::vector<Job> jobs(totals.size());
+    std::ranges::transform(totals, jobs.begin(), to_job);
+    std::ranges::sort(jobs, {}, [](const Job& job) { return std::tie(job.label, job.id); });
+    return jobs;
+  });
+}
+
+Result<std::vector<Ref>> Client::refs(const Job& job, const Wait& wait) {
+  Deadline deadline(wait);
+  std::vector<Ref> refs;
+  ObjectId from;
+  do {
+    Call call(*state_->session);
+    call.send(wire::ListRefs{0, job.id, from});
+    const auto part = call.wait_for_whole<wire::RefList>(deadline);
+    if (!part) return fail(part.error());
+    refs.insert(refs.end(), part->items.begin(), part->items.end());
+    from = part->next;
+  } while (from != ObjectId{});
+  return refs;
+}
+
+}  // namespace plasmid
