@@ -31,11 +31,13 @@ from plasmid_bench.scenarios import (
     push_queue,
     under_dask,
     waits,
+    wave,
 )
 
 _STDOUT = Path("-")
 _SCENARIOS = {
     "job": job,
+    "wave": wave,
     "incast": incast,
     "queue": push_queue,
     "broadcast": broadcast,

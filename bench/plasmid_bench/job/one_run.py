@@ -44,7 +44,11 @@ def store_sizes(workload: Workload, batch: int) -> list[int]:
     )
     # A scatter stages through a quarter of the store at most. At the real size a whole batch fits.
     staged = 4 * np.minimum(produced, largest_batch)
-    return [store_for(int(size)) for size in workload.stored_bytes() + staged]
+    profile = workload.profile
+    # Any node may get a further copy of the index, and twice its part of the arguments'.
+    further = ((profile.job_copies or 1) - 1) * 2 * sizes.sum() * profile.jobs / profile.nodes
+    further += profile.index_bytes * ((profile.job_copies or 1) > 1)
+    return [store_for(int(size)) for size in workload.stored_bytes() + staged + further]
 
 
 def measure(
@@ -59,6 +63,7 @@ def measure(
             progress("  fetching the index before the clock")
         for crew in crews:
             index = crew.driver.ask("index")
+            ask_all(crew.producers, "learn_options", crew.driver.ask("put_options"))
             ask_all(crew.tasks + crew.victims, "learn_index", index, workload.warm)
         if options.against:
             _wait_for_idle_links(network, profile.nodes)
@@ -112,7 +117,7 @@ def start_crew(
 ) -> Crew:
     """Forks one job's workers."""
     profile = workload.profile
-    driver = cluster.start_worker(DRIVER, partial(Driver, job=job))
+    driver = cluster.start_worker(DRIVER, partial(Driver, job=job, copies=profile.job_copies))
     readers = profile.workers_on(profile.tasks)
     expected = np.bincount(job.reader, minlength=readers.stop).tolist()
     with contextlib.ExitStack() as stack:

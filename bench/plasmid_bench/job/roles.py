@@ -19,19 +19,24 @@ from plasmid_bench.workers import sleep_until
 
 
 class Driver:
-    """Seals the index, and stays alive as its owner."""
+    """Seals the index, and stays alive as its owner. With `copies`, a Plasmid job owns it."""
 
-    def __init__(self, store: plasmid.Store, *, job: Job) -> None:
+    def __init__(self, store: plasmid.Store, *, job: Job, copies: int | None = None) -> None:
         self._store = store
+        self._options = {"job": store.job("bench", copies=copies)} if copies else {}
         self._index = None
         if job.index_bytes:
-            with store.create(job.index_bytes) as draft:
+            with store.create(job.index_bytes, **self._options) as draft:
                 job.index_noise.fill(draft.buffer, 0)
             self._index = draft.ref
 
     def index(self) -> plasmid.Ref | None:
         """The index's ref, if the job has an index."""
         return self._index
+
+    def put_options(self) -> dict[str, object]:
+        """What the producers must add to their calls."""
+        return self._options
 
 
 class Producer:
@@ -48,6 +53,7 @@ class Producer:
         batch: int,
     ) -> None:
         self._store = store
+        self._options: dict[str, object] = {}
         self._calls = []
         first, end = np.searchsorted(job.writer, [worker, worker + 1]).tolist()
         for begin in range(first, end, batch):
@@ -56,21 +62,26 @@ class Producer:
             mail = defaultdict(list)
             for place, task in enumerate(job.reader[call].tolist()):
                 mail[mailboxes[task]].append(place)
-            self._calls.append((begin, _make_arguments(job, call), nodes, mail))
+            self._calls.append((begin, make_arguments(job, call), nodes, mail))
+
+    def learn_options(self, options: dict[str, object]) -> None:
+        """Is given the driver's put_options() before the clock."""
+        self._options = options
 
     def run(self, start: float) -> dict[str, float]:
         """Returns when every argument is saved and its ref is sent."""
         sleep_until(start)
         scattered = time.monotonic()
         for begin, buffers, nodes, mail in self._calls:
-            refs = self._store.scatter(buffers, nodes)
+            refs = self._store.scatter(buffers, nodes, **self._options)
             scattered = time.monotonic()
             for mailbox, places in mail.items():
                 mailbox.send([(begin + place, refs[place]) for place in places])
         return {"scatters_done": scattered - start}
 
 
-def _make_arguments(job: Job, which: slice) -> list[memoryview]:
+def make_arguments(job: Job, which: slice) -> list[memoryview]:
+    """The bytes of these arguments."""
     positions, sizes = job.position[which].tolist(), job.size[which].tolist()
     base = positions[0]
     data = job.argument_noise.read(base, positions[-1] + sizes[-1] - base)

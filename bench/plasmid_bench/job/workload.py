@@ -27,6 +27,7 @@ class Profile:
     workers: int = 1  # On each node, for each job. Worker w is on node w // workers.
     connection_rate: float = 0  # The cap on one TCP connection, if the links are capped.
     jobs: int = 1  # They share the index's bytes and the arguments out among them.
+    job_copies: int | None = None  # If set, objects are put with `job=`, and have these copies.
     slow_links: float = 0
     stagger: bool = False
     racks: Racks | None = None

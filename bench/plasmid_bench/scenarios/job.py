@@ -56,6 +56,12 @@ def add_options(add: Callable[..., object]) -> None:
     add("--connection-rate", type=parse.rate, help="the cap on each TCP connection, or none")
     add("--workers", type=parse.at_least(1), help="on each node, instead of the profile's")
     add("--jobs", type=parse.at_least(1), default=1, help="split the load into jobs run at once")
+    add(
+        "--in-job",
+        type=parse.at_least(1),
+        metavar="COPIES",
+        help="put all objects into a job with so many copies; the wire limit counts only one",
+    )
     add("--slow-links", type=parse.fraction, default=0, help="share of tasks at a quarter rate")
     # A harder workload, with no gain of its own: readers join a broadcast that is under way. Off
     # because the main job starts its tasks together. Turn it on after a change to the swarm. See
@@ -211,6 +217,7 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
         workers=options.workers or named.workers,
         connection_rate=connection if rate else 0,
         jobs=options.jobs,
+        job_copies=options.in_job,
         slow_links=options.slow_links,
         stagger=options.stagger,
         racks=racks.from_options(options, nodes, rate),
@@ -218,6 +225,8 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
     )
     if hosts and (profile.workers > 1 or options.connection_rate):
         raise BenchError("--hosts runs one worker a host, and caps nothing: give --workers 1")
+    if options.in_job and (hosts or options.against == "ray"):
+        raise BenchError("--in-job takes neither --hosts nor --against ray")
     if options.connection_rate and not profile.rate:
         raise BenchError("--connection-rate needs capped links: add --rate")
     if (profile.slow_links or profile.stagger) and not profile.rate:
