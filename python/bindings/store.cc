@@ -72,23 +72,24 @@ class Store {
   Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
     const PutKeywords how(copies, detached, job);
     const Buffer buffer(object);
-    const auto put = [&](const Wait& wait) {
-      return client_->put(buffer.bytes(), how.with(wait));
-    };
+    const auto put = [&](const Wait& wait) { return client_->put(buffer.bytes(), how.with(wait)); };
     return hand_over(*client_, blocking(timeout, put, are_quick_to_put(std::array{buffer.bytes()})),
                      how.detaches());
   }
 
-  nb::list put_many(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
+  nb::list put_many(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached,
+                    nb::handle job) {
     const PutKeywords how(copies, detached, job);
     const Buffers buffers(objects);
     const auto put = [&](const Wait& wait) {
       return client_->put_many(buffers.bytes(), how.with(wait));
     };
-    return hand_over(*client_, blocking(timeout, put, are_quick_to_put(buffers.bytes())), how.detaches());
+    return hand_over(*client_, blocking(timeout, put, are_quick_to_put(buffers.bytes())),
+                     how.detaches());
   }
 
-  Ref put_joined(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
+  Ref put_joined(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached,
+                 nb::handle job) {
     const PutKeywords how(copies, detached, job);
     const Buffers parts(objects);
     Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
@@ -106,13 +107,13 @@ class Store {
     return hand_over(*client_,
                      blocking(countdown.left(),
                               [&](const Wait& wait) {
-                                return client_->scatter(buffers.bytes(), places,
-                                                        how.with(wait));
+                                return client_->scatter(buffers.bytes(), places, how.with(wait));
                               }),
                      how.detaches());
   }
 
-  PausablePut start_put_many(nb::handle objects, std::int64_t copies, bool detached, nb::handle job) {
+  PausablePut start_put_many(nb::handle objects, std::int64_t copies, bool detached,
+                             nb::handle job) {
     const PutKeywords how(copies, detached, job);
     auto buffers = std::make_unique<Buffers>(objects);
     std::vector homes(buffers->bytes().size(), address_of(node(), {}));
@@ -127,20 +128,20 @@ class Store {
     return start_placing(std::move(buffers), std::move(homes), how);
   }
 
-  PausablePut start_put_joined(nb::handle objects, std::int64_t copies, bool detached, nb::handle job) {
+  PausablePut start_put_joined(nb::handle objects, std::int64_t copies, bool detached,
+                               nb::handle job) {
     const PutKeywords how(copies, detached, job);
     auto parts = std::make_unique<Buffers>(objects);
-    PendingPut put =
-        client_->start_put_joined(parts->bytes(), how.with({}));
+    PendingPut put = client_->start_put_joined(parts->bytes(), how.with({}));
     return {client_.get(), std::move(parts), std::move(put), how.detaches(), true};
   }
 
-  nb::object create(std::int64_t size, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
+  nb::object create(std::int64_t size, Timeout timeout, std::int64_t copies, bool detached,
+                    nb::handle job) {
     const PutKeywords how(copies, detached, job);
     if (size < 0) raise({ErrorCode::kInvalidArgument, fmt::format("size {} is negative", size)});
-    Draft draft = unwrap(blocking(timeout, [&](const Wait& wait) {
-      return client_->create(size, how.with(wait));
-    }));
+    Draft draft = unwrap(
+        blocking(timeout, [&](const Wait& wait) { return client_->create(size, how.with(wait)); }));
     return to_draft(std::move(draft), *client_, how.detaches());
   }
 
@@ -177,8 +178,9 @@ class Store {
   Ref adopt(nb::handle object, Timeout timeout, nb::handle into) {
     const auto job = into.is_none() ? std::nullopt : std::optional(to_job(into));
     const Ref& ref = to_ref(object);
-    Result<Ref> made =
-        blocking(timeout, [&](const Wait& wait) { return job ? client_->adopt_into(*job, ref, wait) : client_->adopt(ref, wait); });
+    Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
+      return job ? client_->adopt_into(*job, ref, wait) : client_->adopt(ref, wait);
+    });
     return hand_over(*client_, std::move(made), job.has_value());
   }
 
@@ -298,8 +300,8 @@ class Store {
 
   PausablePut start_placing(std::unique_ptr<Buffers> buffers, std::vector<Address> homes,
                             const PutKeywords& how) {
-    PendingPut put = unwrap(client_->start_scatter(buffers->bytes(), std::move(homes),
-                                                   how.with({})));
+    PendingPut put =
+        unwrap(client_->start_scatter(buffers->bytes(), std::move(homes), how.with({})));
     return {client_.get(), std::move(buffers), std::move(put), how.detaches(), false};
   }
 
@@ -320,17 +322,19 @@ void bind_writing(nb::class_<Store>& store) {
            "An array must be in C order. put_value takes any, and keeps its shape and type.\n"
            "With `copies`, it is saved on that many nodes, and copied again when one is lost.\n"
            "With `job`, or if `detached`, it outlives this connection, its node and any scope.")
-      .def("put_many", &Store::put_many, "buffers"_a, timeout_argument(), nb::kw_only(), copies, detached, job,
+      .def("put_many", &Store::put_many, "buffers"_a, timeout_argument(), nb::kw_only(), copies,
+           detached, job,
            "Puts each buffer, far faster than one call each, and returns their refs.\n\n"
            "If some fail, the error's `results` has a ref or an error for each buffer.")
-      .def("put_joined", &Store::put_joined, "parts"_a, timeout_argument(), nb::kw_only(), copies, detached, job, "The same as put(b''.join(parts)), without making that copy.")
+      .def("put_joined", &Store::put_joined, "parts"_a, timeout_argument(), nb::kw_only(), copies,
+           detached, job, "The same as put(b''.join(parts)), without making that copy.")
       .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, timeout_argument(), nb::kw_only(),
            copies, detached, job,
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
-      .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached, job,
-           nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
+      .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached,
+           job, nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
       .def(
@@ -356,10 +360,12 @@ void bind_pausable_writing(nb::class_<Store>& store) {
   const auto job = "job"_a = nb::none();
   const nb::keep_alive<0, 1> keeps_store;
   store
-      .def("_start_put_many", &Store::start_put_many, "buffers"_a, nb::kw_only(), copies, detached, job,
-           keeps_store)
-      .def("_start_put_joined", &Store::start_put_joined, "parts"_a, nb::kw_only(), copies, detached, job, keeps_store)
-      .def("_start_scatter", &Store::start_scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies, detached, job, keeps_store);
+      .def("_start_put_many", &Store::start_put_many, "buffers"_a, nb::kw_only(), copies, detached,
+           job, keeps_store)
+      .def("_start_put_joined", &Store::start_put_joined, "parts"_a, nb::kw_only(), copies,
+           detached, job, keeps_store)
+      .def("_start_scatter", &Store::start_scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies,
+           detached, job, keeps_store);
 }
 
 void bind_reading(nb::class_<Store>& store) {

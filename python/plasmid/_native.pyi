@@ -288,7 +288,8 @@ class Store:
         timeout: float | None = None,
         *,
         copies: int = 1,
-        detached: bool = False, job: Job | None = None,
+        detached: bool = False,
+        job: Job | None = None,
     ) -> Ref:
         """Copies a contiguous buffer into the store, and returns its ref once it is saved.
 
@@ -303,7 +304,8 @@ class Store:
         timeout: float | None = None,
         *,
         copies: int = 1,
-        detached: bool = False, job: Job | None = None,
+        detached: bool = False,
+        job: Job | None = None,
     ) -> list[Ref]:
         """Puts each buffer, far faster than one call each, and returns their refs.
 
@@ -316,7 +318,8 @@ class Store:
         timeout: float | None = None,
         *,
         copies: int = 1,
-        detached: bool = False, job: Job | None = None,
+        detached: bool = False,
+        job: Job | None = None,
     ) -> Ref:
         """The same as put(b''.join(parts)), without making that copy."""
 
@@ -327,7 +330,8 @@ class Store:
         timeout: float | None = None,
         *,
         copies: int = 1,
-        detached: bool = False, job: Job | None = None,
+        detached: bool = False,
+        job: Job | None = None,
     ) -> list[Ref]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there.
 
@@ -336,7 +340,13 @@ class Store:
         """
 
     def create(
-        self, size: int, timeout: float | None = None, *, copies: int = 1, detached: bool = False, job: Job | None = None
+        self,
+        size: int,
+        timeout: float | None = None,
+        *,
+        copies: int = 1,
+        detached: bool = False,
+        job: Job | None = None,
     ) -> Draft:
         """Returns a Draft of `size` bytes, to be written in place."""
 
@@ -373,10 +383,20 @@ class Store:
 
     def _innermost_scope(self, rival: Scope | None = None) -> Scope | None: ...
     def _start_put_many(
-        self, buffers: Iterable[Buffer], *, copies: int = 1, detached: bool = False, job: Job | None = None
+        self,
+        buffers: Iterable[Buffer],
+        *,
+        copies: int = 1,
+        detached: bool = False,
+        job: Job | None = None,
     ) -> PausablePut: ...
     def _start_put_joined(
-        self, parts: Iterable[Buffer], *, copies: int = 1, detached: bool = False, job: Job | None = None
+        self,
+        parts: Iterable[Buffer],
+        *,
+        copies: int = 1,
+        detached: bool = False,
+        job: Job | None = None,
     ) -> PausablePut: ...
     def _start_scatter(
         self,
@@ -384,7 +404,8 @@ class Store:
         nodes: Iterable[str],
         *,
         copies: int = 1,
-        detached: bool = False, job: Job | None = None,
+        detached: bool = False,
+        job: Job | None = None,
     ) -> PausablePut: ...
     def _start_free(self, refs: Ref | Iterable[Ref]) -> PendingFree: ...
     def _has_ended(self) -> bool: ...
@@ -458,8 +479,9 @@ def is_dataset_name(text: str | PathLike) -> bool: ...
 def inode_if_own(path: str | PathLike) -> int | None: ...
 def stands_for_many_users(user: int) -> bool: ...
 def sweep_datasets() -> None: ...
-
-def make_job(store: Store, label: str, copies: int | None, quota: int, detached: bool, timeout: float | None) -> tuple: ...
+def make_job(
+    store: Store, label: str, copies: int | None, quota: int, detached: bool, timeout: float | None
+) -> tuple: ...
 def list_jobs(store: Store, timeout: float | None) -> list[tuple]: ...
 def refs_of_job(store: Store, job: Job, timeout: float | None) -> list[Ref]: ...
 def end_job(store: Store, job: Job, timeout: float | None) -> None: ...

@@ -213,7 +213,9 @@ class AsyncStore:
         call = partial(datasets.open, self.store, source, verify=verify)
         return await self._make(self._waiting.writers, call, None, timeout, {})
 
-    def adopt(self, ref: Ref, timeout: float | None = None, *, job: Job | None = None) -> Pending[Ref]:
+    def adopt(
+        self, ref: Ref, timeout: float | None = None, *, job: Job | None = None
+    ) -> Pending[Ref]:
         """Returns a new ref, this worker's or the job's, to the same bytes on this node."""
         return self._adopt(ref, job, self.store._innermost_scope(), timeout)
 
@@ -314,7 +316,9 @@ class AsyncStore:
             finally:
                 job.give_up()
 
-    async def _adopt(self, ref: Ref, job: Job | None, scope: Scope | None, timeout: float | None) -> Ref:
+    async def _adopt(
+        self, ref: Ref, job: Job | None, scope: Scope | None, timeout: float | None
+    ) -> Ref:
         async with time_limit(timeout, self.store):
             with await self.get(ref):
                 adopt = partial(self.store.adopt, ref, job=job)

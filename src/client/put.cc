@@ -44,8 +44,7 @@ class BatchWriter {
         reserve_(std::min(capacity_ / 4, kLargestReserve)),
         backlog_(homes),
         results_(homes.size()) {
-    if (auto possible = check_options(session_, options); !possible)
-      stopped_ = possible.error();
+    if (auto possible = check_options(session_, options); !possible) stopped_ = possible.error();
     send_scatter();
   }
 
@@ -418,7 +417,8 @@ std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
 }
 
 Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
-  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 && !Saving::of(options).is_in_job()) {
+  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 &&
+      !Saving::of(options).is_in_job()) {
     if (auto result = put_in_one_trip(*state_->session, buffer, options.wait)) return *result;
   }
   return std::move(put_many(std::span(&buffer, 1), options).front());

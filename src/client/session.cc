@@ -221,9 +221,7 @@ void Session::free_unclaimed() {
 
 // Nobody has the refs of a detached put that has failed, so what is not freed now stays for good.
 void Session::finish_detached_frees(std::unique_lock<std::mutex>& lock) {
-  const auto is_done = [this, before = next_tag_] {
-    return !frees_.has_lasting(before);
-  };
+  const auto is_done = [this, before = next_tag_] { return !frees_.has_lasting(before); };
   std::uint64_t reads = reads_;
   for (Ticks silence = 0; silence < kGiveUpAfter;) {
     if (changed_.wait_for(lock, tick_length(timeout()), is_done)) return;

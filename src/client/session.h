@@ -121,7 +121,9 @@ class Session final : private os::ForkObserver {
   void free_unclaimed();
   void finish_detached_frees(std::unique_lock<std::mutex>& lock);
   void hang_up_if_unused();
-  bool is_needed() const { return !ended_ && (directory_.objects() > 0 || frees_.bytes() > 0 || !own_jobs_.empty()); }
+  bool is_needed() const {
+    return !ended_ && (directory_.objects() > 0 || frees_.bytes() > 0 || !own_jobs_.empty());
+  }
   bool on_message(const wire::Message& message);
   void on_free_reply(wire::Tag tag, const wire::Message& reply);
   void unpin_all(const wire::Message& reply);

@@ -29,7 +29,8 @@ std::string name_of(const WorkerTools& tools, OwnerId owner) {
 
 // Names the few that have the most.
 std::string list(const WorkerTools& tools, std::string_view lead, const Amounts& amounts) {
-  std::map<std::string, std::uint64_t> totals;  // A job has an owner for each node that put into it.
+  std::map<std::string, std::uint64_t>
+      totals;  // A job has an owner for each node that put into it.
   for (const auto& [bytes, owner] : amounts) {
     if (bytes > 0) totals[name_of(tools, owner)] += bytes;
   }

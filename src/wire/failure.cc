@@ -71,7 +71,8 @@ std::string_view pattern(const Failure& failure) {
       return "object {0} has no copy that can be reached; of its holder {1}: {2}";
     case ErrorCode::kOwnerDied:
       return "object {0} has lost its owner on {1}: {2}. To have a result outlive its worker, put "
-             "it into a job (job=store.job(label), made by a worker that stays), or adopt it while the worker lives";
+             "it with detached=True or into a job (see store.job), or adopt it while "
+             "the worker lives";
     case ErrorCode::kObjectFreed:
       return "object {0} was freed, says its owner on {1}; put it again for a new ref";
     case ErrorCode::kObjectCorrupt:

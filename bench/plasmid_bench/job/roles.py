@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import numpy as np
 
@@ -23,7 +24,7 @@ class Driver:
 
     def __init__(self, store: plasmid.Store, *, job: Job, copies: int | None = None) -> None:
         self._store = store
-        self._options = {"job": store.job("bench", copies=copies)} if copies else {}
+        self._options: dict[str, Any] = {"job": store.job("bench", copies=copies)} if copies else {}
         self._index = None
         if job.index_bytes:
             with store.create(job.index_bytes, **self._options) as draft:
@@ -34,7 +35,7 @@ class Driver:
         """The index's ref, if the job has an index."""
         return self._index
 
-    def put_options(self) -> dict[str, object]:
+    def put_options(self) -> dict[str, Any]:
         """What the producers must add to their calls."""
         return self._options
 
@@ -53,7 +54,7 @@ class Producer:
         batch: int,
     ) -> None:
         self._store = store
-        self._options: dict[str, object] = {}
+        self._options: dict[str, Any] = {}
         self._calls = []
         first, end = np.searchsorted(job.writer, [worker, worker + 1]).tolist()
         for begin in range(first, end, batch):
@@ -64,7 +65,7 @@ class Producer:
                 mail[mailboxes[task]].append(place)
             self._calls.append((begin, make_arguments(job, call), nodes, mail))
 
-    def learn_options(self, options: dict[str, object]) -> None:
+    def learn_options(self, options: dict[str, Any]) -> None:
         """Is given the driver's put_options() before the clock."""
         self._options = options
 

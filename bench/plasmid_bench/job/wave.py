@@ -31,6 +31,11 @@ class WaveProfile(Profile):
         """The nodes whose workers each run a task."""
         return range(self.nodes * 5 // 6)
 
+    @property
+    def rack_count(self) -> int:
+        """Node i stands in rack i % rack_count."""
+        return self.racks.count if self.racks else 1
+
 
 @dataclass(frozen=True)
 class Wave:
@@ -44,7 +49,7 @@ class Wave:
         """The first is a task node, which gets the driver. Another is a producer."""
         producer = int(random.choice(profile.producers))
         if not self.notice_seconds:
-            return list(range(profile.racks.of(producer), profile.nodes, profile.racks.count))
+            return list(range(producer % profile.rack_count, profile.nodes, profile.rack_count))
         chosen = [int(random.choice(profile.tasks)), producer]
         others = [node for node in random.permutation(profile.nodes).tolist() if node not in chosen]
         return chosen + others[: max(0, profile.nodes // 10 - len(chosen))]
@@ -140,7 +145,7 @@ def measure(
         answers(survivors)
         sleep_until(start + _STRIKE_SECONDS)
         if not calm and not wave.notice_seconds:
-            network.cut_rack(profile.racks.of(victims[0]))
+            network.cut_rack(victims[0] % profile.rack_count)
         noticed = victims if wave.notice_seconds and not calm else []
         for node in noticed:
             os.kill(cluster.pids[node], signal.SIGTERM)
@@ -149,7 +154,7 @@ def measure(
         for node in noticed:
             sleep_until(start + _STRIKE_SECONDS + wave.notice_seconds)
             network.cut(node)
-            cluster.nodes[node].process.kill()
+            cluster.nodes[node].kill()
         waits = np.array(answers(survivors)) - start
         late = max(start + wave.late_seconds, time.monotonic() + 0.1)
         late_waits = np.array(ask_all(survivors, "read", late)) - late

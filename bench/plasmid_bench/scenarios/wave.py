@@ -62,7 +62,7 @@ def run(options: Namespace) -> dict[str, object]:
         for number, name in itertools.product(range(options.runs), runs):
             progress(f"{name}, run {number + 1} of {options.runs}")
             runs[name].append(_run_pair(network, profile, _WAVES[name], number, options))
-    results = {name: summarize(figures) for name, figures in runs.items()}
+    results: dict[str, dict] = {name: summarize(figures) for name, figures in runs.items()}
     print_table(
         f"wave: {profile.nodes} nodes of {profile.workers} workers in {racks} racks at 1 Gbit/s,"
         f" {describe_size(profile.index_bytes)} index,"
