@@ -226,7 +226,8 @@ PendingFree Client::start_free(std::span<const Ref> refs) {
     const auto [batch, is_new] = open_batch.try_emplace(ref.id.owner);
     if (is_new || batches[batch->second].second.numbers.size() == wire::kMostItems) {
       batch->second = batches.size();
-      batches.emplace_back(&ref, Frees::Batch{{ref.id.owner, ref.owner_node}});
+      const bool is_lasting = ref.is_of_job() || ref.id.owner == state_->session->resident();
+      batches.emplace_back(&ref, Frees::Batch{wire::route_of(ref), {}, is_lasting});
     }
     batches[batch->second].second.numbers.push_back(ref.id.number);
   }
@@ -267,7 +268,7 @@ PendingLocations::~PendingLocations() = default;
 
 PendingLocations Client::start_locations(const Ref& ref) {
   auto pending = std::make_unique<PendingLocations::State>(state_->session, ref);
-  pending->call.send(wire::Locate{{ref.id.owner, ref.owner_node}, 0, ref.id.number});
+  pending->call.send(wire::Locate{wire::route_of(ref), 0, ref.id.number});
   return PendingLocations(std::move(pending));
 }
 

@@ -15,6 +15,7 @@ void Watchlist::add_node(const Address& node) {
 // An owner's pong proves its node alive too. Probing both would double the pongs that a broadcast's
 // source has to send.
 void Watchlist::add_object(const Ref& ref) {
+  if (ref.is_of_job()) return add_node(ref.home);
   if (ref.home != ref.owner_node) add_node(ref.home);
   if (owners_.contains(ref.id.owner)) return;
   const Party owner{transfer_.peers().id_of(ref.owner_node), ref.id.owner};
@@ -38,7 +39,7 @@ bool Watchlist::has_trouble() const {
 bool Watchlist::is_in_trouble(const Ref& ref) const {
   const Detector& detector = transfer_.detector();
   return detector.is_suspect(transfer_.peers().id_of(ref.home)) ||
-         detector.overdue(owners_.at(ref.id.owner)) > 1;
+         (!ref.is_of_job() && detector.overdue(owners_.at(ref.id.owner)) > 1);
 }
 
 void Watchlist::take_failed_nodes(std::vector<PeerId>& failed) {

@@ -64,7 +64,7 @@ std::optional<Party> OwnerSweep::whom_to_ask(std::size_t index) {
   if (index < first_ || targets_[index].failure) return std::nullopt;
   const Ref& ref = targets_[index].ref;
   const Detector& detector = transfer_.detector();
-  if (!is_silent(transfer_.peers().id_of(ref.home))) return std::nullopt;
+  if (ref.is_of_job() || !is_silent(transfer_.peers().id_of(ref.home))) return std::nullopt;
   const PeerId node = transfer_.peers().id_of(ref.owner_node);
   const Ticks* rest = find_in(rests_until_, node);
   const bool is_resting = rest != nullptr && *rest > context_.ticks;

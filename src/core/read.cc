@@ -26,7 +26,7 @@ bool Read::wait_for_owner(PeerId node) {
 }
 
 bool Read::wait_for_owner() {
-  return Detector::Wait::is_linked() ||
+  return ref.is_of_job() || Detector::Wait::is_linked() ||
          wait_for_owner(reader_->tools().transfer.peers().id_of(ref.owner_node));
 }
 
@@ -134,6 +134,7 @@ void Read::show() {
     return begin_again();
   }
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, tools.context.settings.self));
+  tools.transfer.roster().shares().learn(ref);
   leases.publish(copy, ref.owner_node, ref.home);
   if (leases.was_fresh(*copy, whole_at_)) return settle({});
   if (wait_for_owner(*leases.node_of(ref.id.owner))) leases.await_renewal(*this, ref.id.owner);

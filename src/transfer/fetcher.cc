@@ -41,7 +41,7 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
   if (fetch.search() != nullptr) {
     ask(fetch, peer);
   } else if (!fetch.holder) {
-    set_holder(fetch, peer);
+    set_holder(fetch, is_offered(lane) ? peer : first_holder(ref, peer));
   }
   // A download can outlast its copy's place in the store, as when the copy's owner has ended.
   if (fetch.download && &fetch.download->copy() == &*copy) return;
@@ -53,7 +53,7 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
 void Fetcher::monitor(const Ref& ref, Waiter& waiter, Time since) {
   Fetch& fetch = join(ref, waiter, since, false);
   if (fetch.holder || fetch.search() != nullptr) return;
-  set_holder(fetch, peers_.id_of(ref.home));
+  set_holder(fetch, first_holder(ref, peers_.id_of(ref.home)));
   start(fetch);
 }
 
@@ -155,7 +155,27 @@ void Fetcher::audit(const ObjectId& id, std::uint32_t block) {
 
 bool Fetcher::is_healthy(PeerId peer) const {
   return peer != kSelf && !detector_.is_suspect(peer) && !detector_.is_unreachable(peer) &&
+         !detector_.is_absent(peer) &&
          (!receiver_.is_stalled(peer) || detector_.presumes_alive(peer));
+}
+
+// A holder that has not answered a subscription owes no piece, so the Receiver sees no stall. That
+// delay is worth acting on only if another holder is known.
+bool Fetcher::is_healthy_for(const Fetch& fetch, PeerId peer) const {
+  const Swarm* swarm = fetch.ref.has_second() ? fetch.swarm() : nullptr;
+  return is_healthy(peer) && (swarm == nullptr || detector_.presumes_alive(peer) ||
+                              !swarm->has_awaited(peer, context_.now - kAnswerWithin));
+}
+
+// Going straight to the second holder spares a search, and a dial to a home that may be dead.
+PeerId Fetcher::first_holder(const Ref& ref, PeerId home) {
+  const auto is_well = [this](PeerId peer) {
+    const membership::Member* member = searches_.roster.view().find(peers_.address(peer));
+    return is_healthy(peer) && (member == nullptr || member->state() == membership::State::kUp);
+  };
+  if (!ref.has_second() || is_well(home)) return home;
+  const PeerId second = searches_.second_holder_of(ref);
+  return is_well(second) ? second : home;
 }
 
 // A search for each object of a shared swarm would flood the holder and the owner. So none starts
@@ -171,7 +191,8 @@ bool Fetcher::is_fed_by_others(const Fetch& fetch) {
 // goes on while its owner is frozen.
 Party Fetcher::party_for(const Fetch& fetch, PeerId holder) const {
   const bool is_pusher = holder != kSelf && holder == fetch.pusher;
-  if (is_pusher || peers_.address(holder) != fetch.ref.owner_node) return {holder};
+  if (is_pusher || fetch.ref.is_of_job() || peers_.address(holder) != fetch.ref.owner_node)
+    return {holder};
   return {holder, fetch.ref.id.owner};
 }
 
@@ -192,6 +213,11 @@ void Fetcher::keep_polling(Fetch& fetch) {
   const PeerId holder = fetch.holder->node();
   fetch.polled_at = context_.ticks;
   find_or_make(holders_, holder).polled.push_back(fetch);
+  if (fetch.ref.has_second() && fetch.swarm() != nullptr) {
+    fetch.ListHook<Subscribing>::unlink();
+    fetch.subscribed_at = context_.now;
+    subscribing_.push_back(fetch);
+  }
   if (!is_healthy(holder)) recover(fetch);
 }
 
@@ -247,6 +273,7 @@ void Fetcher::flush() {
   while (!downloads_.changed.empty()) on_download_changed(take_front(downloads_.changed));
   while (!deserted_.empty() && take_step()) on_deserted(take_front(deserted_));
   start_together();
+  recover_unanswered();
   recover_some();
   review_some();
   shrink_if_sparse(fetches_);

@@ -45,15 +45,16 @@ class Fetcher {
     bool takes_bytes_ = false;
   };
 
-  Fetcher(Context& context, Peers& peers, Detector& detector, Questions& questions, Store& store,
-          const Leases& leases, Receiver& receiver, Swarms& swarms)
+  Fetcher(Context& context, Peers& peers, const Roster& roster, Detector& detector,
+          Questions& questions, Store& store, const Leases& leases, Receiver& receiver,
+          Swarms& swarms)
       : context_(context),
         peers_(peers),
         detector_(detector),
         questions_(questions),
         leases_(leases),
         receiver_(receiver),
-        searches_{context, peers, detector, questions},
+        searches_{context, peers, detector, questions, roster},
         downloads_{context, peers, store, receiver, swarms} {}
 
   // Starts to fill `copy` from `holder`, or joins the fetch that is filling it. `since` is when the
@@ -95,7 +96,11 @@ class Fetcher {
   WaitReason wait_reason(const Waiter& waiter) const;
 
  private:
+  // As the Receiver's shortest stall.
+  static constexpr Duration kAnswerWithin = std::chrono::milliseconds(150);
+
   struct Starting;
+  struct Subscribing;
   struct Polled;
   struct Deserted;
 
@@ -127,7 +132,7 @@ class Fetcher {
     std::optional<Detector::Watch> referrer;
   };
 
-  struct Fetch : ListHook<Starting>, ListHook<Polled>, ListHook<Deserted> {
+  struct Fetch : ListHook<Starting>, ListHook<Subscribing>, ListHook<Polled>, ListHook<Deserted> {
     Fetch(Fetcher& of, const Ref& sought) : fetcher(of), ref(sought), poll(sought.id) {}
 
     Search* search() const { return recovery && recovery->search ? &*recovery->search : nullptr; }
@@ -141,6 +146,7 @@ class Fetcher {
     List<Waiter> waiters;
     std::optional<Detector::Watch> holder;
     Ticks polled_at = 0;
+    Time subscribed_at;
     Question poll;
     std::optional<Download> download;  // While any waiter takes the bytes.
     std::unique_ptr<Recovery> recovery;
@@ -162,6 +168,8 @@ class Fetcher {
   void on_deserted(Fetch& fetch);
 
   bool is_healthy(PeerId peer) const;
+  PeerId first_holder(const Ref& ref, PeerId home);
+  bool is_healthy_for(const Fetch& fetch, PeerId peer) const;
   static bool is_fed_by_others(const Fetch& fetch);
   Party party_for(const Fetch& fetch, PeerId holder) const;
   void set_holder(Fetch& fetch, PeerId holder);
@@ -172,6 +180,7 @@ class Fetcher {
   // In recovery.cc.
   static Recovery& recovery_of(Fetch& fetch);
   Search* recover(Fetch& fetch);
+  void recover_unanswered();
   void recover_some();
   bool take_step();
   void ask(Fetch& fetch, PeerId peer, bool is_unsure = false);
@@ -195,7 +204,8 @@ class Fetcher {
   Search::Tools searches_;
   Download::Tools downloads_;
   List<Fetch, Starting> starting_;
-  List<Fetch, Deserted> deserted_;  // A waiter has left each of these.
+  List<Fetch, Subscribing> subscribing_;  // Those that have a second holder, oldest first.
+  List<Fetch, Deserted> deserted_;        // A waiter has left each of these.
   StableMap<PeerId, Holder> holders_;
   List<Holder> troubled_;
   Time round_;  // When the latest step of recovery was taken, and how many were taken then.

@@ -24,6 +24,7 @@ std::optional<Questions::Batch> Questions::take_answered(const Party& party, std
     return std::nullopt;
   }
   line.sent.clear();
+  line.answered = context_.now;
   enlist(ready_, line);
   return std::exchange(line.batch, {});
 }
@@ -33,6 +34,22 @@ void Questions::ask_again(PeerId node) {
        next != lines_.end() && next->first.first == node; ++next) {
     start_over(next->second);
   }
+}
+
+void Questions::remind(const Party& steward) {
+  const auto found = lines_.find({steward.node, steward.owner});
+  if (found == lines_.end()) return;
+  Line& line = found->second;
+  const Time lately = context_.now - context_.length_of(1);
+  if (std::max(line.batch.asked, line.reminded) > lately) return;
+  if (detector_.is_suspect(steward.node) || detector_.is_backed_up(steward.node)) return;
+  line.reminded = context_.now;
+  send(line, line.only_link.value_or(steward.node));
+}
+
+Time Questions::last_answer(const Party& party) const {
+  const auto found = lines_.find({party.node, party.owner});
+  return found == lines_.end() ? Time::min() : found->second.answered;
 }
 
 void Questions::start_over(Line& line) {

@@ -49,6 +49,11 @@ class Questions {
 
   // Repeats the open batches, which may have been lost.
   void ask_again(PeerId node);
+  // A node says nothing of a share until it finds itself the steward, so its batch is repeated once
+  // a tick. The tag stays, and a slow answer still counts.
+  void remind(const Party& steward);
+  // When the party last answered a batch, if more questions have been waiting ever since.
+  Time last_answer(const Party& party) const;
   void on_probe_link_reset(PeerId link);
   // A batch that this pong has overtaken is repeated on the pong's link.
   void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);
@@ -64,6 +69,8 @@ class Questions {
     List<Question> waiting;
     List<Question> sent;
     Batch batch;
+    Time reminded = Time::min();
+    Time answered = Time::min();
     std::vector<wire::Sought> sought;  // The batch, as it is put to an owner.
     std::optional<PeerId> only_link;  // The batch has been sent on this link, and not on the other.
   };

@@ -36,7 +36,8 @@ Search* Fetcher::recover(Fetch& fetch) {
   fetch.ListHook<Polled>::unlink();
   fetch.poll.unlink();
   const PeerId holder = fetch.holder->node();
-  for (const PeerId peer : {holder, peers_.id_of(fetch.ref.home), fetch.pusher}) {
+  const PeerId second = searches_.second_holder_of(fetch.ref);
+  for (const PeerId peer : {holder, peers_.id_of(fetch.ref.home), second, fetch.pusher}) {
     ask(fetch, peer);
   }
   search.on_claim(holder);  // It stays the holder until it denies that, or another is healthy.
@@ -103,6 +104,15 @@ void Fetcher::forget_claim(Fetch& fetch, PeerId peer, const Receiver::Yield& yie
   on_denial(fetch, peer,
             {Download::Setback::Kind::kUseless, detector_.blame(ErrorCode::kObjectLost, peer),
              context_.now});
+}
+
+void Fetcher::recover_unanswered() {
+  while (!subscribing_.empty() &&
+         subscribing_.front().subscribed_at + kAnswerWithin <= context_.now && take_step()) {
+    Fetch& fetch = take_front(subscribing_);
+    if (fetch.search() != nullptr || is_fed_by_others(fetch)) continue;
+    if (!is_healthy_for(fetch, fetch.holder->node())) recover(fetch);
+  }
 }
 
 void Fetcher::recover_some() {
@@ -236,7 +246,7 @@ void Fetcher::review(Fetch& fetch) {
 // sender has stalled. Each stall takes longer to declare than the last, so the fetch cannot
 // alternate between holders for ever.
 bool Fetcher::settle_on_holder(Fetch& fetch) {
-  if (fetch.holder && is_healthy(fetch.holder->node())) return true;
+  if (fetch.holder && is_healthy_for(fetch, fetch.holder->node())) return true;
   Search& search = *fetch.search();
   if (const Swarm* swarm = fetch.swarm()) {
     for (const PeerId peer : swarm->whole_sources()) {
@@ -246,17 +256,19 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
   const auto is_delayed = [&](PeerId peer) {
     return std::ranges::count(fetch.recovery->delayed, peer) > 0;
   };
-  const auto claimant =
-      search.claimant([&](PeerId peer) { return is_healthy(peer) && !is_delayed(peer); });
+  const auto claimant = search.claimant(
+      [&](PeerId peer) { return is_healthy_for(fetch, peer) && !is_delayed(peer); });
   if (!claimant || is_delayed(*claimant)) return false;
   if (fetch.holder) {
     const bool is_coming = fetch.download && fetch.download->is_in_flight() &&
                            !receiver_.is_stalled(fetch.holder->node()) &&
                            !detector_.is_unreachable(fetch.holder->node());
-    if (is_coming || !is_healthy(*claimant)) return false;
+    if (is_coming || !is_healthy_for(fetch, *claimant)) return false;
   }
+  // The objects of one home have different second holders, so none could take over their swarm.
+  if (fetch.download && fetch.ref.is_of_job()) fetch.download->go_alone();
   rely_on(fetch, *claimant);
-  return is_healthy(*claimant);
+  return is_healthy_for(fetch, *claimant);
 }
 
 // Verdicts
@@ -320,8 +332,10 @@ void Fetcher::review_some() {
 
 Time Fetcher::deadline() const {
   const bool is_due = !troubled_.empty() || !deserted_.empty();
-  if (!is_due && reviews_.empty()) return kNever;
-  const Time due = is_due ? context_.now : reviews_.begin()->review_at;
+  Time due = reviews_.empty() ? kNever : reviews_.begin()->review_at;
+  if (!subscribing_.empty())
+    due = std::min(due, subscribing_.front().subscribed_at + kAnswerWithin);
+  if (is_due) due = context_.now;
   return steps_ < kMostStepsInRound ? due : std::max(due, round_ + Duration(1));
 }
 

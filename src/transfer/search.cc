@@ -18,13 +18,28 @@ constexpr Duration kSwarmGrace = milliseconds(600);
 
 }  // namespace
 
+PeerId Search::Tools::second_holder_of(const Ref& ref) {
+  if (!ref.has_second()) return kSelf;
+  const bool is_stale = std::exchange(seconds_version, roster.version()) != roster.version();
+  if (is_stale || seconds.size() > 2 * roster.nodes().size()) seconds.clear();
+  const auto [entry, is_new] = seconds.try_emplace(ref.second, kSelf);
+  if (!is_new) return entry->second;
+  for (const Address& member : roster.nodes()) {
+    if (ref.is_second(member)) return entry->second = peers.id_of(member);
+  }
+  return kSelf;
+}
+
 Search::Search(Tools& tools, const Ref& ref)
     : tools_(tools),
-      owner_{tools.peers.id_of(ref.owner_node), ref.id.owner},
+      ref_(ref),
+      owner_{ref.is_of_job() ? tools.roster.shares().steward_of(ref)
+                             : tools.peers.id_of(ref.owner_node),
+             ref.id.owner},
       home_(tools.peers.id_of(ref.home)),
       started_(tools.context.now),
       trouble_since_(started_),
-      owner_watch_(tools.detector, owner_),
+      owner_watch_(std::in_place, tools.detector, ref.is_of_job() ? Party{owner_.node} : owner_),
       lookup_(ref.id),
       loss_{ErrorCode::kObjectLost, Cause::kNoCopy, ref.home} {
   lookup_.most_holders = kFirstHolders;
@@ -40,6 +55,7 @@ bool Search::may_have_gained(const Candidate& candidate) const {
 void Search::ask(const Party& party, bool is_unsure) {
   if (const auto known = candidates_.find(party.node); known != candidates_.end()) {
     Candidate& candidate = known->second;
+    lists_a_denier_ = lists_a_denier_ || (!is_unsure && candidate.denied_at != Time::min());
     const Time lately = tools_.context.now - tools_.context.length_of(kAskAfter);
     if (candidate.denied_at > lately && !may_have_gained(candidate)) return;
     return put_question(candidate);
@@ -72,7 +88,7 @@ void Search::call_up_reserves(Time since) {
     return !is_denied(entry.second, since) && detector.overdue(entry.second.watch) == 0;
   };
   if (reserves_.empty() || std::ranges::any_of(candidates_, may_answer)) return;
-  if (answered_ < last_denial_ && detector.overdue(owner_watch_) == 0) return;
+  if (answered_ < last_denial_ && detector.overdue(*owner_watch_) == 0) return;
   std::vector<Reserve> left;
   std::size_t wanted = std::max<std::size_t>(candidates_.size(), kFirstHolders);
   for (const Reserve& reserve : reserves_) {
@@ -132,7 +148,11 @@ void Search::note_damage(const Failure& why) {
 void Search::on_listed(wire::Fate fate, bool is_complete, Time asked) {
   if (fate == wire::Fate::kDamaged) note_damage({ErrorCode::kObjectCorrupt, {}, loss_.node});
   answered_ = asked;
-  if (is_complete || lookup_.most_holders == wire::kMostItems) listed_ = asked;
+  // A steward that still counts on a node that has said no may not have heard where the copy went.
+  const bool is_behind = std::exchange(lists_a_denier_, false);
+  const bool is_final = ref_.is_of_job() ? is_complete && !is_behind
+                                         : is_complete || lookup_.most_holders == wire::kMostItems;
+  if (is_final) listed_ = asked;
   // A crowd that asked for every holder as soon as a late answer came would make the owner later
   // still. So the first few are given their time, though the answer has used it up.
   const Time now = tools_.context.now;
@@ -179,6 +199,7 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   const Time reported = since + context.length_of(kReportWithin + 1);
   const Time drained = swarm.last_block + std::min(kSwarmGrace, context.length_of(kConnectWithin));
+  if (ref_.is_of_job()) return std::max({since, last_denial_, drained});
   // A gather's later slices begin their searches when the holder has long been silent, or has long
   // been denying. Any copy that was made from it has been reported by then, and a grace for each
   // slice would add up.
@@ -186,6 +207,31 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
     return tools_.detector.has_timed_out(entry.first, since);
   });
   return std::max({last_denial_, is_late ? since : trouble_since_ + grace(), reported, drained});
+}
+
+// A steward's life proves nothing, since it may not take itself for one. Nor does its death, since
+// an heir will follow. So the wait for its final list is simply as long as the timeout allows.
+Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
+  const Context& context = tools_.context;
+  Time from = std::max(since, swarm.last_block);
+  // Or each slice of a long call would wait anew for a steward that only this node cannot reach.
+  if (!tools_.detector.has_timed_out(owner_.node, since)) {
+    from = std::max({from, started_, last_denial_});
+  }
+  if (answered_ < from) from = std::max(from, tools_.questions.last_answer(owner_));
+  return std::max({context.tick_at(since) + kTicksPerTimeout - 1,
+                   context.tick_at(from) + Detector::kPatience,
+                   context.tick_at(new_steward_at_) + kBriefly});
+}
+
+void Search::follow_steward() {
+  const PeerId steward = tools_.roster.shares().steward_of(ref_);
+  if (steward == owner_.node) return tools_.questions.remind(owner_);
+  owner_.node = steward;
+  owner_watch_.emplace(tools_.detector, Party{steward});
+  new_steward_at_ = tools_.context.now;
+  answered_ = listed_ = Time::min();
+  lookup_.unlink();
 }
 
 // The object can arrive for as long as any party that could deliver it has not failed.
@@ -198,10 +244,12 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
   const auto await_briefly = [&](const Detector::Watch& party, Time from) {
     deadline = std::max(deadline, detector.short_expiry(party, from));
   };
-  if (listed_ < since) {
-    await(owner_watch_);
+  if (ref_.is_of_job()) {
+    if (listed_ < final_list_due(since, swarm)) deadline = patience_with_steward(since, swarm);
+  } else if (listed_ < since) {
+    await(*owner_watch_);
   } else if (listed_ < final_list_due(since, swarm)) {
-    await_briefly(owner_watch_, std::max({since, started_, swarm.last_block}));
+    await_briefly(*owner_watch_, std::max({since, started_, swarm.last_block}));
   }
   // A gather's later slices begin their searches late, when a holder may already have failed the
   // call. The short wait must not give it new time.
@@ -234,9 +282,14 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
 // list is too old if the owner fell silent right after giving it, since reports of new copies may
 // still have been on their way to the owner.
 Failure Search::verdict(Time since) const {
-  const Ticks silence = tools_.detector.overdue(owner_watch_) + Detector::kProbeAfter;
+  if (ref_.is_of_job()) return blame_holders(since);
+  const Ticks silence = tools_.detector.overdue(*owner_watch_) + Detector::kProbeAfter;
   const bool is_stale = listed_ < since + grace() && silence >= Detector::kPatience;
-  if (listed_ < since || is_stale) return tools_.detector.blame_owner(owner_watch_);
+  if (listed_ < since || is_stale) return tools_.detector.blame_owner(*owner_watch_);
+  return blame_holders(since);
+}
+
+Failure Search::blame_holders(Time since) const {
   if (loss_.code == ErrorCode::kObjectCorrupt) return loss_;
   Failure failure = loss_;
   for (const auto& [peer, candidate] : candidates_) {
@@ -264,9 +317,10 @@ Time Search::next_lookup(Time since, const Prospects& swarm) const {
 
 Time Search::pursue(Time since, const Prospects& swarm) {
   const Context& context = tools_.context;
+  if (ref_.is_of_job()) follow_steward();
   const Time due = next_lookup(since, swarm);
   const bool is_due = due <= context.now;
-  if (is_due && answered_ == Time::min()) tools_.detector.probe_now(owner_);
+  if (is_due && answered_ == Time::min()) tools_.detector.probe_now(owner_watch_->party());
   if (is_due) tools_.questions.ask(owner_, lookup_);
   for (auto& [peer, candidate] : candidates_) {
     // A denial from before the call began is no answer to it.
@@ -274,12 +328,12 @@ Time Search::pursue(Time since, const Prospects& swarm) {
     if (is_stale) put_question(candidate);
   }
   call_up_reserves(since);
-  const Ticks pause = reserves_.empty() && !is_crowded() ? kAskAfter : 1;
+  const Ticks pause = reserves_.empty() && !is_crowded() && !ref_.is_of_job() ? kAskAfter : 1;
   return std::min(is_due ? kNever : due, context.now + context.length_of(pause));
 }
 
 WaitReason Search::wait_reason() const {
-  if (tools_.detector.overdue(owner_watch_) > 1) return {WaitReason::Kind::kOwner, owner_.node};
+  if (tools_.detector.overdue(*owner_watch_) > 1) return {WaitReason::Kind::kOwner, owner_.node};
   for (const auto& [peer, candidate] : candidates_) {
     if (candidate.denied_at == Time::min()) return {WaitReason::Kind::kHolder, peer};
   }

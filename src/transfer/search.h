@@ -2,6 +2,9 @@
 //
 // A search asks the owner who holds the object, and asks each of those candidates whether it does.
 // Search::deadline is the one place that decides whether an awaited object is lost.
+//
+// For a job's object the owner's part is played by its steward, which may change during the search.
+// The ref names two candidates, so the steward matters only once both have failed.
 #pragma once
 
 #include <map>
@@ -11,6 +14,7 @@
 #include "base/containers.h"
 #include "transfer/detector.h"
 #include "transfer/questions.h"
+#include "transfer/shares.h"
 #include "transfer/wait_reason.h"
 #include "wire/owner_messages.h"
 
@@ -43,8 +47,15 @@ class Search {
     Peers& peers;
     Detector& detector;
     Questions& questions;
+    const Roster& roster;
     StableMap<PeerId, List<Candidate>> claimants{};  // Of all searches.
     Map<PeerId, Denials> by_homes{};
+    // The members that refs' second holders have led to, at one version of the roster.
+    Map<decltype(Ref::second), PeerId> seconds{};
+    std::uint64_t seconds_version = 0;
+
+    // kSelf if the ref names none, or no member is that one.
+    PeerId second_holder_of(const Ref& ref);
   };
 
   // What the object's swarm, if it has one, may yet deliver without a whole copy.
@@ -53,6 +64,7 @@ class Search {
     std::vector<const Detector::Watch*> feeders{};  // They have blocks to give.
   };
 
+  // REQUIRES: `ref` outlasts the search.
   Search(Tools& tools, const Ref& ref);
 
   // Asks the party's node whether it has a copy. It becomes a candidate if it is not one already.
@@ -113,12 +125,19 @@ class Search {
   Duration grace() const;
   Time final_list_due(Time since, const Prospects& swarm) const;
 
+  void follow_steward();
+  Ticks patience_with_steward(Time since, const Prospects& swarm) const;
+  Failure blame_holders(Time since) const;
+
   Tools& tools_;
-  const Party owner_;
+  const Ref& ref_;
+  Party owner_;
   const PeerId home_;
   const Time started_;
   Time trouble_since_;  // Earlier than `started_` if the home was already denying other objects.
-  Detector::Watch owner_watch_;
+  std::optional<Detector::Watch> owner_watch_;  // Never empty.
+  Time new_steward_at_ = Time::min();
+  bool lists_a_denier_ = false;  // The list that is arriving names a node that has said no.
   Question lookup_;
   // When the owner was asked for its latest list, and for its latest complete one.
   Time answered_ = Time::min();

@@ -45,7 +45,7 @@ class Wave:
     notice_seconds: float  # Zero: a rack falls silent.
     late_seconds: float  # When the second half of the arguments is read.
 
-    def victims(self, profile: Profile, random: np.random.Generator) -> list[int]:
+    def victims(self, profile: WaveProfile, random: np.random.Generator) -> list[int]:
         """The first is a task node, which gets the driver. Another is a producer."""
         producer = int(random.choice(profile.producers))
         if not self.notice_seconds:
@@ -125,7 +125,7 @@ class _Task:
 
 def measure(
     network: Network,
-    profile: Profile,
+    profile: WaveProfile,
     wave: Wave,
     seed: Sequence[int],
     node_options: Sequence[str],
@@ -174,7 +174,7 @@ def measure(
 
 
 def _prepare(
-    cluster: Cluster, profile: Profile, data: Job, copies: int, driver_node: int
+    cluster: Cluster, profile: WaveProfile, data: Job, copies: int, driver_node: int
 ) -> dict[int, Worker]:
     """Saves all the objects, and returns the tasks, which have their refs."""
     driver = cluster.start_worker(driver_node, partial(_Driver, data=data))

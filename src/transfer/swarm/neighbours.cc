@@ -34,6 +34,12 @@ Swarm::Source* Swarm::find_source(PeerId peer) {
   return found == sources_.end() ? nullptr : &*found;
 }
 
+bool Swarm::has_awaited(PeerId peer, Time since) const {
+  const auto source = std::ranges::find(sources_, peer, &Source::peer);
+  return source != sources_.end() && source->state == Source::State::kAsked &&
+         source->asked_at <= since;
+}
+
 void Swarm::ask_holder() {
   std::erase(barred_, holder_);  // Its fetch decides whether to go on with it.
   Source* source = find_source(holder_);

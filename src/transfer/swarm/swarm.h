@@ -88,6 +88,8 @@ class Swarm : public ListHook<Swarm> {
   // A block has landed within the last tick.
   bool is_fed() const { return last_block_ > tools_.context.now - tools_.context.length_of(1); }
   Time last_block() const { return last_block_; }
+  // The peer was first subscribed to by then, and has yet to answer.
+  bool has_awaited(PeerId peer, Time since) const;
   std::vector<PeerId> whole_sources() const;
   // The sources that owe a piece, or have a block that is wanted.
   std::vector<const Detector::Watch*> feeders() const;
