@@ -51,11 +51,11 @@ class Process(NamedTuple):
 
 
 def stop(processes: Sequence[Process]) -> None:
-    """Asks all to stop, frozen ones too, and kills those that take too long."""
+    """Asks all to stop at once, frozen ones too, and kills those that take too long."""
     for process in processes:
         # In this order: a SIGCONT that meets a process as it exits hangs LeakSanitizer.
         process.send(signal.SIGCONT)
-        process.send(signal.SIGTERM)
+        process.send(signal.SIGINT)
     deadline = time.monotonic() + STOP_SECONDS
     for process in processes:
         if not process.has_ended(within=max(0, deadline - time.monotonic())):

@@ -139,6 +139,17 @@ void add_duration(CLI::App& app, const std::string& name, Duration& value,
       ->default_str(fmt::format("{:g}s", std::chrono::duration<double>(value).count()));
 }
 
+void add_times(CLI::App& app, NodeOptions& options) {
+  add_duration(app, "--timeout", options.timeout,
+               "How soon after a failure a waiting reader gets its error");
+  add_duration(app, "--full-timeout", options.full_timeout,
+               "How long a call waits for room before StoreFull");
+  add_duration(app, "--orphan-time", options.orphan_time,
+               "How long the objects of a silent owner are kept");
+  add_duration(app, "--drain-time", options.drain_time,
+               "How long it may take after SIGTERM to save its objects on other nodes");
+}
+
 void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--listen", options.listen, "Where other nodes connect; HOST may be an interface")
       ->type_name("HOST:PORT")
@@ -158,12 +169,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
   add_parsed(app, "--quota", options.quota_bytes, parse_limit,
              "The most that one owner may keep on this node (default: no limit)")
       ->type_name("SIZE");
-  add_duration(app, "--timeout", options.timeout,
-               "How soon after a failure a waiting reader gets its error");
-  add_duration(app, "--full-timeout", options.full_timeout,
-               "How long a call waits for room before StoreFull");
-  add_duration(app, "--orphan-time", options.orphan_time,
-               "How long the objects of a silent owner are kept");
+  add_times(app, options);
   app.add_option("--rack", options.rack,
                  "Its rack's name, so that copies go to different racks; give it to all nodes")
       ->type_name("NAME");
@@ -213,7 +219,8 @@ void parse(CLI::App& app, Arguments arguments) {
 
 int node_command(Arguments arguments) {
   NodeOptions options;
-  CLI::App app("Runs a node in the foreground, until SIGTERM or SIGINT.", "plasmid node");
+  CLI::App app("Runs a node in the foreground. SIGTERM drains it, and SIGINT stops it at once.",
+               "plasmid node");
   app.get_formatter()->column_width(32);
   app.footer(
       "SIGHUP reads --secret-file and --peers again.\n"

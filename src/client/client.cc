@@ -400,8 +400,11 @@ Result<> Client::drain(const DrainOptions& options) {
 
 Result<> Client::resume(const Wait& wait) {
   Deadline deadline(wait);
-  return send_drain(*state_->session, wire::Drain::kStop, deadline).map([](const wire::Undrained&) {
-  });
+  const Result<wire::Undrained> left = send_drain(*state_->session, wire::Drain::kStop, deadline);
+  if (!left) return fail(left.error());
+  if (left->objects == 0) return {};
+  return fail(ErrorCode::kNodeUnreachable,
+              fmt::format("{} is stopping after SIGTERM; start it again", state_->session->node()));
 }
 
 Scope::~Scope() { std::ignore = close(); }

@@ -113,7 +113,10 @@ void View::replace(Member& member, const Record& record) {
   }
   if (is_counted) suspected_for_.try_emplace(record.address, 0);
   if (member.is_absent() && !before.is_absent()) member.absent_since = now_;
-  if (!is_same_life && !member.is_absent() && before.is_heard_of()) member.was_unlisted = false;
+  if (!is_same_life && !member.is_absent() && before.is_heard_of()) {
+    member.was_unlisted = false;
+    member.restarted_at = now_;
+  }
   if (!is_same_life || before.state() != member.state() ||
       before.record.has(Record::kGuest) != record.has(Record::kGuest)) {
     changed_.insert(record.address);

@@ -35,11 +35,12 @@ struct Member {
   // Between half of its free bytes and all of them.
   std::uint64_t room() const;
 
-  Record record;              // With kDown if this node has it down.
-  std::uint64_t hash = 0;     // Of the address.
-  Time absent_since{};        // When this node found it down or gone.
-  bool is_listed = false;     // It is in this node's --peers.
-  bool was_unlisted = false;  // It has been taken out of them.
+  Record record;                    // With kDown if this node has it down.
+  std::uint64_t hash = 0;           // Of the address.
+  Time absent_since{};              // When this node found it down or gone.
+  Time restarted_at = Time::min();  // When this node last saw a new incarnation replace another.
+  bool is_listed = false;           // It is in this node's --peers.
+  bool was_unlisted = false;        // It has been taken out of them.
 };
 
 class View {

@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <system_error>
 
 #include "core/core.h"
+#include "core/departure.h"
 #include "datasets/datasets.h"
 #include "node/cluster_files.h"
 #include "node/dataset_files.h"
@@ -43,6 +45,7 @@ class Node final : private IoThreads::Host,
  public:
   Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers)
       : self_(resources.self),
+        drain_time_(options.drain_time),
         oom_guard_(!options.keep_oom_scores),
         threads_(*this, poller_, options.threads),
         signals_(poller_, std::move(signals.stops), *this),
@@ -82,7 +85,29 @@ class Node final : private IoThreads::Host,
   }
 
  private:
-  void on_ready(bool /*readable*/, bool /*writable*/) override { threads_.stop(); }
+  void on_ready(bool /*readable*/, bool /*writable*/) override {
+    if (os::take_signal(signals_.get()) != SIGTERM) return threads_.stop();
+    if (departure_) return;
+    log::info("draining", "the node saves its objects on others, and then stops");
+    os::notify_supervisor("STOPPING=1");
+    departure_.emplace(core_, drain_time_);
+  }
+
+  void depart(Departure& departure) {
+    if (departure.outcome()) return;
+    departure.flush();
+    if (!departure.outcome()) return;
+    if (departure.outcome() == Departure::Outcome::kDrained) {
+      log::info("drained", "all that could outlive this node is saved on others");
+    } else {
+      const bool is_late = departure.outcome() == Departure::Outcome::kOutOfTime;
+      log::warn("undrained",
+                is_late ? "--drain-time is over, and objects here may be lost or short of copies"
+                        : "too few other nodes stay, so objects here are lost or short of copies",
+                {{"objects", std::to_string(departure.left())}});
+    }
+    threads_.stop();
+  }
 
   void on_secrets(std::vector<wire::Key> keys) override {
     status_.set_keys(keys);
@@ -146,7 +171,8 @@ class Node final : private IoThreads::Host,
   Time deadline() override {
     if (has_more_to_do_) return {};
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(),
-                     reloader_.deadline(), name_check_.deadline(), trim_at_});
+                     reloader_.deadline(), name_check_.deadline(), trim_at_,
+                     departure_ ? departure_->deadline() : kNever});
   }
 
   void serve(os::Poller& poller) override {
@@ -180,6 +206,7 @@ class Node final : private IoThreads::Host,
     name_check_.flush(now, network_, core_.transfer().dialbacks(),
                       core_.membership().rival_seen_at());
     if (is_name_taken()) threads_.stop();
+    if (departure_) depart(*departure_);
     core_.flush();
     // It takes a pass over the members, which a node with nobody to tell is spared.
     if (workers_.has_workers() || status_.serves_http()) publish_members();
@@ -188,6 +215,7 @@ class Node final : private IoThreads::Host,
   }
 
   const status::Member self_;
+  const Duration drain_time_;
   const OomGuard oom_guard_;
   bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
@@ -207,6 +235,7 @@ class Node final : private IoThreads::Host,
   MemoryGauge gauge_;
   Core core_;  // After the links, since its requests may still say something as they are destroyed.
   datasets::Datasets datasets_;
+  std::optional<Departure> departure_;
   HashThreads hash_threads_{poller_, core_.checks()};
 };
 

@@ -117,9 +117,9 @@ Fd watch_stop_signals() {
 
 Fd watch_hangups() { return watch_signals({SIGHUP}); }
 
-bool take_signal(int watched) {
+int take_signal(int watched) {
   signalfd_siginfo signal{};
-  return read(watched, &signal, sizeof signal) > 0;
+  return read(watched, &signal, sizeof signal) > 0 ? static_cast<int>(signal.ssi_signo) : 0;
 }
 
 std::size_t usable_cores() {

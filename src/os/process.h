@@ -38,7 +38,8 @@ Fd watch_process(pid_t pid);
 Fd watch_stop_signals();
 // The same for SIGHUP. It is readable until the signal is taken.
 Fd watch_hangups();
-bool take_signal(int watched);
+// Its number, or zero if none is pending.
+int take_signal(int watched);
 
 std::size_t usable_cores();
 

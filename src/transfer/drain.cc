@@ -9,7 +9,9 @@ namespace plasmid {
 wire::Undrained Drain::take_step(wire::Drain::Step step) {
   polled_at_ = context_.ticks;
   std::uint64_t objects = 0;
-  if (step == wire::Drain::kStart) {
+  if (is_for_good_) {
+    objects = step == wire::Drain::kStop ? 1 : poll();
+  } else if (step == wire::Drain::kStart) {
     lapses_after_ = kTicksPerTimeout;
     start();
   } else if (step == wire::Drain::kStop && context_.draining) {
@@ -22,6 +24,11 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
     objects = step == wire::Drain::kPoll ? poll() : 1;
   }
   return {.objects = objects, .gains = gains_ + handovers_.successes(), .stops = stops_};
+}
+
+void Drain::start_for_good() {
+  is_for_good_ = true;
+  if (!is_open_) start();
 }
 
 void Drain::start() {
@@ -43,6 +50,7 @@ void Drain::close(bool has_succeeded) {
 std::uint64_t Drain::poll() {
   if (!is_open_) start();  // It has lapsed, or another call has finished first.
   if (const std::uint64_t left = handovers_.unconfirmed(); left > 0) return left;
+  if (!roster_.shares().are_records_handed_on()) return 1;
   if (!calling_) call_roll();
   if (calling_->missing.empty()) {
     answered_ = calling_;
@@ -94,7 +102,8 @@ void Drain::on_advanced(const wire::Advanced& advanced) {
 // A drain that has failed or was interrupted is no longer polled, and must not keep readers' room
 // for good. Its caller may only be slow, so it gets twice the time if it comes back.
 void Drain::tick() {
-  if (is_open_ && context_.ticks - polled_at_ >= lapses_after_) {
+  if (is_open_) handovers_.tick();
+  if (is_open_ && !is_for_good_ && context_.ticks - polled_at_ >= lapses_after_) {
     lapses_after_ *= 2;
     close(false);
   }

@@ -25,6 +25,15 @@ class Drain {
   wire::Undrained on_drain(wire::Drain::Step step) { return take_step(step); }
   void leave_to_datasets(OwnerId rooms) { handovers_.leave_to_datasets(rooms); }
   Time deadline() const { return handovers_.deadline(); }
+  // No worker can cancel this one, or make it start again.
+  void start_for_good();
+  // Every other member is draining or gone.
+  bool is_last_node() const { return handovers_.takers() == 0; }
+  // All that stands in the way is that the cluster has fewer members than objects have copies.
+  bool lacks_only_nodes() const {
+    const std::uint64_t lacking = handovers_.short_of_nodes();
+    return lacking > 0 && lacking == handovers_.unconfirmed();
+  }
 
   void on_pong(PeerId node, const wire::NodePong& pong);
   void on_advanced(const wire::Advanced& advanced);
@@ -54,6 +63,7 @@ class Drain {
   Handovers& handovers_;
 
   bool is_open_ = false;  // It has started, and has not succeeded, lapsed or been cancelled.
+  bool is_for_good_ = false;
   Ticks polled_at_ = 0;
   Ticks lapses_after_ = kTicksPerTimeout;  // Without a poll.
   std::uint64_t stops_ = 0;

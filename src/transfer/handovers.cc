@@ -20,21 +20,27 @@ Duration owners_time_to_answer(const Context& context) {
   return std::min<Duration>(context.length_of(kAskAfter), std::chrono::seconds(1));
 }
 
+void move_to_back(std::deque<std::uint64_t>& from, std::deque<std::uint64_t>& to) {
+  for (; !from.empty(); from.pop_front()) to.push_back(from.front());
+}
+
 }  // namespace
 
 // Null if none of that owner's copies is visible.
 Handovers::Line* Handovers::line_of(OwnerId owner) {
-  const std::optional<PeerId> node = leases_.node_of(owner);
+  const bool is_share = shares_.is_share(owner);
+  const std::optional<PeerId> node = is_share ? shares_.steward_of(owner) : leases_.node_of(owner);
   if (!node) return nullptr;
   wake_at_ = context_.now;
-  return &lines_.try_emplace(owner, detector_, owner, *node).first->second;
+  return &lines_.try_emplace(owner, detector_, owner, *node, is_share).first->second;
 }
 
 // A primary or a retained copy is hidden from workers while it is fetched anew, after its disk has
 // failed. No drain waits for an owner on this node, whose objects end with the node.
 bool Handovers::takes_part(const Line& line, const Copy& copy) const {
   if (!is_draining_) return copy.retained;
-  if (line.watch.node() == kSelf || copy.host().id.owner == dataset_rooms_) return false;
+  const bool stays = line.node() == kSelf || copy.host().id.owner == dataset_rooms_;
+  if (stays && !line.is_share) return false;
   return copy.is_visible() || copy.primary || copy.retained;
 }
 
@@ -48,29 +54,44 @@ void Handovers::on_witnesses(const wire::In<wire::Witnesses>& witnesses) {
   }
 }
 
-void Handovers::on_demote(const wire::In<wire::Demote>& demote) {
-  Line* line = line_of(demote.route.owner);
+void Handovers::on_demote(const wire::In<wire::Demote>& hint) {
+  Line* line = line_of(hint.route.owner);
   if (line == nullptr) return;
-  const auto [named_by, witnesses] = std::exchange(witnesses_, {});
+  auto [named_by, witnesses] = std::exchange(witnesses_, {});
+  if (named_by != line->owner) witnesses.clear();
+  line->is_steward_late = false;
+  // No steward's word lowers the number.
+  const std::uint64_t copies =
+      line->is_share ? std::max<std::uint8_t>(copies_of(line->owner), 1) : hint.copies;
+  // Such a hint answers a drain that has since been cancelled.
+  if (line->is_share && !is_draining_ && witnesses.size() < copies) return;
   const std::size_t most = window();
-  for (const std::uint64_t number : demote.items) {
+  for (const std::uint64_t number : hint.items) {
     const ObjectId id{line->owner, number};
     // It may have vouched since an earlier handover began, so that one's answers are void.
-    if (store_.demote(id) && !is_draining_) {
+    if (!moves_itself(*line) && demote(id) && !is_draining_) {
       line->open.size() < most ? static_cast<void>(begin(*line, number)) : add(*line, number);
     }
     Handover* handover = find_in(line->open, number);
     const Copy* copy = store_.find(id);
     if (handover == nullptr || !handover->awaits_witnesses()) continue;
-    if (demote.copies == 0 || copy == nullptr) {
+    if (copies == 0 || copy == nullptr) {
       succeed(*line, number);
-    } else if (named_by == line->owner && witnesses.size() >= demote.copies) {
-      handover->copies = static_cast<std::uint8_t>(demote.copies);
-      for (const PeerId node : witnesses | std::views::take(demote.copies)) {
+    } else if (moves_itself(*line)) {
+      move(*line, number, &witnesses);
+    } else if (witnesses.size() >= copies) {
+      handover->copies = static_cast<std::uint8_t>(copies);
+      for (const PeerId node : witnesses | std::views::take(copies)) {
         vouches_.ask(node, ref_of(*line, *copy), handover->serial);
       }
     }
   }
+}
+
+bool Handovers::demote(const ObjectId& id) {
+  if (!store_.demote(id)) return false;
+  shares_.note_change(id);
+  return true;
 }
 
 void Handovers::retain_until_saved(const ObjectId& id) {
@@ -96,21 +117,22 @@ void Handovers::add(Line& line, std::uint64_t number) {
 
 void Handovers::ask_again(PeerId node) {
   for (auto& [owner, line] : lines_) {
-    if (line.watch.node() != node) continue;
+    if (line.node() != node || moves_itself(line)) continue;
     requeue_unanswered(line, context_.now);
     wake_at_ = context_.now;
   }
 }
 
 void Handovers::begin_drain() {
-  is_draining_ = true;
+  is_draining_ = saves_last_copies_ = true;
+  view_seen_ = 0;
   vouches_.clear();
   lines_.clear();
   scan_all();
 }
 
 void Handovers::end_drain(bool has_succeeded) {
-  is_draining_ = false;
+  is_draining_ = saves_last_copies_ = false;
   vouches_.clear();
   if (!has_succeeded) lines_.clear();
   for (auto& [owner, line] : lines_) line.open.clear();
@@ -127,8 +149,15 @@ std::uint64_t Handovers::unconfirmed() const {
   std::uint64_t count = 0;
   for (const auto& [owner, line] : lines_) {
     if (line.is_scanning()) ++count;
+    count += line.put_off.size() + line.refused_by_all.size() + line.short_of_nodes.size();
     if (!is_excused(line)) count += line.waiting.size() + line.open.size();
   }
+  return count;
+}
+
+std::uint64_t Handovers::short_of_nodes() const {
+  std::uint64_t count = 0;
+  for (const auto& [owner, line] : lines_) count += line.short_of_nodes.size();
   return count;
 }
 
@@ -136,20 +165,52 @@ std::uint64_t Handovers::unconfirmed() const {
 // too. So only cached copies whose home is that node are excused: if it lives, so do the primaries.
 bool Handovers::is_excused(const Line& line) const {
   if (line.has_kept_copies || !leases_.are_homes_with(line.owner)) return false;
-  if (detector_.overdue(line.watch) < Detector::kPatience) return false;
-  const Cause trouble = detector_.blame(ErrorCode::kOwnerDied, line.watch.node()).cause;
+  if (detector_.overdue(line.node()) < Detector::kPatience) return false;
+  const Cause trouble = detector_.blame(ErrorCode::kOwnerDied, line.node()).cause;
   return trouble == Cause::kRefused;
+}
+
+Time Handovers::deadline() const {
+  const bool has_new_view = !lines_.empty() && view_seen_ != shares_.version();
+  return has_new_view || vouches_.has_answers() ? context_.now : wake_at_;
 }
 
 void Handovers::flush() {
   if (deadline() > context_.now) return;
   wake_at_ = kNever;
   step_left_ = kCopiesInStep;
+  if (std::exchange(view_seen_, shares_.version()) != shares_.version()) follow_view();
   take_answers();
   for (auto next = lines_.begin(); next != lines_.end();) {
     next = advance(next->second) ? std::next(next) : lines_.erase(next);
   }
+  const auto is_urgent = [this](const Line& line) { return has_last_copies(line); };
+  if (saves_last_copies_ && std::ranges::none_of(std::views::values(lines_), is_urgent)) {
+    saves_last_copies_ = false;
+    wake_at_ = context_.now;
+  }
   vouches_.send();
+}
+
+void Handovers::follow_view() {
+  takers_seen_ = takers_.count();
+  for (auto& [owner, line] : lines_) {
+    if (!shares_.is_share(owner)) continue;
+    move_to_back(line.short_of_nodes, line.waiting);
+    if (shares_.steward_of(owner) == line.node()) continue;
+    line.watch.emplace(detector_, Party{shares_.steward_of(owner)});
+    line.is_steward_late = false;
+  }
+}
+
+// One that waits for room does not hold up the others.
+bool Handovers::has_last_copies(const Line& line) {
+  const auto is_moving = [](const Handover& handover) {
+    return !handover.tried || handover.tried->terms != wire::Keep::kReplica;
+  };
+  if (!line.is_share) return false;
+  if (line.open.empty()) return line.is_scanning() || !line.waiting.empty();
+  return std::ranges::any_of(std::views::values(line.open), is_moving);
 }
 
 // False once the line is empty.
@@ -157,18 +218,22 @@ bool Handovers::advance(Line& line) {
   if (!store_.holds_any_of(line.owner)) return false;
   if (!is_draining_) release(line);
   scan(line);
+  if (!saves_last_copies_) move_to_back(line.put_off, line.waiting);
   if (line.ask_again_at <= context_.now) {
+    move_to_back(line.refused_by_all, saves_last_copies_ ? line.put_off : line.waiting);
     requeue_unanswered(line, context_.now - owners_time_to_answer(context_));
     line.ask_again_at = context_.now + owners_time_to_answer(context_);
   }
   open_more(line);
-  const bool has_steps = line.is_scanning() || (!is_draining_ && !line.confirmed.empty());
-  const bool is_busy = has_steps || !line.open.empty();
-  if (has_steps && (step_left_ == 0 || line.waiting.empty())) {
+  const bool has_steps = line.is_scanning() || (line.open.empty() && !line.waiting.empty()) ||
+                         (!is_draining_ && !line.confirmed.empty());
+  const bool is_busy = has_steps || !line.open.empty() || !line.refused_by_all.empty();
+  if (step_left_ == 0 || (has_steps && line.waiting.empty())) {
     wake_at_ = std::min(wake_at_, context_.now + kBetweenSteps);
   }
   if (is_busy) wake_at_ = std::min(wake_at_, line.ask_again_at);
-  return is_busy || !line.confirmed.empty();
+  return is_busy || !line.confirmed.empty() || !line.put_off.empty() ||
+         !line.short_of_nodes.empty();
 }
 
 void Handovers::release(Line& line) {
@@ -192,12 +257,13 @@ void Handovers::scan(Line& line) {
   step_left_ -= std::min(seen, step_left_);
 }
 
-// The owner goes on saving them. Meanwhile they make way, since some may have nowhere to go.
+// A worker goes on saving them. Meanwhile they make way, since some may have nowhere to go.
 void Handovers::requeue_unanswered(Line& line, Time begun_by) {
   boost::unordered::erase_if(line.open, [&](const auto& entry) {
     const auto& [number, handover] = entry;
     if (!handover.awaits_witnesses() || handover.began > begun_by) return false;
     line.waiting.push_back(number);
+    line.is_steward_late = true;
     return true;
   });
 }
@@ -214,12 +280,23 @@ void Handovers::open_more(Line& line) {
   if (line.open.size() > most / 2) return;
   Numbers primaries;
   Numbers others;
-  for (; line.open.size() < most && !line.waiting.empty(); line.waiting.pop_front()) {
+  std::size_t seen = 0;
+  for (; line.open.size() < most && !line.waiting.empty() && seen < kCopiesInStep;
+       line.waiting.pop_front(), ++seen) {
     const std::uint64_t number = line.waiting.front();
     const Copy* copy = store_.find({line.owner, number});
     if (copy == nullptr || !takes_part(line, *copy) || line.open.contains(number)) continue;
     begin(line, number);
-    (copy->primary ? primaries : others).push_back(number);
+    const bool is_only_primary = copy->primary && copies_of(line.owner) <= 1;
+    if (moves_itself(line) && (is_only_primary || line.is_steward_late)) {
+      move(line, number, nullptr);
+    } else {
+      (copy->primary ? primaries : others).push_back(number);
+    }
+  }
+  if (seen == kCopiesInStep) step_left_ = 0;
+  if (moves_itself(line) && line.is_steward_late && !line.waiting.empty()) {
+    others.push_back(line.waiting.front());  // To find out whether it is back.
   }
   ask_owner(line, primaries, true);
   ask_owner(line, others, false);
@@ -231,15 +308,56 @@ Handovers::Handover& Handovers::begin(Line& line, std::uint64_t number) {
 
 void Handovers::ask_owner(const Line& line, const Numbers& numbers, bool are_primaries,
                           std::optional<PeerId> doubted) {
-  const wire::Leaving leaving{.route = {line.owner},
-                              .doubted = doubted ? peers_.address(*doubted) : Address{},
-                              .has_no_primaries = !are_primaries,
-                              .is_in_service = !context_.draining};
+  const wire::Leaving leaving{
+      .route = line.is_share ? shares_.find(line.owner)->route() : wire::Route{line.owner},
+      .doubted = doubted ? peers_.address(*doubted) : Address{},
+      .has_no_primaries = !are_primaries,
+      .is_in_service = line.is_share ? !is_draining_ : !context_.draining};
   for_each_part(numbers, wire::kMostItems,
-                [&](auto part) { peers_.send(line.watch.node(), leaving, part); });
+                [&](auto part) { peers_.send(line.node(), leaving, part); });
 }
 
-// A refusal ends the handover. The next begins by telling the owner which witness has failed.
+// Without hints, a primary is taken for the last copy, and a cached copy is not.
+void Handovers::move(Line& line, std::uint64_t number, const Nodes* hints) {
+  const Copy& copy = *store_.find({line.owner, number});
+  auto tried = std::make_unique<Takers::Tried>();
+  const auto copies = std::max<std::uint8_t>(copies_of(line.owner), 1);
+  for (const PeerId node : hints == nullptr ? Nodes() : *hints) {
+    if (tried->counted.size() < copies && !takers_.is_last_resort(node)) {
+      tried->counted.push_back(node);
+    }
+  }
+  const bool may_be_last =
+      copy.primary || copy.retained ? tried->counted.empty() : hints != nullptr && hints->empty();
+  if (saves_last_copies_ && !may_be_last) {
+    line.open.erase(number);
+    return line.put_off.push_back(number);
+  }
+  Handover& handover = line.open.at(number);
+  for (const PeerId node : tried->counted) vouches_.ask(node, ref_of(line, copy), handover.serial);
+  handover.copies = copies;
+  handover.tried = std::move(tried);
+  find_takers(line, copy);
+}
+
+void Handovers::find_takers(Line& line, const Copy& copy) {
+  Handover& handover = line.open.at(copy.id.number);
+  Takers::Tried& tried = *handover.tried;
+  while (tried.counted.size() < handover.copies) {
+    store_.retain(copy.id);  // A cached copy may be the last.
+    const std::optional<PeerId> taker = takers_.choose(tried, copy.size);
+    if (!taker) break;
+    tried.counted.push_back(*taker);
+    vouches_.ask(*taker, ref_of(line, copy), handover.serial, tried.terms);
+  }
+  if (tried.counted.size() > handover.vouches) return;
+  const bool lacks_nodes = handover.vouches >= takers_seen_;
+  (lacks_nodes ? line.short_of_nodes : line.refused_by_all).push_back(copy.id.number);
+  line.open.erase(copy.id.number);
+}
+
+// Unless it can turn to another node, a refusal ends the handover. The next begins by telling the
+// owner which witness has failed.
 void Handovers::take_answers() {
   std::map<std::pair<OwnerId, PeerId>, Numbers> refused;
   for (const auto& [id, serial, witness, is_given] : vouches_.take_answers()) {
@@ -251,6 +369,11 @@ void Handovers::take_answers() {
     const Copy* copy = store_.find(id);
     if (copy == nullptr || !takes_part(line, *copy)) {
       line.open.erase(id.number);
+    } else if (!is_given && handover->tried) {
+      Nodes& counted = handover->tried->counted;
+      counted.erase(std::ranges::find(counted, witness));
+      handover->tried->refused.push_back(witness);
+      find_takers(line, *copy);
     } else if (!is_given) {
       store_.retain(id);  // A cached copy may be the last.
       line.has_kept_copies = true;
@@ -258,6 +381,8 @@ void Handovers::take_answers() {
       refused[{id.owner, witness}].push_back(id.number);
     } else if (++handover->vouches == handover->copies) {
       succeed(line, id.number);
+    } else if (handover->tried) {
+      find_takers(line, *copy);
     }
   }
   for (const auto& [by, numbers] : refused)
@@ -272,6 +397,7 @@ void Handovers::succeed(Line& line, std::uint64_t number) {
   line.open.erase(number);
   ++successes_;
   if (is_draining_) {
+    if (line.is_share) demote({line.owner, number});
     const Copy* copy = store_.find({line.owner, number});
     if (copy != nullptr && copy->retained) line.confirmed.push_back(number);
   } else if (age <= context_.settings.timeout / 2 * (1 << line.lapses)) {
@@ -285,8 +411,8 @@ void Handovers::succeed(Line& line, std::uint64_t number) {
 }
 
 Ref Handovers::ref_of(const Line& line, const Copy& copy) const {
-  return {copy.id, copy.size, copy.checksum, peers_.address(line.watch.node()),
-          context_.settings.self};
+  if (line.is_share) return shares_.ref_of(copy);
+  return {copy.id, copy.size, copy.checksum, peers_.address(line.node()), context_.settings.self};
 }
 
 }  // namespace plasmid

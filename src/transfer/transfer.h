@@ -129,7 +129,7 @@ class Transfer {
   Swarms swarms_;
   Fetcher fetcher_;
   PushQueues pushes_;
-  Handovers handovers_{context_, peers_, detector_, store_, leases_, pushes_};
+  Handovers handovers_{context_, peers_, roster_, detector_, store_, leases_, pushes_};
   Drain drain_{context_, peers_, roster_, store_, handovers_};
   Expected expected_;
   Monitors monitors_;

@@ -25,14 +25,36 @@ void Vouches::send() {
   for (auto& [key, batch] : std::exchange(unsent_, {})) send(std::move(batch));
 }
 
+// No steward tells the taker of a new copy whether a node has been lost, so it must assume so
+// before it evicts any cache.
 void Vouches::send(Batch batch) {
   const auto sent = sent_.insert(sent_.end(), std::move(batch));
   PushOrder& order = *sent->order;
   order.since = context_.now;
   order.is_handover = true;
   order.on_done = [this, sent] { answered_.splice(answered_.end(), sent_, sent); };
-  asked_.insert(order.items.front().to);
+  const auto& [ref, witness, staged, failure] = order.items.front();
+  order.occasion.follows_loss = order.keep != wire::Keep::kVouch && !warned_.contains(witness);
+  sent->is_patient = !ref.is_of_job() || takers_.is_last_resort(witness);
+  asked_.insert(witness);
+  shares_.describe_to(witness, ref.id.owner);
   pushes_.start(sent->order);
+}
+
+void Vouches::give_up_on_the_stalled() {
+  constexpr Duration kLongestSilence = std::chrono::seconds(2);
+  const Duration patience = std::min(context_.length_of(2 * kAskAfter), kLongestSilence);
+  for (auto next = sent_.begin(); next != sent_.end();) {
+    const auto batch = next++;
+    const PeerId witness = batch->order->items.front().to;
+    if (batch->is_patient || context_.length_of(detector_.overdue(witness)) < patience) continue;
+    takers_.on_stalled(witness);
+    pushes_.cancel(*batch->order);
+    for (PushOrder::Item& item : batch->order->items) {
+      item.failure = detector_.blame(ErrorCode::kNodeUnreachable, witness);
+    }
+    answered_.splice(answered_.end(), sent_, batch);
+  }
 }
 
 std::vector<Vouches::Answer> Vouches::take_answers() {
@@ -41,6 +63,7 @@ std::vector<Vouches::Answer> Vouches::take_answers() {
     for (std::size_t i = 0; i < batch.serials.size(); ++i) {
       const PushOrder::Item& item = batch.order->items[i];
       answers.push_back({item.ref.id, batch.serials[i], item.to, !item.failure});
+      if (!item.failure && batch.order->occasion.follows_loss) warned_.insert(item.to);
     }
   }
   return answers;
@@ -55,6 +78,7 @@ void Vouches::clear() {
   unsent_.clear();
   answered_.clear();
   asked_.clear();
+  warned_.clear();
   lives_.clear();
 }
 

@@ -12,6 +12,8 @@
 #include <vector>
 
 #include "transfer/push_queues.h"
+#include "transfer/shares.h"
+#include "transfer/takers.h"
 
 namespace plasmid {
 
@@ -27,11 +29,16 @@ class Vouches {
     bool is_given;
   };
 
-  Vouches(const Context& context, PushQueues& pushes) : context_(context), pushes_(pushes) {}
+  Vouches(const Context& context, const Detector& detector, Shares& shares, Takers& takers,
+          PushQueues& pushes)
+      : context_(context), detector_(detector), shares_(shares), takers_(takers), pushes_(pushes) {}
 
   // With any `keep` but kVouch, a witness that has no primary makes one.
   void ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep = wire::Keep::kVouch);
   void send();
+  // A job's object need not wait a whole timeout for a silent witness, if that was not the last
+  // resort. Its silence counts as a refusal.
+  void give_up_on_the_stalled();
   bool has_answers() const { return !answered_.empty(); }
   std::vector<Answer> take_answers();
 
@@ -46,16 +53,21 @@ class Vouches {
     std::shared_ptr<PushOrder> order = std::make_shared<PushOrder>();
     std::vector<Serial> serials;
     std::uint64_t bytes = 0;
+    bool is_patient = true;
   };
 
   void send(Batch batch);
 
   const Context& context_;
+  const Detector& detector_;
+  Shares& shares_;
+  Takers& takers_;
   PushQueues& pushes_;
   std::map<std::tuple<PeerId, OwnerId, wire::Keep>, Batch> unsent_;
   std::list<Batch> sent_;
   std::list<Batch> answered_;
   Set<PeerId> asked_;
+  Set<PeerId> warned_;  // They have taken a copy whose offer told of a loss.
   std::map<PeerId, std::uint64_t> lives_;
 };
 

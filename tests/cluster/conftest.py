@@ -34,7 +34,7 @@ def checked_cluster(nodes: int, **options):
         yield cluster
         for node in cluster.nodes:
             node.thaw()  # First: it would cancel the stop that a leak check at exit waits for.
-            node.process.terminate()
+            node.process.send_signal(signal.SIGINT)
         for node in cluster.nodes:
             assert node.process.wait() in (0, -signal.SIGKILL), node.log.read_text()
 

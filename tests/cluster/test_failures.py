@@ -1,5 +1,6 @@
 """Owners, holders and destinations that die, freeze or are cut off: the right error, in time."""
 
+import signal
 import time
 
 import pytest
@@ -273,7 +274,7 @@ def test_a_node_that_shuts_down_is_not_taken_for_an_owners_death(start_testbed, 
     testbed.slow_down(1)
     waiting = background(reader.get, ref)
     wait_until_midway(reader)
-    testbed.nodes[0].process.terminate()
+    testbed.nodes[0].process.send_signal(signal.SIGINT)
     testbed.nodes[0].process.wait()
     assert type(waiting.exception(PATIENCE_SECONDS)) is plasmid.NodeUnreachable
 

@@ -153,6 +153,8 @@ def test_a_node_that_is_stopped_leaves_and_its_workers_objects_go(joining, stop)
     *stores, leaving = joining.grow_to(3)
     leaving.scatter([b"GATTACA"], [stores[0].node])
     joining.nodes[2].process.send_signal(stop)
+    if stop == signal.SIGTERM:
+        leaving.close()
     wait_until_seen(stores, joining.nodes[:2], all=True)
     wait_until_empty(*stores)
     wait_until(lambda: on(joining.nodes[0], "status").returncode == 0, "it is not missed")

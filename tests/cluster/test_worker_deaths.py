@@ -205,7 +205,7 @@ class OldStore:
         wait_until(lambda: os.fstat(self._file).st_blocks * 512 <= size, "the old pages are freed")
 
 
-@pytest.mark.parametrize("stop", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
+@pytest.mark.parametrize("stop", [signal.SIGKILL, signal.SIGINT], ids=["killed", "stopped"])
 def test_a_restarted_node_gets_back_all_pages_but_those_of_live_views(cluster, stop):
     node, old_store = cluster.nodes[0], OldStore(cluster.nodes[0])
     idle, viewing, closed = (cluster.connect(0) for _ in range(3))

@@ -105,7 +105,7 @@ class _Host:
             self._drain(fault) if fault.kind == "drain" else self._inflict(fault)
         self._wait_until(self._plan.end)
         self._write("end", at=now())
-        self._node.process.terminate()
+        self._node.process.send_signal(signal.SIGINT)
         if status := self._node.process.wait(launch.START_SECONDS):
             self._write("crash", what=f"the node stopped with status {status}")
 

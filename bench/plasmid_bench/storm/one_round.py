@@ -5,6 +5,7 @@ import multiprocessing
 import multiprocessing.connection
 import os
 import shutil
+import signal
 import subprocess
 import time
 from argparse import Namespace
@@ -186,7 +187,7 @@ class Round:
         nodes = self._cluster.nodes
         early = {node for node in nodes if not node.running}
         for node in nodes:
-            node.process.terminate()
+            node.process.send_signal(signal.SIGINT)
         deadline = now() + self._patience
         for number, node in enumerate(nodes):
             with contextlib.suppress(subprocess.TimeoutExpired):
