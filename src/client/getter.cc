@@ -163,8 +163,9 @@ Result<> Getter::check(Deadline& deadline) {
     }
     const std::size_t place = places_[checked_];
     const std::uint64_t size = refs_[place].size;
-    if (size >= kLeastForNode && !is_vouched_for_[place] && checked_blocks_ == 0 &&
-        pinned_[place]) {
+    // A stream that is polled by an event loop goes on hashing in steps.
+    const bool may_ask = size >= kLeastForNode && (watch_ || !deadline.timeout_ends_verifying());
+    if (may_ask && !is_vouched_for_[place] && checked_blocks_ == 0 && pinned_[place]) {
       if (auto asked = ask_node_to_check(place, deadline); !asked) return asked;
     }
     if (is_vouched_for_[place]) {
