@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "core/jobs/jobs.h"
 #include "core/owner_request.h"
 #include "core/preemption.h"
 #include "core/store_full.h"
@@ -60,14 +61,18 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
              resident_,  resident_.directory(),
              workers_,   layer_,
              {},         (settings.incarnation >> 1) + 1},
+      jobs_(std::make_unique<jobs::Jobs>(*this, tools_)),
       next_owner_(settings.incarnation) {
+  tools_.jobs = jobs_.get();
   add_worker();  // The resident.
 }
+
+Core::~Core() = default;
 
 Time Core::deadline_of_work() const {
   if (tools_.pace.has_work()) return context_.now;
   return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
-                   resident_.deadline(), layer_ ? layer_->deadline() : kNever});
+                   resident_.deadline(), jobs_->deadline(), layer_ ? layer_->deadline() : kNever});
 }
 
 bool Core::on_peer_message(PeerId link, const wire::Message& message) {
@@ -82,10 +87,11 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
     }
     return layer_->on_peer_message(transfer_.peers().address(peer), message);
   }
-  if (wire::Kinds<wire::OwnerPing, wire::Lookup>::include(message))
-    return forward_to_owner(link, message);
   // Owners would ask again on the usual link, which may yet prove to lead to a namesake.
   if (!transfer_.dialbacks().checks_a_name_on(link)) note_incarnation(peer, message);
+  if (const auto is_understood = jobs_->on_peer_message(link, message)) return *is_understood;
+  if (wire::Kinds<wire::OwnerPing, wire::Lookup>::include(message))
+    return forward_to_owner(link, message);
   if (!is_probe_link(link)) {
     if (wire::ToOwnerKinds::include(message)) return forward_to_owner(link, message);
     if (on_owner_answer(message)) return true;
@@ -119,7 +125,8 @@ bool Core::on_owner_answer(const wire::Message& message) {
 // Each message that says a peer has a copy carries that peer's incarnation. So owners learn of a
 // restart, which lost the peer's copies, before they count on anything else from that peer.
 void Core::note_incarnation(PeerId peer, const wire::Message& message) {
-  wire::Kinds<wire::Stored, wire::Report, wire::NodePong>::dispatch(message, [&](const auto& said) {
+  using WithLife = wire::Kinds<wire::Stored, wire::Report, wire::Holdings, wire::NodePong>;
+  WithLife::dispatch(message, [&](const auto& said) {
     std::uint64_t& known = incarnations_.try_emplace(peer, said.incarnation).first->second;
     if (std::exchange(known, said.incarnation) == said.incarnation) return;
     for (auto& [id, worker] : workers_) {
@@ -164,6 +171,7 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
     layer_->on_cancel(worker, cancel->tag);
   }
   if (!workers_.at(worker)->on_message(message)) return false;
+  if (message.kind == wire::Close::kKind) jobs_->on_worker_ended(worker);
   // Nothing holds back an owner's drops for its own node, so one round could gather megabytes of
   // them from each worker.
   if (message.kind == wire::Drop::kKind && !is_built_in(worker)) deliver_to_self();
@@ -197,6 +205,7 @@ void Core::on_reset(PeerId link, Cause cause) {
   transfer_.on_reset(link, cause);
   if (is_probe_link(link)) return;
   ask_owners_again(link);
+  jobs_->on_reset(link, cause);
   if (layer_) layer_->on_reset(transfer_.peers().address(link), cause);
   for (auto& [id, worker] : workers_) {
     if (OwnerPort* owner = worker->owner()) owner->on_link_lost(link);
@@ -223,6 +232,17 @@ OwnerId Core::add_worker(int process) {
   return id;
 }
 
+void Core::add_steward(OwnerId share, Buffer& inbox) {
+  resident_.stewards().emplace(share, &inbox);
+  workers_.emplace(share, std::make_unique<Worker>(tools_, share, 0, answered_));
+  workers_.at(share)->owner()->on_new_roster();
+}
+
+void Core::remove_steward(OwnerId share) {
+  remove_worker(share);
+  resident_.stewards().erase(share);
+}
+
 Layer::Seat Core::attach(Layer& layer) {
   layer_ = &layer;
   const OwnerId id = add_worker();
@@ -239,6 +259,7 @@ void Core::end_worker(OwnerId id) {
   ++work_done_;
   if (layer_) layer_->on_worker_removed(id);
   workers_.at(id)->end_owner();
+  jobs_->on_worker_ended(id);
   workers_.at(id)->gather_replies().clear();
   answered_.clear();
 }
@@ -253,6 +274,7 @@ void Core::flush() {
   if (deadline_of_work() <= now) ++work_done_;
   flush_roster();
   if (ticker_.take_tick(now)) tick();
+  jobs_->on_time();
   for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
     std::ignore = on_peer_message(held.from, {held.kind, held.body});
   }
@@ -263,10 +285,11 @@ void Core::flush() {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
     resident_.flush(*workers_.at(resident()), now);
+    jobs_->flush();
     answered_.clear();  // Destroying a request releases its share of the backlog.
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (flush_transfers() || !answered_.empty() || !resident_.is_flushed() ||
-           !tools_.deferred.empty() || (layer_ && layer_->flush()));
+           !jobs_->is_flushed() || !tools_.deferred.empty() || (layer_ && layer_->flush()));
   ticker_.run_if(needs_ticks(), now);
 }
 
@@ -348,12 +371,12 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"failed_reads", context_.errors.failed_reads},
           {"refusals_for_room", context_.errors.refusals_for_room + datasets.refusals_for_room},
           {"bad_blocks", context_.errors.bad_blocks},
-          {"detached_objects", tools_.resident.objects()},
+          {"detached_objects", tools_.resident.objects() + jobs_->detached_objects()},
           {"encrypts", context_.settings.encrypts ? 1 : 0},
           {"members_up", transfer_.roster().nodes().size() - transfer_.roster().closed()},
           {"silent_subjects", membership().silent_subjects()},
           {"draining", context_.draining ? 1 : 0},
-          {"workers", workers_.size() - (layer_ ? 2 : 1)}};
+          {"workers", workers_.size() - resident_.hosted()}};
 }
 
 void Core::send_owners(OwnerId worker, wire::Tag tag) {

@@ -78,6 +78,7 @@ class Resident final : public WorkerLinks {
 
   Buffer& outbox(OwnerId worker) override {
     if (worker == guest_) return for_guest_;
+    if (Buffer** inbox = find_in(stewards_, worker)) return **inbox;
     return worker == directory_.id() ? heard_ : others_.outbox(worker);
   }
   void recycle(Reservation room) override { others_.recycle(std::move(room)); }
@@ -87,7 +88,12 @@ class Resident final : public WorkerLinks {
     guest_ = worker;
     return for_guest_;
   }
-  bool hosts(OwnerId worker) const { return worker == directory_.id() || worker == guest_; }
+  // And the workers that stand for stewards, with their buffers.
+  Map<OwnerId, Buffer*>& stewards() { return stewards_; }
+  bool hosts(OwnerId worker) const {
+    return worker == directory_.id() || worker == guest_ || stewards_.contains(worker);
+  }
+  std::size_t hosted() const { return (guest_ ? 2 : 1) + stewards_.size(); }
 
   // Passes messages both ways between the directory and `self`, the Worker that stands for it.
   void flush(Worker& self, Time now);
@@ -103,6 +109,7 @@ class Resident final : public WorkerLinks {
   Directory directory_;
   std::optional<OwnerId> guest_;
   Buffer for_guest_;
+  Map<OwnerId, Buffer*> stewards_;
 };
 
 class Core {
@@ -110,6 +117,7 @@ class Core {
   // Without a `disk`, nothing spills. Without a `gauge`, the heap has no limit.
   Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
        Disk* disk = nullptr, HeapGauge* gauge = nullptr);
+  ~Core();
 
   void set_time(Time now) { context_.now = now; }
   // Acts on all the events since the last call.
@@ -146,6 +154,10 @@ class Core {
   void end_worker(OwnerId id);
   // REQUIRES: the worker's process can no longer touch the store.
   void remove_worker(OwnerId id);
+
+  // A share's steward is a worker under the share's id, whose messages collect in `inbox`.
+  void add_steward(OwnerId share, Buffer& inbox);
+  void remove_steward(OwnerId share);
 
   // Gives the layer a worker of its own. The Core is not used once the layer has been destroyed.
   Layer::Seat attach(Layer& layer);
@@ -195,6 +207,7 @@ class Core {
   Ticker ticker_;
   Resident resident_;
   WorkerTools tools_;
+  std::unique_ptr<jobs::Jobs> jobs_;
   Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.
   std::uint64_t next_owner_;
   std::uint64_t work_done_ = 0;

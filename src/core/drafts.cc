@@ -148,8 +148,9 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   for (const Ref& ref : refs) {
     const std::size_t index = copies.size();
     const bool detached = ref.id.owner == worker_.tools().resident.id();
-    if ((ref.id.owner != worker_.id() && !detached) || ref.owner_node != context_.settings.self ||
-        ref.size != sizes_[index] || store_.find(ref.id) != nullptr) {
+    if ((ref.id.owner != worker_.id() && !detached && !ref.is_of_job()) ||
+        ref.owner_node != context_.settings.self || ref.size != sizes_[index] ||
+        store_.find(ref.id) != nullptr) {
       return std::nullopt;
     }
     const Pin& copy = copies.emplace_back(store_.add(ref, std::move(spaces[index])));

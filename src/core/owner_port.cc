@@ -1,6 +1,7 @@
 #include "core/owner_port.h"
 
 #include "core/worker.h"
+#include "transfer/shares.h"
 
 namespace plasmid {
 namespace {
@@ -176,7 +177,8 @@ void OwnerPort::on_sign_of_life() {
 
 // Workers seal objects in the resident owner's name, so any node may hold some.
 bool OwnerPort::is_concerned_with(PeerId peer) const {
-  return holders_.contains(peer) || id_ == tools_.resident.id();
+  return holders_.contains(peer) || id_ == tools_.resident.id() ||
+         tools_.transfer.roster().shares().is_share(id_);
 }
 
 // LinkLost is only a hint, so it is not queued for an owner that has stopped reading.
@@ -201,7 +203,7 @@ void OwnerPort::on_restarted(PeerId peer) {
 }
 
 void OwnerPort::on_new_roster() {
-  if (!has_roster_) return;
+  if (!has_roster_ && !tools_.transfer.roster().shares().is_share(id_)) return;
   is_roster_stale_ = inbox().size() >= kMostUnread;
   if (is_roster_stale_) return;
   const Roster& roster = tools_.transfer.roster();
@@ -215,6 +217,8 @@ void OwnerPort::end() {
   for (const auto* pings : {&asked_.pings, &next_.pings, &aside_}) {
     for (const auto& [link, sent] : *pings) holders_.insert(link);
   }
+  if (tools_.transfer.roster().shares().is_share(id_))
+    holders_ = {kSelf};  // It outlives a steward.
   for (const PeerId link : std::exchange(holders_, {})) {
     tools_.transfer.peers().send(link, wire::OwnerGone{id_, 1});
   }

@@ -1,6 +1,7 @@
 #include "core/owner_request.h"
 
 #include "core/worker.h"
+#include "transfer/shares.h"
 
 namespace plasmid {
 
@@ -71,7 +72,11 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
   forget();
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(failures.size());
-  for (const Failure& failure : failures) outcomes.push_back({0, failure});
+  const Share* share = transfer_.roster().shares().find(route_.owner);
+  const Failure ended{ErrorCode::kJobEnded, Cause::kNone, route_.node};
+  for (const Failure& failure : failures) {
+    outcomes.push_back({0, share != nullptr && share->has_ended ? ended : failure});
+  }
   reply<wire::Done>(outcomes);
 }
 

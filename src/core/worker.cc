@@ -5,6 +5,7 @@
 #include "core/adoption.h"
 #include "core/drafts.h"
 #include "core/gather.h"
+#include "core/jobs/jobs.h"
 #include "core/long_calls.h"
 #include "core/owner_request.h"
 #include "core/push_request.h"
@@ -27,6 +28,7 @@ std::uint32_t account_of(const wire::Message& request) {
 bool Worker::on_message(const wire::Message& message) {
   if (!owner_ && message.kind != wire::Release::kKind) return false;
   handling_ = message;
+  if (wire::JobCallKinds::include(message)) return on_job_request(message);
   if (wire::RepairRequestKinds::include(message)) return on_repair_request(message);
   return OwnerPort::takes_from_owner(message) ? owner_->from_owner(message) : on_request(message);
 }
@@ -120,6 +122,9 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::Close&) { end_owner(); },
           [&](const wire::Audit& request) { transfer.audit(request); },
           [&](const wire::Locate& locate) {
+            if (locate.route.kind == RefKind::kOfJob) {
+              return start<jobs::LocateCall>(locate.tag, locate);
+            }
             return start<LocateRequest>(locate.tag, locate.route, locate.number);
           },
           [&](const wire::In<wire::Free>& free) { return on_free(free); },
@@ -147,6 +152,20 @@ bool Worker::on_repair_request(const wire::Message& message) {
       });
 }
 
+bool Worker::on_job_request(const wire::Message& message) {
+  const wire::Cases cases{
+      [&](const wire::MakeJob& make) { return start<jobs::MakeCall>(make.tag, make.job); },
+      [&](const wire::EndJob& end) { return start<jobs::EndCall>(end.tag, end.job); },
+      [&](const wire::ListJobs& list) { return start<jobs::ListJobsCall>(list.tag); },
+      [&](const wire::ListRefs& list) { return start<jobs::ListRefsCall>(list.tag, list); },
+      [&](const wire::AskShare& ask) {
+        return ask.count <= wire::kMostObjects && ask.copies <= wire::kMostCopies &&
+               start<jobs::NumbersCall>(ask.tag, ask);
+      },
+  };
+  return wire::JobCallKinds::dispatch(message, cases);
+}
+
 // The records stay on this node even if the objects are scattered to others.
 bool Worker::on_ask_numbers(const wire::AskNumbers& ask) {
   if (ask.count > wire::kMostObjects) return false;
@@ -160,6 +179,7 @@ bool Worker::on_ask_numbers(const wire::AskNumbers& ask) {
 
 bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,
                         PushOrder::Occasion occasion) {
+  if (!refs.empty()) tools_.transfer.roster().shares().describe_to(to, refs.front().id.owner);
   if (keep == wire::Keep::kCache && refs.size() > tools_.pace.step()) {
     return start<PushRequest>(tag, refs, to);
   }
@@ -171,7 +191,7 @@ bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wir
 }
 
 void Worker::on_drain(const wire::Drain& drain) {
-  wire::Undrained answer = tools_.transfer.handovers().on_drain(drain.step);
+  wire::Undrained answer = tools_.transfer.drain().take_step(drain.step);
   answer.tag = drain.tag;
   wire::append(outbox(), answer);
 }
@@ -218,8 +238,9 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
 
   const Address& self = tools_.context.settings.self;
   if (refuse_if_draining(seal.tag, copies->size())) return true;
+  if (!record_or_refuse(seal.tag, seal.items)) return true;
   for (const Ref& ref : seal.items) {
-    if (ref.id.owner != id_) tools_.resident.record(ref);
+    if (ref.id.owner != id_ && !ref.is_of_job()) tools_.resident.record(ref);
   }
   if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; })) {
     save_here(seal.tag, *copies);
@@ -231,6 +252,7 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
     const Ref& ref = seal.items[items.size()];
     items.push_back({ref, transfer.peers().id_of(ref.home), {tools_.store, copy}});
     owner_->add_holder(items.back().to);
+    transfer.roster().shares().describe_to(items.back().to, ref.id.owner);
   }
   if (call != nullptr) call->on_sending();
   return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since, scatter);
@@ -242,6 +264,13 @@ bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
   const Failure refused{ErrorCode::kNodeUnreachable, Cause::kDraining, context.settings.self};
   wire::append(outbox(), wire::Done{tag}, std::vector(objects, wire::Outcome{0, refused}));
   return true;
+}
+
+bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs) {
+  if (tools_.jobs->record(refs)) return true;
+  const Failure ended{ErrorCode::kJobEnded, Cause::kNone, tools_.context.settings.self};
+  wire::append(outbox(), wire::Done{tag}, std::vector(refs.size(), wire::Outcome{0, ended}));
+  return false;
 }
 
 void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
@@ -262,7 +291,7 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
 bool Worker::on_adopt(const wire::Adopt& adopt) {
   const Ref& ref = adopt.ref;
   const Pin* viewed = views_.find(adopt.offset);
-  if (viewed == nullptr || !(*viewed)->matches(ref) || ref.id.owner != id_ ||
+  if (viewed == nullptr || !(*viewed)->matches(ref) || (ref.id.owner != id_ && !ref.is_of_job()) ||
       tools_.store.find(ref.id) != nullptr) {
     return false;
   }
@@ -275,6 +304,7 @@ bool Worker::on_free(const wire::In<wire::Free>& free) {
   if (free.items.size() > wire::kMostItems) return false;
   if (backlogs_[wire::Free::kKind] < kFreesAlwaysTaken ||
       tools_.heap.take(wire::backlog_of(free.items.size_bytes()), HeapBudget::Use::kCalls)) {
+    if (free.route.kind == RefKind::kOfJob) return start<jobs::FreeCall>(free.tag, free);
     return start<FreeRequest>(free.tag, free.route, free.items);
   }
   wire::append(outbox(), wire::Done{free.tag});

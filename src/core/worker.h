@@ -25,6 +25,9 @@
 namespace plasmid {
 
 class Layer;
+namespace jobs {
+class Jobs;
+}
 
 // Pages of an open draft that wait to be replaced. Destroying it withdraws them.
 class Renewal : public ListHook<Renewal> {
@@ -86,6 +89,7 @@ struct WorkerTools {
   HalfMetPuts half_met_puts{};
   Pace pace{context.settings};
   Checks checks{context, store};
+  jobs::Jobs* jobs = nullptr;
   Guards guards{context, transfer.peers()};
 };
 
@@ -106,6 +110,9 @@ class Worker {
   // These two answer a call that makes new primaries. The first is false if it has not.
   bool refuse_if_draining(wire::Tag tag, std::size_t objects);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
+
+  // Records those of them that are a job's. False if that has ended, and the call is answered.
+  bool record_or_refuse(wire::Tag tag, std::span<const Ref> refs);
 
   // Sends wire::Recall, if a stream has handed over a view since the last one.
   void recall_streamed_views();
@@ -145,6 +152,7 @@ class Worker {
  private:
   bool on_request(const wire::Message& message);
   bool on_repair_request(const wire::Message& message);
+  bool on_job_request(const wire::Message& message);
   bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,
                   PushOrder::Occasion occasion);
   void on_drain(const wire::Drain& drain);

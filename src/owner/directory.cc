@@ -111,7 +111,9 @@ bool Directory::on_request(const wire::Message& message, Time now) {
       [&](const wire::In<wire::Free>& request) {
         free(request.items, wire::Freed{request.route, request.tag}, now);
       },
-      [&](const wire::In<wire::Lookup>& lookup) { on_lookup(lookup); },
+      [&](const wire::In<wire::Lookup>& lookup) {
+        wire::append(outbox_, wire::Listed{lookup.route, lookup.tag}, look_up(lookup, now));
+      },
       [&](const wire::In<wire::Replicate>& request) { on_replicate(request); },
       [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving, now); },
       [&](const wire::Advancing& advancing) { on_advancing(advancing); },
@@ -249,7 +251,8 @@ void Directory::on_locate(const wire::Locate& locate) {
 // A search is also told of holders that this owner takes for dead, since the reader may reach them.
 // A Lookup means that a reader is in trouble, so the primaries are probed too, and so is any node
 // that may have restarted and lost its cache.
-void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
+std::vector<wire::Listing> Directory::look_up(const wire::In<wire::Lookup>& lookup, Time now) {
+  apply_news();
   std::map<std::pair<HolderIndex, bool>, std::vector<std::uint64_t>> found;
   std::vector<wire::Listing> listings;
   holders_.check_the_disconnected();
@@ -281,7 +284,8 @@ void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
     const auto [holder, has_copy] = where;
     wire::append(outbox_, wire::Found{lookup.route, holders_.address(holder), !has_copy}, numbers);
   }
-  wire::append(outbox_, wire::Listed{lookup.route, lookup.tag}, listings);
+  schedule(now);
+  return listings;
 }
 
 // The objects have just been saved at their homes. That is newer than any belief that a home is

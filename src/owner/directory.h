@@ -23,6 +23,10 @@
 
 namespace plasmid {
 
+namespace wire {
+struct Holding;
+}
+
 class Directory {
  public:
   // `self` names the owner and its node. Messages for that node are appended to `outbox`. Without
@@ -58,7 +62,22 @@ class Directory {
   }
   std::size_t objects() const { return records_.size(); }
 
+  // The rest is for the steward of a job's share, and mostly in holdings.cc.
+  const Records& records() const { return records_; }
+  std::uint64_t bytes() const { return bytes_; }
+  bool has(std::uint64_t number) const { return records_.find(number) != nullptr; }
+  bool has_reserved(std::uint64_t number) const { return number > 0 && number < next_number_; }
+  bool has_copy_at_hand(std::uint64_t number) const;
+  // Adopts the objects that it does not know. False if some copy could not be recorded.
+  bool on_holdings(const Address& holder, std::span<const wire::Holding> holdings, bool is_anew,
+                   std::uint8_t copies, Time now);
+  // Sends the holders, and leaves it to the caller to send Listed.
+  std::vector<wire::Listing> look_up(const wire::In<wire::Lookup>& lookup, Time now);
+  // Sets its home and second holder. False if it is not saved anywhere.
+  bool name_holders(Ref& ref) const;
+
  private:
+  void note_role(std::uint64_t number, Record& record, HolderIndex holder, wire::Change change);
   bool on_notice(const wire::Message& message, Time now);
   bool on_request(const wire::Message& message, Time now);
   void on_restarted(const wire::Route& holder);
@@ -70,7 +89,6 @@ class Directory {
   bool vacate_location(Record& record, Time now);
   void recall_the_declined();
   void on_locate(const wire::Locate& locate);
-  void on_lookup(const wire::In<wire::Lookup>& lookup);
   void on_replicate(const wire::In<wire::Replicate>& request);
   void on_leaving(const wire::In<wire::Leaving>& leaving, Time now);
   void discount(Record& record, HolderIndex holder, const wire::Leaving& leaving);
@@ -89,6 +107,7 @@ class Directory {
   Set<HolderIndex> declined_;  // The holders that were told to evict a copy.
   // Those that may keep copies for which there was no room in the records. Searches are told.
   std::set<HolderIndex> unrecorded_;
+  Set<HolderIndex> reporters_;  // Of on_holdings().
   Random random_;
   std::uint64_t next_number_ = 1;
   Records records_;

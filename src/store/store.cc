@@ -112,6 +112,7 @@ ExpectedPrimary::~ExpectedPrimary() { store_.count_footprint(footprint_, -1); }
 
 Copy& Store::add_to_table(const Ref& ref) {
   Holdings& holdings = owners_[ref.id.owner];
+  holdings.owner = ref.id.owner;
   auto& copy = holdings.copies[ref.id.number];
   check(copy == nullptr, "a store has one copy of an object");
   copy = pool_.make();
@@ -187,6 +188,7 @@ void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
   primary_bytes_ += bytes;
   holdings.primary_bytes += bytes;
   if (holdings.are_detached) detached_bytes_ += bytes;
+  if (const JobId* job = find_in(job_of_, holdings.owner)) jobs_.at(*job).primary_bytes += bytes;
   if (holdings.is_in_doubt) doubted_bytes_ -= bytes;
 }
 
@@ -197,6 +199,10 @@ void Store::mark_detached(const Copy& copy) {
 }
 
 bool Store::is_within_quota(OwnerId owner, std::uint64_t more, bool is_detached) const {
+  if (job_of_.contains(owner)) {
+    const auto [limit, used] = quota_of(owner);
+    return limit == 0 || used + more <= limit;
+  }
   if (quota_ == 0) return true;
   const auto found = owners_.find(owner);
   const bool is_shared = is_detached || (found != owners_.end() && found->second.are_detached);

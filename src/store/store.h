@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "plasmid/job.h"
 #include "store/allocator.h"
 #include "store/compactor.h"
 #include "store/copy.h"
@@ -343,6 +344,14 @@ class Store {
     std::uint64_t primary_bytes;
   };
   std::vector<Share> shares() const;
+  // All shares of a job count together, against the lower of its quota and the node's.
+  void set_job(OwnerId share, JobId job, std::uint64_t quota);
+  void forget_job_of(OwnerId share);
+  struct Quota {
+    std::uint64_t limit;  // Zero: none.
+    std::uint64_t used;
+  };
+  Quota quota_of(OwnerId owner) const;
   // `is_detached` is for an owner that may have no copy here yet.
   bool is_within_quota(OwnerId owner, std::uint64_t more, bool is_detached = false) const;
   // The copy's owner is a node's resident. The objects of all of those share one quota.
@@ -373,12 +382,19 @@ class Store {
   static constexpr std::uint64_t kFarBeyondCapacity = std::uint64_t{1} << 62;
 
   struct Holdings {
+    OwnerId owner{};
     NumberMap<Pool<Copy>::Pointer> copies;
     std::uint64_t bytes = 0;
     std::uint64_t primary_bytes = 0;
     bool are_detached = false;
     bool is_in_doubt = false;
     bool has_lost_primary = false;
+  };
+
+  struct JobAccount {
+    std::uint64_t quota = 0;
+    std::uint64_t primary_bytes = 0;
+    std::size_t shares = 0;
   };
 
   bool can_evict(Evicts evicts) const { return cache_bytes_ > spared_bytes(evicts); }
@@ -414,6 +430,8 @@ class Store {
   bool has_more_to_evict_ = false;
   // Keyed by owner first, so that dropping one owner's copies costs nothing for the others'.
   Map<OwnerId, Holdings> owners_;
+  Map<OwnerId, JobId> job_of_;
+  Map<JobId, JobAccount> jobs_;
   // Each unpinned copy that has storage of its own is in one of these.
   LruList cache_{memory_.size()};
   LruList idle_{memory_.size()};

@@ -327,6 +327,7 @@ const Address& Arrivals::holder_for(const Arrival& arrival) const {
 // False if the owner has already failed this offer.
 bool Arrivals::wait_for_owner(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
+  if (ref.is_of_job()) return true;
   const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
   const Failure failure = detector_.wait(arrival, owner, arrival.since);
   if (failure) arrival.on_fetched(failure);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "transfer/shares.h"
+
 namespace plasmid {
 
 using std::chrono::milliseconds;
@@ -91,6 +93,9 @@ void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
 }
 
 void Leases::publish(const Pin& copy, const Address& owner_node, const Address& home) {
+  if (shares().note_change(copy->id, copy->primary && !copy->is_visible())) {
+    return copy->mark_visible();
+  }
   if (copy->is_visible() && !copy->is_declined()) return;
   copy->set_recorded(copy->primary && !copy->is_visible());
   copy->mark_visible();
@@ -107,7 +112,10 @@ void Leases::drop_as_corrupt(Copy& copy) {
 
 bool Leases::is_reporting_damage(const ObjectId& id) const {
   const Lease* lease = find_stable(leases_, id.owner);
-  if (lease == nullptr || !lease->damaged.contains(id.number)) return false;
+  const Share* share = shares().find(id.owner);
+  const bool is_damaged = share != nullptr ? share->damaged.contains(id.number)
+                                           : lease != nullptr && lease->damaged.contains(id.number);
+  if (!is_damaged) return false;
   const Copy* copy = store_.find(id);
   return copy == nullptr || !copy->is_whole();
 }
@@ -122,6 +130,7 @@ void Leases::report_unreadable(Copy& copy) {
 }
 
 void Leases::note_gone(const ObjectId& id, wire::Change how) {
+  if (how == wire::Change::kDamaged ? shares().note_damage(id) : shares().note_change(id)) return;
   if (Lease* lease = find_stable(leases_, id.owner)) add_change(*lease, {id.number, how});
 }
 
@@ -143,6 +152,7 @@ void Leases::add_change(Lease& lease, wire::Reported change) {
 }
 
 Time Leases::vouched(const Copy& copy) const {
+  if (shares().is_share(copy.id.owner)) return context_.now;
   const Lease* lease = copy.is_recorded() ? find_stable(leases_, copy.id.owner) : nullptr;
   if (lease == nullptr || (lease->forgotten_from && copy.id.number >= *lease->forgotten_from)) {
     return copy.live_at();

@@ -50,6 +50,9 @@ class Leases {
         store_(store),
         next_round_(context.settings.incarnation) {}
 
+  // A job's share has no lease. The changes of its copies are noted there, and it is always fresh.
+  Shares& shares() const { return roster_.shares(); }
+
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
   void publish(const Pin& copy, const Address& owner_node, const Address& home);
   // Drops a copy that this node has seen to fail its checksum, and tells the owner.

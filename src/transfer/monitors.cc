@@ -48,6 +48,7 @@ void Monitors::tick() {
 // False if the owner has already failed it.
 bool Monitors::wait_for_owner(Object& object) {
   const Ref& ref = object.request.ref;
+  if (ref.is_of_job()) return true;
   const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
   const Failure failure = detector_.wait(object, owner, object.since);
   if (failure) object.on_fetched(failure);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "transfer/shares.h"
+
 namespace plasmid {
 namespace {
 
@@ -48,6 +50,7 @@ bool PromotionGate::is_doubt_in_the_way(std::uint64_t bytes) const {
 Store::Evicts PromotionGate::evicts_for(const wire::Offer& offer) const {
   if (!wire::is_placement(offer.keep)) return Store::Evicts::kAnyCache;
   const auto may_go = [this](OwnerId owner) {
+    if (leases_.shares().is_share(owner)) return !store_.is_in_doubt(owner);
     const std::optional<PeerId> node = leases_.node_of(owner);
     return !store_.is_in_doubt(owner) || !node || detector_.is_absent(*node);
   };
@@ -74,12 +77,21 @@ void PromotionGate::begin_round() {
     store_.doubt(*owner.owner, true);
     awaited_.try_emplace(*owner.owner, detector_, owner);
   }
+  Shares& shares = leases_.shares();
+  for (const auto& [id, share] : shares.all()) {
+    if (share->has_ended || !store_.holds_any_of(id)) continue;
+    store_.doubt(id, true);
+    awaited_.try_emplace(id, detector_, Party{shares.steward_of(id)});
+  }
   for (const OwnerId owner : std::views::keys(awaited_)) ask(owner);
   end_wait_if_answered();
 }
 
 // An answer covers only the copies that the owner has heard of.
 void PromotionGate::ask(OwnerId owner) {
+  if (Share* share = leases_.shares().find(owner)) {
+    return leases_.shares().ask_to_check(*share, round_);
+  }
   if (!leases_.report_to(owner)) return;
   peers_.send(*leases_.node_of(owner), wire::CheckHolders{{owner}, round_});
 }
@@ -111,6 +123,8 @@ void PromotionGate::end_wait_if_answered() {
 
 // The primaries on a silent owner's own node have ended with that owner, or will be back with it.
 void PromotionGate::pass_over(OwnerId owner, std::optional<PeerId> silent_at) {
+  // A share outlives its steward, and has no home that could answer for it.
+  if (leases_.shares().is_share(owner)) return static_cast<void>(passed_over_[owner]);
   Leases::Homes homes = leases_.homes_of(owner);
   if (silent_at) homes.erase(*silent_at);
   if (homes.empty()) return store_.doubt(owner, false);

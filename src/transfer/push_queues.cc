@@ -483,7 +483,7 @@ void PushQueues::forecast(PushOrder& order) {
   const std::size_t first = std::exchange(order.forecast, order.items.size());
   for (const PushOrder::Item& item : std::span(order.items).subspan(first)) {
     if (needs.size() >= kMostNeeds) break;
-    needs.insert({item.ref.owner_node, item.ref.id.owner});
+    if (!item.ref.is_of_job()) needs.insert({item.ref.owner_node, item.ref.id.owner});
     if (!holds(item.ref)) needs.insert({item.ref.home});
   }
   std::vector<Need> all(needs.begin(), needs.end());

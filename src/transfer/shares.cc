@@ -8,7 +8,10 @@
 namespace plasmid {
 
 Share& Shares::learn(const wire::Route& route) {
-  if (Share* known = find(route.owner)) return *known;
+  if (Share* known = find(route.owner)) {
+    known->idle_rounds = 0;
+    return *known;
+  }
   changed_.push_back(route.owner);
   return find_or_make(shares_, route.owner, route.owner, route.node);
 }
@@ -25,6 +28,7 @@ bool Shares::is_absent(const Address& node) const {
 }
 
 void Shares::set_unreachable(PeerId stranger, bool is_unreachable) {
+  if (!is_unreachable && unreachable_.empty()) return;
   const Address& address = peers_.address(stranger);
   if (!is_unreachable) {
     stranger_changes_ += unreachable_.erase(address);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -38,6 +39,8 @@ struct Share {
   NumberSet freed;  // All of them on a recorder. Elsewhere, those that were heard of lately.
   std::vector<Change> changes;
   Set<std::uint64_t> damaged;  // Copies that were dropped as such, until a steward has heard.
+  std::optional<std::uint64_t> check_round;  // The PromotionGate's, until it is sent.
+  int idle_rounds = 0;
 
   // As of a version of the roster.
   PeerId steward{};
@@ -76,12 +79,18 @@ class Shares {
   // The steward, and then as many more as give kRecorders that are neither absent nor draining.
   std::vector<PeerId> recorders_of(const Address& owner_node);
   // The view says nothing of a node that is no member, so its last dial does.
+  bool is_absent(const Address& node) const;
   void set_unreachable(PeerId stranger, bool is_unreachable);
   std::uint64_t version() const { return roster_.version() + stranger_changes_; }
 
   // These two do nothing for a worker's object, and then return false.
   bool note_change(const ObjectId& id, bool is_put = false);
   bool note_damage(const ObjectId& id);
+  // Sends its steward a CheckHolders, once that has heard of all copies here.
+  void ask_to_check(Share& share, std::uint64_t round) {
+    share.check_round = round;
+    changed_.push_back(share.id);
+  }
   // The shares that are new or have changes, since the last call.
   std::vector<OwnerId> take_changed() { return std::exchange(changed_, {}); }
   bool has_changed() const { return !changed_.empty(); }
@@ -97,7 +106,6 @@ class Shares {
   void set_records_handed_on(bool are) { are_records_handed_on_ = are; }
 
  private:
-  bool is_absent(const Address& node) const;
   void describe_to(PeerId peer, const Share& share);
 
   const Context& context_;

@@ -1,18 +1,151 @@
 // What nodes say to each other about jobs and their shares. docs/protocol.md has the conversations.
+// The route of a share always has its owner's address, from which its steward follows.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
+#include "base/number_set.h"
 #include "wire/job_calls.h"
+#include "wire/owner_messages.h"
 
 namespace plasmid::wire {
+
+// These keep each message inside one frame.
+inline constexpr std::size_t kMostJobRecords = 512;
+inline constexpr std::size_t kMostRefsInPage = 1024;
+inline constexpr std::size_t kMostShareTotals = 1024;
+inline constexpr std::size_t kMostHoldings = 3072;
 
 // Goes ahead of a share's objects, so that their holder knows the job.
 struct Describe {
   static constexpr std::uint32_t kKind = 300;
-  Route share;  // With its owner's address.
-  JobInfo job;
+  Route share;
+  JobInfo job;  // Its id is zero if the sender does not know it.
 };
+
+struct JobRecord {
+  JobInfo job;  // Of an ended job, only the id counts.
+  std::uint32_t has_ended = 0;
+  std::uint32_t age_s = 0;  // Of the end.
+};
+
+// Answered by Recorded.
+struct RecordJobs {
+  static constexpr std::uint32_t kKind = 301;
+  using Item = JobRecord;
+  Tag tag;
+};
+
+// Items: freed objects. Answered by Recorded.
+struct RecordFrees {
+  static constexpr std::uint32_t kKind = 302;
+  using Item = NumberSet::Run;
+  Route share;
+  Tag tag;
+  std::uint64_t is_for_recorder;  // Zero: the node need only drop its copies.
+};
+
+struct Recorded {
+  static constexpr std::uint32_t kKind = 303;
+  Tag tag;
+  OwnerId share{};  // If it answers RecordFrees.
+};
+
+// Answered by the job's record, if the node has one, and then by Recorded.
+struct AskJob {
+  static constexpr std::uint32_t kKind = 304;
+  Tag tag;
+  JobId job;
+};
+
+// A steward to a member: "Report all that I have not heard in this term, and say when you have."
+// In a term that is new to the member, that is all its copies.
+struct RollCall {
+  static constexpr std::uint32_t kKind = 305;
+  Route share;
+  std::uint64_t term;
+  std::uint64_t call;
+};
+
+// The term in which the node that made a share hears of all its copies from the start.
+inline constexpr std::uint64_t kFirstTerm = 0;
+// A holder that has a new steward reports in this one, which only asks for a RollCall.
+inline constexpr std::uint64_t kNoTerm = 1;
+
+struct Holding {
+  std::uint64_t number;
+  std::uint64_t size;
+  std::uint64_t checksum;
+  Change change;  // kKept is a primary, and kHeld any other copy.
+};
+
+// A holder to a steward. Items: copies as they stand now. Answered by HoldingsNoted.
+struct Holdings {
+  static constexpr std::uint32_t kKind = 306;
+  using Item = Holding;
+  Route share;
+  Tag tag;
+  std::uint64_t incarnation;  // The holder's.
+  std::uint64_t term;
+  std::uint64_t call;       // The latest roll call that this answers in full.
+  std::uint32_t is_anew;    // Not zero: all its earlier reports are void.
+  std::uint32_t lacks_job;  // Not zero: it asks for a Describe.
+};
+
+// Items: those of the reported objects that are freed.
+struct HoldingsNoted {
+  static constexpr std::uint32_t kKind = 307;
+  using Item = std::uint64_t;
+  OwnerId share;
+  Tag tag;
+  std::uint64_t is_steward;
+};
+
+// "Which shares are you the steward of, or have a primary of?" Answered by any number of
+// ShareTotals, and then by Recorded.
+struct AskShares {
+  static constexpr std::uint32_t kKind = 308;
+  Tag tag;
+  JobId job;  // Zero for all.
+};
+
+struct ShareTotal {
+  Route share;
+  JobId job;
+  std::uint64_t is_counted = 0;  // Only by a steward that knows all its objects.
+  std::uint64_t objects = 0;
+  std::uint64_t bytes = 0;
+};
+
+struct ShareTotals {
+  static constexpr std::uint32_t kKind = 309;
+  using Item = ShareTotal;
+  Tag tag;
+};
+
+// Answered by RefPage, but only by a steward that knows all the share's objects.
+struct AskRefs {
+  static constexpr std::uint32_t kKind = 310;
+  Route share;
+  Tag tag;
+  std::uint64_t from;
+};
+
+struct RefPage {
+  static constexpr std::uint32_t kKind = 311;
+  using Item = Ref;
+  Tag tag;
+  ObjectId from;
+  std::uint64_t next;  // Zero: there are no more.
+};
+
+// A steward to the members: "This share has long been empty, so its frees may be forgotten."
+struct ForgetShare {
+  static constexpr std::uint32_t kKind = 312;
+  OwnerId share;
+};
+
+using JobPeerKinds = Kinds<Describe, RecordJobs, RecordFrees, Recorded, AskJob, RollCall, Holdings,
+                           HoldingsNoted, AskShares, ShareTotals, AskRefs, RefPage, ForgetShare>;
 
 }  // namespace plasmid::wire

@@ -184,10 +184,27 @@ const Table kOfDatasets{
     {239, {16, 0}},   // DrainDatasets
 };
 
+const Table kOfJobs{
+    {300, {208, 0}},  // Describe
+    {301, {8, 184}},  // RecordJobs
+    {302, {48, 24}},  // RecordFrees
+    {303, {16, 0}},   // Recorded
+    {304, {16, 0}},   // AskJob
+    {305, {48, 0}},   // RollCall
+    {306, {72, 32}},  // Holdings
+    {307, {24, 8}},   // HoldingsNoted
+    {308, {16, 0}},   // AskShares
+    {309, {8, 64}},   // ShareTotals
+    {310, {48, 0}},   // AskRefs
+    {311, {32, 72}},  // RefPage
+    {312, {8, 0}},    // ForgetShare
+};
+
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
   Table pinned = kOfNodes;
   pinned.insert(kOfOwners.begin(), kOfOwners.end());
   pinned.insert(kOfWorkers.begin(), kOfWorkers.end());
+  pinned.insert(kOfJobs.begin(), kOfJobs.end());
   pinned.insert(kOfDatasets.begin(), kOfDatasets.end());
   EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(pinned));
 }

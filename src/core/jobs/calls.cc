@@ -1,0 +1,336 @@
+#include "core/jobs/calls.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/jobs/jobs.h"
+#include "core/store_full.h"
+
+namespace plasmid::jobs {
+namespace {
+
+// A dead steward must be found down, and its heir must take a census.
+constexpr Ticks kWaitForHeir = 3 * kTicksPerTimeout;
+constexpr std::size_t kMostRefsInReply = 32'768;
+
+}  // namespace
+
+Call::Call(Worker& worker, wire::Tag tag)
+    : Request(worker, tag),
+      jobs_(*worker.tools().jobs),
+      cluster_(jobs_.cluster()),
+      number_(cluster_.next_tag()) {
+  jobs_.calls().emplace(number_, this);
+}
+
+Call::~Call() { leave(); }
+
+void Call::leave() { jobs_.calls().erase(number_); }
+
+Request::Pending Call::pending() const {
+  return {"request",
+          {WaitReason::Kind::kOwner, awaited_.empty() ? kSelf : awaited_.rbegin()->first}};
+}
+
+void Call::canvass(std::span<const PeerId> nodes) {
+  for (const PeerId node : nodes) {
+    if (awaited_.emplace(node, context_.now).second) ask(node);
+  }
+}
+
+void Call::on_answer(PeerId from, const wire::Recorded& /*recorded*/) {
+  if (from != kSelf && awaited_.contains(from)) ++witnesses_;
+  excuse(from);
+}
+
+void Call::excuse(PeerId node) {
+  if (awaited_.erase(node) > 0) review();
+}
+
+void Call::tick() {
+  ++age_;
+  std::erase_if(awaited_, [this](const auto& entry) { return cluster_.is_absent(entry.first); });
+  for (auto& [node, asked_at] : awaited_) {
+    if (!cluster_.must_repeat(node, asked_at)) continue;
+    asked_at = context_.now;
+    ask(node);
+  }
+  review();
+  if (jobs_.calls().contains(number_)) on_tick();
+}
+
+// Members that are only down may be on the other side of a cut.
+bool Call::is_witnessed() const {
+  return witnesses_ > 0 ||
+         std::ranges::all_of(cluster_.roster.nodes(), [this](const Address& node) {
+           const membership::Member* member = cluster_.roster.view().find(node);
+           return node == context_.settings.self || member == nullptr ||
+                  member->state() == membership::State::kGone || jobs_.has_refused(node, asked_at_);
+         });
+}
+
+void Call::finish(const Failure& failure) {
+  leave();
+  reply<wire::Done>(std::array{wire::Outcome{0, failure}});
+}
+
+void Call::finish() {
+  leave();
+  reply<wire::Done>({});
+}
+
+void Call::fail(const Error& error) {
+  leave();
+  reject(error);
+}
+
+void Call::fail_for_silence(PeerId node) {
+  fail({ErrorCode::kNodeUnreachable,
+        "the list would be incomplete: " + cluster_.peers.address(node).to_string() +
+            " keeps a part of it, and does not answer, cannot reach every member, or is short of "
+            "memory; try again"});
+}
+
+void Call::fail_as_ended() {
+  fail({ErrorCode::kJobEnded, "the job has ended, or no node that " +
+                                  context_.settings.self.to_string() + " can reach knows of it"});
+}
+
+std::optional<Error> MakeCall::objection() const {
+  const bool is_own = job_.creator == OwnerId{} ||
+                      (job_.creator == worker_.id() && job_.creator_node == context_.settings.self);
+  if (is_own && job_.id > kStandingJob && job_.copies >= 1 && job_.copies <= wire::kMostCopies &&
+      !jobs_.ledger().record_of(job_.id)) {
+    return std::nullopt;
+  }
+  return Error{ErrorCode::kInvalidArgument, "a job needs a new id, and 1 to 255 copies"};
+}
+
+void MakeCall::start() {
+  jobs_.ledger().merge({job_});
+  canvass(cluster_.present());
+}
+
+void MakeCall::ask(PeerId node) {
+  cluster_.peers.send(node, wire::RecordJobs{number_}, std::array{wire::JobRecord{job_}});
+}
+
+void MakeCall::review() {
+  const bool has_enough = witnesses_ >= (age_ < kReportWithin ? Shares::kRecorders - 1 : 1);
+  if (is_over() || has_enough) finish();
+}
+
+std::optional<Error> EndCall::objection() const {
+  if (job_ > kStandingJob) return std::nullopt;
+  return Error{ErrorCode::kInvalidArgument,
+               "the job of detached objects never ends; free its refs instead"};
+}
+
+void EndCall::start() {
+  jobs_.ledger().end(job_);
+  canvass(cluster_.present());
+}
+
+void EndCall::ask(PeerId node) {
+  cluster_.peers.send(node, wire::RecordJobs{number_}, std::array{wire::JobRecord{{job_}, 1}});
+}
+
+void EndCall::review() {
+  if (is_over()) finish();
+}
+
+void NumbersCall::start() {
+  const bool is_known = ask_.job == kStandingJob || jobs_.ledger().record_of(ask_.job);
+  is_known ? review() : canvass(cluster_.present());
+}
+
+void NumbersCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskJob{number_, ask_.job}); }
+
+// One member may have missed the end, so all are heard. The records stay on this node even if the
+// objects are scattered to others.
+void NumbersCall::review() {
+  const wire::JobInfo* job = jobs_.ledger().living(ask_.job);
+  const bool has_waited = job != nullptr && age_ >= kAskAfter;
+  if (!is_over() && !has_waited && !jobs_.ledger().has_ended(ask_.job)) return;
+  if (job == nullptr) return fail_as_ended();
+  if (!cluster_.tools.heap.take(ask_.count * sizeof(Record), HeapBudget::Use::kReading)) {
+    ++context_.errors.refusals_for_room;
+    return fail(no_heap(cluster_.tools));
+  }
+  const auto copies = static_cast<std::uint8_t>(ask_.copies == 0 ? job->copies : ask_.copies);
+  const ObjectId first = jobs_.reserve(*job, copies, ask_.count);
+  leave();
+  wire::append(outbox(), wire::ShareNumbers{tag_, first.owner, first.number, copies});
+  mark_answered();
+}
+
+// A free that may have reached no recorder is this node's to pass on.
+FreeCall::~FreeCall() {
+  Share* share = cluster_.shares.find(share_.owner);
+  if (!is_recorded_ && share != nullptr) jobs_.frees().keep(*share);
+}
+
+// A node that finds all others down asks them all the same, to tell their death from a cut.
+void FreeCall::start() {
+  Share& share = cluster_.shares.learn(share_);
+  runs_ = NumberSet::of(numbers_).runs();
+  recorders_ = cluster_.shares.recorders_of(share.owner_node);
+  if (share.has_ended || runs_.empty()) return finish({});
+  cluster_.peers.send(recorders_.front(), wire::Free{share.route(), number_},
+                      std::exchange(numbers_, {}));
+  canvass(recorders_);
+  canvass(std::array{kSelf});
+  if (awaited_.size() > 1) return;
+  for (const Address& node : cluster_.roster.nodes())
+    canvass(std::array{cluster_.peers.id_of(node)});
+}
+
+// Until another node has it, any that hears keeps it.
+void FreeCall::ask(PeerId node) {
+  const bool is_recorder = std::ranges::count(recorders_, node) > 0;
+  const bool must_keep = is_recorder || (node != kSelf && witnesses_ == 0);
+  cluster_.peers.send(node, wire::RecordFrees{share_, number_, must_keep}, runs_);
+}
+
+void FreeCall::on_answer(PeerId /*from*/, const wire::Freed& /*freed*/) {
+  are_holders_told_ = true;
+  review();
+}
+
+void FreeCall::review() {
+  const Share* share = cluster_.shares.find(share_.owner);
+  if (share != nullptr && share->has_ended) return finish({});
+  const Address& steward = cluster_.peers.address(recorders_.front());
+  const bool is_late = age_ >= kAskAfter || jobs_.has_refused(steward, asked_at_);
+  if (!are_holders_told_ && is_late && !std::exchange(tells_members_, true)) {
+    return canvass(cluster_.present());
+  }
+  if (!are_holders_told_ && !tells_members_) return;
+  const bool has_waited = age_ >= (are_holders_told_ ? kReportWithin : 2 * kAskAfter);
+  if ((awaited_.empty() || has_waited) && is_witnessed()) {
+    is_recorded_ = awaited_.empty() && witnesses_ > 0;
+    return finish({});
+  }
+  if (age_ >= kGiveUpAfter) finish({ErrorCode::kNodeUnreachable, Cause::kSilent, share_.node});
+}
+
+void LocateCall::ask(PeerId node) {
+  cluster_.peers.send(node, wire::Locate{locate_.route, number_, locate_.number});
+}
+
+void LocateCall::on_tick() {
+  const Share& share = cluster_.shares.learn(locate_.route);
+  if (share.is_freed(locate_.number)) {
+    return finish({ErrorCode::kObjectFreed, Cause::kNone, share.owner_node});
+  }
+  const PeerId steward = cluster_.shares.steward_of(share.id);
+  if (age_ < kWaitForHeir) return ask(steward);
+  finish({ErrorCode::kNodeUnreachable, Cause::kSilent, cluster_.peers.address(steward)});
+}
+
+void LocateCall::on_answer(PeerId /*from*/, const wire::In<wire::Located>& located) {
+  if (located.is_freed != 0) {
+    return finish({ErrorCode::kObjectFreed, Cause::kNone, locate_.route.node});
+  }
+  leave();
+  reply<wire::Holders>(located.items);
+}
+
+void ListJobsCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskShares{number_, {}}); }
+
+void ListJobsCall::on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& totals) {
+  for (const wire::ShareTotal& total : totals.items) {
+    wire::ShareTotal& known = totals_.try_emplace(total.share.owner, total).first->second;
+    if (total.is_counted != 0) known = total;
+  }
+}
+
+void ListJobsCall::on_tick() {
+  for (const auto& [id, total] : totals_) {
+    if (total.is_counted != 0) continue;
+    canvass(std::array{cluster_.shares.steward_of(cluster_.shares.learn(total.share).id)});
+  }
+}
+
+void ListJobsCall::review() {
+  const auto is_settled = [this](const wire::ShareTotal& total) {
+    return total.is_counted != 0 || jobs_.ledger().living(total.job) == nullptr;
+  };
+  if (!is_over()) return;
+  if (age_ < kWaitForHeir && !std::ranges::all_of(std::views::values(totals_), is_settled)) return;
+  std::map<JobId, wire::JobTotal> by_job;
+  for (const wire::JobInfo& job : jobs_.ledger().all_living()) by_job[job.id].job = job;
+  for (const wire::ShareTotal& total : std::views::values(totals_)) {
+    const auto job = by_job.find(total.job);
+    if (job == by_job.end()) continue;
+    job->second.objects += total.objects;
+    job->second.bytes += total.bytes;
+  }
+  if (by_job.at(kStandingJob).objects == 0) by_job.erase(kStandingJob);
+  const auto list = std::views::values(by_job);
+  leave();
+  reply<wire::JobList>(std::vector<wire::JobTotal>(list.begin(), list.end()));
+}
+
+// The shares that the first page has found are still in this node's table for the later ones.
+void ListRefsCall::start() { next_ == ObjectId{} ? canvass(cluster_.present()) : review(); }
+
+void ListRefsCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskShares{number_, job_}); }
+
+void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& totals) {
+  if (is_paging_) return;
+  for (const wire::ShareTotal& total : totals.items)
+    shares_.emplace(total.share.owner, total.share);
+}
+
+void ListRefsCall::review() {
+  if (is_paging_ || !is_over()) return;
+  const wire::JobInfo* job = jobs_.ledger().living(job_);
+  if (job == nullptr) return fail_as_ended();
+  if (!awaited_.empty()) {
+    if (age_ >= kWaitForHeir) fail_for_silence(awaited_.begin()->first);
+    return;
+  }
+  for (const wire::Route& share : std::views::values(shares_)) jobs_.describe(share, *job);
+  for (const auto& [id, share] : cluster_.shares.all()) {
+    if (share->job.id != job_) continue;
+    share->idle_rounds = 0;
+    if (id >= next_.owner) shares_.emplace(id, share->route());
+  }
+  is_paging_ = true;
+  age_ = 0;
+  ask_for_page();
+}
+
+void ListRefsCall::ask_for_page() {
+  if (shares_.empty()) {
+    next_ = {};
+  } else if (next_.owner != shares_.begin()->first) {
+    next_ = {shares_.begin()->first, 0};
+  }
+  if (shares_.empty() || refs_.size() >= kMostRefsInReply) {
+    leave();
+    wire::append(outbox(), wire::RefList{tag_, next_}, refs_);
+    return mark_answered();
+  }
+  const Share& share = cluster_.shares.learn(shares_.begin()->second);
+  const PeerId steward = cluster_.shares.steward_of(share.id);
+  if (age_ >= kWaitForHeir) return fail_for_silence(steward);
+  cluster_.peers.send(steward, wire::AskRefs{share.route(), number_, next_.number});
+}
+
+void ListRefsCall::on_tick() {
+  if (!is_paging_) return;
+  jobs_.ledger().living(job_) == nullptr ? fail_as_ended() : ask_for_page();
+}
+
+void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& page) {
+  if (!is_paging_ || page.from != next_) return;
+  refs_.insert(refs_.end(), page.items.begin(), page.items.end());
+  if (page.next <= next_.number) shares_.erase(next_.owner);
+  next_.number = page.next;
+  age_ = 0;
+  ask_for_page();
+}
+
+}  // namespace plasmid::jobs

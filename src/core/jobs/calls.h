@@ -1,0 +1,182 @@
+// Workers' calls about jobs and their objects. Each puts a question to some nodes, and goes on when
+// all have answered, are absent, or have been silent for long enough.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "core/jobs/cluster.h"
+
+namespace plasmid::jobs {
+
+class Jobs;
+
+class Call : public Request {
+ public:
+  Call(Worker& worker, wire::Tag tag);
+  ~Call() override;
+
+  Pending pending() const override;
+  // The wrong kind of answer is ignored.
+  void on_answer(PeerId from, const wire::Recorded& recorded);
+  virtual void on_answer(PeerId /*from*/, const wire::Freed& /*freed*/) {}
+  virtual void on_answer(PeerId /*from*/, const wire::In<wire::Located>& /*located*/) {}
+  virtual void on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& /*totals*/) {}
+  virtual void on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& /*page*/) {}
+  // It is not waited for any longer.
+  void excuse(PeerId node);
+  void tick();
+
+ protected:
+  virtual void ask(PeerId node) = 0;
+  // After each answer and each tick.
+  virtual void review() = 0;
+  virtual void on_tick() {}
+
+  void canvass(std::span<const PeerId> nodes);
+  bool is_over() const { return awaited_.empty() || age_ >= kGiveUpAfter; }
+  // Another node has confirmed, or there is none that could.
+  bool is_witnessed() const;
+  void finish(const Failure& failure);
+  void finish();
+  void fail(const Error& error);
+  void fail_for_silence(PeerId node);
+  void fail_as_ended();
+  void leave();
+
+  Jobs& jobs_;
+  Cluster& cluster_;
+  const wire::Tag number_;  // The tag on the wire: a worker's own would not be unique there.
+  std::map<PeerId, Time> awaited_;
+  std::size_t witnesses_ = 0;
+  Ticks age_ = 0;
+};
+
+class MakeCall final : public Call {
+ public:
+  MakeCall(Worker& worker, wire::Tag tag, const wire::JobInfo& job)
+      : Call(worker, tag), job_(job) {}
+
+  std::optional<Error> objection() const override;
+  void start() override;
+
+ private:
+  void ask(PeerId node) override;
+  void review() override;
+
+  wire::JobInfo job_;
+};
+
+class EndCall final : public Call {
+ public:
+  EndCall(Worker& worker, wire::Tag tag, JobId job) : Call(worker, tag), job_(job) {}
+
+  std::optional<Error> objection() const override;
+  void start() override;
+
+ private:
+  void ask(PeerId node) override;
+  void review() override;
+
+  JobId job_;
+};
+
+// Numbers for a put. A node that knows nothing of the job asks the members first.
+class NumbersCall final : public Call {
+ public:
+  NumbersCall(Worker& worker, wire::Tag tag, const wire::AskShare& ask)
+      : Call(worker, tag), ask_(ask) {}
+
+  void start() override;
+
+ private:
+  void ask(PeerId node) override;
+  void review() override;
+
+  wire::AskShare ask_;
+};
+
+// The steward tells the holders. If it does not say so soon, this node tells every member.
+class FreeCall final : public Call {
+ public:
+  FreeCall(Worker& worker, wire::Tag tag, const wire::In<wire::Free>& free)
+      : Call(worker, tag), share_(free.route), numbers_(free.items.begin(), free.items.end()) {}
+  ~FreeCall() override;
+
+  void start() override;
+  using Call::on_answer;
+  void on_answer(PeerId from, const wire::Freed& freed) override;
+
+ private:
+  void ask(PeerId node) override;
+  void review() override;
+
+  wire::Route share_;
+  std::vector<std::uint64_t> numbers_;
+  std::vector<NumberSet::Run> runs_;
+  std::vector<PeerId> recorders_;
+  bool are_holders_told_ = false;
+  bool tells_members_ = false;
+  bool is_recorded_ = false;
+};
+
+class LocateCall final : public Call {
+ public:
+  LocateCall(Worker& worker, wire::Tag tag, const wire::Locate& locate)
+      : Call(worker, tag), locate_(locate) {}
+
+  void start() override { on_tick(); }
+  using Call::on_answer;
+  void on_answer(PeerId from, const wire::In<wire::Located>& located) override;
+
+ private:
+  void ask(PeerId node) override;
+  void review() override {}
+  void on_tick() override;
+
+  wire::Locate locate_;
+};
+
+// Both listings first ask the members which shares there are. The holders of a share name it too,
+// so one whose steward has just died is waited for, and not left out.
+class ListJobsCall final : public Call {
+ public:
+  using Call::Call;
+
+  void start() override { canvass(cluster_.present()); }
+  using Call::on_answer;
+  void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
+
+ private:
+  void ask(PeerId node) override;
+  void review() override;
+  void on_tick() override;
+
+  std::map<OwnerId, wire::ShareTotal> totals_;
+};
+
+class ListRefsCall final : public Call {
+ public:
+  ListRefsCall(Worker& worker, wire::Tag tag, const wire::ListRefs& list)
+      : Call(worker, tag), job_(list.job), next_(list.from) {}
+
+  void start() override;
+  using Call::on_answer;
+  void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
+  void on_answer(PeerId from, const wire::In<wire::RefPage>& page) override;
+
+ private:
+  void ask(PeerId node) override;
+  void review() override;
+  void on_tick() override;
+  void ask_for_page();
+
+  JobId job_;
+  ObjectId next_;
+  bool is_paging_ = false;
+  std::map<OwnerId, wire::Route> shares_;  // Those that are left.
+  std::vector<Ref> refs_;
+};
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,67 @@
+// The other nodes, as all conversations about jobs see them: who is there to be asked, and when a
+// message that has had no answer must be sent again.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/worker.h"
+#include "transfer/shares.h"
+#include "wire/job_messages.h"
+
+namespace plasmid::jobs {
+
+// What a node has confirmed holds only for its present life.
+struct Life {
+  PeerId node{};
+  std::uint64_t incarnation = 0;  // Zero if the view does not have it.
+
+  auto operator<=>(const Life&) const = default;
+};
+
+class Cluster {
+ public:
+  explicit Cluster(WorkerTools& of) : tools(of) {}
+
+  wire::Tag next_tag() { return tools.next_owner_request++; }
+  Life life_of(PeerId node) const {
+    const membership::Member* member = roster.view().find(peers.address(node));
+    return {node, member == nullptr || node == kSelf ? 0 : member->record.incarnation};
+  }
+  bool is_absent(PeerId node) const { return shares.is_absent(peers.address(node)); }
+  bool is_present(const Life& life) const {
+    return !is_absent(life.node) && life == life_of(life.node);
+  }
+  // The members that are neither down nor gone, this node among them.
+  std::vector<PeerId> present() {
+    std::vector<PeerId> nodes{kSelf};
+    for (const Address& node : roster.nodes()) {
+      if (node != context.settings.self && !roster.is_absent(node)) {
+        nodes.push_back(peers.id_of(node));
+      }
+    }
+    return nodes;
+  }
+
+  void on_reset(PeerId node) { reset_at_[node] = context.now; }
+  bool must_repeat(PeerId node, Time sent) {
+    const Time* reset = find_in(reset_at_, node);
+    return (reset != nullptr && *reset >= sent) || sent <= context.now - context.settings.timeout;
+  }
+
+  WorkerTools& tools;
+  Context& context = tools.context;
+  Store& store = tools.store;
+  Peers& peers = tools.transfer.peers();
+  const Roster& roster = tools.transfer.roster();
+  plasmid::Shares& shares = roster.shares();
+
+ private:
+  Map<PeerId, Time> reset_at_;
+};
+
+// Long times are counted in rounds that this node has lived through, so a frozen node drops nothing
+// as it wakes. So many make up --orphan-time.
+inline constexpr int kRoundsInOrphanTime = 8;
+
+}  // namespace plasmid::jobs

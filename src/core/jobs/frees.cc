@@ -1,0 +1,133 @@
+#include "core/jobs/frees.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+
+namespace plasmid::jobs {
+
+Frees::Runs Frees::add(Share& share, std::span<const NumberSet::Run> runs) {
+  Runs added;
+  if (share.has_ended) return added;
+  for (const NumberSet::Run& run : runs) {
+    std::ranges::copy(share.freed.add(run), std::back_inserter(added));
+  }
+  drop_copies(share, added);
+  const auto kept = kept_.find(share.id);
+  if (kept == kept_.end()) {
+    heard_at_[share.id] = cluster_.context.now;
+  } else if (!added.empty()) {
+    for (Recorder& recorder : std::views::values(kept->second.others)) {
+      for (const NumberSet::Run& run : added) recorder.untold.add(run);
+    }
+    untold_.insert(share.id);
+  }
+  return added;
+}
+
+// A run may stand for far more numbers than there are copies here.
+void Frees::drop_copies(const Share& share, const Runs& runs) {
+  std::vector<std::uint64_t> numbers;
+  for (const auto& [first, end, bits] : runs) {
+    for (std::uint64_t word = first; word < end; ++word) {
+      if (numbers.size() > wire::kMostItems) return sweep(share.id);
+      for (std::uint64_t left = bits; left != 0; left &= left - 1) {
+        numbers.push_back((word * NumberSet::kWordBits) + std::countr_zero(left));
+      }
+    }
+  }
+  cluster_.tools.transfer.drop_freed(share.id, numbers);
+}
+
+void Frees::flush() {
+  const std::size_t step = cluster_.context.settings.drops_in_step;
+  for (std::size_t seen = 0; seen < step && !sweeps_.empty();) {
+    const auto [id, from] = *sweeps_.begin();
+    sweeps_.erase(id);
+    const Share* share = cluster_.shares.find(id);
+    if (share == nullptr) continue;
+    std::vector<std::uint64_t> freed;
+    const auto next = cluster_.store.for_some_copies_of(id, from, step, [&](const Copy& copy) {
+      ++seen;
+      if (share->is_freed(copy.id.number)) freed.push_back(copy.id.number);
+    });
+    std::ranges::sort(freed);  // Oldest first, which keeps the holes few.
+    cluster_.tools.transfer.drop_freed(id, freed);
+    if (next) sweeps_.emplace(id, *next);
+  }
+}
+
+void Frees::keep(Share& share) {
+  if (share.freed.empty() || keeps(share.id)) return;
+  heard_at_.erase(share.id);
+  choose_recorders(share, kept_[share.id]);
+}
+
+void Frees::forget(OwnerId share) {
+  kept_.erase(share);
+  untold_.erase(share);
+  heard_at_.erase(share);
+  if (Share* known = cluster_.shares.find(share)) known->freed = {};
+}
+
+void Frees::choose_recorders(const Share& share, Kept& kept) {
+  std::vector<PeerId> nodes = cluster_.shares.recorders_of(share.owner_node);
+  kept.is_recorder = std::erase(nodes, kSelf) > 0;
+  std::erase_if(kept.others, [&](const auto& entry) {
+    return !cluster_.is_present(entry.first) || std::ranges::count(nodes, entry.first.node) == 0;
+  });
+  for (const PeerId node : nodes) {
+    const auto [entry, is_new] = kept.others.try_emplace(cluster_.life_of(node));
+    if (is_new) entry->second.untold = share.freed;
+    if (is_new || !kept.is_recorder) untold_.insert(share.id);
+  }
+}
+
+void Frees::on_new_view() {
+  for (auto& [id, kept] : kept_) choose_recorders(*cluster_.shares.find(id), kept);
+}
+
+void Frees::tell(OwnerId id) {
+  Kept& kept = kept_.at(id);
+  bool is_done = true;
+  for (auto& [life, recorder] : kept.others) {
+    if (recorder.sent.empty() && recorder.untold.empty()) continue;
+    is_done = false;
+    if (recorder.sent.empty()) {
+      recorder.sent = recorder.untold.take_runs(wire::kMostItems);
+      recorder.tag = cluster_.next_tag();
+    } else if (!cluster_.must_repeat(life.node, recorder.sent_at)) {
+      continue;
+    }
+    recorder.sent_at = cluster_.context.now;
+    cluster_.shares.describe_to(life.node, id);  // So that the set goes with the job's end.
+    const wire::RecordFrees record{cluster_.shares.find(id)->route(), recorder.tag, 1};
+    cluster_.peers.send(life.node, record, recorder.sent);
+  }
+  if (!is_done) return;
+  untold_.erase(id);
+  if (kept.is_recorder) return;
+  kept_.erase(id);
+  heard_at_[id] = cluster_.context.now;
+}
+
+// What was freed meanwhile waits for the tick, so that many frees share a message.
+void Frees::on_recorded(PeerId from, const wire::Recorded& recorded) {
+  const auto kept = kept_.find(recorded.share);
+  if (kept == kept_.end()) return;
+  const auto found = kept->second.others.find(cluster_.life_of(from));
+  if (found == kept->second.others.end() || found->second.tag != recorded.tag) return;
+  const bool was_full = std::exchange(found->second.sent, {}).size() == wire::kMostItems;
+  if (was_full || found->second.untold.empty()) tell(recorded.share);
+}
+
+void Frees::tick() {
+  for (const OwnerId id : std::vector(untold_.begin(), untold_.end())) tell(id);
+  const Time long_ago = cluster_.context.now - (2 * cluster_.context.settings.timeout);
+  for (auto next = heard_at_.begin(); next != heard_at_.end();) {
+    const auto [id, heard_at] = *next++;
+    if (heard_at < long_ago && !sweeps_.contains(id)) forget(id);
+  }
+}
+
+}  // namespace plasmid::jobs

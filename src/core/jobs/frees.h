@@ -1,0 +1,63 @@
+// The frees of jobs' objects. A free needs no directory: it is a number in a set, which the share's
+// recorders keep. Sets merge by union, and whoever keeps one retells it to each recorder in its
+// view until that one's present life has confirmed it. So the set follows the ranking as members
+// come and go, and always reaches the steward.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "core/jobs/cluster.h"
+
+namespace plasmid::jobs {
+
+class Frees {
+ public:
+  using Runs = std::vector<NumberSet::Run>;
+
+  explicit Frees(Cluster& cluster) : cluster_(cluster) {}
+
+  // Adds to the share's set, and drops those copies here. Returns what was new.
+  Runs add(Share& share, std::span<const NumberSet::Run> runs);
+  // This node keeps the set while it is a recorder, and until all recorders have it.
+  void keep(Share& share);
+  bool keeps(OwnerId share) const { return kept_.contains(share); }
+  void forget(OwnerId share);
+  // Drops, in steps, all its copies that are freed.
+  void sweep(OwnerId share) { sweeps_[share] = 0; }
+
+  void on_recorded(PeerId from, const wire::Recorded& recorded);
+  void on_new_view();
+  void flush();
+  bool has_work() const { return !sweeps_.empty(); }
+  void tick();
+  bool is_told() const { return untold_.empty(); }
+  bool needs_ticks() const { return !untold_.empty() || !heard_at_.empty(); }
+
+ private:
+  struct Recorder {
+    NumberSet untold;
+    Runs sent;
+    wire::Tag tag = 0;
+    Time sent_at{};
+  };
+  struct Kept {
+    std::map<Life, Recorder> others;
+    bool is_recorder = false;
+  };
+
+  void drop_copies(const Share& share, const Runs& runs);
+  void choose_recorders(const Share& share, Kept& kept);
+  void tell(OwnerId id);
+
+  Cluster& cluster_;
+  std::map<OwnerId, Kept> kept_;
+  std::set<OwnerId> untold_;
+  // The sets that are not kept last a little, for the copies that were on their way here.
+  std::map<OwnerId, Time> heard_at_;
+  std::map<OwnerId, std::uint64_t> sweeps_;  // The number at which each goes on.
+};
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,400 @@
+#include "core/jobs/jobs.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/core.h"
+
+namespace plasmid::jobs {
+namespace {
+
+Duration round_length(const Settings& settings) {
+  return std::max(settings.orphan_time, settings.timeout) / kRoundsInOrphanTime;
+}
+
+}  // namespace
+
+Jobs::Jobs(Core& core, WorkerTools& tools)
+    : core_(core),
+      cluster_(tools),
+      random_(tools.context.settings.incarnation ^ hash_value(tools.context.settings.self)),
+      ticks_(tools.context.settings.timeout),
+      rounds_(round_length(tools.context.settings), kTicksPerTimeout) {}
+
+ObjectId Jobs::reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count) {
+  const auto [entry, is_new] = own_.try_emplace({job.id, copies});
+  if (is_new) {
+    entry->second = OwnerId{(random_.below(std::uint64_t{1} << 56) << 8) | copies};
+    const wire::Route route{entry->second, cluster_.context.settings.self};
+    describe(route, job);
+    appoint(cluster_.shares.learn(route), true);
+  }
+  return {entry->second, stewards_.at(entry->second)->directory().reserve(count)};
+}
+
+bool Jobs::record(std::span<const Ref> refs) {
+  auto of_jobs = refs | std::views::filter(&Ref::is_of_job);
+  const auto is_reserved = [this](const Ref& ref) {
+    const auto found = stewards_.find(ref.id.owner);
+    return found != stewards_.end() && found->second->directory().has_reserved(ref.id.number) &&
+           !cluster_.shares.is_freed(ref.id);
+  };
+  if (!std::ranges::all_of(of_jobs, is_reserved)) return false;
+  for (const Ref& ref : of_jobs) stewards_.at(ref.id.owner)->directory().record(ref);
+  return true;
+}
+
+void Jobs::describe(const wire::Route& route, const wire::JobInfo& job) {
+  Share& share = cluster_.shares.learn(route);
+  if (job.id == JobId{} || share.job.id != JobId{}) return;
+  share.job = job;
+  cluster_.store.set_job(share.id, job.id, job.quota);
+  ledger_.merge({job});
+  if (ledger_.has_ended(job.id)) end(share);
+}
+
+std::uint64_t Jobs::detached_objects() const {
+  std::uint64_t objects = 0;
+  for (const auto& [id, steward] : stewards_) {
+    if (cluster_.shares.find(id)->job.id == kStandingJob) objects += steward->directory().objects();
+  }
+  return objects;
+}
+
+// Null unless this node is the share's steward by its own view.
+Steward* Jobs::steward_for(Share& share) {
+  if (share.has_ended || cluster_.shares.steward_of(share.id) != kSelf) return nullptr;
+  const auto found = stewards_.find(share.id);
+  if (found != stewards_.end()) return found->second.get();
+  return core_.workers().contains(share.id) ? nullptr : &appoint(share, false);
+}
+
+Steward& Jobs::appoint(Share& share, bool is_founder) {
+  auto& steward = stewards_[share.id] = std::make_unique<Steward>(cluster_, share, is_founder);
+  core_.add_steward(share.id, steward->inbox());
+  return *steward;
+}
+
+void Jobs::resign(OwnerId id) {
+  if (!stewards_.contains(id)) return;
+  core_.remove_steward(id);
+  stewards_.erase(id);
+  std::erase_if(own_, [&](const auto& entry) { return entry.second == id; });
+}
+
+std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& message) {
+  Shares& shares = cluster_.shares;
+  const PeerId from = peer_at(link);
+  shares.set_unreachable(from, false);
+  if (const auto grant = message.as<wire::Grant>()) {
+    shares.describe_to(from, grant->object.owner);
+    return std::nullopt;
+  }
+  if (const auto offer = message.as<wire::Offer>()) shares.learn(offer->ref);
+  if (wire::JobPeerKinds::include(message)) return link == from && on_job_message(from, message);
+  if (wire::ToOwnerKinds::include(message)) return on_steward_message(message);
+  if (const auto gone = message.as<wire::OwnerGone>()) {
+    const Share* share = shares.find(gone->owner);
+    if (share == nullptr || from == kSelf) return std::nullopt;
+    cluster_.peers.send(from, wire::Describe{share->route(), share->job});
+    return true;
+  }
+  const bool is_answer = wire::Kinds<wire::Freed, wire::Located>::dispatch(
+      message, [&](const auto& answer) { return on_answer(from, answer); });
+  return is_answer ? std::optional(true) : std::nullopt;
+}
+
+// A steward gets these as any owner does. Another node says nothing, since views will soon agree.
+std::optional<bool> Jobs::on_steward_message(const wire::Message& message) {
+  if (message.body.size() < sizeof(wire::Route)) return std::nullopt;
+  const auto route = load<wire::Route>(message.body);
+  Share* share = route.kind == RefKind::kOfJob ? &cluster_.shares.learn(route)
+                                               : cluster_.shares.find(route.owner);
+  if (share == nullptr) return std::nullopt;
+  follow_view();
+  const bool is_worker = core_.workers().contains(share->id) && !stewards_.contains(share->id);
+  return is_worker || steward_for(*share) != nullptr ? std::nullopt : std::optional(true);
+}
+
+template <class Answer>
+bool Jobs::on_answer(PeerId from, const Answer& answer) {
+  const auto call = calls_.find(answer.tag);
+  if (call == calls_.end()) return false;
+  call->second->on_answer(from, answer);
+  return true;
+}
+
+bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
+  follow_view();
+  const wire::Cases cases{
+      [&](const wire::Describe& said) { describe(said.share, said.job); },
+      [&](const wire::In<wire::RecordJobs>& records) {
+        for (const wire::JobRecord& record : records.items) ledger_.merge(record);
+        apply_ends();
+        if (records.tag != 0) cluster_.peers.send(from, wire::Recorded{records.tag});
+      },
+      [&](const wire::In<wire::RecordFrees>& frees) { return on_frees(from, frees); },
+      [&](const wire::Recorded& recorded) {
+        ledger_.on_recorded(from, recorded.tag);
+        frees_.on_recorded(from, recorded);
+        on_answer(from, recorded);
+      },
+      [&](const wire::AskJob& ask) {
+        tell_of(ask.job, from);
+        cluster_.peers.send(from, wire::Recorded{ask.tag});
+      },
+      [&](const wire::RollCall& call) {
+        const Share& share = cluster_.shares.learn(call.share);
+        if (share.has_ended) tell_of(share, from);
+        take_changes();
+        reports_.on_roll_call(from, call);
+        return call.term != wire::kNoTerm;
+      },
+      [&](const wire::In<wire::Holdings>& report) { on_holdings(from, report); },
+      [&](const wire::In<wire::HoldingsNoted>& noted) { reports_.on_noted(from, noted); },
+      [&](const wire::AskShares& ask) { on_ask_shares(from, ask); },
+      [&](const wire::In<wire::ShareTotals>& totals) { on_answer(from, totals); },
+      [&](const wire::AskRefs& ask) {
+        Steward* steward = steward_for(cluster_.shares.learn(ask.share));
+        if (steward != nullptr) steward->on_ask_refs(from, ask);
+      },
+      [&](const wire::In<wire::RefPage>& page) { on_answer(from, page); },
+      [&](const wire::ForgetShare& spent) { frees_.forget(spent.share); },
+  };
+  return wire::JobPeerKinds::dispatch(message, cases);
+}
+
+void Jobs::tell_of(JobId job, PeerId node) {
+  if (const auto record = ledger_.record_of(job)) {
+    cluster_.peers.send(node, wire::RecordJobs{0}, std::span(&*record, 1));
+  }
+}
+
+// A share may outlast the record of its job's end.
+void Jobs::tell_of(const Share& share, PeerId node) {
+  if (share.job.id == JobId{}) return;
+  if (share.has_ended) {
+    const wire::JobRecord end =
+        ledger_.record_of(share.job.id).value_or(wire::JobRecord{share.job, 1});
+    cluster_.peers.send(node, wire::RecordJobs{0}, std::span(&end, 1));
+  }
+  cluster_.peers.send(node, wire::Describe{share.route(), share.job});
+}
+
+bool Jobs::on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees) {
+  if (!std::ranges::all_of(frees.items, &NumberSet::Run::is_valid)) return false;
+  Share& share = cluster_.shares.learn(frees.share);
+  const Frees::Runs added = frees_.add(share, frees.items);
+  Steward* steward = steward_for(share);
+  if (steward != nullptr) steward->on_freed(added);
+  if (frees.is_for_recorder != 0 || steward != nullptr) frees_.keep(share);
+  if (share.has_ended) tell_of(share, from);
+  cluster_.peers.send(from, wire::Recorded{frees.tag, share.id});
+  return true;
+}
+
+void Jobs::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
+  Share& share = cluster_.shares.learn(report.share);
+  if (share.has_ended || report.lacks_job != 0) tell_of(share, from);
+  if (Steward* steward = steward_for(share)) return steward->on_holdings(from, report);
+  cluster_.peers.send(from, wire::HoldingsNoted{share.id, report.tag, 0}, {});
+}
+
+void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
+  tell_of(ask.job, from);
+  std::vector<wire::ShareTotal> totals;
+  for (const auto& [id, share] : cluster_.shares.all()) {
+    if (share->has_ended || (ask.job != JobId{} && ask.job != share->job.id)) continue;
+    const auto steward = stewards_.find(id);
+    if (steward != stewards_.end() && steward->second->knows_all()) {
+      const Directory& directory = steward->second->directory();
+      totals.push_back({share->route(), share->job.id, 1, directory.objects(), directory.bytes()});
+    } else if (cluster_.store.holds_any_of(id)) {
+      totals.push_back({share->route(), share->job.id});
+    }
+  }
+  for_each_part(totals, wire::kMostShareTotals,
+                [&](auto part) { cluster_.peers.send(from, wire::ShareTotals{ask.tag}, part); });
+  cluster_.peers.send(from, wire::Recorded{ask.tag});
+}
+
+// A node that is not running has no copy to drop, and knows of no job.
+void Jobs::on_reset(PeerId node, Cause cause) {
+  cluster_.on_reset(node);
+  cluster_.shares.on_reset();
+  if (cluster_.shares.all().empty() && calls_.empty()) return;
+  if (cause != Cause::kReset) cluster_.shares.set_unreachable(node, true);
+  if (cluster_.life_of(node).incarnation == 0) reports_.on_stranger_reset(node);
+  if (cause != Cause::kRefused) return;
+  refused_at_[cluster_.peers.address(node)] = cluster_.context.now;
+  for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->excuse(node);
+}
+
+bool Jobs::has_refused(const Address& node, Time since) {
+  const Time* refused = find_in(refused_at_, node);
+  return refused != nullptr && *refused >= since;
+}
+
+void Jobs::on_worker_ended(OwnerId worker) {
+  for (const JobId job : ledger_.end_jobs_of(worker)) {
+    for (const PeerId node : cluster_.present()) tell_of(job, node);
+  }
+  apply_ends();
+}
+
+void Jobs::apply_ends() {
+  if (!ledger_.take_news_of_ends()) return;
+  for (const auto& [id, share] : cluster_.shares.all()) {
+    if (!share->has_ended && ledger_.has_ended(share->job.id)) end(*share);
+  }
+}
+
+// Only a steward knows of the holders that are no members.
+void Jobs::end(Share& share) {
+  share.has_ended = true;
+  share.idle_rounds = 0;
+  share.damaged.clear();
+  frees_.forget(share.id);
+  frees_.sweep(share.id);
+  reports_.forget(share.id);
+  const auto steward = stewards_.find(share.id);
+  if (steward == stewards_.end()) return;
+  for (const PeerId node : steward->second->roll().strangers()) tell_of(share, node);
+  resigning_.push_back(share.id);
+}
+
+void Jobs::follow_view() {
+  if (std::exchange(view_version_, cluster_.shares.version()) == cluster_.shares.version()) return;
+  for (const auto& [id, steward] : stewards_) {
+    steward->roll().on_new_view();
+    if (cluster_.shares.steward_of(id) != kSelf) resigning_.push_back(id);
+  }
+  ledger_.on_new_view();
+  apply_ends();
+  frees_.on_new_view();
+  reports_.on_new_view();
+  if (!cluster_.context.draining) return;
+  ledger_.tick();
+  frees_.tick();
+}
+
+void Jobs::take_changes() {
+  for (const OwnerId id : cluster_.shares.take_changed()) {
+    Share* share = cluster_.shares.find(id);
+    if (share == nullptr) continue;
+    if (share->has_ended) {
+      share->changes.clear();
+      frees_.sweep(id);
+    } else if (!share->changes.empty() || share->check_round) {
+      reports_.on_changed(*share);
+    }
+  }
+}
+
+void Jobs::on_time() {
+  const Time now = cluster_.context.now;
+  follow_view();
+  if (ticks_.take_tick(now)) tick();
+  if (rounds_.take_tick(now)) on_round();
+  if (!orphaned_.empty()) drop_orphans();
+  has_swept_ = false;
+}
+
+void Jobs::tick() {
+  ledger_.tick();
+  frees_.tick();
+  reports_.tick();
+  for (const auto& steward : std::views::values(stewards_)) steward->roll().tick();
+  for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->tick();
+}
+
+void Jobs::flush() {
+  apply_ends();
+  for (const OwnerId id : std::exchange(resigning_, {})) resign(id);
+  take_changes();
+  if (frees_.has_work() && !std::exchange(has_swept_, true)) frees_.flush();
+  reports_.flush();
+  const bool is_told = ledger_.is_told();
+  bool needs_ticks = !is_told || !calls_.empty() || frees_.needs_ticks() || reports_.needs_ticks();
+  for (const auto& steward : std::views::values(stewards_)) {
+    steward->flush();
+    needs_ticks = needs_ticks || steward->roll().needs_ticks();
+  }
+  const Time now = cluster_.context.now;
+  const bool has_records = !ledger_.empty() || !cluster_.shares.all().empty();
+  ticks_.run_if(needs_ticks, now);
+  rounds_.run_if(has_records, now);
+  // The recorders that take this node's place are chosen once its own roster has it as draining.
+  const auto closed = cluster_.roster.nodes().last(cluster_.roster.closed());
+  const bool is_replaced = !has_records || cluster_.roster.nodes().empty() ||
+                           std::ranges::binary_search(closed, cluster_.context.settings.self);
+  cluster_.shares.set_records_handed_on(is_replaced && is_told && frees_.is_told());
+}
+
+bool Jobs::is_flushed() const {
+  return !cluster_.shares.has_changed() && resigning_.empty() &&
+         std::ranges::all_of(stewards_, [](const auto& of) { return of.second->is_flushed(); });
+}
+
+Time Jobs::deadline() const {
+  const bool has_steps = frees_.has_work() || !orphaned_.empty();
+  if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
+  Time deadline = std::min({ticks_.deadline(), rounds_.deadline(), reports_.deadline()});
+  for (const auto& [id, steward] : stewards_) deadline = std::min(deadline, steward->deadline());
+  return deadline;
+}
+
+// To its stewards this is like a crash of the holder, and not like a free.
+void Jobs::drop_orphans() {
+  const OwnerId id = orphaned_.back();
+  const Share* share = cluster_.shares.find(id);
+  if (share == nullptr || !ledger_.is_orphaned(share->job)) return orphaned_.pop_back();
+  std::vector<ObjectId> ids;
+  const auto next = cluster_.store.for_some_copies_of(
+      id, 0, 1, [&](const Copy& copy) { ids.push_back(copy.id); });
+  for (const ObjectId& object : ids) {
+    if (Copy* copy = cluster_.store.find(object))
+      cluster_.store.drop(*copy, ErrorCode::kObjectLost);
+    cluster_.shares.note_change(object);
+  }
+  if (!next) orphaned_.pop_back();
+}
+
+// An offer may wait for room for a --full-timeout, and its share must be known when it gets it.
+bool Jobs::is_forgotten_after_round(Share& share) {
+  const bool is_orphaned = ledger_.is_orphaned(share.job);
+  const bool has_copies = cluster_.store.holds_any_of(share.id);
+  const auto steward = stewards_.find(share.id);
+  if (is_orphaned) {
+    if (has_copies) orphaned_.push_back(share.id);
+    frees_.forget(share.id);
+    resigning_.push_back(share.id);
+  } else if (steward != stewards_.end() && steward->second->is_spent_after_round()) {
+    for (const PeerId node : cluster_.present())
+      cluster_.peers.send(node, wire::ForgetShare{share.id});
+    resigning_.push_back(share.id);
+  }
+  if (has_copies && round_count_ % 2 == 0) reports_.check_in(share.id);
+  const bool is_used = has_copies || steward != stewards_.end() || frees_.keeps(share.id);
+  share.idle_rounds = is_used ? 0 : share.idle_rounds + 1;
+  const Settings& settings = cluster_.context.settings;
+  return share.idle_rounds > kRoundsInOrphanTime &&
+         share.idle_rounds > 2 * (settings.full_timeout / round_length(settings));
+}
+
+void Jobs::on_round() {
+  ++round_count_;
+  ledger_.on_round();
+  std::vector<OwnerId> forgotten;
+  for (const auto& [id, share] : cluster_.shares.all()) {
+    if (is_forgotten_after_round(*share)) forgotten.push_back(id);
+  }
+  for (const OwnerId id : forgotten) {
+    frees_.forget(id);
+    reports_.forget(id);
+    cluster_.store.forget_job_of(id);
+    cluster_.shares.forget(id);
+  }
+}
+
+}  // namespace plasmid::jobs

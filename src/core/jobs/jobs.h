@@ -1,0 +1,94 @@
+// All that a node decides about jobs. It passes each event to the part that owns the state
+// concerned, and begins and ends this node's stewardships. journal/jobs.md has the protocol.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "core/jobs/calls.h"
+#include "core/jobs/frees.h"
+#include "core/jobs/ledger.h"
+#include "core/jobs/reports.h"
+#include "core/jobs/steward.h"
+
+namespace plasmid {
+class Core;
+}
+
+namespace plasmid::jobs {
+
+class Jobs {
+ public:
+  Jobs(Core& core, WorkerTools& tools);
+
+  Cluster& cluster() { return cluster_; }
+  Ledger& ledger() { return ledger_; }
+  Frees& frees() { return frees_; }
+  std::map<wire::Tag, Call*>& calls() { return calls_; }
+
+  // The first of `count` new ids in this node's share of the job.
+  ObjectId reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count);
+  // Records sealed objects at their homes. False, and records none, if their job has ended or they
+  // are not from reserve(). Workers' own objects are passed over.
+  bool record(std::span<const Ref> refs);
+  void describe(const wire::Route& route, const wire::JobInfo& job);
+  // Of the standing job, in this node's directories.
+  std::uint64_t detached_objects() const;
+
+  // None if the message is left to others. False for a breach of the protocol.
+  std::optional<bool> on_peer_message(PeerId link, const wire::Message& message);
+  void on_reset(PeerId node, Cause cause);
+  // Whether a dial has found nothing listening there since then.
+  bool has_refused(const Address& node, Time since);
+  void on_worker_ended(OwnerId worker);
+
+  // This begins a round of the Core. flush() may follow several times.
+  void on_time();
+  void flush();
+  bool is_flushed() const;
+  Time deadline() const;
+
+ private:
+  bool on_job_message(PeerId from, const wire::Message& message);
+  std::optional<bool> on_steward_message(const wire::Message& message);
+  template <class Answer>
+  bool on_answer(PeerId from, const Answer& answer);
+  bool on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees);
+  void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
+  void on_ask_shares(PeerId from, const wire::AskShares& ask);
+  void tell_of(JobId job, PeerId node);
+  void tell_of(const Share& share, PeerId node);
+  Steward* steward_for(Share& share);
+  Steward& appoint(Share& share, bool is_founder);
+  void resign(OwnerId id);
+  void follow_view();
+  void take_changes();
+  void apply_ends();
+  void end(Share& share);
+  void tick();
+  void on_round();
+  bool is_forgotten_after_round(Share& share);
+  void drop_orphans();
+
+  Core& core_;
+  Cluster cluster_;
+  Ledger ledger_{cluster_};
+  Frees frees_{cluster_};
+  Reports reports_{cluster_};
+  std::map<OwnerId, std::unique_ptr<Steward>> stewards_;
+  std::map<std::pair<JobId, std::uint8_t>, OwnerId> own_;  // By job and copies.
+  std::map<wire::Tag, Call*> calls_;
+  std::vector<OwnerId> resigning_;
+  std::vector<OwnerId> orphaned_;  // Their copies are being dropped.
+  Map<Address, Time> refused_at_;
+  Random random_;
+  std::uint64_t view_version_ = 0;
+  std::uint64_t round_count_ = 0;
+  bool has_swept_ = false;  // In this round of the Core.
+  Ticker ticks_;
+  Ticker rounds_;
+};
+
+}  // namespace plasmid::jobs

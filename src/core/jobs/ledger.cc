@@ -1,0 +1,170 @@
+#include "core/jobs/ledger.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace plasmid::jobs {
+
+using std::chrono::seconds;
+
+Ledger::Ledger(Cluster& cluster) : cluster_(cluster) {
+  std::ranges::copy(std::string_view("detached"), standing_.label.begin());
+}
+
+const wire::JobInfo* Ledger::living(JobId id) const {
+  if (id == kStandingJob) return &standing_;
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end() || found->second.ended_at != kNever) return nullptr;
+  return is_orphaned(found->second.job) ? nullptr : &found->second.job;
+}
+
+std::vector<wire::JobInfo> Ledger::all_living() const {
+  std::vector<wire::JobInfo> all{standing_};
+  for (const auto& [id, entry] : jobs_) {
+    if (living(id) != nullptr) all.push_back(entry.job);
+  }
+  return all;
+}
+
+bool Ledger::has_ended(JobId id) const {
+  const auto found = jobs_.find(id);
+  return found != jobs_.end() && found->second.ended_at != kNever;
+}
+
+int Ledger::absence_of(const wire::JobInfo& job) const {
+  const auto found = absent_rounds_.find(job.creator_node);
+  return job.creator == OwnerId{} || found == absent_rounds_.end() ? 0 : found->second;
+}
+
+std::optional<wire::JobRecord> Ledger::record_of(JobId id) const {
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end()) return std::nullopt;
+  const auto& [job, ended_at] = found->second;
+  if (ended_at == kNever) return wire::JobRecord{job};
+  const seconds age = std::chrono::floor<seconds>(cluster_.context.now - ended_at);
+  return wire::JobRecord{job, 1, static_cast<std::uint32_t>(age.count())};
+}
+
+bool Ledger::has_lost_creator(const wire::JobInfo& job) const {
+  if (job.creator == OwnerId{}) return false;
+  Worker* creator = find_stable(cluster_.tools.workers, job.creator);
+  if (creator != nullptr) return creator->owner() == nullptr;
+  return cluster_.roster.view().has_ended(job.creator_node, job.creator);
+}
+
+// An end keeps its age as it is retold, so that all nodes forget it at about the same time.
+void Ledger::merge(const wire::JobRecord& record) {
+  const JobId id = record.job.id;
+  if (id <= kStandingJob) return;
+  const bool is_over = record.has_ended != 0 || has_lost_creator(record.job);
+  if (jobs_.empty()) choose_neighbours();
+  const auto [found, is_new] = jobs_.try_emplace(id, Entry{record.job});
+  Entry& entry = found->second;
+  if (!is_new && (!is_over || entry.ended_at != kNever)) return;
+  if (is_over) {
+    entry.ended_at = cluster_.context.now - std::min<Duration>(seconds(record.age_s), memory());
+    has_new_ends_ = true;
+    made_here_.erase({entry.job.creator, id});
+  } else if (entry.job.creator != OwnerId{} &&
+             entry.job.creator_node == cluster_.context.settings.self) {
+    made_here_.emplace(entry.job.creator, id);
+  }
+  for (Neighbour& neighbour : std::views::values(neighbours_)) neighbour.untold.insert(id);
+}
+
+std::vector<JobId> Ledger::end_jobs_of(OwnerId creator) {
+  std::vector<JobId> ended;
+  auto made = made_here_.lower_bound({creator, JobId{}});
+  while (made != made_here_.end() && made->first == creator) ended.push_back((made++)->second);
+  for (const JobId id : ended) end(id);
+  return ended;
+}
+
+// The next members by address leave nobody out, and the others make the paths short.
+void Ledger::choose_neighbours() {
+  constexpr std::size_t kSuccessors = 2;
+  const Roster& roster = cluster_.roster;
+  const Address& self = cluster_.context.settings.self;
+  std::vector<PeerId> nodes = cluster_.shares.recorders_of(self);
+  const auto open = roster.nodes().first(roster.nodes().size() - roster.closed());
+  const std::size_t next = std::ranges::upper_bound(open, self) - open.begin();
+  for (std::size_t i = 0; i < std::min(kSuccessors, open.size()); ++i) {
+    nodes.push_back(cluster_.peers.id_of(open[(next + i) % open.size()]));
+  }
+  std::erase_if(neighbours_, [&](const auto& entry) {
+    return !cluster_.is_present(entry.first) || std::ranges::count(nodes, entry.first.node) == 0;
+  });
+  for (const PeerId node : nodes) {
+    if (node == kSelf) continue;
+    const auto [entry, is_new] = neighbours_.try_emplace(cluster_.life_of(node));
+    if (!is_new) continue;
+    for (const JobId id : std::views::keys(jobs_)) entry->second.untold.insert(id);
+  }
+}
+
+void Ledger::on_new_view() {
+  if (jobs_.empty()) return;
+  choose_neighbours();
+  std::erase_if(absent_rounds_,
+                [&](const auto& of) { return !cluster_.shares.is_absent(of.first); });
+  for (const auto& [id, entry] : jobs_) {
+    if (entry.ended_at == kNever && has_lost_creator(entry.job)) end(id);
+  }
+}
+
+void Ledger::tell(PeerId node, Neighbour& neighbour) {
+  std::vector<wire::JobRecord> records;
+  while (!neighbour.untold.empty() && records.size() < wire::kMostJobRecords) {
+    const auto record = record_of(neighbour.untold.extract(neighbour.untold.begin()).value());
+    if (!record) continue;
+    records.push_back(*record);
+    neighbour.sent.push_back(record->job.id);
+  }
+  if (records.empty()) return;
+  neighbour.sent_at = cluster_.context.now;
+  cluster_.peers.send(node, wire::RecordJobs{neighbour.tag = cluster_.next_tag()}, records);
+}
+
+void Ledger::on_recorded(PeerId from, wire::Tag tag) {
+  for (auto& [life, neighbour] : neighbours_) {
+    if (life.node != from || neighbour.tag != tag) continue;
+    if (std::exchange(neighbour.sent, {}).size() == wire::kMostJobRecords) tell(from, neighbour);
+  }
+}
+
+void Ledger::tick() {
+  for (auto& [life, neighbour] : neighbours_) {
+    if (!neighbour.sent.empty() && !cluster_.must_repeat(life.node, neighbour.sent_at)) continue;
+    for (const JobId id : std::exchange(neighbour.sent, {})) neighbour.untold.insert(id);
+    tell(life.node, neighbour);
+  }
+}
+
+bool Ledger::is_told() const {
+  return std::ranges::all_of(std::views::values(neighbours_), [](const Neighbour& neighbour) {
+    return neighbour.untold.empty() && neighbour.sent.empty();
+  });
+}
+
+Duration Ledger::memory() const {
+  const Settings& settings = cluster_.context.settings;
+  return std::max(settings.orphan_time, 10 * settings.timeout);
+}
+
+// An orphaned job is kept for as long again, or a node that is a round behind would bring it back.
+void Ledger::on_round() {
+  std::erase_if(jobs_, [this](const auto& of) {
+    const auto& [job, ended_at] = of.second;
+    if (ended_at != kNever) return ended_at < cluster_.context.now - memory();
+    return absence_of(job) > 2 * kRoundsInOrphanTime;
+  });
+  std::map<Address, int> absent;
+  for (const auto& [job, ended_at] : std::views::values(jobs_)) {
+    if (job.creator == OwnerId{} || !cluster_.shares.is_absent(job.creator_node)) continue;
+    absent[job.creator_node] = absence_of(job) + 1;
+  }
+  absent_rounds_ = std::move(absent);
+  if (jobs_.empty()) neighbours_.clear();
+}
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,66 @@
+// The jobs that this node knows of, living or ended. An end overrules a life, so records merge in
+// any order. Whoever makes or ends a job tells every member. For those that missed it, each node
+// also retells all that it knows to a few neighbours, until their present lives have confirmed it.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "core/jobs/cluster.h"
+
+namespace plasmid::jobs {
+
+class Ledger {
+ public:
+  explicit Ledger(Cluster& cluster);
+
+  // Null unless puts may go into it.
+  const wire::JobInfo* living(JobId id) const;
+  std::vector<wire::JobInfo> all_living() const;
+  bool has_ended(JobId id) const;
+  // Its creator's node has been down for --orphan-time. That ends nothing for any other node.
+  bool is_orphaned(const wire::JobInfo& job) const { return absence_of(job) > kRoundsInOrphanTime; }
+  std::optional<wire::JobRecord> record_of(JobId id) const;
+
+  void merge(const wire::JobRecord& record);
+  void end(JobId id) { merge({{id}, 1}); }
+  std::vector<JobId> end_jobs_of(OwnerId creator);
+  bool take_news_of_ends() { return std::exchange(has_new_ends_, false); }
+
+  void on_recorded(PeerId from, wire::Tag tag);
+  void on_new_view();
+  void tick();
+  void on_round();
+  bool is_told() const;
+  bool empty() const { return jobs_.empty(); }
+
+ private:
+  struct Entry {
+    wire::JobInfo job;
+    Time ended_at = kNever;
+  };
+  struct Neighbour {
+    std::set<JobId> untold;
+    std::vector<JobId> sent;
+    wire::Tag tag = 0;
+    Time sent_at{};
+  };
+
+  int absence_of(const wire::JobInfo& job) const;
+  bool has_lost_creator(const wire::JobInfo& job) const;
+  Duration memory() const;
+  void choose_neighbours();
+  void tell(PeerId node, Neighbour& neighbour);
+
+  Cluster& cluster_;
+  wire::JobInfo standing_{kStandingJob};
+  std::map<JobId, Entry> jobs_;
+  std::set<std::pair<OwnerId, JobId>> made_here_;  // The living jobs of this node's workers.
+  std::map<Address, int> absent_rounds_;           // Of creators' nodes.
+  std::map<Life, Neighbour> neighbours_;
+  bool has_new_ends_ = false;
+};
+
+}  // namespace plasmid::jobs

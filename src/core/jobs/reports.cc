@@ -1,0 +1,219 @@
+#include "core/jobs/reports.h"
+
+#include <algorithm>
+
+namespace plasmid::jobs {
+
+Reports::Feed* Reports::Held::feed_to(PeerId node) {
+  const auto found = std::ranges::find(feeds, node, [](const Feed& feed) { return feed.to.node; });
+  return found == feeds.end() ? nullptr : &*found;
+}
+
+// The node that made a share knows that nobody had a copy then, so a first copy needs no roll call.
+Reports::Feed& Reports::feed_to_steward(OwnerId id, Held& held) {
+  const PeerId steward = cluster_.shares.steward_of(id);
+  const bool is_new = std::exchange(held.steward, steward) != steward;
+  if (Feed* feed = held.feed_to(steward)) {
+    feed->must_speak = feed->must_speak || is_new;  // It may have resigned since it last heard.
+    return *feed;
+  }
+  Feed& feed = held.feeds.emplace_back(Feed{cluster_.life_of(steward)});
+  const bool is_owner = cluster_.peers.address(steward) == cluster_.shares.find(id)->owner_node;
+  if (is_owner && !held.has_had_copies) {
+    feed.term = wire::kFirstTerm;
+    feed.omits_puts = steward == kSelf || feed.to.incarnation != 0;
+  } else {
+    feed.must_speak = true;
+  }
+  return feed;
+}
+
+// While a steward is silent, the same copies can come and go without end.
+void Reports::add_change(Feed& feed, std::uint64_t number) {
+  feed.changes.push_back(number);
+  if (feed.changes.size() <= (2 * feed.distinct_changes) + (16 * wire::kMostHoldings)) return;
+  std::ranges::sort(feed.changes, std::greater());
+  feed.changes.erase(std::ranges::unique(feed.changes).begin(), feed.changes.end());
+  feed.distinct_changes = feed.changes.size();
+}
+
+// A gather from many shares holds its reports back, since they would compete with it. News of a
+// primary does not wait: its last holder may be about to leave.
+void Reports::on_changed(Share& share) {
+  constexpr std::size_t kManyShares = 3;
+  Held& held = held_[share.id];
+  Feed& first = feed_to_steward(share.id, held);
+  first.must_speak = first.must_speak || share.job.id == JobId{};
+  held.has_had_copies = true;
+  bool is_pressing = busy_.size() < kManyShares || share.check_round.has_value();
+  for (const auto [number, is_put] : std::exchange(share.changes, {})) {
+    const std::array<std::uint64_t, 1> just{number};
+    if (share.is_freed(number)) cluster_.tools.transfer.drop_freed(share.id, just);
+    for (Feed& feed : held.feeds) {
+      if (feed.term == wire::kNoTerm || (is_put && feed.omits_puts)) continue;
+      add_change(feed, number);
+      const Copy* copy = is_pressing ? nullptr : cluster_.store.find({share.id, number});
+      is_pressing = is_pressing || !share.damaged.empty() || (copy != nullptr && copy->primary);
+    }
+  }
+  if (!share.check_round && std::ranges::none_of(held.feeds, &Feed::has_news)) return;
+  busy_.insert(share.id);
+  if (!is_pressing) return;
+  pressing_.insert(share.id);
+  due_ = std::min(due_, cluster_.context.now + std::chrono::milliseconds(2));
+}
+
+wire::Holding Reports::describe(const Share& share, std::uint64_t number) const {
+  using wire::Change;
+  const Copy* copy = cluster_.store.find({share.id, number});
+  if (copy != nullptr && (copy->is_unreadable() || cluster_.store.is_fetched_anew(*copy))) {
+    return {number, copy->size, copy->checksum, Change::kUnreadable};
+  }
+  if (copy != nullptr && copy->is_visible()) {
+    return {number, copy->size, copy->checksum, copy->primary ? Change::kKept : Change::kHeld};
+  }
+  return {number, 0, 0, share.damaged.contains(number) ? Change::kDamaged : Change::kGone};
+}
+
+// Messages take changes from the back, and a steward takes records fastest in their order.
+void Reports::send(Share& share, Feed& feed) {
+  if (feed.from && feed.changes.size() < wire::kMostHoldings) {
+    feed.from = cluster_.store.for_some_copies_of(share.id, *feed.from, wire::kMostHoldings,
+                                                  [&](const Copy& copy) {
+                                                    if (copy.is_visible())
+                                                      feed.changes.push_back(copy.id.number);
+                                                  });
+    std::ranges::sort(feed.changes, std::greater());
+  }
+  std::vector<wire::Holding> holdings;
+  while (!feed.changes.empty() && holdings.size() < wire::kMostHoldings) {
+    feed.sent.push_back(feed.changes.back());
+    holdings.push_back(describe(share, feed.changes.back()));
+    feed.changes.pop_back();
+  }
+  feed.must_speak = false;
+  if (!feed.has_news()) {
+    feed.answered_call = feed.call;
+    feed.changes.shrink_to_fit();
+    feed.distinct_changes = 0;
+  }
+  feed.tag = cluster_.next_tag();
+  feed.sent_at = cluster_.context.now;
+  const wire::Holdings report{.share = share.route(),
+                              .tag = feed.tag,
+                              .incarnation = cluster_.context.settings.incarnation,
+                              .term = feed.term,
+                              .call = feed.answered_call,
+                              .is_anew = feed.is_anew,
+                              .lacks_job = share.job.id == JobId{}};
+  cluster_.peers.send(feed.to.node, report, holdings);
+}
+
+// The answer to CheckHolders covers only the copies that the steward has heard of.
+void Reports::send(OwnerId id) {
+  Share& share = *cluster_.shares.find(id);
+  Held& held = held_.at(id);
+  if (held.has_had_copies) feed_to_steward(id, held);
+  bool is_busy = false;
+  for (Feed& feed : held.feeds) {
+    if (feed.tag == 0 && feed.has_news()) send(share, feed);
+    is_busy = is_busy || feed.tag != 0;
+    const bool is_current = feed.term != wire::kNoTerm && feed.tag == 0;
+    if (share.check_round && is_current && feed.to.node == cluster_.shares.steward_of(id)) {
+      const std::uint64_t round = *std::exchange(share.check_round, std::nullopt);
+      cluster_.peers.send(feed.to.node, wire::CheckHolders{share.route(), round});
+    }
+  }
+  is_busy ? static_cast<void>(busy_.insert(id)) : static_cast<void>(busy_.erase(id));
+}
+
+void Reports::on_roll_call(PeerId from, const wire::RollCall& call) {
+  const OwnerId id = call.share.owner;
+  Held& held = held_[id];
+  Feed* feed = held.feed_to(from);
+  if (feed == nullptr) feed = &held.feeds.emplace_back();
+  if (feed->term != call.term) {
+    *feed = {.to = cluster_.life_of(from), .term = call.term, .from = 0};
+    feed->is_anew = held.has_had_copies;
+    const Share& share = *cluster_.shares.find(id);
+    if (feed->is_anew) cluster_.peers.send(from, wire::Describe{share.route(), share.job});
+  }
+  feed->call = call.call;
+  feed->must_speak = true;
+  send(id);
+}
+
+// A steward by this node's view that is none by its own is asked again at a tick.
+void Reports::on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted) {
+  Held* held = find_in(held_, noted.share);
+  Feed* feed = held == nullptr ? nullptr : held->feed_to(from);
+  if (feed == nullptr || feed->tag != noted.tag) return;
+  cluster_.tools.transfer.drop_freed(noted.share, noted.items);
+  if (noted.is_steward == 0) {
+    std::erase_if(held->feeds, [&](const Feed& other) { return other.to.node == from; });
+    return;
+  }
+  Share& share = *cluster_.shares.find(noted.share);
+  for (const std::uint64_t number : std::exchange(feed->sent, {})) {
+    if (!share.damaged.contains(number) || !share.changes.empty()) continue;
+    if (std::ranges::count(feed->changes, number) == 0) share.damaged.erase(number);
+  }
+  feed->tag = 0;
+  feed->is_anew = false;
+  const bool is_owed = feed->answered_call != feed->call || feed->must_speak || share.check_round;
+  if (is_owed || feed->changes.empty() || feed->changes.size() >= wire::kMostHoldings) {
+    return send(noted.share);
+  }
+  pressing_.insert(noted.share);
+  due_ = std::min(due_, cluster_.context.now + std::chrono::milliseconds(2));
+}
+
+void Reports::check_in(OwnerId id) {
+  Held* held = find_in(held_, id);
+  if (held == nullptr || !held->has_had_copies) return;
+  feed_to_steward(id, *held).must_speak = true;
+  busy_.insert(id);
+}
+
+void Reports::forget(OwnerId id) {
+  held_.erase(id);
+  busy_.erase(id);
+  pressing_.erase(id);
+}
+
+void Reports::on_new_view() {
+  for (auto& [id, held] : held_) {
+    std::erase_if(held.feeds, [this](const Feed& feed) { return !cluster_.is_present(feed.to); });
+    if (held.has_had_copies && feed_to_steward(id, held).must_speak) send(id);
+  }
+}
+
+// No view tells of its restart, or of its death.
+void Reports::on_stranger_reset(PeerId node) {
+  for (auto& [id, held] : held_) {
+    if (held.feed_to(node) != nullptr && cluster_.store.holds_any_of(id)) check_in(id);
+  }
+}
+
+void Reports::flush() {
+  if (due_ > cluster_.context.now) return;
+  due_ = kNever;
+  for (const OwnerId id : std::exchange(pressing_, {})) send(id);
+}
+
+void Reports::tick() {
+  const bool is_time = ++ticks_ % kReportWithin == 0;
+  for (const OwnerId id : std::vector(busy_.begin(), busy_.end())) {
+    Held& held = held_.at(id);
+    bool must_send = is_time || held.feed_to(cluster_.shares.steward_of(id)) == nullptr;
+    for (Feed& feed : held.feeds) {
+      if (feed.tag == 0 || !cluster_.must_repeat(feed.to.node, feed.sent_at)) continue;
+      for (const std::uint64_t number : std::exchange(feed.sent, {})) add_change(feed, number);
+      feed.tag = feed.answered_call = 0;
+      must_send = feed.must_speak = true;
+    }
+    if (must_send) send(id);
+  }
+}
+
+}  // namespace plasmid::jobs

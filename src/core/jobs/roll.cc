@@ -1,0 +1,153 @@
+#include "core/jobs/roll.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace plasmid::jobs {
+
+Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder)
+    : cluster_(cluster), share_(share), is_founder_(is_founder) {
+  on_new_view();
+}
+
+bool Roll::knows_members() const {
+  const bool has_joined =
+      cluster_.context.settings.seeds.empty() || cluster_.roster.nodes().size() > 1 ||
+      cluster_.context.settings.seeds == std::vector{cluster_.context.settings.self};
+  return is_founder_ || has_joined;
+}
+
+Roll::Member& Roll::member(PeerId node) {
+  const auto found = members_.find(node);
+  if (found != members_.end()) return found->second;
+  return members_.emplace(node, Member{cluster_.life_of(node)}).first->second;
+}
+
+void Roll::ask(PeerId node) {
+  Member& asked = member(node);
+  asked.asked_at = cluster_.context.now;
+  awaited_.insert(node);
+  cluster_.peers.send(node, wire::RollCall{share_, asked.term, call_});
+}
+
+void Roll::recount(PeerId node) {
+  member(node) = {cluster_.life_of(node), cluster_.next_tag() | (std::uint64_t{1} << 63), false};
+  away_.erase(node);
+  unrecorded_.erase(node);
+  uncounted_.insert(node);
+  quiet_for_ = 0;
+  ask(node);
+}
+
+// Reports of an old term may still be on their way when a new one begins.
+bool Roll::accepts(PeerId from, const wire::Holdings& report) {
+  if (!members_.contains(from) && (!is_founder_ || away_.contains(from))) recount(from);
+  const Member& reporter = member(from);
+  if (report.term == reporter.term) return true;
+  if (reporter.has_begun) recount(from);
+  return false;
+}
+
+void Roll::on_report(PeerId from, const wire::In<wire::Holdings>& report, bool is_all_recorded) {
+  member(from).has_begun = true;
+  if (!is_all_recorded) unrecorded_.insert(from);
+  for (std::size_t i = 0; i < report.items.size() && !sought_.empty(); ++i) {
+    sought_.erase(report.items[i].number);
+  }
+  if (awaited_.contains(from)) quiet_for_ = 0;
+  if (report.call > 0) uncounted_.erase(from);
+  if (report.call >= call_) awaited_.erase(from);
+  if (is_calling_ && awaited_.empty()) end_call();
+}
+
+bool Roll::has_counted(PeerId node) const {
+  const bool is_known = members_.contains(node) || (is_founder_ && !away_.contains(node));
+  return is_known && !uncounted_.contains(node) && !unrecorded_.contains(node);
+}
+
+// The first reader's call begins at once. Those that follow share one in each tick.
+bool Roll::has_missed(std::uint64_t number) {
+  constexpr std::size_t kMostSought = 1 << 18;
+  unsought_for_ = 0;
+  if (const std::uint64_t* call = find_in(sought_, number)) {
+    return *call <= ended_call_ && knows_members();
+  }
+  if (sought_.size() == kMostSought) return false;
+  const bool is_first = sought_.empty() && !is_calling_;
+  sought_.emplace(number, call_ + 1);
+  wants_call_ = true;
+  if (is_first) begin_call();
+  return false;
+}
+
+void Roll::begin_call() {
+  ++call_;
+  is_calling_ = true;
+  wants_call_ = false;
+  quiet_for_ = 0;
+  for (const PeerId node : cluster_.present()) {
+    if (!away_.contains(node) && is_founder_) member(node);
+  }
+  for (const PeerId node : std::views::keys(members_)) ask(node);
+}
+
+void Roll::end_call() {
+  is_calling_ = false;
+  ended_call_ = call_;
+}
+
+std::vector<PeerId> Roll::unheard() const {
+  constexpr std::size_t kMostNamed = 16;
+  std::vector<PeerId> nodes(unrecorded_.begin(), unrecorded_.end());
+  if (is_calling_ || is_counting()) return nodes;
+  std::ranges::copy(awaited_ | std::views::take(kMostNamed), std::back_inserter(nodes));
+  return nodes;
+}
+
+std::vector<PeerId> Roll::strangers() const {
+  std::vector<PeerId> nodes;
+  for (const PeerId node : std::views::keys(members_)) {
+    const membership::Member* known = cluster_.roster.view().find(cluster_.peers.address(node));
+    if (known == nullptr || !cluster_.roster.membership().counts(*known)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// A member that has left without answering may have handed a copy to one that had answered. And one
+// that is new may have taken a copy from either. So both void what calls have shown.
+void Roll::on_new_view() {
+  bool is_void = false;
+  std::erase_if(members_, [&](const auto& entry) {
+    if (cluster_.is_present(entry.second.life)) return false;
+    is_void = awaited_.erase(entry.first) > 0 || is_void;
+    uncounted_.erase(entry.first);
+    unrecorded_.erase(entry.first);
+    if (is_founder_) away_.insert(entry.first);
+    return true;
+  });
+  const std::vector<PeerId> nodes =
+      is_founder_ ? std::vector(away_.begin(), away_.end()) : cluster_.present();
+  for (const PeerId node : nodes) {
+    if (members_.contains(node) || cluster_.is_absent(node)) continue;
+    recount(node);
+    is_void = true;
+  }
+  if (!is_void) return;
+  sought_ = {};
+  is_calling_ = wants_call_ = false;
+}
+
+void Roll::tick() {
+  ++quiet_for_;
+  if (is_calling_ && quiet_for_ >= kAskAfter) return end_call();
+  if (++unsought_for_ > kTicksPerTimeout) sought_ = {};
+  if (wants_call_ && !is_calling_) return begin_call();
+  for (const PeerId node : awaited_) {
+    if (cluster_.must_repeat(node, member(node).asked_at)) ask(node);
+  }
+  if (unrecorded_.empty() || ++unrecorded_for_ % (4 * kTicksPerTimeout) != 0) return;
+  if (!cluster_.store.has_ample_heap()) return;
+  for (const PeerId node : std::exchange(unrecorded_, {})) recount(node);
+}
+
+}  // namespace plasmid::jobs

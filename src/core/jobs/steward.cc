@@ -1,0 +1,185 @@
+#include "core/jobs/steward.h"
+
+#include <algorithm>
+
+namespace plasmid::jobs {
+namespace {
+
+template <class Handle>
+void deliver_all(Buffer& messages, Handle handle) {
+  const Buffer taken = std::exchange(messages, {});
+  Bytes unread = taken;
+  while (const auto message = wire::take_message(unread)) {
+    check(handle(*message), "a node and its stewards understand each other");
+  }
+}
+
+MayGrow growth_from(HeapBudget& heap) {
+  return [&heap](std::uint64_t bytes, bool is_optional) {
+    return heap.take(bytes, is_optional ? HeapBudget::Use::kOptional : HeapBudget::Use::kReading);
+  };
+}
+
+}  // namespace
+
+Steward::Steward(Cluster& cluster, Share& share, bool is_founder)
+    : cluster_(cluster),
+      share_(share),
+      is_founder_(is_founder),
+      directory_({share.id, cluster.context.settings.self}, cluster.context.settings.timeout, said_,
+                 growth_from(cluster.tools.heap)),
+      roll_(cluster, share.route(), is_founder) {}
+
+// News of the holder's restart is in the inbox, and must reach the directory first.
+void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
+  deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
+  std::vector<std::uint64_t> freed;
+  std::vector<wire::Holding> live;
+  for (const wire::Holding& holding : report.items) {
+    share_.is_freed(holding.number) ? freed.push_back(holding.number) : live.push_back(holding);
+  }
+  if (roll_.accepts(from, report)) {
+    // Records can be rebuilt, so they leave the heap that this node's readers need.
+    const auto is_new = [this](const wire::Holding& held) { return !directory_.has(held.number); };
+    const std::uint64_t bytes = std::ranges::count_if(live, is_new) * 2 * sizeof(Record);
+    const bool may_adopt = bytes == 0 || cluster_.store.take_spare_heap(bytes);
+    if (!may_adopt) std::erase_if(live, is_new);
+    const bool is_recorded =
+        directory_.on_holdings(cluster_.peers.address(from), live, report.is_anew != 0,
+                               copies_of(share_.id), cluster_.context.now);
+    roll_.on_report(from, report, may_adopt && is_recorded);
+  }
+  cluster_.peers.send(from, wire::HoldingsNoted{share_.id, report.tag, 1}, freed);
+}
+
+void Steward::on_freed(std::span<const NumberSet::Run> runs) {
+  unapplied_.insert(unapplied_.end(), runs.begin(), runs.end());
+}
+
+void Steward::free_some() {
+  std::vector<std::uint64_t> freed;
+  for (std::size_t seen = 0; seen < wire::kMostItems && !unapplied_.empty(); ++seen) {
+    NumberSet::Run& run = unapplied_.front();
+    const auto next = directory_.records().for_some(run.first * NumberSet::kWordBits, 1,
+                                                    [&](std::uint64_t number, const Record&) {
+                                                      ++seen;
+                                                      if (share_.is_freed(number))
+                                                        freed.push_back(number);
+                                                    });
+    run.first = next ? *next / NumberSet::kWordBits : run.end;
+    if (run.first >= run.end) unapplied_.pop_front();
+  }
+  directory_.abandon(freed, cluster_.context.now);
+}
+
+void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
+  if (!knows_all()) return;
+  std::vector<Ref> refs;
+  const auto next = directory_.records().for_some(
+      ask.from, wire::kMostRefsInPage, [&](std::uint64_t number, const Record& record) {
+        if (number < ask.from || share_.is_freed(number)) return;
+        Ref ref{{share_.id, number}, record.size, record.checksum,
+                share_.owner_node,   {},          RefKind::kOfJob};
+        if (directory_.name_holders(ref)) refs.push_back(ref);
+      });
+  cluster_.peers.send(from, wire::RefPage{ask.tag, {share_.id, ask.from}, next.value_or(0)}, refs);
+}
+
+// An answer is final only if the object is freed, or a roll call has missed it.
+void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
+  std::vector<wire::Listing> listings = directory_.look_up(lookup, cluster_.context.now);
+  std::vector<std::uint64_t> missing;
+  for (std::size_t i = 0; i < listings.size(); ++i) {
+    const std::uint64_t number = lookup.items[i].number;
+    wire::Listing& listing = listings[i];
+    if (share_.is_freed(number) || (is_founder_ && !directory_.has(number))) {
+      listing = {wire::Fate::kFreed, 1};
+    } else if (directory_.has_copy_at_hand(number)) {
+      listing.is_complete = 0;
+    } else {
+      if (listing.fate == wire::Fate::kFreed) listing.fate = wire::Fate::kLive;
+      if (!roll_.has_missed(number)) listing.is_complete = 0;
+      missing.push_back(number);
+    }
+  }
+  for (const PeerId node : missing.empty() ? std::vector<PeerId>() : roll_.unheard()) {
+    wire::append(said_, wire::Found{lookup.route, cluster_.peers.address(node), 1}, missing);
+  }
+  wire::append(said_, wire::Listed{lookup.route, lookup.tag}, listings);
+}
+
+bool Steward::on_leaving(wire::In<wire::Leaving> leaving) {
+  if (is_held()) return true;
+  std::vector<std::uint64_t> known;
+  std::ranges::copy_if(leaving.items, std::back_inserter(known), [this](std::uint64_t number) {
+    return directory_.has(number) || share_.is_freed(number);
+  });
+  leaving.items = known;
+  Buffer shortened;
+  wire::append(shortened, leaving);
+  Bytes bytes = shortened;
+  return directory_.on_message(*wire::take_message(bytes), cluster_.context.now);
+}
+
+// A question that cannot be answered yet is dropped, since it will be put again.
+bool Steward::on_message(const wire::Message& message) {
+  if (const auto lookup = message.as<wire::Lookup>()) {
+    on_lookup(*lookup);
+    return true;
+  }
+  if (const auto leaving = message.as<wire::Leaving>()) return on_leaving(*leaving);
+  if (message.kind == wire::Free::kKind && !roll_.is_complete()) return true;
+  if (const auto check = message.as<wire::CheckHolders>()) {
+    if (!roll_.has_counted(cluster_.peers.id_of(check->route.node))) return true;
+  }
+  if (const auto locate = message.as<wire::Locate>(); locate && !is_founder_) {
+    const bool is_freed = share_.is_freed(locate->number);
+    if (is_held() && !is_freed) return true;
+    if (is_freed || !directory_.has(locate->number)) {
+      wire::append(said_, wire::Located{locate->route, locate->tag, is_freed}, {});
+      return true;
+    }
+  }
+  return directory_.on_message(message, cluster_.context.now);
+}
+
+bool Steward::pass_on(const wire::Message& message) {
+  Worker& worker = *cluster_.tools.workers.at(share_.id);
+  if (const auto drop = message.as<wire::Drop>(); drop && drop->items.empty()) {
+    const PeerId holder = cluster_.peers.id_of(drop->route.node);
+    if (!cluster_.is_absent(holder) && roll_.has_counted(holder)) roll_.recount(holder);
+  }
+  auto place = message.as<wire::Place>();
+  if (!place) return worker.on_message(message);
+  std::vector<Ref> refs(place->items.begin(), place->items.end());
+  for (Ref& ref : refs) {
+    ref.owner_node = share_.owner_node;
+    ref.kind = RefKind::kOfJob;
+  }
+  place->items = refs;
+  Buffer amended;
+  wire::append(amended, *place);
+  Bytes bytes = amended;
+  return worker.on_message(*wire::take_message(bytes));
+}
+
+void Steward::flush() {
+  deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
+  if (!unapplied_.empty()) free_some();
+  const Time now = cluster_.context.now;
+  if (!is_held() && directory_.deadline() <= now) directory_.on_time(now);
+  deliver_all(said_, [this](const wire::Message& message) { return pass_on(message); });
+}
+
+Time Steward::deadline() const {
+  if (!unapplied_.empty()) return cluster_.context.now;
+  return is_held() ? kNever : std::max(directory_.deadline(), cluster_.context.now);
+}
+
+bool Steward::is_spent_after_round() {
+  const bool is_empty = !is_founder_ && roll_.is_complete() && directory_.objects() == 0;
+  empty_rounds_ = is_empty ? empty_rounds_ + 1 : 0;
+  return empty_rounds_ > kRoundsInOrphanTime;
+}
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,105 @@
+"""A job's objects, frees and end when stewards die, return, restart or are cut off."""
+
+import pytest
+
+import plasmid
+from faults import TIMEOUT
+from support import cache_on, frozen, random_buffers, wait_until, wait_until_empty
+
+
+def objects_on(stores) -> int:
+    return sum(store.stats()["objects"] for store in stores)
+
+
+def primary_bytes_on(stores) -> int:
+    return sum(store.stats()["store_primary_bytes"] for store in stores)
+
+
+def read_all(store, refs) -> list[bytes]:
+    return [bytes(view) for view in store.get_many(refs)]
+
+
+@pytest.mark.parametrize("fault", ["killed", "frozen"])
+def test_heirs_repair_and_list_a_share_while_its_nodes_are_lost_one_by_one(start_testbed, fault):
+    testbed = start_testbed(5)
+    stores = [testbed.connect(index) for index in range(5)]
+    job = stores[0].job("heirs", copies=2, detached=True)
+    data = random_buffers(300)
+    refs = stores[0].put_many(data, job=job)
+    saved = primary_bytes_on(stores)
+    for index in range(3):
+        testbed.strike(index, fault)
+        left = stores[index + 1 :]
+        wait_until(lambda left=left: primary_bytes_on(left) == saved, "all are repaired")
+        assert sorted(stores[4].refs(job), key=refs.index) == refs
+    assert read_all(stores[4], refs) == data
+    assert [(j.label, j.objects) for j in stores[3].jobs()] == [("heirs", 300)]
+
+
+def test_a_returning_steward_removes_the_surplus_and_hears_of_frees(start_testbed):
+    testbed = start_testbed(5)
+    stores = [testbed.connect(index) for index in range(5)]
+    job = stores[1].job("return", copies=2)
+    refs = stores[0].put_many([bytes(1000)] * 200, job=job)
+    saved = primary_bytes_on(stores)
+    heal = testbed.strike(0, "cut")
+    wait_until(lambda: primary_bytes_on(stores[1:]) == saved, "the heir has repaired all")
+    stores[2].free(refs[::2])
+    heal()
+    wait_until(lambda: not any(map(stores[0].contains, refs[::2])), "the frees have reached it")
+    wait_until(lambda: primary_bytes_on(stores) == saved // 2, "no surplus is left")
+    assert read_all(stores[3], refs[1::2]) == [bytes(1000)] * 100
+
+
+def test_a_free_just_after_the_stewards_death_reaches_every_copy(start_cluster):
+    cluster = start_cluster(7, timeout=TIMEOUT)
+    first, *others = (cluster.connect(index) for index in range(7))
+    ref = first.put(b"freed", job=others[0].job("free", copies=2))
+    for store in others:
+        cache_on(store, ref)
+    cluster.nodes[0].kill()
+    others[0].free([ref])
+    assert objects_on(others) == 0
+
+
+def test_a_free_and_an_end_outlast_a_restart_of_all_who_heard_them(start_cluster):
+    cluster = start_cluster(4, timeout=TIMEOUT)
+    maker, away = cluster.connect(0), cluster.connect(3)
+    kept, ended = (maker.job(label, copies=1, detached=True) for label in ("kept", "ended"))
+    live, freed = maker.scatter([b"live", b"freed"], [away.node] * 2, job=kept)
+    maker.scatter([b"ended"], [away.node], job=ended)
+    with frozen(cluster.nodes[3]):
+        wait_until(lambda: away.node not in maker.nodes(), "it is down")
+        maker.end_job(ended)
+        maker.free([freed])
+        for index in range(3):
+            cluster.nodes[index].process.terminate()
+            cluster.nodes[index].process.wait()
+            cluster.nodes[index].restart()
+            store = cluster.connect(index)
+            wait_until(lambda s=store: [j.label for j in s.jobs()] == ["kept"], "it has caught up")
+    wait_until(lambda: objects_on([away]) == 1, "it has heard of both")
+    assert cluster.connect(1).get(live) == b"live"
+
+
+def test_a_job_ends_when_its_creators_node_restarts(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    driver, worker, other = (cluster.connect(index) for index in range(3))
+    worker.put(b"result", job=driver.job("driven"))
+    cluster.nodes[0].kill()
+    cluster.nodes[0].restart()
+    wait_until_empty(worker, other)
+    assert worker.jobs() == []
+
+
+def test_the_job_of_a_vanished_creator_goes_after_the_orphan_time(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT, orphan_time=2 * TIMEOUT)
+    driver, worker, other = (cluster.connect(index) for index in range(3))
+    job, lasting = driver.job("driven"), driver.job("lasting", detached=True)
+    worker.put(b"result", job=job)
+    ref = worker.put(b"reference", job=lasting)
+    cluster.nodes[0].kill()
+    wait_until(lambda: objects_on([worker, other]) == 2, "the orphans are dropped")
+    with pytest.raises(plasmid.JobEnded):
+        worker.put(b"late", job=job)
+    assert other.get(ref) == b"reference"
