@@ -382,6 +382,9 @@ void Client::on_owner_message(const wire::Message& message) {
 }
 
 void Client::on_reply(const wire::Message& message) {
+  wire::JobReplyKinds::dispatch(message, [&](const auto& reply) {
+    if (auto call = replies_.extract(reply.tag)) call.mapped().on_any_reply(message);
+  });
   wire::ReplyKinds::dispatch(message, [&]<class M>(const wire::In<M>& reply) {
     auto call = replies_.extract(reply.tag);
     if (!call.empty() && call.mapped().on_any_reply) return call.mapped().on_any_reply(message);

@@ -127,6 +127,7 @@ void Machine::do_whole_round() {
   read_from_workers();
   if (!peers_first) shell_.read_sockets();
   do {
+    if (departure_) departure_->flush();
     core_.flush();
     shell_.dial_and_write();
   } while (shell_.take_more_to_do());

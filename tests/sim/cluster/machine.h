@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/departure.h"
 #include "datasets/datasets.h"
 #include "sim/cluster/client.h"
 #include "sim/cluster/drive.h"
@@ -27,8 +28,8 @@ class Machine final : public Process, private WorkerLinks {
 
   // SIGTERM. The workers leave after `notice`, and `on_exit` must have this destroyed.
   void terminate(Duration notice, std::function<void()> on_exit);
-  bool is_leaving() const { return deadline_to_leave_ != kNever; }
-  bool has_drained() const { return has_drained_; }
+  bool is_leaving() const { return departure_.has_value(); }
+  bool has_drained() const { return departure_->outcome() == Departure::Outcome::kDrained; }
 
   Client& add_client();
   const std::vector<std::unique_ptr<Client>>& clients() const { return clients_; }
@@ -67,11 +68,10 @@ class Machine final : public Process, private WorkerLinks {
   std::array<std::uint64_t, 6> last_look_{};
   Phase phase_ = Phase::kWaiting;
   Time workers_leave_ = kNever;
-  Time deadline_to_leave_ = kNever;
   std::function<void()> on_exit_;
-  bool has_drained_ = false;
   Core core_;  // Late, since its requests may still say something as they are destroyed.
   std::optional<datasets::Datasets> datasets_;
+  std::optional<Departure> departure_;
 };
 
 // A node that is down is null.

@@ -4,10 +4,11 @@
 namespace plasmid::sim {
 
 void Machine::terminate(Duration notice, std::function<void()> on_exit) {
+  check(!run_.scenario.has_finite_cores(), "only whole rounds flush a departure");
   workers_leave_ = run_.now() + notice;
-  deadline_to_leave_ = run_.now() + run_.scenario.grace();
   on_exit_ = std::move(on_exit);
   core_.set_time(run_.now());
+  departure_.emplace(core_, run_.scenario.grace());
   world_.primaries.take(id_, core_.store(), true);
   world_.primaries.on_drain_started(id_);
   wake();
@@ -18,9 +19,9 @@ Time Machine::leave() {
   for (const auto& client : clients_) {
     if (do_workers_leave && !client->is_dead()) client->die();
   }
-  if (run_.now() < deadline_to_leave_)
-    return std::min(deadline_to_leave_, do_workers_leave ? kNever : workers_leave_);
-  if (has_drained_) world_.primaries.judge_left(id_, core_.store());
+  if (!departure_->outcome())
+    return std::min(departure_->deadline(), do_workers_leave ? kNever : workers_leave_);
+  if (has_drained()) world_.primaries.judge_left(id_, core_.store());
   pause();
   on_exit_();
   return kNever;
