@@ -8,8 +8,8 @@
 // call here. For a dataset that was put, the node becomes its own keeper when the keeper has bad
 // news or names a holder that is silent, and while a put or a drain here waits for primaries.
 //
-// dataset.cc gets the copy and talks to the keeper. custody.cc has the rules by which a copy
-// becomes a primary, vouches for others, moves, and stops being a primary.
+// dataset.cc gets the copy, and reports.cc talks to the keeper. custody.cc has the rules by which a
+// copy becomes a primary, vouches for others, moves, and stops being a primary.
 #pragma once
 
 #include <map>

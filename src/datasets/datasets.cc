@@ -29,6 +29,13 @@ Dataset* Datasets::find_dataset(const Key& key) {
   return datasets_.contains(key) ? &dataset_for(key) : nullptr;
 }
 
+Keeper* Datasets::find_keeper(const Key& key) {
+  const auto found = keepers_.find(key);
+  if (found == keepers_.end()) return nullptr;
+  changed_.insert(key);
+  return &found->second;
+}
+
 // What other nodes say.
 
 bool Datasets::on_peer_message(const Address& from, const wire::Message& message) {
@@ -47,10 +54,13 @@ bool Datasets::on_peer_message(const Address& from, const wire::Message& message
           },
           [&](const wire::KeepDataset& keep) { on_keep(from, keep); },
           [&](const wire::DeclineDataset& decline) {
-            const auto keeper = keepers_.find(decline.key);
-            if (keeper == keepers_.end()) return;
-            keeper->second.on_decline(from, decline.room);
-            changed_.insert(decline.key);
+            if (Keeper* keeper = find_keeper(decline.key)) keeper->on_decline(from, decline.room);
+          },
+          [&](const wire::AskForLeads& question) {
+            if (!answer_if_freed(from, question.key)) inquests_.on_ask(from, question);
+          },
+          [&](const wire::In<wire::DatasetLeads>& leads) {
+            if (Keeper* keeper = find_keeper(leads.key)) keeper->on_leads(leads);
           },
           [&](const wire::In<wire::ReleaseDataset>& hint) {
             if (Dataset* dataset = find_dataset(hint.key)) dataset->on_release(hint);
@@ -76,6 +86,7 @@ bool Datasets::answer_if_freed(const Address& from, const Key& key) {
 
 bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
   const Key& key = status.key;
+  inquests_.on_status(from, status);
   if (status.stage == Status::Stage::kFreed) {
     if (key.is_path()) return false;
     forget(key);
@@ -362,6 +373,10 @@ bool Datasets::flush() {
     changed_.insert(*key);
     if (Dataset* dataset = find_dataset(*key)) dataset->become_own_keeper();
   }
+  if (site_.now() >= rest_ends_) {
+    changed_.merge(std::exchange(resting_, {}));
+    rest_ends_ = kNever;
+  }
   const bool has_changes = !changed_.empty();
   for (const Key& key : std::exchange(changed_, {})) advance(key);
   finish_frees();
@@ -369,14 +384,14 @@ bool Datasets::flush() {
   const bool has_spoken = images_.flush();
   const bool is_busy = !awaited_.empty() || !schedule_.is_empty() || !broken_.empty() ||
                        !frees_.empty() || listings_.is_waiting() || !tombstones_.empty() ||
-                       images_.is_removing();
+                       images_.is_removing() || !inquests_.idle();
   if (is_busy && next_beat_ == kNever) next_beat_ = site_.now() + site_.beat_length();
   return is_beat_due || has_changes || has_spoken || !changed_.empty();
 }
 
 Time Datasets::deadline() const {
   const Time slice = schedule_.has_due(site_.beats()) ? next_slice_ : kNever;
-  return std::min({next_beat_, slice, images_.deadline()});
+  return std::min({next_beat_, slice, rest_ends_, images_.deadline()});
 }
 
 void Datasets::advance(const Key& key) {
@@ -397,7 +412,13 @@ void Datasets::advance(const Key& key) {
     }
   }
   if (loans_.end_if_due(key, is_accounted_for, site_.beats())) keepers_.erase(key);
-  if (const auto found = keepers_.find(key); found != keepers_.end()) {
+  const auto found = keepers_.find(key);
+  if (found != keepers_.end() && site_.now() < found->second.rests_until()) {
+    resting_.insert(key);
+    rest_ends_ = std::min(rest_ends_, found->second.rests_until());
+    return;
+  }
+  if (found != keepers_.end()) {
     Keeper& keeper = found->second;
     keeper.advance();
     if (keeper.is_idle()) {
@@ -418,6 +439,7 @@ void Datasets::advance(const Key& key) {
 // The beats stop when nothing is waited for.
 void Datasets::beat() {
   site_.beat();
+  inquests_.on_beat();
   asked_again_.clear();
   next_beat_ = kNever;
   if (!broken_.empty()) tell_the_rest_of_broken_links();

@@ -13,6 +13,7 @@
 #include "core/core.h"
 #include "datasets/dataset.h"
 #include "datasets/drains.h"
+#include "datasets/inquests.h"
 #include "datasets/keeper.h"
 #include "datasets/keeper_loans.h"
 #include "datasets/listings.h"
@@ -74,6 +75,7 @@ class Datasets final : public Layer, private Reclaimer {
 
   Dataset& dataset_for(const Key& key);
   Dataset* find_dataset(const Key& key);
+  Keeper* find_keeper(const Key& key);
   bool answer_if_freed(const Address& from, const Key& key);
   bool on_status(const Address& from, const wire::In<Status>& status);
   void on_poll(const Address& from, const wire::DatasetPoll& poll);
@@ -132,6 +134,9 @@ class Datasets final : public Layer, private Reclaimer {
   std::map<RequestId, Use> uses_;
   std::map<RequestId, Turn> turns_;  // Of the uses that have not joined their Dataset yet.
   std::map<Key, Keeper> keepers_;
+  std::set<Key> resting_;  // Their keepers have news. See Keeper::rests_until().
+  Time rest_ends_ = kNever;
+  Inquests inquests_{site_};
   KeeperLoans loans_;
   std::map<Key, Tombstone> tombstones_;
   std::deque<Key> oldest_tombstones_;  // In the order of their ends, but for those in `spared_`.

@@ -8,7 +8,8 @@ namespace {
 using Asks = Status::Asks;
 using Step = Advice::Step;
 
-constexpr Beats kCensusLasts = 3;
+constexpr std::size_t kCrowd = 64;
+constexpr Duration kRestForCrowd = std::chrono::microseconds(500);
 constexpr std::size_t kCensusesThatProveLoss = 2;
 constexpr Beats kBetweenCalmPolls = 12;  // A primary reports by itself more often than this.
 constexpr std::size_t kSourcesPolled = 3;
@@ -63,10 +64,7 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   }
   if (loader_ == from && status.asks != Asks::kSourceOrLoad) loader_.reset();
   if (is_whole) empty_censuses_ = 0;
-  if (census_) {
-    census_->awaited.erase(from);
-    census_->has_seen_copy = census_->has_seen_copy || is_whole;
-  }
+  if (census_) census_->on_status(from, is_whole);
   // Not for an answer, or two members in doubt would have each other polled for ever.
   if (status.doubt != 0 && status.poll == 0) poll_to_clear(from);
   return true;
@@ -90,7 +88,7 @@ bool Keeper::on_broken(const BrokenLinks& links) {
     if (links.contains(node)) broken.insert(node);
   };
   std::ranges::for_each(std::views::keys(members_), note_if_broken);
-  if (census_) std::ranges::for_each(census_->awaited, note_if_broken);
+  if (census_) std::ranges::for_each(census_->awaited(), note_if_broken);
   for (const Address& peer : broken) links.at(peer) ? on_refused(peer) : ask_again(peer);
   return !broken.empty();
 }
@@ -102,7 +100,7 @@ void Keeper::on_refused(const Address& peer) {
   }
   std::erase(sources_, peer);
   if (loader_ == peer) loader_.reset();
-  if (census_ && census_->awaited.erase(peer) > 0) census_->has_gaps = true;
+  if (census_) census_->on_refused(peer);
 }
 
 void Keeper::ask_again(const Address& peer) {
@@ -124,10 +122,8 @@ bool Keeper::is_awaited() const {
 }
 
 void Keeper::on_beat() {
-  if (census_ && census_->is_over) census_.reset();
-  if (census_ && census_->began < site_.beats()) {
-    for (const Address& node : census_->awaited) poll(node);
-  }
+  if (census_ && census_->is_over()) census_.reset();
+  if (census_) census_->on_beat();
   forget_silent_members();
   const bool are_successors_due = site_.beats() >= poll_successors_at_;
   if (are_successors_due) poll_successors_at_ = site_.beats() + kBetweenCalmPolls;
@@ -210,28 +206,23 @@ void Keeper::poll(const Address& node) {
 }
 
 // Starts one if there is none.
-bool Keeper::has_census() {
-  if (!census_) {
-    const std::vector<Address> all = site_.whom_to_ask();
-    census_ = {.began = site_.beats(),
-               .awaited = {all.begin(), all.end()},
-               .has_gaps = site_.has_unknown_members()};
-    for (const Address& node : all) poll(node);
-  }
-  return census_->is_over;
+bool Keeper::has_census(bool is_direct) {
+  if (!census_) census_.emplace(site_, key_, need_, is_direct);
+  if (is_direct) census_->make_direct();
+  return census_->is_over();
 }
 
 void Keeper::advance() {
   std::erase_if(sources_, [&](const Address& node) { return !is_fresh(members_.at(node)); });
-  // A put needs only enough nodes, so it does not wait for those that are known to be down.
-  const auto is_spared = [this](const Address& node) {
-    return is_putting() && site_.is_absent(node);
-  };
-  if (census_ && !census_->is_over &&
-      (std::ranges::all_of(census_->awaited, is_spared) ||
-       site_.beats() - census_->began >= kCensusLasts)) {
-    census_->is_over = true;
-    empty_censuses_ = census_->is_complete() && !census_->has_seen_copy ? empty_censuses_ + 1 : 0;
+  rests_until_ = site_.now() + (kRestForCrowd * (members_.size() / kCrowd));
+  if (census_ && census_->end_if_due(is_putting())) {
+    const bool is_empty = census_->is_complete() && !census_->has_seen_copy();
+    empty_censuses_ = is_empty ? empty_censuses_ + 1 : 0;
+  }
+  loading_.clear();
+  for (const auto& [node, member] : members_) {
+    if (member.status.stage == Status::Stage::kLoading && is_fresh(member))
+      loading_.push_back(node);
   }
   if (!key_.is_path()) count_primaries();
   for (auto& [node, member] : members_) {
@@ -297,11 +288,7 @@ bool Keeper::is_loss_proved() {
 }
 
 bool Keeper::is_being_loaded_by_other_than(const Address& asker) const {
-  return loader_ || std::ranges::any_of(members_, [&](const auto& entry) {
-           const auto& [node, member] = entry;
-           return node != asker && member.status.stage == Status::Stage::kLoading &&
-                  is_fresh(member);
-         });
+  return loader_ || std::ranges::any_of(loading_, [&](const Address& at) { return at != asker; });
 }
 
 }  // namespace plasmid::datasets

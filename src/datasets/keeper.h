@@ -13,6 +13,7 @@
 #include <set>
 #include <vector>
 
+#include "datasets/census.h"
 #include "datasets/failed_sources.h"
 #include "datasets/schedule.h"
 #include "datasets/site.h"
@@ -29,6 +30,9 @@ class Keeper {
   // False if the status is malformed.
   bool on_status(const Address& from, const wire::In<Status>& status);
   void on_decline(const Address& from, Room room);
+  void on_leads(const wire::In<wire::DatasetLeads>& leads) {
+    if (census_) census_->on_leads(leads);
+  }
   // True if any of them matters to this keeper.
   bool on_broken(const BrokenLinks& links);
   // It may be called in any beat, and must be by next_beat().
@@ -36,6 +40,8 @@ class Keeper {
   Beats next_beat() const;
   // Acts on all that it has heard since the last call.
   void advance();
+  // That takes a pass over all members, so a crowd's messages should share it.
+  Time rests_until() const { return rests_until_; }
 
   // Tells the members that have or want the dataset that it has been freed.
   void tell_freed() const;
@@ -75,21 +81,10 @@ class Keeper {
     bool is_passed_over = false;  // It has declined, or has waited too long for room.
   };
 
-  struct Census {
-    Beats began = 0;
-    bool has_seen_copy = false;
-    std::set<Address> awaited;  // Once it is over, these are the members that were silent.
-    // A member's host is unknown, or it has refused, being dead or briefly behind a firewall.
-    bool has_gaps = false;
-    bool is_over = false;  // It then serves until the next beat.
-
-    bool is_complete() const { return awaited.empty() && !has_gaps; }
-  };
-
   bool is_fresh(const Member& member) const { return site_.beats() - member.heard < kAnswerWithin; }
   bool is_asked() const;
   void note_arrivals(const Address& node, Member& member);
-  bool has_census();
+  bool has_census(bool is_direct = false);
   void poll(const Address& node);
   void poll_members();
   void poll_successors();
@@ -137,7 +132,9 @@ class Keeper {
   // The members that have lately said that they are whole. See find_source().
   std::vector<Address> sources_;
   std::optional<Address> loader_;
-  std::optional<Census> census_;
+  std::vector<Address> loading_;  // The members that say so, at the last advance().
+  Time rests_until_ = Time::min();
+  std::optional<Census> census_;    // Once it is over, it serves until the next beat.
   std::size_t empty_censuses_ = 0;  // Complete ones in a row, since a copy was last heard of.
   Need need_;
   Beats poll_successors_at_;

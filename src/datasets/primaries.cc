@@ -178,12 +178,12 @@ void Keeper::poll_to_clear(const Address& doubter) {
 bool Keeper::has_census_for_repair() {
   if (!short_since_) {
     short_since_ = site_.beats();
-    if (census_ && census_->is_over) census_.reset();  // It is from before the shortage.
+    if (census_ && census_->is_over()) census_.reset();  // It is from before the shortage.
   }
   if (site_.beats() < retry_at_) return false;
   const bool may_begin = census_ || is_putting() ||
                          site_.census_turns().take(turn_, is_leaving(), site_.members().size());
-  return may_begin && has_census();
+  return may_begin && has_census(true);
 }
 
 // Busy nodes come last, whatever their racks. Before them come those that have missed an order,

@@ -83,6 +83,24 @@ struct DatasetPoll {
   std::uint64_t number = 0;  // Not zero if it is a keeper's.
 };
 
+// "Poll every member for me." Answered by DatasetLeads.
+struct AskForLeads {
+  static constexpr std::uint32_t kKind = 215;
+  DatasetKey key;
+  std::uint64_t number;
+};
+
+// Items: the members that have or expect a copy, and those that have not answered.
+struct DatasetLeads {
+  static constexpr std::uint32_t kKind = 216;
+  using Item = Address;
+  DatasetKey key;
+  std::uint64_t number = 0;
+  std::uint64_t members = 0;           // A digest of all that were polled.
+  std::uint32_t is_older = 0;          // The polls left before the question came.
+  std::uint32_t has_more_holders = 0;  // Only a few cached copies are named.
+};
+
 // Answered by a DatasetStatus of kFreed, or not at all.
 struct AskIfFreed {
   static constexpr std::uint32_t kKind = 233;
@@ -222,7 +240,7 @@ struct DatasetList {
 using DatasetPeerKinds =
     Kinds<DatasetStatus, DatasetPoll, DatasetAdvice, KeepDataset, ForgetDataset, ListDatasets,
           DatasetCopy, DatasetList, AskIfFreed, DeclineDataset, ReleaseDataset, AskToVouch, Vouch,
-          DatasetForgotten, FreeSettled>;
+          DatasetForgotten, FreeSettled, AskForLeads, DatasetLeads>;
 
 // Between a worker and its node.
 

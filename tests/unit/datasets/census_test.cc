@@ -1,4 +1,6 @@
 // A census asks the members at different moments, so a primary can move past it.
+#include <numeric>
+
 #include "unit/datasets/cluster.h"
 
 namespace plasmid::datasets {
@@ -90,6 +92,73 @@ TEST_F(ForgottenReader, WaitsForTheConnectionToTheHolderToBeReplaced) {
 
 TEST_F(ForgottenReader, StillFailsWithinATimeoutIfNoNewConnectionPasses) {
   EXPECT_EQ(cluster_.finish(2, open_, kTimeout - Cluster::kBeat), ErrorCode::kObjectLost);
+}
+
+// Forty nodes, of which only the last in the ranking has the dataset.
+class DatasetCrowd : public testing::Test {
+ protected:
+  static constexpr int kNodes = 40;
+  // The holder, the recorders of a free, and the three after it that a keeper asks about frees.
+  static constexpr std::size_t kPairsForNode = 2 * kRecordersOfFree;
+
+  DatasetCrowd() {
+    std::iota(ranking_.begin(), ranking_.end(), 0);
+    std::ranges::sort(ranking_, {}, [this](int number) { return rank_of(key_, node(number)); });
+    EXPECT_EQ(cluster_.put(holder(), key_), kSuccess);
+  }
+
+  int holder() const { return ranking_.back(); }
+
+  void open_on_all_others() {
+    cluster_.should_hold = [this](const Letter& letter) {
+      pairs_.insert(std::minmax(letter.from, letter.to));
+      return false;
+    };
+    for (const int number : ranking_) {
+      if (number != holder()) opens_[number] = cluster_[number].open(key_);
+    }
+  }
+
+  const Key key_ = key_of(1);
+  Cluster cluster_{kNodes};
+  std::array<int, kNodes> ranking_{};
+  std::map<int, wire::Tag> opens_;
+  std::set<std::pair<int, int>> pairs_;  // That have spoken of datasets.
+};
+
+TEST_F(DatasetCrowd, DoesNotGoAllToAllWhenTheHolderPauses) {
+  cluster_[holder()].is_paused = true;
+  open_on_all_others();
+  cluster_.pass(kTimeout * 9 / 20);
+  cluster_[holder()].is_paused = false;
+  for (const auto& [number, tag] : opens_) EXPECT_EQ(cluster_.finish(number, tag), kSuccess);
+  EXPECT_LE(pairs_.size(), kPairsForNode * kNodes);
+}
+
+TEST_F(DatasetCrowd, HearsOfALossInTimeWithoutGoingAllToAll) {
+  cluster_.kill(holder());
+  open_on_all_others();
+  cluster_.pass(kTimeout);
+  for (const auto& [number, tag] : opens_) {
+    EXPECT_EQ(cluster_[number].outcome(tag), ErrorCode::kObjectLost);
+  }
+  EXPECT_LE(pairs_.size(), kPairsForNode * kNodes);
+}
+
+TEST_F(DatasetCrowd, AReaderFindsAHolderThatOnlyItCanReach) {
+  const int reader = ranking_[20];
+  cluster_.should_hold = [&](const Letter& letter) {
+    return letter.from == holder() && letter.to != reader && letter.to != holder();
+  };
+  EXPECT_EQ(cluster_.read(reader, key_), kSuccess);
+}
+
+TEST_F(DatasetCrowd, AReaderThatReachesOnlyTheHolderFindsIt) {
+  const int reader = ranking_[20];
+  cluster_.should_hold = [&](const Letter& letter) {
+    return letter.from == reader && letter.to != reader && letter.to != holder();
+  };
+  EXPECT_EQ(cluster_.read(reader, key_), kSuccess);
 }
 
 }  // namespace

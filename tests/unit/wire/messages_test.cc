@@ -160,6 +160,8 @@ const Table kOfWorkers{
 };
 
 const Table kOfDatasets{
+    {215, {24, 0}},   // AskForLeads
+    {216, {40, 18}},  // DatasetLeads
     {218, {24, 0}},   // DatasetForgotten
     {219, {16, 0}},   // FreeSettled
     {220, {192, 8}},  // DatasetStatus
