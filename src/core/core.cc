@@ -189,7 +189,10 @@ void Core::flush_roster() {
   const std::uint64_t taken = std::min(store_.primary_bytes(), store_.capacity());
   const Roster::News news = transfer_.roster().flush(store_.capacity() - taken);
   if (news.has_changed) on_new_roster();
-  for (const PeerId peer : news.peers) transfer_.on_view_changed(peer);
+  for (const PeerId peer : news.peers) {
+    transfer_.on_view_changed(peer);
+    tools_.guards.on_view_changed(peer, transfer_.roster().view());
+  }
 }
 
 void Core::on_new_roster() {

@@ -3,36 +3,66 @@
 namespace plasmid {
 
 // The holder may have been given its copy long ago, so the first ping comes sooner.
-void Guards::add(PeerId holder) {
+void Guards::add(PeerId holder, const membership::View& view) {
   Guard& guard = guards_[holder];
-  if (guard.owners++ == 0) guard.expect_proof_at(context_.ticks + kAskAfter);
+  if (guard.owners++ > 0 && !guard.is_absent) return;
+  on_view_changed(holder, view);
+  ping_at(holder, guard, context_.ticks + kAskAfter);
 }
 
 void Guards::remove(PeerId holder) {
-  if (--guards_.at(holder).owners == 0) guards_.erase(holder);
+  Guard& guard = guards_.at(holder);
+  if (--guard.owners > 0) return;
+  leave_alone(holder, guard);
+  guards_.erase(holder);
+}
+
+void Guards::leave_alone(PeerId holder, const Guard& guard) {
+  unpinged_.erase({guard.due, holder});
+  warn_at_.erase(holder);
+}
+
+void Guards::ping_at(PeerId holder, Guard& guard, Ticks due) {
+  leave_alone(holder, guard);
+  unpinged_.emplace(guard.due = due, holder);
 }
 
 void Guards::on_pong(PeerId holder, Time asked) {
   Guard* guard = find_in(guards_, holder);
   if (guard == nullptr || asked > context_.now) return;
   const Ticks due = context_.tick_at(asked) + kPingAfter;
-  if (due > guard->due) guard->expect_proof_at(due);
+  if (due > guard->due) ping_at(holder, *guard, due);
 }
 
-// The warning is repeated, since an owner that is not reading gets none.
+// A holder that has restarted or come back is pinged first. Its pong tells the owners which it was.
+void Guards::on_view_changed(PeerId holder, const membership::View& view) {
+  Guard* guard = find_in(guards_, holder);
+  const membership::Member* member = guard == nullptr ? nullptr : view.find(peers_.address(holder));
+  if (member == nullptr) return;
+  const bool was_absent = std::exchange(guard->is_absent, member->is_absent());
+  const std::uint64_t before = std::exchange(guard->incarnation, member->record.incarnation);
+  if (!guard->is_absent && (was_absent || before != guard->incarnation)) ping_at(holder, *guard, 0);
+}
+
+// The warning is repeated, since an owner that is not reading gets none. It does get the view.
 std::vector<PeerId> Guards::tick() {
   std::vector<PeerId> late;
   if (idle()) return late;
-  peers_.send_staggered([&] {
-    for (auto& [holder, guard] : guards_) {
-      if (guard.due <= context_.ticks && !std::exchange(guard.is_pinged, true)) {
-        peers_.send(holder, wire::NodePing{context_.now.time_since_epoch().count()});
-      }
-      if (guard.warn_at > context_.ticks) continue;
-      guard.warn_at = context_.ticks + kAskAfter;
-      late.push_back(holder);
-    }
-  });
+  for (std::size_t left = kMostPings; left > 0 && !unpinged_.empty(); --left) {
+    const auto [due, holder] = *unpinged_.begin();
+    if (due > context_.ticks) break;
+    unpinged_.erase(unpinged_.begin());
+    warn_at_[holder] = context_.ticks + kWarnAfter;
+    peers_.send(holder, wire::NodePing{context_.now.time_since_epoch().count()});
+  }
+  for (auto& [holder, warn_at] : warn_at_) {
+    if (warn_at > context_.ticks) continue;
+    warn_at = context_.ticks + kAskAfter;
+    late.push_back(holder);
+  }
+  for (const PeerId holder : late) {
+    if (guards_.at(holder).is_absent) warn_at_.erase(holder);
+  }
   return late;
 }
 

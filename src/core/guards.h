@@ -3,8 +3,14 @@
 // An owner must learn that such a holder has fallen silent even if only the path from here is cut,
 // which the view would not show. So the node pings each of them now and then, however many owners
 // rely on it. The owners hear nothing unless a pong is late, and then have the holder probed.
+//
+// The pings have a fixed budget, so an idle node's work does not grow with the cluster. Beyond
+// kMostPings * kPingAfter holders each is asked less often, which delays only the news of such a
+// cut.
 #pragma once
 
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "transfer/detector.h"
@@ -19,13 +25,15 @@ class Guards {
   static constexpr Ticks kWarnAfter = 2;
   static_assert(kPingAfter + kWarnAfter + Detector::kProbeAfter + Detector::kPatience <
                 kTicksPerTimeout * 3 / 2);
+  static constexpr std::size_t kMostPings = 16;  // In a tick.
 
   Guards(const Context& context, Peers& peers) : context_(context), peers_(peers) {}
 
   // Once for each owner. REQUIRES: each remove() follows an add().
-  void add(PeerId holder);
+  void add(PeerId holder, const membership::View& view);
   void remove(PeerId holder);
   void on_pong(PeerId holder, Time asked);
+  void on_view_changed(PeerId holder, const membership::View& view);
 
   // Returns the holders whose owners are to be warned.
   std::vector<PeerId> tick();
@@ -33,21 +41,21 @@ class Guards {
 
  private:
   struct Guard {
-    void expect_proof_at(Ticks tick) {
-      due = tick;
-      warn_at = tick + kWarnAfter;
-      is_pinged = false;
-    }
-
     std::uint32_t owners = 0;
-    bool is_pinged = false;
-    Ticks due = 0;
-    Ticks warn_at = 0;
+    bool is_absent = false;         // By the view.
+    std::uint64_t incarnation = 0;  // The same.
+    Ticks due = 0;                  // For a ping.
   };
+
+  void ping_at(PeerId holder, Guard& guard, Ticks due);
+  void leave_alone(PeerId holder, const Guard& guard);
 
   const Context& context_;
   Peers& peers_;
   Map<PeerId, Guard> guards_;
+  // A holder is in one of these, unless it is absent and its owners have been warned.
+  std::set<std::pair<Ticks, PeerId>> unpinged_;  // By when they are due.
+  Map<PeerId, Ticks> warn_at_;
 };
 
 }  // namespace plasmid

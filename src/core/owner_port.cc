@@ -58,7 +58,8 @@ void HolderProbe::answer(bool is_alive) {
       !is_alive && tools_.transfer.detector().has_timed_out(holder_, started_);
   const wire::Route route{owner_, peers.address(holder_)};
   wire::append(tools_.links.outbox(owner_),
-               wire::Probed{route, is_alive ? 1U : 0U, peers.rack(holder_), has_timed_out});
+               wire::Probed{route, is_alive ? 1U : 0U, peers.rack(holder_), has_timed_out,
+                            tools_.transfer.roster().is_absent(route.node)});
 }
 
 Buffer& OwnerPort::inbox() { return tools_.links.outbox(id_); }
@@ -84,7 +85,8 @@ bool OwnerPort::from_owner(const wire::Message& message) {
   if (const auto guard = message.as<wire::Guard>()) {
     const PeerId holder = peers.id_of(guard->route.node);
     add_holder(holder);
-    if (guard->is_wanted != 0 && guarded_.insert(holder).second) tools_.guards.add(holder);
+    if (guard->is_wanted != 0 && guarded_.insert(holder).second)
+      tools_.guards.add(holder, tools_.transfer.roster().view());
     if (guard->is_wanted == 0 && guarded_.erase(holder) > 0) tools_.guards.remove(holder);
     return true;
   }
@@ -207,10 +209,11 @@ void OwnerPort::on_new_roster() {
   is_roster_stale_ = inbox().size() >= kMostUnread;
   if (is_roster_stale_) return;
   const Roster& roster = tools_.transfer.roster();
-  wire::append(inbox(),
-               wire::Roster{.rack = tools_.context.settings.rack,
-                            .closed = static_cast<std::uint32_t>(roster.closed())},
-               roster.nodes());
+  wire::append(
+      inbox(),
+      wire::Roster{.rack = tools_.context.settings.rack,
+                   .first_partner = static_cast<std::uint32_t>(checksum_of(bytes_of(id_)))},
+      roster.ring().members());
 }
 
 void OwnerPort::end() {

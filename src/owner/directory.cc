@@ -95,7 +95,7 @@ void Directory::on_restarted(const wire::Route& holder) {
 
 void Directory::on_probed(const wire::Probed& probed, Time now) {
   const HolderIndex holder = holders_.index_of(probed.route.node);
-  holders_.on_probed(holder, probed.is_alive != 0);
+  holders_.on_probed(holder, probed);
   if (probed.has_timed_out != 0 && !records_.empty()) holders_.on_timed_out(holder);
   repairs_.choose_again();
   if (probed.is_alive == 0) return drops_.on_silent(probed.route.node, now);
@@ -302,7 +302,9 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
       if (location.role() == Role::kAbsent) location.set(Role::kUnsure);
       if (location.role() != Role::kKept) continue;
       holders_.guard(location.holder());
-      if (holders_.is_down(location.holder())) location.set(Role::kSpare);
+      if (!holders_.is_down(location.holder())) continue;
+      location.set(Role::kSpare);
+      holders_.check(location.holder());
     }
     repairs_.look_at(number, *record);
   }

@@ -1,8 +1,9 @@
 #include "owner/holders.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
+
+#include "base/units.h"
 
 namespace plasmid {
 namespace {
@@ -10,15 +11,9 @@ namespace {
 // Long, since finding out that a node is full costs a whole --full-timeout.
 constexpr Ticks kBeatsShunned = 60;
 constexpr Ticks kBeatsInTimeout = kTicksPerTimeout / kAskAfter;
-constexpr std::size_t kScoutedForDead = 8;
-
-// Neighbours by address usually share a rack. Steps of the golden section lead far from a node and
-// from each other, and a stride that is coprime to the length comes to every node once.
-std::size_t long_stride(std::size_t length) {
-  std::size_t stride = std::max<std::size_t>(length * 382 / 1000, 1);
-  while (std::gcd(stride, length) != 1) ++stride;
-  return stride;
-}
+constexpr std::size_t kMostScouted = 128;
+// Small objects stay together, so that they share their messages.
+constexpr std::uint64_t kBytesInTurn = kMiB;
 
 }  // namespace
 
@@ -39,17 +34,53 @@ bool Holders::is_down_at(const Address& address) const {
 }
 
 void Holders::on_roster(const wire::In<wire::Roster>& roster) {
-  on_rack(kOwnNode, roster.rack);
-  for (const HolderIndex index : roster_) holders_[index].listed = holders_[index].closed = false;
-  has_list_ = !roster.items.empty();
-  roster_ = {kOwnNode};
-  for (std::size_t left = roster.items.size(); const Address& address : roster.items) {
-    roster_.push_back(index_of(address));
-    holders_[roster_.back()].closed = left-- <= roster.closed;
+  for (const HolderIndex index : roster_) holders_[index].listed = false;
+  const std::vector<HolderIndex> before = std::exchange(roster_, {});
+  ring_ = Ring(roster.items);
+  for (const wire::RosterEntry& entry : roster.items) {
+    const HolderIndex index = roster_.emplace_back(index_of(entry.address));
+    holders_[index].listed = true;
+    if (before.empty()) holders_[index].partner = roster.first_partner;
+    if (entry.is_unheard == 0) on_rack(index, entry.rack);
+    set_health(index, entry.health);
   }
-  for (const HolderIndex index : roster_) holders_[index].listed = true;
-  std::ranges::sort(roster_, {}, [this](HolderIndex index) { return address(index); });
-  stride_ = have_racks() ? long_stride(roster_.size()) : 1;
+  on_rack(kOwnNode, roster.rack);
+  // A node that is no longer a member may be gone, or only taken out of --peers.
+  for (const HolderIndex index : before) {
+    if (holders_[index].listed || holders_[index].is_absent()) continue;
+    holders_[index].health = wire::Health::kUp;
+    if (holders_[index].relied_on) check(index);
+  }
+}
+
+// Only a holder's own answer says whether it has come back with its copies.
+void Holders::set_health(HolderIndex index, wire::Health health) {
+  Holder& holder = holders_[index];
+  const bool was_absent = holder.is_absent();
+  holder.health = health;
+  if (holder.is_absent() == was_absent) return;
+  if (was_absent) return holder.relied_on ? check(index) : on_heard(index);
+  const News earlier = holder.news;
+  take_for_dead(index);
+  if (!holder.relied_on) holder.news = earlier;  // No primary has been lost.
+}
+
+bool Holders::learn_rack(HolderIndex index) {
+  if (!rack(index)) check(index);
+  return rack(index).has_value();
+}
+
+void Holders::count_turn(HolderIndex from, HolderIndex to, std::uint64_t bytes) {
+  if (from != to && (holders_[from].bytes_in_turn += bytes) >= kBytesInTurn) end_turn(from, to);
+}
+
+void Holders::end_turn(HolderIndex from, HolderIndex to) {
+  const std::span<const Ring::Place> partners = ring_.partners_of(address(from));
+  const auto found =
+      std::ranges::find(partners, to, [this](Ring::Place at) { return roster_[at]; });
+  if (found == partners.end()) return;
+  holders_[from].partner = static_cast<std::uint32_t>(found - partners.begin()) + 1;
+  holders_[from].bytes_in_turn = 0;
 }
 
 void Holders::on_heard(HolderIndex index) {
@@ -63,8 +94,11 @@ void Holders::on_heard(HolderIndex index) {
   has_news_ = true;
 }
 
-void Holders::on_probed(HolderIndex index, bool is_alive) {
-  node_silent_for_ = 0;
+void Holders::on_probed(HolderIndex index, const wire::Probed& probed) {
+  const bool is_alive = probed.is_alive != 0;
+  if (!holders_[index].listed) {
+    holders_[index].health = probed.is_absent != 0 ? wire::Health::kAbsent : wire::Health::kUp;
+  }
   if (!std::exchange(holders_[index].probing, false)) return;
   ++holders_[index].answers;
   holders_[index].answering_for = is_alive ? 2 : 0;
@@ -151,6 +185,7 @@ void Holders::check(HolderIndex index) {
 void Holders::send_probe(HolderIndex index) {
   idle_ = false;
   holders_[index].probed = holders_[index].probing = true;
+  holders_[index].last_probe = ++probes_sent_;
   wire::append(outbox_, wire::Probe{route_to(index)});
 }
 
@@ -177,28 +212,28 @@ void Holders::tick() {
 
 void Holders::check_the_dead() {
   for (HolderIndex index = 0; any_down() && index < holders_.size(); ++index) {
-    if (is_down(index)) check(index);
+    if (is_down(index) && !holders_[index].is_absent()) check(index);
   }
+}
+
+bool Holders::confirm_the_dead(Serial first) {
+  bool are_confirmed = true;
+  for (HolderIndex index = 0; any_down() && index < holders_.size(); ++index) {
+    const Holder& holder = holders_[index];
+    if (!holder.down) continue;
+    if (holder.is_absent() && !holder.probing && holder.last_probe < first) send_probe(index);
+    are_confirmed = are_confirmed && holder.is_absent() && !holder.probing;
+  }
+  return are_confirmed;
 }
 
 void Holders::scout_beyond(HolderIndex failing) {
-  const std::size_t count = kScoutedForDead * std::max<std::size_t>(down_count_, 1);
-  for (const HolderIndex index : line_after(failing, count)) check(index);
-}
-
-std::vector<HolderIndex> Holders::line_after(HolderIndex after, std::size_t count) const {
-  const std::size_t first = place_after(after);
-  std::vector<HolderIndex> line;
-  for (std::size_t i = 0; i < roster_.size() && line.size() < count; ++i) {
-    if (!is_closed(in_line(first, i))) line.push_back(in_line(first, i));
-  }
-  return line;
-}
-
-std::size_t Holders::place_after(HolderIndex index) const {
-  const auto by_address = [this](HolderIndex other) { return address(other); };
-  const auto next = std::ranges::upper_bound(roster_, address(index), {}, by_address);
-  return (next - roster_.begin()) + stride_ - 1;
+  if (holders_[failing].health != wire::Health::kUp) return;
+  const std::size_t cut_off = std::ranges::count_if(holders_, [](const Holder& holder) {
+    return holder.health == wire::Health::kUp && (holder.down || holder.probe_age > 0);
+  });
+  const std::size_t count = cut_off > 1 ? kMostScouted + cut_off : 2 * Ring::kPartners;
+  for (const Address& next : ring_.line(address(failing), 0, count)) check(index_of(next));
 }
 
 void Holders::guard(HolderIndex index) {
@@ -231,22 +266,20 @@ bool Holders::lacks_room(HolderIndex index, const Record& record, Beat since) co
 
 void Holders::stop_watching() {
   for (HolderIndex index = 0; index < holders_.size(); ++index) {
-    if (is_down(index)) {
-      shun(index);
-      holders_[index].rack.reset();  // So it must answer before it is chosen for its rack.
-    }
     holders_[index].relied_on = holders_[index].wanted = holders_[index].probing = false;
+    if (holders_[index].is_absent() && is_listed(index)) continue;
+    if (is_down(index)) shun(index);
     on_heard(index);
   }
 }
 
 void Holders::beat(bool anything_to_guard) {
-  idle_ = true;
+  idle_ = !anything_to_guard;  // Beats tell the owner that it has been frozen.
   ++beats_;
   for (HolderIndex index = 0; index < holders_.size(); ++index) {
     Holder& holder = holders_[index];
     holder.probed = false;
-    if (holder.down) ++holder.down_for;
+    if (holder.down && ++holder.down_for < kBeatsToGiveUp) idle_ = false;
     if (holder.answering_for > 0) --holder.answering_for;
     if (!anything_to_guard && std::exchange(holder.guarded, false) && index != kOwnNode) {
       wire::append(outbox_, wire::Guard{route_to(index), 0});
@@ -254,83 +287,9 @@ void Holders::beat(bool anything_to_guard) {
     // A running node answers within a timeout. So this owner's own node has been frozen, perhaps
     // for so long that the holder has dropped its copies as orphans.
     if (holder.probing && ++holder.probe_age == kBeatsInTimeout) doubt(index);
-    if (holder.probing || holder.wanted || holder.down) check(index);
+    if (holder.probing || holder.wanted || (holder.down && !holder.is_absent())) check(index);
     if (holder.shunned_for > 0 && --holder.shunned_for > 0) idle_ = false;
   }
-  check_own_node();
-}
-
-// A node that is frozen gives no warnings, so one guarded holder is probed at each beat. If no
-// probe is answered for a timeout, all of them are in doubt.
-void Holders::check_own_node() {
-  for (std::size_t step = 0; step < holders_.size(); ++step) {
-    last_in_turn_ = static_cast<HolderIndex>((last_in_turn_ + 1) % holders_.size());
-    if (last_in_turn_ == kOwnNode || !holders_[last_in_turn_].guarded) continue;
-    if (node_silent_for_++ == kBeatsInTimeout) doubt_the_guarded();
-    return check(last_in_turn_);
-  }
-  node_silent_for_ = 0;
-}
-
-// Racks
-
-// The more candidates have been passed over, the more are probed at once, so that a rack of them
-// costs a few round trips. Silence takes far longer to find out, so after it all are probed.
-Racks::Choice Racks::choose(const Record& record, std::span<const HolderIndex> candidates) {
-  const bool knows_primaries = probe_primaries(record);
-  Choice last_choice;
-  for (std::size_t i = 0; i < candidates.size(); ++i) {
-    const HolderIndex candidate = candidates[i];
-    if (holders_.is_silent(candidate)) {
-      probe_unknown(candidates);
-    } else if (!holders_.rack(candidate)) {
-      probe_unknown(candidates.first(std::min(1 + (4 * i), candidates.size())));
-      if (!holders_.is_shunned(candidate)) return {.awaits_probe = true};
-      last_choice.awaits_probe = !last_choice.holder;
-    } else if (!knows_primaries) {
-      return {.awaits_probe = true};
-    } else if (!shares_rack(record, candidate)) {
-      if (!holders_.is_shunned(candidate)) return {candidate};
-      if (!last_choice.holder) last_choice = {candidate};
-    }
-  }
-  return last_choice;
-}
-
-bool Racks::probe_primaries(const Record& record) {
-  bool are_known = true;
-  for (const Location& location : record.locations) {
-    if (location.role() != Role::kKept || holders_.rack(location.holder())) continue;
-    if (holders_.is_down(location.holder())) continue;
-    holders_.check(location.holder());
-    are_known = false;
-  }
-  return are_known;
-}
-
-void Racks::probe_unknown(std::span<const HolderIndex> candidates) {
-  for (const HolderIndex candidate : candidates) {
-    if (!holders_.rack(candidate)) holders_.check(candidate);
-  }
-}
-
-bool Racks::shares_rack(const Record& record, HolderIndex holder) const {
-  const std::optional<wire::Rack> rack = holders_.rack(holder);
-  return rack && std::ranges::any_of(record.locations, [&](const Location& other) {
-           return other.role() == Role::kKept && other.holder() != holder &&
-                  holders_.rack(other.holder()) == rack;
-         });
-}
-
-bool Racks::is_crowded(const Record& record, const Location& location) const {
-  return holders_.have_racks() && location.role() == Role::kKept && !location.is_home() &&
-         shares_rack(record, location.holder());
-}
-
-bool Racks::would_spread(const Record& record, const Location& location) const {
-  const auto crowded = [&](const Location& other) { return is_crowded(record, other); };
-  return holders_.rack(location.holder()) && !shares_rack(record, location.holder()) &&
-         std::ranges::any_of(record.locations, crowded);
 }
 
 }  // namespace plasmid

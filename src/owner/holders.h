@@ -1,9 +1,9 @@
 // The nodes that one owner deals with, and which of them it takes for dead.
 //
-// The owner's node does the probing, and its Detector gives the verdict. The owner only chooses
-// when to ask: at every beat for a holder that is being given a copy, or is taken for dead. Any
-// other holder is probed only for a reason: a broken link, a reader that cannot find a copy, or the
-// node's word that a holder of objects with several copies is overdue.
+// The owner's node passes on its view of the cluster: the Ring, and who is down. The view cannot
+// show that only the path from here is cut, and is a timeout behind a crash. So the owner also has
+// its node probe a holder, but only for a reason: a slow placement, a broken link, a reader that
+// cannot find a copy, or a warning from the node's Guards. An idle owner sends nothing.
 #pragma once
 
 #include <algorithm>
@@ -17,6 +17,7 @@
 
 #include "base/timeouts.h"
 #include "owner/record.h"
+#include "owner/ring.h"
 #include "wire/repair_messages.h"
 
 namespace plasmid {
@@ -41,7 +42,7 @@ class Holders {
   void on_roster(const wire::In<wire::Roster>& roster);
   void on_rack(HolderIndex index, wire::Rack rack) { holders_[index].rack = rack; }
   void on_heard(HolderIndex index);
-  void on_probed(HolderIndex index, bool is_alive);
+  void on_probed(HolderIndex index, const wire::Probed& probed);
   void on_link_lost(const Address& address);
   void on_restarted(const Address& address);
   // It has dropped all its copies, as it would in a restart.
@@ -58,7 +59,13 @@ class Holders {
   std::vector<HolderIndex> relied_on() const;
   // Has it probed now, or at the next beat if it has been probed in this one.
   void check(HolderIndex index);
+  // But for those whose return the view will show.
   void check_the_dead();
+  using Serial = std::uint64_t;
+  Serial next_probe() const { return probes_sent_ + 1; }
+  // Whether the view has every dead node down, and each has failed a probe from `first` on. This
+  // sends the probes that it needs.
+  bool confirm_the_dead(Serial first);
   // Those whose links have been lost since the last call, and that were not probed for it.
   void check_the_disconnected();
   // For a probe that is sent after now. await() has it sent, and is true once it has been answered.
@@ -72,8 +79,8 @@ class Holders {
   void expect_prompt_answer(HolderIndex index);
   bool needs_tick() const { return !expected_.empty(); }
   void tick();
-  // Probes the nodes that are next in line after a failing one, eight for each that is known dead.
-  // So nodes that fall silent together cost one timeout, and a whole rack a few.
+  // For a node that is silent though the view has it up. Probes its neighbours, and many more if
+  // one of those is silent too, so that a whole rack that is cut off from here costs one timeout.
   void scout_beyond(HolderIndex failing);
   // Has the node watch it, until beat() is told that there is nothing to guard.
   void guard(HolderIndex index);
@@ -106,8 +113,12 @@ class Holders {
   bool is_answering(HolderIndex index) const { return holders_[index].answering_for > 0; }
   bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
   // The view has it down, draining or gone. That is only advice, so it is still the last choice.
-  bool is_closed(HolderIndex index) const { return holders_[index].closed; }
-  bool is_listed(HolderIndex index) const { return !has_list_ || holders_[index].listed; }
+  bool is_closed(HolderIndex index) const {
+    return holders_[index].health >= wire::Health::kDraining;
+  }
+  bool is_listed(HolderIndex index) const {
+    return roster_.empty() || index == kOwnNode || holders_[index].listed;
+  }
   // A node outside --peers may be gone with its job at any time. It counts only as the home that
   // the user chose, and only for the copy that it was given.
   bool may_count_on(const Location& location) const {
@@ -125,17 +136,23 @@ class Holders {
     return holder.has_refused_lately() && holder.silent_before + holder.down_for < kBeatsToGiveUp;
   }
 
-  // Racks count only if the owner's own node has a label. Finding out about others takes probes.
+  // Racks count only if the owner's own node has a label.
   bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
-  // None until it has answered a probe. The nodes that have no label are one rack.
+  // The nodes that have no label are one rack.
   std::optional<wire::Rack> rack(HolderIndex index) const { return holders_[index].rack; }
 
-  // The first `count` nodes in line after a node, but for the closed. That order is fixed, so one
-  // node's copies go to the same few others, and it has few to probe.
-  std::vector<HolderIndex> line_after(HolderIndex after, std::size_t count) const;
-  // The first live node in that line that is `acceptable`.
+  // True if its rack is known. The roster lacks those of guests and of members that have only just
+  // started, so such a node is probed.
+  bool learn_rack(HolderIndex index);
+
+  // The best live node that is `acceptable`, among the first `most` in the line of `from`.
   template <class Acceptable>
-  std::optional<HolderIndex> choose(HolderIndex after, Acceptable acceptable) const;
+  std::optional<HolderIndex> choose(HolderIndex from, Acceptable acceptable,
+                                    std::size_t most = SIZE_MAX) const;
+  // A node's partners take turns at the head of its line. A turn lasts for so many bytes, or until
+  // that partner has all the placements that it may.
+  void count_turn(HolderIndex from, HolderIndex to, std::uint64_t bytes);
+  void end_turn(HolderIndex from, HolderIndex to);
 
   // Also true when a holder has come back.
   bool has_news() const { return has_news_; }
@@ -154,13 +171,17 @@ class Holders {
  private:
   struct Holder {
     bool has_refused_lately() const { return down && refused && down_for < kBeatsToGiveUp; }
+    bool is_absent() const { return health == wire::Health::kAbsent; }
 
     Address address;
     std::optional<wire::Rack> rack{};
     std::uint64_t too_large = ~std::uint64_t{0};  // The least size that is taken not to fit.
     Beat too_large_at = 0;
+    std::uint32_t partner = 0;  // Which of its partners has the turn.
+    std::uint64_t bytes_in_turn = 0;
+    Serial last_probe = 0;
     bool listed = false;
-    bool closed = false;
+    wire::Health health = wire::Health::kUp;
     bool relied_on = false;
     bool guarded = false;
     bool down = false;
@@ -181,86 +202,48 @@ class Holders {
     Ticks silent_before = 0;  // It was taken for dead.
   };
 
-  using Misgivings = std::tuple<bool, bool, std::uint32_t, Ticks>;
+  using Misgivings = std::tuple<wire::Health, bool, std::uint32_t, Ticks>;
   Misgivings misgivings_about(HolderIndex index) const {
-    return {is_closed(index), is_silent(index), holders_[index].found_full,
-            holders_[index].shunned_for};
+    const Holder& holder = holders_[index];
+    return {holder.health, is_silent(index), holder.found_full, holder.shunned_for};
   }
 
-  std::size_t place_after(HolderIndex index) const;
-  HolderIndex in_line(std::size_t first, std::size_t steps) const {
-    return roster_[(first + (steps * stride_)) % roster_.size()];
-  }
+  void set_health(HolderIndex index, wire::Health health);
   void add_news(Holder& holder, News news);
   void send_probe(HolderIndex index);
-  void check_own_node();
 
   OwnerId self_;
   Buffer& outbox_;
   std::vector<Holder> holders_;
   Map<Address, HolderIndex> indexes_;
   Set<HolderIndex> disconnected_;
-  Set<HolderIndex> expected_;        // To answer by the next tick.
-  std::vector<HolderIndex> roster_;  // By address.
-  std::size_t stride_ = 1;           // Through the roster, from one node in line to the next.
+  Set<HolderIndex> expected_;  // To answer by the next tick.
+  Ring ring_;
+  std::vector<HolderIndex> roster_;  // By place on the ring.
+  Serial probes_sent_ = 0;
   std::size_t down_count_ = 0;
   std::uint32_t times_found_full_ = 0;
   Beat beats_ = 0;
-  HolderIndex last_in_turn_ = kOwnNode;  // See check_own_node().
-  Ticks node_silent_for_ = 0;            // In beats.
-  bool has_list_ = false;                // The node has --peers.
   bool has_news_ = false;
   bool idle_ = true;
 };
 
 template <class Acceptable>
-std::optional<HolderIndex> Holders::choose(HolderIndex after, Acceptable acceptable) const {
-  const std::size_t first = place_after(after);
-  std::optional<HolderIndex> last_choice;
-  for (std::size_t i = 0; i < roster_.size(); ++i) {
-    const HolderIndex index = in_line(first, i);
+std::optional<HolderIndex> Holders::choose(HolderIndex from, Acceptable acceptable,
+                                           std::size_t most) const {
+  std::optional<HolderIndex> best;
+  const auto is_ideal = [&](HolderIndex index) {
     const Misgivings misgivings = misgivings_about(index);
-    const bool is_better = !last_choice || misgivings < misgivings_about(*last_choice);
-    if (is_down(index) || !is_better || !acceptable(index)) continue;  // The last is the dearest.
-    if (misgivings == Misgivings()) return index;
-    last_choice = index;
-  }
-  return last_choice;
-}
-
-// Chooses holders so that an object's primaries stand in different racks.
-//
-// --peers has no labels, so an owner learns a node's rack only by having that node probed. It asks
-// about a node when that node's turn comes, and so knows the racks of few.
-class Racks {
- public:
-  // How many candidates are considered before a rack may take a second primary. That is more than a
-  // rack holds, and it bounds the probes where there are fewer racks than copies.
-  static constexpr std::size_t kMostCandidates = 64;
-
-  struct Choice {
-    std::optional<HolderIndex> holder{};
-    bool awaits_probe = false;  // Choose again when a probe is answered, or after a beat.
+    const bool is_better = !best || misgivings < misgivings_about(*best);
+    if (is_down(index) || !is_better || !acceptable(index)) return false;  // The last is dearest.
+    best = index;
+    return misgivings == Misgivings();
   };
-
-  explicit Racks(Holders& holders) : holders_(holders) {}
-
-  // The first of the candidates whose rack has none of the object's primaries. A shunned one is a
-  // last choice, and a silent one is passed over.
-  Choice choose(const Record& record, std::span<const HolderIndex> candidates);
-
-  // True if the racks of all its live primaries are known. The others are probed.
-  bool probe_primaries(const Record& record);
-  // It is a primary that shares its rack with another, and may give way because it is not the home.
-  bool is_crowded(const Record& record, const Location& location) const;
-  // As a primary, it would let a crowded one give way.
-  bool would_spread(const Record& record, const Location& location) const;
-
- private:
-  void probe_unknown(std::span<const HolderIndex> candidates);
-  bool shares_rack(const Record& record, HolderIndex holder) const;
-
-  Holders& holders_;
-};
+  ring_.walk(address(from), holders_[from].partner,
+             [&](Ring::Place place) { return is_ideal(roster_[place]) || --most == 0; });
+  // The line leaves out the source, whose copy may be cache, and this node if it is a guest.
+  if (!is_ideal(kOwnNode) && holders_[from].listed) is_ideal(from);
+  return best;
+}
 
 }  // namespace plasmid

@@ -13,11 +13,11 @@ constexpr std::size_t kFewestOfFlow = 64;
 
 }  // namespace
 
-// A flow takes at most half of what the others leave.
+// A flow takes at most half of what the others leave, and all of one source's two thirds.
 bool Placements::has_room(const Flow& flow) const {
   const auto line = lines_.find(flow);
   const std::size_t own = line == lines_.end() ? 0 : line->second.placing;
-  return own < kFewestOfFlow || own + placing_ < most_;
+  return own < kFewestOfFlow || std::max(own, placing_from_.at(flow.from) / 2) + placing_ < most_;
 }
 
 wire::Tag Placements::add(const Flow& flow, const Ref& ref) {
@@ -26,6 +26,7 @@ wire::Tag Placements::add(const Flow& flow, const Ref& ref) {
   const wire::Tag tag = batch.tag;
   placements_.at(tag).numbers.push_back(ref.id.number);
   ++lines_[flow].placing;
+  ++placing_from_[flow.from];
   ++placing_;
   batch.refs.push_back(ref);
   if (flow.keep != wire::Keep::kPromoted) batch.bytes += ref.size;
@@ -59,6 +60,7 @@ Placement Placements::take(wire::Tag tag) {
   placements_.erase(tag);
   Line& line = lines_.at(placement);
   line.placing -= placement.numbers.size();
+  placing_from_[placement.from] -= placement.numbers.size();
   placing_ -= placement.numbers.size();
   if (line.has_parked()) {
     eased_.insert(placement);

@@ -96,6 +96,7 @@ class Placements {
   std::map<Flow, Batch> batches_;
   std::size_t most_ = kMost;
   std::size_t placing_ = 0;
+  Map<HolderIndex, std::size_t> placing_from_;
   std::size_t parked_ = 0;
   bool follows_loss_ = false;
   std::optional<Set<HolderIndex>> told_of_loss_;  // The destinations since the latest, if any.

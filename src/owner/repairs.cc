@@ -1,20 +1,16 @@
 #include "owner/repairs.h"
 
 #include <algorithm>
-#include <functional>
 #include <ranges>
 #include <utility>
-
-#include "base/units.h"
 
 namespace plasmid {
 namespace {
 
-constexpr std::size_t kSweptInStep = 16'384;
-constexpr std::size_t kAdvancedInStep = 2 * kSweptInStep;
-// Full steps take about this much for their tasks and placements. With less heap they are short.
-constexpr std::uint64_t kBytesForFullSteps = 12 * kMiB;
-constexpr std::size_t kInShortStep = 2048;
+constexpr std::size_t kAdvancedInStep = 2 * RepairQueue::kSweptInStep;
+// After a wait in vain, so many of a placement's objects ask the other nodes again. The rest follow
+// them to any room that they find.
+constexpr std::size_t kMostScouts = 32;
 
 // After a restart, a scatter that was under way may still put its primary there.
 Role role_after(Holders::News news, Role role) {
@@ -24,371 +20,40 @@ Role role_after(Holders::News news, Role role) {
 
 }  // namespace
 
-bool Repairs::Task::may_ask(const Record& record, HolderIndex holder) const {
-  const auto is_kept_there = [&](const Location& location) {
-    return location.holder() == holder && location.role() == Role::kKept;
-  };
-  return std::ranges::none_of(record.locations, is_kept_there) && !was_refused_by(holder);
-}
-
-bool Repairs::needs_work(const Record& record) const {
-  const bool saved = record.is_saved();
-  return std::ranges::any_of(record.locations, [&](const Location& location) {
-    const bool matters = saved ? location.may_be_surplus() : location.role() != Role::kAbsent;
-    return matters && !holders_.is_down(location.holder());
-  });
-}
-
-void Repairs::look_at(std::uint64_t number, const Record& record, bool is_swept) {
-  if (!needs_work(record) || stuck_.contains(number)) return;
-  // A task takes several times the memory of a record, so work beyond two steps is left to a sweep.
-  if (!is_swept && queue_.size() >= 2 * placements_.most()) return start_sweep();
-  const auto [entry, is_new] = tasks_.try_emplace(number, Task{.is_swept = is_swept});
-  if (!is_new) return interrupt_for_last_copies(number, entry->second, record);
-  queue_.push_back(number);
-  // Only as the queue grows, since to ask for heap can take as long as a thousand tasks.
-  if (queue_.size() == 2 * kInShortStep) placements_.limit(step_for(queue_.size()));
-}
-
-// A copy that lands after this is reported by its holder, which is then told to drop it.
-void Repairs::on_freed(std::uint64_t number) {
-  if (idle()) return;
-  tasks_.erase(number);
-  stuck_.erase(number);
-}
-
-void Repairs::requeue(std::uint64_t number, Task& task) {
-  task.placement = 0;
-  task.is_overtaken = false;
-  queue_.push_back(number);
-}
-
-// The roles cannot change in steps: news must reach a record before any later message does.
-void Repairs::apply_news() {
-  cancel_placements_with_news();
-  stuck_.clear();
-  if (holders_.has_bad_news()) {
-    placements_.on_loss();
-    records_.for_each(
-        [this](std::uint64_t number, Record& record) { apply_news_to(number, record); });
-  }
-  holders_.clear_news();
-  start_sweep();
-  if (!sweeps_again_ && records_.size() <= kSweptInStep) sweep_some();
-}
-
-void Repairs::apply_news_to(std::uint64_t number, Record& record) {
-  bool has_news = false;
-  for (Location& location : record.locations) {
-    const Holders::News news = holders_.news_of(location.holder());
-    if (news == Holders::News::kNone) continue;
-    has_news = true;
-    location.set(role_after(news, location.role()));
-    location.set_refused_promotion(false);  // The promotion may never have reached it.
-    if (news != Holders::News::kRestarted) continue;
-    location.set_demoted(false);
-    unseat_if_unlisted(record, location);
-  }
-  // Last copies do not wait for the sweep, whose earlier repairs could evict them.
-  if (has_news && queue_.size() < placements_.most() && has_last_copy_in_cache(record)) {
-    look_at(number, record, true);
-  }
-}
-
-void Repairs::start_sweep() {
-  sweeps_again_ = sweep_from_.has_value();
-  if (!sweeps_again_) sweep_from_ = 0;
-}
-
-// The node that the user chose has ended, and the next under its name is a reader like any other.
-// But if no other node has a copy, the scatter may be under way, and meant for the new one.
-void Repairs::unseat_if_unlisted(const Record& record, Location& home) const {
-  if (!home.is_home() || holders_.is_listed(home.holder())) return;
-  const auto is_another = [&](const Location& at) { return &at != &home && at.has_copy(); };
-  if (std::ranges::any_of(record.locations, is_another)) home.set_home(false);
-}
-
-// How many of `count` objects may get tasks and placements at once.
-std::size_t Repairs::step_for(std::size_t count) const {
-  const bool is_short = count > kInShortStep && may_grow_ && !may_grow_(kBytesForFullSteps, false);
-  return is_short ? kInShortStep : kSweptInStep;
-}
-
-void Repairs::sweep_some() {
-  if (!sweep_from_) return;
-  sweep_from_ = records_.for_some(
-      *sweep_from_, step_for(records_.size()),
-      [this](std::uint64_t number, const Record& record) { look_at(number, record, true); });
-  if (sweep_from_) return;
-  if (std::exchange(sweeps_again_, false)) sweep_from_ = 0;
-}
-
-bool Repairs::is_working_on(std::uint64_t number) const {
-  if (tasks_.contains(number)) return true;
-  const Record& record = records_.at(number);
-  return (sweep_from_ || record.is_parked) && !stuck_.contains(number) && needs_work(record);
-}
-
-void Repairs::cancel_placements_of_freed() {
-  const auto is_live = [this](std::uint64_t number) { return tasks_.contains(number); };
-  placements_.cancel_if(
-      [&](const Placement& placement) { return std::ranges::none_of(placement.numbers, is_live); });
-}
-
-void Repairs::retry_stuck() {
-  if (stuck_.size() <= step_for(stuck_.size())) {
-    for (const auto number : std::exchange(stuck_, {}).numbers())
-      look_at(number, records_.at(number));
-  } else if (!sweep_from_) {
-    stuck_.clear();
-    start_sweep();
-  }
-}
-
-void Repairs::choose_again() {
-  queue_.insert(queue_.begin(), choosing_.begin(), choosing_.end());
-  choosing_ = std::vector<std::uint64_t>();
-}
-
-std::vector<HolderIndex> Repairs::destinations() const {
-  if (tasks_.empty()) return {};  // What was being placed has been freed.
-  return placements_.destinations();
-}
-
-// A placement that finds no copy blames whichever node it asked last. If the home has given way and
-// a live holder cannot read its copy, that disk is the reason.
-Failure Repairs::why_stuck(std::uint64_t number) const {
-  const Failure* stuck = stuck_.find(number);
-  if (stuck != nullptr && stuck->code != ErrorCode::kObjectLost) return *stuck;
-  const Record& record = records_.at(number);
-  const Location* unreadable =
-      best_of(record, [](const Location& at) { return at.has_copy() && at.is_unreadable(); });
-  if (unreadable != nullptr && std::ranges::none_of(record.locations, &Location::is_home)) {
-    return {ErrorCode::kObjectLost, Cause::kDiskFailed, holders_.address(unreadable->holder())};
-  }
-  if (stuck != nullptr) return *stuck;
-  const ErrorCode code = record.damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
-  if (record.locations.empty()) return {code, Cause::kNoCopy, self_.node};
-  const HolderIndex home = record.locations.front().holder();
-  return {code, holders_.is_down(home) ? Cause::kSilent : Cause::kNoCopy, holders_.address(home)};
-}
+// Orders
 
 void Repairs::flush(bool follows_loss) {
   if (!has_work()) return;
   placements_.set_follows_loss(follows_loss);
-  static_assert(kSweptInStep == Placements::kMost);
-  placements_.limit(step_for(tasks_.size() + placements_.parked()));
+  queue_.begin_step();
   for (std::size_t step = 0; step < kAdvancedInStep && has_work(); ++step) {
-    if (const auto parked = placements_.unpark()) {
-      resume(*parked);
-    } else if (!queue_.empty()) {
-      const std::uint64_t number = queue_.front();
-      queue_.pop_front();
-      if (Task* task = find_in(tasks_, number)) advance(number, *task, records_.at(number));
-    }
+    if (const std::optional<std::uint64_t> number = queue_.take_turn()) advance(*number);
   }
   placements_.send();
   demotions_.send(holders_, outbox_);
-  if (tasks_.empty()) tasks_ = decltype(tasks_)();
+  queue_.end_step();
   if (idle()) interrupters_.clear();
 }
 
-void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
-  follow_primaries(task, record);
-  if (const Location* copy = task.lacks_primary ? copy_to_promote_first(task, record) : nullptr) {
-    return promote(number, task, record, *copy);
-  }
-  // Which primary gives way depends on their racks, and a last copy is promoted wherever it is.
-  const bool has_spare = best_of(record, std::mem_fn(&Location::may_be_surplus)) != nullptr;
-  if (has_spare && record.copies > 1 && holders_.have_racks() && !racks_.probe_primaries(record)) {
-    return choosing_.push_back(number);
-  }
-  const auto is_to_confirm = [&](const Location& at) {
-    return is_wanted_back(record, at) && !task.was_refused_by(at.holder());
+void Repairs::advance(std::uint64_t number) {
+  Record& record = records_.at(number);
+  RepairTask& task = *queue_.find(number);
+  const wire::Cases carry_out{
+      [&](const Planner::Order& order) { place(number, record, order); },
+      [&](Planner::AwaitRacks) { queue_.postpone(number); },
+      [&](Planner::NoSource) { queue_.give_up(number, why_stuck(number)); },
+      [&](Planner::NoDestination) {
+        const Failure too_few{ErrorCode::kNodeUnreachable, Cause::kTooFewNodes, self_.node};
+        queue_.give_up(number, task.last_refusal ? task.last_refusal : too_few);
+      },
   };
-  if (const Location* back = best_of(record, is_to_confirm)) {
-    return place(number, record, back->holder(), back->holder(), wire::Keep::kPromoted);
-  }
+  Planner planner(holders_, record, task);
+  if (const auto urgent = planner.plan_urgent()) return std::visit(carry_out, *urgent);
   record.is_being_put = record.is_being_put && !record.is_saved();
   if (record.is_saved()) demote_spares(number, record);
-  if (!needs_work(record)) return static_cast<void>(tasks_.erase(number));
-  if (record.is_saved()) return give_up(number, task.last_refusal);  // The home is asked later.
-
-  if (place_in_new_rack(number, task, record)) return;
-  const auto promotable = [&](const Location& location) {
-    return may_promote(record, location, task);
-  };
-  const auto untried = [&](const Location& location) {
-    return location.has_copy() && !task.was_refused_by(location.holder());
-  };
-  const Location* copy = best_of(record, promotable);
-  // A shunned node is short of room or is draining, so a last copy there is in the most danger.
-  if (copy == nullptr && !has_live_primary(record)) copy = best_of(record, untried);
-  if (copy != nullptr) return promote(number, task, record, *copy);
-  const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
-  if (source == nullptr) return give_up(number, why_stuck(number));
-  copy_elsewhere(number, task, record, source->holder());
-}
-
-// Last copies could be evicted while another holder is waited for. Nobody probes a node for its
-// cache, so the first may long have been silent. And a restarted one is asked about all that it
-// had, which may be millions of objects. Null if the holders can be asked in their usual order.
-const Location* Repairs::copy_to_promote_first(const Task& task, const Record& record) {
-  constexpr std::size_t kFirstProbed = 16;
-  const auto may_be_asked = [&](const Location& at) {
-    return at.role() != Role::kAbsent && !holders_.is_down(at.holder()) &&
-           !task.was_refused_by(at.holder());
-  };
-  const auto is_prompt = [&](const Location& at) { return !holders_.is_late(at.holder()); };
-  const auto is_at_hand = [&](const Location& at) {
-    return may_be_asked(at) && at.has_copy() && !at.is_unreadable();
-  };
-  auto holders = record.locations | std::views::filter(may_be_asked);
-  const Location* copy =
-      best_of(record, [&](const Location& at) { return is_at_hand(at) && is_prompt(at); });
-  const bool all_have_copies = std::ranges::all_of(holders, &Location::has_copy);
-  if (copy == nullptr) return all_have_copies ? nullptr : best_of(record, is_at_hand);
-  if (std::ranges::distance(holders) < 2) return nullptr;
-  // Each tick probes as many more as have been late, so a thousand silent ones take six.
-  const auto probed = kFirstProbed + std::ranges::count_if(holders, std::not_fn(is_prompt));
-  for (const Location& at : holders | std::views::filter(is_prompt) | std::views::take(probed)) {
-    holders_.expect_prompt_answer(at.holder());
-  }
-  return all_have_copies && std::ranges::all_of(holders, is_prompt) ? nullptr : copy;
-}
-
-// A primary that was in doubt takes its place again if it is the home, or if its stand-in had to
-// share a rack. Otherwise one outage of a rack would leave the copies together for good.
-bool Repairs::is_wanted_back(const Record& record, const Location& location) const {
-  if (!location.may_be_surplus() || !holders_.may_count_on(location)) return false;
-  return location.is_home() || racks_.would_spread(record, location);
-}
-
-// Copies that can be promoted come first, and then the nodes in line. False if none will do.
-bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& record) {
-  if (!holders_.have_racks()) return false;
-  const auto is_up = [this](HolderIndex holder) { return !holders_.is_down(holder); };
-  if (std::ranges::count_if(task.refused_by, is_up) >= kRefusalsToShareARack) return false;
-  const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
-  if (source == nullptr || source->role() != Role::kKept) return false;
-  const HolderIndex from = source->holder();
-
-  std::vector<HolderIndex> candidates = holders_.line_after(from, Racks::kMostCandidates);
-  for (const Location& location : record.locations | std::views::take(Racks::kMostCandidates)) {
-    if (may_promote(record, location, task))
-      candidates.insert(candidates.begin(), location.holder());
-  }
-  std::erase_if(candidates, [&](HolderIndex holder) {
-    return !is_up(holder) || !task.may_ask(record, holder);
-  });
-  if (const auto best = task.insists ? next_with_room(task, record, from) : std::nullopt) {
-    const Room room = room_at(*best, task, record);
-    std::erase_if(candidates, [&](HolderIndex at) { return room_at(at, task, record) > room; });
-  }
-  const auto [to, awaits_probe] = racks_.choose(record, candidates);
-  if (awaits_probe) choosing_.push_back(number);
-  if (!to) return awaits_probe;
-  const Location* copy = record.find(*to);
-  const bool promotes = copy != nullptr && may_promote(record, *copy, task);
-  promotes ? promote(number, task, record, *copy)
-           : place(number, record, from, *to, keep_at(*to, task, record));
-  return true;
-}
-
-// Filling the first node in line to the brim would fail its readers, so that is the last resort.
-void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from) {
-  const auto acceptable = [&](HolderIndex holder) { return task.may_ask(record, holder); };
-  std::optional<HolderIndex> to = holders_.choose(from, acceptable);
-  const std::size_t enough = to && holders_.is_shunned(*to) ? kFewNodes : kMostDeclined;
-  if (!task.insists && (!to || task.declined >= enough)) {
-    task.insists = true;
-    task.look_for_room(holders_.beats());
-    task.refused_by.clear();
-    task.last_refusal = {};  // To decline is not to be full.
-    if (place_in_new_rack(number, task, record)) return;
-    to = holders_.choose(from, acceptable);
-  }
-  if (task.insists && to) to = next_with_room(task, record, from).value_or(*to);
-  // Others cannot reach the source, but this node does, or the owner would not have chosen it.
-  if (task.unfetched > 1 && acceptable(Holders::kOwnNode)) to = Holders::kOwnNode;
-  if (to) return place(number, record, from, *to, keep_at(*to, task, record));
-  const Failure too_few{ErrorCode::kNodeUnreachable, Cause::kTooFewNodes, self_.node};
-  give_up(number, task.last_refusal ? task.last_refusal : too_few);
-}
-
-// A node may have room until it has just said otherwise, or very many others have.
-Repairs::Room Repairs::room_at(HolderIndex at, const Task& task, const Record& record) const {
-  const bool is_lacking =
-      task.declined == kMostDeclined || holders_.lacks_room(at, record, task.looked_at);
-  if (!is_lacking || record.has_copy_on(at)) return Room::kNow;
-  return holders_.room_may_come(at) ? Room::kSoon : Room::kNone;
-}
-
-// None if no node is better than any other.
-std::optional<HolderIndex> Repairs::next_with_room(const Task& task, const Record& record,
-                                                   HolderIndex from) const {
-  const auto next_with = [&](Room room) {
-    return holders_.choose(from, [&](HolderIndex at) {
-      return room_at(at, task, record) == room && task.may_ask(record, at);
-    });
-  };
-  const std::optional<HolderIndex> now = next_with(Room::kNow);
-  return now ? now : next_with(Room::kSoon);
-}
-
-// Room that would take each of many objects may not take them all, so an offer waits only at a
-// node that lacks room, and such nodes come last.
-wire::Keep Repairs::keep_at(HolderIndex to, const Task& task, const Record& record) const {
-  if (!task.insists) return wire::Keep::kIfRoomy;
-  const bool may_wait = room_at(to, task, record) != Room::kNow || record.has_copy_on(to);
-  return may_wait ? wire::Keep::kReplica : wire::Keep::kIfItFits;
-}
-
-// Of the suitable locations on live nodes, the one with the most certain Role. Null if there is
-// none.
-template <class Suitable>
-const Location* Repairs::best_of(const Record& record, Suitable suitable) const {
-  const Location* best = nullptr;
-  for (const Location& location : record.locations) {
-    if (holders_.is_down(location.holder()) || !suitable(location)) continue;
-    if (best == nullptr || location.role() < best->role()) best = &location;
-  }
-  return best;
-}
-
-bool Repairs::has_live_primary(const Record& record) const {
-  const auto is_primary = [](const Location& at) {
-    return at.is_known_primary() && !at.is_unreadable();
-  };
-  return best_of(record, is_primary) != nullptr;
-}
-
-bool Repairs::has_last_copy_in_cache(const Record& record) const {
-  const auto is_cached = [](const Location& at) { return at.role() == Role::kCached; };
-  return !has_live_primary(record) && best_of(record, is_cached) != nullptr;
-}
-
-// A shunned holder's copy will do as a source, unless it is unreadable: then only asking finds out
-// whether the disk has recovered. One that is unsure has to be asked about too. A node
-// outside --peers is promoted only to keep the last copies from being evicted.
-bool Repairs::may_promote(const Record& record, const Location& location, const Task& task) const {
-  if (location.role() == Role::kKept || task.was_refused_by(location.holder())) return false;
-  const bool is_welcome = holders_.may_count_on(location) && !holders_.is_closed(location.holder());
-  if (!is_welcome && has_live_primary(record)) return false;
-  return location.has_copy() ? !holders_.is_shunned(location.holder()) || location.is_unreadable()
-                             : location.role() == Role::kUnsure;
-}
-
-// A cached copy that becomes a primary takes room from readers just as a new one does, so its
-// holder may decline. It may not if only cached copies are left.
-void Repairs::promote(std::uint64_t number, const Task& task, Record& record,
-                      const Location& copy) {
-  const HolderIndex to = copy.holder();
-  if (copy.role() != Role::kCached || !has_live_primary(record)) {
-    return place(number, record, to, to, wire::Keep::kPromoted);
-  }
-  const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
-  place(number, record, source->holder(), to, keep_at(to, task, record));
+  if (!LiveCopies(holders_, record).need_work()) return queue_.finish(number);
+  if (record.is_saved()) return queue_.give_up(number, task.last_refusal);  // Asks the home later.
+  std::visit(carry_out, planner.plan_another_primary());
 }
 
 // A repair that finds no heap leaves its object short of copies. So the object takes the room for
@@ -405,18 +70,22 @@ bool Repairs::make_room_in(Record& record) const {
 }
 
 // The new location is recorded first, since the copy may be made even if its answer is lost.
-void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
-                    wire::Keep keep) {
+void Repairs::place(std::uint64_t number, Record& record, const Planner::Order& order) {
+  const auto [from, to, keep] = order;
   const Flow flow{from, to, keep, wire::size_class(keep, record.size), record.is_being_put};
-  if (!placements_.has_room(flow)) return park(number, record, flow);
+  if (!placements_.has_room(flow)) {
+    holders_.end_turn(from, to);
+    return queue_.park(number, record, flow);
+  }
   if (record.find(to) == nullptr && !make_room_in(record)) {
-    return give_up(number, {ErrorCode::kStoreFull, Cause::kNoRoom, self_.node});
+    return queue_.give_up(number, {ErrorCode::kStoreFull, Cause::kNoRoom, self_.node});
   }
   Location& location = record.find_or_add(to);
   if (!holders_.may_count_on(location)) location.set_home(false);
   location.doubt();
   holders_.rely_on(to);
-  tasks_.at(number).placement = placements_.add(
+  holders_.count_turn(from, to, record.size);
+  queue_.find(number)->placement = placements_.add(
       flow,
       {{self_.owner, number}, record.size, record.checksum, self_.node, holders_.address(from)});
 }
@@ -430,6 +99,151 @@ void Repairs::demote_spares(std::uint64_t number, Record& record) {
     demotions_.add(location.holder(), number, &record);
     demoted_.insert(location.holder());
   }
+}
+
+std::vector<HolderIndex> Repairs::destinations() const {
+  if (!queue_.has_tasks()) return {};  // What was being placed has been freed.
+  return placements_.destinations();
+}
+
+// A placement that finds no copy blames whichever node it asked last. If the home has given way and
+// a live holder cannot read its copy, that disk is the reason.
+Failure Repairs::why_stuck(std::uint64_t number) const {
+  const Failure* stuck = queue_.why_stuck(number);
+  if (stuck != nullptr && stuck->code != ErrorCode::kObjectLost) return *stuck;
+  const Record& record = records_.at(number);
+  const Location* unreadable = LiveCopies(holders_, record).best([](const Location& at) {
+    return at.has_copy() && at.is_unreadable();
+  });
+  if (unreadable != nullptr && std::ranges::none_of(record.locations, &Location::is_home)) {
+    return {ErrorCode::kObjectLost, Cause::kDiskFailed, holders_.address(unreadable->holder())};
+  }
+  if (stuck != nullptr) return *stuck;
+  const ErrorCode code = record.damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
+  if (record.locations.empty()) return {code, Cause::kNoCopy, self_.node};
+  const HolderIndex home = record.locations.front().holder();
+  return {code, holders_.is_down(home) ? Cause::kSilent : Cause::kNoCopy, holders_.address(home)};
+}
+
+// Answers
+
+bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
+  const Placement* found = placements_.find(placed.tag);
+  if (found == nullptr) return true;  // It was cancelled.
+  if (placed.items.size() != found->numbers.size()) return false;
+  const Placement placement = placements_.take(placed.tag);
+  for (std::size_t i = 0; i < placed.items.size(); ++i) {
+    RepairTask* task = queue_.find(placement.numbers[i]);
+    if (task != nullptr && task->placement == placed.tag) {
+      const bool has_waited = task->insists && placed.items[i].failure.cause == Cause::kNoRoom;
+      if (has_waited && i < kMostScouts) task->look_for_room(holders_.beats());
+      settle(placement.numbers[i], placement, placed.items[i].failure);
+    } else if (!placed.items[i].failure) {
+      on_placed_unawaited(placement.numbers[i], placement.to);
+    }
+  }
+  return true;
+}
+
+// The repair went on without this placement, and its Demote may have come before the primary.
+void Repairs::on_placed_unawaited(std::uint64_t number, HolderIndex holder) {
+  Record* record = records_.find(number);
+  if (record == nullptr) return;
+  Location& location = record->find_or_add(holder);  // A report of damage may have removed it.
+  if (location.role() == Role::kKept) return;
+  location.doubt();
+  look_at(number, *record);
+}
+
+void Repairs::settle(std::uint64_t number, const Placement& placement, Failure failure) {
+  Record& record = records_.at(number);
+  Location& location = record.find_or_add(placement.to);
+  RepairTask& task = *queue_.find(number);
+  if (task.is_overtaken && !failure) {
+    failure = {ErrorCode::kNodeUnreachable, Cause::kDraining, holders_.address(placement.to)};
+  }
+  if (!failure && !holders_.may_count_on(location)) {
+    location.set(Role::kSpare);
+    location.set_known_primary(true);
+    task.refused_by.push_back(placement.to);
+  } else if (!failure) {
+    holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
+    if (placement.keep != wire::Keep::kPromoted) holders_.on_stored(placement.to);
+    if (placement.keep == wire::Keep::kIfItFits) holders_.set_room_may_come(placement.to, true);
+    location.set(Role::kKept);
+    record.damaged = false;
+    location.set_unreadable(false);
+    relieve_stand_ins(record, location);
+    if (record.copies > 1) holders_.guard(placement.to);
+  } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
+    location.set(Role::kAbsent);
+    if (!holders_.is_listed(placement.to)) location.set_home(false);
+  } else if (placement.keep == wire::Keep::kIfItFits &&
+             (failure.cause == Cause::kFull || failure.cause == Cause::kCrowded)) {
+    Planner(holders_, record, task).on_no_fit(location, failure.cause == Cause::kCrowded);
+    // A record of each node that is asked would add up.
+    if (!location.has_copy() && !location.is_home()) record.forget(placement.to);
+  } else if (!Planner(holders_, record, task).on_refusal(location, failure) ||
+             is_last_and_unreadable(record, location, failure)) {
+    return queue_.give_up(number, failure);
+  }
+  // Last, since a change of role above would clear it, and the holder would be asked for ever.
+  if (failure && placement.keep == wire::Keep::kPromoted)
+    location.set_refused_promotion(location.has_copy() && !location.is_unreadable());
+  queue_.requeue(number, task);
+}
+
+// The holder has just tried its disk, so no other node could fetch that copy either.
+bool Repairs::is_last_and_unreadable(const Record& record, const Location& location,
+                                     const Failure& failure) const {
+  const auto is_another = [&](const Location& at) { return &at != &location && at.has_copy(); };
+  return failure.cause == Cause::kDiskFailed && location.has_copy() && location.is_unreadable() &&
+         failure.node == holders_.address(location.holder()) &&
+         std::ranges::none_of(record.locations, is_another);
+}
+
+// For when a holder has come back to find its place taken. One that shares a rack gives way first.
+// A stand-in may be in the home's own rack, so when the home is back it gives way even if it is not
+// surplus. It is promoted again if no other rack will take its copy.
+void Repairs::relieve_stand_ins(Record& record, const Location& back) const {
+  for (Location& location : record.locations | std::views::reverse) {
+    const bool may_give_way = back.is_home() || record.kept() > record.copies;
+    if (may_give_way && LiveCopies(holders_, record).is_crowded(location))
+      location.set(Role::kSpare);
+  }
+  for (Location& location : record.locations | std::views::reverse) {
+    if (record.kept() <= record.copies) return;
+    if (location.role() == Role::kKept && !location.is_home()) location.set(Role::kSpare);
+  }
+}
+
+// News
+
+void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
+  if (idle()) return;
+  queue_.unstick(number);
+  RepairTask* task = queue_.find(number);
+  if (task == nullptr || task->placement == 0) return;
+  const Placement& placement = *placements_.find(task->placement);
+  const bool expected = held && placement.keep != wire::Keep::kPromoted;
+  if (placement.to == holder && !expected) queue_.requeue(number, *task);
+}
+
+void Repairs::on_leaving(std::uint64_t number, HolderIndex holder) {
+  RepairTask* task = queue_.find(number);
+  if (task == nullptr || task->placement == 0) return;
+  if (placements_.find(task->placement)->to == holder) task->is_overtaken = true;
+}
+
+// A copy that lands after this is reported by its holder, which is then told to drop it.
+void Repairs::on_freed(std::uint64_t number) {
+  if (!idle()) queue_.finish(number);
+}
+
+void Repairs::cancel_placements_of_freed() {
+  const auto is_live = [this](std::uint64_t number) { return queue_.find(number) != nullptr; };
+  placements_.cancel_if(
+      [&](const Placement& placement) { return std::ranges::none_of(placement.numbers, is_live); });
 }
 
 // A Demote has no answer of its own, and may have been lost with the link.
@@ -447,12 +261,75 @@ void Repairs::on_link_lost(const Address& address) {
     location->doubt();
     any = true;
   });
-  if (any) start_sweep();
+  if (any) queue_.sweep();
 }
 
-void Repairs::give_up(std::uint64_t number, const Failure& failure) {
-  stuck_.add(number, failure);
-  tasks_.erase(number);
+// The roles cannot change in steps: news must reach a record before any later message does.
+void Repairs::apply_news() {
+  cancel_placements_with_news();
+  queue_.unstick_all();
+  if (holders_.has_bad_news()) {
+    placements_.on_loss();
+    records_.for_each(
+        [this](std::uint64_t number, Record& record) { apply_news_to(number, record); });
+  }
+  holders_.clear_news();
+  queue_.sweep();
+}
+
+void Repairs::apply_news_to(std::uint64_t number, Record& record) {
+  bool has_news = false;
+  for (Location& location : record.locations) {
+    const Holders::News news = holders_.news_of(location.holder());
+    if (news == Holders::News::kNone) continue;
+    has_news = true;
+    location.set(role_after(news, location.role()));
+    location.set_refused_promotion(false);  // The promotion may never have reached it.
+    if (news != Holders::News::kRestarted) continue;
+    location.set_demoted(false);
+    unseat_if_unlisted(record, location);
+  }
+  // Last copies do not wait for the sweep, whose earlier repairs could evict them.
+  if (has_news && queue_.is_short() && LiveCopies(holders_, record).are_only_cache()) {
+    queue_.look_at(number, record, true);
+  }
+}
+
+// The node that the user chose has ended, and the next under its name is a reader like any other.
+// But if no other node has a copy, the scatter may be under way, and meant for the new one.
+void Repairs::unseat_if_unlisted(const Record& record, Location& home) const {
+  if (!home.is_home() || holders_.is_listed(home.holder())) return;
+  const auto is_another = [&](const Location& at) { return &at != &home && at.has_copy(); };
+  if (std::ranges::any_of(record.locations, is_another)) home.set_home(false);
+}
+
+// A placement whose source is down would only wait out the same silence again. One restart of a
+// destination may be old news. A second counts as a refusal, or a node that restarts sooner than it
+// can take its copy would be chosen for ever.
+void Repairs::cancel_placements_with_news() {
+  const auto has_news = [this](const Placement& placement) {
+    return holders_.news_of(placement.to) != Holders::News::kNone ||
+           holders_.is_down(placement.from);
+  };
+  const Set<HolderIndex> earlier = interrupters_;
+  for (const auto& [tag, placement] : placements_.cancel_if(has_news)) {
+    const HolderIndex to = placement.to;
+    if (holders_.is_down(to)) holders_.scout_beyond(to);
+    const bool has_restarted = holders_.news_of(to) == Holders::News::kRestarted &&
+                               placement.keep != wire::Keep::kPromoted;
+    if (has_restarted) interrupters_.insert(to);
+    const bool is_refusal = has_restarted && earlier.contains(to);
+    if (is_refusal) holders_.shun(to);
+    for (const std::uint64_t number : placement.numbers) {
+      RepairTask* task = queue_.find(number);
+      if (task == nullptr || task->placement != tag) continue;
+      if (is_refusal) {
+        task->refused_by.push_back(to);
+        task->last_refusal = {ErrorCode::kNodeUnreachable, Cause::kReset, holders_.address(to)};
+      }
+      queue_.requeue(number, *task);
+    }
+  }
 }
 
 }  // namespace plasmid

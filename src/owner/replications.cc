@@ -3,14 +3,27 @@
 #include <algorithm>
 
 namespace plasmid {
+namespace {
+
+// It names a holder besides the home, to which a reader can turn without asking the owner.
+Failure success_of(const Record& record, const Holders& holders) {
+  for (const Location& at : record.locations) {
+    if (at.role() == Role::kKept && !at.is_home()) return {.node = holders.address(at.holder())};
+  }
+  return {};
+}
+
+}  // namespace
 
 void Replications::add(const wire::In<wire::Replicate>& request, Ticks age) {
   const auto is_the_same = [&](const Waiting& call) {
     return call.answer.tag == request.tag && call.answer.route.node == request.route.node;
   };
   if (std::ranges::any_of(calls_, is_the_same)) return;  // A node repeats its call after a reset.
-  calls_.push_back(
-      {{request.route, request.tag}, {request.items.begin(), request.items.end()}, age});
+  calls_.push_back({{request.route, request.tag},
+                    {request.items.begin(), request.items.end()},
+                    age,
+                    holders_.next_probe()});
 }
 
 void Replications::on_advancing(std::uint64_t number) {
@@ -88,13 +101,16 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, Waiting& c
   if (record == nullptr) {
     return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
   }
-  if (record->is_saved()) return Failure{};
-  if (is_hopeful(call)) return std::nullopt;
+  if (record->is_saved()) return success_of(*record, holders_);
+  const bool is_stuck = !repairs_.is_working_on(number);
+  call.awaits_nobody =
+      is_stuck && (call.awaits_nobody || holders_.confirm_the_dead(call.first_probe));
+  if (!call.awaits_nobody && is_hopeful(call)) return std::nullopt;
   // Once one object has found no room, the others fail with it. Otherwise each could cost a
   // --full-timeout of its own.
-  if (repairs_.is_working_on(number)) return call.no_room;
+  if (!is_stuck) return call.no_room;
   Failure failure = repairs_.why_stuck(number);
-  if (excuse(call, failure)) return std::nullopt;
+  if (!call.awaits_nobody && excuse(call, failure)) return std::nullopt;
   // The caller has the bytes and is alive, so ObjectLost or OwnerDied would mislead it. The real
   // cause is an unreachable node, unless a disk has failed.
   const bool is_lost =

@@ -15,8 +15,7 @@ namespace plasmid {
 
 class Replications {
  public:
-  Replications(const Records& records, const Holders& holders, const Repairs& repairs,
-               Buffer& outbox)
+  Replications(const Records& records, Holders& holders, const Repairs& repairs, Buffer& outbox)
       : records_(records), holders_(holders), repairs_(repairs), outbox_(outbox) {}
 
   // `age` is that of the put or scatter, in beats.
@@ -33,6 +32,7 @@ class Replications {
     wire::Replicated answer;
     std::vector<std::uint64_t> numbers;
     Ticks age;                         // Of the put or scatter when this request came, in beats.
+    Holders::Serial first_probe;       // Since then.
     std::vector<Failure> outcomes{};   // Of the first of `numbers`.
     std::optional<Failure> no_room{};  // Set once an object has waited for room in vain.
     Ticks beats = 0;
@@ -43,6 +43,7 @@ class Replications {
     // Live nodes were full, or could not fetch. Asking them once more is no progress.
     bool was_too_full = false;
     bool was_parted = false;
+    bool awaits_nobody = false;  // The nodes that were down have not come back for it.
   };
 
   bool is_hopeful(const Waiting& call) const;
@@ -52,7 +53,7 @@ class Replications {
   std::optional<Failure> outcome_of(std::uint64_t number, Waiting& call) const;
 
   const Records& records_;
-  const Holders& holders_;
+  Holders& holders_;
   const Repairs& repairs_;
   Buffer& outbox_;
   std::list<Waiting> calls_;

@@ -73,19 +73,21 @@ bool Roster::refresh() {
   ++version_;
   std::vector<Address> nodes;
   std::vector<Address> closed;
-  std::vector<State> states;
   std::vector<wire::RosterEntry> entries;
+  const std::size_t were_gone = std::exchange(gone_, 0);
   for (const Member& member : membership_.members()) {
+    if (member.state() == State::kGone) ++gone_;
     if (member.state() == State::kGone && !member.is_listed) continue;
     entries.push_back(entry_for(member));
     (member.state() < State::kDraining ? nodes : closed).push_back(member.record.address);
-    if (member.state() >= State::kDraining) states.push_back(member.state());
   }
   nodes.insert(nodes.end(), closed.begin(), closed.end());
-  const bool has_changed = nodes != nodes_ || states != closed_;
-  ring_ = Ring::of(std::move(entries));
+  Ring ring = Ring::of(std::move(entries));
+  const bool has_changed =
+      gone_ != were_gone || !std::ranges::equal(ring.members(), ring_.members());
+  ring_ = std::move(ring);
   nodes_ = std::move(nodes);
-  closed_ = std::move(states);
+  closed_ = closed.size();
   return has_changed;
 }
 

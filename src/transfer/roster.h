@@ -39,7 +39,7 @@ class Roster final : private membership::ViewLinks {
   // only if --peers lists them. The last closed() of them are down, draining or gone, and each part
   // is in order of address.
   std::span<const Address> nodes() const { return nodes_; }
-  std::size_t closed() const { return closed_.size(); }
+  std::size_t closed() const { return closed_; }
   // The same members, with their racks and states, for choosing where a copy goes.
   const Ring& ring() const { return ring_; }
   // Rises with each change of the members or of their states.
@@ -72,7 +72,8 @@ class Roster final : private membership::ViewLinks {
   Peers& peers_;
   membership::Membership membership_;
   std::vector<Address> nodes_;
-  std::vector<membership::State> closed_;
+  std::size_t closed_ = 0;
+  std::size_t gone_ = 0;
   Ring ring_;
   std::uint64_t version_ = 0;
   Time refresh_at_ = kNever;

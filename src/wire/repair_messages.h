@@ -12,6 +12,7 @@
 #include "wire/codec.h"
 #include "wire/failure.h"
 #include "wire/peer_messages.h"
+#include "wire/roster.h"
 #include "wire/route.h"
 
 namespace plasmid::wire {
@@ -32,7 +33,7 @@ struct Probed {
   Rack rack{};
   // It has failed by a whole timeout of silence. A scatter's node says so without a Probe.
   std::uint8_t has_timed_out = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t is_absent = 0;  // The view has it down or gone.
 };
 
 // An owner to its node: "Say Overdue whenever this holder is slow to answer", or "No longer".
@@ -59,14 +60,14 @@ struct Restarted {
   Route route;
 };
 
-// A node to an owner on it, before it is first needed and at each change. Items: where copies may
-// be placed.
+// A node to an owner on it, before it is first needed and at each change. Items: the members, in
+// the order of their Ring.
 struct Roster {
   static constexpr std::uint32_t kKind = 124;
-  using Item = Address;
+  using Item = RosterEntry;
   Rack rack{};  // The node's own.
   std::uint16_t unused = 0;
-  std::uint32_t closed = 0;  // So many of the last items are down, draining or gone.
+  std::uint32_t first_partner = 0;  // So that owners do not all begin with the same.
 };
 
 // An owner to its node: "Push these as primaries." Each ref's home is a node that has a copy.

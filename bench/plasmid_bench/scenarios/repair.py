@@ -17,6 +17,7 @@ from plasmid_bench.report import BenchError, print_table
 _SIZES = (10_000, 2_000_000)  # Log-uniform.
 _READ_BYTES = 8_000_000
 _SMALL_READS = 10
+_SECONDS_TO_SETTLE = 3  # An owner probes a holder at most once in 2 s.
 _LONGEST_SECONDS = 120
 
 Digests = dict[plasmid.Ref, bytes]
@@ -44,6 +45,7 @@ def run(options: Namespace) -> dict[str, object]:
             for digests in pool.map(_save, [*owners, owners[0]], cluster.names, sizes):
                 saved |= digests
         reads = [[_Reads(owner) for owner in owners] for _ in range(2 if options.reader else 0)]
+        time.sleep(_SECONDS_TO_SETTLE)
 
         primaries, sent = _each(owners, "store_primary_bytes"), _each(owners, "sent_bytes")
         with plasmid.Store(cluster.nodes[-1].socket) as victim:

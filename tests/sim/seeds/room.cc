@@ -1,4 +1,5 @@
 // Scripts in which stores are full.
+#include "owner/ring.h"
 #include "sim/engine/describe.h"
 #include "sim/seeds/script.h"
 
@@ -66,24 +67,28 @@ class LastCopies : Script {
   using Script::Script;
 
   void play() {
-    constexpr NodeId kOwners = 0;
-    constexpr NodeId kDoomed = 1;
-    constexpr NodeId kCache = 3;  // The next in line after the second primaries' node.
     const std::uint64_t store = run_.scenario.store_bytes;
     const std::uint64_t size = round_up(dice_.spread(store / 60, store / 12), kPage);
     const auto tenths = [&](std::uint64_t count, NodeId home) {
       return std::vector<Client::NewObject>(store * count / 10 / Layout(size).footprint(),
                                             {size, home});
     };
-    Client& owner = worker_on(dice_.among({kOwners, kCache + 1}));
+    const Objects doubles = save(worker_on(kOwners), tenths(dice_.between(2, 4), kDoomed), 2);
+    if (doubles.empty()) return;
+    std::vector<NodeId> others = line_of_repair(*doubles.front());
+    const NodeId cache = others.front();
+    std::erase_if(others, [&](NodeId node) {
+      const auto is_there = [&](const Object* object) { return object->presences.contains(node); };
+      return node == cache || node == kOwners || std::ranges::any_of(doubles, is_there);
+    });
+    Client& owner = worker_on(dice_.among({kOwners, others.at(0)}));
     const Objects singles = save(owner, tenths(dice_.between(1, 3), kDoomed), 1);
-    save(worker_on(kOwners), tenths(dice_.between(2, 4), kDoomed), 2);
-    cache_on(kCache, singles);
-    cache_on(kCache, save(worker_on(kCache + 2), tenths(7, kCache + 2), 1));
+    cache_on(cache, singles);
+    cache_on(cache, save(worker_on(others.at(1)), tenths(7, others.at(1)), 1));
     workload_.release_views();
     run_.advance(timeout_);
     const auto is_cached = [&](const Object* object) {
-      return object->presences.contains(kCache) && object->presences.at(kCache).is_visible();
+      return object->presences.contains(cache) && object->presences.at(cache).is_visible();
     };
     Objects cached;
     std::ranges::copy_if(singles, std::back_inserter(cached), is_cached);
@@ -97,6 +102,28 @@ class LastCopies : Script {
       run_.violate("6c last copy", "a repair has evicted the last copy of {}",
                    short_name(object->ref.id));
     }
+  }
+
+ private:
+  static constexpr NodeId kOwners = 0;
+  static constexpr NodeId kDoomed = 1;
+
+  // An owner begins every node's line at the same turn.
+  std::vector<NodeId> line_of_repair(const Object& object) const {
+    std::vector<wire::RosterEntry> members(run_.scenario.nodes);
+    for (NodeId node = 0; node < run_.scenario.nodes; ++node) members[node] = {address_of(node)};
+    const Ring ring = Ring::of(members);
+    const std::vector<Address> seconds = ring.line(address_of(kDoomed), 0, members.size());
+    const auto second = std::ranges::find_if(seconds, [&](const Address& at) {
+      const auto found = object.presences.find(node_at(at));
+      return found != object.presences.end() && found->second.primary_until == kNever;
+    });
+    const std::size_t turn = second - seconds.begin();
+    std::vector<NodeId> line;
+    for (const Address& next : ring.line(seconds.at(turn), turn, members.size())) {
+      if (node_at(next) != kDoomed) line.push_back(node_at(next));
+    }
+    return line;
   }
 };
 

@@ -59,7 +59,7 @@ TEST_F(LeavingCopy, TheAskerItselfNeverCounts) {
 }
 
 TEST_F(LeavingCopy, AHolderThatWasTakenOffTheListIsReplaced) {
-  hear(encoded(wire::Roster{}, {node(0), node(1), node(3)}));
+  hear(encoded(wire::Roster{}, lined_up({node(0), node(1), node(3)})));
   hear(encoded(wire::Leaving{from(7), {}, 1}, {1}));
   answer(placement_on(3));
   EXPECT_THAT(witnesses(), ElementsAre(node(1), node(3)));
@@ -67,11 +67,11 @@ TEST_F(LeavingCopy, AHolderThatWasTakenOffTheListIsReplaced) {
 
 TEST_F(LeavingCopy, AConfirmationThatADrainHasOvertakenDoesNotCount) {
   hear(encoded(wire::Leaving{from(5)}, {2}));
-  const wire::Place before = placement_on(6);
-  hear(encoded(wire::Leaving{from(6)}, {2}));
+  const wire::Place before = placement_on(in_line(5));
+  hear(encoded(wire::Leaving{from(in_line(5))}, {2}));
   answer(before);
   EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
-  placement_on(7);
+  placement_on(in_line(5, 1));
 }
 
 TEST_F(LeavingCopy, TheLastCopyOutsideTheListIsPromotedOnlyUntilAListedNodeHasOne) {
@@ -79,7 +79,7 @@ TEST_F(LeavingCopy, TheLastCopyOutsideTheListIsPromotedOnlyUntilAListedNodeHasOn
   kill(5);
   answer(placement_on(99));
   EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
-  answer(placement_on(0));
+  answer(placement_on(in_line(99)));
   EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(99));
 }
 
@@ -87,12 +87,13 @@ TEST_F(LeavingCopy, AHomeOutsideTheListCountsNoMoreOnceItHasLostItsCopy) {
   Ref ref{.size = 1, .home = node(99)};
   directory_.issue(ref);
   hear(encoded(wire::Replicate{from(0), 10, 2}, {3}));
-  answer(placement_on(0));
+  const int second = in_line(99);
+  answer(placement_on(second));
   hear(encoded(wire::Restarted{from(99)}));
-  answer(placement_on(1));
+  answer(placement_on(in_line(second)));
   hear(encoded(wire::Report{from(99), 1}, {{3, Change::kHeld}}));
-  hear(encoded(wire::Leaving{from(1)}, {3}));
-  placement_on(2);
+  hear(encoded(wire::Leaving{from(in_line(second))}, {3}));
+  placement_on(in_line(second, 1));
 }
 
 TEST_F(LeavingCopy, ADrainingNodeHearsOfProgressElsewhere) {

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "unit/owner/repair_fixture.h"
+#include "unit/owner/rosters.h"
 
 namespace plasmid {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 class LongPut : public Repair {
  protected:
   LongPut() {
-    hear(encoded(wire::Roster{}, {node(0), node(2)}));
+    hear(encoded(wire::Roster{}, lined_up({node(0), node(2)})));
     Ref ref{.size = 1, .home = node(0)};
     directory_.issue(ref);
     hear(encoded(wire::Free{from(0), 8}, {1}));
@@ -71,7 +72,7 @@ TEST_F(LongPut, IsNotKeptWaitingByFruitlessTriesBetweenRefusals) {
 
 // Node 3 cannot fetch from node 0. Between its refusals, node 2 does.
 TEST_F(LongPut, OutlastsBriefRefusalsOfTheOnlyNodeThatCanFetch) {
-  hear(encoded(wire::Roster{}, {node(0), node(2), node(3)}));
+  hear(encoded(wire::Roster{}, lined_up({node(0), node(2), node(3)})));
   const auto refuse_at_node_3 = [&] {
     for (int tries = 0; tries < 4; ++tries) {
       for (const auto& place : take<wire::Place>(outbox_)) {
@@ -94,7 +95,7 @@ TEST_F(LongPut, OutlastsBriefRefusalsOfTheOnlyNodeThatCanFetch) {
 class PutBesideAFullNode : public LongPut {
  protected:
   void pass_outages(bool is_over_quota) {
-    hear(encoded(wire::Roster{}, {node(0), node(2), node(3)}));
+    hear(encoded(wire::Roster{}, lined_up({node(0), node(2), node(3)})));
     const auto refuse_at_node_3 = [&] {
       for (int tries = 0; tries < 4; ++tries) {
         for (const auto& place : take<wire::Place>(outbox_)) {
@@ -125,7 +126,7 @@ TEST_F(PutBesideAFullNode, IsNotKeptWaitingByBytesThatWillBeOverTheQuota) {
 
 // Node 3 is full. Between its refusals, node 2 stores one object, too quickly to tell of its bytes.
 TEST_F(LongPut, OutlastsBriefRefusalsWhileItsObjectsAreSaved) {
-  hear(encoded(wire::Roster{}, {node(0), node(2), node(3)}));
+  hear(encoded(wire::Roster{}, lined_up({node(0), node(2), node(3)})));
   hear(encoded(wire::Free{from(0), 11}, {2}));
   Items<wire::Replicate> numbers;
   while (numbers.size() < 5) {
@@ -162,9 +163,9 @@ TEST_F(LongPut, OutlastsBriefRefusalsWhileItsObjectsAreSaved) {
 // Node 1 is next in line after node 0, and never stays up for long enough to take its copy.
 class PutToARestartingNode : public Repair {
  protected:
-  void put_among(const Items<wire::Roster>& roster) {
+  void put_among(const std::vector<Address>& roster) {
     hear(encoded(wire::Free{from(0), 8}, {1}));
-    hear(encoded(wire::Roster{}, roster));
+    hear(encoded(wire::Roster{}, lined_up(roster)));
     Ref ref{.size = 1, .home = node(0)};
     directory_.issue(ref);
     hear(encoded(wire::Replicate{from(0), 10, 2}, {2}));

@@ -1,5 +1,6 @@
 // Repairs that cannot be made hold up no others.
 #include "owner/directory.h"
+#include "unit/owner/rosters.h"
 #include "unit/support.h"
 #include "wire/worker_messages.h"
 
@@ -9,11 +10,7 @@ namespace {
 // The owner is on node 0, of nodes 0 to 9.
 class Placing : public testing::Test {
  protected:
-  Placing() {
-    Items<wire::Roster> roster;
-    for (int number = 0; number <= 9; ++number) roster.push_back(node(number));
-    hear(encoded(wire::Roster{}, roster));
-  }
+  Placing() { hear(encoded(wire::Roster{}, lined_up_to(9))); }
 
   void hear(const Buffer& message) {
     ASSERT_TRUE(directory_.on_message(first_in(message), now_));
@@ -60,18 +57,22 @@ class Placing : public testing::Test {
 };
 
 TEST_F(Placing, ARepairPassesAnyNumberThatAreStuck) {
-  replicate(1, 50'000);
-  replicate(5, 1);
-  ASSERT_EQ(place_all(), 50'001);
+  hear(encoded(wire::Roster{}, lined_up_to(40)));
+  for (int i = 0; i < 10; ++i) {  // So few at a time that one partner gets them all.
+    replicate(1, 5000);
+    ASSERT_EQ(place_all(), 5000);
+  }
+  replicate(40, 1);
+  ASSERT_EQ(place_all(), 1);
   kill(1);
   std::size_t stuck = 0;
   for (const auto& place : take<wire::Place>(outbox_)) stuck += place.items.size();
   EXPECT_LE(stuck, 16'384);
 
-  kill(5);
+  kill(40);
   const auto places = take<wire::Place>(outbox_);
   ASSERT_THAT(places, SizeIs(1));
-  EXPECT_EQ(places[0].items.at(0).home, node(6));
+  EXPECT_EQ(places[0].items.at(0).home, Ring(lined_up_to(40)).line(node(40), 0, 1).at(0));
 }
 
 TEST_F(Placing, EveryParkedObjectHasItsTurnAndNoCallIsAnsweredBefore) {

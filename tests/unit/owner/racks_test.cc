@@ -1,4 +1,4 @@
-// Where a Directory puts copies when its nodes have racks, and what finding out costs.
+// Where a Directory puts copies when its nodes have racks.
 #include <functional>
 #include <map>
 #include <set>
@@ -15,12 +15,15 @@ namespace {
 class Racked : public testing::Test {
  protected:
   // A rack of zero is no label.
-  void start(int nodes, const std::function<int(int)>& rack_of) {
+  void start(int nodes, const std::function<int(int)>& rack_of, bool are_heard = true) {
     Items<wire::Roster> roster;
     for (int number = 0; number < nodes; ++number) {
-      roster.push_back(node(number));
+      roster.push_back({node(number), static_cast<wire::Rack>(are_heard ? rack_of(number) : 0),
+                        wire::Health::kUp, !are_heard});
       racks_[node(number)] = rack_of(number);
     }
+    const Ring ring = Ring::of(roster);
+    roster.assign(ring.members().begin(), ring.members().end());
     hear(encoded(wire::Roster{static_cast<wire::Rack>(rack_of(0))}, roster));
   }
 
@@ -67,6 +70,7 @@ class Racked : public testing::Test {
   }
 
   void answer(const wire::Place& place) {
+    if (racks_.at(place.to) == silent_rack_) return;
     const Failure refusal = refusal_of_(racks_.at(place.to), place.keep);
     if (!refusal) keepers_.insert(place.to);
     hear(encoded(wire::Placed{place.tag}, {{0, refusal}}));
@@ -92,17 +96,10 @@ class Racked : public testing::Test {
 
 int in_forties(int number) { return 1 + (number / 40); }
 
-TEST_F(Racked, WithoutLabelsCopiesGoToTheNextAddressesAndNobodyIsAskedFirst) {
-  start(600, [](int) { return 0; });
-  EXPECT_THAT(put(7, 3), ElementsAre(node(7), node(8), node(9)));
-  EXPECT_THAT(probed_, IsEmpty());
-}
-
-TEST_F(Racked, LeavingARackOfFortyTakesOneProbe) {
+TEST_F(Racked, NobodyIsAskedForARackThatTheViewKnows) {
   start(600, in_forties);
-  EXPECT_THAT(racks_of(put(0, 2)), SizeIs(2));
-  EXPECT_THAT(probed_, SizeIs(1));
-  EXPECT_EQ(round_trips_, 3);  // The probe, the placement, and the answer to the call.
+  EXPECT_THAT(racks_of(put(0, 3)), SizeIs(3));
+  EXPECT_THAT(probed_, IsEmpty());
 }
 
 TEST_F(Racked, TheSecondCopiesOfAllNodesAreSpreadEvenly) {
@@ -120,18 +117,18 @@ TEST_F(Racked, AddressesNeedNotFollowTheRacks) {
   for (int home = 0; home < 600; ++home) ASSERT_THAT(racks_of(put(home, 3)), SizeIs(3));
 }
 
-TEST_F(Racked, TheOnlyNodeOfAnotherRackIsFoundInAFewRoundTrips) {
-  start(41, in_forties);
+TEST_F(Racked, TheOnlyNodeOfAnotherRackIsFoundBeforeTheViewHasHeardOfIt) {
+  start(41, in_forties, false);
   EXPECT_THAT(put(0, 2), ElementsAre(node(0), node(40)));
   EXPECT_LE(round_trips_, 6);
 }
 
-TEST_F(Racked, WithTooFewRacksOneIsUsedTwiceAndFewNodesAreAsked) {
+TEST_F(Racked, WithTooFewRacksOneIsUsedTwice) {
   start(600, [](int number) { return 1 + (number / 300); });
   const std::set<Address> keepers = put(0, 3);
   EXPECT_THAT(keepers, SizeIs(3));
   EXPECT_THAT(racks_of(keepers), SizeIs(2));
-  EXPECT_LE(probed_.size(), Racks::kMostCandidates);
+  EXPECT_THAT(probed_, IsEmpty());
 }
 
 TEST_F(Racked, ARackIsSharedIfTheOtherDeclines) {
@@ -167,11 +164,16 @@ TEST_F(Racked, ARackIsSharedBeforeAFullOneIsWaitedFor) {
   EXPECT_THAT(racks_of(keepers), ElementsAre(1));
 }
 
-TEST_F(Racked, ASilentRackCostsLessThanATimeout) {
+TEST_F(Racked, ARackThatIsCutOffOnlyFromHereCostsOneTimeout) {
   start(80, in_forties);
   silent_rack_ = 2;
   EXPECT_THAT(put(0, 2), SizeIs(1));
+  beat();
+  ASSERT_THAT(probed_, SizeIs(1));
+  const Address destination = *probed_.begin();
   for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat();
+  hear(encoded(wire::Probed{{kOwner, destination}, 0}));
+  play();
   EXPECT_THAT(keepers_, SizeIs(2));
 }
 

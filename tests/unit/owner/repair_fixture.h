@@ -4,6 +4,7 @@
 
 #include "owner/directory.h"
 #include "transfer/detector.h"
+#include "unit/owner/rosters.h"
 #include "unit/support.h"
 #include "wire/worker_messages.h"
 
@@ -13,9 +14,7 @@ namespace plasmid {
 class Repair : public testing::Test {
  protected:
   Repair() {
-    Items<wire::Roster> roster;
-    for (int number = 0; number <= 40; ++number) roster.push_back(node(number));
-    hear(encoded(wire::Roster{}, roster));
+    hear(encoded(wire::Roster{}, roster_));
     Ref ref{.size = 1, .home = node(1)};
     directory_.issue(ref);
     hear(encoded(wire::Replicate{from(0), 9, 2}, {1}));
@@ -36,6 +35,11 @@ class Repair : public testing::Test {
     EXPECT_THAT(places, SizeIs(1));
     EXPECT_EQ(places.at(0).to, node(number));
     return places.at(0);
+  }
+
+  // The node at that position in the line of node `of`.
+  int in_line(int of, std::size_t position = 0) const {
+    return Ring(roster_).line(node(of), 0, position + 1).back().port - node(0).port;
   }
 
   void answer(const wire::Place& place, Failure failure = {}) {
@@ -59,6 +63,11 @@ class Repair : public testing::Test {
   void answer_probe(const Address& holder, bool is_alive) {
     if (open_probes_.erase(holder) == 0) return;
     hear(encoded(wire::Probed{{kOwner, holder}, is_alive ? 1U : 0U}));
+  }
+
+  void view_has(int number, wire::Health health) {
+    std::ranges::find(roster_, node(number), &wire::RosterEntry::address)->health = health;
+    hear(encoded(wire::Roster{}, roster_));
   }
 
   void break_link(int number) {
@@ -93,6 +102,7 @@ class Repair : public testing::Test {
     return probed;
   }
 
+  Items<wire::Roster> roster_ = lined_up_to(40);
   std::map<Address, Time> open_probes_;
   Set<Address> guarded_;
   Time now_;

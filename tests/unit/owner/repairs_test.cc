@@ -9,10 +9,10 @@ namespace {
 using wire::Change;
 using wire::Keep;
 
-TEST_F(Repair, OnlyTheHoldersOfSeveralCopiesAreProbedAndOnlyWhileThereAreAny) {
+TEST_F(Repair, OnlyTheHoldersOfSeveralCopiesAreGuardedAndOnlyWhileThereAreAny) {
   Ref single{.home = node(7)};
   directory_.issue(single);
-  for (const int next : {1, 2, 1}) EXPECT_THAT(beat(), ElementsAre(node(next)));
+  for (int i = 0; i < 20; ++i) EXPECT_THAT(beat(), IsEmpty());
   EXPECT_THAT(guarded_, UnorderedElementsAre(node(1), node(2)));
   hear(encoded(wire::Free{from(0), 3}, {1}));
   EXPECT_THAT(beat(), IsEmpty());
@@ -45,9 +45,9 @@ TEST_F(Repair, ACallDoesNotFailBecauseTheSweepHasYetToReachItsObject) {
   Ref last{.size = 1, .home = node(7)};
   for (int i = 0; i < 100'000; ++i) directory_.issue(last);
   hear(encoded(wire::Replicate{from(0), 10, 2}, {last.id.number}));
-  answer(placement_on(8));
+  answer(placement_on(in_line(7)));
   outbox_.clear();
-  hear(encoded(wire::Restarted{from(8)}));
+  hear(encoded(wire::Restarted{from(in_line(7))}));
   hear(encoded(wire::Replicate{from(0), 11, 2}, {last.id.number}));
   EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
 }
@@ -231,17 +231,17 @@ TEST_F(Repair, APrimaryThatIsMadeAfterItsDemotionIsDemotedAgain) {
 
 TEST_F(Repair, ASilentHomeIsAskedAgainWhenItReturnsAndItsStandInIsDemoted) {
   for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({1});
-  answer(placement_on(3));
+  answer(placement_on(in_line(2)));
   beat();
   answer(placement_on(1));
   const auto demotions = take<wire::Demote>(outbox_);
   ASSERT_THAT(demotions, SizeIs(1));
-  EXPECT_EQ(demotions[0].route.node, node(3));
+  EXPECT_EQ(demotions[0].route.node, node(in_line(2)));
 }
 
 TEST_F(Repair, AHomeThatIsTooBusyToConfirmIsAskedAgainAndNotDemoted) {
   for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({1});
-  answer(placement_on(3));
+  answer(placement_on(in_line(2)));
   beat();
   answer(placement_on(1), {ErrorCode::kStoreFull, Cause::kNoRoom, node(1)});
   for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat();
@@ -250,7 +250,7 @@ TEST_F(Repair, AHomeThatIsTooBusyToConfirmIsAskedAgainAndNotDemoted) {
 }
 
 TEST_F(Repair, ANodeThatOnlyDeclinedIsNotBlamedForACallThatFails) {
-  hear(encoded(wire::Roster{}, {node(0), node(7)}));
+  hear(encoded(wire::Roster{}, lined_up({node(0), node(7)})));
   Ref single{.size = 1, .home = node(0)};
   directory_.issue(single);
   hear(encoded(wire::Replicate{from(0), 10, 2}, {single.id.number}));
@@ -264,7 +264,7 @@ TEST_F(Repair, ACallDoesNotSucceedOnAPrimaryThatWasLostWhileItWaitedForAnotherOb
   Ref second{.size = 1, .home = node(7)};
   directory_.issue(second);
   hear(encoded(wire::Replicate{from(0), 10, 2}, {1, second.id.number}));
-  const wire::Place of_second = placement_on(8);
+  const wire::Place of_second = placement_on(in_line(7));
   kill(2);
   const wire::Place repair = placement_on(3);
   answer(of_second);
@@ -347,7 +347,7 @@ TEST_F(Repair, AConfirmationThatWaitedForAFrozenOwnerDoesNotCount) {
   Ref single{.home = node(7)};
   directory_.issue(single);
   hear(encoded(wire::Leaving{from(7)}, {single.id.number}));
-  const wire::Place before = placement_on(8);
+  const wire::Place before = placement_on(in_line(7));
   now_ += 10 * kTimeout;
   answer(before);
   EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
@@ -384,7 +384,7 @@ TEST_F(Repair, ACopyThatItsHolderCannotGiveIsNotOfferedToEachNodeInTurn) {
   Ref scattered{.home = node(7)};
   directory_.issue(scattered);
   hear(encoded(wire::Replicate{from(0), 9, 2}, {scattered.id.number}));
-  answer(placement_on(8), {ErrorCode::kObjectLost, Cause::kDiskFailed, node(7)});
+  answer(placement_on(in_line(7)), {ErrorCode::kObjectLost, Cause::kDiskFailed, node(7)});
   EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
   EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kObjectLost);
 }

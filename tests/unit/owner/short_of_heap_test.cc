@@ -1,4 +1,5 @@
 #include "owner/directory.h"
+#include "unit/owner/rosters.h"
 #include "unit/support.h"
 
 namespace plasmid {
@@ -16,7 +17,7 @@ TEST(OwnerShortOfHeap, PutsOffARepairThatWouldMakeARecordGrow) {
   };
   Ref ref{.size = 8, .home = node(0)};
   directory.issue(ref);
-  hear(encoded(wire::Roster{}, {node(0), node(1), node(2)}));
+  hear(encoded(wire::Roster{}, lined_up({node(0), node(1), node(2)})));
   hear(encoded(wire::Report{{kOwner, node(1)}, 1}, {{ref.id.number, wire::Change::kHeld}}));
   hear(encoded(wire::Probed{.route = {kOwner, node(1)}, .is_alive = 0, .has_timed_out = 1}));
   hear(encoded(wire::Replicate{{kOwner, node(0)}, 1, 2}, {ref.id.number}));
@@ -54,7 +55,7 @@ class ScatteredShortOfHeap : public testing::Test {
   }
 
   void scatter(std::size_t count) {
-    hear(encoded(wire::Roster{}, {node(1), node(2), node(3)}));
+    hear(encoded(wire::Roster{}, lined_up({node(1), node(2), node(3)})));
     for (std::size_t i = 0; i < count; ++i) {
       Ref ref{.size = 8, .home = node(1)};
       directory_.issue(ref);

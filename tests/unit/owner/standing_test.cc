@@ -41,7 +41,7 @@ TEST_F(Standing, AHomeThatLostItsCopyAndThenLeftTheListIsAReaderLikeAnyOther) {
   answer(placement_on(6));
   answer(placement_on(5), {ErrorCode::kObjectLost, Cause::kNoCopy, node(5)});
   cache_on(5);
-  hear(encoded(wire::Roster{}, {node(1), node(2), node(6), node(7)}));
+  hear(encoded(wire::Roster{}, lined_up({node(6), node(7), node(1), node(2)})));
   hear(encoded(wire::Leaving{from(6)}, {2}));
   placement_on(7);
 }
@@ -85,13 +85,59 @@ TEST_F(Standing, AHolderThatAnswersIsNotTakenForDeadWhenAnotherCopyCannotReachIt
   placement_on(3);
 }
 
-TEST_F(Repair, ANodeThatTheViewHasClosedIsTheLastChoice) {
-  hear(encoded(wire::Roster{.closed = 1}, {node(0), node(9), node(7)}));
-  Ref single{.size = 1, .home = node(0)};
-  directory_.issue(single);
-  hear(encoded(wire::Replicate{from(0), 10, 3}, {single.id.number}));
+TEST_F(Standing, SuspectsAndThenNodesThatDrainAreTheLastChoices) {
+  roster_ = lined_up({node(0), node(7), node(8), node(9)});
+  view_has(7, wire::Health::kDraining);
+  view_has(8, wire::Health::kSuspect);
+  put_on(0);
+  hear(encoded(wire::Replicate{from(0), 10, 4}, {2}));
   answer(placement_on(9));
+  answer(placement_on(8));
   placement_on(7);
+}
+
+TEST_F(Standing, AHolderThatTheViewHasDownIsReplacedAndIsProbedOnlyWhenItIsBack) {
+  view_has(3, wire::Health::kAbsent);
+  view_has(2, wire::Health::kAbsent);
+  answer(placement_on(4));
+  for (int i = 0; i < 20; ++i) EXPECT_THAT(beat(), IsEmpty());
+  view_has(3, wire::Health::kUp);
+  view_has(2, wire::Health::kUp);
+  EXPECT_THAT(take_probes(), ElementsAre(node(2)));
+}
+
+TEST_F(Standing, APutThatNeedsANodeWhichIsDownWaitsForJustOneProbe) {
+  hear(encoded(wire::Free{from(0), 3}, {1}));
+  roster_ = lined_up({node(0), node(7)});
+  view_has(7, wire::Health::kAbsent);
+  put_on(0);
+  hear(encoded(wire::Replicate{from(0), 10, 2}, {2}));
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+  take_probes();
+  answer_probe(node(7), false);
+  EXPECT_TRUE(take<wire::Replicated>(outbox_).at(0).items.at(0));
+  hear(encoded(wire::Free{from(0), 4}, {2}));
+
+  put_on(0);
+  hear(encoded(wire::Replicate{from(0), 11, 2}, {3}));
+  take_probes();
+  answer_probe(node(7), true);  // The view is behind.
+  answer(placement_on(7));
+  const Failure outcome = take<wire::Replicated>(outbox_).at(0).items.at(0);
+  EXPECT_FALSE(outcome);
+  EXPECT_EQ(outcome.node, node(7));
+}
+
+TEST_F(Standing, TheEightPartnersOfAHomeGetEqualBytes) {
+  std::map<Address, int> copies;
+  for (int i = 0; i < 32; ++i) {
+    Ref ref{.size = kMiB / 2, .home = node(1)};
+    directory_.issue(ref);
+    hear(encoded(wire::Replicate{from(0), 10 + ref.id.number, 2}, {ref.id.number}));
+    ++copies[take<wire::Place>(outbox_).at(0).to];
+  }
+  EXPECT_THAT(copies, SizeIs(8));
+  for (int partner = 2; partner <= 9; ++partner) EXPECT_EQ(copies[node(partner)], 4);
 }
 
 }  // namespace

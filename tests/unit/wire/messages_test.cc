@@ -89,7 +89,7 @@ const Table kOfOwners{
     {121, {40, 0}},   // Probed
     {122, {32, 0}},   // LinkLost
     {123, {32, 0}},   // Restarted
-    {124, {8, 18}},   // Roster
+    {124, {8, 22}},   // Roster
     {125, {32, 72}},  // Place
     {126, {8, 32}},   // Placed
     {127, {40, 8}},   // Demote

@@ -1,0 +1,71 @@
+// Questions about one object's copies, which leave out those on nodes that are taken for dead.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "owner/holders.h"
+
+namespace plasmid {
+
+class LiveCopies {
+ public:
+  LiveCopies(const Holders& holders, const Record& record) : holders_(holders), record_(record) {}
+
+  // Of the suitable locations, the one with the most certain Role. Null if there is none.
+  template <class Suitable>
+  const Location* best(Suitable suitable) const {
+    const Location* best = nullptr;
+    for (const Location& location : record_.locations) {
+      if (holders_.is_down(location.holder()) || !std::invoke(suitable, location)) continue;
+      if (best == nullptr || location.role() < best->role()) best = &location;
+    }
+    return best;
+  }
+
+  // There are too many primaries, or too few and something to make another from.
+  bool need_work() const {
+    const bool saved = record_.is_saved();
+    return best([&](const Location& at) {
+             return saved ? at.may_be_surplus() : at.role() != Role::kAbsent;
+           }) != nullptr;
+  }
+
+  bool have_primary() const {
+    return best([](const Location& at) { return at.is_known_primary() && !at.is_unreadable(); }) !=
+           nullptr;
+  }
+
+  bool are_only_cache() const {
+    const auto is_cached = [](const Location& at) { return at.role() == Role::kCached; };
+    return !have_primary() && best(is_cached) != nullptr;
+  }
+
+  // Whether another node in the rack of `holder` has a primary.
+  bool use_rack_of(HolderIndex holder) const {
+    const std::optional<wire::Rack> rack = holders_.rack(holder);
+    return rack && std::ranges::any_of(record_.locations, [&](const Location& other) {
+             return other.role() == Role::kKept && other.holder() != holder &&
+                    holders_.rack(other.holder()) == rack;
+           });
+  }
+
+  // A primary that shares its rack with another may give way, unless it is the home.
+  bool is_crowded(const Location& location) const {
+    return holders_.have_racks() && location.role() == Role::kKept && !location.is_home() &&
+           use_rack_of(location.holder());
+  }
+
+  // Whether a primary at `location` would let a crowded one give way.
+  bool would_spread(const Location& location) const {
+    const auto crowded = [this](const Location& other) { return is_crowded(other); };
+    return holders_.rack(location.holder()) && !use_rack_of(location.holder()) &&
+           std::ranges::any_of(record_.locations, crowded);
+  }
+
+ private:
+  const Holders& holders_;
+  const Record& record_;
+};
+
+}  // namespace plasmid
