@@ -69,8 +69,10 @@ class LocateRequest final : public OwnerRequest {
 
 class ReplicateRequest final : public OwnerRequest {
  public:
-  ReplicateRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Replicate>& request)
+  ReplicateRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Replicate>& request,
+                   std::span<const Pin> sources = {})
       : OwnerRequest(worker, tag, request.route),
+        sources_(sources.begin(), sources.end()),
         copies_(request.copies),
         age_ms_(request.age_ms),
         objects_(request.items.begin(), request.items.end()) {}
@@ -86,6 +88,7 @@ class ReplicateRequest final : public OwnerRequest {
   void ask() override;
   void answer(std::span<const Failure> failures);
 
+  std::vector<Pin> sources_;  // Of a put on a draining node, which has no primary yet.
   std::uint32_t copies_;
   std::uint32_t age_ms_;
   std::vector<std::uint64_t> objects_;

@@ -202,7 +202,7 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
       tools_.store.find(ref.id) != nullptr) {
     return false;
   }
-  if (refuse_if_draining(put.tag, 1)) return true;
+  if (refuse_if_draining(put.tag, std::span(&ref, 1))) return true;
   const Pin copy =
       tools_.admission.can_spare(ref.size) ? tools_.store.add_whole(ref, put.items) : Pin();
   if (!copy) {
@@ -237,7 +237,7 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   if (call != nullptr) call->on_sealed(seal.items.front().id.owner);
 
   const Address& self = tools_.context.settings.self;
-  if (refuse_if_draining(seal.tag, copies->size())) return true;
+  if (refuse_if_draining(seal.tag, seal.items)) return true;
   if (!record_or_refuse(seal.tag, seal.items)) return true;
   for (const Ref& ref : seal.items) {
     if (ref.id.owner != id_ && !ref.is_of_job()) tools_.resident.record(ref);
@@ -258,11 +258,14 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since, scatter);
 }
 
-bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
+bool Worker::refuse_if_draining(wire::Tag tag, std::span<const Ref> refs) {
   const Context& context = tools_.context;
-  if (!context.draining) return false;
+  const auto can_be_passed_on = [&](const Ref& ref) {
+    return ref.is_of_job() && ref.id.owner == refs.front().id.owner;
+  };
+  if (!context.draining || std::ranges::all_of(refs, can_be_passed_on)) return false;
   const Failure refused{ErrorCode::kNodeUnreachable, Cause::kDraining, context.settings.self};
-  wire::append(outbox(), wire::Done{tag}, std::vector(objects, wire::Outcome{0, refused}));
+  wire::append(outbox(), wire::Done{tag}, std::vector(refs.size(), wire::Outcome{0, refused}));
   return true;
 }
 
@@ -276,6 +279,9 @@ bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs) {
 void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   Transfer& transfer = tools_.transfer;
   const Address& self = tools_.context.settings.self;
+  if (tools_.context.draining && !copies.empty()) {
+    return pass_on(tag, copies, *transfer.roster().shares().find(copies.front()->id.owner));
+  }
   std::vector<wire::Outcome> outcomes(copies.size());
   for (std::size_t i = 0; i < copies.size(); ++i) {
     if (tools_.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
@@ -288,6 +294,23 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   wire::append(outbox(), wire::Done{tag}, outcomes);
 }
 
+// The copies here are only cache. This node is their steward, and answers once it has made all the
+// primaries on others.
+void Worker::pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share) {
+  const Address& self = tools_.context.settings.self;
+  std::vector<std::uint64_t> numbers;
+  for (const Pin& copy : copies) {
+    tools_.transfer.leases().publish(copy, self, self);
+    numbers.push_back(copy->id.number);
+  }
+  for_each_part(numbers, wire::kMostItems, [&](auto part) {
+    tools_.transfer.peers().send(kSelf, wire::Leaving{.route = share.route(), .is_in_service = 1},
+                                 part);
+  });
+  const wire::In<wire::Replicate> request{{share.route(), tag, copies_of(share.id)}, numbers};
+  start<ReplicateRequest>(tag, request, copies);
+}
+
 bool Worker::on_adopt(const wire::Adopt& adopt) {
   const Ref& ref = adopt.ref;
   const Pin* viewed = views_.find(adopt.offset);
@@ -295,7 +318,8 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
       tools_.store.find(ref.id) != nullptr) {
     return false;
   }
-  return refuse_if_draining(adopt.tag, 1) || start<Adoption>(adopt.tag, adopt, *viewed);
+  return refuse_if_draining(adopt.tag, std::span(&ref, 1)) ||
+         start<Adoption>(adopt.tag, adopt, *viewed);
 }
 
 // A free that finds no heap is only put off. The worker sends it again when one of its others has

@@ -24,6 +24,8 @@
 
 namespace plasmid {
 
+struct Share;
+
 class Layer;
 namespace jobs {
 class Jobs;
@@ -108,7 +110,7 @@ class Worker {
   bool take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes);
 
   // These two answer a call that makes new primaries. The first is false if it has not.
-  bool refuse_if_draining(wire::Tag tag, std::size_t objects);
+  bool refuse_if_draining(wire::Tag tag, std::span<const Ref> refs);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
 
   // Records those of them that are a job's. False if that has ended, and the call is answered.
@@ -162,6 +164,7 @@ class Worker {
   bool on_scatter(const wire::In<wire::Scatter>& scatter);
   bool on_renew(const wire::Renew& renew);
   bool on_seal(const wire::In<wire::Seal>& seal);
+  void pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share);
   bool on_adopt(const wire::Adopt& adopt);
   bool on_ask_numbers(const wire::AskNumbers& ask);
   void refuse_for_heap(wire::Tag tag);

@@ -48,6 +48,9 @@ class Directory {
   // Frees objects with no answer: their refs were never handed out, or nobody else holds them.
   void abandon(std::span<const std::uint64_t> numbers, Time now);
 
+  // Answers a holder that makes the new primaries itself, and changes no record.
+  void name_witnesses(const wire::In<wire::Leaving>& leaving);
+
   bool are_only_here(std::span<const std::uint64_t> numbers);
 
   static bool takes(const wire::Message& message) {

@@ -66,6 +66,15 @@ void Directory::note_role(std::uint64_t number, Record& record, HolderIndex hold
   location.set_known_primary(true);
 }
 
+void Directory::name_witnesses(const wire::In<wire::Leaving>& leaving) {
+  apply_news();
+  const HolderIndex holder = holders_.index_of(leaving.route.node);
+  Demotions answer;
+  for (const std::uint64_t number : leaving.items)
+    answer.add(holder, number, records_.find(number));
+  answer.send(holders_, outbox_);
+}
+
 bool Directory::has_copy_at_hand(std::uint64_t number) const {
   const Record* record = records_.find(number);
   return record != nullptr && has_copy_at_hand(*record);

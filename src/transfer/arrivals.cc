@@ -253,7 +253,11 @@ bool Arrivals::awaits_promotions(Arrival& arrival) {
   if (arrival.outcome || !wire::is_placement(offer.keep)) return false;
   if (store_.find(offer.ref.id) != nullptr) return false;
   const std::uint64_t bytes = Layout(offer.ref.size).footprint();
-  const Time until = promotion_gate_.closed_until(bytes, arrival.since);
+  Time until = promotion_gate_.closed_until(bytes, arrival.since);
+  if (offer.is_handover != 0 && offer.keep != wire::Keep::kReplica &&
+      promotion_gate_.is_doubt_in_the_way(bytes)) {  // A drain has no time for a silent owner.
+    until = std::min(until, arrival.since + 2 * promotion_grace(context_.settings.timeout));
+  }
   if (until <= context_.now) {
     if (offer.keep != wire::Keep::kReplica && promotion_gate_.is_doubt_in_the_way(bytes) &&
         promotion_gate_.evicts_for(offer) == Store::Evicts::kNoneInDoubt) {

@@ -22,9 +22,6 @@ class Drain {
 
   // A drain goes on only while it is polled. The answer lacks its tag.
   wire::Undrained take_step(wire::Drain::Step step);
-  wire::Undrained on_drain(wire::Drain::Step step) { return take_step(step); }
-  void leave_to_datasets(OwnerId rooms) { handovers_.leave_to_datasets(rooms); }
-  Time deadline() const { return handovers_.deadline(); }
   // No worker can cancel this one, or make it start again.
   void start_for_good();
   // Every other member is draining or gone.

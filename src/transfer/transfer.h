@@ -47,7 +47,7 @@ class Transfer {
   Detector& detector() { return detector_; }
   Dialbacks& dialbacks() { return dialbacks_; }
   Leases& leases() { return leases_; }
-  Drain& handovers() { return drain_; }
+  Handovers& handovers() { return handovers_; }
   Drain& drain() { return drain_; }
   PromotionGate& promotion_gate() { return promotion_gate_; }
   Fetcher& fetcher() { return fetcher_; }

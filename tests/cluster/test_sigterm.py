@@ -5,8 +5,8 @@ import signal
 import pytest
 
 import plasmid
-from load import mixed_buffers
-from support import PATIENCE_SECONDS, frozen, wait_until
+from load import load, mixed_buffers, primary_bytes, reading
+from support import MIB, PATIENCE_SECONDS, cache_on, frozen, random_bytes, wait_until
 
 
 def terminate(*nodes):
@@ -54,3 +54,87 @@ def test_a_whole_cluster_does_not_wait_for_the_deadline(start_cluster):
     for index in range(3):
         cluster.connect(index).put(b"x", copies=3, detached=True)
     terminate(*cluster.nodes)
+
+
+def put_and_leave(cluster, index, buffers, copies=1):
+    with cluster.connect(index) as store:
+        return store.put_many(buffers, job=store.job("results", copies=copies, detached=True))
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_rolling_restart_under_load_loses_nothing(start_cluster, copies):
+    cluster = start_cluster(4, drain_time="1h")
+    saved = {}
+    for index in range(4):
+        buffers = mixed_buffers(200)
+        saved.update(zip(put_and_leave(cluster, index, buffers, copies), buffers, strict=True))
+    for index, node in enumerate(cluster.nodes):
+        with cluster.connect((index + 1) % 4) as reader, load(reading(reader, saved)):
+            terminate(node)
+            node.restart()
+    assert cluster.connect(0).get_many(saved) == list(saved.values())
+
+
+def test_a_drain_waits_for_no_steward_and_passes_over_a_silent_node(start_cluster):
+    cluster = start_cluster(4, timeout=20, drain_time="1h")
+    buffers = mixed_buffers(100)
+    with cluster.connect(0) as store:
+        job = store.job("results", copies=2, detached=True)
+        refs = store.scatter(buffers, [cluster.names[1]] * len(buffers), job=job)
+    with frozen(cluster.nodes[0]):
+        terminate(cluster.nodes[1])
+        assert "event=drained" in cluster.nodes[1].log.read_text()
+        assert all(map(cluster.connect(2).contains, refs))
+        cluster.nodes[2].kill()
+        assert cluster.connect(3).get_many(refs) == buffers
+
+
+def test_a_cached_copy_that_has_become_the_last_is_handed_on(start_cluster):
+    cluster = start_cluster(3, timeout=20, drain_time="1h")
+    [ref] = put_and_leave(cluster, 0, [b"a result"])
+    with cluster.connect(1) as reader:
+        cache_on(reader, ref)
+    with frozen(cluster.nodes[0]):
+        terminate(cluster.nodes[1])
+    cluster.nodes[0].kill()
+    assert cluster.connect(2).get(ref) == b"a result"
+
+
+def test_a_drain_evicts_no_last_copy_of_a_job_whose_steward_has_just_died(start_cluster):
+    cluster = start_cluster(4, store="8MiB", timeout=3, drain_time="1h")
+    cached, moved = ([random_bytes(MIB) for _ in range(5)] for _ in range(2))
+    refs = put_and_leave(cluster, 0, cached)
+    reader = cluster.connect(2)
+    cache_on(reader, *refs)
+    cluster.connect(3).put(bytes(3 * MIB))
+    refs += put_and_leave(cluster, 1, moved)
+    with frozen(cluster.nodes[0]):
+        terminate(cluster.nodes[1])
+    cluster.nodes[0].restart()
+    fresh = cluster.connect(0)
+    assert all(fresh.get(ref) == data for ref, data in zip(refs, cached + moved, strict=True))
+
+
+def test_one_of_two_nodes_does_not_wait_for_a_third(start_cluster):
+    cluster = start_cluster(2, drain_time="1h")
+    refs = [*put_and_leave(cluster, 0, [b"one"]), *put_and_leave(cluster, 0, [b"two"], copies=2)]
+    for node in cluster.nodes:
+        terminate(node)
+        node.restart()
+    assert cluster.connect(1).get_many(refs) == [b"one", b"two"]
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_task_that_ends_on_a_draining_node_saves_its_result_elsewhere(start_cluster, copies):
+    cluster = start_cluster(3, drain_time="1h")
+    driver, task = cluster.connect(0), cluster.connect(1)
+    job, data = driver.job("results", copies=copies), random_bytes(MIB)
+    cluster.nodes[1].process.terminate()
+    wait_until(lambda: task.stats()["draining"], "the drain has begun")
+    refs = [task.put(b"small", job=job), task.put(data, job=job)]
+    refs.append(task.adopt(driver.put(data), job=job))
+    assert primary_bytes(task) == 0
+    cluster.nodes[1].kill()
+    if copies == 2:
+        cluster.nodes[2].kill()
+    assert driver.get_many(refs) == [b"small", data, data]

@@ -110,6 +110,10 @@ void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
 
 bool Steward::on_leaving(wire::In<wire::Leaving> leaving) {
   if (is_held()) return true;
+  if (leaving.is_in_service == 0) {
+    directory_.name_witnesses(leaving);
+    return true;
+  }
   std::vector<std::uint64_t> known;
   std::ranges::copy_if(leaving.items, std::back_inserter(known), [this](std::uint64_t number) {
     return directory_.has(number) || share_.is_freed(number);
