@@ -54,7 +54,7 @@ html_show_copyright = False
 
 SIDEBAR = {
     "Getting started": "docs/guide docs/installing examples/README",
-    "How-to guides": "docs/python docs/runtimes docs/datasets docs/durability docs/memory "
+    "How-to guides": "docs/python docs/runtimes docs/datasets docs/jobs docs/durability docs/memory "
     "docs/operations docs/benchmarks",
     "Explanations": "docs/architecture docs/membership docs/failures docs/performance "
     "docs/testing journal/README",
