@@ -32,15 +32,19 @@ from plasmid.jobs import Job
 from plasmid.store import Store
 
 if TYPE_CHECKING:
-    from plasmid import aio, datasets
+    from plasmid import aio, datasets, tasks
     from plasmid.cluster import LocalCluster as LocalCluster
+    from plasmid.driver import Driver, Handle
+    from plasmid.tasks import task
 
 __all__ = [
     "Cancelled",
     "ClusterError",
     "Dataset",
     "Draft",
+    "Driver",
     "Error",
+    "Handle",
     "InvalidArgument",
     "Job",
     "JobEnded",
@@ -62,7 +66,11 @@ __all__ = [
     "aio",
     "connect",
     "datasets",
+    "task",
+    "tasks",
 ]
+
+_LOADED_LATE = {"LocalCluster": "cluster", "Driver": "driver", "Handle": "driver", "task": "tasks"}
 
 
 def connect(socket_path: str | os.PathLike | None = None, timeout: float | None = None) -> Store:
@@ -78,11 +86,9 @@ def connect(socket_path: str | os.PathLike | None = None, timeout: float | None 
 if not TYPE_CHECKING:  # Or a checker would accept any name.
 
     def __getattr__(name):
-        if name == "LocalCluster":
-            from plasmid.cluster import LocalCluster
-
-            return LocalCluster
-        if name in ("aio", "datasets"):
+        if name in _LOADED_LATE:
+            return getattr(importlib.import_module(f"plasmid.{_LOADED_LATE[name]}"), name)
+        if name in ("aio", "datasets", "tasks"):
             return importlib.import_module(f"plasmid.{name}")
         raise AttributeError(f"module 'plasmid' has no attribute {name!r}")
 

@@ -1,4 +1,4 @@
-"""examples/hello.py and examples/align.py. The others have test_cpp_client and test_ray_example."""
+"""examples/hello.py and examples/align.py. The others have test_cpp_client and test_pipeline."""
 
 import os
 import re
