@@ -6,6 +6,7 @@ import inspect
 import operator
 import os
 import threading
+import time
 from collections.abc import Callable, Iterable
 from typing import Any, TypeVar, overload
 
@@ -23,6 +24,7 @@ Task = Callable[..., Any]
 # Results of up to this size are copied once more, so that one call can save many.
 _MOST_BATCHED_BYTES = 1 << 20
 _BATCH_BYTES = 32 << 20
+_MOST_SECONDS_TO_RESTART = 30
 
 # By process, since a forked child can use neither its parent's connection nor its lock.
 _connections: dict[tuple[int, str], Store] = {}
@@ -40,8 +42,23 @@ def _connected(doubted: Store | None = None) -> Store:
     with _locks.setdefault(process, threading.Lock()):
         store = _connections.get(key)
         if store is None or store._has_ended() or (store is doubted and not _answers(store)):
-            store = _connections[key] = Store(layout.default_socket())
+            store = _connections[key] = _connect(had_node=store is not None)
         return store
+
+
+def _connect(had_node: bool) -> Store:
+    """Waits for a node that has run here. It may restart, or its machine may be about to go: a
+    runtime runs a task again if its worker dies, but not if it raises.
+    """
+    path, give_up = layout.default_socket(), time.monotonic() + _MOST_SECONDS_TO_RESTART
+    while True:
+        try:
+            return Store(path)
+        except NodeUnreachable:
+            had_node = had_node or os.path.exists(path)
+            if not had_node or time.monotonic() > give_up:
+                raise
+        time.sleep(0.1)
 
 
 def _answers(store: Store) -> bool:

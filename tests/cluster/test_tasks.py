@@ -67,8 +67,10 @@ def test_a_pipeline_runs_on_mpi(cluster):
 def test_a_task_connects_again_after_its_node_has_restarted(cluster, here, job):
     numbers = count(5, job=job)
     cluster.nodes[1].kill()
-    cluster.nodes[1].restart()
-    assert here.get_value(total([numbers], weights={"all": 2}, job=job)) == 20
+    with futures.ThreadPoolExecutor(1) as pool:
+        summed = pool.submit(total, [numbers], weights={"all": 2}, job=job)
+        cluster.nodes[1].restart()
+    assert here.get_value(summed.result()) == 20
 
 
 def test_a_task_can_be_given_its_job_and_refs_that_are_not_read(here, job):
