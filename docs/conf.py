@@ -53,7 +53,7 @@ html_copy_source = False
 html_show_copyright = False
 
 SIDEBAR = {
-    "Getting started": "docs/guide docs/installing examples/README",
+    "Getting started": "docs/guide docs/pipelines docs/installing examples/README",
     "How-to guides": "docs/python docs/runtimes docs/datasets docs/jobs docs/durability docs/memory "
     "docs/operations docs/benchmarks",
     "Explanations": "docs/architecture docs/membership docs/failures docs/performance "
