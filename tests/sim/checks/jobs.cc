@@ -9,6 +9,14 @@ namespace {
 
 bool is_sound_copy(const Presence& holder) { return holder.is_visible() && !holder.was_damaged; }
 
+std::string holders_of(const Object& object) {
+  std::string text;
+  for (const auto& [node, holder] : object.presences) {
+    if (is_sound_copy(holder)) text += fmt::format(" n{}", node);
+  }
+  return text;
+}
+
 }  // namespace
 
 void JobChecks::judge_read(const Call& call, const Call::Item& item) {
@@ -22,8 +30,8 @@ void JobChecks::judge_read(const Call& call, const Call::Item& item) {
 void JobChecks::judge_loss(const Call& call, const Call::Item& item, const Failure& failure) {
   const Object& object = item.object;
   if (was_in_reach_throughout(call, item)) {
-    return run_.violate("I5 false loss", "{} gave {} for {}, of which a copy was in reach",
-                        call.name, describe(failure), short_name(object.ref.id));
+    return run_.violate("I5 false loss", "{} gave {} for {}, which is on{}", call.name,
+                        describe(failure), short_name(object.ref.id), holders_of(object));
   }
   if (news_.has_spread(object.free_news, call.start) &&
       !news_.may_be_forgotten(*object.free_news) &&
@@ -156,9 +164,8 @@ std::string JobChecks::unrepaired() const {
     for (const Object* object : job.objects) {
       const std::uint64_t sources = object->count_holders(
           [&](const Presence& holder) { return is_sound_copy(holder) && is_running(holder.node); });
-      const std::uint64_t primaries = object->count_holders([&](const Presence& holder) {
-        return holder.primary_until == kNever && is_running(holder.node);
-      });
+      const std::uint64_t primaries = object->count_holders(
+          [&](const Presence& holder) { return holder.is_kept() && is_running(holder.node); });
       if (!object->is_live() || sources == 0 || primaries >= std::min(object->copies, willing))
         continue;
       return fmt::format("{} has {} of {} primaries", short_name(object->ref.id), primaries,
@@ -171,8 +178,7 @@ std::string JobChecks::unrepaired() const {
 std::string JobChecks::surplus() const {
   for (const JobRecord& job : catalog_.jobs()) {
     for (const Object* object : job.objects) {
-      const std::uint64_t primaries = object->count_holders(
-          [](const Presence& holder) { return holder.primary_until == kNever; });
+      const std::uint64_t primaries = object->count_holders(std::mem_fn(&Presence::is_kept));
       if (!object->is_live() || primaries <= object->copies) continue;
       return fmt::format("{} has {} primaries, and needs {}", short_name(object->ref.id), primaries,
                          object->copies);

@@ -13,14 +13,6 @@ bool is_saved(const Presence& holder) {
   return holder.primary_until != Time{} && !holder.was_demoted;
 }
 
-// Invariant I1. A witness may crash after it has vouched, but its word lapses.
-bool has_stand_ins(const Presence& leaving, Time lapsed) {
-  return leaving.object.count_holders([&](const Presence& holder) {
-    const bool is_primary = holder.primary_until == kNever || holder.primary_lost >= lapsed;
-    return &holder != &leaving && is_primary;
-  }) >= leaving.object.copies;
-}
-
 }  // namespace
 
 // A demoted copy stays in the table, unless it is evicted in the same step. The Census judges any
@@ -29,6 +21,7 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   drained_until_[node] = is_draining ? kNever : std::min(drained_until_[node], run_.now());
   Map<OwnerId, std::uint64_t> kept;
   std::uint64_t detached = 0;
+  Map<const JobRecord*, std::uint64_t> of_job;
   store.for_each_primary([&](const Copy& copy) {
     const std::uint64_t quota = run_.scenario.quota_bytes;
     if (catalog_.find(copy.id) == nullptr) return;
@@ -41,6 +34,10 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
       run_.violate("9d quota", "n{} keeps too many detached objects", node);
     }
     if (object.owner.job != nullptr && !copy.is_visible()) return;  // It is provisional.
+    if (quota > 0 && object.owner.job != nullptr &&
+        (of_job[object.owner.job] += Layout(object.ref.size).footprint()) > quota) {
+      run_.violate("9d quota", "n{} keeps too much of the job of {}", node, short_name(copy.id));
+    }
     Presence& presence = catalog_.presence(object, node);
     if (presence.primary_until != kNever) check_promotion(presence, store, copy);
     presence.primary_until = kNever;
@@ -52,25 +49,51 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
     run_.violate("9d quota", "n{} miscounts what it keeps of {}", node, short_name(owner));
   }
   for (Presence* presence : catalog_.presences_on(node)) {
+    if (presence->object.owner.job != nullptr && presence->is_kept())
+      follow_handover(*presence, store.find(presence->object.ref.id));
     if (presence->primary_until != kNever) continue;
     presence->was_let_go = presence->was_let_go || is_draining;
     const Copy* copy = store.find(presence->object.ref.id);
     if (copy != nullptr && copy->primary) continue;
     presence->primary_until = run_.now();
     const Object& object = presence->object;
-    const bool is_spare = object.owner.job != nullptr
-                              ? has_stand_ins(*presence, run_.now() - run_.scenario.timeout)
-                              : object.count_holders(is_saved) > object.copies;
+    const bool is_spare = object.count_holders(is_saved) > object.copies;
     // One that is arriving is a new copy, begun in the step in which the primary went.
     const bool is_cache = copy != nullptr && copy->is_whole() && !presence->was_damaged;
     presence->was_demoted =
         is_cache || (is_spare && !run_.scenario.is_roomy() && !presence->was_damaged);
     if (presence->was_demoted) presence->is_primary = false;
-    if (!presence->was_demoted) presence->primary_lost = run_.now();
     if (!is_cache || is_spare || !object.is_live()) continue;
-    run_.violate(object.owner.job != nullptr ? "I1 primaries" : "2a stand-in",
-                 "n{} demoted {} too soon", node, short_name(object.ref.id));
+    run_.violate("2a stand-in", "n{} demoted {} too soon", node, short_name(object.ref.id));
   }
+}
+
+// A primary counts for as long as it cannot be evicted.
+void Primaries::follow_handover(Presence& presence, const Copy* copy) {
+  const bool is_there = copy != nullptr && copy->is_visible();
+  presence.is_leaving = is_there && !copy->primary && copy->retained;
+  if (is_there && copy->primary) return;
+  presence.primary_until = std::min(presence.primary_until, run_.now());
+  if (presence.is_leaving) return;
+  const bool may_be_evicted = !run_.scenario.is_roomy() && has_stand_ins(presence);
+  if (presence.was_damaged || !(is_there || may_be_evicted)) {
+    presence.primary_lost = run_.now();
+    return;
+  }
+  presence.was_demoted = true;
+  presence.is_primary = false;
+  if (!presence.object.is_live() || has_stand_ins(presence)) return;
+  run_.violate("I1 primaries", "n{} let go of {} too soon", presence.node,
+               short_name(presence.object.ref.id));
+}
+
+// A witness may crash after it has vouched, but its word lapses.
+bool Primaries::has_stand_ins(const Presence& leaving) const {
+  const Time lapsed = run_.now() - run_.scenario.timeout;
+  const auto stands_in = [&](const Presence& holder) {
+    return &holder != &leaving && (holder.is_kept() || holder.primary_lost >= lapsed);
+  };
+  return leaving.object.count_holders(stands_in) >= leaving.object.copies;
 }
 
 // A sound primary may be given up for it, so the copy that was cache must be sound too.
@@ -84,8 +107,9 @@ void Primaries::check_promotion(const Presence& presence, const Store& store, co
 void Primaries::on_node_died(NodeId node) {
   drained_until_[node] = std::min(drained_until_[node], run_.now());
   for (Presence* presence : catalog_.presences_on(node)) {
-    if (presence->primary_until == kNever)
-      presence->primary_until = presence->primary_lost = run_.now();
+    if (presence->is_kept()) presence->primary_lost = run_.now();
+    presence->primary_until = std::min(presence->primary_until, run_.now());
+    presence->is_leaving = false;
   }
 }
 
@@ -101,8 +125,10 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
     const Object& object = presence->object;
     const bool was_missed = presence->primary_until == Time{} && !object.is_live();
     const bool counts = presence->primary_until >= call.start || was_missed;
-    const bool shares_quota = object.ref.id.owner == owner ||
-                              (object.owner.is_resident && catalog_.owner(owner).is_resident);
+    const bool shares_quota =
+        object.ref.id.owner == owner ||
+        (object.owner.job != nullptr && object.owner.job == catalog_.owner(owner).job) ||
+        (object.owner.is_resident && catalog_.owner(owner).is_resident);
     if (shares_quota && counts) more += Layout(object.ref.size).footprint();
   }
   return run_.scenario.quota_bytes > 0 && more > run_.scenario.quota_bytes;
@@ -160,14 +186,16 @@ void Primaries::on_drain_started(NodeId node) {
 void Primaries::judge_left(NodeId node, const Store& store) {
   judge_drained(node, store);
   const Time began = drains_.at(node).first;
-  for (const Presence* left : catalog_.presences_on(node)) {
+  for (Presence* left : catalog_.presences_on(node)) {
     const Object& object = left->object;
     if (object.owner.job == nullptr || !object.is_live() || !left->is_visible()) continue;
     const auto stays = [&](const Presence& holder) {
-      return holder.node != node && holder.primary_until >= began;
+      return holder.node != node && (holder.is_kept() || holder.primary_until >= began);
     };
-    if (left->was_damaged || object.count_holders(stays) > 0) continue;
-    run_.violate("sigterm", "n{} has left with a copy of {}, which has no primary", node,
+    const bool is_safe = left->is_kept() ? has_stand_ins(*left) : object.count_holders(stays) > 0;
+    left->is_leaving = false;
+    if (left->was_damaged || is_safe) continue;
+    run_.violate("sigterm", "n{} has left with a copy of {}, which lacks primaries", node,
                  short_name(object.ref.id));
   }
 }

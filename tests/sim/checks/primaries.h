@@ -33,6 +33,9 @@ class Primaries {
   bool was_draining(NodeId node, Time since) const { return drained_until_[node] >= since; }
 
  private:
+  // Invariant I1 of journal/jobs.md.
+  void follow_handover(Presence& presence, const Copy* copy);
+  bool has_stand_ins(const Presence& leaving) const;
   void check_promotion(const Presence& presence, const Store& store, const Copy& copy);
   bool could_be_replicated(const Call& call, const Object& object) const;
 

@@ -132,7 +132,11 @@ Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::u
     std::vector<Object*> saved;
     std::vector<Object*> failed;
     for (std::size_t i = 0; i < objects.size(); ++i) {
-      (outcomes[i].failure ? failed : saved).push_back(objects[i]);
+      const Failure& failure = outcomes[i].failure;
+      (failure ? failed : saved).push_back(objects[i]);
+      // A ref from a listing may lack this hint.
+      if (objects[i]->ref.is_of_job() && !failure && failure.node != Address{} && i % 2 == 0)
+        objects[i]->ref.set_second(failure.node);
     }
     abandon(failed);
     for (Object* object : saved) {

@@ -163,10 +163,10 @@ class JobCases : Script {
     const auto tenths = [&](std::uint64_t count) {
       return store * count / 10 / Layout(size_).footprint();
     };
+    const Objects filler = put(make_job(1), tenths(7), creator_.node(), creator_.node());
     Objects singles = put(make_job(1), tenths(2));
     const bool drains = dice_.one_in(2);
     put(make_job(drains ? 1 : 2), tenths(4), spare_, drains ? spare_ : home_);
-    const Objects filler = put(make_job(1), tenths(7), creator_.node(), creator_.node());
     cache_on(reader_, singles);
     cache_on(reader_, filler);
     workload_.release_views();

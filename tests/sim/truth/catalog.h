@@ -52,6 +52,7 @@ struct Presence {
     Time end = kNever;
   };
 
+  bool is_kept() const { return primary_until == kNever || is_leaving; }
   bool is_visible() const { return !stays.empty() && stays.back().end == kNever; }
 
   Object& object;
@@ -64,6 +65,7 @@ struct Presence {
   bool was_declined = false;  // The owner has told its node to evict it, and not recorded it since.
   Time primary_until{};       // kNever while its node keeps it as a primary.
   Time primary_lost{};        // When a primary here last went other than by a handover.
+  bool is_leaving = false;    // A job's primary until lately, and retained for its handover since.
   bool is_primary = false;    // Of the current stay.
   bool was_demoted = false;   // That is how it last ceased to be a primary.
   bool was_damaged = false;   // By a flipped bit in this node's memory or file, or a failed read.
