@@ -23,7 +23,7 @@ A healthy cluster under load still gave 144,000 false errors. [One failure detec
 **Version 1.1 only fixes bugs,** most of which an independent review reproduced. [Each has an entry](bugs/README.md).
 
 **Version 2.0 removes causes.** Seven bugs of datasets came from giving tools a second name for their files, so commands now get [a mount over the master copy](covers.md). Each call used to find out for itself who was alive,
-and nodes now share [one view of the cluster](membership.md). [Jobs](jobs.md), whose objects outlive any machine, are designed and not yet built.
+and nodes now share [one view of the cluster](membership.md). The objects of [jobs](jobs.md) outlive any machine.
 
 ## The records
 | Subject | Decisions |
@@ -33,7 +33,7 @@ and nodes now share [one view of the cluster](membership.md). [Jobs](jobs.md), w
 | Small objects | [One small call](small-calls.md) · [Millions of objects](small-objects.md) · [Six removals](removals.md) |
 | Memory | [Writing to the store](store-memory.md) · [Admission](admission.md) · [Spilling](spilling.md) · [Fragmentation](fragmentation.md) · [The OOM killer](oom-killer.md) |
 | Failures | [One failure detector](failure-detector.md) · [One view of the cluster](membership.md) · [Copies, repair and drain](durability.md) · [Jobs](jobs.md) |
-| Using it | [Python values](python-values.md) · [Scopes](scopes.md) · [Dask](dask.md) · [Datasets](datasets.md) · [Covering master copies](covers.md) · [Master copies](master-copies.md) · [The wheel](wheels.md) · [Watching a cluster](operations.md) · [Encryption](encryption.md) · [Joining](joining.md) |
+| Using it | [Python values](python-values.md) · [Scopes](scopes.md) · [Tasks and handles](tasks.md) · [Dask](dask.md) · [Datasets](datasets.md) · [Covering master copies](covers.md) · [Master copies](master-copies.md) · [The wheel](wheels.md) · [Watching a cluster](operations.md) · [Encryption](encryption.md) · [Joining](joining.md) |
 | Measuring | [The benchmark](benchmark-harness.md) · [Real machines](real-machines.md) |
 | Testing | [The simulator](simulator.md) · [The fault test](fault-test.md) · [Fuzzing](fuzzing.md) · [Cluster tests](cluster-tests.md) · [Build time](build-time.md) |
 
