@@ -9,9 +9,10 @@
 namespace plasmid::sim {
 namespace {
 
-// By a node that is draining.
+// By a node that is draining. A scatter names its nodes, and may be refused.
 bool must_be_passed_on(const Call& call, const Call::Item& item) {
-  return item.object.owner.job != nullptr && item.reader == call.node;
+  const auto stays = [&](const Call::Item& each) { return each.reader == call.node; };
+  return item.object.owner.job != nullptr && std::ranges::all_of(call.items, stays);
 }
 
 }  // namespace

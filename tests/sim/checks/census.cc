@@ -25,6 +25,7 @@ void Census::take(NodeId node, const Store& store) {
 void Census::on_appeared(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.push_back({run_.now()});
+  presence.is_primary = presence.is_kept();
   if (object.owner.job != nullptr) return;
   presence.is_primary = !object.is_saved && presence.node == node_at(object.ref.home);
   if (presence.is_primary) presence.recorded = run_.now();

@@ -20,7 +20,6 @@ bool is_saved(const Presence& holder) {
 void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   drained_until_[node] = is_draining ? kNever : std::min(drained_until_[node], run_.now());
   Map<OwnerId, std::uint64_t> kept;
-  std::uint64_t detached = 0;
   Map<const JobRecord*, std::uint64_t> of_job;
   store.for_each_primary([&](const Copy& copy) {
     const std::uint64_t quota = run_.scenario.quota_bytes;
@@ -28,10 +27,6 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
     Object& object = catalog_.at(copy.id);
     if (quota > 0 && (kept[copy.id.owner] += Layout(object.ref.size).footprint()) > quota) {
       run_.violate("9d quota", "n{} keeps too much of {}", node, short_name(copy.id.owner));
-    }
-    if (object.owner.is_resident) detached += Layout(object.ref.size).footprint();
-    if (quota > 0 && detached > quota) {
-      run_.violate("9d quota", "n{} keeps too many detached objects", node);
     }
     if (object.owner.job != nullptr && !copy.is_visible()) return;  // It is provisional.
     if (quota > 0 && object.owner.job != nullptr &&
@@ -127,8 +122,7 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
     const bool counts = presence->primary_until >= call.start || was_missed;
     const bool shares_quota =
         object.ref.id.owner == owner ||
-        (object.owner.job != nullptr && object.owner.job == catalog_.owner(owner).job) ||
-        (object.owner.is_resident && catalog_.owner(owner).is_resident);
+        (object.owner.job != nullptr && object.owner.job == catalog_.owner(owner).job);
     if (shares_quota && counts) more += Layout(object.ref.size).footprint();
   }
   return run_.scenario.quota_bytes > 0 && more > run_.scenario.quota_bytes;

@@ -24,7 +24,7 @@ wire::Route route_to_owner(const Object& object) { return wire::route_of(object.
 
 }  // namespace
 
-// A third of the owners are mostly short of memory, as a node's resident may be.
+// A third of the owners are mostly short of memory, as a steward may be.
 MayGrow Client::memory_of(OwnerId id) {
   if (static_cast<std::uint64_t>(id) % 3 != 0) return {};
   return [asked = 0](std::uint64_t /*bytes*/, bool is_optional) mutable {
@@ -32,12 +32,11 @@ MayGrow Client::memory_of(OwnerId id) {
   };
 }
 
-Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
-               Process& node_process, const Files& files)
+Client::Client(World& world, OwnerId id, NodeId node, Memory memory, Process& node_process,
+               const Files& files)
     : Process(world.run, world.cores),
       world_(world),
       id_(id),
-      resident_(resident),
       node_(node),
       memory_(std::move(memory)),
       node_process_(node_process),
@@ -74,12 +73,7 @@ void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved 
     };
     return jobs_.ask_for_numbers(*saving.job, saving.copies, refs.size(), on_numbers);
   }
-  if (!saving.detached) return allocate(refs, saving.copies, on_saved);
-  const wire::Tag tag = expect_answer<wire::Numbers>([=, this](wire::Numbers numbers) mutable {
-    for (std::uint64_t number = numbers.first; Ref & ref : refs) ref.id = {resident_, number++};
-    allocate(refs, saving.copies, on_saved);
-  });
-  wire::append(outbox(), wire::AskNumbers{tag, refs.size()});
+  allocate(refs, saving.copies, on_saved);
 }
 
 void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved) {
@@ -159,7 +153,6 @@ void Client::abandon(const std::vector<Object*>& objects) {
     return wire::append(outbox(), wire::Free{route_to_owner(*objects[0]), next_tag_++},
                         numbers_of(objects));
   }
-  if (!objects.empty() && objects[0]->owner.is_resident) return free(objects);
   directory_.abandon(numbers_of(objects), run_.now());
   wake();
 }

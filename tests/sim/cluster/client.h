@@ -22,14 +22,13 @@ class Client final : public Process {
   };
   struct Saving {
     std::uint64_t copies = 1;
-    bool detached = false;
     JobRecord* job = nullptr;
   };
   using OnSaved = std::function<void(Object&)>;
   using OnAllSaved = std::function<void(const Objects& saved, std::size_t failed)>;
 
-  Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
-         Process& node_process, const Files& files);
+  Client(World& world, OwnerId id, NodeId node, Memory memory, Process& node_process,
+         const Files& files);
 
   OwnerId id() const { return id_; }
   NodeId node() const { return node_; }
@@ -129,7 +128,6 @@ class Client final : public Process {
 
   World& world_;
   OwnerId id_;
-  OwnerId resident_;
   NodeId node_;
   Memory memory_;
   Process& node_process_;

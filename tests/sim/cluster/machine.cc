@@ -73,7 +73,6 @@ Machine::Machine(World& world, NodeId id)
       if (copy != nullptr && copy->storage().is_spilled()) presence->was_damaged = true;
     }
   };
-  world.catalog.add_owner(core_.resident(), id).is_resident = true;
   world.views.on_started(id, core_.membership());
   world.news.on_started(id);
   wake();
@@ -81,7 +80,6 @@ Machine::Machine(World& world, NodeId id)
 
 Machine::~Machine() {
   for (const auto& client : clients_) on_owner_ended(*client, true);
-  world_.catalog.owner(core_.resident()).ended = run_.now();
   world_.primaries.on_node_died(id_);
   world_.census.on_node_died(id_);
   world_.datasets.on_node_died(id_);
@@ -91,8 +89,7 @@ Machine::~Machine() {
 
 Client& Machine::add_client() {
   const OwnerId id = core_.add_worker();
-  return *clients_.emplace_back(
-      std::make_unique<Client>(world_, id, core_.resident(), id_, memory_, *this, files_));
+  return *clients_.emplace_back(std::make_unique<Client>(world_, id, id_, memory_, *this, files_));
 }
 
 Client* Machine::find_client(OwnerId id) const {

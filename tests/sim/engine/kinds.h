@@ -27,6 +27,7 @@ enum class Kind : std::uint8_t {
   kTimedPushes,
   kJobs,      // All objects are in jobs, and nodes leave, are removed, or never return.
   kJobCases,  // The same, after one of the hard cases of journal/jobs.md.
+  kDetached,  // Ordinary calls and faults, with detached objects among the workers' own.
 };
 
 struct KindOfSeed {
@@ -57,6 +58,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"timed-pushes", 0},
     {"jobs", 0},
     {"job-cases", 0},
+    {"detached", 0},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

@@ -173,6 +173,7 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
       scenario.heap_bytes = dice.spread(48 * kKiB, 4 * kMiB);
       return draw_shape(scenario, dice, roll < 50 ? Shape::kCrumbs : Shape::kMixed);
     case Kind::kTimedPushes:
+    case Kind::kDetached:
       return draw_shape(scenario, dice, unscripted);
     case Kind::kUnfairTcp:
       return draw_shape(scenario, dice, Shape::kBacklog);

@@ -83,8 +83,9 @@ Client::Saving Workload::any_saving() {
     return {.copies = job->copies, .job = job};
   }
   const auto copies = std::min<std::uint64_t>(dice_.among({1, 1, 1, 2, 2, 3}), machines_.size());
-  if (scenario_.is_of_jobs()) return {.copies = copies, .job = &world_.catalog.jobs().front()};
-  return {.copies = copies, .detached = dice_.one_in(5)};
+  const bool is_detached =
+      scenario_.is_of_jobs() || (dice_.one_in(5) && scenario_.kind == Kind::kDetached);
+  return {.copies = copies, .job = is_detached ? &world_.catalog.jobs().front() : nullptr};
 }
 
 void Workload::begin() {
@@ -280,10 +281,6 @@ void Workload::clean_up() {
   for (const auto& [id, objects] : by_owner) {
     if (const JobRecord* job = objects.front()->owner.job) {
       if (job->id == kStandingJob) any_new_worker().free(objects);
-      continue;
-    }
-    if (objects.front()->owner.is_resident) {
-      machines_[objects.front()->owner.node]->add_client().free(objects);
       continue;
     }
     Client& owner = *machines_[objects.front()->owner.node]->find_client(id);

@@ -34,10 +34,9 @@ class Content {
   std::vector<std::uint64_t> sums_;  // Of a large object.
 };
 
-// A worker, a node's resident, or a share of a job.
+// A worker, or a share of a job.
 struct Owner {
   NodeId node;
-  bool is_resident = false;
   JobRecord* job = nullptr;  // Of a share, which never ends.
   std::uint64_t copies = 1;  // Of a share's objects.
   Time ended = kNever;       // When its node knew, or died.
