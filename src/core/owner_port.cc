@@ -45,6 +45,13 @@ void HolderProbe::on_stored() {
   if (tools_.transfer.detector().wait(*this, {holder_}, tools_.context.now)) answer(false);
 }
 
+// The Detector would say the same only at its next tick.
+void HolderProbe::on_link_lost() {
+  if (!ListHook<HolderProbe>::is_linked() || !believes_refusals()) return;
+  const Failure why = tools_.transfer.detector().blame(ErrorCode::kNodeUnreachable, holder_);
+  if (why.cause == Cause::kRefused) answer(false);
+}
+
 bool HolderProbe::believes_refusals() const {
   return failed_at_ < started_ - tools_.context.settings.timeout;
 }
@@ -185,6 +192,7 @@ bool OwnerPort::is_concerned_with(PeerId peer) const {
 
 // LinkLost is only a hint, so it is not queued for an owner that has stopped reading.
 void OwnerPort::on_link_lost(PeerId peer) {
+  if (const auto probe = probes_.find(peer); probe != probes_.end()) probe->second.on_link_lost();
   if (!is_concerned_with(peer) || inbox().size() >= kMostUnread) return;
   wire::append(inbox(), wire::LinkLost{{id_, tools_.transfer.peers().address(peer)}});
 }

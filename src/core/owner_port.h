@@ -22,6 +22,7 @@ class HolderProbe final : public ListHook<HolderProbe>, private Detector::Wait {
   void on_pong(Time asked);
   // The holder has stored a copy, so the silence that was being counted is over.
   void on_stored();
+  void on_link_lost();
 
  private:
   // So that a repair begins as soon as a holder has been killed. The next probe stays open, so that
