@@ -129,6 +129,10 @@ bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
     ping_owner();
     return true;
   }
+  if (!first_partner_ && wire::Kinds<wire::Replicate, wire::Leaving>::include(message)) {
+    first_partner_ = tools_.transfer.roster().take_first_partner();
+    has_roster_ = false;
+  }
   // No repair is possible until the owner has heard of a second holder, or been asked for one.
   const bool needs_roster =
       wire::Kinds<wire::Replicate, wire::Leaving, wire::Report>::include(message);
@@ -217,11 +221,10 @@ void OwnerPort::on_new_roster() {
   is_roster_stale_ = inbox().size() >= kMostUnread;
   if (is_roster_stale_) return;
   const Roster& roster = tools_.transfer.roster();
-  wire::append(
-      inbox(),
-      wire::Roster{.rack = tools_.context.settings.rack,
-                   .first_partner = static_cast<std::uint32_t>(checksum_of(bytes_of(id_)))},
-      roster.ring().members());
+  wire::append(inbox(),
+               wire::Roster{.rack = tools_.context.settings.rack,
+                            .first_partner = first_partner_.value_or(0)},
+               roster.ring().members());
 }
 
 void OwnerPort::end() {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "transfer/transfer.h"
 
@@ -86,6 +87,7 @@ class OwnerPort {
   OwnerId id_;
   Set<PeerId> holders_{kSelf};
   Set<PeerId> guarded_;
+  std::optional<std::uint32_t> first_partner_;  // Once the owner has copies to place.
   bool has_roster_ = false;
   bool is_roster_stale_ = false;  // It changed while the owner was not reading.
   Time pinged_at_ = kNever;       // While a ping is open.

@@ -40,11 +40,12 @@ void Holders::on_roster(const wire::In<wire::Roster>& roster) {
   for (const wire::RosterEntry& entry : roster.items) {
     const HolderIndex index = roster_.emplace_back(index_of(entry.address));
     holders_[index].listed = true;
-    if (before.empty()) holders_[index].partner = roster.first_partner;
+    if (roster.first_partner != first_partner_) holders_[index].partner = roster.first_partner;
     if (entry.is_unheard == 0) on_rack(index, entry.rack);
     set_health(index, entry.health);
   }
   on_rack(kOwnNode, roster.rack);
+  first_partner_ = roster.first_partner;
   // A node that is no longer a member may be gone, or only taken out of --peers.
   for (const HolderIndex index : before) {
     if (holders_[index].listed || holders_[index].is_absent()) continue;

@@ -220,6 +220,7 @@ class Holders {
   Set<HolderIndex> expected_;  // To answer by the next tick.
   Ring ring_;
   std::vector<HolderIndex> roster_;  // By place on the ring.
+  std::uint32_t first_partner_ = 0;
   Serial probes_sent_ = 0;
   std::size_t down_count_ = 0;
   std::uint32_t times_found_full_ = 0;

@@ -17,10 +17,13 @@ Ring::Ring(std::span<const wire::RosterEntry> in_order)
 
 // Each rack's members are spaced evenly round the ring, in the order of their hashes. So neighbours
 // by address, which often share a switch or are restarted one after another, are seldom partners.
+// Where all are partners they stand in order of address, which an operator can follow.
 Ring Ring::of(std::vector<wire::RosterEntry> members) {
   std::map<wire::Rack, std::map<std::pair<std::uint64_t, Address>, wire::RosterEntry>> racks;
   for (const wire::RosterEntry& member : members) {
-    racks[member.rack][{checksum_of(bytes_of(member.address)), member.address}] = member;
+    const bool is_hashed = members.size() > kPartners + 1;
+    racks[member.rack][{is_hashed ? checksum_of(bytes_of(member.address)) : 0, member.address}] =
+        member;
   }
   std::multimap<std::uint64_t, wire::RosterEntry> by_angle;
   for (std::uint64_t phase = 0; const auto& [rack, mates] : racks) {
@@ -61,6 +64,7 @@ std::span<const Ring::Place> Ring::partners_of(const Address& node) const {
   };
   if (const wire::RosterEntry* member = find(node)) collect_outside(member->rack);
   if (partners.empty()) collect_outside(wire::Rack{});
+  std::ranges::sort(partners, {}, [&](Place place) { return place - origin; });  // It wraps.
   return partners;
 }
 

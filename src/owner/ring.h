@@ -30,7 +30,7 @@ class Ring {
   std::span<const wire::RosterEntry> members() const { return members_; }
   const wire::RosterEntry* find(const Address& node) const;
 
-  // Nearest first, whatever their health. A node that is no member has partners too.
+  // In order round the ring, whatever their health. A node that is no member has partners too.
   std::span<const Place> partners_of(const Address& node) const;
 
   // Visits the *line* of a node, until `visit` returns true: its partners, beginning with number

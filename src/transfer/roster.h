@@ -42,6 +42,8 @@ class Roster final : private membership::ViewLinks {
   std::size_t closed() const { return closed_; }
   // The same members, with their racks and states, for choosing where a copy goes.
   const Ring& ring() const { return ring_; }
+  // The node's owners begin with different partners, since each may place only one object.
+  std::uint32_t take_first_partner() { return first_partner_++; }
   // Rises with each change of the members or of their states.
   std::uint64_t version() const { return version_; }
   // Whether the view has the node down or gone.
@@ -75,6 +77,7 @@ class Roster final : private membership::ViewLinks {
   std::size_t closed_ = 0;
   std::size_t gone_ = 0;
   Ring ring_;
+  std::uint32_t first_partner_ = 0;
   std::uint64_t version_ = 0;
   Time refresh_at_ = kNever;
   Time refreshed_at_ = Time::min();

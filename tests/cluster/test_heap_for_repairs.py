@@ -26,7 +26,7 @@ def test_a_node_that_has_scattered_all_it_can_record_outlives_their_home(
         cluster.connect(1).drain()
     cluster.nodes[1].kill()
     wait_until(
-        lambda: all(set(cluster.names[2:]) <= set(store.locations(ref)) for ref in sample),
+        lambda: all(len(set(store.locations(ref)) - {cluster.names[1]}) >= 2 for ref in sample),
         "each object has two primaries again",
     )
 

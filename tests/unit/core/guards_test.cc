@@ -10,8 +10,8 @@ class Guarding : public CoreFixture {
     for (const OwnerId owner : owners_) guard(owner, true);
   }
 
-  void guard(OwnerId owner, bool is_wanted) {
-    const Buffer message = encoded(wire::Guard{{owner, node(1)}, is_wanted ? 1U : 0U});
+  void guard(OwnerId owner, bool is_wanted, int holder = 1) {
+    const Buffer message = encoded(wire::Guard{{owner, node(holder)}, is_wanted ? 1U : 0U});
     ASSERT_TRUE(core_.on_worker_message(owner, first_in(message)));
   }
 
@@ -31,6 +31,25 @@ TEST_F(Guarding, ManyOwnersShareOnePingAndAreWarnedOnlyIfItIsLate) {
   for (const OwnerId owner : owners_) {
     EXPECT_THAT(take<wire::Overdue>(to_workers_[owner]), SizeIs(1));
   }
+}
+
+TEST_F(Guarding, AnyNumberOfHoldersShareAFixedNumberOfPings) {
+  constexpr int kHolders = 500;
+  for (int holder = 2; holder <= kHolders; ++holder) guard(worker_, true, holder);
+  Set<int> pinged;
+  for (Ticks tick = 0; tick <= kAskAfter + (kHolders / Guards::kMostPings); ++tick) {
+    pass(1);
+    std::size_t pings = 0;
+    for (int holder = 1; holder <= kHolders; ++holder) {
+      for (const wire::NodePing& ping : take<wire::NodePing>(sent_to(holder))) {
+        ++pings;
+        pinged.insert(holder);
+        hear(holder, encoded(wire::NodePong{ping.sent, 1}));
+      }
+    }
+    EXPECT_LE(pings, Guards::kMostPings);
+  }
+  EXPECT_THAT(pinged, SizeIs(kHolders));
 }
 
 TEST_F(Guarding, EndsWithTheLastOwnerThatWantsIt) {

@@ -48,6 +48,11 @@ TEST(Partners, ChangeForOnlyEightNodesWhenOneWithoutARackJoins) {
   EXPECT_EQ(std::ranges::count_if(before.members(), has_changed), 8);
 }
 
+TEST(Partners, FollowTheAddressesWhereAllArePartners) {
+  EXPECT_THAT(Ring::of(ring_members(5)).line(node(2), 0, 9),
+              ElementsAre(node(3), node(4), node(0), node(1)));
+}
+
 TEST(Partners, ALineHasEveryOtherMemberOnce) {
   for (std::size_t count = 0; count < 24; ++count) {
     const Ring ring = Ring::of(ring_members(count, count % 4));

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <deque>
+#include <vector>
 
+#include "owner/ring.h"
 #include "unit/support.h"
 #include "wire/repair_messages.h"
 
@@ -9,11 +10,14 @@ namespace plasmid {
 
 // A ring on which the line of the first node has the others in the given order.
 inline Items<wire::Roster> lined_up(const std::vector<Address>& nodes) {
-  std::deque<wire::RosterEntry> ring;
-  for (const Address& next : nodes) {
-    ring.insert(ring.size() % 2 == 1 ? ring.end() : ring.begin(), wire::RosterEntry{next});
-  }
-  return {ring.begin(), ring.end()};
+  Items<wire::Roster> ring;
+  for (const Address& next : nodes) ring.push_back({next});
+  std::size_t next = 1;
+  Ring(ring).walk(nodes.at(0), 0, [&](Ring::Place place) {
+    ring[place] = {nodes[next++]};
+    return false;
+  });
+  return ring;
 }
 
 // Nodes 1 to `last`, and then node 0.
