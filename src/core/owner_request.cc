@@ -1,5 +1,7 @@
 #include "core/owner_request.h"
 
+#include <ranges>
+
 #include "core/worker.h"
 #include "transfer/shares.h"
 
@@ -74,7 +76,8 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
   outcomes.reserve(failures.size());
   const Share* share = transfer_.roster().shares().find(route_.owner);
   const Failure ended{ErrorCode::kJobEnded, Cause::kNone, route_.node};
-  for (const Failure& failure : failures) {
+  for (const Failure& failure : failures | std::views::take(objects_.size())) {
+    if (!failure) worker_.open_puts().end({route_.owner, objects_[outcomes.size()]});
     outcomes.push_back({0, share != nullptr && share->has_ended ? ended : failure});
   }
   reply<wire::Done>(outcomes);

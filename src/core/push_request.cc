@@ -36,6 +36,11 @@ std::vector<wire::Outcome> PushRequest::next_outcomes(std::size_t most) {
 }
 
 void PushRequest::on_done() {
+  if (order_->keep == wire::Keep::kScattered) {
+    for (const PushOrder::Item& item : order_->items) {
+      if (!item.failure) worker_.open_puts().on_stored(item.ref.id);
+    }
+  }
   if (order_->scatter != 0) {
     if (auto* scatter = worker_.find_request<Scatter>(order_->scatter)) scatter->on_sent();
   }

@@ -270,7 +270,10 @@ bool Worker::refuse_if_draining(wire::Tag tag, std::span<const Ref> refs) {
 }
 
 bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs) {
-  if (tools_.jobs->record(refs)) return true;
+  if (tools_.jobs->record(refs)) {
+    open_puts_.begin(refs);
+    return true;
+  }
   const Failure ended{ErrorCode::kJobEnded, Cause::kNone, tools_.context.settings.self};
   wire::append(outbox(), wire::Done{tag}, std::vector(refs.size(), wire::Outcome{0, ended}));
   return false;
@@ -287,6 +290,7 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
     if (tools_.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
       tools_.store.make_primary(copies[i]);
       transfer.leases().publish(copies[i], self, self);
+      open_puts_.on_stored(copies[i]->id);
     } else {
       outcomes[i].failure = {ErrorCode::kStoreFull, Cause::kOverQuota, self};
     }
@@ -328,6 +332,7 @@ bool Worker::on_free(const wire::In<wire::Free>& free) {
   if (free.items.size() > wire::kMostItems) return false;
   if (backlogs_[wire::Free::kKind] < kFreesAlwaysTaken ||
       tools_.heap.take(wire::backlog_of(free.items.size_bytes()), HeapBudget::Use::kCalls)) {
+    for (const std::uint64_t number : free.items) open_puts_.end({free.route.owner, number});
     if (free.route.kind == RefKind::kOfJob) return start<jobs::FreeCall>(free.tag, free);
     return start<FreeRequest>(free.tag, free.route, free.items);
   }
@@ -369,6 +374,7 @@ void Worker::on_answered(wire::Tag tag) {
 void Worker::end_owner() {
   if (!owner_) return;
   requests_.clear();
+  open_puts_.free_all(tools_.transfer.peers(), tools_.transfer.roster().shares());
   owner_->end();
   owner_.reset();
 }

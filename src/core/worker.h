@@ -14,6 +14,7 @@
 #include "core/checks.h"
 #include "core/gather_replies.h"
 #include "core/guards.h"
+#include "core/open_puts.h"
 #include "core/owner_port.h"
 #include "core/owner_request.h"
 #include "core/request.h"
@@ -23,8 +24,6 @@
 #include "wire/worker_messages.h"
 
 namespace plasmid {
-
-struct Share;
 
 class Layer;
 namespace jobs {
@@ -127,6 +126,7 @@ class Worker {
   // lives.
   void end_owner();
 
+  OpenPuts& open_puts() { return open_puts_; }
   OwnerId id() const { return id_; }
   int process() const { return process_; }
   const StableMap<wire::Tag, Request>& requests() const { return requests_; }
@@ -179,6 +179,7 @@ class Worker {
   std::vector<std::unique_ptr<Request>>& answered_;
   std::optional<OwnerPort> owner_{std::in_place, tools_, id_};
   const bool must_confirm_pushes_ = tools_.transfer.pushes().has_too_many_abandoned();
+  OpenPuts open_puts_;
   wire::Message handling_{};
   bool has_streamed_views_ = false;
   std::map<std::uint32_t, std::uint64_t> backlogs_;

@@ -51,20 +51,19 @@ std::uint64_t Drain::poll() {
   if (!is_open_) start();  // It has lapsed, or another call has finished first.
   if (const std::uint64_t left = handovers_.unconfirmed(); left > 0) return left;
   if (!roster_.shares().are_records_handed_on()) return 1;
-  if (!calling_) call_roll();
-  if (calling_->missing.empty()) {
-    answered_ = calling_;
-    if (answered_->began < context_.now - fresh_for_ / 2) {  // The links may simply be slow.
+  if (calling_ && calling_->missing.empty()) {
+    answered_ = std::exchange(calling_, std::nullopt);
+    if (is_older_than(fresh_for_ / 2)) {  // The links may simply be slow.
       fresh_for_ *= 2;
       ++gains_;
     }
-    call_roll();
   }
+  if (!calling_ && (!is_confirmed() || is_older_than(fresh_for_ / 2))) call_roll();
   return is_confirmed() ? 0 : 1;
 }
 
 bool Drain::is_confirmed() const {
-  return answered_ && answered_->began >= context_.now - fresh_for_ &&
+  return answered_ && !is_older_than(fresh_for_) &&
          answered_->successes == handovers_.successes() && handovers_.unconfirmed() == 0;
 }
 
@@ -72,6 +71,7 @@ void Drain::call_roll() {
   const auto witnesses = std::views::keys(handovers_.vouches().lives());
   calling_ = {context_.now, handovers_.successes(), {witnesses.begin(), witnesses.end()}};
   ping_the_missing();
+  if (witnesses.empty()) answered_ = std::exchange(calling_, std::nullopt);
 }
 
 void Drain::ping_the_missing() {

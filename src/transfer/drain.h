@@ -52,6 +52,9 @@ class Drain {
   void call_roll();
   void ping_the_missing();
   bool is_confirmed() const;
+  bool is_older_than(Duration age) const {
+    return !answered_ || answered_->began < context_.now - age;
+  }
 
   Context& context_;
   Peers& peers_;

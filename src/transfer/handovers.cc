@@ -290,14 +290,13 @@ void Handovers::open_more(Line& line) {
     const bool is_only_primary = copy->primary && copies_of(line.owner) <= 1;
     if (moves_itself(line) && (is_only_primary || line.is_steward_late)) {
       move(line, number, nullptr);
+      // One question warns the steward of the new primaries, and finds out whether it is back.
+      if (others.empty()) others.push_back(number);
     } else {
       (copy->primary ? primaries : others).push_back(number);
     }
   }
   if (seen == kCopiesInStep) step_left_ = 0;
-  if (moves_itself(line) && line.is_steward_late && !line.waiting.empty()) {
-    others.push_back(line.waiting.front());  // To find out whether it is back.
-  }
   ask_owner(line, primaries, true);
   ask_owner(line, others, false);
 }
