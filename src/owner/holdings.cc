@@ -84,7 +84,7 @@ bool Directory::has_copy_at_hand(std::uint64_t number) const {
 
 bool Directory::name_holders(Ref& ref) const {
   const Record* record = records_.find(ref.id.number);
-  if (record == nullptr || (record->is_being_put && !record->is_saved())) return false;
+  if (record == nullptr) return false;
   int named = 0;
   for (const Role role : {Role::kKept, Role::kSpare, Role::kCached, Role::kUnsure}) {
     for (const Location& location : record->locations) {

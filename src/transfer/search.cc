@@ -224,7 +224,19 @@ Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
                    context.tick_at(new_steward_at_) + kBriefly});
 }
 
+// One copy in reach is enough, even if this node can reach no steward that knows of it.
+void Search::seek_without_steward() {
+  const Context& context = tools_.context;
+  const Time heard = std::max(answered_, tools_.questions.last_answer(owner_));
+  const Time lately = context.now - context.length_of(kAskAfter);
+  if (std::max({started_, heard, sought_at_}) > lately) return;
+  if (tools_.detector.presumes_alive(owner_.node)) return;
+  sought_at_ = context.now;
+  tools_.roster.shares().seek(ref_.id);
+}
+
 void Search::follow_steward() {
+  seek_without_steward();
   const PeerId steward = tools_.roster.shares().steward_of(ref_);
   if (steward == owner_.node) return tools_.questions.remind(owner_);
   owner_.node = steward;

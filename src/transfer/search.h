@@ -125,6 +125,7 @@ class Search {
   Duration grace() const;
   Time final_list_due(Time since, const Prospects& swarm) const;
 
+  void seek_without_steward();
   void follow_steward();
   Ticks patience_with_steward(Time since, const Prospects& swarm) const;
   Failure blame_holders(Time since) const;
@@ -136,6 +137,7 @@ class Search {
   const Time started_;
   Time trouble_since_;  // Earlier than `started_` if the home was already denying other objects.
   std::optional<Detector::Watch> owner_watch_;  // Never empty.
+  Time sought_at_ = Time::min();
   Time new_steward_at_ = Time::min();
   bool lists_a_denier_ = false;  // The list that is arriving names a node that has said no.
   Question lookup_;

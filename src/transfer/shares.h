@@ -95,6 +95,11 @@ class Shares {
   std::vector<OwnerId> take_changed() { return std::exchange(changed_, {}); }
   bool has_changed() const { return !changed_.empty(); }
 
+  // Has every member asked for it. All searches share one message to each in a tick.
+  void seek(const ObjectId& id) { sought_.push_back(id); }
+  std::vector<ObjectId> take_sought() { return std::exchange(sought_, {}); }
+  bool has_sought() const { return !sought_.empty(); }
+
   // Goes before an offer or a piece of that owner's, if it is a share.
   void describe_to(PeerId peer, OwnerId id) {
     if (const Share* share = find(id)) describe_to(peer, *share);
@@ -113,6 +118,7 @@ class Shares {
   const Roster& roster_;
   StableMap<OwnerId, Share> shares_;
   std::vector<OwnerId> changed_;
+  std::vector<ObjectId> sought_;
   Set<Address> unreachable_;
   std::uint64_t stranger_changes_ = 0;
   Set<std::pair<PeerId, OwnerId>> described_;

@@ -25,8 +25,9 @@ struct Describe {
 
 struct JobRecord {
   JobInfo job;  // Of an ended job, only the id counts.
-  std::uint32_t has_ended = 0;
-  std::uint32_t age_s = 0;  // Of the end.
+  std::uint16_t has_ended = 0;
+  std::uint16_t absence = 0;  // Of its creator's node, in eighths of --orphan-time.
+  std::uint32_t age_s = 0;    // Of the end.
 };
 
 // Answered by Recorded.
@@ -145,7 +146,16 @@ struct ForgetShare {
   OwnerId share;
 };
 
-using JobPeerKinds = Kinds<Describe, RecordJobs, RecordFrees, Recorded, AskJob, RollCall, Holdings,
-                           HoldingsNoted, AskShares, ShareTotals, AskRefs, RefPage, ForgetShare>;
+// A reader's node to the members, when a steward does not answer. Items: objects. A member that has
+// some of them answers Found, or Located if there is a tag. The others say nothing.
+struct Seek {
+  static constexpr std::uint32_t kKind = 313;
+  using Item = ObjectId;
+  Tag tag;
+};
+
+using JobPeerKinds =
+    Kinds<Describe, RecordJobs, RecordFrees, Recorded, AskJob, RollCall, Holdings, HoldingsNoted,
+          AskShares, ShareTotals, AskRefs, RefPage, ForgetShare, Seek>;
 
 }  // namespace plasmid::wire

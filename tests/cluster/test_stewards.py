@@ -72,6 +72,7 @@ def test_a_free_and_an_end_outlast_a_restart_of_all_who_heard_them(start_cluster
         wait_until(lambda: away.node not in maker.nodes(), "it is down")
         maker.end_job(ended)
         maker.free([freed])
+        maker.close()
         for index in range(3):
             cluster.nodes[index].process.terminate()
             cluster.nodes[index].process.wait()

@@ -224,11 +224,21 @@ void LocateCall::on_tick() {
     return finish({ErrorCode::kObjectFreed, Cause::kNone, share.owner_node});
   }
   const PeerId steward = cluster_.shares.steward_of(share.id);
-  if (age_ < kWaitForHeir) return ask(steward);
-  finish({ErrorCode::kNodeUnreachable, Cause::kSilent, cluster_.peers.address(steward)});
+  ask(steward);
+  if (age_ >= kGiveUpAfter) {
+    leave();
+    return reply<wire::Holders>(std::vector(claimants_.begin(), claimants_.end()));
+  }
+  if (age_ < 2 * kAskAfter || age_ % kAskAfter != 0) return;
+  for (const PeerId node : cluster_.present()) {
+    cluster_.peers.send(node, wire::Seek{number_}, std::array{ObjectId{share.id, locate_.number}});
+  }
 }
 
-void LocateCall::on_answer(PeerId /*from*/, const wire::In<wire::Located>& located) {
+void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) {
+  if (located.route.owner == OwnerId{}) {
+    return static_cast<void>(claimants_.insert(cluster_.peers.address(from)));
+  }
   if (located.is_freed != 0) {
     return finish({ErrorCode::kObjectFreed, Cause::kNone, locate_.route.node});
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -121,6 +122,7 @@ class FreeCall final : public Call {
   bool is_recorded_ = false;
 };
 
+// If no steward answers, the holders speak for themselves.
 class LocateCall final : public Call {
  public:
   LocateCall(Worker& worker, wire::Tag tag, const wire::Locate& locate)
@@ -136,6 +138,7 @@ class LocateCall final : public Call {
   void on_tick() override;
 
   wire::Locate locate_;
+  std::set<Address> claimants_;
 };
 
 // Both listings first ask the members which shares there are. The holders of a share name it too,

@@ -8,6 +8,8 @@
 namespace plasmid::jobs {
 namespace {
 
+constexpr std::size_t kMostSoughtInTick = 1 << 20;  // Ids, to all members together.
+
 Duration round_length(const Settings& settings) {
   return std::max(settings.orphan_time, settings.timeout) / kRoundsInOrphanTime;
 }
@@ -92,7 +94,7 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   }
   if (const auto offer = message.as<wire::Offer>()) shares.learn(offer->ref);
   if (wire::JobPeerKinds::include(message)) return link == from && on_job_message(from, message);
-  if (wire::ToOwnerKinds::include(message)) return on_steward_message(message);
+  if (wire::ToOwnerKinds::include(message)) return on_steward_message(link, message);
   if (const auto gone = message.as<wire::OwnerGone>()) {
     const Share* share = shares.find(gone->owner);
     if (share == nullptr || from == kSelf) return std::nullopt;
@@ -105,13 +107,19 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
 }
 
 // A steward gets these as any owner does. Another node says nothing, since views will soon agree.
-std::optional<bool> Jobs::on_steward_message(const wire::Message& message) {
+std::optional<bool> Jobs::on_steward_message(PeerId link, const wire::Message& message) {
   if (message.body.size() < sizeof(wire::Route)) return std::nullopt;
   const auto route = load<wire::Route>(message.body);
   Share* share = route.kind == RefKind::kOfJob ? &cluster_.shares.learn(route)
                                                : cluster_.shares.find(route.owner);
   if (share == nullptr) return std::nullopt;
   follow_view();
+  if (share->has_ended && link != kSelf) tell_of(*share, peer_at(link));
+  if (const auto lookup = message.as<wire::Lookup>(); lookup && share->has_ended) {
+    cluster_.peers.send(link, wire::Listed{{share->id}, lookup->tag},
+                        std::vector(lookup->items.size(), wire::Listing{wire::Fate::kFreed, 1}));
+    return true;
+  }
   const bool is_worker = core_.workers().contains(share->id) && !stewards_.contains(share->id);
   return is_worker || steward_for(*share) != nullptr ? std::nullopt : std::optional(true);
 }
@@ -159,6 +167,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
         if (steward != nullptr) steward->on_ask_refs(from, ask);
       },
       [&](const wire::In<wire::RefPage>& page) { on_answer(from, page); },
+      [&](const wire::In<wire::Seek>& seek) { on_seek(from, seek); },
       [&](const wire::ForgetShare& spent) { frees_.forget(spent.share); },
   };
   return wire::JobPeerKinds::dispatch(message, cases);
@@ -216,6 +225,32 @@ void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
   for_each_part(totals, wire::kMostShareTotals,
                 [&](auto part) { cluster_.peers.send(from, wire::ShareTotals{ask.tag}, part); });
   cluster_.peers.send(from, wire::Recorded{ask.tag});
+}
+
+void Jobs::on_seek(PeerId from, const wire::In<wire::Seek>& seek) {
+  const Address& self = cluster_.context.settings.self;
+  std::map<OwnerId, std::vector<std::uint64_t>> held;
+  for (const ObjectId& id : seek.items) {
+    const Copy* copy = cluster_.store.find(id);
+    if (copy != nullptr && copy->is_visible()) held[id.owner].push_back(id.number);
+  }
+  for (const auto& [share, numbers] : held) {
+    seek.tag == 0 ? cluster_.peers.send(from, wire::Found{{share}, self}, numbers)
+                  : cluster_.peers.send(from, wire::Located{{}, seek.tag, 0}, std::span(&self, 1));
+  }
+}
+
+void Jobs::send_seeks() {
+  const std::vector<ObjectId> sought = cluster_.shares.take_sought();
+  if (sought.empty()) return;
+  // What does not fit is sought again later. Otherwise a long gather could queue gigabytes.
+  const std::vector<PeerId> nodes = cluster_.present();
+  const std::size_t most = std::max<std::size_t>(kMostSoughtInTick / nodes.size(), 1);
+  const auto some = std::span(sought).first(std::min(most, sought.size()));
+  for (const PeerId node : nodes | std::views::drop(1)) {
+    for_each_part(some, wire::kMostItems,
+                  [&](auto part) { cluster_.peers.send(node, wire::Seek{0}, part); });
+  }
 }
 
 // A node that is not running has no copy to drop, and knows of no job.
@@ -304,6 +339,7 @@ void Jobs::tick() {
   ledger_.tick();
   frees_.tick();
   reports_.tick();
+  send_seeks();
   for (const auto& steward : std::views::values(stewards_)) steward->roll().tick();
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->tick();
 }
@@ -315,7 +351,8 @@ void Jobs::flush() {
   if (frees_.has_work() && !std::exchange(has_swept_, true)) frees_.flush();
   reports_.flush();
   const bool is_told = ledger_.is_told();
-  bool needs_ticks = !is_told || !calls_.empty() || frees_.needs_ticks() || reports_.needs_ticks();
+  bool needs_ticks = !is_told || !calls_.empty() || cluster_.shares.has_sought() ||
+                     frees_.needs_ticks() || reports_.needs_ticks();
   for (const auto& steward : std::views::values(stewards_)) {
     steward->flush();
     needs_ticks = needs_ticks || steward->roll().needs_ticks();

@@ -52,12 +52,14 @@ class Jobs {
 
  private:
   bool on_job_message(PeerId from, const wire::Message& message);
-  std::optional<bool> on_steward_message(const wire::Message& message);
+  std::optional<bool> on_steward_message(PeerId link, const wire::Message& message);
   template <class Answer>
   bool on_answer(PeerId from, const Answer& answer);
   bool on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees);
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   void on_ask_shares(PeerId from, const wire::AskShares& ask);
+  void on_seek(PeerId from, const wire::In<wire::Seek>& seek);
+  void send_seeks();
   void tell_of(JobId job, PeerId node);
   void tell_of(const Share& share, PeerId node);
   Steward* steward_for(Share& share);

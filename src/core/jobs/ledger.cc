@@ -40,9 +40,10 @@ std::optional<wire::JobRecord> Ledger::record_of(JobId id) const {
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return std::nullopt;
   const auto& [job, ended_at] = found->second;
-  if (ended_at == kNever) return wire::JobRecord{job};
+  if (ended_at == kNever)
+    return wire::JobRecord{job, 0, static_cast<std::uint16_t>(absence_of(job))};
   const seconds age = std::chrono::floor<seconds>(cluster_.context.now - ended_at);
-  return wire::JobRecord{job, 1, static_cast<std::uint32_t>(age.count())};
+  return wire::JobRecord{job, 1, 0, static_cast<std::uint32_t>(age.count())};
 }
 
 bool Ledger::has_lost_creator(const wire::JobInfo& job) const {
@@ -60,6 +61,7 @@ void Ledger::merge(const wire::JobRecord& record) {
   if (jobs_.empty()) choose_neighbours();
   const auto [found, is_new] = jobs_.try_emplace(id, Entry{record.job});
   Entry& entry = found->second;
+  inherit_absence(record);
   if (!is_new && (!is_over || entry.ended_at != kNever)) return;
   if (is_over) {
     entry.ended_at = cluster_.context.now - std::min<Duration>(seconds(record.age_s), memory());
@@ -70,6 +72,17 @@ void Ledger::merge(const wire::JobRecord& record) {
     made_here_.emplace(entry.job.creator, id);
   }
   for (Neighbour& neighbour : std::views::values(neighbours_)) neighbour.untold.insert(id);
+}
+
+// Or a job could move from one new node to the next for ever. An older node goes by its own count,
+// since the other may have been the one that was cut off.
+void Ledger::inherit_absence(const wire::JobRecord& record) {
+  const Context& context = cluster_.context;
+  first_heard_at_ = std::min(first_heard_at_, context.now);
+  if (record.absence == 0 || first_heard_at_ < context.now - context.settings.timeout) return;
+  if (!cluster_.shares.is_absent(record.job.creator_node)) return;
+  int& rounds = absent_rounds_[record.job.creator_node];
+  rounds = std::max<int>(rounds, record.absence);
 }
 
 std::vector<JobId> Ledger::end_jobs_of(OwnerId creator) {

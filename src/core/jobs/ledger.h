@@ -49,6 +49,7 @@ class Ledger {
   };
 
   int absence_of(const wire::JobInfo& job) const;
+  void inherit_absence(const wire::JobRecord& record);
   bool has_lost_creator(const wire::JobInfo& job) const;
   Duration memory() const;
   void choose_neighbours();
@@ -60,6 +61,7 @@ class Ledger {
   std::set<std::pair<OwnerId, JobId>> made_here_;  // The living jobs of this node's workers.
   std::map<Address, int> absent_rounds_;           // Of creators' nodes.
   std::map<Life, Neighbour> neighbours_;
+  Time first_heard_at_ = kNever;
   bool has_new_ends_ = false;
 };
 

@@ -200,6 +200,7 @@ const Table kOfJobs{
     {310, {48, 0}},   // AskRefs
     {311, {32, 72}},  // RefPage
     {312, {8, 0}},    // ForgetShare
+    {313, {8, 16}},   // Seek
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
