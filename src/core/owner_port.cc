@@ -80,7 +80,7 @@ bool OwnerPort::from_owner(const wire::Message& message) {
   Peers& peers = tools_.transfer.peers();
   if (is_roster_stale_) on_new_roster();
   if (message.as<wire::Pong>()) {
-    on_pong();
+    pulse_.on_pong();
     return true;
   }
   if (const auto probe = message.as<wire::Probe>()) {
@@ -124,9 +124,9 @@ bool OwnerPort::has_room_for(const wire::Message& message) {
 bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
   const PeerId peer = peer_at(link);
   add_holder(peer);
+  pulse_.note_use();
   if (!has_room_for(message)) {
-    next_.turned_away.insert(peer);
-    ping_owner();
+    pulse_.note_turned_away(peer);
     return true;
   }
   if (!first_partner_ && wire::Kinds<wire::Replicate, wire::Leaving>::include(message)) {
@@ -146,46 +146,6 @@ bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
     if (message.kind == wire::Lookup::kKind) lookups_.push_back(link);
     return true;
   });
-}
-
-void OwnerPort::on_ping(PeerId link, std::int64_t sent) {
-  next_.pings[link] = sent;
-  ping_owner();
-}
-
-// At most one ping is open, and it answers all the peers that asked before it was sent.
-void OwnerPort::ping_owner() {
-  if (pinged_at_ != kNever || next_.empty()) return;
-  pinged_at_ = tools_.context.now;
-  std::swap(asked_, next_);
-  wire::append(inbox(), wire::Ping{});
-}
-
-void OwnerPort::on_pong() {
-  Peers& peers = tools_.transfer.peers();
-  const Askers answered = std::exchange(asked_, {});
-  for (const auto& [link, sent] : answered.pings) peers.send(link, wire::OwnerPong{sent, id_});
-  for (const PeerId peer : answered.turned_away) peers.send(peer, wire::AskAgain{});
-  // Some of these asked after the ping had left.
-  next_.pings.insert(aside_.begin(), aside_.end());
-  aside_.clear();
-  pinged_at_ = kNever;
-  ping_owner();
-}
-
-bool OwnerPort::set_askers_aside() {
-  const Context& context = tools_.context;
-  if (!aside_.empty() || pinged_at_ > context.now - context.length_of(1)) return false;
-  aside_ = std::exchange(next_.pings, {});
-  aside_.insert(asked_.pings.begin(), asked_.pings.end());
-  asked_.pings.clear();
-  return !aside_.empty();
-}
-
-void OwnerPort::on_sign_of_life() {
-  Peers& peers = tools_.transfer.peers();
-  for (const auto& [link, sent] : aside_) peers.send(link, wire::OwnerPong{sent, id_});
-  aside_.clear();
 }
 
 // Workers seal objects in the resident owner's name, so any node may hold some.
@@ -228,16 +188,12 @@ void OwnerPort::on_new_roster() {
 }
 
 void OwnerPort::end() {
-  for (const auto* pings : {&asked_.pings, &next_.pings, &aside_}) {
-    for (const auto& [link, sent] : *pings) holders_.insert(link);
-  }
+  for (const PeerId link : pulse_.askers()) holders_.insert(link);
   if (tools_.transfer.roster().shares().is_share(id_))
     holders_ = {kSelf};  // It outlives a steward.
   for (const PeerId link : std::exchange(holders_, {})) {
     tools_.transfer.peers().send(link, wire::OwnerGone{id_, 1});
   }
-  asked_ = next_ = {};
-  aside_.clear();
   probes_.clear();
   for (const PeerId holder : std::exchange(guarded_, {})) tools_.guards.remove(holder);
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "core/owner_pulse.h"
 #include "transfer/transfer.h"
 
 namespace plasmid {
@@ -48,12 +49,8 @@ class OwnerPort {
   // These two return false for a breach of the protocol.
   bool from_owner(const wire::Message& message);
   bool to_owner(PeerId link, const wire::Message& message);
-  void on_ping(PeerId link, std::int64_t sent);
-  // A ping can wait behind long replies, and its pong behind long requests. So if the pong is late,
-  // the peers that have asked so far are set aside. False if none is set aside now.
-  bool set_askers_aside();
-  // Answers them. REQUIRES: the owner has used its socket since they were set aside.
-  void on_sign_of_life();
+  void on_ping(PeerId link, std::int64_t sent) { pulse_.on_ping(link, sent); }
+  OwnerPulse& pulse() { return pulse_; }
 
   // Notes a node that may have a copy. That node is told when the owner ends, and the owner is told
   // when that node restarts or loses its link.
@@ -68,20 +65,10 @@ class OwnerPort {
   void end();
 
  private:
-  // Peers that wait to hear that the owner lives, or that it is reading again.
-  struct Askers {
-    Map<PeerId, std::int64_t> pings;  // The latest on each link.
-    Set<PeerId> turned_away;
-
-    bool empty() const { return pings.empty() && turned_away.empty(); }
-  };
-
   Buffer& inbox();
   bool has_room_for(const wire::Message& message);
   PeerId link_for(PeerId peer, const wire::Message& message);
   bool is_concerned_with(PeerId peer) const;
-  void ping_owner();
-  void on_pong();
 
   WorkerTools& tools_;
   OwnerId id_;
@@ -90,10 +77,7 @@ class OwnerPort {
   std::optional<std::uint32_t> first_partner_;  // Once the owner has copies to place.
   bool has_roster_ = false;
   bool is_roster_stale_ = false;  // It changed while the owner was not reading.
-  Time pinged_at_ = kNever;       // While a ping is open.
-  Map<PeerId, std::int64_t> aside_;
-  Askers asked_;  // They asked before the owner was last pinged, so its pong answers them.
-  Askers next_;   // They asked since, and need another ping.
+  OwnerPulse pulse_{tools_, id_};
   std::deque<PeerId> lookups_;  // The links on which the unanswered lookups came.
   std::map<PeerId, HolderProbe> probes_;
 };

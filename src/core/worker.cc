@@ -30,7 +30,9 @@ bool Worker::on_message(const wire::Message& message) {
   handling_ = message;
   if (wire::JobCallKinds::include(message)) return on_job_request(message);
   if (wire::RepairRequestKinds::include(message)) return on_repair_request(message);
-  return OwnerPort::takes_from_owner(message) ? owner_->from_owner(message) : on_request(message);
+  if (OwnerPort::takes_from_owner(message)) return owner_->from_owner(message);
+  if (owner_) owner_->pulse().note_use();
+  return on_request(message);
 }
 
 // Only new work is refused. A free, a seal or a repair gives memory back, or saves what is here.

@@ -78,8 +78,10 @@ class Membership {
   // When the view last had another incarnation at this node's name.
   Time rival_seen_at() const { return rival_seen_at_; }
   bool is_behind() const { return behind_for_ > 0; }
-  // One of this node's timers has gone off that late.
-  void note_lateness(Duration lateness);
+  // To be called in each round with a deadline that this node sleeps for, to see how late it wakes.
+  void note_timer(Time due) {
+    if (due > std::exchange(last_round_, now_) && due <= now_) note_lateness(now_ - due);
+  }
   // This node has to wait for a core, in a cluster so large that probes could add much to that.
   bool is_overloaded() const { return overloaded_until_ > now_; }
   bool is_large() const { return view_.members().size() >= kLargeCluster; }
@@ -91,6 +93,7 @@ class Membership {
  private:
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
   void bury(const Address& address, std::uint64_t incarnation);
+  void note_lateness(Duration lateness);
   void tick(Duration lateness);
   void speak_for_self();
   bool is_alone() const {
@@ -107,6 +110,7 @@ class Membership {
   Ticker ticker_;
   Ticks ticks_ = 0;
   Ticks behind_for_ = 0;  // Counts down from the last tick that came late.
+  Time last_round_;
   Duration mean_lateness_{};
   Time overloaded_until_ = Time::min();
   Ticks silent_owner_for_ = 0;        // Counts down.

@@ -155,10 +155,10 @@ bool WorkerServer::Connection::read(std::size_t most_unread) {
 void WorkerServer::Connection::note_traffic(std::size_t received, std::size_t sent) {
   OwnerPort* owner = server.core_.workers().at(id)->owner();
   if (owner == nullptr) return;
-  if (received > buffered_in || sent > buffer_out) owner->on_sign_of_life();
+  if (received > buffered_in || sent > buffer_out) owner->pulse().on_sign_of_life();
   buffered_in -= std::min(received, buffered_in);
   buffer_out -= std::min(sent, buffer_out);
-  if (!owner->set_askers_aside()) return;
+  if (!owner->pulse().set_askers_aside()) return;
   buffered_in = os::unread_bytes(socket.get());
   buffer_out = os::most_buffered_bytes(socket.get());
 }

@@ -175,7 +175,7 @@ Failure Detector::blame(const Record& record) const {
 void Detector::on_proof(const Party& party, Time asked) {
   const Ticks due = context_.tick_at(asked) + kProbeAfter;
   Node& node = node_at(party.node);
-  on_sign_of_life(node, asked);
+  note_answer(node, asked);
   if (asked >= node.refused) {  // An older proof may be from the process that has since died.
     node.trouble = Cause::kSilent;
     node.refused = Time::min();
@@ -184,29 +184,13 @@ void Detector::on_proof(const Party& party, Time asked) {
   const auto renew = [due](Record& record) {
     record.put_off_for = std::min(record.put_off_for, record.due - std::min(record.due, due));
     record.due = std::max(record.due, due);
+    record.is_silent = false;
   };
   renew(node.record);
   node.was_reset = false;
   node.unacknowledged_for = 0;
   if (!is_late(asked)) node.prompt_proof = context_.now;
-  shorten_allowance(node, asked);
   if (Record* owner = party.owner ? find(party) : nullptr) renew(*owner);
-}
-
-// The node answers, so an owner that lives needs only another round trip, and no longer the time
-// that a slow handshake gave. If this answer waited in a queue, the owner's pong is behind it and
-// may wait longer, above all while a crowd's first questions are being answered. If a pause or a
-// cut held it up instead, a new ping will show that.
-void Detector::shorten_allowance(Node& node, Time asked) {
-  if (node.slow_until <= context_.ticks) return;
-  const auto leave = [&](Ticks left) {
-    node.slow_until = std::min(node.slow_until, context_.ticks + left);
-  };
-  if (!is_late(asked)) return leave(kBriefly);
-  const Ticks took = (context_.now - asked) / context_.length_of(1);
-  if (asked > node.connected_at[kUsualLink]) leave(std::max(kAskAfter, 2 * took));
-  if (node.owners.empty() || std::exchange(node.was_asked_again, true)) return;
-  peers_.send(node.record.party.node, wire::NodePing{context_.now.time_since_epoch().count()});
 }
 
 // A ping that waited for its connection cannot have been answered before that was made.
@@ -230,20 +214,19 @@ void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   }
   Record* record = find(party);
   if (record == nullptr || !record->is_linked()) return;
-  // A proof from afar is old when it comes, and the party outlived its question by the way there.
-  // That time is given back, for the slower recovery from a cut.
-  // On the usual link, more than its handshake took is a wait behind payload.
-  Ticks way = (context_.now - left) / context_.length_of(1);
-  if (!is_probe_link(link)) way = std::min(way, record->node.handshake_way);
-  if (way > 0 && way <= kAskAfter) {
-    const Ticks due = context_.tick_at(left) + kProbeAfter + std::min(way, kMostForDistance);
-    record->due_from_afar = std::max(record->due_from_afar, due);
-  }
   if (is_probe_link(link) && record->pinged[kUsualLink] != kNever) {
     record->node.link.on_overtaken(context_.ticks);
   }
   if (Time& pinged = record->pinged[index_of(link)]; pinged <= asked) pinged = kNever;
   probe_if_due(*record);
+}
+
+void Detector::on_silent(PeerId link, OwnerId owner, Time asked) {
+  if (asked > context_.now) return;
+  on_proof({peer_at(link)}, departure_of(link, asked));
+  Record* record = find({peer_at(link), owner});
+  if (record == nullptr || std::exchange(record->is_silent, true)) return;
+  if (end_of_patience(*record) <= context_.ticks) fail_expired_waits(*record);
 }
 
 void Detector::on_ended(const Party& owner) {
@@ -260,7 +243,7 @@ void Detector::on_dial(PeerId link) {
 // could come just too late. The parties then get the most that a long path may add. A frozen node's
 // kernel accepts the second dial sooner, so it gains nothing.
 void Detector::on_far_dial_opened(PeerId link) {
-  if (!is_view_link(link)) on_sign_of_life(node_at(peer_at(link)), context_.now);
+  if (!is_view_link(link)) note_answer(node_at(peer_at(link)), context_.now);
   if (is_probe_link(link)) return;
   Node& node = node_at(link);
   const auto unless_failed = [this](const Record& record) {
@@ -272,46 +255,14 @@ void Detector::on_far_dial_opened(PeerId link) {
   }
   if (most_overdue < kPatience - kAskAfter) return;
   const Ticks left = kPatience + kMostForDistance - most_overdue;
-  node.slow_until = std::max(node.slow_until, context_.ticks + left);
+  node.reprieved_until = std::max(node.reprieved_until, context_.ticks + left);
 }
 
-// A probe link's handshake counts only as a last resort: on a long path, or after a cut has broken
-// that link, when all that waited for the heal can fill a path that was short. It comes so late
-// that the node is asked at once whether pings arrive.
 void Detector::on_handshake(PeerId link, Time asked) {
   if (is_view_link(link)) return;
-  const PeerId node = peer_at(link);
-  on_sign_of_life(node_at(node), asked);
-  if (link == node) node_at(node).handshake_way = (context_.now - asked) / context_.length_of(1);
-  const bool was_cut =
-      node_at(node).unconnected_since[kProbeLink] > context_.now - context_.length_of(kPatience);
-  const bool is_last_resort = link == probe_link_to(node) &&
-                              (node_at(node).handshake_way > 0 || was_cut) &&
-                              !peers_.links().has_spare(node);
-  const Ticks way = (context_.now - asked) / context_.length_of(1);
-  if (link != node && is_late(asked) && way <= kAskAfter) {
-    // The path is as long as if a pong had taken that time, and a cut may come before any does.
-    const Ticks more = std::clamp<Ticks>(way, 1, kMostForDistance);
-    const auto extend = [more](Record& record) {
-      record.due_from_afar = std::max(record.due_from_afar, record.due + more);
-    };
-    extend(node_at(node).record);
-    for (const auto& [id, owner] : node_at(node).owners) extend(*owner);
-  }
-  if (!is_late(asked) || (link != node && !is_last_resort)) return;
-  node_at(node).slow_until = context_.tick_at(asked) + kProbeAfter + kPatience + kMostForDistance;
-  node_at(node).was_asked_again = false;
-  // If only an owner is silent, the node's quick pong takes that time back.
-  if (!is_last_resort && node_at(node).owners.empty()) return;
-  peers_.send(link, wire::NodePing{context_.now.time_since_epoch().count()});
-}
-
-// Only the owner may be silent. The node's own pong then ends the time that its handshake gave.
-void Detector::ask_whether_pings_arrive(const Record& record) {
-  const Node& node = record.node;
-  const bool is_halfway = node.slow_until == context_.ticks + (kTicksPerTimeout / 2);
-  if (!is_halfway || !record.party.owner) return;
-  peers_.send(record.party.node, wire::NodePing{context_.now.time_since_epoch().count()});
+  Node& node = node_at(peer_at(link));
+  note_answer(node, asked);
+  if (!is_probe_link(link)) node.handshake_way = (context_.now - asked) / context_.length_of(1);
 }
 
 void Detector::on_connected(PeerId link) {
@@ -435,9 +386,8 @@ void Detector::look_for_stall(const Record& record, std::vector<PeerId>& links) 
     links.push_back(probe_link_to(node));
   }
   const bool is_mute = node != kSelf && !record.node.record.is_linked() &&
-                       overdue(record) == kPatience &&
-                       link.read_at() + kPatience <= context_.ticks &&
-                       record.due_from_afar <= record.due && slow_until(record) <= context_.ticks;
+                       end_of_patience(record) == context_.ticks &&
+                       link.read_at() + kPatience <= context_.ticks;
   if ((!is_mute && !link.is_stalled(context_.ticks)) || std::ranges::count(links, node) > 0) return;
   links.push_back(node);
   if (is_mute) links.push_back(probe_link_to(node));
@@ -458,12 +408,7 @@ std::vector<PeerId> Detector::tick() {
     if (rations && record.due <= context_.ticks) look_at_path(record.node);
     if (!owner && is_suspect(node)) suspects_.push_back(node);
     look_for_stall(record, stalled);
-    ask_whether_pings_arrive(record);
     probe_if_due(record);
-    const bool may_lapse = overdue(record) >= kPatience && !has_lapsed(record);
-    if (may_lapse && expiry(record, Time::min()) <= context_.ticks) {
-      record.lapsed_at = context_.ticks;
-    }
     const bool is_absent = record.node.absent_since != kNever;
     if (record.owes_since() + kPatience <= context_.ticks || is_absent) fail_expired_waits(record);
   });

@@ -115,8 +115,8 @@ class Detector {
   bool has_gone_quiet(PeerId node) const;
   // The last dial to the node failed outright, and the node has given no proof since.
   bool is_unreachable(PeerId node) const;
-  // The node's parties have more time than usual. See on_handshake().
-  bool is_known_slow(PeerId node) const;
+  // The node fails at this tick, or has stayed silent for another kPatience since.
+  bool fails_now(PeerId node) const;
   // The last pong on the node's usual link was slow, so that link has a long queue.
   bool is_backed_up(PeerId node) const;
   // A pong on the probe link has lately overtaken a ping on that link.
@@ -145,6 +145,8 @@ class Detector {
     node_at(peer).link.on_read(bytes, context_.ticks);
   }
   void on_acknowledged(PeerId peer, std::uint64_t bytes) { node_at(peer).link.on_carried(bytes); }
+  // The owner's node answers, and the owner does not.
+  void on_silent(PeerId link, OwnerId owner, Time asked);
   void on_ended(const Party& owner);
   // The owner has this node's name, and either has ended or is on another machine.
   void on_doubted(const Party& owner) {
@@ -155,8 +157,7 @@ class Detector {
   void on_dial(PeerId link);
   // The node's kernel has accepted a dial, on a long path. That proves nothing of the node.
   void on_far_dial_opened(PeerId link);
-  // The node has answered a Hello that was sent at `asked`. If that was slow, the rest of the
-  // handshake, or a cut during it, could use up its parties' time before any ping reached it.
+  // The node has answered a Hello that was sent at `asked`. That is no proof that pings reach it.
   void on_handshake(PeerId link, Time asked);
   // What waited to be sent on the link leaves only now.
   void on_connected(PeerId link);
@@ -180,12 +181,11 @@ class Detector {
 
     Node& node;
     const Party party;
-    Ticks due = 0;            // The party owes a proof from this tick on.
-    Ticks due_from_afar = 0;  // The same, allowing for a long round trip on the probe link.
-    Ticks lapsed_at = 0;      // When a proof last became too overdue for any handshake to excuse.
-    Ticks put_off_for = 0;    // For how long it has been presumed alive since its last proof.
+    Ticks due = 0;          // The party owes a proof from this tick on.
+    Ticks put_off_for = 0;  // For how long it has been presumed alive since its last proof.
     // The latest unanswered ping on the usual link, the probe link and the spare.
     std::array<Time, 3> pinged{kNever, kNever, kNever};
+    bool is_silent = false;  // An owner whose node has said so since its last proof.
     bool has_ended = false;
     bool is_doubted = false;
     bool is_buried = false;  // An owner whose node is gone. It comes back if that node rejoins.
@@ -209,10 +209,9 @@ class Detector {
     // For each link, when its last connection ended and its present one began.
     std::array<Time, 3> unconnected_since{Time::min(), Time::min(), Time::min()};
     std::array<Time, 3> connected_at{Time::min(), Time::min(), Time::min()};
-    Ticks round_trip = 0;          // Of its newest proof.
-    Ticks handshake_way = 0;       // The round trip of the usual link's handshake.
-    Ticks slow_until = 0;          // See is_known_slow().
-    bool was_asked_again = false;  // Since its slow handshake. See shorten_allowance().
+    Ticks round_trip = 0;       // Of its newest proof.
+    Ticks handshake_way = 0;    // The round trip of the usual link's handshake.
+    Ticks reprieved_until = 0;  // See note_answer().
     Time dialed = Time::min();
     Time refused = Time::min();      // When a dial began that was refused, if no proof is later.
     Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
@@ -234,9 +233,6 @@ class Detector {
   bool is_gone(const Record& record, Time since) const {
     return record.has_ended || record.is_buried || is_hopeless(record.node, since);
   }
-  static bool has_lapsed(const Record& record) {
-    return record.lapsed_at >= record.due + kPatience;
-  }
   bool has_failed(const Record& record, const Wait& wait) const;
   // Only a new connection can tell a cut from one that silently drops its packets. On a slow link
   // the acknowledgements may merely be queued, and a dial would lengthen that queue.
@@ -249,15 +245,12 @@ class Detector {
   Ticks expiry(const Record& record, Time since) const;
   Ticks expiry_if_absent(const Record& record, Time since) const;
   void look_at_view(Node& node);
-  void on_sign_of_life(Node& node, Time asked) const;
-  Ticks end_of_patience(const Record& record, Ticks call_began) const;
-  Ticks slow_until(const Record& record) const;
+  static Ticks end_of_patience(const Record& record);
   Failure blame(const Record& record) const;
   Time departure_of(PeerId link, Time asked);
   bool is_newly_connected(const Node& node) const;
   void note_trouble(Node& node, Cause cause);
-  void shorten_allowance(Node& node, Time asked);
-  void ask_whether_pings_arrive(const Record& record);
+  void note_answer(Node& node, Time asked) const;
   bool is_swamped() const;
   bool is_late(Time pinged) const;
   void probe_if_due(Record& record);

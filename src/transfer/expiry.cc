@@ -17,26 +17,21 @@ constexpr Ticks kShortPatience = 2;
 Ticks Detector::expiry(const Record& record, Time since) const {
   if (is_gone(record, since)) return 0;
   const Ticks began = context_.tick_at(since);
-  return std::min(std::max(began + kProbeAfter + kPatience, end_of_patience(record, began)),
+  return std::min(std::max(began + kProbeAfter + kPatience, end_of_patience(record)),
                   expiry_if_absent(record, since));
 }
 
-// When the party's silence has lasted too long, allowing for a long path and for slow handshakes.
-Ticks Detector::end_of_patience(const Record& record, Ticks call_began) const {
-  const Ticks usual = std::max(record.owes_since(), record.due_from_afar) + kPatience;
-  // A failure resets the link. The handshake that follows is no excuse for the silence before it.
-  const bool saw_failure = has_lapsed(record) && call_began < record.lapsed_at;
-  return saw_failure ? usual : std::max(usual, slow_until(record));
+// An owner shares its node's reprieve, since its pong may be in the same queue. Handshakes that
+// lead to no proof must not keep a call waiting for ever.
+Ticks Detector::end_of_patience(const Record& record) {
+  const Ticks usual = record.owes_since() + kPatience;
+  if (record.is_silent) return usual;
+  return std::clamp(record.node.reprieved_until, usual, usual + kTicksPerTimeout);
 }
 
-// Handshakes that lead to no proof must not keep a call waiting for ever.
-Ticks Detector::slow_until(const Record& record) const {
-  return std::min(record.node.slow_until, record.due + kPatience + kTicksPerTimeout);
-}
-
-bool Detector::is_known_slow(PeerId node) const {
-  const Node* known = find_node(node);
-  return known != nullptr && slow_until(known->record) > context_.ticks;
+bool Detector::fails_now(PeerId node) const {
+  const Ticks end = end_of_patience(find_node(node)->record);
+  return context_.ticks >= end && (context_.ticks - end) % kPatience == 0;
 }
 
 Ticks Detector::short_expiry(const Watch& watch, Time since) const {
@@ -51,7 +46,7 @@ bool Detector::has_timed_out(PeerId node, Time since) const {
   if (is_hopeless(*known, since)) return true;
   const Ticks began = context_.tick_at(since);
   return known->record.is_linked() &&
-         std::min(std::max(began + kPatience, end_of_patience(known->record, began)),
+         std::min(std::max(began + kPatience, end_of_patience(known->record)),
                   expiry_if_absent(known->record, since)) <= context_.ticks;
 }
 
@@ -90,11 +85,18 @@ void Detector::on_view_changed(PeerId id) {
   }
 }
 
-// The view is only advice, and what this node hears for itself outranks it. But a node that has
-// left may have answered an earlier question on its way out.
-void Detector::on_sign_of_life(Node& node, Time asked) const {
+// A slow answer shows a long path, a queue or a busy node, and the next will be slow too. So it
+// earns a reprieve: all the time that is left of a timeout from its question.
+void Detector::note_answer(Node& node, Time asked) const {
   node.answered_at = context_.now;
+  // What this node hears outranks the view. But a node may answer an old question as it leaves.
   if (!node.is_gone || asked >= node.absent_since) node.absent_since = kNever;
+  if (!is_late(asked) || node.record.party.node == kSelf) return;
+  // A very old answer was held up by a pause or a cut, and says nothing of the next.
+  const auto took = static_cast<Ticks>((context_.now - asked) / context_.length_of(1));
+  const Ticks way = took < kAskAfter ? std::clamp<Ticks>(took, 1, kMostForDistance) : 0;
+  node.reprieved_until =
+      std::max(node.reprieved_until, context_.tick_at(asked) + kProbeAfter + kPatience + way);
 }
 
 // A call has the usual patience unless its node was already down, and long silent to this one, when

@@ -78,9 +78,12 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
         drain_.on_pong(peer_at(link), pong);
       },
       [&](const wire::OwnerPong& pong) { on_owner_pong(link, pong); },
+      [&](const wire::OwnerSilent& said) {
+        detector_.on_silent(link, said.owner, time_of(said.sent));
+      },
   };
-  return wire::Kinds<wire::NodePing, wire::InRack, wire::NodePong, wire::OwnerPong>::dispatch(
-      message, cases);
+  return wire::Kinds<wire::NodePing, wire::InRack, wire::NodePong, wire::OwnerPong,
+                     wire::OwnerSilent>::dispatch(message, cases);
 }
 
 // A node that does not know an owner has either restarted, or is a second node with the same name.
@@ -360,11 +363,9 @@ bool Transfer::needs_reset(PeerId suspect) const {
   const auto is_short = [this](Direction direction) {
     return budget_.used(direction) + Budget::kSmallest / 2 > budget_.half();
   };
-  const Ticks overdue = detector_.overdue(suspect);
-  const bool has_failed = overdue % Detector::kPatience == 0 && !detector_.is_known_slow(suspect);
   const bool is_in_the_way = peers_.is_exchanging(suspect) &&
                              (is_short(Direction::kSending) || is_short(Direction::kReceiving));
-  return has_failed || (is_in_the_way && detector_.has_gone_quiet(suspect));
+  return detector_.fails_now(suspect) || (is_in_the_way && detector_.has_gone_quiet(suspect));
 }
 
 bool Transfer::needs_ticks() const {
@@ -378,6 +379,7 @@ void Transfer::flush_arrivals() {
 }
 
 bool Transfer::flush() {
+  roster_.membership().note_timer(receiver_.deadline());
   for (const PeerId peer : receiver_.find_stalled()) {
     swarms_.on_stalled(peer);
     fetcher_.on_slow(peer);

@@ -69,6 +69,13 @@ struct OwnerPong {
   OwnerId owner;
 };
 
+// The answer to an OwnerPing once the owner has been silent for a tick. An OwnerPong may follow.
+struct OwnerSilent {
+  static constexpr std::uint32_t kKind = 30;
+  std::int64_t sent;
+  OwnerId owner;
+};
+
 // "Do you have whole copies of these?"
 struct Query {
   static constexpr std::uint32_t kKind = 22;

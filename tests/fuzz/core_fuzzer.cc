@@ -230,8 +230,8 @@ class Scene : ClusterScene {
     if (input_.one_in(4)) return forge_.any_of(wire::AllKinds{});
     switch (input_.below(5)) {
       case 0:
-        return forge_.any_of(
-            wire::Kinds<wire::NodePing, wire::NodePong, wire::OwnerPing, wire::OwnerPong>{});
+        return forge_.any_of(wire::Kinds<wire::NodePing, wire::NodePong, wire::OwnerPing,
+                                         wire::OwnerPong, wire::OwnerSilent>{});
       case 1:
         return forge_.any_of(wire::BlockKinds{});
       case 2:

@@ -50,18 +50,31 @@ TEST_F(OwnersNode, VouchesOnlyWithAnAnswerToAPingThatIsLaterThanTheQuestion) {
 TEST_F(OwnersNode, VouchesOnASignOfLifeOnlyToThoseWhoHadAskedBefore) {
   OwnerPort& port = *core_.workers().at(worker_)->owner();
   ping_from(1);
-  EXPECT_FALSE(port.set_askers_aside());
+  EXPECT_FALSE(port.pulse().set_askers_aside());
   pass(1);
-  EXPECT_TRUE(port.set_askers_aside());
+  EXPECT_TRUE(port.pulse().set_askers_aside());
   ping_from(2);
-  EXPECT_FALSE(port.set_askers_aside());
-  port.on_sign_of_life();
+  EXPECT_FALSE(port.pulse().set_askers_aside());
+  port.pulse().on_sign_of_life();
   EXPECT_TRUE(was_answered(1));
-  EXPECT_TRUE(port.set_askers_aside());
+  EXPECT_TRUE(port.pulse().set_askers_aside());
   EXPECT_EQ(let_owner_read(), 1);
   EXPECT_FALSE(was_answered(2));
   EXPECT_EQ(let_owner_read(), 1);
   EXPECT_TRUE(was_answered(2));
+}
+
+TEST_F(OwnersNode, AnswersEachPingOnceWithWordThatTheOwnerIsSilent) {
+  ping_from(1);
+  EXPECT_THAT(take<wire::OwnerSilent>(sent_to(1)), IsEmpty());
+  pass(kBriefly);
+  EXPECT_EQ(take<wire::OwnerSilent>(sent_to(1)).at(0).sent, 1);
+  ping_from(2);
+  pass(1);
+  EXPECT_THAT(take<wire::OwnerSilent>(sent_to(1)), IsEmpty());
+  EXPECT_THAT(take<wire::OwnerSilent>(sent_to(2)), SizeIs(1));
+  let_owner_read();
+  EXPECT_TRUE(was_answered(1));
 }
 
 TEST_F(OwnersNode, TellsAllWhoAreWaitingOfTheOwnersEnd) {

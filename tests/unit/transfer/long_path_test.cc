@@ -34,15 +34,6 @@ TEST_F(SpareLink, LiesIdleUntilAShortCutIsOverAndThenBringsAProofInTime) {
   EXPECT_THAT(replies(), IsEmpty());
 }
 
-TEST_F(SpareLink, LeavesNoReasonToWaitForASlowProbeLink) {
-  pass(kRoundTrip);
-  transfer_.detector().on_handshake(peer(1), now_ - ticks_length(kTimeout, kRoundTrip));
-  pass(Detector::kPatience);
-  transfer_.detector().on_handshake(probe_link_to(peer(1)), now_ - tick_length(kTimeout));
-  pass(Detector::kProbeAfter);
-  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
-}
-
 TEST_F(SpareLink, IsNotDialedForANodeThatIsAlreadySilent) {
   is_connected_ = false;
   pass(kTicksPerTimeout);
@@ -68,6 +59,14 @@ class FirstDial : public CoreFixture {
     const Time asked = now_;
     pass(kRoundTrip);
     transfer_.detector().on_handshake(peer(1), asked);
+  }
+
+  // The node takes at most two ticks from a ping to say so.
+  void pass_and_hear_that_owner_is_silent(Ticks ticks) {
+    const Time asked = now_;
+    pass(kBriefly);
+    hear(1, encoded(wire::OwnerSilent{asked.time_since_epoch().count(), kOwner}));
+    pass(ticks - kBriefly);
   }
 };
 
@@ -140,13 +139,14 @@ TEST_F(FirstDial, AFrozenOwnerGetsNoMoreTimeFromItsNodesHandshake) {
   pass_until_answer(kRoundTrip);
   pass(kTicksPerTimeout / 2);
   answer_pings(1);
-  pass(kAskAfter);  // That makes 18.
+  pass_and_hear_that_owner_is_silent(kAskAfter);  // That makes 18.
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
 // The owner's silence makes the node reset its link, and dial again.
 TEST_F(FirstDial, ACallThatOutlastsItsOwnersFailureGetsNoTimeFromTheNextHandshake) {
-  pass(kAWhile);
+  pass(Detector::kProbeAfter);
+  pass_and_hear_that_owner_is_silent(kAWhile - Detector::kProbeAfter);
   hear_worker(encoded(wire::Get{2}, {ref_of(2, 1)}));
   pass(Detector::kProbeAfter + Detector::kPatience - kAWhile);
   ASSERT_THAT(take<wire::Got>(replies()), SizeIs(1));
@@ -158,7 +158,7 @@ TEST_F(FirstDial, ACallThatOutlastsItsOwnersFailureGetsNoTimeFromTheNextHandshak
 TEST_F(FirstDial, AFrozenOwnerIsReportedInTimeThoughItsNodeThawsJustBefore) {
   pass_until_answer(Detector::kPatience - 1);
   hear(1, encoded(wire::NodePong{now_.time_since_epoch().count(), 1}));
-  pass(2);  // That makes 19.
+  pass_and_hear_that_owner_is_silent(2);  // That makes 19.
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
@@ -224,7 +224,7 @@ TEST_F(FirstDial, AFrozenOwnerIsReportedInTimeThoughItsNodesFirstAnswerWaitedFor
   pass_until_answer(0);
   transfer_.detector().on_proof({peer(1)}, asked);
   answer_pings(1);
-  pass(2);  // That makes 19.
+  pass_and_hear_that_owner_is_silent(2);  // That makes 19.
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
@@ -232,7 +232,7 @@ TEST_F(FirstDial, AFrozenOwnerIsReportedInTimeThoughNothingElseIsAskedOfItsThawe
   pass(Detector::kPatience - 1);
   pass_until_answer(0);
   answer_pings(1);
-  pass(2);  // That makes 19.
+  pass_and_hear_that_owner_is_silent(2);  // That makes 19.
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
@@ -262,12 +262,12 @@ TEST_F(FirstDial, AProbeLinkThatIsDialedIntoTheQueueAfterACutHasTimeForItsPing) 
   EXPECT_THAT(replies(), IsEmpty());
 }
 
-TEST_F(FirstDial, SlowProbeLinksGiveTheTimeOfALongPathAndNoMore) {
+TEST_F(FirstDial, SlowProbeLinksGiveLessThanATimeoutFromTheirHellos) {
   pass(Detector::kPatience);
   for (const PeerId link : {probe_link_to(peer(1)), spare_link_to(peer(1))}) {
     transfer_.detector().on_handshake(link, now_ - tick_length(kTimeout));
   }
-  pass(Detector::kProbeAfter);
+  pass(kTicksPerTimeout - 3);
   ASSERT_THAT(replies(), IsEmpty());
   pass(1);
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);

@@ -52,6 +52,7 @@ const Table kOfNodes{
     {27, {8, 0}},    // GrantLimit
     {28, {8, 0}},    // DialBack
     {29, {8, 0}},    // InRack
+    {30, {16, 0}},   // OwnerSilent
     {199, {8, 0}},   // NameTaken
     {200, {16, 0}},  // Observe
     {201, {8, 0}},   // Heartbeat
