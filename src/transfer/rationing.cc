@@ -58,7 +58,7 @@ void Detector::probe_longest_presumed() {
     if (record.put_off_for >= kProbeAfterPresumed && record.due > context_.ticks)
       presumed.push_back(&record);
   }
-  std::ranges::stable_sort(presumed, std::greater(), &Record::put_off_for);
+  std::ranges::sort(presumed, std::greater(), &Record::put_off_for);
   presumed.resize(std::min(presumed.size(), kProbesInTick));
   for (Record* record : presumed) {
     record->put_off_for = 0;
