@@ -35,6 +35,7 @@ struct RecordJobs {
   static constexpr std::uint32_t kKind = 301;
   using Item = JobRecord;
   Tag tag;
+  std::uint64_t is_from_maker = 0;  // Not zero: it is being made now, so it cannot have ended yet.
 };
 
 // Items: freed objects. Answered by Recorded.

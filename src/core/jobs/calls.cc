@@ -112,7 +112,7 @@ void MakeCall::start() {
 }
 
 void MakeCall::ask(PeerId node) {
-  cluster_.peers.send(node, wire::RecordJobs{number_}, std::array{wire::JobRecord{job_}});
+  cluster_.peers.send(node, wire::RecordJobs{number_, 1}, std::array{wire::JobRecord{job_}});
 }
 
 void MakeCall::review() {
@@ -140,7 +140,7 @@ void EndCall::review() {
 }
 
 void NumbersCall::start() {
-  const bool is_known = ask_.job == kStandingJob || jobs_.ledger().record_of(ask_.job);
+  const bool is_known = jobs_.ledger().is_confirmed(ask_.job) || jobs_.ledger().has_ended(ask_.job);
   is_known ? review() : canvass(cluster_.present());
 }
 
@@ -153,6 +153,7 @@ void NumbersCall::review() {
   const bool has_waited = job != nullptr && age_ >= kAskAfter;
   if (!is_over() && !has_waited && !jobs_.ledger().has_ended(ask_.job)) return;
   if (job == nullptr) return fail_as_ended();
+  jobs_.ledger().confirm(ask_.job);
   if (!cluster_.tools.heap.take(ask_.count * sizeof(Record), HeapBudget::Use::kReading)) {
     ++context_.errors.refusals_for_room;
     return fail(no_heap(cluster_.tools));
@@ -170,7 +171,6 @@ FreeCall::~FreeCall() {
   if (!is_recorded_ && share != nullptr) jobs_.frees().keep(*share);
 }
 
-// A node that finds all others down asks them all the same, to tell their death from a cut.
 void FreeCall::start() {
   Share& share = cluster_.shares.learn(share_);
   runs_ = NumberSet::of(numbers_).runs();
@@ -180,9 +180,16 @@ void FreeCall::start() {
                       std::exchange(numbers_, {}));
   canvass(recorders_);
   canvass(std::array{kSelf});
-  if (awaited_.size() > 1) return;
-  for (const Address& node : cluster_.roster.nodes())
+  if (awaited_.size() == 1) tell_members();
+}
+
+// With no witness yet, those that are down are asked too, to tell their death from a cut.
+void FreeCall::tell_members() {
+  tells_members_ = true;
+  for (const Address& node : cluster_.roster.nodes()) {
+    if (witnesses_ > 0 && cluster_.roster.is_absent(node)) continue;
     canvass(std::array{cluster_.peers.id_of(node)});
+  }
 }
 
 // Until another node has it, any that hears keeps it.
@@ -202,9 +209,7 @@ void FreeCall::review() {
   if (share != nullptr && share->has_ended) return finish({});
   const Address& steward = cluster_.peers.address(recorders_.front());
   const bool is_late = age_ >= kAskAfter || jobs_.has_refused(steward, asked_at_);
-  if (!are_holders_told_ && is_late && !std::exchange(tells_members_, true)) {
-    return canvass(cluster_.present());
-  }
+  if (is_late && !tells_members_ && (!are_holders_told_ || witnesses_ == 0)) tell_members();
   if (!are_holders_told_ && !tells_members_) return;
   const bool has_waited = age_ >= (are_holders_told_ ? kReportWithin : 2 * kAskAfter);
   if ((awaited_.empty() || has_waited) && is_witnessed()) {

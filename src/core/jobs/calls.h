@@ -112,6 +112,7 @@ class FreeCall final : public Call {
  private:
   void ask(PeerId node) override;
   void review() override;
+  void tell_members();
 
   wire::Route share_;
   std::vector<std::uint64_t> numbers_;

@@ -58,6 +58,7 @@ void Frees::flush() {
 }
 
 void Frees::keep(Share& share) {
+  if (share.has_ended) share.freed.add({0, NumberSet::kWords, UINT64_MAX});
   if (share.freed.empty() || keeps(share.id)) return;
   heard_at_.erase(share.id);
   choose_recorders(share, kept_[share.id]);
@@ -109,6 +110,17 @@ void Frees::tell(OwnerId id) {
   if (kept.is_recorder) return;
   kept_.erase(id);
   heard_at_[id] = cluster_.context.now;
+}
+
+void Frees::on_roll_call(PeerId from, const Share& share) {
+  const auto kept = kept_.find(share.id);
+  if (kept == kept_.end() || from == kSelf) return;
+  const auto found = kept->second.others.find(cluster_.life_of(from));
+  const bool is_told = found != kept->second.others.end() && found->second.untold.empty() &&
+                       found->second.sent.empty();
+  if (is_told) return;
+  cluster_.peers.send(from, wire::RecordFrees{share.route(), 0, 0},
+                      share.freed.runs(wire::kMostItems));
 }
 
 // What was freed meanwhile waits for the tick, so that many frees share a message.

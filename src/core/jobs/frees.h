@@ -28,6 +28,8 @@ class Frees {
   // Drops, in steps, all its copies that are freed.
   void sweep(OwnerId share) { sweeps_[share] = 0; }
 
+  // Goes ahead of this node's answer, so that the steward takes no freed object for lost.
+  void on_roll_call(PeerId from, const Share& share);
   void on_recorded(PeerId from, const wire::Recorded& recorded);
   void on_new_view();
   void flush();

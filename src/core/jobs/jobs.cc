@@ -93,6 +93,7 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
     return std::nullopt;
   }
   if (const auto offer = message.as<wire::Offer>()) shares.learn(offer->ref);
+  if (const auto demote = message.as<wire::Demote>()) on_demote(*demote);
   if (wire::JobPeerKinds::include(message)) return link == from && on_job_message(from, message);
   if (wire::ToOwnerKinds::include(message)) return on_steward_message(link, message);
   if (const auto gone = message.as<wire::OwnerGone>()) {
@@ -104,6 +105,16 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   const bool is_answer = wire::Kinds<wire::Freed, wire::Located>::dispatch(
       message, [&](const auto& answer) { return on_answer(from, answer); });
   return is_answer ? std::optional(true) : std::nullopt;
+}
+
+// A steward repeats its hint until it hears that the copy is no primary.
+void Jobs::on_demote(const wire::In<wire::Demote>& demote) {
+  if (!cluster_.shares.is_share(demote.route.owner)) return;
+  for (const std::uint64_t number : demote.items) {
+    const Copy* copy = cluster_.store.find({demote.route.owner, number});
+    if (copy == nullptr || !copy->primary)
+      cluster_.shares.note_change({demote.route.owner, number});
+  }
 }
 
 // A steward gets these as any owner does. Another node says nothing, since views will soon agree.
@@ -137,7 +148,10 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::Describe& said) { describe(said.share, said.job); },
       [&](const wire::In<wire::RecordJobs>& records) {
-        for (const wire::JobRecord& record : records.items) ledger_.merge(record);
+        for (const wire::JobRecord& record : records.items) {
+          ledger_.merge(record);
+          if (records.is_from_maker != 0) ledger_.confirm(record.job.id);
+        }
         apply_ends();
         if (records.tag != 0) cluster_.peers.send(from, wire::Recorded{records.tag});
       },
@@ -154,6 +168,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::RollCall& call) {
         const Share& share = cluster_.shares.learn(call.share);
         if (share.has_ended) tell_of(share, from);
+        frees_.on_roll_call(from, share);
         take_changes();
         reports_.on_roll_call(from, call);
         return call.term != wire::kNoTerm;
@@ -284,12 +299,13 @@ void Jobs::apply_ends() {
   }
 }
 
+// The recorders keep the end as a free of all numbers, since a ref names its share and not its job.
 // Only a steward knows of the holders that are no members.
 void Jobs::end(Share& share) {
   share.has_ended = true;
   share.idle_rounds = 0;
   share.damaged.clear();
-  frees_.forget(share.id);
+  if (stewards_.contains(share.id) || frees_.keeps(share.id)) frees_.keep(share);
   frees_.sweep(share.id);
   reports_.forget(share.id);
   const auto steward = stewards_.find(share.id);
@@ -411,6 +427,7 @@ bool Jobs::is_forgotten_after_round(Share& share) {
       cluster_.peers.send(node, wire::ForgetShare{share.id});
     resigning_.push_back(share.id);
   }
+  if (share.has_ended && !ledger_.has_ended(share.job.id)) frees_.forget(share.id);
   if (has_copies && round_count_ % 2 == 0) reports_.check_in(share.id);
   const bool is_used = has_copies || steward != stewards_.end() || frees_.keeps(share.id);
   share.idle_rounds = is_used ? 0 : share.idle_rounds + 1;

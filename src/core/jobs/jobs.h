@@ -58,6 +58,7 @@ class Jobs {
   bool on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees);
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   void on_ask_shares(PeerId from, const wire::AskShares& ask);
+  void on_demote(const wire::In<wire::Demote>& demote);
   void on_seek(PeerId from, const wire::In<wire::Seek>& seek);
   void send_seeks();
   void tell_of(JobId job, PeerId node);

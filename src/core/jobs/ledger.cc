@@ -31,6 +31,12 @@ bool Ledger::has_ended(JobId id) const {
   return found != jobs_.end() && found->second.ended_at != kNever;
 }
 
+bool Ledger::is_confirmed(JobId id) const { return id == kStandingJob || confirmed_.contains(id); }
+
+void Ledger::confirm(JobId id) {
+  if (jobs_.contains(id)) confirmed_.insert(id);
+}
+
 int Ledger::absence_of(const wire::JobInfo& job) const {
   const auto found = absent_rounds_.find(job.creator_node);
   return job.creator == OwnerId{} || found == absent_rounds_.end() ? 0 : found->second;
@@ -171,6 +177,7 @@ void Ledger::on_round() {
     if (ended_at != kNever) return ended_at < cluster_.context.now - memory();
     return absence_of(job) > 2 * kRoundsInOrphanTime;
   });
+  std::erase_if(confirmed_, [this](JobId id) { return !jobs_.contains(id); });
   std::map<Address, int> absent;
   for (const auto& [job, ended_at] : std::views::values(jobs_)) {
     if (job.creator == OwnerId{} || !cluster_.shares.is_absent(job.creator_node)) continue;

@@ -24,6 +24,10 @@ class Ledger {
   bool is_orphaned(const wire::JobInfo& job) const { return absence_of(job) > kRoundsInOrphanTime; }
   std::optional<wire::JobRecord> record_of(JobId id) const;
 
+  // Any other record of its life may come from a node that missed its end.
+  bool is_confirmed(JobId id) const;
+  void confirm(JobId id);
+
   void merge(const wire::JobRecord& record);
   void end(JobId id) { merge({{id}, 1}); }
   std::vector<JobId> end_jobs_of(OwnerId creator);
@@ -59,7 +63,8 @@ class Ledger {
   wire::JobInfo standing_{kStandingJob};
   std::map<JobId, Entry> jobs_;
   std::set<std::pair<OwnerId, JobId>> made_here_;  // The living jobs of this node's workers.
-  std::map<Address, int> absent_rounds_;           // Of creators' nodes.
+  std::set<JobId> confirmed_;
+  std::map<Address, int> absent_rounds_;  // Of creators' nodes.
   std::map<Life, Neighbour> neighbours_;
   Time first_heard_at_ = kNever;
   bool has_new_ends_ = false;

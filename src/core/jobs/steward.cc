@@ -153,6 +153,11 @@ bool Steward::pass_on(const wire::Message& message) {
     const PeerId holder = cluster_.peers.id_of(drop->route.node);
     if (!cluster_.is_absent(holder) && roll_.has_counted(holder)) roll_.recount(holder);
   }
+  if (const auto demote = message.as<wire::Demote>()) {
+    hinted_.insert(demote->route.node);
+    hint_again_at_ =
+        std::min(hint_again_at_, cluster_.context.now + (2 * cluster_.context.settings.timeout));
+  }
   auto place = message.as<wire::Place>();
   if (!place) return worker.on_message(message);
   std::vector<Ref> refs(place->items.begin(), place->items.end());
@@ -167,7 +172,17 @@ bool Steward::pass_on(const wire::Message& message) {
   return worker.on_message(*wire::take_message(bytes));
 }
 
+// A handover can come to nothing, as when another steward has its holder vouch. To the directory
+// that is the same as a Demote that was lost with its link.
+void Steward::hint_again() {
+  hint_again_at_ = kNever;
+  for (const Address& holder : std::exchange(hinted_, {})) {
+    wire::append(heard_, wire::LinkLost{{share_.id, holder}});
+  }
+}
+
 void Steward::flush() {
+  if (hint_again_at_ <= cluster_.context.now) hint_again();
   deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
   if (!unapplied_.empty()) free_some();
   const Time now = cluster_.context.now;
@@ -177,7 +192,9 @@ void Steward::flush() {
 
 Time Steward::deadline() const {
   if (!unapplied_.empty()) return cluster_.context.now;
-  return is_held() ? kNever : std::max(directory_.deadline(), cluster_.context.now);
+  return is_held()
+             ? kNever
+             : std::max(std::min(directory_.deadline(), hint_again_at_), cluster_.context.now);
 }
 
 bool Steward::is_spent_after_round() {

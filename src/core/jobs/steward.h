@@ -41,6 +41,7 @@ class Steward {
   bool on_leaving(wire::In<wire::Leaving> leaving);
   bool pass_on(const wire::Message& message);
   void free_some();
+  void hint_again();
 
   Cluster& cluster_;
   Share& share_;
@@ -50,6 +51,8 @@ class Steward {
   Directory directory_;
   Roll roll_;
   std::deque<NumberSet::Run> unapplied_;  // Frees that the directory has yet to hear of.
+  std::set<Address> hinted_;              // The holders that have been sent a Demote lately.
+  Time hint_again_at_ = kNever;
   int empty_rounds_ = 0;
 };
 
