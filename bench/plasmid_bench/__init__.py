@@ -20,6 +20,7 @@ from plasmid_bench.scenarios import (
     calls,
     datasets,
     gather,
+    heirs,
     incast,
     job,
     links,
@@ -39,6 +40,7 @@ _STDOUT = Path("-")
 _SCENARIOS = {
     "job": job,
     "wave": wave,
+    "heirs": heirs,
     "incast": incast,
     "queue": push_queue,
     "broadcast": broadcast,

@@ -25,7 +25,8 @@ struct Describe {
 
 struct JobRecord {
   JobInfo job;  // Of an ended job, only the id counts.
-  std::uint16_t has_ended = 0;
+  std::uint8_t has_ended = 0;
+  std::uint8_t is_new = 0;    // Not zero: it is being made now, so it cannot have ended yet.
   std::uint16_t absence = 0;  // Of its creator's node, in eighths of --orphan-time.
   std::uint32_t age_s = 0;    // Of the end.
 };
@@ -35,7 +36,6 @@ struct RecordJobs {
   static constexpr std::uint32_t kKind = 301;
   using Item = JobRecord;
   Tag tag;
-  std::uint64_t is_from_maker = 0;  // Not zero: it is being made now, so it cannot have ended yet.
 };
 
 // Items: freed objects. Answered by Recorded.

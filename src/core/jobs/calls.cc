@@ -112,7 +112,7 @@ void MakeCall::start() {
 }
 
 void MakeCall::ask(PeerId node) {
-  cluster_.peers.send(node, wire::RecordJobs{number_, 1}, std::array{wire::JobRecord{job_}});
+  cluster_.peers.send(node, wire::RecordJobs{number_}, std::array{wire::JobRecord{job_, 0, 1}});
 }
 
 void MakeCall::review() {

@@ -150,7 +150,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::RecordJobs>& records) {
         for (const wire::JobRecord& record : records.items) {
           ledger_.merge(record);
-          if (records.is_from_maker != 0) ledger_.confirm(record.job.id);
+          if (record.is_new != 0) ledger_.confirm(record.job.id);
         }
         apply_ends();
         if (records.tag != 0) cluster_.peers.send(from, wire::Recorded{records.tag});
@@ -225,7 +225,7 @@ void Jobs::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
 }
 
 void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
-  tell_of(ask.job, from);
+  ask.job == JobId{} ? ledger_.tell_news(from) : tell_of(ask.job, from);
   std::vector<wire::ShareTotal> totals;
   for (const auto& [id, share] : cluster_.shares.all()) {
     if (share->has_ended || (ask.job != JobId{} && ask.job != share->job.id)) continue;

@@ -47,9 +47,9 @@ std::optional<wire::JobRecord> Ledger::record_of(JobId id) const {
   if (found == jobs_.end()) return std::nullopt;
   const auto& [job, ended_at] = found->second;
   if (ended_at == kNever)
-    return wire::JobRecord{job, 0, static_cast<std::uint16_t>(absence_of(job))};
+    return wire::JobRecord{job, 0, 0, static_cast<std::uint16_t>(absence_of(job))};
   const seconds age = std::chrono::floor<seconds>(cluster_.context.now - ended_at);
-  return wire::JobRecord{job, 1, 0, static_cast<std::uint32_t>(age.count())};
+  return wire::JobRecord{job, 1, 0, 0, static_cast<std::uint32_t>(age.count())};
 }
 
 bool Ledger::has_lost_creator(const wire::JobInfo& job) const {
@@ -78,6 +78,9 @@ void Ledger::merge(const wire::JobRecord& record) {
     made_here_.emplace(entry.job.creator, id);
   }
   for (Neighbour& neighbour : std::views::values(neighbours_)) neighbour.untold.insert(id);
+  constexpr std::size_t kMostRecent = 16;
+  if (recent_.size() == kMostRecent) recent_.pop_front();
+  recent_.emplace_back(cluster_.context.now, id);
 }
 
 // Or a job could move from one new node to the next for ever. An older node goes by its own count,
@@ -142,6 +145,22 @@ void Ledger::tell(PeerId node, Neighbour& neighbour) {
   if (records.empty()) return;
   neighbour.sent_at = cluster_.context.now;
   cluster_.peers.send(node, wire::RecordJobs{neighbour.tag = cluster_.next_tag()}, records);
+}
+
+void Ledger::tell_news(PeerId node) {
+  std::set<JobId> ids;
+  for (const auto& [heard_at, id] : recent_) {
+    if (heard_at > cluster_.context.now - cluster_.context.settings.timeout) ids.insert(id);
+  }
+  if (const auto found = neighbours_.find(cluster_.life_of(node)); found != neighbours_.end()) {
+    ids.insert(found->second.untold.begin(), found->second.untold.end());
+  }
+  std::vector<wire::JobRecord> records;
+  for (const JobId id : ids) {
+    if (const auto record = record_of(id)) records.push_back(*record);
+  }
+  for_each_part(records, wire::kMostJobRecords,
+                [&](auto part) { cluster_.peers.send(node, wire::RecordJobs{0}, part); });
 }
 
 void Ledger::on_recorded(PeerId from, wire::Tag tag) {

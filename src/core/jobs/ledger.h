@@ -3,6 +3,7 @@
 // also retells all that it knows to a few neighbours, until their present lives have confirmed it.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -33,6 +34,8 @@ class Ledger {
   std::vector<JobId> end_jobs_of(OwnerId creator);
   bool take_news_of_ends() { return std::exchange(has_new_ends_, false); }
 
+  // For a node that lists the jobs, and may have joined too lately to have been told.
+  void tell_news(PeerId node);
   void on_recorded(PeerId from, wire::Tag tag);
   void on_new_view();
   void tick();
@@ -66,6 +69,7 @@ class Ledger {
   std::set<JobId> confirmed_;
   std::map<Address, int> absent_rounds_;  // Of creators' nodes.
   std::map<Life, Neighbour> neighbours_;
+  std::deque<std::pair<Time, JobId>> recent_;
   Time first_heard_at_ = kNever;
   bool has_new_ends_ = false;
 };

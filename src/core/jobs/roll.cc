@@ -101,6 +101,16 @@ std::vector<PeerId> Roll::unheard() const {
   std::vector<PeerId> nodes(unrecorded_.begin(), unrecorded_.end());
   if (is_calling_ || is_counting()) return nodes;
   std::ranges::copy(awaited_ | std::views::take(kMostNamed), std::back_inserter(nodes));
+  // Just after a heal, the reader may reach a member that the view still has down.
+  std::vector<std::pair<Time, PeerId>> down;
+  for (const Address& node : cluster_.roster.nodes().last(cluster_.roster.closed())) {
+    const membership::Member* member = cluster_.roster.view().find(node);
+    if (member == nullptr || member->state() != membership::State::kDown) continue;
+    down.emplace_back(member->absent_since, cluster_.peers.id_of(node));
+  }
+  std::ranges::sort(down, std::greater());
+  std::ranges::copy(down | std::views::take(kMostNamed) | std::views::values,
+                    std::back_inserter(nodes));
   return nodes;
 }
 
