@@ -176,7 +176,8 @@ void Primaries::on_drain_started(NodeId node) {
   }
 }
 
-// A cached copy may have become the last before the drain began.
+// A cached copy may have become the last before the drain began. One that was read since needs only
+// the copy that it came from.
 void Primaries::judge_left(NodeId node, const Store& store) {
   judge_drained(node, store);
   const Time began = drains_.at(node).first;
@@ -184,7 +185,9 @@ void Primaries::judge_left(NodeId node, const Store& store) {
     const Object& object = left->object;
     if (object.owner.job == nullptr || !object.is_live() || !left->is_visible()) continue;
     const auto stays = [&](const Presence& holder) {
-      return holder.node != node && (holder.is_kept() || holder.primary_until >= began);
+      const Time held =
+          left->stays.back().begin > began ? holder.whole_until : holder.primary_until;
+      return holder.node != node && (holder.is_kept() || held >= began);
     };
     const bool is_safe = left->is_kept() ? has_stand_ins(*left) : object.count_holders(stays) > 0;
     left->is_leaving = false;

@@ -113,6 +113,8 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
       if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
       if (outages_.was_short_of_heap(item.reader, call.start)) return true;
       if (waited_to_refetch(call, item)) return true;
+      if (call.kind == Call::Kind::kSeal && object.owner.job != nullptr)  // It may be passed on.
+        return crowding_[node_at(failure.node)] >= call.start;
       return (call.kind == Call::Kind::kSeal || call.is_stream) &&
              crowding_[item.reader] >= call.start;
     default:

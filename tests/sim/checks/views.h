@@ -20,6 +20,8 @@ class Views {
   void on_died(NodeId node) { nodes_[node] = {}; }
   // An operator has declared that incarnation gone.
   void on_removed(NodeId node, std::uint64_t incarnation) { removed_.emplace(node, incarnation); }
+  // And it has yet to hear of that.
+  bool is_removed(NodeId node) const { return removed_.contains({node, nodes_[node].incarnation}); }
   // After each of a node's rounds.
   void take(NodeId node);
 

@@ -24,6 +24,7 @@ JobRecord& JobCalls::make(std::uint64_t copies, bool is_detached,
   JobRecord& job = world_.catalog.jobs().emplace_back(
       JobRecord{JobId{world_.run.dice.between(2, UINT64_MAX)}, copies,
                 is_detached ? nullptr : &client_.owner()});
+  job.may_have_ended = !is_detached && world_.views.is_removed(node);
   const auto on_done = [=, this, &job, start = world_.run.now()](const auto& /*done*/) {
     world_.news.on_made(job, node, start);
     on_made(job);

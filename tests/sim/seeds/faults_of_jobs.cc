@@ -63,7 +63,7 @@ void Faults::remove(NodeId node, NodeId from) {
   run_.note("FAULT n{} removes n{}", from, node);
   world_.views.on_removed(node, member->record.incarnation);
   world_.news.on_removed(node);
-  world_.outages.note_trouble(run_.now());
+  world_.outages.note_removal(node);
   asked->core().set_time(run_.now());
   membership.remove(address_of(node));
   asked->wake();

@@ -90,6 +90,10 @@ Duration Outages::longest_break(const Path& path, Time since, Time until) const 
     end = std::max(end, std::min(outage.end, run_.now()));
     if (end >= since) longest = std::max(longest, end - begin);
   }
+  for (const auto& [node, when] : removals_) {
+    const bool is_an_end = (node == path.near) != (node == path.far);
+    if (is_an_end && when + run_.scenario.timeout >= since) longest = std::max(longest, recovery);
+  }
   return longest;
 }
 

@@ -88,6 +88,12 @@ class Outages {
     return short_of_heap_until_[node] >= since;
   }
 
+  // A removal fails what waits for that node, so for a timeout it counts as a long break.
+  void note_removal(NodeId node) {
+    removals_.emplace_back(node, run_.now());
+    note_trouble(run_.now());
+  }
+
   // For a fault that is no outage.
   void note_trouble(Time until) { last_trouble_ = std::max(last_trouble_, until); }
   // The last moment at which anything was amiss anywhere.
@@ -99,6 +105,7 @@ class Outages {
   std::vector<const Outage*> current_;
   std::vector<Time> last_backlog_;
   std::vector<Time> short_of_heap_until_;
+  std::vector<std::pair<NodeId, Time>> removals_;
   Time last_trouble_{};
 };
 
