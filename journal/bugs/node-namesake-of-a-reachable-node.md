@@ -14,6 +14,7 @@ Two other designs were not built. To give out no ref before a dial would keep a 
 A node that reaches no peer at all is not found out. Its owners are cut off, and `OwnerDied` is what promise 3a gives for those. It stops when the cut heals.
 
 **Wrong guesses.** The first version began its wait anew whenever it had no connection. The two namesakes replace each other's connections every tick, so it never asked.
+The second took a restarted node's earlier life for such a claim, which cost it two needless connections. A claim must now last a timeout.
 The dial's answer also made owners ask the holder to report again, on the link that still led to the namesake, so they forgot its cached copies. That answer no longer counts as news of a restart.
 An independent attempt could not make a rightful node stop, in 120 quick restarts and ten of a namesake. It did show that being dialed is no proof: a neighbour behind the same NAT dials the hidden node.
 So a node also asks while another incarnation keeps claiming its name in the view, and then believes only peers that it has dialed itself. If each of the two can dial a peer that reaches the other, the younger asks first, and stops.
