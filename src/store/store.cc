@@ -226,9 +226,7 @@ bool Store::demote(const ObjectId& id) {
 
 void Store::retain(const ObjectId& id) {
   Copy* found = find(id);
-  if (found == nullptr || found->primary) return;
-  ++retentions_;
-  if (!found->is_visible()) return;
+  if (found == nullptr || found->primary || !found->is_visible()) return;
   const Pin copy(*this, *found, Pin::EvenIfMoving{});
   copy->retained = true;
 }

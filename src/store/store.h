@@ -213,7 +213,6 @@ class Store {
   void let_go(const ObjectId& id);
   // Keeps a cached copy from eviction, until let_go().
   void retain(const ObjectId& id);
-  std::uint64_t retentions() const { return retentions_; }  // How often that found a copy.
   // See Copy::is_declined(). An unpinned copy that was not pushed is gone on return.
   void decline(Copy& copy);
 
@@ -454,7 +453,6 @@ class Store {
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;
   std::uint64_t releases_ = 0;
-  std::uint64_t retentions_ = 0;
   Epoch epoch_ = 0;
   bool reads_renew_ = true;
   News news_;

@@ -479,6 +479,7 @@ Failure Arrivals::make_visible(Arrival& arrival) {
     }
     return refusal;
   }
+  if (arrival.offer.keep == wire::Keep::kVouch) return {};
   // publish() does not report a primary. The owner has recorded a scattered object already, but
   // must be told of a placed one. So it must of a repeat, since it may have heard by now that the
   // first copy is gone.

@@ -63,13 +63,12 @@ void Handovers::on_demote(const wire::In<wire::Demote>& hint) {
   // No steward's word lowers the number.
   const std::uint64_t copies =
       line->is_share ? std::max<std::uint8_t>(copies_of(line->owner), 1) : hint.copies;
-  // Such a hint answers a drain that has since been cancelled.
-  if (line->is_share && !is_draining_ && witnesses.size() < copies) return;
+  const bool is_surplus = !moves_itself(*line) || witnesses.size() >= copies;
   const std::size_t most = window();
   for (const std::uint64_t number : hint.items) {
     const ObjectId id{line->owner, number};
     // It may have vouched since an earlier handover began, so that one's answers are void.
-    if (!moves_itself(*line) && demote(id) && !is_draining_) {
+    if (is_surplus && demote(id) && !is_draining_) {
       line->open.size() < most ? static_cast<void>(begin(*line, number)) : add(*line, number);
     }
     Handover* handover = find_in(line->open, number);
@@ -184,8 +183,7 @@ void Handovers::flush() {
   for (auto next = lines_.begin(); next != lines_.end();) {
     next = advance(next->second) ? std::next(next) : lines_.erase(next);
   }
-  const auto is_urgent = [this](const Line& line) { return has_last_copies(line); };
-  if (saves_last_copies_ && std::ranges::none_of(std::views::values(lines_), is_urgent)) {
+  if (saves_last_copies_ && std::ranges::none_of(std::views::values(lines_), has_last_copies)) {
     saves_last_copies_ = false;
     wake_at_ = context_.now;
   }
