@@ -159,7 +159,7 @@ void Call::send_cancel() {
   if (session_.ended_) return;
   wire::append(session_.outbox(), wire::Cancel{tag_});
   session_.throttle_.remove(tag_, session_.outbox());
-  session_.send();
+  send_or_defer();
 }
 
 bool Call::is_settled() const {
@@ -250,7 +250,7 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
     if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
     const Time look_at = others.empty() ? kNever : os::now() + kLookAtOthersEvery;
     const Time wake_at = std::min({ticker.deadline(), deadline.wake_at(), look_at});
-    session_.can_read() ? session_.read_for(*this, lock, deadline, wake_at)
+    session_.can_read() ? session_.read_for(*this, others, lock, deadline, wake_at)
                         : wait_for_reader(lock, deadline, wake_at);
     if (result_) break;
     if (ticker.take_tick(os::now())) {

@@ -65,7 +65,8 @@ Getter::Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, 
 void Getter::ask() {
   // A get that the throttle holds back must not start its timeout only when it is sent.
   if ((verify_ || refs_.size() > 1) && watch_tag_ == 0) {
-    watch_.emplace(*session_).send(wire::Verify{}, one_of_each_kind(refs_));
+    watch_.emplace(*session_).mark_unhurried();
+    watch_->send(wire::Verify{}, one_of_each_kind(refs_));
     watch_tag_ = watch_->tag();
   }
   ++tries_;

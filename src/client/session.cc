@@ -333,8 +333,8 @@ void Session::exchange() {
     socket_.wake_thread_by(std::min(directory_.deadline(), listeners_ticker_.deadline()));
 }
 
-void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,
-                       Time until) {
+void Session::read_for(const Call& call, std::span<const Call* const> others,
+                       std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until) {
   // The caller's callbacks may throw, and its thread may be cancelled while it sleeps.
   const auto leave = [&lock](Session* session) {
     if (!lock) lock.lock();
@@ -347,7 +347,9 @@ void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Dea
   os::Spinner& spinner = call.is_local_ ? local_spinner_ : spinner_;
   const auto is_over = [&] {
     exchange();
-    return call.result_ || !connected_ || os::now() >= until;
+    return call.result_ || !connected_ || os::now() >= until ||
+           std::ranges::any_of(others,
+                               [](const Call* other) { return other->result_.has_value(); });
   };
   const auto give_way = [&] {
     lock.unlock();

@@ -107,10 +107,10 @@ class Session final : private os::ForkObserver {
   void release_soon();
   void release_returned(Time now);
   void exchange();
-  // The caller reads the socket instead of the session's thread, until `call` is settled or `until`
-  // has come.
-  void read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,
-                Time until);
+  // The caller reads the socket instead of the session's thread, until `call` or one of `others` is
+  // settled, or `until` has come.
+  void read_for(const Call& call, std::span<const Call* const> others,
+                std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until);
   bool can_read() const { return reader_ == nullptr && connected_ && !hung_up_; }
   void watch();
   // Counts the node's silence for the calls that have a Wait::ready, as block() does for others.
@@ -234,7 +234,7 @@ class Call {
     const std::size_t start = outbox.size();
     wire::append(outbox, request, items...);
     if (is_throttled_) session_.throttle_.add(tag_, outbox, start);
-    session_.send();
+    send_or_defer();
   }
 
   // In place of send(). The reply is a Done with the outcome of a Frees::Answer, and the free goes
@@ -305,6 +305,8 @@ class Call {
   void throttle() { is_throttled_ = true; }
   // A hint: the node needs nobody else to answer this, and next to no time.
   void mark_local() { is_local_ = true; }
+  // Its messages may wait a moment, to share a system call with others.
+  void mark_unhurried() { is_unhurried_ = true; }
   // The caller has taken over the pins of this reply.
   void keep_pins() { kept_pins_ = true; }
   // This call fails with kCancelled when the node preempts `scatter`, which must outlast it.
@@ -338,11 +340,13 @@ class Call {
   void ring();
   bool take_verdict_on_node();
   void send_cancel();
+  void send_or_defer() { is_unhurried_ ? session_.release_soon() : session_.send(); }
 
   Session& session_;
   wire::Tag tag_ = 0;
   bool detached_ = false;
   bool is_local_ = false;
+  bool is_unhurried_ = false;
   bool is_throttled_ = false;
   bool kept_pins_ = false;
   bool is_scatter_ = false;
