@@ -22,6 +22,9 @@ constexpr std::size_t kMostInBatch = 4096;
 // the last, which overlap with nothing.
 constexpr std::uint64_t kLargestBatch = kMiB;
 constexpr std::uint64_t kLargestReserve = 256 * kMiB;
+// Homes that take turns share this much, which keeps a link busy. It grows from one batch for each:
+// a node that many workers stage for at full speed has no time left to send.
+constexpr std::uint64_t kMostStagedAhead = 16 * kMiB;
 // A scatter whose destination has stalled must leave other scatters most of wire::kMostBacklog.
 constexpr std::size_t kMostUnsaved = 64 * kMostInBatch;
 // After so many, a call waits like any other, so that others cannot starve it.
@@ -205,8 +208,10 @@ class BatchWriter {
   }
 
   bool turn_to_a_ready_home() {
-    if (!backlog_.has_several_homes()) return true;
-    const std::uint64_t left = reserve_ - std::min(sealed_bytes_, reserve_);
+    if (backlog_.runs() <= 1) return true;
+    const std::uint64_t ahead = std::min(settled_bytes_ / 2, kMostStagedAhead) / backlog_.runs();
+    const std::uint64_t left =
+        std::min(reserve_ - std::min(sealed_bytes_, reserve_), std::max(ahead, kLargestBatch / 2));
     return backlog_.turn_to([&](const Address& home) { return staged_[home] <= left; });
   }
 
@@ -338,6 +343,7 @@ class BatchWriter {
       staged_[homes_[index]] -= sources_.footprint(index);
     }
     sealed_bytes_ -= batch.bytes;
+    settled_bytes_ += batch.bytes;
     sealed_objects_ -= batch.indexes.size();
     sealed_.erase(sealed);
   }
@@ -360,6 +366,7 @@ class BatchWriter {
   std::optional<Batch> ahead_;
   std::list<Batch> sealed_;
   std::uint64_t sealed_bytes_ = 0;
+  std::uint64_t settled_bytes_ = 0;
   Map<Address, std::uint64_t> staged_;  // The bytes of `sealed_`, by home.
   std::size_t sealed_objects_ = 0;
 

@@ -42,7 +42,7 @@ class ScatterOrder {
   }
 
   bool empty() const { return runs_.empty(); }
-  bool has_several_homes() const { return runs_.size() > 1; }
+  std::size_t runs() const { return runs_.size(); }
   // The buffer that is next, and its place, by which it can be put back.
   std::size_t front() const { return order_[place()]; }
   std::size_t place() const { return runs_.front().first; }
