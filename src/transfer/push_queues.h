@@ -125,7 +125,10 @@ class PushQueues {
   std::vector<PeerId> tick();
   void flush();
   Time deadline() const;
-  bool is_destination(PeerId peer) const { return destinations_.contains(peer); }
+  // Of a push. Scatters and placements share the link by round robin alone: see Leads.
+  bool is_destination(PeerId peer) const {
+    return find_queue(peer, wire::QueueId::kPushes) != nullptr;
+  }
   std::size_t queued() const { return queued_; }
   // When an object of a worker's push to that node last arrived or failed, if more is queued for
   // it. Scatters and repairs do not count.
