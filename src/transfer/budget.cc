@@ -22,6 +22,9 @@ constexpr Duration kPrompt = milliseconds(3);
 // kShortFor after a lone read, windows have only this much.
 constexpr Duration kShortSlack = std::chrono::microseconds(500);
 constexpr Duration kShortFor = milliseconds(500);
+// Beyond this many bytes a second, several threads take turns at a node, and so little slack would
+// halve the rate.
+constexpr double kFastLink = 1.5e9;
 // A peer that seems farther than this is more likely busy.
 constexpr Duration kFarthest = milliseconds(10);
 constexpr Duration kSampleLength = milliseconds(10);
@@ -33,7 +36,9 @@ std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
 }  // namespace
 
 std::uint64_t Window::size() const {
-  if (budget_.last_lone_read_ > context_.now - kShortFor) return size_with(kShortSlack);
+  if (budget_.last_lone_read_ > context_.now - kShortFor) {
+    return size_with(bytes_per_second_ > kFastLink ? kSendingSlack : kShortSlack);
+  }
   return size_with(direction_ == Direction::kSending ? kSendingSlack : kSlack);
 }
 
