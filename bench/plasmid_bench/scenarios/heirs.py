@@ -63,8 +63,10 @@ def _take_over(cluster: plasmid.LocalCluster, count: int, copies: int) -> dict[s
         return sum(store.stats()["objects"] for store in others)
 
     empty = memory()
+    sample: dict[plasmid.Ref, bytes] = {}
     for first in range(0, count, _CALL):
-        maker.scatter([_bytes_of(first + index) for index in range(_CALL)], homes, job=job)
+        buffers = [_bytes_of(first + index) for index in range(_CALL)]
+        sample |= zip(maker.scatter(buffers, homes, job=job)[::99], buffers[::99], strict=True)
     in_maker = memory()[0] - empty[0]
     del pids[0]
     full = memory()
@@ -82,9 +84,9 @@ def _take_over(cluster: plasmid.LocalCluster, count: int, copies: int) -> dict[s
     start = time.monotonic()
     refs = driver.refs(job)
     figures["listing_seconds"] = time.monotonic() - start
-    sample = range(0, count, count // _CALL)
-    if driver.get_many([refs[index] for index in sample]) != list(map(_bytes_of, sample)):
-        raise BenchError("an object has wrong bytes after the takeover")
+    listed = [ref for ref in refs if ref in sample]
+    if len(refs) != count or dict(zip(listed, driver.get_many(listed), strict=True)) != sample:
+        raise BenchError("an object is missing or has wrong bytes after the takeover")
     start = time.monotonic()
     driver.end_job(job)
     figures["end_job_seconds"] = time.monotonic() - start
