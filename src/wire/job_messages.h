@@ -60,6 +60,14 @@ struct AskJob {
   JobId job;
 };
 
+struct NumberRange {
+  std::uint64_t first = 0;
+  std::uint64_t end = UINT64_MAX;
+
+  bool contains(std::uint64_t number) const { return first <= number && number < end; }
+  bool is_all() const { return first == 0 && end == UINT64_MAX; }
+};
+
 // A steward to a member: "Report all that I have not heard in this term, and say when you have."
 // In a term that is new to the member, that is all its copies.
 struct RollCall {
@@ -67,6 +75,7 @@ struct RollCall {
   Route share;
   std::uint64_t term;
   std::uint64_t call;
+  NumberRange window{};  // A census need have only these, and the lowest number beyond them.
 };
 
 // The term in which the node that made a share hears of all its copies from the start.

@@ -71,8 +71,9 @@ Steward* Jobs::steward_for(Share& share) {
   return core_.workers().contains(share.id) ? nullptr : &appoint(share, false);
 }
 
-Steward& Jobs::appoint(Share& share, bool is_founder) {
-  auto& steward = stewards_[share.id] = std::make_unique<Steward>(cluster_, share, is_founder);
+Steward& Jobs::appoint(Share& share, bool is_founder, wire::NumberRange window) {
+  auto& steward = stewards_[share.id] =
+      std::make_unique<Steward>(cluster_, share, is_founder, window);
   core_.add_steward(share.id, steward->inbox());
   return *steward;
 }
@@ -317,7 +318,7 @@ void Jobs::end(Share& share) {
 void Jobs::follow_view() {
   if (std::exchange(view_version_, cluster_.shares.version()) == cluster_.shares.version()) return;
   for (const auto& [id, steward] : stewards_) {
-    steward->roll().on_new_view();
+    steward->on_new_view();
     if (cluster_.shares.steward_of(id) != kSelf) resigning_.push_back(id);
   }
   ledger_.on_new_view();
@@ -356,7 +357,15 @@ void Jobs::tick() {
   frees_.tick();
   reports_.tick();
   send_seeks();
-  for (const auto& steward : std::views::values(stewards_)) steward->roll().tick();
+  for (auto next = stewards_.begin(); next != stewards_.end();) {
+    const OwnerId id = next->first;
+    Steward& steward = *(next++)->second;
+    const auto window = steward.tick();
+    if (!window) continue;
+    const bool must_pass_again = window->first > 0 && steward.must_pass_again();
+    resign(id);
+    appoint(*cluster_.shares.find(id), false, *window).must_pass_again() = must_pass_again;
+  }
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->tick();
 }
 
@@ -371,7 +380,7 @@ void Jobs::flush() {
                      frees_.needs_ticks() || reports_.needs_ticks();
   for (const auto& steward : std::views::values(stewards_)) {
     steward->flush();
-    needs_ticks = needs_ticks || steward->roll().needs_ticks();
+    needs_ticks = needs_ticks || steward->needs_ticks();
   }
   const Time now = cluster_.context.now;
   const bool has_records = !ledger_.empty() || !cluster_.shares.all().empty();

@@ -64,7 +64,7 @@ class Jobs {
   void tell_of(JobId job, PeerId node);
   void tell_of(const Share& share, PeerId node);
   Steward* steward_for(Share& share);
-  Steward& appoint(Share& share, bool is_founder);
+  Steward& appoint(Share& share, bool is_founder, wire::NumberRange window = {});
   void resign(OwnerId id);
   void follow_view();
   void take_changes();

@@ -76,15 +76,23 @@ wire::Holding Reports::describe(const Share& share, std::uint64_t number) const 
 }
 
 // Messages take changes from the back, and a steward takes records fastest in their order.
-void Reports::send(Share& share, Feed& feed) {
-  if (feed.from && feed.changes.size() < wire::kMostHoldings) {
-    feed.from = cluster_.store.for_some_copies_of(share.id, *feed.from, wire::kMostHoldings,
-                                                  [&](const Copy& copy) {
-                                                    if (copy.is_visible())
-                                                      feed.changes.push_back(copy.id.number);
-                                                  });
-    std::ranges::sort(feed.changes, std::greater());
+void Reports::list_some(OwnerId id, Feed& feed) {
+  std::uint64_t beyond = UINT64_MAX;
+  feed.from =
+      cluster_.store.for_some_copies_of(id, *feed.from, wire::kMostHoldings, [&](const Copy& copy) {
+        if (!copy.is_visible()) return;
+        if (feed.window.contains(copy.id.number)) feed.changes.push_back(copy.id.number);
+        if (copy.id.number >= feed.window.end) beyond = std::min(beyond, copy.id.number);
+      });
+  if (beyond != UINT64_MAX) {
+    feed.changes.push_back(beyond);
+    feed.from.reset();
   }
+  std::ranges::sort(feed.changes, std::greater());
+}
+
+void Reports::send(Share& share, Feed& feed) {
+  if (feed.from && feed.changes.size() < wire::kMostHoldings) list_some(share.id, feed);
   std::vector<wire::Holding> holdings;
   while (!feed.changes.empty() && holdings.size() < wire::kMostHoldings) {
     feed.sent.push_back(feed.changes.back());
@@ -133,7 +141,10 @@ void Reports::on_roll_call(PeerId from, const wire::RollCall& call) {
   Feed* feed = held.feed_to(from);
   if (feed == nullptr) feed = &held.feeds.emplace_back();
   if (feed->term != call.term) {
-    *feed = {.to = cluster_.life_of(from), .term = call.term, .from = 0};
+    *feed = {.to = cluster_.life_of(from),
+             .term = call.term,
+             .from = call.window.first,
+             .window = call.window};
     feed->is_anew = held.has_had_copies;
     const Share& share = *cluster_.shares.find(id);
     if (feed->is_anew) cluster_.peers.send(from, wire::Describe{share.route(), share.job});

@@ -41,6 +41,7 @@ class Reports {
     Life to;
     std::uint64_t term = wire::kNoTerm;
     std::optional<std::uint64_t> from{};  // Copies from this number on have yet to be listed.
+    wire::NumberRange window{};
     std::vector<std::uint64_t> changes{};
     std::size_t distinct_changes = 0;  // The size of `changes` after its last deduplication.
     std::uint64_t call = 0;            // The latest roll call,
@@ -63,6 +64,7 @@ class Reports {
 
   Feed& feed_to_steward(OwnerId id, Held& held);
   static void add_change(Feed& feed, std::uint64_t number);
+  void list_some(OwnerId id, Feed& feed);
   void send(OwnerId id);
   void send(Share& share, Feed& feed);
   wire::Holding describe(const Share& share, std::uint64_t number) const;

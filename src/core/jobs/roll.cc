@@ -5,8 +5,8 @@
 
 namespace plasmid::jobs {
 
-Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder)
-    : cluster_(cluster), share_(share), is_founder_(is_founder) {
+Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::NumberRange window)
+    : cluster_(cluster), share_(share), is_founder_(is_founder), window_(window) {
   on_new_view();
 }
 
@@ -27,7 +27,7 @@ void Roll::ask(PeerId node) {
   Member& asked = member(node);
   asked.asked_at = cluster_.context.now;
   awaited_.insert(node);
-  cluster_.peers.send(node, wire::RollCall{share_, asked.term, call_});
+  cluster_.peers.send(node, wire::RollCall{share_, asked.term, call_, window_});
 }
 
 void Roll::recount(PeerId node) {
@@ -156,7 +156,7 @@ void Roll::tick() {
     if (cluster_.must_repeat(node, member(node).asked_at)) ask(node);
   }
   if (unrecorded_.empty() || ++unrecorded_for_ % (4 * kTicksPerTimeout) != 0) return;
-  if (!cluster_.store.has_ample_heap()) return;
+  if (!window_.is_all() || !cluster_.store.has_ample_heap()) return;
   for (const PeerId node : std::exchange(unrecorded_, {})) recount(node);
 }
 

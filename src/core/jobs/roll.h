@@ -18,7 +18,7 @@ namespace plasmid::jobs {
 class Roll {
  public:
   // The node that made the share needs no census.
-  Roll(Cluster& cluster, const wire::Route& share, bool is_founder);
+  Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::NumberRange window);
 
   // Whether the report belongs to a feed that this steward has heard from its start.
   bool accepts(PeerId from, const wire::Holdings& report);
@@ -29,7 +29,6 @@ class Roll {
   // Every member that is present has reported all its copies, and all have been recorded.
   bool is_complete() const { return uncounted_.empty() && unrecorded_.empty() && knows_members(); }
   bool has_counted(PeerId node) const;
-  bool lacks_heap() const { return !unrecorded_.empty(); }
   // The census is still getting somewhere, so a repair now might be needless.
   bool is_counting() const { return !uncounted_.empty() && quiet_for_ < kAskAfter; }
   // Whether a whole call has passed without a report of the object. If not, one is made.
@@ -41,7 +40,9 @@ class Roll {
 
   void on_new_view();
   void tick();
-  bool needs_ticks() const { return !awaited_.empty() || !sought_.empty() || !unrecorded_.empty(); }
+  bool needs_ticks() const {
+    return !awaited_.empty() || !sought_.empty() || (!unrecorded_.empty() && window_.is_all());
+  }
 
  private:
   struct Member {
@@ -60,6 +61,7 @@ class Roll {
   Cluster& cluster_;
   const wire::Route share_;
   const bool is_founder_;
+  const wire::NumberRange window_;
   std::map<PeerId, Member> members_;
   std::set<PeerId> away_;  // A founder counts them again when they are back.
   std::set<PeerId> uncounted_;

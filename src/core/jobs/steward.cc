@@ -22,13 +22,29 @@ MayGrow growth_from(HeapBudget& heap) {
 
 }  // namespace
 
-Steward::Steward(Cluster& cluster, Share& share, bool is_founder)
+Steward::Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRange window)
     : cluster_(cluster),
       share_(share),
       is_founder_(is_founder),
+      window_(window),
       directory_({share.id, cluster.context.settings.self}, cluster.context.settings.timeout, said_,
                  growth_from(cluster.tools.heap)),
-      roll_(cluster, share.route(), is_founder) {}
+      roll_(cluster, share.route(), is_founder, window) {}
+
+// False if some are left out. A whole directory leaves the heap that this node's readers need.
+bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
+  const std::size_t outside = std::erase_if(holdings, [this](const wire::Holding& held) {
+    if (held.number >= window_.end) beyond_ = std::min(beyond_, held.number);
+    return !window_.contains(held.number);
+  });
+  const auto is_new = [this](const wire::Holding& held) { return !directory_.has(held.number); };
+  const std::uint64_t bytes = std::ranges::count_if(holdings, is_new) * 2 * sizeof(Record);
+  const auto use = window_.is_all() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
+  if (bytes == 0 || cluster_.tools.heap.take(bytes, use)) return outside == 0;
+  std::erase_if(holdings, is_new);
+  must_pass_again_ = !is_founder_;
+  return false;
+}
 
 // News of the holder's restart is in the inbox, and must reach the directory first.
 void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
@@ -39,11 +55,7 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
     share_.is_freed(holding.number) ? freed.push_back(holding.number) : live.push_back(holding);
   }
   if (roll_.accepts(from, report)) {
-    // Records can be rebuilt, so they leave the heap that this node's readers need.
-    const auto is_new = [this](const wire::Holding& held) { return !directory_.has(held.number); };
-    const std::uint64_t bytes = std::ranges::count_if(live, is_new) * 2 * sizeof(Record);
-    const bool may_adopt = bytes == 0 || cluster_.store.take_spare_heap(bytes);
-    if (!may_adopt) std::erase_if(live, is_new);
+    const bool may_adopt = keep_what_fits(live) && (window_.is_all() || report.is_anew == 0);
     const bool is_recorded =
         directory_.on_holdings(cluster_.peers.address(from), live, report.is_anew != 0,
                                copies_of(share_.id), cluster_.context.now);
@@ -73,6 +85,7 @@ void Steward::free_some() {
 }
 
 void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
+  if (!window_.is_all() && cluster_.store.has_ample_heap()) must_pass_again_ = true;
   if (!knows_all()) return;
   std::vector<Ref> refs;
   const auto next = directory_.records().for_some(
@@ -138,7 +151,7 @@ bool Steward::on_message(const wire::Message& message) {
   }
   if (const auto locate = message.as<wire::Locate>(); locate && !is_founder_) {
     const bool is_freed = share_.is_freed(locate->number);
-    if (is_held() && !is_freed) return true;
+    if (!is_freed && (is_held() || !window_.is_all())) return true;
     if (is_freed || !directory_.has(locate->number)) {
       wire::append(said_, wire::Located{locate->route, locate->tag, is_freed}, {});
       return true;
@@ -197,7 +210,37 @@ Time Steward::deadline() const {
              : std::max(std::min(directory_.deadline(), hint_again_at_), cluster_.context.now);
 }
 
+void Steward::on_new_view() {
+  roll_.on_new_view();
+  must_pass_again_ = must_pass_again_ || !window_.is_all();
+}
+
+std::optional<wire::NumberRange> Steward::tick() {
+  constexpr std::uint64_t kWindow = 16'384;
+  constexpr wire::NumberRange kFirstWindow{0, kWindow};
+  roll_.tick();
+  if (window_.is_all()) return must_pass_again_ ? std::optional(kFirstWindow) : std::nullopt;
+  if (!is_passing_) {
+    if (!must_pass_again_ || ++stuck_for_ < kAskAfter) return std::nullopt;
+    return cluster_.store.has_ample_heap() ? wire::NumberRange() : kFirstWindow;
+  }
+  if (is_held()) return std::nullopt;
+  std::size_t unsaved = 0;
+  directory_.records().for_some(0, SIZE_MAX, [&](std::uint64_t /*number*/, const Record& record) {
+    unsaved += record.is_saved() ? 0 : 1;
+  });
+  const bool is_moving = std::exchange(unsaved_, unsaved) != unsaved ||
+                         !cluster_.tools.workers.at(share_.id)->requests().empty();
+  stuck_for_ = is_moving ? 0 : stuck_for_ + 1;
+  if (unsaved > 0 && stuck_for_ < kTicksPerTimeout) return std::nullopt;
+  must_pass_again_ = must_pass_again_ || unsaved > 0;
+  is_passing_ = false;
+  if (beyond_ == UINT64_MAX) return std::nullopt;
+  return wire::NumberRange{beyond_, beyond_ + std::min(kWindow, UINT64_MAX - beyond_)};
+}
+
 bool Steward::is_spent_after_round() {
+  must_pass_again_ = must_pass_again_ || !window_.is_all();  // For damage, or heap that is back.
   const bool is_empty = !is_founder_ && roll_.is_complete() && directory_.objects() == 0;
   empty_rounds_ = is_empty ? empty_rounds_ + 1 : 0;
   return empty_rounds_ > kRoundsInOrphanTime;

@@ -3,6 +3,9 @@
 //
 // A Directory takes an object that it does not know for freed. An heir's may only be behind, so the
 // steward answers for such objects itself, from the share's freed set and from its Roll.
+//
+// An heir that has no heap for all the records repairs one window of numbers after another, each as
+// a Steward of its own. It names all the share's holders to a reader, and clears no doubt.
 #pragma once
 
 #include <deque>
@@ -15,7 +18,7 @@ namespace plasmid::jobs {
 
 class Steward {
  public:
-  Steward(Cluster& cluster, Share& share, bool is_founder);
+  Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRange window);
 
   Buffer& inbox() { return heard_; }
   Directory& directory() { return directory_; }
@@ -31,11 +34,18 @@ class Steward {
   void flush();
   bool is_flushed() const { return heard_.empty() && said_.empty(); }
   Time deadline() const;
+  void on_new_view();
+  // Returns the window with which to begin anew, if any.
+  std::optional<wire::NumberRange> tick();
+  bool needs_ticks() const { return roll_.needs_ticks() || is_passing_ || must_pass_again_; }
+  // A loss may have come after an earlier window's turn.
+  bool& must_pass_again() { return must_pass_again_; }
   // True once it has been empty for --orphan-time, and nothing can be put into it.
   bool is_spent_after_round();
 
  private:
   bool is_held() const { return !is_founder_ && roll_.is_counting(); }
+  bool keep_what_fits(std::vector<wire::Holding>& holdings);
   bool on_message(const wire::Message& message);
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   bool on_leaving(wire::In<wire::Leaving> leaving);
@@ -46,6 +56,7 @@ class Steward {
   Cluster& cluster_;
   Share& share_;
   const bool is_founder_;
+  const wire::NumberRange window_;
   Buffer heard_;
   Buffer said_;
   Directory directory_;
@@ -54,6 +65,11 @@ class Steward {
   std::set<Address> hinted_;              // The holders that have been sent a Demote lately.
   Time hint_again_at_ = kNever;
   int empty_rounds_ = 0;
+  bool is_passing_ = !window_.is_all();
+  bool must_pass_again_ = false;
+  std::uint64_t beyond_ = UINT64_MAX;  // The lowest number after the window.
+  std::size_t unsaved_ = 0;
+  Ticks stuck_for_ = 0;
 };
 
 }  // namespace plasmid::jobs

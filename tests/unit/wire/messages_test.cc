@@ -193,7 +193,7 @@ const Table kOfJobs{
     {302, {48, 24}},  // RecordFrees
     {303, {16, 0}},   // Recorded
     {304, {16, 0}},   // AskJob
-    {305, {48, 0}},   // RollCall
+    {305, {64, 0}},   // RollCall
     {306, {72, 32}},  // Holdings
     {307, {24, 8}},   // HoldingsNoted
     {308, {16, 0}},   // AskShares

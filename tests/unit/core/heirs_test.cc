@@ -1,0 +1,96 @@
+// This node as the heir of a share that its own last life made. The test plays the other members.
+#include <set>
+
+#include "unit/core_fixture.h"
+#include "wire/job_messages.h"
+
+namespace plasmid {
+namespace {
+
+class Heirs : public CoreFixture {
+ protected:
+  using Numbers = std::set<std::uint64_t>;
+
+  Heirs() { core_.set_roster({node(0), node(1), node(2)}); }
+
+  void report(int from, const Numbers& numbers, wire::Change change, std::uint64_t call,
+              bool is_anew = false) {
+    Items<wire::Holdings> holdings;
+    for (const std::uint64_t number : numbers) holdings.push_back({number, kSize, 7, change});
+    ASSERT_TRUE(hear(
+        from, encoded(wire::Holdings{share_, 1, 1, terms_[from], call, is_anew, 0}, holdings)));
+  }
+
+  void answer_roll_calls(int member, const Numbers& primaries) {
+    for (const wire::RollCall& call : take<wire::RollCall>(sent_to(member))) {
+      const bool is_census = std::exchange(terms_[member], call.term) != call.term;
+      auto end = primaries.lower_bound(call.window.end);
+      if (end != primaries.end()) ++end;
+      const Numbers listed(is_census ? primaries.lower_bound(call.window.first) : end, end);
+      report(member, listed, wire::Change::kKept, call.call, is_census && !primaries.empty());
+    }
+  }
+
+  wire::Listing look_up(std::uint64_t number) {
+    sent_to(9).clear();
+    hear(9, encoded(wire::Lookup{share_, 1}, {{number, 8}}));
+    return take<wire::Listed>(sent_to(9)).at(0).items.at(0);
+  }
+
+  static constexpr std::uint64_t kSize = 100 * kMiB;  // Too large for this node.
+  const wire::Route share_{OwnerId{0x4202}, node(0), RefKind::kOfJob};
+  std::map<int, std::uint64_t> terms_;
+};
+
+TEST_F(Heirs, AnUnknownObjectIsNeverTakenForFreed) {
+  EXPECT_EQ(look_up(5).fate, wire::Fate::kLive);
+  for (const int member : {1, 2}) answer_roll_calls(member, {});
+  hear(1, encoded(wire::Leaving{.route = share_, .is_in_service = 1}, {5}));
+  EXPECT_THAT(take<wire::Demote>(sent_to(1)), IsEmpty());
+  EXPECT_EQ(look_up(5).fate, wire::Fate::kLive);
+  hear(2, encoded(wire::RecordFrees{share_, 1, 1}, {{0, 1, 1 << 5}}));
+  EXPECT_EQ(look_up(5).fate, wire::Fate::kFreed);
+}
+
+TEST_F(Heirs, AnObjectIsLostOnlyAfterAWholeCallWithNoReportOfIt) {
+  EXPECT_FALSE(look_up(5).is_complete);
+  answer_roll_calls(1, {});
+  for (const wire::RollCall& call : take<wire::RollCall>(sent_to(2))) {
+    terms_[2] = call.term;
+    report(2, {5}, wire::Change::kGone, call.call);  // It may have gone to node 1 meanwhile.
+  }
+  EXPECT_FALSE(look_up(5).is_complete);
+  pass(1);
+  answer_roll_calls(1, {});
+  EXPECT_FALSE(look_up(5).is_complete);
+  answer_roll_calls(2, {});
+  EXPECT_TRUE(look_up(5).is_complete);
+}
+
+TEST_F(Heirs, OneThatIsShortOfHeapRepairsEveryObjectAndClearsNoDoubt) {
+  gauge_.reading = {100 * kMiB, 4 * kMiB};
+  Numbers held;
+  for (std::uint64_t number = 1; number < 1'000'000; number += 9973) held.insert(number);
+  look_up(1);
+  Numbers repaired;
+  for (int tick = 0; tick < 400; ++tick) {
+    answer_roll_calls(1, held);
+    answer_roll_calls(2, repaired);
+    for (const int member : {1, 2}) answer_pings(member);
+    for (const wire::Offer& offer : take<wire::Offer>(sent_to(2))) {
+      repaired.insert(offer.ref.id.number);
+      hear(2, encoded(wire::Stored{1, 64, 1, offer.queue}));
+    }
+    hear(1, encoded(wire::CheckHolders{share_, 1}));
+    pass(1);
+  }
+  EXPECT_EQ(repaired, held);
+  EXPECT_THAT(take<wire::HoldersChecked>(sent_to(1)), IsEmpty());
+  answer_roll_calls(1, held);
+  EXPECT_EQ(look_up(1).fate, wire::Fate::kLive);
+  EXPECT_THAT(take<wire::Found>(sent_to(9)),
+              testing::Contains(testing::Field(&wire::Found::holder, node(1))));
+}
+
+}  // namespace
+}  // namespace plasmid
