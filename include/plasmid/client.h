@@ -60,7 +60,7 @@ struct PutOptions {
   // room again, and a put of 1 KB took 166 to 218 µs with two, against 39 to 50. Ask for them if
   // the object is costly to make again. See journal/durability.md.
   std::uint32_t copies = 1;
-  // Owned by the node instead of this Client: it lasts until it is freed or the node stops.
+  // The object belongs to kStandingJob instead of this Client, and lasts until it is freed.
   //
   // Off because nothing then frees the object if its program dies; a put takes about as long either
   // way (38 to 55 µs for 1 KB). Turn it on for a result that must outlive its maker. See
@@ -93,7 +93,7 @@ struct DrainOptions {
 // The objects of one owner, wherever they are held.
 struct Owned {
   OwnerId owner{};
-  bool detached = false;  // The owner is the node itself.
+  bool detached = false;  // Never set, since detached objects outlive their node.
   bool silent = false;    // It did not answer, so it may own anything.
   std::uint64_t objects = 0;
   std::uint64_t bytes = 0;

@@ -25,6 +25,7 @@ DEFAULT_DIRECTORY = "~/.cache/plasmid/proxystore"
 _LINK = "ref"  # In the directory of a key that has been set: a link whose text is the ref.
 # Only the message tells an owner that has ended from one that is silent, and may come back.
 _PROVEN_END = "it has closed its connection or exited"
+_PROVEN_LOSS = "it no longer has a copy"
 
 
 class Key(NamedTuple):
@@ -40,7 +41,7 @@ class Connector:
     - `socket`: this process's node. The default is that of plasmid.connect.
     - `default_socket`: the node of a process that has no $PLASMID_SOCKET. It travels with proxies.
     - `copies`: on how many nodes each object is kept.
-    - `detached`: objects last until they are evicted or their node stops. If false, they also end
+    - `detached`: objects last until they are evicted or lost. If false, they also end
       when this connector is closed or its process ends.
     - `directory`: for `Store.future` alone, one that all the processes see. A ref holds its
       object's checksum, so a key that is made first needs a place in which to find the ref later.
@@ -121,7 +122,7 @@ class Connector:
         return [next(got) if ref else None for ref in refs]
 
     def exists(self, key: Key) -> bool:
-        """Asks the object's owner, and fetches nothing. Raises if the owner cannot be reached.
+        """Asks where the object is held. Raises if a silent node leaves that open.
 
         A key from new_key() exists from set() to evict(), even if its object is lost: its future
         is done, and the result is an error.
@@ -131,11 +132,13 @@ class Connector:
             return ref is not None
         store = self._connected()
         try:
-            return ref is not None and bool(store.locations(ref))
-        except (plasmid.ObjectFreed, plasmid.ObjectLost):
+            if ref is not None and not store.locations(ref):
+                store.get(ref)  # Its error tells a holder that is silent from one that has no copy.
+            return ref is not None
+        except (plasmid.ObjectFreed, plasmid.ObjectCorrupt):
             return False
-        except plasmid.OwnerDied as error:
-            if _PROVEN_END in str(error):
+        except (plasmid.OwnerDied, plasmid.ObjectLost) as error:
+            if _PROVEN_END in str(error) or _PROVEN_LOSS in str(error):
                 return False
             raise
 

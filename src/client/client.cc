@@ -68,7 +68,7 @@ Result<Owned> take_census(Session& session, OwnerId owner, Deadline& deadline) {
   call.send(wire::AskCensus{{owner, session.address()}});
   const Result<wire::Message> reply = call.wait(deadline);
   if (!reply) return fail(reply.error());
-  Owned owned{.owner = owner, .detached = owner == session.resident()};
+  Owned owned{.owner = owner};
   if (const auto census = reply->as<wire::Census>()) {
     owned.objects = census->objects;
     owned.bytes = census->bytes;
@@ -226,8 +226,7 @@ PendingFree Client::start_free(std::span<const Ref> refs) {
     const auto [batch, is_new] = open_batch.try_emplace(ref.id.owner);
     if (is_new || batches[batch->second].second.numbers.size() == wire::kMostItems) {
       batch->second = batches.size();
-      const bool is_lasting = ref.is_of_job() || ref.id.owner == state_->session->resident();
-      batches.emplace_back(&ref, Frees::Batch{wire::route_of(ref), {}, is_lasting});
+      batches.emplace_back(&ref, Frees::Batch{wire::route_of(ref), {}, ref.is_of_job()});
     }
     batches[batch->second].second.numbers.push_back(ref.id.number);
   }

@@ -16,7 +16,7 @@ namespace {
 constexpr std::size_t kMostBatchesAsked = 4;
 
 wire::Route route_to(const Session& session, OwnerId owner) {
-  const bool is_share = owner != session.owner() && owner != session.resident();
+  const bool is_share = owner != session.owner();
   return {owner, session.address(), is_share ? RefKind::kOfJob : RefKind::kOfWorker};
 }
 
@@ -95,21 +95,14 @@ Saving Saving::of(const PutOptions& options) {
 // objects to free.
 Result<> name_in_job(Session& session, std::span<Ref> refs, Saving saving, Deadline& deadline) {
   Call call(session);
-  const auto name = [&](OwnerId share, std::uint64_t number) {
-    for (Ref& ref : refs) {
-      ref.id = {share, number++};
-      ref.owner_node = session.address();
-      ref.kind = route_to(session, share).kind;
-    }
-  };
-  if (saving.job == kStandingJob) {
-    call.send(wire::AskNumbers{0, refs.size()});
-    return call.wait_for<wire::Numbers>(deadline).map(
-        [&](auto numbers) { name(session.resident(), numbers.first); });
-  }
   call.send(wire::AskShare{0, saving.job, saving.copies, refs.size()});
-  return call.wait_for<wire::ShareNumbers>(deadline).map(
-      [&](auto numbers) { name(numbers.share, numbers.first); });
+  return call.wait_for<wire::ShareNumbers>(deadline).map([&](auto numbers) {
+    for (std::uint64_t number = numbers.first; Ref & ref : refs) {
+      ref.id = {numbers.share, number++};
+      ref.owner_node = session.address();
+      ref.kind = RefKind::kOfJob;
+    }
+  });
 }
 
 std::uint64_t NewObjects::count_staged() const {

@@ -81,6 +81,8 @@ std::string_view pattern(const Failure& failure) {
       return "object {0} does not fit on {1}: {2}";
     case ErrorCode::kNodeUnreachable:
       return "object {0} could not be sent to {1}: {2}";
+    case ErrorCode::kJobEnded:
+      return "object {0} was not saved, since its job has ended";
     case ErrorCode::kCancelled:
       return "the push of object {0} to {1} was cancelled";
     default:

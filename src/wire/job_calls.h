@@ -27,7 +27,10 @@ struct JobInfo {
 
   std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }
   // For messages.
-  std::string name() const { return "job \"" + std::string(label_text()) + '"'; }
+  std::string name() const {
+    if (id == kStandingJob) return "detached objects";
+    return "job \"" + std::string(label_text()) + '"';
+  }
 };
 
 // The worker draws the id, so that it can end a job whose answer it did not wait for. A creator

@@ -36,7 +36,7 @@ def test_a_drain_lists_what_would_die_and_refuses_unless_forced(cluster, command
     refused = command("drain", "--socket", cluster.nodes[0].socket)
     assert refused.returncode == 1
     assert str(mine) in refused.stdout
-    assert str(detached) in refused.stdout
+    assert str(detached) not in refused.stdout
     assert str(theirs) not in refused.stdout
     with pytest.raises(plasmid.InvalidArgument, match="would die"):
         here.drain()
@@ -45,7 +45,7 @@ def test_a_drain_lists_what_would_die_and_refuses_unless_forced(cluster, command
 
     assert command("drain", "--force", "--socket", cluster.nodes[0].socket).returncode == 0
     cluster.nodes[0].kill()
-    assert there.get(theirs) == b"theirs"
+    assert there.get_many([theirs, detached]) == [b"theirs", b"detached"]
 
 
 def test_a_drained_node_takes_no_primaries_until_it_is_put_back(cluster, command, here, there):

@@ -27,13 +27,15 @@ def test_detached_objects_outlive_their_creator(cluster, here, there):
     wait_until_empty(*map(cluster.connect, range(3)))
 
 
-def test_detached_objects_end_with_their_node(start_cluster):
+def test_detached_objects_outlive_their_node(start_cluster):
     cluster = start_cluster(3)
     here, there = cluster.connect(0), cluster.connect(1)
     ref = here.put(b"x", detached=True, copies=3)
     cluster.nodes[0].restart()
-    with pytest.raises(plasmid.OwnerDied):
-        there.locations(ref)
+    assert there.get(ref) == b"x"
+    (standing,) = there.jobs()
+    assert there.refs(standing) == [ref]
+    there.free(ref)
     wait_until_empty(there)
 
 

@@ -116,7 +116,7 @@ def test_a_lost_object_raises_and_a_restarted_node_serves_again(cluster, connect
     key = first.put(b"AC")
     cluster.nodes[0].kill()
     cluster.nodes[0].restart()
-    with pytest.raises(plasmid.OwnerDied):
+    with pytest.raises(plasmid.ObjectLost):
         second.get(key)
     assert second.get(first.put(b"GT")) == b"GT"
 
@@ -125,7 +125,7 @@ def test_exists_does_not_deny_an_object_whose_node_is_silent(start_cluster):
     maker, reader = start_cluster(2, timeout=2).nodes
     with Connector(maker.socket) as first, Connector(reader.socket) as second:
         key = first.put(b"AC")
-        with frozen(maker), pytest.raises((plasmid.OwnerDied, plasmid.NodeUnreachable)):
+        with frozen(maker), pytest.raises((plasmid.ObjectLost, plasmid.NodeUnreachable)):
             second.exists(key)
 
 

@@ -61,7 +61,7 @@ def test_a_future_stays_done_when_its_object_is_lost(cluster, connectors):
     second.set(key := first.new_key(), b"result")
     cluster.nodes[1].restart()
     assert first.exists(key)
-    with pytest.raises(plasmid.OwnerDied):
+    with pytest.raises(plasmid.ObjectLost):
         first.get(key)
 
 

@@ -54,7 +54,7 @@ def test_it_says_who_holds_the_memory(cluster, here, there, start_owner):
     assert has(first, pid=owner.pid, owner_node=cluster.names[2], objects=2, nodes=2)
     assert first["process"] == Path(f"/proc/{owner.pid}/comm").read_text().strip()
     assert first["primary_bytes"] // MIB == first["cache_bytes"] // MIB == 8
-    assert has(second, process="detached objects", owner_node=here.node, cache_bytes=0)
+    assert has(second, process="detached objects", owner_node=None, cache_bytes=0)
     assert has(one["owners"][0], pid=owner.pid, primary_bytes=0, cache_bytes=first["cache_bytes"])
 
     viewer, writer = whole["pins"]
