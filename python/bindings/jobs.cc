@@ -1,5 +1,6 @@
 // The native half of jobs. plasmid.Job is in python/plasmid/jobs.py.
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/vector.h>
 
@@ -63,6 +64,7 @@ Job to_job(nb::handle object) {
     throw nb::python_error();
   }
   return {.id = JobId{nb::cast<std::uint64_t>(object.attr("_job_id"))},
+          .label = nb::cast<std::string>(object.attr("label")),
           .copies = nb::cast<std::uint32_t>(object.attr("copies"))};
 }
 

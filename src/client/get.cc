@@ -41,8 +41,9 @@ struct Adopted {
 };
 
 // `source` pins the bytes until the node has given them their second id.
-Result<Adopted> try_to_adopt(const std::shared_ptr<Session>& session, const Ref& ref, Saving saving,
-                             bool waits_for_room, Unclaimed& unclaimed, Deadline& deadline) {
+Result<Adopted> try_to_adopt(const std::shared_ptr<Session>& session, const Ref& ref,
+                             const Saving& saving, bool waits_for_room, Unclaimed& unclaimed,
+                             Deadline& deadline) {
   Getter getter(session, std::span(&ref, 1), true, waits_for_room);
   const Pinned source = std::move(getter.take(getter.wait(deadline)).front());
   if (!source) return fail(source.error());
@@ -64,8 +65,8 @@ Result<Adopted> try_to_adopt(const std::shared_ptr<Session>& session, const Ref&
   return Adopted{mine, done->front().failure};
 }
 
-Result<Ref> adopt_here(const std::shared_ptr<Session>& session, const Ref& ref, Saving saving,
-                       Unclaimed& unclaimed, Deadline& deadline) {
+Result<Ref> adopt_here(const std::shared_ptr<Session>& session, const Ref& ref,
+                       const Saving& saving, Unclaimed& unclaimed, Deadline& deadline) {
   bool waits_for_room = false;  // Not at first, since that also waits for spilling.
   for (int tries = 1;; ++tries) {
     const Result<Adopted> adopted =

@@ -87,13 +87,26 @@ NewObjects::~NewObjects() {
 }
 
 Saving Saving::of(const PutOptions& options) {
-  if (options.job) return {options.job->id, std::max(options.copies, options.job->copies)};
+  if (const auto& job = options.job) {
+    return {job->id, std::max(options.copies, job->copies), job->label};
+  }
   return {options.detached ? kStandingJob : JobId{}, options.copies};
+}
+
+Error Saving::describe(const Failure& failure, const ObjectId& object) const {
+  if (failure.cause != Cause::kOverQuota || !is_in_job() || job == kStandingJob) {
+    return plasmid::describe(failure, object);
+  }
+  return {failure.code,
+          fmt::format("object {} does not fit on {}: job \"{}\" has used up its own quota there, "
+                      "or that node's --quota; free some of the job's objects",
+                      object.to_string(), failure.node.to_string(), label)};
 }
 
 // The ids are fetched before the seal, so that a caller who gives up on the seal knows which
 // objects to free.
-Result<> name_in_job(Session& session, std::span<Ref> refs, Saving saving, Deadline& deadline) {
+Result<> name_in_job(Session& session, std::span<Ref> refs, const Saving& saving,
+                     Deadline& deadline) {
   Call call(session);
   call.send(wire::AskShare{0, saving.job, saving.copies, refs.size()});
   return call.wait_for<wire::ShareNumbers>(deadline).map([&](auto numbers) {
@@ -151,7 +164,7 @@ std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
   for (std::size_t i = 0; i < refs_.size(); ++i) {
     const Failure& failure = (*outcomes)[i].failure;
     if (!failure) continue;
-    results[i] = fail(describe(failure, refs_[i].id));
+    results[i] = fail(saving_.describe(failure, refs_[i].id));
     failed.push_back(refs_[i].id);
     if (failure.too_large != 0) too_large_[refs_[i].home] = failure.too_large * kGranule;
   }

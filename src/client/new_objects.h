@@ -17,16 +17,19 @@ struct Saving {
   static Saving of(const PutOptions& options);
 
   bool is_in_job() const { return job != JobId{}; }
+  Error describe(const Failure& failure, const ObjectId& object) const;
 
   JobId job{};
   std::uint32_t copies = 1;
+  std::string label{};
 };
 
 Result<> check_copies(const Session& session, std::uint32_t copies);
 Result<> check_options(const Session& session, const PutOptions& options);
 
 // Fills in the ids and the owner of a job's new objects.
-Result<> name_in_job(Session& session, std::span<Ref> refs, Saving saving, Deadline& deadline);
+Result<> name_in_job(Session& session, std::span<Ref> refs, const Saving& saving,
+                     Deadline& deadline);
 
 // Frees objects that this session has made, and does not wait.
 void abandon(Session& session, std::span<const ObjectId> objects);
@@ -55,7 +58,7 @@ class NewObjects {
  public:
   // The refs have their sizes and homes, and are all of one kind.
   NewObjects(Session& session, std::vector<Ref> refs, Saving saving)
-      : session_(session), call_(session), refs_(std::move(refs)), saving_(saving) {}
+      : session_(session), call_(session), refs_(std::move(refs)), saving_(std::move(saving)) {}
   NewObjects(const NewObjects&) = delete;
   NewObjects& operator=(const NewObjects&) = delete;
   ~NewObjects();

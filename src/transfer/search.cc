@@ -213,14 +213,13 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
 // an heir will follow. So the wait for its final list is simply as long as the timeout allows.
 Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
-  Time from = std::max(since, swarm.last_block);
+  Time from = std::max({since, swarm.last_block, last_denial_});
   // Or each slice of a long call would wait anew for a steward that only this node cannot reach.
-  if (!tools_.detector.has_timed_out(owner_.node, since)) {
-    from = std::max({from, started_, last_denial_});
-  }
+  if (!tools_.detector.has_timed_out(owner_.node, since)) from = std::max(from, started_);
   if (answered_ < from) from = std::max(from, tools_.questions.last_answer(owner_));
   return std::max({context.tick_at(since) + kTicksPerTimeout - 1,
                    context.tick_at(from) + Detector::kPatience,
+                   context.tick_at(started_) + kAskAfter + kBriefly + 1,  // To ask the members.
                    context.tick_at(new_steward_at_) + kBriefly});
 }
 

@@ -43,9 +43,9 @@ def test_closing_frees_the_objects_of_a_detached_put_under_way(
     here, there = cluster.connect(0), cluster.connect(1)
     with frozen(cluster.nodes[1]):
         worker = start_worker(script, cluster.nodes[0].socket, there.node, call, closer)
-        wait_until(lambda: sum(one["objects"] for one in here.owned_here()), "some are sealed")
+        wait_until(lambda: here.stats()["detached_objects"], "some are sealed")
         print(file=worker.stdin, flush=True)
-        wait_until(lambda: not any(one["objects"] for one in here.owned_here()), "they are freed")
+        wait_until(lambda: not here.stats()["detached_objects"], "they are freed")
     assert worker.wait() == 0, worker.stderr.read()
     wait_until_empty(here, there)
 

@@ -74,15 +74,15 @@ def test_a_socket_from_the_environment_travels_with_a_proxy(cluster, monkeypatch
 
 
 def test_a_refused_put_fails_no_other_threads_get(cluster, connectors, here, background):
-    first, second = connectors
-    key = second.put(bytes(MIB))
+    key = connectors[1].put(bytes(MIB))
     here.drain(force=True)
-    with frozen(cluster.nodes[1]):
-        read = background(first.get, key)
-        wait_until(lambda: here.stats()["store_used_bytes"], "the get is under way")
-        with pytest.raises(plasmid.NodeUnreachable):
-            first.put(b"refused")
-    assert read.result() == bytes(MIB)
+    with Connector(cluster.nodes[0].socket, detached=False) as first:
+        with frozen(cluster.nodes[1]):
+            read = background(first.get, key)
+            wait_until(lambda: here.stats()["store_used_bytes"], "the get is under way")
+            with pytest.raises(plasmid.NodeUnreachable):
+                first.put(b"refused")
+        assert read.result() == bytes(MIB)
 
 
 def test_a_connector_of_attached_objects_works_again_after_a_restart(cluster):

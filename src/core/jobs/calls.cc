@@ -176,6 +176,11 @@ void FreeCall::start() {
   runs_ = NumberSet::of(numbers_).runs();
   recorders_ = cluster_.shares.recorders_of(share.owner_node);
   if (share.has_ended || runs_.empty()) return finish({});
+  const bool may_be_a_namesakes = share.owner_node == context_.settings.self &&
+                                  share.job.id == JobId{} && transfer_.dialbacks().doubts_name();
+  if (may_be_a_namesakes) {
+    return finish({ErrorCode::kNodeUnreachable, Cause::kNameInDoubt, share.owner_node});
+  }
   cluster_.peers.send(recorders_.front(), wire::Free{share.route(), number_},
                       std::exchange(numbers_, {}));
   canvass(recorders_);
