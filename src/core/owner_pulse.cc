@@ -6,6 +6,7 @@ namespace plasmid {
 
 void OwnerPulse::on_ping(PeerId link, std::int64_t sent) {
   untold_[link] = next_.pings[link] = sent;
+  note_use();
   ping_owner();
 }
 
@@ -18,7 +19,7 @@ void OwnerPulse::note_turned_away(PeerId peer) {
 void OwnerPulse::note_use() {
   if (!tools_.transfer.roster().membership().is_large()) return;
   in_use_until_ = tools_.context.ticks + kTicksPerTimeout;
-  keep_ticking();
+  if (!ticks_) ping_owner();
 }
 
 void OwnerPulse::keep_ticking() {
@@ -78,6 +79,7 @@ void OwnerPulse::tick() {
   const Ticks now = tools_.context.ticks;
   if (is_late_by(kBriefly)) tools_.transfer.roster().membership().note_silent_owner();
   if (is_late_by(1)) {
+    silent_at_ = tools_.context.now;
     for (const auto& [link, sent] : std::exchange(untold_, {})) {
       tools_.transfer.peers().send(link, wire::OwnerSilent{sent, id_});
     }

@@ -30,6 +30,7 @@ class OwnerPulse final : public Ticking {
   // Answers them. REQUIRES: the owner has used its socket since they were set aside.
   void on_sign_of_life();
 
+  bool was_silent_since(Time since) const { return silent_at_ >= since; }
   // The links whose pings have no answer yet.
   std::vector<PeerId> askers() const;
 
@@ -53,6 +54,7 @@ class OwnerPulse final : public Ticking {
   Askers next_;              // They asked since, and need another.
   Pings aside_;
   Pings untold_;  // These have not heard that the owner is silent.
+  Time silent_at_ = Time::min();
   Ticks in_use_until_ = 0;
   std::optional<Detector::Watch> ticks_;  // A node that watches nothing does not tick.
 };

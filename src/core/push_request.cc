@@ -14,6 +14,15 @@ std::vector<PushOrder::Item> one_item(const Ref& ref, PeerId to) {
   return items;
 }
 
+// A destination that cannot hear from this node takes the owners here for dead.
+Failure failure_of(const PushOrder::Item& item, Time since, WorkerTools& tools) {
+  if (item.failure.code != ErrorCode::kOwnerDied || !item.failure.is_silence()) return item.failure;
+  Worker* worker = find_stable(tools.workers, item.ref.id.owner);
+  OwnerPort* owner = worker == nullptr ? nullptr : worker->owner();
+  if (owner == nullptr || owner->pulse().was_silent_since(since)) return item.failure;
+  return {ErrorCode::kNodeUnreachable, Cause::kSilent, tools.transfer.peers().address(item.to)};
+}
+
 }  // namespace
 
 PushRequest::PushRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs, PeerId to)
@@ -29,7 +38,7 @@ std::vector<wire::Outcome> PushRequest::next_outcomes(std::size_t most) {
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(count);
   for (const PushOrder::Item& item : std::span(order_->items).subspan(answered_, count)) {
-    outcomes.push_back({0, item.failure});
+    outcomes.push_back({0, failure_of(item, order_->since, worker_.tools())});
   }
   answered_ += count;
   return outcomes;

@@ -92,7 +92,11 @@ void RoomClaim::check_totals() {
     return is_long() && store_.has_more_to_evict() ? enter(Phase::kChecking)
                                                    : fail(short_of_heap());
   }
-  for_views_.raise_to(targets_.size(), heap_) ? enter(Phase::kTaking) : fail(short_of_heap());
+  // A call whose objects have all failed must not wait for heap to say so.
+  const bool needs_views = !std::ranges::all_of(
+      targets_, [](const ReadTarget& target) { return static_cast<bool>(target.failure); });
+  !needs_views || for_views_.raise_to(targets_.size(), heap_) ? enter(Phase::kTaking)
+                                                              : fail(short_of_heap());
 }
 
 // Others go on taking heap between the steps, so each step asks for its own again.

@@ -18,10 +18,10 @@ constexpr Ticks kTellRoomEvery = kTicksPerTimeout;
 
 std::uint8_t rough(std::uint64_t bytes) { return static_cast<std::uint8_t>(std::bit_width(bytes)); }
 
-// The larger the cluster, the more its probes could cost, and the less it takes to ration them.
+// Probes could grow with the square of the cluster, so a larger one is quicker to ration them.
 Duration lateness_of_overload(std::size_t members) {
   using std::chrono::milliseconds;
-  return std::max(milliseconds(2000 / members), milliseconds(4));
+  return std::max(milliseconds(32'000 / members / members), milliseconds(3));
 }
 
 Duration gossip_spacing(Duration timeout) {

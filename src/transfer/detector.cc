@@ -17,9 +17,6 @@ constexpr Ticks kRepeatIfBackedUp = (kTicksPerTimeout / 2) + 1;
 // on the spare link before then could be lost as well, and TCP would hold back the next.
 constexpr Ticks kUseSpareAfter = (kTicksPerTimeout / 2) + 1 + Detector::kMostForDistance;
 
-// With more parties than this, the pings themselves can fill a slow link.
-constexpr std::size_t kCrowd = 128;
-
 std::size_t index_of(PeerId link) {
   if (is_spare_link(link)) return kSpareLink;
   return is_probe_link(link) ? kProbeLink : kUsualLink;
@@ -214,6 +211,7 @@ void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   }
   Record* record = find(party);
   if (record == nullptr || !record->is_linked()) return;
+  record->answered_at = std::max(record->answered_at, asked);
   if (is_probe_link(link) && record->pinged[kUsualLink] != kNever) {
     record->node.link.on_overtaken(context_.ticks);
   }
@@ -298,6 +296,7 @@ void Detector::on_reset(PeerId link, Cause cause) {
   for (const auto& [id, owner] : node.owners) records.push_back(owner.get());
   for (Record* record : records) {
     if (!record->is_linked()) continue;
+    if (!is_probe_link(link)) count_failed_dial(*record);
     const bool was_open = std::exchange(record->pinged[index_of(link)], kNever) != kNever;
     if (was_open && !is_probe_link(link)) ping(*record, link);
     probe_if_due(*record);
@@ -355,6 +354,7 @@ void Detector::probe_if_due(Record& record) {
 
 void Detector::ping(Record& record, PeerId link) {
   record.pinged[index_of(link)] = context_.now;
+  record.node.pinged_at = context_.ticks;
   const std::int64_t sent = context_.now.time_since_epoch().count();
   if (record.party.owner) return peers_.send(link, wire::OwnerPing{sent, *record.party.owner});
   peers_.send(link, wire::NodePing{sent});

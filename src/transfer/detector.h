@@ -97,6 +97,8 @@ class Detector {
   bool has_timed_out(PeerId node, Time since) const;
   // The view has the node down or gone, and it has not answered since.
   bool is_absent(PeerId node) const;
+  // The same, and not only gone: it has then been silent for over half a timeout.
+  bool is_down(PeerId node) const { return is_absent(node) && !find_node(node)->is_gone; }
   // This node is overloaded, and nothing speaks against that one. Optional questions to it are to
   // be left out, and its slowness is no reason to look elsewhere.
   bool presumes_alive(PeerId node) const;
@@ -170,6 +172,9 @@ class Detector {
   bool idle() const { return watched_.empty(); }
 
  private:
+  // With more parties than this, the pings themselves can fill a slow link.
+  static constexpr std::size_t kCrowd = 128;
+
   struct Node;
 
   struct Record : ListHook<Record> {
@@ -185,7 +190,8 @@ class Detector {
     Ticks put_off_for = 0;  // For how long it has been presumed alive since its last proof.
     // The latest unanswered ping on the usual link, the probe link and the spare.
     std::array<Time, 3> pinged{kNever, kNever, kNever};
-    bool is_silent = false;  // An owner whose node has said so since its last proof.
+    Time answered_at = Time::min();  // When the latest ping that it has answered was sent.
+    bool is_silent = false;          // An owner whose node has said so since its last proof.
     bool has_ended = false;
     bool is_doubted = false;
     bool is_buried = false;  // An owner whose node is gone. It comes back if that node rejoins.
@@ -222,6 +228,7 @@ class Detector {
     bool was_reset = false;  // Its usual link, since its last proof.
     Ticks unacknowledged_for = 0;
     Ticks looked_at = 0;
+    Ticks pinged_at = 0;  // Itself, or any of its owners.
   };
 
   Node& node_at(PeerId id);
@@ -260,6 +267,9 @@ class Detector {
   // In rationing.cc.
   bool is_rationing() const;
   bool presumes_alive(const Record& record) const;
+  bool is_in_doubt(const Record& record) const;
+  bool is_covered(const Record& record) const;
+  void count_failed_dial(Record& record) const;
   void look_at_path(Node& node);
   bool put_off_probe(Record& record) const;
   void probe_longest_presumed();

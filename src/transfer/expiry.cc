@@ -107,7 +107,12 @@ Ticks Detector::expiry_if_absent(const Record& record, Time since) const {
   if (node.absent_since == kNever) return std::numeric_limits<Ticks>::max();
   const bool may_answer = node.absent_since > since || node.handshake_way > 0 ||
                           node.answered_at + (context_.settings.timeout / 2) > since;
-  if (may_answer && !node.is_gone) return std::numeric_limits<Ticks>::max();
+  if (may_answer && !node.is_gone) {
+    // The observers have sat through the silence, though this node may have begun to ask only now.
+    const Ticks asked = std::max(context_.tick_at(node.absent_since), record.due);
+    return std::max({context_.tick_at(since) + kProbeAfter + kPatience, node.reprieved_until,
+                     asked + kPatienceIfAbsent + (kAskAfter * node.handshake_way)});
+  }
   since = std::max(since, node.absent_since);
   const Ticks end = std::max(context_.tick_at(since + (context_.length_of(1) / 2)), record.due) +
                     kPatienceIfAbsent;

@@ -287,7 +287,11 @@ void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
 }
 
 void Leases::on_view_changed(PeerId node) {
-  if (next_ration_at_ > context_.now) report_now();
+  if (roster_.membership().is_overloaded() && !unreported_.empty()) {
+    is_urgent_ = true;
+    next_ration_at_ = Time::min();
+    report_now();
+  }
   List<Lease, AtNode>* leases = find_stable(by_node_, node);
   if (leases == nullptr) return;
   for (Lease& lease : *leases) {
@@ -405,10 +409,7 @@ void Leases::send_reports() {
   if (!unreported_.empty()) next_ration_at_ = context_.now + context_.length_of(1);
 }
 
-void Leases::report_now() {
-  is_urgent_ = !unreported_.empty();
-  next_ration_at_ = unreported_since_ = context_.now - context_.length_of(kReportWithin);
-}
+void Leases::report_now() { unreported_since_ = context_.now - context_.length_of(kReportWithin); }
 
 void Leases::flush() {
   for (const ObjectId& id : store_.take_evicted()) note_gone(id, wire::Change::kGone);

@@ -27,12 +27,38 @@ bool Detector::presumes_alive(PeerId node) const {
 }
 
 bool Detector::presumes_alive(const Record& record) const {
+  const bool is_unanswered = record.pinged.front() <= context_.now - context_.settings.timeout;
+  return is_rationing() && !is_unanswered && !is_in_doubt(record);
+}
+
+bool Detector::is_in_doubt(const Record& record) const {
   const Node& node = record.node;
-  if (!is_rationing() || record.party.node == kSelf || node.was_reset) return false;
-  if (node.unacknowledged_for > 1 || overdue(record) > kTicksPerTimeout / 2) return false;
+  if (record.party.node == kSelf || node.was_reset || node.unacknowledged_for > 1) return true;
+  if (record.is_silent || overdue(record) > kAskAfter) return true;
   const membership::Member* member = roster_.view().find(peers_.address(record.party.node));
-  if (member == nullptr || member->record.accusers != 0 || member->is_absent()) return false;
-  return !record.party.owner || !member->record.has(membership::Record::kSilentOwner);
+  if (member == nullptr || member->record.accusers != 0 || member->is_absent()) return true;
+  return record.party.owner && member->record.has(membership::Record::kSilentOwner);
+}
+
+// A node watches an owner for a timeout after each ping, and tells the view if it falls silent. So
+// in a crowd, one party's pongs serve for all the others on its node.
+bool Detector::is_covered(const Record& record) const {
+  if (parties_ <= kCrowd || !record.party.owner || record.is_pinged()) return false;
+  const bool is_watched_there = record.answered_at > context_.now - context_.length_of(kPatience) &&
+                                roster_.membership().is_large();
+  const bool is_node_probed = record.node.pinged_at + kProbeAfter > context_.ticks &&
+                              record.node.record.due + kBriefly > context_.ticks;
+  return is_watched_there && is_node_probed && !is_in_doubt(record);
+}
+
+// The dial was a question too, so the silence counts from its start.
+void Detector::count_failed_dial(Record& record) const {
+  const Node& node = record.node;
+  if (node.dialed <= std::max(node.connected_at.front(), node.answered_at)) return;
+  const Ticks due = std::min(context_.tick_at(node.dialed) + kProbeAfter, record.due);
+  const Ticks taken_back = std::min(record.put_off_for, record.due - due);
+  record.due -= taken_back;
+  if (taken_back > 0) record.put_off_for = 0;
 }
 
 // One look at TCP is not enough, since it may come just after a packet has left.
@@ -42,10 +68,10 @@ void Detector::look_at_path(Node& node) {
   node.unacknowledged_for = is_unacknowledged ? node.unacknowledged_for + 1 : 0;
 }
 
-// True if no probe is to be sent. A party that has not been asked owes no proof.
+// True if no probe is to be sent. Silence is not counted meanwhile.
 bool Detector::put_off_probe(Record& record) const {
-  if (!presumes_alive(record)) return false;
-  if (record.due > context_.ticks || record.is_pinged()) return true;
+  if (!presumes_alive(record) && !is_covered(record)) return false;
+  if (record.due > context_.ticks) return true;
   record.put_off_for += context_.ticks + 1 - record.due;
   record.due = context_.ticks + 1;
   return true;
@@ -55,7 +81,7 @@ bool Detector::put_off_probe(Record& record) const {
 void Detector::probe_longest_presumed() {
   std::vector<Record*> presumed;
   for (Record& record : watched_) {
-    if (record.put_off_for >= kProbeAfterPresumed && record.due > context_.ticks)
+    if (record.put_off_for >= kProbeAfterPresumed && !record.is_pinged())
       presumed.push_back(&record);
   }
   std::ranges::sort(presumed, std::greater(), &Record::put_off_for);

@@ -203,6 +203,9 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
   // A gather's later slices begin their searches when the holder has long been silent, or has long
   // been denying. Any copy that was made from it has been reported by then, and a grace for each
   // slice would add up.
+  const auto is_absent = [&](const auto& entry) { return tools_.detector.is_down(entry.first); };
+  if (!candidates_.empty() && std::ranges::all_of(candidates_, is_absent))
+    return std::max({since + grace(), last_denial_, drained});
   const bool is_late = std::ranges::any_of(candidates_, [&](const auto& entry) {
     return tools_.detector.has_timed_out(entry.first, since);
   });

@@ -23,14 +23,20 @@ struct Knobs {
 // Each is true if the system meets the goal that it prints.
 bool storm(const Knobs& knobs);
 bool all_to_all(const Knobs& knobs);
+bool faults_under_load(const Knobs& knobs);
 bool idle_owners(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
 bool members(const Knobs& knobs);
 bool unit_costs(const Knobs& knobs);
 
 inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
-    {"storm", storm},         {"all-to-all", all_to_all}, {"idle-owners", idle_owners},
-    {"dead-node", dead_node}, {"members", members},       {"costs", unit_costs},
+    {"storm", storm},
+    {"all-to-all", all_to_all},
+    {"idle-owners", idle_owners},
+    {"dead-node", dead_node},
+    {"members", members},
+    {"costs", unit_costs},
+    {"faults-under-load", faults_under_load},
 };
 
 }  // namespace plasmid::sim

@@ -1,5 +1,6 @@
-// Experiments in which nothing dies and cores are short, so every error is false.
+// Experiments in which cores are short.
 #include "sim/experiments/lab.h"
+#include "sim/seeds/faults.h"
 
 namespace plasmid::sim {
 namespace {
@@ -27,12 +28,14 @@ class Gathers {
     return (lab_.usage() - before).cpu_time / lab_.nodes();
   }
 
-  void start(Duration period, Duration length) {
+  // The nodes before `first` take no part.
+  void start(Duration period, Duration length, NodeId first = 0) {
     period_ = period;
     while (std::ssize(rounds_) < 2 + (2 * length / period)) {
-      rounds_.push_back(lab_.put_on_each(kObjectBytes));
+      Objects& round = rounds_.emplace_back(lab_.put_on_each(kObjectBytes));
+      std::erase_if(round, [&](const Object* one) { return node_at(one->ref.home) < first; });
     }
-    for (NodeId node = 0; node < lab_.nodes(); ++node) {
+    for (NodeId node = first; node < lab_.nodes(); ++node) {
       lab_.run.after(period * node / lab_.nodes(), [this, node] { gather(node); });
     }
   }
@@ -129,6 +132,52 @@ bool storm(const Knobs& knobs) {
              share, gathers.failed(), lab.world.fabric.most_open_sockets);
   fmt::print("{} times a node had a member down\n", lab.world.views.false_downs());
   return conclude("0.9, and no false error", share >= 0.9 && gathers.failed() == 0);
+}
+
+// Gathers follow each other without a pause, so probes are rationed throughout. Some of the readers
+// also get an object from each of a few other nodes, which have just met with a fault each.
+bool faults_under_load(const Knobs& knobs) {
+  constexpr std::array kFaults{"a frozen node",  "an isolated node",
+                               "a frozen owner", "a node cut off from the readers",
+                               "a short pause",  "a short cut"};
+  constexpr NodeId kLasting = 4;
+  constexpr NodeId kFirst = kFaults.size();
+  constexpr NodeId kReaders = 8;
+  Lab lab(knobs, {.nodes = 128, .cores = 1});
+  const Duration timeout = lab.run.scenario.timeout;
+  std::vector<Objects> sought;
+  for (NodeId node = 0; node < kFirst; ++node) {
+    sought.push_back(lab.save(lab.worker_on(node), {{kObjectBytes, node}}));
+  }
+  Gathers gathers(lab);
+  gathers.start(timeout / 5, 4 * timeout, kFirst);
+  gathers.report("before the faults", timeout);
+  Faults faults(lab.world, lab.machines);
+  faults.pause(0, 100 * timeout);
+  faults.isolate(1, 100 * timeout);
+  faults.pause(lab.worker_on(2), 100 * timeout);
+  faults.pause(4, timeout * 12 / 25);
+  faults.isolate(5, timeout * 12 / 25);
+  std::array<Duration, kFirst> took{};
+  std::array<NodeId, kFirst> right{};
+  const Time start = lab.run.now();
+  for (NodeId reader = kFirst; reader < kFirst + kReaders; ++reader) {
+    faults.separate(3, reader, 100 * timeout);
+    for (NodeId node = 0; node < kFirst; ++node) {
+      lab.machines[reader]->add_client().get_then(sought[node], [&, node](std::size_t failures) {
+        took.at(node) = lab.run.now() - start;
+        right.at(node) +=
+            (node < kLasting ? failures > 0 && took.at(node) <= timeout : failures == 0) ? 1 : 0;
+      });
+    }
+  }
+  gathers.report("after them", 2 * timeout);
+  for (NodeId node = 0; node < kFirst; ++node) {
+    fmt::print("{}: {} of {} gets are right and in time, the last after {:.2f} s\n",
+               kFaults.at(node), right.at(node), kReaders, seconds(took.at(node)));
+  }
+  return conclude("errors within T for the lasting faults, and no others",
+                  std::ranges::min(right) == kReaders && gathers.failed() == 0);
 }
 
 // Every node gathers from all at the same moment, with no connection made yet. Then the same, with

@@ -77,6 +77,21 @@ TEST_F(OwnersNode, AnswersEachPingOnceWithWordThatTheOwnerIsSilent) {
   EXPECT_TRUE(was_answered(1));
 }
 
+TEST_F(OwnersNode, BlamesThePathIfAPushsDestinationTakesAHealthyOwnerForDead) {
+  Ref ref = ref_of(1, 1);
+  ref.id.owner = worker_;
+  ref.owner_node = node(0);
+  const auto push_and_fail = [&](wire::Tag tag) {
+    hear_worker(encoded(wire::Push{tag, node(2)}, {ref}));
+    pass(kBriefly);
+    hear(2, encoded(wire::Refused{{ErrorCode::kOwnerDied, Cause::kSilent, node(0)}}));
+    return take<wire::Done>(replies()).at(0).items.at(0).failure.code;
+  };
+  EXPECT_EQ(push_and_fail(1), ErrorCode::kNodeUnreachable);
+  ping_from(2);  // The owner does not answer.
+  EXPECT_EQ(push_and_fail(2), ErrorCode::kOwnerDied);
+}
+
 TEST_F(OwnersNode, TellsAllWhoAreWaitingOfTheOwnersEnd) {
   ping_from(1);
   hear_on(probe_link_to(peer(2)), encoded(wire::OwnerPing{2, worker_}));

@@ -156,6 +156,28 @@ TEST_F(Members, OneCutPathMakesNobodyDown) {
   }
 }
 
+TEST_F(Members, AllHearOfASilentOwnerAndOfItsReturn) {
+  start(20);
+  const auto is_marked = [&] {
+    return cluster_[19].view().find(Cluster::address(0))->record.has(Record::kSilentOwner);
+  };
+  cluster_[0].note_silent_owner();
+  cluster_.run(2 * kTick);
+  EXPECT_TRUE(is_marked());
+  cluster_.run(kT / 2);
+  EXPECT_FALSE(is_marked());
+}
+
+TEST_F(Members, ANodeIsOverloadedOnlyWhileItsTimersAreLate) {
+  start(20);
+  EXPECT_FALSE(cluster_[0].is_overloaded());
+  cluster_.pause(0, kT / 2);
+  cluster_.run((kT / 2) + kTick);
+  EXPECT_TRUE(cluster_[0].is_overloaded());
+  cluster_.run(4 * kTick);
+  EXPECT_FALSE(cluster_[0].is_overloaded());
+}
+
 TEST_F(Members, ANodeThatIsBehindAccusesNobody) {
   start(2);
   cluster_.vanish(1);
