@@ -38,7 +38,7 @@ class Holder:
         self._items: Sequence[Item] = []
         self._learned: list[plasmid.Ref] = []
         self._results: Sequence[memoryview | plasmid.Error] = []
-        self._seconds_making_bytes = 0.0
+        self._seconds_making_bytes = self._seconds_saving = 0.0
 
     def put(self, sizes: Sequence[int], node: str | None = None) -> list[Item]:
         """Saves new objects here, or on the given node."""
@@ -54,7 +54,13 @@ class Holder:
         buffers = list(map(self._noise.read, positions, sizes))
         homes = [nodes[i % len(nodes)] for i in range(len(sizes))]
         self._seconds_making_bytes = time.monotonic() - start
-        return list(map(Item, self._store.scatter(buffers, homes, copies=copies), positions))
+        refs = self._store.scatter(buffers, homes, copies=copies)
+        self._seconds_saving = time.monotonic() - start - self._seconds_making_bytes
+        return list(map(Item, refs, positions))
+
+    def seconds_saving(self) -> float:
+        """The part of the last call to save objects that was the store's."""
+        return self._seconds_saving
 
     def seconds_making_bytes(self) -> float:
         """The part of the last call to save objects that was not the store's."""
