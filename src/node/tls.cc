@@ -4,7 +4,6 @@
 #include <openssl/ssl.h>
 
 #include <array>
-#include <optional>
 
 #include "base/units.h"
 #include "node/log.h"
@@ -135,7 +134,9 @@ Result<> Tls::check_available() {
 
 Tls::Tls(Role role, const wire::Key& key, int socket)
     : key_(key), socket_(socket), ssl_(SSL_new(shared_context())) {
-  if (!ssl_ || SSL_set_fd(ssl_.get(), socket) != 1 || SSL_set_app_data(ssl_.get(), this) != 1) {
+  BIO* bio = ssl_ ? socket_.make_bio() : nullptr;
+  if (bio != nullptr) SSL_set_bio(ssl_.get(), bio, bio);
+  if (bio == nullptr || SSL_set_app_data(ssl_.get(), this) != 1) {
     ssl_.reset();
   } else if (role == Role::kClient) {
     // No certificate is trusted, so a server that shows one instead of the key is refused.
@@ -154,7 +155,7 @@ int Tls::note_failure(int result) {
   if (error == SSL_ERROR_ZERO_RETURN) return ESHUTDOWN;
   if (error != SSL_ERROR_SSL) return ECONNRESET;
   log::warn("tls_failed", "the traffic was damaged or tampered with, so the connection is closed",
-            {{"host", os::remote_host_name(socket_)}, {"error", last_openssl_error()}});
+            {{"host", os::remote_host_name(socket_.get())}, {"error", last_openssl_error()}});
   return EBADMSG;
 }
 
@@ -163,17 +164,37 @@ Tls::Progress Tls::shake_hands() {
   if (!ssl_) return Progress::kFailed;
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
-  if (result == 1) return SSL_session_reused(ssl_.get()) == 1 ? Progress::kDone : Progress::kFailed;
+  const bool is_sent = socket_.flush();
+  if (result == 1) return is_sent && SSL_session_reused(ssl_.get()) == 1 ? Progress::kDone : Progress::kFailed;
   const bool waits = note_failure(result) == EAGAIN && SSL_want_read(ssl_.get());
-  return waits ? Progress::kWaiting : Progress::kFailed;
+  return waits && is_sent ? Progress::kWaiting : Progress::kFailed;
+}
+
+// OpenSSL would otherwise free its buffer after each record of a batch, and allocate it again.
+void Tls::keep_buffers(bool keeps) {
+  keeps ? SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS)
+        : SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
 }
 
 os::Received Tls::receive(std::span<const MutableBytes> places) {
   const std::lock_guard lock(mutex_);
   ERR_clear_error();
+  const os::Received received = decrypt_into(places);
+  socket_.end_reading();
+  return received;
+}
+
+// Records are longer than their plaintext. So all that is read ahead gets decrypted here, if it and
+// what OpenSSL's own buffer holds are together no more than the room that is left.
+os::Received Tls::decrypt_into(std::span<const MutableBytes> places) {
+  constexpr std::size_t kInOpenSsl = kRecordBytes + (2 * kKiB);
+  std::size_t room = 0;
+  for (const MutableBytes place : places) room += place.size();
   ssize_t total = 0;
   for (MutableBytes place : places) {
     for (std::size_t count = 0; !place.empty(); place = place.subspan(count)) {
+      socket_.allow_read_ahead(room - std::min(room, kInOpenSsl));
+      keep_buffers(socket_.has_read_ahead());
       if (SSL_read_ex(ssl_.get(), place.data(), place.size(), &count) != 1) {
         // The end of a connection stays readable, so what came before it can be reported first.
         errno = note_failure(0);
@@ -181,37 +202,38 @@ os::Received Tls::receive(std::span<const MutableBytes> places) {
         return {is_failure ? -1 : total, false};
       }
       total += static_cast<ssize_t>(count);
+      room -= count;
     }
   }
   return {total, true};
 }
 
+// A batch counts as sent only once the socket has taken all of it.
 ssize_t Tls::send(Bytes head, std::span<const Extent> payload, Bytes memory) {
   const std::lock_guard lock(mutex_);
+  if (!socket_.flush()) return -1;
+  if (batched_ > 0) return static_cast<ssize_t>(std::exchange(batched_, 0));
   ERR_clear_error();
-  std::optional<os::Cork> cork;  // Otherwise each record would be a packet of its own.
-  ssize_t total = 0;
-  for (TlsRecords records(head, payload, memory); !records.is_used_up();) {
+  socket_.begin_batch();
+  bool is_sound = true;
+  TlsRecords records(head, payload, memory);
+  for (bool is_last = records.is_used_up(); is_sound && !is_last;) {
     const Bytes record = records.next();
-    if (!cork && !records.is_used_up()) cork.emplace(socket_);
-    std::size_t count = 0;
-    if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &count) != 1) {
-      errno = note_failure(0);
-      return total > 0 && errno == EAGAIN ? total : -1;
-    }
-    total += static_cast<ssize_t>(count);
-    if (!count_record()) {
-      errno = ECONNRESET;
-      return -1;
-    }
+    batched_ += record.size();
+    is_last = records.is_used_up() || batched_ >= TlsSocket::kBatchBytes;
+    keep_buffers(!is_last);
+    is_sound = encrypt(record);
   }
-  return total;
+  const bool is_sent = socket_.flush();
+  if (!is_sound) errno = ECONNRESET;
+  return is_sound && is_sent ? static_cast<ssize_t>(std::exchange(batched_, 0)) : -1;
 }
 
-// Changes the sending key when it is due. That waits until the socket has room, since OpenSSL reads
-// nothing while a KeyUpdate is unsent, and two nodes in that state would deadlock.
-bool Tls::count_record() {
-  if (++records_under_key_ < kRecordsUnderOneKey || !os::is_writable(socket_)) return true;
+// Also changes the sending key when that is due.
+bool Tls::encrypt(Bytes record) {
+  std::size_t count = 0;
+  if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &count) != 1) return false;
+  if (++records_under_key_ < kRecordsUnderOneKey) return true;
   records_under_key_ = 0;
   return SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1 &&
          SSL_do_handshake(ssl_.get()) == 1;
@@ -219,7 +241,7 @@ bool Tls::count_record() {
 
 bool Tls::hides_input() {
   const std::lock_guard lock(mutex_);
-  return SSL_has_pending(ssl_.get()) == 1 && !os::is_readable(socket_);
+  return SSL_has_pending(ssl_.get()) == 1 && !os::is_readable(socket_.get());
 }
 
 }  // namespace plasmid

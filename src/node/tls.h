@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 
+#include "node/tls_socket.h"
 #include "os/tcp.h"
 #include "wire/handshake.h"
 
@@ -43,13 +44,16 @@ class Tls {
   friend struct TlsCallbacks;
 
   int note_failure(int result);
-  bool count_record();
+  void keep_buffers(bool keeps);
+  os::Received decrypt_into(std::span<const MutableBytes> places);
+  bool encrypt(Bytes record);
 
   const wire::Key key_;
-  const int socket_;
+  TlsSocket socket_;
   std::mutex mutex_;
   std::unique_ptr<SSL, FreeSsl> ssl_;
   std::uint64_t records_under_key_ = 0;
+  std::size_t batched_ = 0;  // Plaintext that has been encrypted, and not yet reported as sent.
 };
 
 }  // namespace plasmid

@@ -102,13 +102,6 @@ Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
   return fd;
 }
 
-// Keeps errno, which may be the result of the send that was corked.
-void set_cork(int socket, int corked) {
-  const int saved = errno;
-  setsockopt(socket, IPPROTO_TCP, TCP_CORK, &corked, sizeof corked);
-  errno = saved;
-}
-
 bool is_ready_for(int socket, short event) {
   pollfd asked{.fd = socket, .events = event};
   return poll(&asked, 1, 0) > 0;
@@ -266,9 +259,6 @@ std::uint16_t bound_port(int socket) { return local_end(socket).port; }
 bool has_hung_up(int socket) { return is_ready_for(socket, POLLRDHUP); }
 bool is_readable(int socket) { return is_ready_for(socket, POLLIN); }
 bool is_writable(int socket) { return is_ready_for(socket, POLLOUT); }
-
-Cork::Cork(int socket) : socket_(socket) { set_cork(socket_, 1); }
-Cork::~Cork() { set_cork(socket_, 0); }
 
 // SO_RCVBUF is capped at 208 KB on most machines, and stops the kernel's own tuning. A low-water
 // mark makes it enlarge the buffer to fit, within tcp_rmem, and the buffer stays when the mark has

@@ -80,18 +80,6 @@ bool is_writable(int socket);
 // Raises the limit of the receive buffer, which by itself takes no memory.
 void widen_receive_buffer(int socket, int bytes);
 
-// While one exists, the socket sends only full packets.
-class Cork {
- public:
-  explicit Cork(int socket);
-  Cork(const Cork&) = delete;
-  Cork& operator=(const Cork&) = delete;
-  ~Cork();
-
- private:
-  int socket_;
-};
-
 struct Received {
   ssize_t count;
   bool more;  // The socket has more to read, which saves the call that would find out.
