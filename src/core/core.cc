@@ -78,6 +78,7 @@ Time Core::deadline_of_work() const {
 bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (is_view_link(link)) return transfer_.roster().on_message(link, message);
   ++work_done_;
+  if (is_stripe(link)) return transfer_.on_stripe_message(link, message);
   const PeerId peer = peer_at(link);
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
     if (wire::Kinds<wire::KeepDataset, wire::AskToVouch>::include(message) &&

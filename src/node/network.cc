@@ -134,9 +134,9 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   if (is_accepted) stale_before(peer) = greeted.began;
   if (is_accepted) name_proof_.on_opened(peer);
   (is_view_link(peer) ? view_links_ : connected_).insert(peer);
-  core_.transfer().detector().on_connected(peer);
+  if (!is_stripe(peer)) core_.transfer().detector().on_connected(peer);
   const int socket = greeted.socket.get();
-  const bool is_for_probes = is_probe_link(peer) && !is_view_link(peer);
+  const bool is_for_probes = is_probe_link(peer) && !is_view_link(peer) && !is_stripe(peer);
   if (is_for_probes) {
     probe_links_.insert(peer);
     os::stop_keepalives(socket);  // Losing one would break a spare. The sweep ends idle links.
@@ -153,11 +153,12 @@ bool Network::is_long(Duration round_trip) const {
 }
 
 void Network::on_opened(const Greeter::Endpoint& peer, Duration round_trip) {
-  if (is_long(round_trip)) core_.transfer().detector().on_far_dial_opened(link_to(peer));
+  if (is_long(round_trip) && !is_stripe(link_to(peer)))
+    core_.transfer().detector().on_far_dial_opened(link_to(peer));
 }
 
 void Network::on_answered(const Greeter::Endpoint& peer, Time asked) {
-  core_.transfer().detector().on_handshake(link_to(peer), asked);
+  if (!is_stripe(link_to(peer))) core_.transfer().detector().on_handshake(link_to(peer), asked);
 }
 
 // If both ends dialed again at once, each new connection could replace the other's for ever. So the
@@ -165,7 +166,8 @@ void Network::on_answered(const Greeter::Endpoint& peer, Time asked) {
 void Network::on_broken(Link& link) {
   const PeerId peer = link.peer();
   const bool was_short_lived = os::now() - link.attached_at() < kShortLived;
-  if (was_short_lived && peers().address(peer) < settings_.self) resting_.insert(peer);
+  if (was_short_lived && !is_stripe(peer) && peers().address(peer) < settings_.self)
+    resting_.insert(peer);
   reset(peer, Cause::kReset);
 }
 
@@ -192,13 +194,16 @@ void Network::log_failure(PeerId id, Cause cause) {
 bool Network::needs_dial(PeerId peer) {
   const Link* link = find_stable(links_, peer);
   return link != nullptr && !link->is_attached() && !resting_.contains(peer) &&
-         !is_caller_link(peer) && !greeter_.is_dialing(endpoint_of(peer));
+         !is_dialed_by_peer(peer) && !greeter_.is_dialing(endpoint_of(peer));
 }
 
 void Network::dial_some(Time now) {
   const bool is_short = std::exchange(retry_dials_at_, kNever) != kNever;
   while (!to_dial_.empty() && dials_in_round_ < kMostDialsAtOnce) {
     const PeerId peer = to_dial_.front();
+    // A stripe is not worth another connection's descriptor.
+    if (is_stripe(peer) && needs_dial(peer) && !has_descriptor(kept_for_callers()))
+      reset(peer, Cause::kNoDescriptors);
     const bool is_needed = needs_dial(peer);
     if (is_needed && !find_descriptor_to_dial()) {
       if (is_view_link(peer)) core_.membership().fall_behind();
@@ -317,7 +322,7 @@ void Network::sweep_probe_links(Time now) {
 void Network::keep_spare_for(const Link& link) {
   if (!is_long(link.round_trip()) || is_spare_link(link.peer()) || is_view_link(link.peer()))
     return;
-  const PeerId spare = spare_link_to(link.peer());
+  const PeerId spare = spare_link_to(peer_at(link.peer()));
   if (links_.contains(spare) || has_descriptor(kept_for_callers())) link_to_flush(spare);
 }
 

@@ -165,7 +165,8 @@ Tls::Progress Tls::shake_hands() {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
   const bool is_sent = socket_.flush();
-  if (result == 1) return is_sent && SSL_session_reused(ssl_.get()) == 1 ? Progress::kDone : Progress::kFailed;
+  if (result == 1)
+    return is_sent && SSL_session_reused(ssl_.get()) == 1 ? Progress::kDone : Progress::kFailed;
   const bool waits = note_failure(result) == EAGAIN && SSL_want_read(ssl_.get());
   return waits && is_sent ? Progress::kWaiting : Progress::kFailed;
 }

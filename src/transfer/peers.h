@@ -39,21 +39,49 @@ inline PeerId view_link_to(PeerId peer) {
 inline PeerId caller_link_from(PeerId peer) {
   return PeerId{static_cast<std::uint32_t>(peer) | kCallerLinkBits};
 }
+// A stripe carries grants one way and their pieces the other. Its reader dials it. See Routes. The
+// bits are the low ones of its Purpose. Stripe zero is the usual link.
+inline constexpr std::uint32_t kStripeShift = 23;
+inline constexpr std::uint32_t kStripeBits = 31U << kStripeShift;
+inline PeerId stripe_from(PeerId holder, std::uint32_t stripe) {
+  return PeerId{static_cast<std::uint32_t>(holder) | ((stripe << kStripeShift) & kStripeBits)};
+}
+inline PeerId stripe_to(PeerId reader, std::uint32_t stripe) {
+  return stripe == 0
+             ? reader
+             : stripe_from(reader, static_cast<std::uint32_t>(wire::Purpose::kStripeOut) + stripe);
+}
+inline std::uint8_t stripe_of(PeerId link) {
+  return (static_cast<std::uint32_t>(link) >> kStripeShift) & 15U;
+}
+inline bool is_stripe(PeerId link) { return stripe_of(link) != 0; }
+inline bool is_stripe_out(PeerId link) {
+  return is_stripe(link) && link == stripe_to(link, stripe_of(link));
+}
 inline PeerId peer_at(PeerId link) {
-  return PeerId{static_cast<std::uint32_t>(link) & ~(kSpareLinkBits | kCallerLinkBits)};
+  return PeerId{static_cast<std::uint32_t>(link) &
+                ~(kSpareLinkBits | kCallerLinkBits | kStripeBits)};
 }
 inline bool is_view_link(PeerId link) { return link == view_link_to(link); }
 inline bool is_caller_link(PeerId link) { return link == caller_link_from(link); }
 inline bool is_spare_link(PeerId link) { return link == spare_link_to(link); }
 inline bool is_probe_link(PeerId link) { return link != peer_at(link); }
 
+inline bool is_dialed_by_peer(PeerId link) { return is_caller_link(link) || is_stripe_out(link); }
+
 inline wire::Purpose purpose_of(PeerId link) {
+  if (is_stripe(link)) {
+    const auto base = is_stripe_out(link) ? wire::Purpose::kStripeOut : wire::Purpose::kStripeIn;
+    return static_cast<wire::Purpose>(static_cast<int>(base) + stripe_of(link));
+  }
   if (is_view_link(link))
     return is_caller_link(link) ? wire::Purpose::kCaller : wire::Purpose::kView;
   if (is_spare_link(link)) return wire::Purpose::kSpare;
   return is_probe_link(link) ? wire::Purpose::kProbes : wire::Purpose::kUsual;
 }
 inline PeerId link_with(wire::Purpose purpose, PeerId peer) {
+  if (is_stripe(purpose, wire::Purpose::kStripeIn) || is_stripe(purpose, wire::Purpose::kStripeOut))
+    return stripe_from(peer, static_cast<std::uint32_t>(purpose));
   if (purpose == wire::Purpose::kCaller) return caller_link_from(peer);
   if (purpose == wire::Purpose::kView) return view_link_to(peer);
   if (purpose == wire::Purpose::kSpare) return spare_link_to(peer);

@@ -13,6 +13,8 @@ constexpr int kLatencySamples = 10;  // Of the moving averages.
 // Shorter hiccups are common on a busy machine, and over before another peer could help.
 constexpr Duration kShortestStall = milliseconds(150);
 constexpr int kRoundTripsToStall = 3;
+// With more fast peers than this, a node has connections enough to fill its link.
+constexpr std::size_t kMostStripedPeers = 16;
 
 }  // namespace
 
@@ -30,7 +32,7 @@ Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Bud
 
 void Receiver::queue(Want& want) {
   const auto lane = static_cast<std::size_t>(want.lane_);
-  Queue& queue = find_or_make(inlets_, want.peer_, want.peer_).queues[lane];
+  Queue& queue = find_or_make(inlets_, want.peer_, *this, want.peer_).queues[lane];
   enlist(queue.wants, want);
   turns_[lane].join(queue);
 }
@@ -41,33 +43,29 @@ Duration Receiver::latency_of(const Want& want) const {
                           : inlet->queues[static_cast<std::size_t>(want.lane_)].latency;
 }
 
-bool Receiver::match(PeerId peer, std::span<const wire::Piece> pieces) {
+bool Receiver::match(PeerId link, std::span<const wire::Piece> pieces) {
   if (pieces.empty()) return true;
-  Inlet* inlet = find_stable(inlets_, peer);
-  if (inlet == nullptr) return false;
-  auto next = inlet->granted.begin();
-  for (const wire::Piece& piece : pieces) {
-    if (std::cmp_greater_equal(piece.overtakes, inlet->granted.end() - next)) return false;
-    const auto answered = next + static_cast<std::ptrdiff_t>(piece.overtakes);
-    std::rotate(next, answered, answered + 1);
-    if (!piece.is_missing() && piece.length != (*next)->place.length) return false;
-    ++next;
-  }
-  return true;
+  Inlet* inlet = find_stable(inlets_, peer_at(link));
+  return inlet != nullptr && link == stripe_from(inlet->peer, stripe_of(link)) &&
+         inlet->granted.match(stripe_of(link), pieces);
 }
 
-std::optional<Extent> Receiver::place_of(PeerId peer, std::size_t index) const {
-  const Granted& grant = *inlets_.at(peer)->granted[index];
+std::optional<Extent> Receiver::place_of(PeerId link, std::size_t index) const {
+  const Granted& grant = inlets_.at(peer_at(link))->granted.at(stripe_of(link), index);
   return grant.want == nullptr ? std::nullopt : std::optional(grant.place);
 }
 
-void Receiver::on_payload(PeerId peer) {
-  if (Inlet* inlet = find_stable(inlets_, peer)) inlet->last_progress = context_.now;
+void Receiver::on_payload(PeerId link) {
+  Inlet* inlet = find_stable(inlets_, peer_at(link));
+  if (inlet == nullptr) return;
+  inlet->last_progress = context_.now;
+  inlet->granted.on_payload(stripe_of(link));
 }
 
-void Receiver::land(PeerId peer, const wire::Piece& piece, std::uint64_t checksum) {
+void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksum) {
+  const PeerId peer = peer_at(link);
   Inlet& inlet = *inlets_.at(peer);
-  Granted& grant = *inlet.granted.front();
+  Granted& grant = inlet.granted.at(stripe_of(link), 0);
   Want* const want = grant.want;
   Landed landed{grant.block, grant.unit, grant.charge.since(), {}, checksum, Time::min()};
   if (want != nullptr) --want->granted_count_;
@@ -76,21 +74,21 @@ void Receiver::land(PeerId peer, const wire::Piece& piece, std::uint64_t checksu
   } else {
     grant.charge.note_delivery(inlet.distance);
     received_bytes_ += piece.length;
-    ++inlet.to_acknowledge;
     enlist(to_acknowledge_, inlet);
   }
   // The sender measured the lease's age after `granted_at`, so this errs on the safe side.
   if (piece.lease_age_ms != wire::Piece::kAncient) {
     landed.vouched = landed.granted_at - milliseconds(piece.lease_age_ms);
   }
-  detector_.on_proof({peer}, landed.granted_at);
+  // Stripes that work must not hide a usual link that does not.
+  if (link == peer) detector_.on_proof({peer}, landed.granted_at);
 
   Queue& queue = inlet.queues[static_cast<std::size_t>(grant.lane)];
   queue.owed_bytes -= grant.place.length;
   --queue.owed_pieces;
   note_latency(queue, context_.now - landed.granted_at);
   queue.wants.splice(queue.wants.begin(), queue.at_share);
-  inlet.granted.pop_front();
+  inlet.granted.pop(stripe_of(link), piece);
   inlet.has_delivered = true;
   inlet.is_stalled = false;
   inlet.last_progress = context_.now;
@@ -126,12 +124,22 @@ void Receiver::on_limit(PeerId peer, std::uint64_t grants) {
     inlet->most_grants = std::min<std::uint64_t>(grants, wire::kMostGrants);
 }
 
+void Receiver::on_stripe_open(PeerId peer, std::uint64_t stripe) {
+  if (Inlet* inlet = find_stable(inlets_, peer)) inlet->granted.on_stripe_open(stripe);
+}
+
+void Receiver::on_stripe_reset(PeerId link) {
+  if (Inlet* inlet = find_stable(inlets_, peer_at(link)))
+    inlet->granted.on_stripe_reset(stripe_of(link));
+}
+
 void Receiver::on_reset(PeerId peer) {
-  const Inlet* inlet = find_stable(inlets_, peer);
+  Inlet* inlet = find_stable(inlets_, peer);
   if (inlet == nullptr) return;
-  for (const auto& grant : inlet->granted) {
-    if (grant->want != nullptr) grant->want->cancel();
-  }
+  inlet->granted.disconnect_stripes();
+  inlet->granted.for_each([](const Granted& grant) {
+    if (grant.want != nullptr) grant.want->cancel();
+  });
   inlets_.erase(peer);
 }
 
@@ -141,14 +149,32 @@ bool Receiver::is_stalled(PeerId peer) const {
 }
 
 // A piece that does come after a stall has a long latency, so its peer's next stall takes longer.
+Duration Receiver::time_to_stall(const Inlet& inlet) const {
+  const Duration round_trip = std::max(inlet.longest_latency, mean_latency_);
+  return std::max(kShortestStall, kRoundTripsToStall * round_trip);
+}
+
+void Receiver::add_stripes(Inlet& inlet) {
+  if (!inlet.granted.has_stripes() && striped_.size() >= kMostStripedPeers) return;
+  inlet.granted.dial_stripes();
+  enlist(striped_, inlet);
+}
+
+void Receiver::review_stripes() {
+  if (striped_.empty() || context_.now < next_review_) return;
+  next_review_ = context_.now + kShortestStall / 3;
+  for_each_member(striped_, [this](Inlet& inlet) {
+    if (inlet.granted.has_stripes()) inlet.granted.review(time_to_stall(inlet));
+    if (!inlet.granted.has_stripes()) inlet.ListHook<Striped>::unlink();
+  });
+}
+
 std::vector<PeerId> Receiver::find_stalled() {
   std::vector<PeerId> stalled;
   if (context_.now < next_look_) return stalled;
   next_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
   for (Inlet& inlet : owing_) {
-    const Duration round_trip = std::max(inlet.longest_latency, mean_latency_);
-    const Duration quiet = context_.now - inlet.last_progress;
-    inlet.is_stalled = quiet >= std::max(kShortestStall, kRoundTripsToStall * round_trip);
+    inlet.is_stalled = context_.now - inlet.last_progress >= time_to_stall(inlet);
     if (inlet.is_stalled) stalled.push_back(inlet.peer);
   }
   return stalled;
@@ -163,8 +189,10 @@ void Receiver::on_pong(PeerId link, Time asked) {
 void Receiver::flush() {
   while (!to_acknowledge_.empty()) {
     Inlet& inlet = take_front(to_acknowledge_);
-    peers_.send(inlet.peer, wire::Ack{std::exchange(inlet.to_acknowledge, 0)});
+    inlet.granted.acknowledge();
+    if (inlet.granted.lacks_stripes()) add_stripes(inlet);
   }
+  review_stripes();
   for (Window& window : windows_) {
     window.set_limit(congestion_.limit());
     window.expire();
@@ -194,7 +222,8 @@ bool Receiver::must_hold_back(const Queue& queue, Lane lane) const {
   const std::size_t granted = inlet.granted.size();
   const std::size_t most = inlet.most_grants.value_or(context_.settings.first_grants);
   return inlet.is_stalled || granted + kLanes > most ||
-         must_wait(inlet.granted.front()->charge, granted, inlet.has_delivered);
+         must_wait(inlet.granted.oldest().charge, granted / inlet.granted.connections(),
+                   inlet.has_delivered);
 }
 
 Step Receiver::grant_next(Queue& queue, Window& window) {
@@ -220,6 +249,12 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
   return {Step::Kind::kIdle};
 }
 
+// After a mismatch the holder must see the Audit, on the usual link, before the next grant.
+std::uint8_t Receiver::stripe_for(Inlet& inlet, const Want& want, const Range& range) {
+  if (range.must_follow && !want.granted_.empty()) return want.granted_.back().stripe;
+  return want.lane_ == Lane::kLoneReads || want.mismatches > 0 ? 0 : inlet.granted.choose();
+}
+
 void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window) {
   Inlet& inlet = *queue.inlet;
   const bool opens_exchange =
@@ -233,21 +268,19 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
     owing_.push_back(inlet);
     next_look_ = std::min(next_look_, context_.now + kShortestStall);
   }
-  want.granted_.push_back(
-      *inlet.granted.emplace_back(pool_.make(want, want.lane_, range, window, surcharge)));
+  Pool<Granted>::Pointer granted = pool_.make(want, want.lane_, range, window, surcharge);
+  granted->stripe = stripe_for(inlet, want, range);
+  want.granted_.push_back(*granted);
   ++want.granted_count_;
   inlet.has_delivered = false;
-  const bool express = want.lane_ == Lane::kLoneReads;
-  if (express) window.note_lone_read();
-  peers_.send(inlet.peer,
-              wire::Grant{range.object, range.block, static_cast<std::uint32_t>(range.place.length),
-                          express, range.is_referable, range.unit, range.swarm});
+  if (want.lane_ == Lane::kLoneReads) window.note_lone_read();
+  inlet.granted.send(std::move(granted));
   want.on_granted(range);
 }
 
 Time Receiver::deadline() const {
-  return std::min(owing_.empty() ? kNever : next_look_,
-                  std::ranges::min(windows_ | std::views::transform(&Window::deadline)));
+  return std::min({owing_.empty() ? kNever : next_look_, striped_.empty() ? kNever : next_review_,
+                   std::ranges::min(windows_ | std::views::transform(&Window::deadline))});
 }
 
 }  // namespace plasmid

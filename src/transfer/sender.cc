@@ -63,19 +63,34 @@ void Referrals::tick() {
 
 void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duration interval) {
   constexpr Duration kShortest = std::chrono::microseconds(100);  // Keeps the ratio finite.
-  used_ -= flight.piece_bytes;
-  --pieces_;
+  forget(flight);
   const double round_trips = std::chrono::duration<double>(interval) / std::max(latency, kShortest);
   const double deliverable = static_cast<double>(flight.all_bytes) * round_trips;
   limit_ = std::max(kLeast, static_cast<std::uint64_t>(deliverable));
 }
 
-bool Sender::on_grant(PeerId peer, const wire::Grant& grant, bool is_destination) {
+void Sender::Outlet::pop_grant() {
+  do {
+    if (grants.front().stripe != 0) --striped_grants;
+    grants.pop_front();
+    spilled.advance();
+  } while (!grants.empty() && !has(grants.front().stripe));
+}
+
+void Sender::Outlet::skip_void_grants() {
+  if (!grants.empty() && !has(grants.front().stripe)) pop_grant();
+}
+
+bool Sender::on_grant(PeerId link, const wire::Grant& grant, bool is_destination) {
+  const PeerId peer = peer_at(link);
   Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
-  if (outlet.grants.size() == wire::kMostGrants) return false;
+  if (grant.stripe != stripe_of(link) || !outlet.has(grant.stripe)) return false;
+  const std::size_t void_grants = outlet.stripes.none() ? outlet.striped_grants : 0;
+  if (outlet.grants.size() - void_grants == wire::kMostGrants) return false;
   share_out_grants(outlet);
-  if (grant.express != 0 && send_express(outlet, grant)) return true;
+  if (grant.express != 0 && link == peer && send_express(outlet, grant)) return true;
   outlet.grants.push_back(grant);
+  if (link != peer) ++outlet.striped_grants;
   if (is_destination) leads_.join(peer);
   turns_.join(outlet);
   if (shared_queue_.is_full() && last_sent_ + kBeforeFirstPings <= context_.now) ping(outlet);
@@ -117,11 +132,11 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   if (grant.length > kLeastCost && (is_held_ || shared_queue_.is_full())) return false;
   Copy* copy = store_.find(grant.object);
   if (!can_serve(copy, grant) || !copy->is_in_memory() || store_.is_moving(*copy)) return false;
-  const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size());
+  const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size() - outlet.striped_grants);
   if (refer(outlet.peer, grant, *copy)) {
     peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kReferred}, 0);
   } else {
-    send(outlet, *copy, {grant.length, leases_.age_for_peer(*copy, false), overtakes},
+    send(outlet, 0, *copy, {grant.length, leases_.age_for_peer(*copy, false), overtakes},
          copy->extent_of(grant.block).offset, express_);
   }
   return true;
@@ -129,48 +144,103 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
 
 bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
   const auto relay = grant.referable != 0 ? referrals_.relay_for(reader, copy) : std::nullopt;
-  if (relay) peers_.send(reader, wire::Referral{grant.object, peers_.address(*relay)});
-  return relay.has_value();
+  if (!relay) return false;
+  // It must arrive ahead of the piece.
+  peers_.send(stripe_to(reader, grant.stripe),
+              wire::Referral{grant.object, peers_.address(*relay)});
+  return true;
 }
 
-Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset,
-                           Window& window) {
+Sender::Sent& Sender::send(Outlet& outlet, std::uint8_t stripe, Copy& copy, wire::Piece piece,
+                           std::uint64_t offset, Window& window) {
   if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
+  sent.stripe = stripe;
   sent.place = shared_queue_.on_sent(piece.length);
   last_sent_ = context_.now;
   store_.note_progress(copy);
   copy.mark_sent();
-  peers_.send_piece(outlet.peer, piece, offset);
+  peers_.send_piece(stripe_to(outlet.peer, stripe), piece, offset);
   sent_bytes_ += piece.length;
   return sent;
 }
 
-bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
-  Outlet* outlet = find_stable(outlets_, peer);
-  if (outlet == nullptr || ack.pieces > outlet->unacknowledged.size()) return false;
-  for (std::uint64_t i = 0; i < ack.pieces; ++i) {
-    Sent& sent = outlet->unacknowledged.front();
-    sent.charge.note_delivery(outlet->distance);
-    const Duration latency = context_.now - sent.charge.since();
-    const Duration interval = context_.length_of(Detector::kProbeAfter);
-    if (sent.flight) outlet->queue_limit.on_acknowledged(*sent.flight, latency, interval);
-    shared_queue_.on_acknowledged(sent.place, latency, context_.length_of(1));
+bool Sender::on_ack(PeerId link, const wire::Ack& ack) {
+  Outlet* outlet = find_stable(outlets_, peer_at(link));
+  if (outlet == nullptr) return false;
+  std::uint64_t left = ack.pieces;
+  std::list<Sent>& all = outlet->unacknowledged;
+  for (auto sent = all.begin(); left > 0 && sent != all.end();) {
+    if (sent->stripe != stripe_of(link)) {
+      ++sent;
+      continue;
+    }
+    note_delivery(*outlet, *sent);
+    sent = all.erase(sent);
+    --left;
+  }
+  on_settled(*outlet);
+  return left == 0;
+}
+
+void Sender::note_delivery(Outlet& outlet, Sent& sent) {
+  const PeerId peer = outlet.peer;
+  sent.charge.note_delivery(outlet.distance);
+  const Duration latency = context_.now - sent.charge.since();
+  const Duration interval = context_.length_of(Detector::kProbeAfter);
+  if (sent.flight) outlet.queue_limit.on_acknowledged(*sent.flight, latency, interval);
+  shared_queue_.on_acknowledged(sent.place, latency, context_.length_of(1));
+  if (sent.stripe == 0) {  // Stripes that work must not hide a usual link that does not.
     detector_.on_proof({peer}, sent.charge.since());
     detector_.on_acknowledged(peer, sent.charge.bytes());
-    outlet->acknowledged_bytes += sent.charge.bytes();
-    leads_.on_delivered(peer, sent.charge.bytes());
-    referrals_.on_delivered(peer, *sent.copy);
-    outlet->unacknowledged.pop_front();
-    outlet->has_delivered = true;
   }
-  if (outlet->unacknowledged.empty()) outlet->in_flight.reset();
-  if (!outlet->grants.empty()) turns_.join(*outlet);
-  if (!is_serving(peer)) drained_.push_back(peer);
+  outlet.acknowledged_bytes += sent.charge.bytes();
+  leads_.on_delivered(peer, sent.charge.bytes());
+  referrals_.on_delivered(peer, *sent.copy);
+  outlet.has_delivered = true;
+}
+
+void Sender::on_settled(Outlet& outlet) {
+  if (outlet.unacknowledged.empty()) outlet.in_flight.reset();
+  if (!outlet.grants.empty()) turns_.join(outlet);
+  if (!is_serving(outlet.peer)) drained_.push_back(outlet.peer);
+}
+
+// The answer goes on the usual link, which shows the reader that both lead to the same node.
+bool Sender::on_stripe(PeerId link) {
+  Outlet* outlet = find_stable(outlets_, peer_at(link));
+  if (outlet == nullptr || (outlet->stripes.none() && outlet->striped_grants > 0)) return false;
+  outlet->stripes.set(stripe_of(link));
+  peers_.send(outlet->peer, wire::Stripe{stripe_of(link)});
   return true;
 }
 
+void Sender::on_stripe_reset(PeerId link) {
+  const Outlet* outlet = find_stable(outlets_, peer_at(link));
+  if (outlet != nullptr && outlet->has(stripe_of(link))) end_stripes(outlet->peer);
+}
+
+void Sender::end_stripes(PeerId peer) {
+  Outlet* outlet = find_stable(outlets_, peer);
+  if (outlet == nullptr) return;
+  disconnect_stripes(*outlet);
+  outlet->skip_void_grants();
+  outlet->unacknowledged.remove_if([outlet](const Sent& sent) {
+    if (sent.stripe != 0) outlet->queue_limit.forget(*sent.flight);
+    return sent.stripe != 0;
+  });
+  on_settled(*outlet);
+}
+
+void Sender::disconnect_stripes(Outlet& outlet) {
+  for (std::uint8_t stripe = 1; stripe <= wire::kMostStripes; ++stripe) {
+    if (outlet.has(stripe)) peers_.links().disconnect(stripe_to(outlet.peer, stripe));
+  }
+  outlet.stripes.reset();
+}
+
 void Sender::on_reset(PeerId peer) {
+  if (Outlet* outlet = find_stable(outlets_, peer)) disconnect_stripes(*outlet);
   outlets_.erase(peer);
   leads_.on_reset(peer);
 }
@@ -299,9 +369,10 @@ std::optional<SpillBuffers::Block> Sender::locate(Outlet& outlet, const Copy* co
 
 Step Sender::send_next(Outlet& outlet) {
   const auto& sent = outlet.unacknowledged;
+  const std::size_t on_each = sent.size() / std::max<std::size_t>(outlet.stripes.count(), 1);
   // Express pieces alone hold back no other, or a run of them could do so for ever.
   const bool stalled = !outlet.queue_limit.is_unused() &&
-                       must_wait(sent.front().charge, sent.size(), outlet.has_delivered);
+                       must_wait(sent.front().charge, on_each, outlet.has_delivered);
   if (stalled || outlet.grants.empty() || outlet.queue_limit.is_reached()) {
     return {Step::Kind::kIdle};
   }
@@ -318,7 +389,7 @@ Step Sender::send_next(Outlet& outlet) {
   if (!bytes->offset || refer(outlet.peer, grant, *copy)) {
     const wire::Holds why = bytes->offset ? wire::Holds::kReferred : why_missing(copy, grant);
     outlet.pop_grant();
-    peers_.send_piece(outlet.peer, {.holds = why}, 0);
+    peers_.send_piece(stripe_to(outlet.peer, grant.stripe), {.holds = why}, 0);
     if (!is_serving(outlet.peer)) leads_.leave(outlet.peer);
     return {Step::Kind::kMoved};
   }
@@ -334,7 +405,7 @@ Step Sender::send_next(Outlet& outlet) {
   outlet.pop_grant();
   const wire::Piece piece{grant.length,
                           leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{})};
-  Sent& block = send(outlet, *copy, piece, *bytes->offset, window_);
+  Sent& block = send(outlet, grant.stripe, *copy, piece, *bytes->offset, window_);
   block.buffer = std::move(bytes->hold);
   block.flight = outlet.queue_limit.on_sent(piece.length);
   return {Step::Kind::kMoved, grant.length};

@@ -3,8 +3,10 @@
 // such pieces fit in a window of their own.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <deque>
+#include <list>
 #include <optional>
 
 #include "store/admission.h"
@@ -72,6 +74,10 @@ class QueueLimit {
     return {bytes, used_ += bytes};
   }
   void on_acknowledged(const Flight& flight, Duration latency, Duration interval);
+  void forget(const Flight& flight) {
+    used_ -= flight.piece_bytes;
+    --pieces_;
+  }
 
  private:
   static constexpr std::uint64_t kLeast = 48 * kKiB;  // A little less than a block.
@@ -100,12 +106,15 @@ class Sender final : private Server {
     admission.set_server(*this);
   }
 
-  // These two return false for a breach of the protocol. `is_destination`: of a push that is
-  // queued.
-  bool on_grant(PeerId peer, const wire::Grant& grant, bool is_destination);
-  bool on_ack(PeerId peer, const wire::Ack& ack);
+  // These three return false if the link must be reset. `is_destination`: of a push that is queued.
+  bool on_stripe(PeerId link);
+  bool on_grant(PeerId link, const wire::Grant& grant, bool is_destination);
+  bool on_ack(PeerId link, const wire::Ack& ack);
   void on_pong(PeerId peer, Time asked);
   void on_reset(PeerId peer);
+  // Forgets all that was granted on the peer's stripes. The peer will grant it again. See Routes.
+  void end_stripes(PeerId peer);
+  void on_stripe_reset(PeerId link);
 
   // What to tell a peer about the object. A copy that is still arriving counts as nothing.
   wire::Holds holds(const ObjectId& id) const;
@@ -133,6 +142,7 @@ class Sender final : private Server {
         : copy(std::move(pin)), charge(window, length) {}
 
     Pin copy;
+    std::uint8_t stripe = 0;
     // Express pieces have none. The limit does not hold them, so they must not use it up.
     std::optional<QueueLimit::Flight> flight;
     SharedQueue::Place place{};
@@ -146,16 +156,19 @@ class Sender final : private Server {
         : peer(id),
           spilled(sender.spill_buffers_, [&sender, this] { sender.turns_.join(*this); }) {}
 
-    void pop_grant() {
-      grants.pop_front();
-      spilled.advance();
-    }
+    bool has(std::uint8_t stripe) const { return stripe == 0 || stripes.test(stripe); }
+    void pop_grant();
+    void skip_void_grants();
 
     PeerId peer;
+    std::bitset<wire::kMostStripes + 1> stripes;
+    // Those of stripes that have ended are void. They keep their places, by which `spilled` reads
+    // ahead, but none is ever first.
     std::deque<wire::Grant> grants;
+    std::size_t striped_grants = 0;          // Void if there are no `stripes`.
     std::optional<std::size_t> grant_limit;  // What the peer was last told.
     SpillBuffers::Reader spilled;
-    std::deque<Sent> unacknowledged;
+    std::list<Sent> unacknowledged;  // On all connections, oldest first.
     QueueLimit queue_limit;
     Distance distance;
     std::uint64_t acknowledged_bytes = 0;
@@ -169,7 +182,11 @@ class Sender final : private Server {
   void share_out_grants(Outlet& asking);
   bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
-  Sent& send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset, Window& window);
+  Sent& send(Outlet& outlet, std::uint8_t stripe, Copy& copy, wire::Piece piece,
+             std::uint64_t offset, Window& window);
+  void note_delivery(Outlet& outlet, Sent& sent);
+  void on_settled(Outlet& outlet);
+  void disconnect_stripes(Outlet& outlet);
   bool has_its_share(const Outlet& outlet, std::uint64_t length) const;
   Step send_next(Outlet& outlet);
   void ping_those_held();

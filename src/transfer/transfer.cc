@@ -152,14 +152,27 @@ bool Transfer::on_question_message(PeerId link, const wire::Message& message) {
                                                                                       cases);
 }
 
-bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
+bool Transfer::on_stripe_message(PeerId link, const wire::Message& message) {
+  const bool may_carry = is_stripe_out(link)
+                             ? wire::Kinds<wire::Stripe, wire::Grant, wire::Ack>::include(message)
+                             : message.kind == wire::Referral::kKind;
+  return may_carry && on_block_message(link, message);
+}
+
+bool Transfer::on_block_message(PeerId link, const wire::Message& message) {
+  const PeerId peer = peer_at(link);
   const wire::Cases cases{
       [&](const wire::Grant& grant) {
         leases_.on_sought(grant.object.owner);
         uploads_.on_grant(peer, grant);
-        return sender_.on_grant(peer, grant, pushes_.is_destination(peer));
+        return sender_.on_grant(link, grant, pushes_.is_destination(peer));
       },
-      [&](const wire::Ack& ack) { return sender_.on_ack(peer, ack); },
+      [&](const wire::Ack& ack) { return sender_.on_ack(link, ack); },
+      [&](const wire::Stripe& stripe) {
+        if (link == peer) receiver_.on_stripe_open(peer, stripe.number);
+        return link == peer || sender_.on_stripe(link);
+      },
+      [&](const wire::EndStripes&) { sender_.end_stripes(peer); },
       [&](const wire::GrantLimit& limit) { receiver_.on_limit(peer, limit.grants); },
       [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Referral& referral) { fetcher_.on_referral(peer, referral); },
@@ -273,6 +286,8 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
 
 void Transfer::on_reset(PeerId link, Cause cause) {
   peers_.on_reset(link);
+  if (is_stripe(link))
+    return is_stripe_out(link) ? sender_.on_stripe_reset(link) : receiver_.on_stripe_reset(link);
   if (is_probe_link(link)) {
     questions_.on_probe_link_reset(link);
     return detector_.on_reset(link, cause);

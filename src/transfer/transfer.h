@@ -61,6 +61,7 @@ class Transfer {
 
   // Takes what nodes and owners say to a node. False for a breach of the protocol.
   bool on_message(PeerId link, const wire::Message& message);
+  bool on_stripe_message(PeerId link, const wire::Message& message);
   // The link has gone, and all that was on its way with it.
   void on_reset(PeerId link, Cause cause);
   // The view's entry for the peer has changed.
@@ -99,7 +100,7 @@ class Transfer {
   void on_owner_pong(PeerId link, const wire::OwnerPong& pong);
   void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);
   bool on_question_message(PeerId link, const wire::Message& message);
-  bool on_block_message(PeerId peer, const wire::Message& message);
+  bool on_block_message(PeerId link, const wire::Message& message);
   bool on_swarm_message(PeerId peer, const wire::Message& message);
   bool on_push_message(PeerId peer, const wire::Message& message);
   bool on_owner_message(PeerId peer, const wire::Message& message);

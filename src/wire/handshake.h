@@ -41,8 +41,25 @@ struct Keyring {
 
 // A pair of nodes has at most one connection for each of the first three. See Detector. Each of the
 // two may also dial one for the view, which the other then knows as kCaller.
-enum class Purpose : std::uint8_t { kUsual, kProbes, kSpare, kView, kCaller };
+// A reader may dial stripes, whose purposes are kStripeIn plus their numbers, from 1 up.
+enum class Purpose : std::uint8_t {
+  kUsual,
+  kProbes,
+  kSpare,
+  kView,
+  kCaller,
+  kStripeIn = 32,
+  kStripeOut = 48
+};
+inline constexpr std::uint8_t kMostStripes = 8;
+inline bool is_stripe(Purpose purpose, Purpose base) {
+  return purpose > base && static_cast<int>(purpose) <= static_cast<int>(base) + kMostStripes;
+}
 inline Purpose as_accepted(Purpose dialed) {
+  constexpr int kInToOut =
+      static_cast<int>(Purpose::kStripeOut) - static_cast<int>(Purpose::kStripeIn);
+  if (is_stripe(dialed, Purpose::kStripeIn))
+    return static_cast<Purpose>(static_cast<int>(dialed) + kInToOut);
   return dialed == Purpose::kView ? Purpose::kCaller : dialed;
 }
 

@@ -96,9 +96,10 @@ struct Grant {
   ObjectId object;
   std::uint32_t block;
   std::uint32_t length;
-  std::uint16_t express = 0;    // It is all that a reader waits for, so it need not wait its turn.
-  std::uint16_t referable = 0;  // A Referral will do.
-  std::uint32_t unit = 0;       // The block's number in the swarm, if there is one.
+  std::uint16_t express = 0;   // It is all that a reader waits for, so it need not wait its turn.
+  std::uint8_t referable = 0;  // A Referral will do.
+  std::uint8_t stripe = 0;     // That it travels on, as will its piece. Zero is the usual link.
+  std::uint32_t unit = 0;      // The block's number in the swarm, if there is one.
   SwarmKey swarm{};
 };
 
@@ -120,6 +121,18 @@ struct Ack {
 struct GrantLimit {
   static constexpr std::uint32_t kKind = 27;
   std::uint64_t grants;
+};
+
+// A reader's first message on a stripe. The holder sends it back on the usual link.
+struct Stripe {
+  static constexpr std::uint32_t kKind = 24;
+  std::uint64_t number;
+};
+
+// "I have closed my stripes, and will repeat their open grants here."
+struct EndStripes {
+  static constexpr std::uint32_t kKind = 25;
+  std::uint64_t unused = 0;
 };
 
 // "What do you have of this swarm's objects, and who else wants them? Keep me told."
@@ -310,6 +323,7 @@ struct NeedsDisk {
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
 using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed,
                         NeedsDisk, Monitor, MonitorFailed, CheckHome, HomeChecked>;
-using BlockKinds = Kinds<Grant, GrantLimit, Ack, Audit, Referral, Query, Answers>;
+using BlockKinds =
+    Kinds<Grant, GrantLimit, Ack, Stripe, EndStripes, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

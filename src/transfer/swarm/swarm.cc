@@ -114,6 +114,7 @@ std::optional<Range> Swarm::choose(Source& source) {
   Range range = member->range_of(block);
   range.swarm = key();
   range.unit = *unit;
+  range.must_follow = missing_roots_ > 0 && *unit < data_units();
   // Even if no other node reads this list, single objects in it may be popular.
   range.is_referable = range.is_referable && is_shared() && sources_.size() == 1;
   return range;

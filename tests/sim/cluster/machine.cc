@@ -28,6 +28,10 @@ void shrink_limits(Settings& settings, std::uint64_t variety) {
   settings.grants_from_all = variety % 5 == 1 ? 64U : 1U << 21;
   settings.swamped_bytes = variety % 3 * 16 * kKiB;
   settings.shared_swarm_bytes = variety % 5 < 3 ? 4 * kKiB : kMiB;
+  if (variety % 3 != 1) {
+    settings.stripe_sample_bytes = 4 * kKiB << (variety % 6);
+    settings.stripe_sample_time = settings.timeout / 8;
+  }
   settings.throttle_bytes = Scenario::kThrottleBytes;
 }
 

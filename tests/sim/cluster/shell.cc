@@ -102,10 +102,12 @@ void Shell::reset(PeerId peer, Cause cause) {
 
 void Shell::dial(PeerId peer) {
   if (resting_.contains(peer) || dials_.contains(peer)) return;
-  if (is_caller_link(peer)) return world_.run.violate("protocol", "n{} dials a caller back", self_);
+  if (is_dialed_by_peer(peer))
+    return world_.run.violate("protocol", "n{} dials a caller back", self_);
   const NodeId to = node_at(core_.transfer().peers().address(peer));
   world_.run.note("n{} dials n{}{}", self_, to,
                   is_view_link(peer)    ? " for the view"
+                  : is_stripe(peer)     ? " for a stripe"
                   : is_probe_link(peer) ? " for probes"
                                         : "");
   core_.on_dial(peer);
@@ -127,7 +129,8 @@ void Shell::greet(Line& line) {
     if (failed) return on_dial_failed(peer_of(line), cause);
     line.socket->write(kGreeting);
     line.is_unanswered_dial = true;
-    core_.transfer().detector().on_handshake(peer_of(line), line.socket->established_at());
+    if (!is_stripe(peer_of(line)))
+      core_.transfer().detector().on_handshake(peer_of(line), line.socket->established_at());
     return on_greeted(std::move(dials_.at(peer_of(line))));
   }
   if (!failed && line.stage == Line::Stage::kAwaitsHello) {
@@ -154,7 +157,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
   }
   if (line->was_accepted) stale_before_[peer] = line->began;
   if (line->was_accepted) name_proof_.on_opened(peer);
-  core_.transfer().detector().on_connected(peer);
+  if (!is_stripe(peer)) core_.transfer().detector().on_connected(peer);
   line->stage = Line::Stage::kAttached;
   line->attached_at = world_.run.now();
   enlist(to_serve_, *line);
@@ -164,7 +167,8 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
 void Shell::on_broken(Link& link) {
   const PeerId peer = link.peer;
   const bool was_short_lived = world_.run.now() - link.line->attached_at < kShortLived;
-  if (was_short_lived && link.line->socket->far_host() < self_) resting_.insert(peer);
+  if (was_short_lived && !is_stripe(peer) && link.line->socket->far_host() < self_)
+    resting_.insert(peer);
   reset(peer, Cause::kReset);
 }
 
