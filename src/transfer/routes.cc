@@ -23,15 +23,16 @@ const Granted& Routes::oldest() const {
   return *first->granted.front();
 }
 
-// The stripe that owes least goes next, so each is given what it delivers. The usual link is left
-// to messages and lone reads, which then wait behind no payload.
+// The stripe that owes least goes next, so each is given what it delivers. But one that owes less
+// than a run is filled first: a few pieces that travelled side by side would all land late, and
+// together. The usual link is left to messages and lone reads, which then wait behind no payload.
 std::uint8_t Routes::choose() {
   if (chosen_ != 0 && run_bytes_ < kRunOnStripe) return chosen_;
+  const auto load = [](const Route& on) { return std::max(on.owed_bytes, kRunOnStripe - 1); };
   chosen_ = 0;
   run_bytes_ = 0;
   for (std::uint8_t number = 1; const auto& stripe : stripes_) {
-    if (stripe->is_open && (chosen_ == 0 || stripe->owed_bytes < route(chosen_).owed_bytes))
-      chosen_ = number;
+    if (stripe->is_open && (chosen_ == 0 || load(*stripe) < load(route(chosen_)))) chosen_ = number;
     ++number;
   }
   return chosen_;
