@@ -15,6 +15,9 @@ constexpr Duration kShortestStall = milliseconds(150);
 constexpr int kRoundTripsToStall = 3;
 // With more fast peers than this, a node has connections enough to fill its link.
 constexpr std::size_t kMostStripedPeers = 16;
+// Slower pieces that land together leave gaps, in which their sender takes this node for stalled
+// and gives its share to other destinations. So they go one after another, on the usual link.
+constexpr Duration kSlowPush = milliseconds(20);
 
 }  // namespace
 
@@ -252,6 +255,8 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
 // After a mismatch the holder must see the Audit, on the usual link, before the next grant.
 std::uint8_t Receiver::stripe_for(Inlet& inlet, const Want& want, const Range& range) {
   if (range.must_follow && !want.granted_.empty()) return want.granted_.back().stripe;
+  const Duration latency = inlet.queues[static_cast<std::size_t>(want.lane_)].latency;
+  if (want.lane_ == Lane::kPushes && latency > kSlowPush) return 0;
   return want.lane_ == Lane::kLoneReads || want.mismatches > 0 ? 0 : inlet.granted.choose();
 }
 
