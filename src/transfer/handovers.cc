@@ -222,6 +222,7 @@ bool Handovers::advance(Line& line) {
     requeue_unanswered(line, context_.now - owners_time_to_answer(context_));
     line.ask_again_at = context_.now + owners_time_to_answer(context_);
   }
+  if (moves_itself(line)) remind_steward(line);
   open_more(line);
   const bool has_steps = line.is_scanning() || (line.open.empty() && !line.waiting.empty()) ||
                          (!is_draining_ && !line.confirmed.empty());
@@ -229,7 +230,8 @@ bool Handovers::advance(Line& line) {
   if (step_left_ == 0 || (has_steps && line.waiting.empty())) {
     wake_at_ = std::min(wake_at_, context_.now + kBetweenSteps);
   }
-  if (is_busy) wake_at_ = std::min(wake_at_, line.ask_again_at);
+  if (is_busy)
+    wake_at_ = std::min(wake_at_, moves_itself(line) ? line.remind_at : line.ask_again_at);
   return is_busy || !line.confirmed.empty() || !line.put_off.empty() ||
          !line.short_of_nodes.empty();
 }
@@ -264,6 +266,19 @@ void Handovers::requeue_unanswered(Line& line, Time begun_by) {
     line.is_steward_late = true;
     return true;
   });
+}
+
+// A steward drops questions during its census, which follows each restart.
+void Handovers::remind_steward(Line& line) {
+  if (line.remind_at > context_.now) return;
+  const Duration pause = owners_time_to_answer(context_) / 8;
+  line.remind_at = context_.now + pause;
+  Numbers unanswered;
+  for (const auto& [number, handover] : line.open) {
+    if (handover.awaits_witnesses() && handover.began <= context_.now - pause)
+      unanswered.push_back(number);
+  }
+  ask_owner(line, unanswered, false);
 }
 
 std::size_t Handovers::window() const {

@@ -100,6 +100,8 @@ class Handovers {
     std::deque<std::uint64_t> refused_by_all;  // Until it is time to ask again.
     std::deque<std::uint64_t> short_of_nodes;  // Until the view changes.
     bool is_steward_late = false;              // So nothing waits for its hints.
+    Time remind_at = Time::min();
+
     Time ask_again_at = Time::min();
     int lapses = 0;  // How often answers have come too late. Each time doubles the limit.
     Time lapsed_at = Time::min();
@@ -117,6 +119,7 @@ class Handovers {
   void release(Line& line);
   void scan(Line& line);
   void requeue_unanswered(Line& line, Time begun_by);
+  void remind_steward(Line& line);
   void open_more(Line& line);
   Handover& begin(Line& line, std::uint64_t number);
   void ask_owner(const Line& line, const Numbers& numbers, bool are_primaries,

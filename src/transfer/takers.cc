@@ -11,7 +11,9 @@ namespace {
 
 // After this many have refused, the rest are assumed to refuse too, except on the hardest terms.
 constexpr std::size_t kMostRefusals = 64;
-// In a rolling restart, a node that has had its turn will not have to pass the copy on.
+// In a rolling restart, a node that has had its turn will not have to pass the copy on. To give it
+// everything would only leave it with more than its own next drain can move.
+constexpr std::uint64_t kShareOfRestarted = 3;
 constexpr Duration kLatelyRestarted = std::chrono::hours(1);
 
 }  // namespace
@@ -35,7 +37,7 @@ std::optional<PeerId> Takers::choose(Tried& tried, std::uint64_t size) {
 // Among the partners of a copy that stays, so that few pairs of nodes come to share any object.
 std::optional<PeerId> Takers::best(const Tried& tried) {
   const Ring& ring = roster_.ring();
-  std::optional<std::tuple<bool, bool, bool, std::uint64_t, PeerId>> found;
+  std::optional<std::tuple<bool, bool, std::uint64_t, PeerId>> found;
   std::size_t good = 0;
   const PeerId anchor = tried.counted.empty() ? kSelf : tried.counted.front();
   ring.walk(peers_.address(anchor), 0, [&](Ring::Place place) {
@@ -54,7 +56,8 @@ std::optional<PeerId> Takers::best(const Tried& tried) {
     const membership::Member* member = roster_.view().find(entry.address);
     const bool is_old = member == nullptr || member->restarted_at < context_.now - kLatelyRestarted;
     const bool is_poor = is_last_resort(node);
-    const std::tuple rank{is_poor, shares_rack, is_old, given_[node], node};
+    const std::tuple rank{is_poor, shares_rack, given_[node] * (is_old ? kShareOfRestarted : 1),
+                          node};
     if (!found || rank < *found) found = rank;
     return !is_poor && ++good == Ring::kPartners;
   });

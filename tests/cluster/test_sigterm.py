@@ -75,6 +75,20 @@ def test_a_rolling_restart_under_load_loses_nothing(start_cluster, copies):
     assert cluster.connect(0).get_many(saved) == list(saved.values())
 
 
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_rolling_restart_loses_no_dataset(start_cluster, command, scratch, copies):
+    cluster = start_cluster(3, drain_time="1h")
+    data, socket = random_bytes(MIB), cluster.nodes[0].socket
+    (scratch / "index").write_bytes(data)
+    name = command("put", "--socket", socket, f"--copies={copies}", scratch / "index").stdout
+    for node in cluster.nodes:
+        terminate(node)
+        assert "event=drained" in node.log.read_text()
+        node.restart()
+    got = command("get", "--socket", socket, name.strip(), "-o", scratch / "copy")
+    assert (scratch / "copy").read_bytes() == data, got.stderr
+
+
 def test_a_drain_waits_for_no_steward_and_passes_over_a_silent_node(start_cluster):
     cluster = start_cluster(4, timeout=20, drain_time="1h")
     buffers = mixed_buffers(100)

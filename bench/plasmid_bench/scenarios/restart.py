@@ -3,6 +3,7 @@
 import hashlib
 import os
 import random
+import signal
 import statistics
 import threading
 import time
@@ -11,6 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import plasmid
+from plasmid.processes import Process
 from plasmid_bench import options as parse
 from plasmid_bench.cluster import Cluster, build_network, store_for
 from plasmid_bench.report import BenchError, print_table
@@ -56,13 +58,15 @@ def run(options: Namespace) -> dict[str, object]:
                 over.set()
             load = pool.submit(_load, cluster.nodes[index - 2].socket, job, saved, over)
             began = time.monotonic()
-            node.process.terminate()
-            node.process.wait()
+            process = Process.of(node.pid)
+            process.send(signal.SIGTERM)
+            process.has_ended(within=None)
             seconds.append(time.monotonic() - began)
             rates.append(8e-6 * primaries[index] / seconds[-1])
             moves += primaries[index] / sum(primaries)
             over.set()
-            node.restart()
+            with network.inside(index):
+                node.restart()
             saved |= load.result()
         primaries, refs = stat("store_primary_bytes"), list(saved)
         with plasmid.Store(cluster.nodes[0].socket) as store:
