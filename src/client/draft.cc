@@ -161,7 +161,7 @@ Result<Ref> Draft::seal(const Wait& wait) {
     Unclaimed unclaimed(session);
     draft.object->seal(unclaimed);
     std::vector<Result<Ref>> made = draft.object->wait_until_saved(deadline);
-    make_copies(session, made, draft.saving.copies, deadline);
+    make_copies(session, made, draft.saving, deadline);
     unclaimed.claim(made);
     return made.front();
   });

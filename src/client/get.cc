@@ -76,7 +76,7 @@ Result<Ref> adopt_here(const std::shared_ptr<Session>& session, const Ref& ref,
     if (!failure) return adopted->ref;
     const bool lacks_room = failure.cause == Cause::kNoRoom;
     if (tries == kMostAdoptions || (!lacks_room && failure.code != ErrorCode::kObjectCorrupt)) {
-      return fail(describe(failure, ref.id));
+      return fail(saving.describe(failure, ref.id));
     }
     waits_for_room = waits_for_room || lacks_room;
   }
@@ -129,8 +129,9 @@ Result<Ref> Client::adopt_into(const Job& job, const Ref& ref, const Wait& wait)
   if (const auto valid = check_options(session, {.job = job}); !valid) return fail(valid.error());
   Deadline deadline(wait);
   Unclaimed unclaimed(session);
-  Result<Ref> made = adopt_here(state_->session, ref, {job.id, job.copies}, unclaimed, deadline);
-  make_copies(session, std::span(&made, 1), job.copies, deadline);
+  const Saving saving = Saving::of({.job = job});
+  Result<Ref> made = adopt_here(state_->session, ref, saving, unclaimed, deadline);
+  make_copies(session, std::span(&made, 1), saving, deadline);
   unclaimed.claim(std::span(&made, 1));
   return made;
 }

@@ -204,7 +204,8 @@ Result<> check_options(const Session& session, const PutOptions& options) {
 }
 
 Call* Replicator::ask_for_more() {
-  while (copies_ > 1 && !unasked_.empty() && asked_.size() < kMostBatchesAsked) ask_for_batch();
+  while (saving_.copies > 1 && !unasked_.empty() && asked_.size() < kMostBatchesAsked)
+    ask_for_batch();
   if (!asked_.empty()) return &asked_.front().call;
   if (!session_.is_inherited()) abandon(session_, std::exchange(failed_, {}));
   return nullptr;
@@ -229,7 +230,7 @@ void Replicator::ask_for_batch() {
   if (scatter_ != nullptr) batch.call.make_part_of(*scatter_);
   const Duration age = std::min<Duration>(os::now() - deadline_.began(), std::chrono::days(1));
   const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
-  batch.call.send(wire::Replicate{route_to(session_, owner), 0, copies_, age_ms}, numbers);
+  batch.call.send(wire::Replicate{route_to(session_, owner), 0, saving_.copies, age_ms}, numbers);
 }
 
 // After a failure that later batches would only wait for again, no more are asked for.
@@ -242,8 +243,8 @@ void Replicator::settle_oldest() {
     if (!outcomes) {
       undo(object, fail_for(*object, outcomes.error()).value());
     } else if (const Failure& failure = (*outcomes)[i].failure) {
-      Error error = describe(failure, object->id);
-      error.message = fmt::format("cannot make {} copies: {}", copies_, error.message);
+      Error error = saving_.describe(failure, object->id);
+      error.message = fmt::format("cannot make {} copies: {}", saving_.copies, error.message);
       if (failure.cause == Cause::kTooFewNodes || failure.cause == Cause::kNoRoom) {
         stopped_ = error;
       }
@@ -260,9 +261,9 @@ void Replicator::undo(Result<Ref>& object, const Error& error) {
   object = fail(error);
 }
 
-void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
+void make_copies(Session& session, std::span<Result<Ref>> made, const Saving& saving,
                  Deadline& deadline) {
-  Replicator replicator(session, made, copies, deadline);
+  Replicator replicator(session, made, saving, deadline);
   while (replicator.ask_for_more() != nullptr) replicator.settle_oldest();
 }
 

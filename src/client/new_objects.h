@@ -102,11 +102,11 @@ class NewObjects {
 // REQUIRES: this session has made the objects.
 class Replicator {
  public:
-  Replicator(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
+  Replicator(Session& session, std::span<Result<Ref>> made, const Saving& saving,
              Deadline& deadline, const Call* scatter = nullptr)
       : session_(session),
         unasked_(made),
-        copies_(copies),
+        saving_(saving),
         deadline_(deadline),
         scatter_(scatter) {}
 
@@ -127,7 +127,7 @@ class Replicator {
 
   Session& session_;
   std::span<Result<Ref>> unasked_;
-  std::uint32_t copies_;
+  const Saving& saving_;
   Deadline& deadline_;
   const Call* scatter_;  // That the requests are part of.
   std::deque<Batch> asked_;
@@ -136,7 +136,7 @@ class Replicator {
 };
 
 // Runs a Replicator to its end.
-void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
+void make_copies(Session& session, std::span<Result<Ref>> made, const Saving& saving,
                  Deadline& deadline);
 
 }  // namespace plasmid

@@ -90,7 +90,7 @@ class BatchWriter {
       if (must_pause_for(sealed_.front().objects->call())) return false;
       settle(sealed_.begin());
     }
-    if (!replicator_) replicator_.emplace(session_, results_, saving_.copies, deadline_, &watch_);
+    if (!replicator_) replicator_.emplace(session_, results_, saving_, deadline_, &watch_);
     while (Call* oldest = replicator_->ask_for_more()) {
       if (must_pause_for(*oldest)) return false;
       replicator_->settle_oldest();

@@ -219,11 +219,12 @@ Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
   Time from = std::max({since, swarm.last_block, last_denial_});
   // Or each slice of a long call would wait anew for a steward that only this node cannot reach.
   if (!tools_.detector.has_timed_out(owner_.node, since)) from = std::max(from, started_);
-  if (answered_ < from) from = std::max(from, tools_.questions.last_answer(owner_));
+  // A steward that is working through a long line of questions is only slow.
+  const bool is_in_line = lookup_.is_open() && asked_at_ < context.now - context.length_of(1);
+  if (is_in_line && answered_ < from) from = std::max(from, tools_.questions.last_answer(owner_));
   return std::max({context.tick_at(since) + kTicksPerTimeout - 1,
                    context.tick_at(from) + Detector::kPatience,
-                   context.tick_at(started_) + kAskAfter + kBriefly + 1,  // To ask the members.
-                   context.tick_at(new_steward_at_) + kBriefly});
+                   context.tick_at(started_) + kAskAfter + kBriefly + 1});  // To ask the members.
 }
 
 // One copy in reach is enough, even if this node can reach no steward that knows of it.
@@ -243,7 +244,6 @@ void Search::follow_steward() {
   if (steward == owner_.node) return tools_.questions.remind(owner_);
   owner_.node = steward;
   owner_watch_.emplace(tools_.detector, Party{steward});
-  new_steward_at_ = tools_.context.now;
   answered_ = listed_ = Time::min();
   lookup_.unlink();
 }
@@ -279,7 +279,12 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
     unlisted_at >= began ? await_unlikely(holder) : await(holder);
   };
   for (const auto& [peer, candidate] : candidates_) {
-    if (!is_denied(candidate, since)) {
+    const bool is_mute = !candidate.has_claimed() && detector.overdue(candidate.watch) > 0;
+    if (ref_.is_of_job() && is_mute && !is_denied(candidate, since)) {
+      // An heir names it late, but all members were asked while there was no steward.
+      const Ticks expiry = detector.expiry(candidate.watch, since);
+      deadline = std::max(deadline, std::min(expiry, patience_with_steward(since, swarm)));
+    } else if (!is_denied(candidate, since)) {
       await_holder(candidate.watch, candidate.unlisted_at);
     } else if (candidate.question.is_open() && may_have_gained(candidate)) {
       await_unlikely(candidate.watch);
@@ -335,7 +340,10 @@ Time Search::pursue(Time since, const Prospects& swarm) {
   const Time due = next_lookup(since, swarm);
   const bool is_due = due <= context.now;
   if (is_due && answered_ == Time::min()) tools_.detector.probe_now(owner_watch_->party());
-  if (is_due) tools_.questions.ask(owner_, lookup_);
+  if (is_due) {
+    asked_at_ = context.now;
+    tools_.questions.ask(owner_, lookup_);
+  }
   for (auto& [peer, candidate] : candidates_) {
     // A denial from before the call began is no answer to it.
     const bool is_stale = candidate.has_claimed() ? is_due : !is_denied(candidate, since);

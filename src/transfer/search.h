@@ -138,9 +138,9 @@ class Search {
   Time trouble_since_;  // Earlier than `started_` if the home was already denying other objects.
   std::optional<Detector::Watch> owner_watch_;  // Never empty.
   Time sought_at_ = Time::min();
-  Time new_steward_at_ = Time::min();
   bool lists_a_denier_ = false;  // The list that is arriving names a node that has said no.
   Question lookup_;
+  Time asked_at_ = kNever;  // When `lookup_` last joined its line.
   // When the owner was asked for its latest list, and for its latest complete one.
   Time answered_ = Time::min();
   Time listed_ = Time::min();
