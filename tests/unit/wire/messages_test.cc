@@ -49,6 +49,8 @@ const Table kOfNodes{
     {21, {40, 0}},   // Referral
     {22, {8, 16}},   // Query
     {23, {8, 1}},    // Answers
+    {24, {8, 0}},    // Stripe
+    {25, {8, 0}},    // EndStripes
     {27, {8, 0}},    // GrantLimit
     {28, {8, 0}},    // DialBack
     {29, {8, 0}},    // InRack
