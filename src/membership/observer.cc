@@ -145,7 +145,11 @@ void Observer::dial(const Address& address, Watch& watch) {
   watch.dialed_at = now_;
   watch.link_silent_for = watch.differed_for = watch.digests = 0;
   watch.expected = member == nullptr ? 0 : member->record.incarnation;
-  wire::append(links_.outbox({address, true}), wire::Observe{incarnation_, watch.expected});
+  // From behind NAT, the name of a member that others reach may always have led to a namesake.
+  const bool may_bury =
+      member != nullptr && (watch.reached == watch.expected || member->is_absent());
+  wire::append(links_.outbox({address, true}),
+               wire::Observe{incarnation_, may_bury ? watch.expected : watch.reached});
   gossip_.compare({address, true});
   send_heartbeat(address, watch);
 }
@@ -161,6 +165,7 @@ bool Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   Watch& watch = found->second;
   if (watch.has_refused || watch.owed_for >= kSilentAfter) on_changed();
   watch.stage = Stage::kOpen;
+  watch.reached = ack.incarnation;
   watch.owes_answer = watch.has_refused = false;
   watch.owed_for = watch.link_silent_for = 0;
   watch.patience = kSilentAfter;

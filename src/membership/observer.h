@@ -64,7 +64,8 @@ class Observer {
     Ticks link_silent_for = 0;
     Ticks unwanted_for = 0;
     std::uint32_t counter = 0;   // Of its record, when `owed_for` began.
-    std::uint64_t expected = 0;  // See wire::Observe.
+    std::uint64_t expected = 0;  // The view's incarnation when the dial began.
+    std::uint64_t reached = 0;   // The last one that answered this node.
     Time dialed_at = Time::min();
     std::uint64_t digests = 0;  // Both ends', combined, at the last answer. Zero if they agreed.
     Ticks differed_for = 0;     // Answers.
