@@ -85,7 +85,6 @@ const Table kOfOwners{
     {62, {32, 0}},    // MonitorFailed
     {45, {32, 18}},   // Witnesses
     {79, {24, 0}},    // Check
-    {300, {208, 0}},  // Describe
     {47, {56, 0}},    // Advancing
     {48, {48, 0}},    // Advanced
     {120, {32, 0}},   // Probe
