@@ -213,7 +213,7 @@ void Fetcher::keep_polling(Fetch& fetch) {
   const PeerId holder = fetch.holder->node();
   fetch.polled_at = context_.ticks;
   find_or_make(holders_, holder).polled.push_back(fetch);
-  if (fetch.ref.has_second() && fetch.swarm() != nullptr) {
+  if (fetch.ref.has_second()) {  // A shared swarm is made only after this.
     fetch.ListHook<Subscribing>::unlink();
     fetch.subscribed_at = context_.now;
     subscribing_.push_back(fetch);

@@ -110,7 +110,7 @@ void Fetcher::recover_unanswered() {
   while (!subscribing_.empty() &&
          subscribing_.front().subscribed_at + kAnswerWithin <= context_.now && take_step()) {
     Fetch& fetch = take_front(subscribing_);
-    if (fetch.search() != nullptr || is_fed_by_others(fetch)) continue;
+    if (fetch.swarm() == nullptr || fetch.search() != nullptr || is_fed_by_others(fetch)) continue;
     if (!is_healthy_for(fetch, fetch.holder->node())) recover(fetch);
   }
 }

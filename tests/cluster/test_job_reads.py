@@ -17,6 +17,14 @@ def test_a_reader_turns_to_the_second_holder_without_a_timeout_or_a_steward(clus
             assert [reader.get(ref, timeout=20) for ref in reversed(refs)] == BUFFERS[::-1]
 
 
+def test_objects_that_share_a_swarm_turn_to_their_second_holders_too(cluster, here):
+    buffers = [pattern(seed, 20_000) for seed in range(500)]
+    refs = here.put_many(buffers, job=here.job("reads"))
+    with frozen(cluster.nodes[0]):
+        for reader in map(cluster.connect, (1, 2)):
+            assert reader.get_many(refs, timeout=20) == buffers
+
+
 @pytest.mark.parametrize("fault", NODE_FAULTS)
 def test_one_copy_serves_without_its_maker_and_a_loss_is_heard_in_time(start_testbed, fault):
     testbed = start_testbed(4, fault)
