@@ -17,7 +17,7 @@ ROOT = Path(__file__).resolve().parent.parent
 COPY = ROOT / "build" / "planted"
 BUGS = tomllib.loads((ROOT / "tests" / "sim" / "planted_bugs.toml").read_text())
 SEEDS = 10_000
-SEEDS_OF_A_KIND = 500
+SEEDS_OF_A_KIND = 1000
 # A plant changes what every seed does, so one failure might be some other, rare bug. It takes so
 # many, and as many again for each seed that fails the same check anyway.
 ENOUGH_FAILURES = 3

@@ -41,7 +41,11 @@ class Scene : ClusterScene {
         &Scene::turn_disk,    &Scene::put_small,   &Scene::put_small,     &Scene::gather,
         &Scene::forge_gossip};
     const std::size_t choice = input_.below(256);
-    (this->*kSteps[choice % kSteps.size()])();
+    static constexpr std::array kJobSteps{
+        &Scene::make_job, &Scene::put_into_job, &Scene::put_into_job, &Scene::free_of_job,
+        &Scene::forge_job_call, &Scene::forge_job_message, &Scene::forge_job_message};
+    const bool is_of_jobs = has_jobs_ && input_.one_in(2);
+    (this->*(is_of_jobs ? kJobSteps[choice % kJobSteps.size()] : kSteps[choice % kSteps.size()]))();
     if (choice >= 192) return;  // Several events may come before one flush.
     for (auto& node : nodes_) node->flush();
   }
@@ -59,7 +63,9 @@ class Scene : ClusterScene {
       for (std::size_t slot = 0; slot < FakeNode::kWorkers; ++slot) node->drop_worker(slot);
       for (const Remote& peer : node->linked_peers()) node->hang_up(peer, Cause::kReset);
     }
+    const Time give_up = has_jobs_ ? now_ + (3 * kTimeout) : kNever;
     for (int rounds = 0;; ++rounds) {
+      if (now_ >= give_up) return;  // Jobs' objects outlive the workers, and keep nodes awake.
       check(rounds < kMostRoundsToRest, "nodes without workers come to rest");
       if (exchange()) continue;
       Time next = kNever;
@@ -155,6 +161,42 @@ class Scene : ClusterScene {
     });
   }
 
+  void make_job() {
+    as_any_worker([&](FakeNode& node, FakeWorker& worker) {
+      const wire::JobInfo job{.id = JobId{2 + input_.below(2)},
+                              .quota = input_.one_in(4) ? 100 * kKiB : 0,
+                              .creator = input_.one_in(2) ? worker.id() : OwnerId{},
+                              .creator_node = node.address(),
+                              .copies = static_cast<std::uint16_t>(1 + input_.below(2))};
+      worker.request(wire::MakeJob{0, job});
+    });
+  }
+
+  void put_into_job() {
+    as_any_worker([&](FakeNode& node, FakeWorker& worker) {
+      const Ref ref{.size = input_.pick(kObjectSizes),
+                    .home = input_.one_in(3) ? forge_.make<Address>() : node.address()};
+      const JobId job{1 + input_.below(3)};
+      worker.put_into(job, input_.below(3), ref);
+      for (int round_trips = 0; round_trips < 3; ++round_trips) node.serve_workers();
+    });
+  }
+
+  void free_of_job() {
+    as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
+      const auto ref = forge_.make<Ref>();
+      worker.request(wire::Free{wire::route_of(ref)}, std::span(&ref.id.number, 1));
+    });
+  }
+
+  void forge_job_call() { forge_from_worker<wire::JobCallKinds>(); }
+
+  void forge_job_message() {
+    FakeNode& node = any_node();
+    const Remote peer = any_peer_of(node);
+    node.hear_forged(peer, message_in(forge_.any_of(wire::JobPeerKinds{})));
+  }
+
   void put_small() {
     as_any_worker(
         [&](FakeNode& /*node*/, FakeWorker& worker) { worker.put_small(input_.below(4) * 500); });
@@ -188,7 +230,7 @@ class Scene : ClusterScene {
     as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
       const auto ref = forge_.make<Ref>();
       const wire::Replicate request{
-          {ref.id.owner, ref.owner_node}, 0, static_cast<std::uint32_t>(2 + input_.below(3))};
+          wire::route_of(ref), 0, static_cast<std::uint32_t>(2 + input_.below(3))};
       worker.request(request, std::span(&ref.id.number, 1));
     });
   }
@@ -317,6 +359,7 @@ class Scene : ClusterScene {
     for (auto& node : nodes_) node->on_restart_of(address_of(index));
   }
 
+  const bool has_jobs_ = input_.one_in(3);
   std::array<std::unique_ptr<FakeNode>, kNodes> nodes_;
 };
 

@@ -12,6 +12,11 @@ void FakeWorker::put(std::vector<Ref> refs) {
   request(allocate, sizes);
 }
 
+void FakeWorker::put_into(JobId job, std::uint64_t copies, const Ref& ref) {
+  unnumbered_.emplace(next_tag_, ref);
+  request(wire::AskShare{0, job, copies, 1});
+}
+
 void FakeWorker::put_small(std::uint64_t size) {
   const Buffer bytes(size, static_cast<std::byte>(next_tag_));
   Ref ref{.size = size, .checksum = checksum_of(bytes), .home = self_.node};
@@ -51,6 +56,12 @@ void FakeWorker::read_inbox(Time now) {
       check(directory_.on_message(message, now), "a node passes on only what an owner can read");
     } else if (const auto done = message.as<wire::Done>()) {
       on_done(*done);
+    } else if (const auto numbers = message.as<wire::ShareNumbers>()) {
+      auto waiting = unnumbered_.extract(numbers->tag);
+      if (waiting.empty()) continue;
+      waiting.mapped().id = {numbers->share, numbers->first};
+      waiting.mapped().kind = RefKind::kOfJob;
+      put({waiting.mapped()});
     } else if (const auto got = message.as<wire::Got>()) {
       for (const wire::Outcome& outcome : got->items) {
         if (!outcome.failure) views_.push_back(wire::Got::offset_in(outcome));

@@ -6,6 +6,7 @@
 
 #include "forge.h"
 #include "owner/directory.h"
+#include "wire/job_calls.h"
 
 namespace plasmid::fuzz {
 
@@ -24,6 +25,7 @@ class FakeWorker {
   // The refs have their sizes and homes. One that has a number or an owner too is sealed under
   // that, even if other nodes know another object by it.
   void put(std::vector<Ref> refs);
+  void put_into(JobId job, std::uint64_t copies, const Ref& ref);
   void put_small(std::uint64_t size);
   void release_views();
   void check_last_view(wire::Tag verify);
@@ -34,6 +36,12 @@ class FakeWorker {
   void request(M message, std::span<const typename M::Item> items) {
     message.tag = next_tag_++;
     wire::append(outbox_, message, items);
+  }
+
+  template <class M>
+  void request(M message) {
+    message.tag = next_tag_++;
+    wire::append(outbox_, message);
   }
 
   void read_inbox(Time now);
@@ -51,6 +59,7 @@ class FakeWorker {
   bool closed_ = false;
   wire::Tag next_tag_ = 4;  // Near enough to the numbers that are forged to be hit at times.
   std::map<wire::Tag, std::vector<Ref>> drafts_;
+  std::map<wire::Tag, Ref> unnumbered_;
   std::set<wire::Tag> forged_tags_;  // A reply to one of these may not be room to write in.
   std::vector<std::uint64_t> views_;
 };

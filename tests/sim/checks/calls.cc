@@ -183,7 +183,7 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
     } else if (failure.cause == Cause::kDraining && !must_be_passed_on(call, item)) {
       primaries_.judge_refusal(call, failure);
     } else if (failure.cause == Cause::kOverQuota) {
-      if (!primaries_.is_over_quota(call, item.object.ref.id.owner, item.reader, 0)) {
+      if (!primaries_.is_over_quota(call, item.object.ref.id.owner, node_at(failure.node), 0)) {
         run_.violate("9d quota", "{} gave {}, without cause", call.name, describe(failure));
       }
     } else {
