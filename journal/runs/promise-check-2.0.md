@@ -80,8 +80,8 @@ The first ten profiles, `calm` to `mixed`, ran together and stalled for 20% to 4
 25 are false errors: `OwnerDied` or `NodeUnreachable` for live nodes, and `ObjectLost` twice for a dataset that was read later. Two of those calls were also late, at `1.09 T` and `1.50 T`.
 Each came during a storm of resets at the caller's node or the blamed one, with stalls of 1.4 to 2.2 s. Most say that the node "cannot be connected to".
 
-**The cause is untraced.** The unencrypted pass at 97d56caf stalled more in both profiles and had no false error, so encryption or a later change may have a part. The seeds differ too.
-The next runs should be `resets` and `churn` on quiet cores, with and without encryption.
+**Starved cores are the likely cause.** At the same commit and with the same seed, `resets` and `churn` later passed on quiet cores, both plain and encrypted, with no findings and stalls of 5% to 7%.
+That was a comparison, and the noisy run stands. No single finding was traced.
 
 Outside `choked`, the notes were 14 `owner_in_time[across faults]` and 2 `gather_in_time`.
 

@@ -1,6 +1,7 @@
 """The file through which workers tell each other of their objects."""
 
 import json
+import pickle
 import threading
 from collections import defaultdict
 
@@ -19,6 +20,9 @@ class Board:
         if items:
             self.out.write(kind=kind, items=[[uid, str(ref)] for uid, ref in items])
 
+    def announce_job(self, kind, label, job):
+        self.announce(kind, [(label, pickle.dumps(job).hex())])
+
     def all(self, kind) -> list:
         with self.lock:
             *lines, self.rest = (self.rest + self.file.read()).split(b"\n")
@@ -30,6 +34,10 @@ class Board:
         """Zipf's law, by age: the chance of the nth newest of `reach` entries is about 1/n."""
         entries = self.all(kind)
         return entries[-int(min(len(entries), reach) ** rng.random())] if entries else []
+
+
+def unpickled(entry) -> list:
+    return [(label, pickle.loads(bytes.fromhex(text))) for label, text in entry]
 
 
 def parsed(entry) -> list:

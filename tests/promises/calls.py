@@ -112,9 +112,13 @@ class Caller:
             for buffer, home in zip(buffers, homes, strict=False)
         ]
         refs = []
+        if "job" in options:
+            options["job"] = options["job"].label
         with self.call(op, ids, made=made, **options) as result:
             refs = self.each(function, result)
             result["out"] = [ref if isinstance(ref, str) else None for ref in refs]
+            if "job" in options:
+                result["keys"] = [None if isinstance(ref, str) else hash(ref) for ref in refs]
         return [(uid, ref) for uid, ref in zip(ids, refs, strict=False) if not isinstance(ref, str)]
 
     def get(self, items, op="get", function=None, **options) -> list:
@@ -187,6 +191,27 @@ class Caller:
         with self.call("contains", [uid for uid, _ in items], timeout=0.2, **purpose) as result:
             result["out"] = [self.store.contains(ref, 0.2) for _, ref in items]
         return result
+
+    def job(self, label, copies, **options):
+        """Returns None if it raised."""
+        with self.call("job", job=label, copies=copies, **options):
+            return self.store.job(label, copies=copies, **options)
+
+    def end_job(self, label, job):
+        with self.call("end_job", job=label):
+            self.store.end_job(job)
+
+    def jobs(self) -> list:
+        jobs = []
+        with self.call("jobs") as result:
+            jobs = self.store.jobs()
+            result["labels"] = [job.label for job in jobs]
+        return jobs
+
+    def refs(self, label, job):
+        """A ref's hash stands for it, since equal refs may differ in their bytes."""
+        with self.call("refs", job=label) as result:
+            result["keys"] = [hash(ref) for ref in self.store.refs(job)]
 
     def open(self, op, source, label=None, **facts):
         """Opens a dataset by name or by path. Returns it and its CRC, or two Nones."""

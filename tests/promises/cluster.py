@@ -19,7 +19,9 @@ from pathlib import Path
 
 import plasmid
 from calls import Caller, Lines, now
-from profiles import FULL_TIMEOUT, address, node_name
+from profiles import FULL_TIMEOUT, GRACE, address, node_name
+
+EXIT_TIME = 0.3  # Seconds from when a node closes its sockets until its exit is seen, at most.
 
 FILTER = """
 table bridge faults {
@@ -122,6 +124,7 @@ class Process:
         self.events, self.facts, self.times = events, facts, [now()]
         self.popen = subprocess.Popen(list(map(str, command)), **options)
         self.pid, self.ending, self.freezing = self.popen.pid, False, threading.Lock()
+        self.left_early = False
 
     def ready(self):
         self.times.append(now())
@@ -139,6 +142,18 @@ class Process:
             self.popen.kill()
             self.popen.wait()
             how = "stuck"
+        self._record(how, begun, early)
+
+    def await_exit(self, earliest, deadline):
+        """After SIGTERM. An exit at the deadline counts as a crash of the machine would."""
+        try:
+            self.popen.wait(deadline + 30 - now())
+        except subprocess.TimeoutExpired:
+            return self.end("stuck", self.popen.kill)
+        how = "drained" if now() < deadline else "expired"
+        self._record(how, now() - EXIT_TIME, self.left_early or now() < earliest)
+
+    def _record(self, how, begun, early):
         expected = -signal.SIGKILL if how == "kill" else 0
         crashed = early or self.popen.returncode != expected
         times = [self.times[0], self.times[-1], begun, now()]
@@ -148,6 +163,9 @@ class Process:
 
     def kill(self):
         self.end("kill", self.popen.kill)
+
+    def interrupt(self):
+        self.popen.send_signal(signal.SIGINT)
 
     def freeze(self):
         self.popen.send_signal(signal.SIGSTOP)
@@ -203,7 +221,8 @@ class Host:
             "--full-timeout",
             f"{FULL_TIMEOUT * s['timeout']}s",
         ]
-        options += ["--secret-file", scratch / "secret", "--peers", scratch / "peers"]
+        options += ["--secret-file", scratch / "secret", "--drain-time", f"{GRACE * s['timeout']}s"]
+        options += ["--join", node_name(0)] if s["join"] else ["--peers", scratch / "peers"]
         options += ["--encrypt" if s["encrypt"] else "--no-encrypt"]
         options += ["--spill-dir", scratch / "spill"] * s["spill"]
         options += ["--rack", f"rack{self.number % s['racks']}"] if s["racks"] else []

@@ -13,12 +13,12 @@ from pathlib import Path
 
 import plasmid
 import plasmid.datasets
-from board import Board, parsed
+from board import Board, parsed, unpickled
 from calls import now, tree_crc
 from cluster import Cluster, run
+from faults_of_members import FaultsOfMembers
 from profiles import CALM, STORM
 from rules import leftovers
-from witnessed_drain import FaultsWithWitnesses
 
 DATASET_KINDS = ("lasting_dataset", "dataset", "archived_dataset")
 
@@ -29,7 +29,8 @@ class Driver:
         self.T, self.rng = self.settings["timeout"], random.Random(self.settings["seed"])
         self.cluster = Cluster(self.settings, record)
         self.events, self.hosts = self.cluster.events, self.cluster.hosts
-        self.faults = FaultsWithWitnesses(self.cluster)
+        self.faults = FaultsOfMembers(self.cluster)
+        self.founders = self.hosts[: len(self.hosts) - self.settings["latecomers"]]
         self.traffic_over, self.delays = threading.Event(), {}
 
     def repeat(self, period, step, until=None):
@@ -43,7 +44,8 @@ class Driver:
         """Records the links' counters, and how long each node has waited for a core."""
         self.events.write(kind="links", t=[now()] * 4, bytes=self.cluster.network.traffic())
         for host in self.hosts:
-            node = host.node
+            if (node := host.node) is None:
+                continue
             for process in [node, *host.workers]:
                 if process.popen.poll() is not None and not process.ending:
                     process.end("unasked", now)
@@ -58,6 +60,8 @@ class Driver:
                     self.delays[task] = delay
 
     def sample(self, host, kind="sample"):
+        if host.node is None:
+            return None
         with contextlib.suppress(plasmid.Error, OSError, IndexError):
             stats, proc = host.caller.store.stats(0.5), Path(f"/proc/{host.node.pid}")
             heap = int((proc / "status").read_text().split("RssAnon:")[1].split()[0]) * 1024
@@ -111,6 +115,8 @@ class Driver:
             self.rng.choice(self.hosts).caller.get(parsed(entry), verify=True)
         for entry in board.all("archive"):
             self.rng.choice(self.hosts).caller.get(parsed(entry), "get_many")
+        for entry in board.all("lasting_job"):
+            self.rng.choice(self.hosts).caller.refs(*unpickled(entry)[0])
         for ((label, name),) in itertools.chain(*map(board.all, DATASET_KINDS)):
             dataset, _ = self.rng.choice(self.hosts).caller.open("dataset_open", name, label)
             if dataset:
@@ -126,15 +132,14 @@ class Driver:
             worker.end("close", worker.popen.stdin.close)
         for host in self.hosts:
             with host.caller.call("sweep") as result:
-                result["left"] = [
-                    o["objects"] for o in host.caller.store.owned_here() if not o["detached"]
-                ]
+                result["left"] = [o["objects"] for o in host.caller.store.owned_here()]
                 for _ in range(100):
                     host.caller.store.free(
                         [ref for o in host.caller.store.owned_here() for ref in o["refs"]]
                     )
         for row in self.hosts[0].caller.ls():
             self.hosts[0].caller.free_dataset(row["label"], row["name"])
+        self.end_jobs(self.hosts[0].caller)
         time.sleep(self.T / 4)
         deadline = now() + 4 * self.T
         for host in self.hosts:
@@ -144,18 +149,39 @@ class Driver:
         for worker in workers[::2]:
             worker.end("close", worker.popen.stdin.close)
 
-    def on_every_host(self, step):
-        for host in self.hosts:
+    @staticmethod
+    def end_jobs(caller):
+        for job in caller.jobs():
+            if job.label != "detached":
+                caller.end_job(job.label, job)
+                continue
+            with caller.call("sweep"):
+                caller.store.free(caller.store.refs(job))
+
+    def make_lasting_jobs(self):
+        board = Board(self.cluster.scratch / "board")
+        for copies in (1, 2, 3):
+            label = f"lasting{copies}"
+            if job := self.rng.choice(self.founders).caller.job(label, copies, detached=True):
+                board.announce_job("lasting_job", label, job)
+
+    def on_founders(self, step):
+        for host in self.founders:
             self.cluster.spawn(getattr(host, step))
         self.cluster.join()
 
     def main(self):
         self.change_master()
-        self.on_every_host("start")
+        self.on_founders("start")
         # Before any worker calls, since time without samples of the links counts as idle.
         self.watch_machine()
         self.repeat(0.1, self.watch_machine)
-        self.on_every_host("add_workers")
+        if "keep_in_job" in self.settings["traffic"]:
+            self.make_lasting_jobs()
+        self.on_founders("add_workers")
+        for host in self.hosts[len(self.founders) :]:
+            host.lock.acquire()
+            self.cluster.spawn(self.faults._join, host, self.rng.uniform(1, STORM) * self.T)
         for host in self.hosts:
             self.repeat(0.5, lambda host=host: self.sample(host))
         self.repeat(0.5, self.change_master_sometimes, self.traffic_over)
@@ -174,6 +200,7 @@ class Driver:
         self.audit()
         self.empty_stores()
         for host in self.hosts:
+            host.caller.store.close()
             host.node.end("stop", host.node.popen.terminate)
         files = [
             str(path)

@@ -142,7 +142,7 @@ class Faults:
                 times.append(now())
                 stop = "error" not in result and rng.random() < 0.8
                 if stop:
-                    host.node.end("drained", host.node.popen.terminate)
+                    host.node.end("drained", host.node.interrupt)
                 else:
                     with host.caller.call("resume"):
                         host.caller.store.resume()
@@ -218,7 +218,7 @@ class Faults:
 
     # The network.
 
-    def _cut(self, pairs, seconds):
+    def _cut(self, pairs, seconds, **facts):
         elements = [f"{address(a)} . {address(b)}" for a, b in pairs]
         change = self.cluster.network.change
         self._during(
@@ -227,6 +227,7 @@ class Faults:
             lambda: change("cut", elements, -1),
             kind="cut",
             pairs=pairs,
+            **facts,
         )
 
     def _pairs(self, rng, group, others=None) -> list:

@@ -12,9 +12,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import SimpleNamespace
 
-FOREVER = float("inf")
+from history_of_jobs import FOREVER, Job, find_jobs
+
 MAYBE, SURELY = (0, 3), (1, 2)
 MAKES = ("put", "put_many", "create", "scatter")
+BULKY = ("made", "times", "checked", "listed", "polls", "keys", "labels")
 READS = ("get", "get_many", "stream", "adopt")
 
 
@@ -53,8 +55,10 @@ class Thing:
     crc: int
     home: int | None
     copies: int = 1
-    worker: str | None = None  # Its owner, or None if that is the node.
+    worker: str | None = None  # Its owner, or None if it is a job's or a dataset.
     origins: tuple = ()  # Its own id, and those of the objects whose pages it shares.
+    job: Job | None = None
+    key: int | None = None  # Its ref's hash, if it was saved in a job.
     free_began: float = FOREVER
     free_returned: float = FOREVER
     frees: list = field(default_factory=list)
@@ -110,6 +114,7 @@ class History:
             self.flips[flip.obj].append(flip)
         for name in ("spans", "cut", "down", "silence", "trouble", "stalls", "busy"):
             setattr(self, name, functools.cache(getattr(self, name)))
+        self.hindrances = functools.cache(self.hindrances)
         full = [
             s.t[0]
             for s in self.events["sample"]
@@ -118,8 +123,9 @@ class History:
         self.roomy_until = (
             0 if settings["spill"] else min(full, default=FOREVER) - 1
         )  # Nothing is evicted before this.
-        self.things = {}
+        self.things, self.jobs = {}, find_jobs(self)
         self._find_things()
+        self._follow_things()
 
     # Who was silent.
 
@@ -135,7 +141,8 @@ class History:
     def down(self, host, edges) -> list:
         """When the host had no node."""
         lives, (end, begin) = self.lives[host], ((2, 1) if edges == MAYBE else (3, 0))
-        return list(
+        is_late = host >= len(self.hosts) - self.settings["latecomers"]
+        return [(0, life.t[begin]) for life in lives[:is_late]] + list(
             zip(
                 [life.t[end] for life in lives],
                 [life.t[begin] for life in lives[1:]] + [FOREVER],
@@ -170,6 +177,21 @@ class History:
         return merged(
             self.silence(a, b, who) + self.down(a, MAYBE) + noise + self.spans("reload", MAYBE)
         )
+
+    def hindrances(self, host=None) -> list:
+        """When news may not have passed between living nodes: to or from this one, or anywhere."""
+        cuts = [
+            (e.t[0], e.t[3])
+            for e in self.events["cut"]
+            if not e.dark and (host is None or any(host in pair for pair in e.pairs))
+        ]
+        kinds = ("freeze_node", "resets", "choke", "loss", "damage")
+        others = [span for kind in kinds for span in self.spans(kind, MAYBE, host)]
+        return merged(cuts + others + self.spans("reload", MAYBE))
+
+    def removals(self, host, start, end) -> list:
+        events = self.events["removal"]
+        return [e for e in events if e.host == host and e.t[3] >= start and e.t[3] <= end]
 
     def seems_dead(self, call, b, who=None, a=None) -> bool:
         """Was it dead, or silent for half of the last timeout, at some moment of the call?"""
@@ -284,6 +306,8 @@ class History:
 
     def owner_end(self, thing, edge) -> float:
         """When the owner may have ended (edge 2), or had (edge 3)."""
+        if thing.job:
+            return FOREVER
         worker = self.workers.get(thing.worker)
         return min(self.own_life(thing.put).t[edge], worker.t[edge] if worker else FOREVER)
 
@@ -302,11 +326,7 @@ class History:
     def _find_things(self):
         for call in self.calls:
             if call.op in MAKES:
-                for uid, (size, crc, home) in zip(call.objs, call.made, strict=False):
-                    worker = None if call.detached else call.who
-                    self.things[uid] = Thing(
-                        uid, call, size, crc, home, call.copies or 1, worker, (uid,)
-                    )
+                self._add_made(call)
             elif call.op == "adopt":
                 first = self.things[call.objs[0]]
                 self.things[call.new] = Thing(
@@ -323,6 +343,19 @@ class History:
                 self.things[call.objs[0]] = Thing(
                     call.objs[0], call, 0, call.crc, None, call.copies
                 )
+
+    def _add_made(self, call):
+        job = self.jobs[call.job] if call.job or call.detached else None
+        if call.job:
+            call.copies = job.made.copies
+        for uid, made, key in itertools.zip_longest(call.objs, call.made, call.keys or []):
+            worker = None if job else call.who
+            thing = self.things[uid] = Thing(uid, call, *made, call.copies or 1, worker, (uid,))
+            if job:  # Its end is a free of all its objects.
+                thing.job, thing.key, thing.free_began = job, key, job.end_began
+                job.things.append(thing)
+
+    def _follow_things(self):
         for call in self.calls:
             succeeded = call.end and not call.error
             for place, thing in enumerate(map(self.things.get, call.objs)):
@@ -339,7 +372,9 @@ class History:
                         known = (
                             call.end + self.T / 2
                         )  # By then its node has reported the copy, if it could.
-                        if not touching(
+                        if thing.job:  # Any copy serves, recorded or not.
+                            thing.held.append((call.host, call.start, call.end))
+                        elif not touching(
                             self.trouble(call.host, thing.put.host, thing.worker),
                             call.start - self.T,
                             known,
@@ -352,6 +387,10 @@ class History:
             for label, (primaries, _) in (call.listed or {}).items():
                 if label in self.things:
                     self.things[label].held += [(host, call.start, call.end) for host in primaries]
+        for job in self.jobs.values():
+            for thing in job.things:
+                thing.frees = sorted(thing.frees + job.ends, key=lambda free: free.end)
+                thing.free_returned = thing.frees[0].end if thing.frees else FOREVER
 
     def context(self, call) -> list:
         """Lines that show a call and the faults around it."""
@@ -359,10 +398,7 @@ class History:
             return []
         end = call.end or self.last
         facts = {
-            k: v
-            for k, v in vars(call).items()
-            if k
-            not in ("objs", "out", "made", "times", "start", "end", "checked", "listed", "polls")
+            k: v for k, v in vars(call).items() if k not in ("objs", "out", "start", "end", *BULKY)
         }
         lines = [
             f"    {call.start - self.zero:.3f} to {end - self.zero:.3f}, {len(call.objs)} "
@@ -374,6 +410,7 @@ class History:
             "freeze_worker",
             "cut",
             "drain",
+            "removal",
             "resets",
             "choke",
             "loss",

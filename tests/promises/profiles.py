@@ -19,6 +19,10 @@ DEFAULTS = {
     "most_copies": 3,  # Of an object.
     "flips": 0,  # Bits flipped each second, in the whole cluster.
     "spared": 0,  # So many hosts, from the first, are never killed or drained.
+    "join": False,  # The nodes are given the first one's address, and no list.
+    "latecomers": 0,  # So many hosts, from the last, first start during the first storm.
+    "stayers": 0.1,  # The chance that a node's workers stay after its SIGTERM.
+    "brief_visits": False,  # Workers keep no connection to other nodes, which SIGTERM would await.
 }
 
 OBJECTS = [
@@ -35,6 +39,9 @@ OBJECTS = [
     "tidy",
 ]
 DATASETS = ["put_datasets", "open_datasets", "open_datasets", "open_path", "list_datasets"]
+JOBS = ["run_job", "produce_in_job", "keep_in_job", "list_jobs", "watch_members"]
+ONLY_JOBS = [*JOBS, "read_only", "read_only", "read_async", "hold", "audit", "tidy"]
+AMONG_JOBS = [*ONLY_JOBS, "produce", "keep"]
 
 CRASHES = {"kill_node": 3, "freeze_node": 3, "kill_worker": 2, "freeze_worker": 3, "drain": 2}
 CUTS = {"cut_host": 3, "cut_pair": 4, "cut_some": 2, "split": 1}
@@ -187,11 +194,64 @@ PROFILES = {
         "traffic": ["produce", "produce_large", "read", "hold", "fork", "tidy"],
         "faults": {"kill_worker": 4, "kill_node": 2, "freeze_worker": 1, "drain": 1},
     },
+    "jobs": {"traffic": ONLY_JOBS, "faults": {**ALL, "lose_power": 2}, "racks": 3, "flips": 4},
+    "heirs": {
+        "traffic": ONLY_JOBS,
+        "faults": {"kill_node": 2, "lose_power": 3, "kill_worker": 2, "remove_living": 2},
+        "hosts": 8,
+        "spared": 1,
+        "fault_gap": 2.0,
+    },
+    "waves": {
+        "traffic": ONLY_JOBS,
+        "faults": {"lose_rack": 1, "terminate_rack": 1},
+        "hosts": 9,
+        "workers": 1,
+        "racks": 3,
+        "spared": 1,
+        "fault_gap": 4.0,
+        "brief_visits": True,
+    },
+    # No node ends undrained, so nothing excuses a loss.
+    "rolling": {
+        "traffic": [*AMONG_JOBS, "put_datasets", "open_datasets", "archive_dataset"],
+        "faults": {"rolling_restart": 1},
+        "workers": 1,
+        "stayers": 0,
+        "fault_gap": 1.0,
+        "brief_visits": True,
+    },
+    "notices": {
+        "traffic": AMONG_JOBS,
+        "faults": {
+            "terminate": 8,
+            "freeze_node": 1,
+            "cut_pair": 1,
+            "freeze_worker": 1,
+            "resets": 1,
+        },
+        "hosts": 8,
+        "workers": 1,
+        "spared": 2,
+        "brief_visits": True,
+    },
+    "joins": {
+        "traffic": AMONG_JOBS,
+        "faults": {"terminate": 2, "kill_node": 1, "lose_power": 2, "remove": 3},
+        "hosts": 9,
+        "workers": 1,
+        "join": True,
+        "latecomers": 3,
+        "spared": 1,
+        "fault_gap": 1.5,
+        "brief_visits": True,
+    },
 }
 
 # Faults come in storms, with a calm after each in which repairs must finish. Both are in timeouts.
 STORM, CALM = 10, 5
 FULL_TIMEOUT = 6
+GRACE = 4  # From SIGTERM to a node's deadline.
 
 
 def settings(profile: str, seconds: float, seed: int) -> dict:

@@ -5,7 +5,9 @@ from collections import Counter
 from history import MAKES, MAYBE, READS, History, covered
 from profiles import FULL_TIMEOUT, MIB
 from rules_datasets import DatasetRules
+from rules_jobs import JobRules
 from rules_making import MakingRules
+from rules_members import MemberRules
 from rules_pushing import PushingRules
 from rules_reading import ReadingRules
 
@@ -59,6 +61,18 @@ PROMISES = {
     "fork_fails_cleanly": "A7",
     "no_crash": "S6, O3",
     "reloads": "O1",
+    "job_call_cause": "11a, 11g",
+    "job_lives": "11a, 11f",
+    "job_gone": "11f, 11g",
+    "end_in_time": "11g",
+    "put_after_end": "11g",
+    "refs_complete": "11i",
+    "view_drops": "12b",
+    "view_complete": "12a",
+    "down_is_cheap": "12c",
+    "removal_reclaims": "12e",
+    "sigterm_in_time": "12g",
+    "sigterm_drains": "12g",
 }
 
 # Timeouts, beyond ten times what the call's bytes need on one link. No fault lasts over 6.
@@ -81,13 +95,14 @@ def judge(history: History) -> "Judge":
         return verdict
     for call in history.calls:
         verdict.any_call(call)
-    verdict.nodes()
+    verdict.samples()
+    verdict.terminations()
     verdict.pushes()
     verdict.master_reads()
     return verdict
 
 
-class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules):
+class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules, JobRules, MemberRules):
     """Adds the rules for every call and every node. A method named for a call judges it."""
 
     def any_call(self, call):
@@ -174,7 +189,7 @@ class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules):
         text = f"a forked child's call on its parent's connection took {took / self.T:.2f} T"
         self.expect("fork_fails_cleanly", took <= self.T, text, call, stall=took - 0.9 * self.T)
 
-    def nodes(self):
+    def samples(self):
         h, settings, peak = self.h, self.h.settings, Counter()
         for sample in h.events["sample"]:
             stats, where = sample.stats, f"node {sample.host} at {sample.t[0] - h.zero:.3f}"

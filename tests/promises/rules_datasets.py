@@ -19,10 +19,9 @@ class DatasetRules(Verdict):
 
     def dataset_free(self, call):
         if call.error == "NodeUnreachable" and not self.own_node_failed(call):
-            alone = all(self.h.seems_dead(call, host) for host in self.h.hosts if host != call.host)
             self.caused(
                 "dataset_call_cause",
-                alone,
+                self.is_alone(call),
                 "a free raised NodeUnreachable, though some node answered",
                 call,
             )

@@ -1,7 +1,7 @@
 """The rules for puts and scatters."""
 
 from history import touching
-from verdict import Verdict
+from verdict import JOB_ENDED, Verdict
 
 
 class MakingRules(Verdict):
@@ -16,9 +16,9 @@ class MakingRules(Verdict):
                     or h.seems_dead(call, thing.home)
                     or not self.enough_nodes(call, thing.home)
                 )
-                cause = cause or any(
-                    h.draining(host, call.start, call.end) for host in (call.host, thing.home)
-                )
+                # A draining node passes on what its own workers put into a job.
+                refusing = [thing.home] * (call.op == "scatter") + [call.host] * (not thing.job)
+                cause = cause or any(h.draining(host, call.start, call.end) for host in refusing)
                 self.caused(
                     "unreachable_cause",
                     cause,
@@ -34,8 +34,13 @@ class MakingRules(Verdict):
                     f"ObjectCorrupt for {uid}, which nothing had damaged",
                     call,
                 )
-            elif error:
+            elif error == "ObjectFreed" and call.job:
+                text = f"{call.op} raised ObjectFreed, though nothing had ended its job"
+                self.expect("freed_cause", thing.free_began <= call.end, text, call)
+            elif error and not (call.job and error == JOB_ENDED):
                 self.usual_error(call, error)
+        if call.job:
+            self.put_into_job(call)
         for home, errors in homes.items():
             self.refuses_primaries(call, {call.host, home}, None in errors)
         if call.op == "scatter" and (call.copies or 1) == 1 and call.error == "NodeUnreachable":

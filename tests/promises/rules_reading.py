@@ -55,9 +55,11 @@ class ReadingRules(Verdict):
             self.caused(
                 "owner_died_cause",
                 self.owner_failed(call, thing, call.host),
-                text("whose owner answered"),
+                text("which is a job's" if thing.job else "whose owner answered"),
                 call,
             )
+            if call.op == "get":
+                self.fails_at_once(call, thing)
         elif error == "ObjectFreed":
             self.expect(
                 "freed_cause", thing.free_began <= call.end, text("which nobody had freed"), call
@@ -85,8 +87,14 @@ class ReadingRules(Verdict):
         def text(what):
             return lambda: f"{self.describe(thing)} gave {error or 'its bytes'} over T after {what}"
 
+        if thing.job:
+            for free in thing.frees[:1]:
+                hosts = {call.host, *self.possible_holders(call, thing, end)}
+                if (promised := self.has_spread(call, free, hosts)) is not None:
+                    what = f"its free or its job's end at {free.end - h.zero:.3f}"
+                    self.expect("gone_after_free", refused, text(what), call, note=not promised)
         # A free that found the owner ended proves nothing.
-        if call.start > thing.free_returned + self.T and thing.free_returned < h.owner_end(
+        elif call.start > thing.free_returned + self.T and thing.free_returned < h.owner_end(
             thing, 2
         ):
             self.expect("gone_after_free", refused, text("its free returned"), call)
@@ -117,11 +125,23 @@ class ReadingRules(Verdict):
             reached += [b for b in h.hosts if b not in reached and not cut(a, b)]
         return reader not in reached
 
+    def possible_holders(self, call, thing, end) -> set:
+        h = self.h
+        if self.may_have_moved(thing, end):
+            return set(h.hosts)
+        others = {host for host, other in thing.touched if other.start < end and host != call.host}
+        return others | {thing.home} | ({thing.put.host} if thing.put.op == "scatter" else set())
+
+    def may_have_moved(self, thing, end) -> bool:
+        return thing.copies > 1 or self.h.draining(thing.home, thing.put.start, end)
+
     def failure_of_object(self, call, thing, out, end) -> tuple:
         """The rule, the time from which the call had one timeout to report on this object, and what
         failed.
         """
         h, owner = self.h, thing.put.host
+        if thing.job and not isinstance(out, str):
+            return "lost_in_time", FOREVER, ""
         if not isinstance(
             out, str
         ):  # The owner may be vouched for through other nodes, so only its own state counts.
@@ -135,17 +155,12 @@ class ReadingRules(Verdict):
             return "owner_in_time", FOREVER, ""
         owner_failure = h.failure(call, h.owner_path(thing, call.host))
         owner_trouble = touching(h.trouble(call.host, owner, thing.worker), call.start, end)
+        if thing.job:
+            owner_failure, owner_trouble = FOREVER, []
         # The owner has to be there to give its word, so the time runs from its return.
         owner_back = max([call.start] + [min(stop, end) for _, stop in owner_trouble])
-        moved = thing.copies > 1 or h.draining(thing.home, thing.put.start, end)
+        moved, holders = self.may_have_moved(thing, end), self.possible_holders(call, thing, end)
         others = {host for host, other in thing.touched if other.start < end and host != call.host}
-        holders = (
-            set(h.hosts)
-            if moved
-            else others | {thing.home, owner}
-            if thing.put.op == "scatter"
-            else others | {thing.home}
-        )
         lost = FOREVER
         if out == "OwnerDied":
             ended = h.owner_end(thing, 3) if h.owner_end(thing, 2) < end else 0
@@ -251,7 +266,7 @@ class ReadingRules(Verdict):
 
     def free(self, call):
         if call.error == "OwnerDied":
-            things = [self.things[uid] for uid in call.objs]
+            things = [self.things[uid] for uid in call.objs if not self.things[uid].job]
             silent = any(self.h.seems_dead(call, thing.put.host, thing.worker) for thing in things)
             self.caused(
                 "owner_died_cause",
@@ -259,12 +274,17 @@ class ReadingRules(Verdict):
                 "free raised OwnerDied, though no owner was silent",
                 call,
             )
-        else:
+        elif not (call.error == "NodeUnreachable" and self.is_unheard_free(call)):
             self.usual_error(call, call.error)
+
+    def is_unheard_free(self, call) -> bool:
+        return self.is_alone(call) and any(self.things[uid].job for uid in call.objs)
 
     def contains(self, call):
         if call.error not in (None, "Timeout", "NodeUnreachable"):
             self.usual_error(call, call.error)
+        elif call.leftover and not call.error:
+            self.leftover(call)
         elif call.named and not call.error:
             thing = self.things[call.objs[0]]
             if min(

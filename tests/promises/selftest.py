@@ -5,6 +5,7 @@ doctored.
 import profiles
 from history import History
 from rules import PROMISES, judge
+from selftest_of_jobs import JOB_CASES
 
 STATS = dict.fromkeys(
     ["inflight_peak_bytes", "objects", "fetches", "queued_pushes", "store_used_bytes"], 0
@@ -405,6 +406,7 @@ CASES = [
     ),
     ("no_crash", lambda s, bad: s.nodes[0].update(crashed=bad, status=-11 * bad)),
     ("reloads", lambda s, bad: s.event("reload", 20, 20, host=0, failed=bad)),
+    *JOB_CASES,
 ]
 
 

@@ -1,6 +1,7 @@
 """The kinds of traffic that a worker makes."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import random
@@ -104,6 +105,11 @@ class Traffic:
 
     def look(self, host, items, **purpose):
         """Asks another node what it holds, over a connection that owns nothing."""
+        if self.run["brief_visits"]:
+            path = self.scratch / f"{host}.sock"
+            with contextlib.suppress(plasmid.Error), plasmid.connect(path, 0.2) as store:
+                Caller(self.lines, self.name, host, store).contains(items, visit=True, **purpose)
+            return
         try:
             if host not in self.visits:
                 store = plasmid.connect(self.scratch / f"{host}.sock", 0.2)
@@ -154,8 +160,8 @@ class Traffic:
         entry = self.board.pick("small", self.rng, 1000 if self.chance(0.3) else 80)
         return parsed(self.rng.sample(entry, self.rng.randint(1, len(entry))) if entry else [])
 
-    def read(self):
-        how = self.rng.choice(
+    def read(self, how=None):
+        how = how or self.rng.choice(
             ["get", "get", "get_many", "get_many", "stream", "large", "adopt", "free"]
         )
         items = (

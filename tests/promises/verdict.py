@@ -9,6 +9,7 @@ from profiles import FULL_TIMEOUT
 
 # Timeouts without any fault: 1.5 to learn of a loss, one to try again, and the rest to copy.
 REPAIR = 4
+JOB_ENDED = "JobEnded"
 
 
 @dataclass
@@ -40,7 +41,7 @@ class Verdict:
         )
         self.storms = merged((start, end + REPAIR * self.T) for start, end in faults)
         for call in history.calls:
-            if call.op == "contains" and call.end:
+            if call.op == "contains" and call.end and not call.leftover:
                 self.looks[call.push or (call.who, call.objs[0])].append(call)
             elif call.op == "push":
                 self.routes[call.host, call.to].append(call)
@@ -137,6 +138,7 @@ class Verdict:
 
     def describe(self, thing) -> str:
         owner = thing.worker or f"node {thing.put.host}"
+        owner += f" for {thing.job.label}" if thing.job else ""
         return (
             f"{thing.id} ({thing.size} bytes, {thing.put.op} at "
             f"{thing.put.start - self.h.zero:.3f}, owner {owner}, home {thing.home}, "
@@ -145,6 +147,39 @@ class Verdict:
 
     def own_node_failed(self, call) -> bool:
         return self.h.own_life(call).t[2] <= call.end or self.h.seems_dead(call, call.host)
+
+    def is_alone(self, call) -> bool:
+        return all(self.h.seems_dead(call, host) for host in self.h.hosts if host != call.host)
+
+    def heard_of(self, news) -> list:
+        """The nodes that nothing kept from hearing of a call, such as a free."""
+        h, start, end = self.h, news.start - self.T, news.end + self.T
+        return [
+            host
+            for host in h.hosts
+            if host == news.host or not touching(h.trouble(news.host, host), start, end)
+        ]
+
+    def has_spread(self, call, free, hosts) -> bool | None:
+        """Must these hosts obey the free or the end of a job's object by the time of this call?
+
+        They have T, and one that was cut off has 3 T from its return. None if that time has not
+        passed, and false if all who knew may have died since.
+        """
+        h, start, end = self.h, free.start - self.T, free.end + self.T
+        if call.start <= end:
+            return None
+        missed = any(touching(h.hindrances(host), start, end) for host in {*hosts, free.host})
+        if not missed and not h.stops(free.host, free.start, end):
+            return True
+        if call.start <= free.end + 3 * self.T or not self.calm(call, timeouts=3):
+            return None
+        remembering = [
+            host
+            for host in self.heard_of(free)
+            if all(life.how == "drained" for life in h.stops(host, free.start, call.end))
+        ]
+        return len(remembering) > len(h.hosts) - 4
 
     def usual_error(self, call, error, rule="unreachable_cause"):
         """Judges the errors that any call may raise, and refuses all others."""
@@ -193,7 +228,8 @@ class Verdict:
         return len(sound) >= (call.copies or 1)
 
     def refuses_primaries(self, call, hosts, succeeded):
-        for drain in self.h.events["drain"]:
+        """A draining node passes a job's put on to another."""
+        for drain in [] if call.job or call.detached else self.h.events["drain"]:
             if (
                 drain.host in hosts
                 and drain.t[1] <= call.start
@@ -256,6 +292,8 @@ class Verdict:
         )
 
     def owner_failed(self, call, thing, reader) -> bool:
+        if thing.job:
+            return False
         return self.h.owner_end(thing, 2) <= call.end or self.h.seems_dead(
             call, thing.put.host, thing.worker, reader
         )
@@ -293,6 +331,8 @@ class Verdict:
                 for life in h.stops(host, thing.put.start, call.end)
                 if life.how != "drained"
             )
+            if thing.job and self.has_only_drained(call, host, reader):
+                continue
             kills[self.storm_at(call.end)] += h.seems_dead(call, host, a=reader) and not touching(
                 h.down(host, MAYBE), call.start, call.start
             )
@@ -303,6 +343,13 @@ class Verdict:
             else ""
         )
 
+    def has_only_drained(self, call, host, reader) -> bool:
+        h = self.h
+        return all(life.how == "drained" for life in h.stops(host, call.start, call.end)) and not (
+            touching(h.hindrances(host) + h.hindrances(reader), call.start - self.T, call.end)
+            or touching(h.cut(host, reader, MAYBE), call.start, call.end)
+        )
+
     def storm_at(self, when) -> int:
         return bisect.bisect(self.storms, (when, FOREVER))
 
@@ -310,4 +357,5 @@ class Verdict:
         faults = (
             self.h.trouble() + self.h.spans("drain", MAYBE) + self.h.frozen(thing and thing.worker)
         )
+        faults += self.h.spans("removal", MAYBE)
         return not touching(faults, call.start - timeouts * self.T, call.end + self.T / 4)

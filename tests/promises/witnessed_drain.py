@@ -51,7 +51,7 @@ class FaultsWithWitnesses(Faults):
             result = self._ask_to_drain(host)
         drained, end = "error" not in result, now()
         if drained:
-            host.node.end("drained", host.node.popen.terminate)
+            host.node.end("drained", host.node.interrupt)
         else:
             with host.caller.call("resume"):
                 host.caller.store.resume()

@@ -15,10 +15,10 @@ from pathlib import Path
 
 import plasmid
 from calls import now
-from traffic_at_limits import TrafficAtLimits
+from traffic_of_jobs import TrafficOfJobs
 
 
-class Worker(TrafficAtLimits):
+class Worker(TrafficOfJobs):
     def repeat(self, step):
         while not self.stopping.is_set():
             step()

@@ -1,0 +1,45 @@
+"""The jobs in a run's record, and when each may have ended or surely had."""
+
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+
+FOREVER = float("inf")
+
+
+@dataclass(eq=False)
+class Job:
+    label: str
+    made: SimpleNamespace | None  # None for the standing job, which has the detached objects.
+    end_began: float = FOREVER
+    ends: list = field(default_factory=list)  # Each has a host that knew, a start and an end.
+    things: list = field(default_factory=list)
+
+
+def find_jobs(history) -> dict:
+    jobs = {call.job: Job(call.job, call) for call in history.calls if call.op == "job"}
+    for call in history.calls:
+        if call.op == "end_job":
+            job = jobs[call.job]
+            job.end_began = min(job.end_began, call.start)
+            job.ends += [call] * bool(call.end and not call.error)
+    for job in jobs.values():
+        if not job.made.detached:
+            _end_with_creator(history, job)
+        job.ends.sort(key=lambda end: end.end)
+    return {**jobs, None: Job("the standing job", None)}
+
+
+def _end_with_creator(history, job):
+    """The creator's node has the proof. If that node dies first, its next life is the proof."""
+    host, life = job.made.host, history.own_life(job.made)
+    worker = history.workers.get(job.made.who)
+    ends = worker.t[2:] if worker else [FOREVER, FOREVER]
+    removals = [e.t[0] for e in history.removals(host, job.made.start - history.T, FOREVER)]
+    job.end_began = min(job.end_began, ends[0], life.t[2], *removals)
+    if ends[1] + history.T < life.t[2]:
+        job.ends.append(SimpleNamespace(host=host, start=ends[0], end=ends[1]))
+    elif later := [other for other in history.lives[host] if other.t[0] > life.t[0]]:
+        # No promise says how soon a new life is proved, so that gets a timeout of its own.
+        start = later[0].t[1]
+        if start + 2 * history.T < later[0].t[2]:
+            job.ends.append(SimpleNamespace(host=host, start=start, end=start + history.T))

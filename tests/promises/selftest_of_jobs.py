@@ -1,0 +1,143 @@
+"""The self-test's cases for jobs and members. See selftest.py."""
+
+from verdict import JOB_ENDED
+
+
+def job(s, copies=1, detached=True):
+    """`w3` has made the job `j`, and `x` is in it."""
+    s.call("job", 3, 5, 5.1, objs=[], job="j", copies=copies, detached=detached)
+    s.put.update(job="j", keys=[77])
+
+
+def end(s, when=20, seconds=0.1):
+    job(s)
+    s.call("end_job", 3, when, when + seconds, objs=[], job="j")
+
+
+def put(s, when, out):
+    s.call("put", 2, when, when + 0.1, out, objs="y", made=[[10, 8, 2]], job="j")
+
+
+def die(s, host, when, back):
+    s.nodes[host].update(t=[0, 0, when, when], how="kill")
+    s.event("node", back, 100, host=host, how="stop")
+
+
+def outlives_its_node(s, bad):
+    s.put["detached"] = bad
+    s.restart(0, 19)
+    s.call("get", 2, 21, 21.1, "OwnerDied")
+
+
+def node_stops_during_the_get(s, bad):
+    job(s)
+    s.event("drain", 20, 21, host=1, ok=True)
+    s.restart(1, 21, "drained" if bad else "expired")
+    s.call("get", 2, 20.9, 21.05, "ObjectLost")
+
+
+def free_missed_by_a_holder(s, bad):
+    job(s)
+    s.event("cut", 19, 22, pairs=[[0, 1]])
+    s.call("free", 0, 20, 20.1, None)
+    s.call("get", 2, 29 if bad else 27, 29.1, 7)
+
+
+def free_missed_by_a_bystander(s, bad):
+    job(s)
+    s.freeze(3 if bad else 1, 19, 22)
+    s.call("free", 0, 20, 20.1, None)
+    s.call("get", 2, 22.2, 22.3, 7)
+
+
+def killed_creator(s, bad):
+    job(s, detached=not bad)
+    s.workers[3].update(t=[0, 0, 20, 20], how="kill")
+    s.call("jobs", 2, 22.1, 22.2, objs=[], labels=["j"])
+
+
+def silent_creator(s, bad):
+    job(s, detached=False)
+    s.freeze(3) if bad else s.restart(3, 20)
+    put(s, 25, JOB_ENDED)
+
+
+def lonely_end(s, bad):
+    s.event("cut", 19, 30, pairs=[[3, 0], [3, 1]] + [[3, 2]] * (not bad))
+    end(s, seconds=1.8)
+    s.calls[-1]["error"] = "NodeUnreachable"
+
+
+def removed(s, bad):
+    die(s, 0, 19, 30)
+    s.event("removal", 20, 20, host=0, ok=True)
+    s.call("contains", 1, 22.1 if bad else 21.9, 22.2, True, leftover=True)
+
+
+def terminated(s, seconds, workers_left):
+    s.event("drain", 20, 20 + seconds, host=3, workers_left=workers_left)
+
+
+def refs(s, *keys):
+    s.call("refs", 2, 30, 30.1, objs=[], job="j", keys=list(keys))
+
+
+def members(s, when, *hosts):
+    s.call("nodes", 2, when, when + 0.01, objs=[], members=list(hosts))
+
+
+JOB_CASES = [
+    ("owner_died_cause", outlives_its_node),
+    ("lost_cause", node_stops_during_the_get),
+    (
+        "lost_in_time",
+        lambda s, bad: (
+            job(s),
+            s.freeze(0),
+            s.freeze(1),
+            s.call("get", 2, 21, 23.05 if bad else 22.95, "ObjectLost"),
+        ),
+    ),
+    ("gone_after_free", free_missed_by_a_holder),
+    ("gone_after_free", free_missed_by_a_bystander),
+    ("gone_after_free", lambda s, bad: (end(s), s.call("get", 2, 22.2 if bad else 22, 22.3, 7))),
+    ("gone_after_free", lambda s, bad: (end(s), refs(s, *[77] * bad))),
+    (
+        "freed_cause",
+        lambda s, bad: (end(s, 21 if bad else 19), s.call("get", 2, 20, 20.1, "ObjectFreed")),
+    ),
+    (
+        "unreachable_cause",
+        lambda s, bad: (
+            s.event("drain", 9, 11, host=0),
+            s.put.update(detached=bad, out=["NodeUnreachable"]),
+        ),
+    ),
+    ("job_call_cause", lonely_end),
+    ("job_lives", silent_creator),
+    (
+        "job_lives",
+        lambda s, bad: (job(s), s.call("jobs", 2, 20, 21, objs=[], labels=["j"] * (not bad))),
+    ),
+    ("job_gone", killed_creator),
+    ("end_in_time", lambda s, bad: (s.freeze(1, 19), end(s, seconds=2.05 if bad else 1.95))),
+    ("put_after_end", lambda s, bad: (end(s), put(s, 20.2 if bad else 20.05, None))),
+    ("refs_complete", lambda s, bad: (job(s), refs(s, *[77] * (not bad)))),
+    ("refs_complete", lambda s, bad: (job(s), refs(s, *[77] * (1 + bad)))),
+    ("failed_put_leaves_nothing", lambda s, bad: (job(s), refs(s, 77, *[78] * bad))),
+    (
+        "view_drops",
+        lambda s, bad: (die(s, 3, 20, 30), members(s, 22.1 if bad else 21.9, 0, 1, 2, 3)),
+    ),
+    ("view_complete", lambda s, bad: members(s, 20, *range(4 - bad))),
+    (
+        "down_is_cheap",
+        lambda s, bad: (
+            die(s, 0, 20, 30),
+            s.call("get", 2, 25, 25.41 if bad else 25.39, "OwnerDied"),
+        ),
+    ),
+    ("removal_reclaims", removed),
+    ("sigterm_in_time", lambda s, bad: terminated(s, 9.1 if bad else 8.1, 28)),
+    ("sigterm_drains", lambda s, bad: terminated(s, 8.1 if bad else 3, 20.5)),
+]
