@@ -41,9 +41,10 @@ class Scene : ClusterScene {
         &Scene::turn_disk,    &Scene::put_small,   &Scene::put_small,     &Scene::gather,
         &Scene::forge_gossip};
     const std::size_t choice = input_.below(256);
-    static constexpr std::array kJobSteps{
-        &Scene::make_job, &Scene::put_into_job, &Scene::put_into_job, &Scene::free_of_job,
-        &Scene::forge_job_call, &Scene::forge_job_message, &Scene::forge_job_message};
+    static constexpr std::array kJobSteps{&Scene::make_job,         &Scene::put_into_job,
+                                          &Scene::put_into_job,     &Scene::free_of_job,
+                                          &Scene::forge_job_call,   &Scene::forge_job_message,
+                                          &Scene::forge_job_message};
     const bool is_of_jobs = has_jobs_ && input_.one_in(2);
     (this->*(is_of_jobs ? kJobSteps[choice % kJobSteps.size()] : kSteps[choice % kSteps.size()]))();
     if (choice >= 192) return;  // Several events may come before one flush.
@@ -63,9 +64,13 @@ class Scene : ClusterScene {
       for (std::size_t slot = 0; slot < FakeNode::kWorkers; ++slot) node->drop_worker(slot);
       for (const Remote& peer : node->linked_peers()) node->hang_up(peer, Cause::kReset);
     }
-    const Time give_up = has_jobs_ ? now_ + (3 * kTimeout) : kNever;
+    const Time soon = now_ + (3 * kTimeout);
+    const auto knows_jobs = [](auto& node) {
+      return node->core().tools().jobs->deadline() != kNever;
+    };
     for (int rounds = 0;; ++rounds) {
-      if (now_ >= give_up) return;  // Jobs' objects outlive the workers, and keep nodes awake.
+      // Jobs, forged ones too, outlive the workers and keep their nodes awake.
+      if (now_ >= soon && std::ranges::any_of(nodes_, knows_jobs)) return;
       check(rounds < kMostRoundsToRest, "nodes without workers come to rest");
       if (exchange()) continue;
       Time next = kNever;
@@ -229,8 +234,8 @@ class Scene : ClusterScene {
   void replicate() {
     as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
       const auto ref = forge_.make<Ref>();
-      const wire::Replicate request{
-          wire::route_of(ref), 0, static_cast<std::uint32_t>(2 + input_.below(3))};
+      const wire::Replicate request{wire::route_of(ref), 0,
+                                    static_cast<std::uint32_t>(2 + input_.below(3))};
       worker.request(request, std::span(&ref.id.number, 1));
     });
   }

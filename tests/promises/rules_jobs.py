@@ -1,5 +1,7 @@
 """The rules for making, ending and listing jobs. Their objects are judged with all others."""
 
+import itertools
+
 from history import FOREVER, MAKES, touching
 from verdict import JOB_ENDED, Verdict
 
@@ -67,6 +69,9 @@ class JobRules(Verdict):
         h, job = self.h, self.h.jobs[call.job]
         if call.error == JOB_ENDED:
             return self.put_into_job(call)
+        pairs = itertools.permutations(h.hosts, 2)
+        if call.error == "NodeUnreachable" and any(h.seems_dead(call, b, a=a) for a, b in pairs):
+            return None  # It raises rather than give a list that may be incomplete.
         self.usual_error(call, call.error, "job_call_cause")
         if call.error or not self.calm(call):
             return

@@ -89,6 +89,8 @@ class ReadingRules(Verdict):
 
         if thing.job:
             for free in thing.frees[:1]:
+                if error and free in thing.job.ends and self.may_have_died_out(thing, free.end):
+                    continue  # A ref does not name its job, so nobody need know what it was in.
                 hosts = {call.host, *self.possible_holders(call, thing, end)}
                 if (promised := self.has_spread(call, free, hosts)) is not None:
                     what = f"its free or its job's end at {free.end - h.zero:.3f}"
@@ -124,6 +126,12 @@ class ReadingRules(Verdict):
         for a in reached:
             reached += [b for b in h.hosts if b not in reached and not cut(a, b)]
         return reader not in reached
+
+    def may_have_died_out(self, thing, when) -> bool:
+        stops = [
+            life for host in self.h.hosts for life in self.h.stops(host, thing.put.start, when)
+        ]
+        return sum(life.how != "drained" for life in stops) >= thing.copies
 
     def possible_holders(self, call, thing, end) -> set:
         h = self.h
@@ -308,13 +316,17 @@ class ReadingRules(Verdict):
         def text():
             return f"locations named {call.holders} for {self.describe(thing)}"
 
-        since_put = Record(host=owner, start=thing.put.start, end=call.end)
+        since_put = Record(start=thing.put.start, end=call.end)
+        answering = h.hosts if thing.job else [owner]  # Any node may be an heir.
         if thing.copies > 1:
             failed = [
                 host
                 for host in h.hosts
                 if host not in named
-                and (h.seems_dead(since_put, host) or h.draining(host, thing.put.start, call.end))
+                and (
+                    any(h.seems_dead(since_put, host, a=a) for a in answering)
+                    or h.draining(host, thing.put.start, call.end)
+                )
             ]
             if call.start < thing.put.end + self.T:
                 self.expect(
@@ -338,6 +350,10 @@ class ReadingRules(Verdict):
                     text,
                     call,
                 )
+        self.copies_repaired(call, thing, text)
+
+    def copies_repaired(self, call, thing, text):
+        named, owner = set(call.holders), thing.put.host
         looks = [
             look
             for look in self.looks[call.who, thing.id]
