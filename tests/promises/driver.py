@@ -159,6 +159,9 @@ class Driver:
                 caller.store.free(caller.store.refs(job))
 
     def make_lasting_jobs(self):
+        time.sleep(
+            self.T * self.settings["join"]
+        )  # A node refuses more copies than it has members.
         board = Board(self.cluster.scratch / "board")
         for copies in (1, 2, 3):
             label = f"lasting{copies}"

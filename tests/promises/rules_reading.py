@@ -15,6 +15,9 @@ class ReadingRules(Verdict):
             end = (call.times and call.times[place]) or call.end
             if out == "NotYielded":
                 self.expect("complete_results", call.error, f"the stream never yielded {uid}", call)
+            elif out == "ObjectLost" and self.is_cut_off_from_a_free(call, thing):
+                text = f"ObjectLost for {self.describe(thing)}, which was freed"
+                self.expect("gone_after_free", False, text, call, tag="cut off", note=True)
             elif isinstance(out, str):
                 self.read_error(call, thing, out)
                 self.still_there(call, thing, out, end)
@@ -44,6 +47,16 @@ class ReadingRules(Verdict):
             self.refuses_primaries(call, {call.host}, not call.error)
         if slow and call.op == "get_many":
             self.gather_in_time(call, failures)
+
+    def is_cut_off_from_a_free(self, call, thing) -> bool:
+        """Only a few nodes record the free of a job's object. To a reader that cannot reach one of
+        them it is lost, as a freed dataset is (10d).
+        """
+        h = self.h
+        return bool(thing.job and thing.free_began <= call.end) and any(
+            h.seems_dead(call, host) and touching(h.hindrances(host), call.start, call.end)
+            for host in h.hosts
+        )
 
     def read_error(self, call, thing, error):
         h = self.h
