@@ -56,6 +56,8 @@ class Layer {
   virtual void on_worker_removed(OwnerId worker) = 0;
   virtual void on_reset(const Address& peer, Cause cause) = 0;
   virtual void on_new_roster() = 0;
+  // For the drain that SIGTERM begins. Returns how many copies are yet to be confirmed elsewhere.
+  virtual std::uint64_t poll_drain(bool is_all_else_gone) = 0;
 
   // True if it may have given the Core more to do.
   virtual bool flush() = 0;

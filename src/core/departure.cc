@@ -23,8 +23,11 @@ void Departure::flush() {
   if (deadline() > now) return;
   poll_at_ = now + wire::Drain::kBetweenPolls;
   Drain& drain = core_.transfer().drain();
-  const std::uint64_t datasets = core_.layer() == nullptr ? 0 : core_.layer()->usage().primaries;
-  left_ = drain.take_step(wire::Drain::kPoll).objects + datasets;
+  left_ = drain.take_step(wire::Drain::kPoll).objects;
+  Layer* layer = core_.tools().layer;
+  const std::uint64_t datasets =
+      layer == nullptr ? 0 : layer->poll_drain(left_ == 0 && !has_workers());
+  left_ += datasets;
 
   const bool is_last = drain.is_last_node();
   const bool is_hopeless = is_last || (left_ > 0 && datasets == 0 && drain.lacks_only_nodes());

@@ -296,6 +296,12 @@ void Datasets::on_drain(OwnerId worker, const wire::DrainDatasets& request) {
   site_.reply(worker, wire::Undrained{request.tag, verdict.unconfirmed, site_.drain_gains()});
 }
 
+std::uint64_t Datasets::poll_drain(bool is_all_else_gone) {
+  const Drains::Verdict verdict = drains_.poll({}, is_all_else_gone);
+  if (verdict.has_begun_a_pass) schedule_all_datasets();
+  return verdict.unconfirmed;
+}
+
 void Datasets::on_cancel(OwnerId worker, wire::Tag tag) {
   if (const auto use = uses_.find({worker, tag}); use != uses_.end()) end_use(use);
   frees_.erase({worker, tag});

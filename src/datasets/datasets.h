@@ -32,6 +32,7 @@ class Datasets final : public Layer, private Reclaimer {
   void on_worker_removed(OwnerId worker) override;
   void on_reset(const Address& peer, Cause cause) override;
   void on_new_roster() override;
+  std::uint64_t poll_drain(bool is_all_else_gone) override;
   bool flush() override;
   Time deadline() const override;
   Usage usage() const override;

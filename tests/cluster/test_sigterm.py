@@ -89,6 +89,18 @@ def test_a_rolling_restart_loses_no_dataset(start_cluster, command, scratch, cop
     assert (scratch / "copy").read_bytes() == data, got.stderr
 
 
+def test_a_cached_dataset_that_has_become_the_last_is_handed_on(start_cluster, command, scratch):
+    cluster = start_cluster(3, timeout=2, drain_time="1h")
+    first, second, third = (f"--socket={node.socket}" for node in cluster.nodes)
+    (scratch / "index").write_bytes(b"GATTACA")
+    name = command("put", first, "--copies=1", scratch / "index").stdout.strip()
+    command("get", second, name, "-o", scratch / "cached")
+    with frozen(cluster.nodes[0]):
+        terminate(cluster.nodes[1])
+    cluster.nodes[0].kill()
+    assert command("get", third, name, "-o", scratch / "copy").returncode == 0
+
+
 def test_a_drain_waits_for_no_steward_and_passes_over_a_silent_node(start_cluster):
     cluster = start_cluster(4, timeout=20, drain_time="1h")
     buffers = mixed_buffers(100)
