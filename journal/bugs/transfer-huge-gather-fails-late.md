@@ -18,3 +18,6 @@ With 2 million objects on a frozen holder and a timeout of 10 s, on a very busy 
 
 **Review.** In an independent review of the earlier state, gathers of 30,000 objects on three killed nodes, and of 60,000 with three killed owners, failed in time.
 A later one looked for false errors from the sweep, in gathers of 330,000 objects on a frozen home. Some had a cached copy, old or new, or a second primary, or a second holder that paused for 0.45 of a timeout at the deadline; or the home had been drained, or thawed after 0.75 of a timeout. None of those failed. Two of the `LostInBulk` tests fail without the fix, and the others guard against false errors.
+
+**Jobs' objects.** No sweep fails them in bulk. While the reader can reach no steward, each slice of a gather, or window of a stream, takes seven ticks to ask the members for itself. A shorter wait gave false errors.
+The simulator's seed 17000000470, whose slices have five objects, showed it at 4efbf87a.
