@@ -30,14 +30,20 @@ constexpr Duration kFarthest = milliseconds(10);
 constexpr Duration kSampleLength = milliseconds(10);
 constexpr Duration kLeastPatience = milliseconds(20);
 
-// No window takes more, so that a few stalled peers cannot use up the ceiling.
-std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
+Duration short_slack(double rate) { return rate > kFastLink ? kSendingSlack : kShortSlack; }
+
+// No window takes more, so that a few stalled peers cannot use up the ceiling. Beyond 25 Gbit/s a
+// quarter would last less than two milliseconds, and threads would wait for each other's grants.
+std::uint64_t largest_window(const Budget& budget, double rate) {
+  constexpr double kFastestLinks = 3.5e9;
+  return budget.half() / (rate > kFastestLinks ? 2 : 4);
+}
 
 }  // namespace
 
 std::uint64_t Window::size() const {
   if (budget_.last_lone_read_ > context_.now - kShortFor) {
-    return size_with(bytes_per_second_ > kFastLink ? kSendingSlack : kShortSlack);
+    return size_with(short_slack(bytes_per_second_));
   }
   return size_with(direction_ == Direction::kSending ? kSendingSlack : kSlack);
 }
@@ -49,7 +55,7 @@ std::uint64_t Window::size_with(Duration slack) const {
       kSmallestWindow + (bytes_per_second_ * in_seconds(slack + 2 * least_latency_));
   const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * in_seconds(slack));
   const auto usual = static_cast<std::uint64_t>(std::max(for_near, for_far));
-  return std::min({usual, largest_window(budget_), limit_.value_or(usual)});
+  return std::min({usual, largest_window(budget_, bytes_per_second_), limit_.value_or(usual)});
 }
 
 // A window may exceed its size in order to hold kFewestPieces, but a sender's by only a quarter.
@@ -61,7 +67,7 @@ bool Window::has_room() const {
     return false;
   if (bytes_ < size()) return true;
   if (direction_ == Direction::kSending && bytes_ >= size() * 5 / 4) return false;
-  return count_ < kFewestPieces && bytes_ < largest_window(budget_);
+  return count_ < kFewestPieces && bytes_ < largest_window(budget_, bytes_per_second_);
 }
 
 // A piece larger than the whole ceiling goes alone. That takes an object of over 28 GiB.
@@ -76,7 +82,8 @@ std::uint64_t Window::cost_of_exchange() const { return usual_latency_ > kPrompt
 
 // Several sources need little slack, since the others keep the link full while one is busy.
 std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {
-  return std::max(kFewestPieces, (peers > 1 ? size_with(kShortSlack) : size()) / cost_of(length));
+  const std::uint64_t bytes = peers > 1 ? size_with(short_slack(bytes_per_second_)) : size();
+  return std::max(kFewestPieces, bytes / cost_of(length));
 }
 
 // `usual_latency_` follows the smallest pieces. A sender's large pieces take longer, since they
