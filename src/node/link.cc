@@ -14,6 +14,7 @@ constexpr std::uint64_t kBulkRead = 32 * kKiB;
 // the sending.
 constexpr std::uint64_t kFastRead = 256 * kKiB;
 constexpr int kUsualLargestWindow = 8 * kMiB;
+constexpr ssize_t kMostHeldByTls = 18 * kKiB;  // A record that has partly left the socket.
 // Other threads may queue pieces as fast as one sends them, and it has links of its own to read.
 constexpr std::uint64_t kMostWrittenAtOnce = 4 * kMiB;
 
@@ -28,6 +29,7 @@ thread_local std::array<std::byte, 64 * kKiB> scratch;
 void Link::attach(os::PolledFd socket, Connection opened) {
   used_at_ = attached_at_ = os::now();
   socket_.fd = std::move(socket);
+  descriptor_ = socket_.fd.get();
   socket_.fd.hand_to(*this);
   connection_ = std::move(opened);
   measure_round_trip();
@@ -62,6 +64,17 @@ void Link::on_ready(bool readable, bool writable) {
   if (readable && !reading_.is_under_way()) read();
 }
 
+// Each wakeup costs a round under the CoreLock, so a stripe sleeps until its frame is all there.
+// The usual link does not, since its every packet shows that a slow peer has not stalled.
+void Link::await_rest_of_frame(std::span<const MutableBytes> places, const os::Received& got) {
+  if (got.more && low_water_mark_ == 1) return;
+  ssize_t left = -std::max<ssize_t>(got.count, 0) - kMostHeldByTls;
+  // The last place is for the next frame's head.
+  for (const MutableBytes place : places.first(places.size() - 1)) left += std::ssize(place);
+  const auto mark = static_cast<int>(std::max<ssize_t>(left, 1));
+  if (std::exchange(low_water_mark_, mark) != mark) os::set_low_water_mark(descriptor_, mark);
+}
+
 void Link::read() {
   const int socket = socket_.fd.get();
   for (std::uint64_t total = 0; total < kMostReadAtOnce || connection_->hides_input();) {
@@ -72,6 +85,7 @@ void Link::read() {
       got = connection_->receive(socket, read.places());
       would_block = got.count < 0 && os::would_block();
       if (got.count > 0) read.mark_filled(got.count);
+      if (is_stripe(peer_)) await_rest_of_frame(read.places(), got);
     };
     if (!reading_.run(threads_.core_lock(), receive) || would_block) return;
     used_at_ = os::now();
@@ -83,8 +97,23 @@ void Link::read() {
     if (total >= kBulkRead) socket_.fd.note_bulk(got.count);
     if (total >= kFastRead && !std::exchange(is_widened_, true)) {
       os::widen_receive_buffer(socket, kUsualLargestWindow);
+      low_water_mark_ = 1;
     }
     if (!got.more) return;
+  }
+}
+
+// A frame takes a system call for each large piece, and the lock is not needed between them.
+ssize_t Link::send_frame(const wire::FrameWriter::Unsent& frame) {
+  auto [head, payload] = frame;
+  for (ssize_t total = 0;;) {
+    const ssize_t count = connection_->send(descriptor_, head, payload, store_);
+    if (count <= 0) return count == 0 || os::would_block() ? total : -1;
+    total += count;
+    ssize_t beyond = count - std::ssize(std::exchange(head, {}));
+    for (; beyond > 0; payload = payload.subspan(1))
+      beyond -= static_cast<ssize_t>(payload.front().length);
+    if (beyond < 0 || payload.empty()) return total;
   }
 }
 
@@ -98,11 +127,7 @@ void Link::write() {
     const auto unsent = writer().unsent();
     if (unsent.empty()) break;
     ssize_t count = 0;
-    const auto send = [&] {
-      count = connection_->send(socket, unsent.head, unsent.payload, store_);
-      if (count < 0 && os::would_block()) count = 0;
-    };
-    if (!writing_.run(threads_.core_lock(), send)) return;
+    if (!writing_.run(threads_.core_lock(), [&] { count = send_frame(unsent); })) return;
     if (count < 0) return host_.on_broken(*this);
     writer().mark_sent(count);
     threads_.note_moved(socket_, count * connection_->weight_of_a_byte());

@@ -66,6 +66,9 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
  private:
   void on_ready(bool readable, bool writable) override;
   void read();
+  // These two are UnlockedIo's work. The second gives -1 if the connection has broken.
+  void await_rest_of_frame(std::span<const MutableBytes> places, const os::Received& got);
+  ssize_t send_frame(const wire::FrameWriter::Unsent& frame);
 
   Host& host_;
   IoThreads& threads_;
@@ -79,6 +82,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   Time used_at_;
   Duration round_trip_{};
   std::uint32_t out_of_order_ = 0;  // At the last take_path_trouble().
+  int low_water_mark_ = 1;
+  int descriptor_ = -1;  // Of `socket_`, for use without the lock.
   bool unanswered_dial_ = false;
   bool is_widened_ = false;
   bool awaits_writable_ = false;

@@ -264,7 +264,11 @@ bool is_writable(int socket) { return is_ready_for(socket, POLLOUT); }
 // mark makes it enlarge the buffer to fit, within tcp_rmem, and the buffer stays when the mark has
 // gone.
 void widen_receive_buffer(int socket, int bytes) {
-  for (const int mark : {bytes, 1}) setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+  for (const int mark : {bytes, 1}) set_low_water_mark(socket, mark);
+}
+
+void set_low_water_mark(int socket, int bytes) {
+  setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &bytes, sizeof bytes);
 }
 
 void stop_keepalives(int socket) {

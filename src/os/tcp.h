@@ -79,6 +79,8 @@ bool is_readable(int socket);
 bool is_writable(int socket);
 // Raises the limit of the receive buffer, which by itself takes no memory.
 void widen_receive_buffer(int socket, int bytes);
+// A poll finds the socket readable only once it holds so many bytes, or has ended.
+void set_low_water_mark(int socket, int bytes);
 
 struct Received {
   ssize_t count;

@@ -5,8 +5,10 @@
 namespace plasmid {
 namespace {
 
-// About a frame. Shorter runs would cost a system call and a wakeup at each end for fewer bytes.
-constexpr std::uint64_t kRunOnStripe = 256 * kKiB;
+// Grants go to a stripe in runs, each of which costs a round of decisions at both ends. A run is at
+// least a frame, and longer if the peer owes enough to give every stripe one.
+constexpr std::uint64_t kShortestRun = 256 * kKiB;
+constexpr std::uint64_t kRunsOwed = wire::kMostStripes + 3;
 constexpr Duration kStripesStay = std::chrono::seconds(1);
 constexpr Duration kFirstBackoff = std::chrono::milliseconds(50);
 
@@ -27,14 +29,17 @@ const Granted& Routes::oldest() const {
 // than a run is filled first: a few pieces that travelled side by side would all land late, and
 // together. The usual link is left to messages and lone reads, which then wait behind no payload.
 std::uint8_t Routes::choose() {
-  if (chosen_ != 0 && run_bytes_ < kRunOnStripe) return chosen_;
-  const auto load = [](const Route& on) { return std::max(on.owed_bytes, kRunOnStripe - 1); };
+  if (chosen_ != 0 && run_bytes_ < run_length_) return chosen_;
+  const auto load = [](const Route& on) { return std::max(on.owed_bytes, kShortestRun - 1); };
   chosen_ = 0;
   run_bytes_ = 0;
+  std::uint64_t owed = 0;
   for (std::uint8_t number = 1; const auto& stripe : stripes_) {
+    owed += stripe->owed_bytes;
     if (stripe->is_open && (chosen_ == 0 || load(*stripe) < load(route(chosen_)))) chosen_ = number;
     ++number;
   }
+  run_length_ = std::max(kShortestRun, owed / kRunsOwed);
   return chosen_;
 }
 

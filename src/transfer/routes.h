@@ -81,6 +81,7 @@ class Routes {
 
   std::uint8_t chosen_ = 0;
   std::uint64_t run_bytes_ = 0;  // Granted since it was chosen.
+  std::uint64_t run_length_ = 0;
 
   Time sample_start_ = context_.now;
   std::uint64_t sample_bytes_ = 0;
