@@ -11,10 +11,14 @@
 namespace plasmid {
 namespace {
 
-constexpr Duration kReviewEvery = std::chrono::milliseconds(10);
+constexpr Duration kReviewEvery = std::chrono::milliseconds(5);
 // Bytes a second, in and out together. This is a little more than a link of 10 Gbit/s can carry.
 // One thread fills such a link, and more would only add CPU time.
 constexpr double kFastRate = 2.7e9;
+// Small pieces cost more for each byte, so they fill a core at a lower rate. At less than this one,
+// the core is busy with decisions, which no helper can share.
+constexpr double kBusyRate = 0.5e9;
+constexpr double kBusyCore = 0.9;
 constexpr Duration kHelpersStay = std::chrono::seconds(1);
 constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link, between two reviews.
 
@@ -78,8 +82,11 @@ void IoThreads::note_moved(Socket& socket, std::uint64_t bytes) {
 void IoThreads::review(Time now) {
   const std::chrono::duration<double> elapsed = now - std::exchange(reviewed_at_, now);
   const double rate = static_cast<double>(std::exchange(bytes_, 0)) / elapsed.count();
+  const Duration spent = os::cpu_time();
+  const double cores = (spent - std::exchange(cpu_time_, spent)) / elapsed;
   // One thread at a time reads a link, so a single busy link has no use for helpers.
-  if (rate >= kFastRate && carrying_.size() > 1) helpers_needed_until_ = now + kHelpersStay;
+  if ((rate >= kFastRate || (rate >= kBusyRate && cores >= kBusyCore)) && carrying_.size() > 1)
+    helpers_needed_until_ = now + kHelpersStay;
   const std::size_t wanted = is_size_fixed_ || now < helpers_needed_until_ ? full_size_ : 1;
   while (size() < wanted && start_helper()) {
   }

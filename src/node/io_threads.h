@@ -169,6 +169,7 @@ class IoThreads {
   List<Socket, Carrying> carrying_;
   std::uint64_t bytes_ = 0;
   Time reviewed_at_;
+  Duration cpu_time_{};  // Of the process, then.
   Time helpers_needed_until_;
 };
 

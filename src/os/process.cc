@@ -163,6 +163,12 @@ void use_one_heap() { mallopt(M_ARENA_MAX, 1); }
 
 void trim_heap() { malloc_trim(0); }
 
+Duration cpu_time() {
+  timespec spent{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &spent);
+  return std::chrono::seconds(spent.tv_sec) + std::chrono::nanoseconds(spent.tv_nsec);
+}
+
 void raise_descriptor_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
