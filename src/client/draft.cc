@@ -13,6 +13,7 @@
 #include "base/layout.h"
 #include "client/client_state.h"
 #include "client/new_objects.h"
+#include "client/object_writer.h"
 
 namespace plasmid {
 
@@ -45,6 +46,7 @@ struct Draft::State {
 
   Result<std::uint64_t> take_room_at_once(Deadline& deadline, Error refusal);
   Result<std::uint64_t> end_writing(const Wait& wait);
+  Result<std::optional<std::uint64_t>> ask_for_second_room(const Wait& wait) const;
   Result<> copy_scratch_in() const;
   Result<> move_to_new_pages(const Wait& wait) const;
   Result<> renew(Extent part, const Wait& wait) const;
@@ -78,10 +80,31 @@ Result<std::uint64_t> Draft::State::end_writing(const Wait& wait) {
                           "the connection that made this draft has ended, or is another process's");
   if (session->is_inherited()) return ended;
   StoreMemory& memory = session->memory();
+  const auto second_room = ask_for_second_room(wait);
+  if (!second_room || *second_room) {
+    ObjectWriter writer(memory);
+    const Result<std::uint64_t> sum = second_room.and_then([&](const auto& room) {
+      const std::uint64_t checksum = writer.add(room.value(), mapping.bytes().first(size));
+      return writer.finish().map([=] { return checksum; });
+    });
+    if (!memory.end_draft(mapping)) return ended;
+    return sum;
+  }
   const Result<> copied = copy_scratch_in();
   if (!memory.end_draft(mapping)) return ended;
   return copied.and_then([&] { return move_to_new_pages(wait); }).and_then([&] {
     return memory.hash_draft(offset, size);
+  });
+}
+
+// A large draft is best copied as a put is, on many threads and into pages that are there already.
+// The node replaces the draft's own pages afterwards.
+Result<std::optional<std::uint64_t>> Draft::State::ask_for_second_room(const Wait& wait) const {
+  if (shared.length < 8 * wire::Renew::kMostBytes) return std::nullopt;
+  Deadline deadline(wait);
+  object->call().send(wire::Renew{0, shared});
+  return object->call().wait_for<wire::Done>(deadline, 1).map([](auto outcomes) {
+    return outcomes.front().failure ? std::nullopt : std::optional(outcomes.front().value);
   });
 }
 

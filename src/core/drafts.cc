@@ -122,8 +122,14 @@ bool Drafts::give_up() {
 }
 
 bool Drafts::renew(Extent pages) {
-  if (spaces_.size() != 1 || Renewal::is_linked()) return false;
+  if (spaces_.size() != 1 || Renewal::is_linked() || second_room_) return false;
   const Extent own = whole_huge_pages(spaces_.front().extent());
+  const Extent mapped = whole_huge_pages({spaces_.front().extent().offset, sizes_.front()});
+  if (pages.length > wire::Renew::kMostBytes && pages.offset == mapped.offset &&
+      pages.length == mapped.length) {
+    give_second_room();
+    return true;
+  }
   if (pages.length == 0 || pages.length > wire::Renew::kMostBytes || pages.offset < own.offset ||
       pages.offset >= own.end() || pages.end() > own.end() ||
       whole_huge_pages(pages).length != pages.length) {
@@ -132,6 +138,18 @@ bool Drafts::renew(Extent pages) {
   renewing_ = pages;
   worker_.tools().links.renew(*this);
   return true;
+}
+
+// It evicts nothing, and passes no call that waits. It lies at the far end of its hole, so that the
+// first room joins the rest of that hole when it comes back.
+void Drafts::give_second_room() {
+  const std::uint64_t bytes = Layout(sizes_.front()).footprint();
+  const std::optional<Extent> hole = store_.allocator().best_fit(bytes);
+  if (!hole || !admission_.idle() || admission_.with_headroom(bytes) > store_.obtainable()) {
+    return on_renewed(false);
+  }
+  second_room_.emplace(store_.reserve_at(*hole, {hole->end() - bytes, bytes}));
+  wire::append(outbox(), wire::Done{tag_}, std::array{wire::Outcome{hole->end() - bytes}});
 }
 
 void Drafts::on_renewed(bool has_pages) {
@@ -143,6 +161,11 @@ void Drafts::on_renewed(bool has_pages) {
 std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   if (refs.empty() || refs.size() != spaces_.size()) return std::nullopt;
   std::vector<Reservation> spaces = std::exchange(spaces_, {});
+  if (second_room_) {
+    worker_.tools().links.recycle(std::move(spaces.back()));
+    spaces.pop_back();
+    spaces.push_back(std::move(*second_room_));
+  }
   std::vector<Pin> copies;
   copies.reserve(refs.size());
   for (const Ref& ref : refs) {

@@ -45,6 +45,7 @@ class Drafts final : public Request,
  private:
   std::uint64_t wanted(const Scatter* scatter) const;
   void clear_room_to_receive();
+  void give_second_room();
 
   std::vector<std::uint64_t> sizes_;
   std::uint64_t alignment_;
@@ -54,6 +55,7 @@ class Drafts final : public Request,
   bool some_stay_;  // As primaries of this node.
   std::uint64_t needed_ = 0;
   std::vector<Reservation> spaces_;
+  std::optional<Reservation> second_room_;  // See wire::Renew.
   std::optional<ExpectedPrimary> largest_;
   Extent renewing_{};
   std::optional<wire::BacklogShare> for_seal_;
