@@ -324,6 +324,13 @@ def test_only_callers_who_can_read_the_source_get_it_and_only_the_group_can_ente
     assert "index: Permission denied" in as_member().stderr
 
 
+@pytest.mark.parametrize(("nodes", "copies"), [(1, 1), (3, 2)])
+def test_the_command_puts_two_copies_where_it_can(start_cluster, command, directory, nodes, copies):
+    cluster = start_cluster(nodes)
+    assert command("put", f"--socket={cluster.nodes[0].socket}", directory).returncode == 0
+    assert sum(cluster.connect(n).stats()["dataset_primaries"] for n in range(nodes)) == copies
+
+
 def test_put_get_and_free_of_a_directory(cluster, command, directory, scratch):
     here, there = (f"--socket={node.socket}" for node in cluster.nodes[:2])
     name = command("put", here, "--copies=2", directory).stdout.strip()

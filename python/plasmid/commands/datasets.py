@@ -34,7 +34,7 @@ def put(argv: list[str]) -> int:
     )
     parser.add_argument("path", metavar="PATH", help="or - for standard input")
     parser.add_argument(
-        "--copies", type=copy_count, default=1, metavar="K", help="keep it on K nodes"
+        "--copies", type=copy_count, metavar="K", help="keep it on K nodes; default: 2, or 1 if no other node is up"
     )
     parser.add_argument("--label", default="", metavar="TEXT", help="for `plasmid ls`")
     args = parser.parse_args(argv)
@@ -54,7 +54,7 @@ def put(argv: list[str]) -> int:
                 if path == "-":
                     path, label = _spool_input(store, cleanup), label or "standard input"
                 with _progress("Reading", store, "dataset_read_bytes"):
-                    put_into(saved, store, path, args.copies, label)
+                    put_into(saved, store, path, args.copies or _default_copies(store), label)
                 write_all(output, f"{saved[0]}\n".encode())
         except BaseException:
             for name in saved:
@@ -66,6 +66,10 @@ def put(argv: list[str]) -> int:
 def _progress(label: str, store: plasmid.Store, counter: str) -> AbstractContextManager:
     before = store.stats()[counter]
     return progress(label, None, lambda: store.stats()[counter] - before)
+
+
+def _default_copies(store: plasmid.Store) -> int:
+    return 2 if set(store.nodes()) - {store.node} else 1
 
 
 def _spool_input(store: plasmid.Store, cleanup: ExitStack) -> str:
