@@ -1,6 +1,7 @@
 """The loss of a node: how fast are its copies made again, and what does that cost a reader?"""
 
 import hashlib
+import math
 import os
 import random
 import statistics
@@ -45,6 +46,7 @@ def run(options: Namespace) -> dict[str, object]:
             for digests in pool.map(_save, [*owners, owners[0]], cluster.names, sizes):
                 saved |= digests
         reads = [[_Reads(owner) for owner in owners] for _ in range(2 if options.reader else 0)]
+        pairs = {frozenset(owners[0].locations(ref)) for ref in saved}
         time.sleep(_SECONDS_TO_SETTLE)
 
         primaries, sent = _each(owners, "store_primary_bytes"), _each(owners, "sent_bytes")
@@ -56,7 +58,10 @@ def run(options: Namespace) -> dict[str, object]:
         def sent_since() -> list[int]:
             return [now - was for now, was in zip(_each(owners, "sent_bytes"), sent, strict=True)]
 
-        figures: dict[str, object] = {"lost_bytes": lost}
+        figures: dict[str, object] = {
+            "percent_of_pairs_that_share_an_object": 100 * len(pairs) / math.comb(options.nodes, 2),
+            "lost_bytes": lost,
+        }
         if reads:
             _wait_until(lambda: sum(sent_since()) > lost / 10)
             by_load = sorted(range(len(owners)), key=sent_since().__getitem__)
