@@ -21,7 +21,7 @@ Ring::Ring(std::span<const wire::RosterEntry> in_order)
 Ring Ring::of(std::vector<wire::RosterEntry> members) {
   std::map<wire::Rack, std::map<std::pair<std::uint64_t, Address>, wire::RosterEntry>> racks;
   for (const wire::RosterEntry& member : members) {
-    const bool is_hashed = members.size() > 9;
+    const bool is_hashed = members.size() > kPartners + 1;
     racks[member.rack][{is_hashed ? checksum_of(bytes_of(member.address)) : 0, member.address}] =
         member;
   }

@@ -18,7 +18,7 @@ namespace plasmid {
 
 class Ring {
  public:
-  static constexpr std::size_t kPartners = 1U << 20U;  // Every member of another rack.
+  static constexpr std::size_t kPartners = 8;
   using Place = std::uint32_t;  // An index of members().
 
   Ring() = default;
