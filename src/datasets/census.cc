@@ -6,6 +6,9 @@ namespace plasmid::datasets {
 namespace {
 
 constexpr Beats kCensusLasts = 3;
+constexpr std::size_t kFirstSlice = 16;
+constexpr std::size_t kLeastSlice = 2;
+constexpr std::size_t kSliceGrowth = 4;
 
 }  // namespace
 
@@ -23,52 +26,91 @@ void Census::make_direct() {
   if (std::exchange(is_direct_, true)) return;
   has_gaps_ = site_.has_unknown_members();
   has_more_holders_ = is_over_ = false;
-  await(site_.whom_to_ask());
+  const std::vector<Address> all = site_.whom_to_ask();
+  delegates_.clear();
+  slice_ = all.size();
+  poll_in_slices(all);
 }
 
 void Census::ask_delegates() const {
   for (const Address& node : delegates_) site_.send(node, wire::AskForLeads{key_, number_});
 }
 
-void Census::await(std::span<const Address> nodes) {
-  delegates_.clear();
-  began_ = site_.beats();
-  awaited_ = {nodes.begin(), nodes.end()};
-  poll_awaited();
+void Census::poll_in_slices(const std::vector<Address>& nodes) {
+  slice_ = std::max(slice_, kFirstSlice);
+  unpolled_ = {nodes.begin(), nodes.end()};
+  awaited_.clear();
+  has_answer_ = false;
+  poll_slice();
 }
 
-void Census::poll_awaited() const {
-  for (const Address& node : awaited_) {
-    site_.send(node, wire::DatasetPoll{key_, need_, site_.next_serial()});
+void Census::poll_slice() {
+  began_ = site_.beats();
+  for (std::size_t left = slice_; left > 0 && !unpolled_.empty(); --left) {
+    poll(*awaited_.insert(unpolled_.front()).first);
+    unpolled_.pop_front();
   }
 }
 
+void Census::poll(const Address& node) const {
+  site_.send(node, wire::DatasetPoll{key_, need_, site_.next_serial()});
+}
+
+// A member that answers can poll the rest much sooner than slices would.
 void Census::on_status(const Address& from, bool is_whole) {
-  awaited_.erase(from);
   has_seen_copy_ = has_seen_copy_ || is_whole;
+  if (awaited_.erase(from) == 0 || from == site_.self()) return;
+  has_answer_ = true;
+  const bool needs_delegate = !unpolled_.empty() && delegates_.size() <= kRecordersOfFree;
+  if (needs_delegate && std::ranges::count(delegates_, from) == 0) delegates_.push_back(from);
 }
 
 // A delegate that knows other members may have left out the holder.
 void Census::on_leads(const wire::In<wire::DatasetLeads>& leads) {
   if (leads.number != number_ || delegates_.empty()) return;
-  if (leads.members != digest_of(site_.whom_to_ask())) return make_direct();
+  delegates_.clear();
+  const std::vector<Address> all = site_.whom_to_ask();
+  const bool differs = leads.members != digest_of(all);
+  if (differs && all.size() <= kFirstSlice * kSliceGrowth) return make_direct();
   has_more_holders_ = leads.has_more_holders != 0;
-  has_gaps_ = site_.has_unknown_members() || leads.is_older != 0 || has_more_holders_;
-  await(leads.items);
+  has_gaps_ = site_.has_unknown_members() || leads.is_older != 0 || has_more_holders_ || differs;
+  std::vector<Address> nodes(leads.items.begin(), leads.items.end());
+  std::ranges::copy_if(all, std::back_inserter(nodes),
+                       [&](const Address& node) { return differs && !site_.is_member(node); });
+  poll_in_slices(nodes);
 }
 
 void Census::on_beat() {
   if (began_ == site_.beats()) return;
-  if (!delegates_.empty() && site_.beats() - began_ >= kAnswerWithin) return make_direct();
   ask_delegates();
-  poll_awaited();
+  for (const Address& node : awaited_) poll(node);
+  if (slice_ == 0 && site_.beats() - began_ >= kAnswerWithin) {
+    has_gaps_ = site_.has_unknown_members();
+    poll_in_slices(ranked(key_, site_.whom_to_ask()));
+  } else if (!unpolled_.empty()) {
+    const bool seems_cut_off = !has_answer_ && !site_.core().membership().is_behind();
+    slice_ = seems_cut_off ? slice_ * kSliceGrowth : kLeastSlice;
+    poll_slice();
+  }
 }
 
+// To miss a copy of a path costs only a read of its master copy.
 bool Census::end_if_due(bool is_for_put) {
-  if (is_over_ || !delegates_.empty()) return false;
+  if (is_over_) return false;
+  if (!is_direct_ && has_seen_copy_ && (slice_ == 0 || !unpolled_.empty())) {
+    return is_over_ = has_gaps_ = true;
+  }
+  if (key_.is_path() && !unpolled_.empty()) {
+    unpolled_.clear();
+    has_gaps_ = true;
+  }
+  if (slice_ == 0 || !unpolled_.empty()) return false;
   const auto is_spared = [&](const Address& node) { return is_for_put && site_.is_absent(node); };
   is_over_ = std::ranges::all_of(awaited_, is_spared) || site_.beats() - began_ >= kCensusLasts;
-  if (is_over_ && has_more_holders_ && !has_seen_copy_) make_direct();
+  if (is_over_ && std::exchange(has_more_holders_, false) && !has_seen_copy_) {
+    is_over_ = false;
+    poll_in_slices(ranked(key_, site_.whom_to_ask()));
+  }
   return is_over_;
 }
 

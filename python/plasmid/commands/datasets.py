@@ -34,7 +34,10 @@ def put(argv: list[str]) -> int:
     )
     parser.add_argument("path", metavar="PATH", help="or - for standard input")
     parser.add_argument(
-        "--copies", type=copy_count, metavar="K", help="keep it on K nodes; default: 2, or 1 if no other node is up"
+        "--copies",
+        type=copy_count,
+        metavar="K",
+        help="keep it on K nodes; default: 2, or 1 if no other node is up",
     )
     parser.add_argument("--label", default="", metavar="TEXT", help="for `plasmid ls`")
     args = parser.parse_args(argv)

@@ -94,10 +94,10 @@ TEST_F(ForgottenReader, StillFailsWithinATimeoutIfNoNewConnectionPasses) {
   EXPECT_EQ(cluster_.finish(2, open_, kTimeout - Cluster::kBeat), ErrorCode::kObjectLost);
 }
 
-// Forty nodes, of which only the last in the ranking has the dataset.
+// A hundred nodes, of which only the last in the ranking has the dataset.
 class DatasetCrowd : public testing::Test {
  protected:
-  static constexpr int kNodes = 40;
+  static constexpr int kNodes = 100;
   // The holder, the recorders of a free, and the three after it that a keeper asks about frees.
   static constexpr std::size_t kPairsForNode = 2 * kRecordersOfFree;
 
@@ -133,6 +133,20 @@ TEST_F(DatasetCrowd, DoesNotGoAllToAllWhenTheHolderPauses) {
   cluster_[holder()].is_paused = false;
   for (const auto& [number, tag] : opens_) EXPECT_EQ(cluster_.finish(number, tag), kSuccess);
   EXPECT_LE(pairs_.size(), kPairsForNode * kNodes);
+}
+
+TEST_F(DatasetCrowd, DoesNotGoAllToAllWhenTheDelegatesAreSlowToo) {
+  cluster_[holder()].is_paused = true;
+  open_on_all_others();
+  cluster_.should_hold = [&, note = cluster_.should_hold](const Letter& letter) {
+    const auto delegates = std::span(ranking_).first(kRecordersOfFree);
+    return note(letter) ||
+           (letter.is<wire::DatasetLeads>() && std::ranges::count(delegates, letter.from) > 0);
+  };
+  cluster_.pass(kTimeout * 13 / 20);
+  cluster_[holder()].is_paused = false;
+  for (const auto& [number, tag] : opens_) EXPECT_EQ(cluster_.finish(number, tag), kSuccess);
+  EXPECT_LE(pairs_.size(), (kPairsForNode + 16) * kNodes);
 }
 
 TEST_F(DatasetCrowd, HearsOfALossInTimeWithoutGoingAllToAll) {
