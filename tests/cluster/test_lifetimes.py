@@ -104,7 +104,7 @@ def test_a_file_is_put_got_and_freed_from_three_nodes(cluster, command, scratch,
 
 
 def test_the_commands_work_in_a_pipeline_and_show_progress_while_they_wait(cluster):
-    put = [PROGRAM, "put", "-", "--socket", cluster.nodes[0].socket]
+    put = [PROGRAM, "put", "-", "--copies=1", "--socket", cluster.nodes[0].socket]
     ref = subprocess.run(put, input=b"GATTACA", capture_output=True, check=True).stdout.strip()
     of_object = str(cluster.connect(0).put(b"GATTACA"))
     for name, shown in ((ref, b"Fetching: 0 B, "), (of_object, b"Fetching: 0 B of 7 B")):
