@@ -43,7 +43,7 @@ std::uint64_t largest_window(const Budget& budget, double rate) {
 
 std::uint64_t Window::size() const {
   if (budget_.last_lone_read_ > context_.now - kShortFor) {
-    return size_with(short_slack(bytes_per_second_));
+    return size_with(short_slack(budget_.link_rate_));
   }
   return size_with(direction_ == Direction::kSending ? kSendingSlack : kSlack);
 }
@@ -149,6 +149,10 @@ void Window::measure(std::uint64_t bytes, Duration latency, Duration distance) {
   bytes_under_way_ = std::max(std::exchange(sample_byte_seconds_, 0) / in_seconds(elapsed),
                               bytes_under_way_ * 0.875);
   fastest_piece_ *= 0.875;
+  // One sample could be a slower link's backlog, read at a stroke.
+  budget_.link_rate_ =
+      std::max(budget_.link_rate_, std::min({sample, last_samples_[0], last_samples_[1]}));
+  last_samples_ = {sample, last_samples_[0]};
   sample_start_ = context_.now;
   sample_bytes_ = 0;
 }

@@ -39,6 +39,8 @@ class Budget {
   std::array<std::uint64_t, 2> used_{};
   std::uint64_t peak_ = 0;
   Time last_lone_read_ = Time::min();
+  // The best rate that any window has kept up for several samples. The link is at least as fast.
+  double link_rate_ = 0;
 };
 
 class Charge;
@@ -117,6 +119,7 @@ class Window {
 
   double bytes_per_second_ = 0;
   double fastest_piece_ = 0;  // Its bytes over its latency, lately. The link is at least as fast.
+  std::array<double, 2> last_samples_{};
   Time sample_start_;
   std::uint64_t sample_bytes_ = 0;
   double sample_byte_seconds_ = 0;  // The sum of bytes times their peer's Distance.
