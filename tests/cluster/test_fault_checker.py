@@ -380,10 +380,10 @@ def a_read_long_after_the_scope(record, result):
     record.get(6, 6.1, result)
 
 
-@story(Promise.JUSTIFIED, "kill node", "kill worker")
-def a_detached_object_that_dies_with_its_creator(record, kill):
-    record.save("c", detached=True)
-    record.fault(kill, OWNER, 10, 10)
+@story(Promise.JUSTIFIED, False, True)
+def a_detached_object_that_dies_with_its_node(record, detached):
+    record.save("c", detached=detached)
+    record.fault("kill node", OWNER, 10, 10)
     record.call(READER, "get", "c", 12, 12.1, ["OwnerDied"])
 
 

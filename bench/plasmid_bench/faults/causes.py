@@ -35,6 +35,7 @@ class Causes:
                 self._met(call, self._outages.of_own_node(call.worker))
                 or (call.saves and self._was_draining(call, call.host))
                 or (call.verb in ("push", "scatter") and self._had_nowhere_to_go(call, position))
+                or self._missed_a_member(call)
             )
         if error == "StoreFull":
             return call.saves and "--quota" in call.said[error] and self._may_be_over_quota(call)
@@ -47,9 +48,12 @@ class Causes:
             return False
         thing = self._history.objects[call.source or call.names[position]]
         if error == "ObjectFreed":
-            return any(free.start <= call.end + self._plan.clock_error for free in thing.frees)
+            starts = [free.start for free in thing.frees]
+            starts += [self._history.swept_from] * thing.is_detached
+            return any(start <= call.end + self._plan.clock_error for start in starts)
         if error == "OwnerDied":
-            return self._met(call, self._outages.of_owner(call.host, thing.owner))
+            owner = self._outages.of_owner(call.host, thing.owner)
+            return not thing.is_detached and self._met(call, owner)
         damaged = {flip.host for flip in self._history.damage_to(thing, call.end)}
         is_unreadable = error == "ObjectLost" and self._history.wipes(thing, call.end)
         if is_unreadable or (error == "ObjectCorrupt" and damaged):
@@ -64,6 +68,13 @@ class Causes:
         if not self._stalls_count:
             outage = outage._replace(maybe_or_stalled=outage.maybe)
         return self._outages.allows_error(outage, call.start, call.end)
+
+    def _missed_a_member(self, call: Call) -> bool:
+        """Any member may be a detached object's steward, or one of those that record its free."""
+        things = (self._history.objects[name] for name in call.names)
+        asks = call.verb in ("free", "locate") and any(thing.is_detached for thing in things)
+        ways = (self._outages.of_node(call.host, host) for host in self._plan.hosts)
+        return (asks or call.verb == "sweep") and any(self._met(call, way) for way in ways)
 
     def _was_draining(self, call: Call, host: int) -> bool:
         return self._outages.had(host, DRAINS, call.start, call.end)
@@ -81,12 +92,12 @@ class Causes:
         """Repairs and drains move primaries unseen, so all of an owner's count on every node."""
         # Detached objects share one quota, whichever hosts they are from.
         saved = (self._history.objects.get(name) for name in call.names)
-        detaches = any(thing and thing.owner is not thing.put.worker for thing in saved)
+        detaches = any(thing and thing.is_detached for thing in saved)
         held = (
             thing.size + min(thing.size, _ROUNDING_BYTES)
             for host in (self._plan.hosts if detaches else [call.host])
             for thing in self._history.objects_from[host]
-            if (thing.put.worker is call.worker or thing.owner is not thing.put.worker)
+            if (thing.put.worker is call.worker or thing.is_detached)
             and thing.put.start < call.end
             and call.start < thing.ended_by + self._plan.timeout
         )

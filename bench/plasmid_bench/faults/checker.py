@@ -106,7 +106,7 @@ class _Checker:
         owner = outages.of_owner(call.host, thing.owner)
         may_be_gone = (
             any(free.start <= until for free in thing.frees)
-            or owner.maybe_dead.touching(since, until)
+            or (not thing.is_detached and owner.maybe_dead.touching(since, until))
             or outages.node_death(call.host, since)[0] <= until
             or outages.had(call.host, DRAINS, since, until)
             or any(flip.host == call.host for flip in self._history.damage_to(thing, until))
@@ -184,10 +184,13 @@ class _Checker:
         refused = result in ("OwnerDied", "ObjectFreed", "NodeUnreachable")
         refused |= result == "Timeout" and call.ran_out
         complaint = f"{name} gave {'bytes' if succeeded(result) else result}"
-        if self._outages.no_news(call.host, thing.owner, call.start - self._timeout, call.end):
+        since = call.start - self._timeout
+        if not thing.is_detached and self._outages.no_news(call.host, thing.owner, since, call.end):
             self._judge(Promise.AFTER_OWNER, refused, call, complaint)
         if thing.ended_by + self._clock_error + self._timeout < call.start:
             promise = Promise.SCOPE if thing.frees[0].by_scope else Promise.AFTER_FREE
+            if thing.is_detached:
+                refused |= self._outages.may_have_missed(call.host, thing.frees[0].start, call.end)
             self._judge(promise, refused, call, complaint)
         if succeeded(result):
             self._check_bytes(call, name, result)

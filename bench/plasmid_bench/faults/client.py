@@ -143,6 +143,16 @@ class Client:
 
         return all(result is True for result in self._call("free", _names(items), free_all))
 
+    def sweep(self) -> None:
+        """Frees the detached objects that dead workers have left."""
+
+        def free_all() -> list[bool]:
+            for job in self._store.jobs():
+                self._store.free(self._store.refs(job))
+            return [True]
+
+        self._call("sweep", [], free_all)
+
     def locate(self, item: Item) -> bool:
         """False once the object is known to be freed."""
         action = partial(self._store.locations, item.ref)

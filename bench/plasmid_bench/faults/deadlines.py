@@ -56,7 +56,8 @@ class Deadlines:
         holders = self._possible_holders(call, thing)
         ways = [self._outages.of_node(call.host, host) for host in holders]
         # While the failure lasts. No answer that comes out of the past gives more time.
-        yield _waited(call, owner.each, self._outages.pauses(call.worker)), Promise.OWNER_DEADLINE
+        silences = [] if thing.is_detached else owner.each
+        yield _waited(call, silences, self._outages.pauses(call.worker)), Promise.OWNER_DEADLINE
         pauses = self._outages.pauses(call.worker, thing.owner.host)
         yield _waited(call, self._all_out(call, holders), pauses), Promise.LOST_DEADLINE
         # Nor does the failure's end, if the call fails all the same. But the parts of an index

@@ -58,7 +58,7 @@ class Call:
 @dataclass(eq=False)
 class Object:
     put: Call
-    owner: Worker  # Of a detached object, a stand-in that only its node's faults can touch.
+    owner: Worker  # Of a detached object, its first steward, which only its node's faults touch.
     copies: int
     home: int
     checksum: int
@@ -68,6 +68,10 @@ class Object:
     frees: list[Call] = field(default_factory=list)
     fetches: list[tuple[int, Call, object]] = field(default_factory=list)  # To where, and result.
     locates: list[Call] = field(default_factory=list)  # Those that were answered.
+
+    @property
+    def is_detached(self) -> bool:
+        return self.owner is not self.put.worker
 
     @functools.cached_property
     def ended_by(self) -> float:
@@ -125,6 +129,7 @@ class History:
         if missing := [host for host in self.plan.hosts if host not in self.ends]:
             raise BenchError(f"the record is incomplete: hosts {missing} did not finish")
         self.calls = sorted(self._calls.values(), key=lambda call: call.start)
+        self.swept_from = min((c.start for c in self.calls if c.verb == "sweep"), default=math.inf)
         for fault in self.faults:
             if fault.kind == "kill worker" and fault.worker in self.workers:
                 self.workers[fault.worker].killed = fault.maybe[0]

@@ -249,6 +249,7 @@ class _Host:
         traffic.release_views()
         recorder.write("done", worker=name, at=now())
         while stays and now() < plan.end - plan.timeout / 2:
+            client.sweep()
             client.stats()
             time.sleep(plan.timeout / 8)
 

@@ -105,6 +105,11 @@ class Outages:
         drains = self._faults(host, ("drain",))
         return any(drain.surely[0] <= start and end <= drain.surely[1] for drain in drains)
 
+    def may_have_missed(self, host: int, free_start: float, now: float) -> bool:
+        """Whether a node may not know of a detached object's free: it has 3 T from its return."""
+        since = max(free_start, now - 3 * self._timeout)
+        return bool(self.of_node(None, host).maybe.touching(since, now))
+
     def in_touch(self, owner: Worker, host: int, start: float, end: float) -> bool:
         """Whether an owner and a holder could reach each other, and the other nodes."""
         return all(

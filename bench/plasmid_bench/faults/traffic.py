@@ -51,7 +51,7 @@ class Traffic:
         self._plan = plan
         self._mail = mail
         self._noise = noise
-        # A killed worker cannot free what it detached, so only its node's death can clear that up.
+        # So that detached objects have a death of their node to outlive.
         self._may_detach_until = plan.last_node_kill(client.host)
         self._random = random.Random(f"{plan.seed} {worker}")
         self._inboxes = {kind: queue.SimpleQueue() for kind in _KINDS_OF_MAIL}
