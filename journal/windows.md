@@ -83,6 +83,7 @@ backlogs, as a fraction of what the check allows:
 - A lone reader is told of as many more blocks as it has seen so far. Swarms did not change, since their source has several subscribers that take turns.
 - A reader's slack is 8 ms, and a sender's is 3 ms.
 - For half a second after a node has sent or answered an express grant, the slack is 0.5 ms. A swarm's shares are always cut from that short window.
+  [A fast link keeps 3 ms](verifying.md#what-dense-waited-for-next), since 0.5 ms halved its rate.
 
 What it costs:
 - Keeping the sender at 3 ms gives back most of the all-to-all gain. Three runs at d6b3120 took 1.31 to 1.42 times the limit at 30 KB, 1.14 to 1.34 at 300 KB and 1.20 to 1.31 at 20 MB.
