@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "cluster_scene.h"
+#include "core/jobs/jobs.h"
 #include "fake_node.h"
 
 namespace plasmid::fuzz {
