@@ -170,9 +170,7 @@ bool Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   watch.owed_for = watch.link_silent_for = 0;
   watch.patience = kSilentAfter;
   watch.was_slow = Time(Duration(ack.sent)) <= now_ - (tick_ / 2);
-  const Time sent = std::clamp(Time(Duration(ack.sent)), Time(), now_);
-  watch.grace = std::min<Ticks>((now_ - sent) / tick_, kAskAfter);
-  in_touch_at_ = std::max(in_touch_at_, sent);
+  in_touch_at_ = std::max(in_touch_at_, std::min(Time(Duration(ack.sent)), now_));
 
   // Only a dial that begins now can show which of two incarnations has the address.
   const Member* member = view_.find(subject);
@@ -244,7 +242,6 @@ void Observer::count_silence(const Address& address, Watch& watch) {
   if (watch.stage != Stage::kClosed) ++watch.link_silent_for;
   const Member* member = watch.owes_answer ? view_.find(address) : nullptr;
   if (member == nullptr) return;
-  if (watch.grace > 0) return static_cast<void>(--watch.grace);
   Record record = member->record;
   if (std::exchange(watch.counter, record.counter) != record.counter && watch.owed_for > 0) {
     if (watch.owed_for >= watch.patience)

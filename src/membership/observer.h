@@ -59,7 +59,6 @@ class Observer {
     bool owes_answer = false;
     bool was_slow = false;     // Its last answer took half a tick or more.
     bool has_refused = false;  // Its last dial failed, so the ring's next member is watched too.
-    Ticks grace = 0;           // What that answer took, which the next may take too.
     Ticks owed_for = 0;
     Ticks patience = kSilentAfter;  // Until it is accused. Each refutation doubles this.
     Ticks link_silent_for = 0;

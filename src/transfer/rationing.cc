@@ -18,8 +18,7 @@ constexpr Ticks kProbeAfterPresumed = kTicksPerTimeout / 2;
 
 bool Detector::is_rationing() const {
   const membership::Membership& membership = roster_.membership();
-  return (parties_ > kAlwaysProbed || membership.is_behind()) && membership.is_overloaded() &&
-         !membership.is_cut_off();
+  return parties_ > kAlwaysProbed && membership.is_overloaded() && !membership.is_cut_off();
 }
 
 bool Detector::presumes_alive(PeerId node) const {
@@ -71,7 +70,6 @@ void Detector::look_at_path(Node& node) {
 
 // True if no probe is to be sent. Silence is not counted meanwhile.
 bool Detector::put_off_probe(Record& record) const {
-  if (parties_ <= kAlwaysProbed && !record.is_pinged()) return false;
   if (!presumes_alive(record) && !is_covered(record)) return false;
   if (record.due > context_.ticks) return true;
   record.put_off_for += context_.ticks + 1 - record.due;
