@@ -1,6 +1,6 @@
 # One failure detector decides who is alive, with a second connection for probes
 
-2027-01-05. **Stands.** [The design](../docs/failures.md) was written first (59a3110), and the code followed (56ad80a). It replaced five rounds of fixes, which began on 2027-01-04.
+2027-01-05, [revisited](#revisited-an-overloaded-node-rations-its-probes) on 2027-01-08. **Stands.** [The design](../docs/failures.md) was written first (59a3110), and the code followed (56ad80a). It replaced five rounds of fixes, which began on 2027-01-04.
 
 ## The problem
 Two promises pull against each other. A pause or a cut of under half the timeout `T` must cause no error (2b), and a real failure must be reported within `T` (3a). Time is counted in *ticks*, twenty to a timeout.
@@ -121,6 +121,57 @@ Now a sound piece clears the count, at most one break counts in each tick, and t
 - The code did not shrink to the goal of 20,000 lines. With datasets and TLS added in the same period, it went from 24,900 to about 27,600, in 195 files. A new reader needs five modules, not four, to follow a silent holder from the missed probe to the error.
 
 [Known issues](../README.md#known-issues) lists the seeds that still fail.
+
+## Revisited: an overloaded node rations its probes
+Where cores were short, probes fed on the delay that they caused. A slow answer brought a ping, a poll, a search and a probe link, for each pair of nodes. After a pause of 4 s, 260 simulated nodes sent 28,000 pings a second and never recovered.
+Now a node whose timers go off late presumes its parties alive, on [the view's](membership.md) word that they run and TCP's that the path works. [The rules](../docs/failures.md#the-rules) are in the manual.
+
+Each row adds one step to the row above. The figures are from one run each of the simulator. `all-to-all` has 250 nodes on 6 cores, and is divided by the same build with a timeout of 600 s.
+
+| Step | `storm`: throughput after the pause, over that before | `all-to-all`: time | Sockets |
+|---|--:|--:|--:|
+| Before (9f4a2a6b) | 0.17 | 3.42 | 1.75 |
+| Ration pings, polls, searches and reports after two late ticks, and stop gossiping *behind* | 1.00 | 1.32 | 1.11 |
+| Sample the receiver's timers too; `OwnerSilent` replaces the pings after slow handshakes (9064d49d) | 0.93 | 1.31 | 1.03 |
+| Count 3 ms as late instead of 8; a crossed dial no longer sends all reports (3039d905) | 1.08 | 1.10 | 1.01 |
+
+The storm's load is fixed, so its last three figures differ only by chance. On real nodes:
+
+| Workload | Before | Now | Now, with `--timeout 600s` | Goal |
+|---|---|---|---|---|
+| `crumbs`, 32 cores, alternating with 4ee3dc28 | a false `OwnerDied`, 15.06, 13.31 s | 17.55, 8.98, 9.36 s | 10.16, 8.85, 8.69 s | 1.05 times |
+| `cohort`, 10 cores of a busy machine | not run | 13.42, 12.83, 12.03 s | 11.89, 10.56, 11.48 s | |
+| 500 nodes on 10 cores gather from all, one run | up to 463 false errors, on 12 | 6.69 s, no error, 264,004 descriptors | 5.40 s, 266,946 | no error |
+| 260 nodes that are offered 18 gathers a second, from 32 s after a pause, one run | 1 a second, with false errors | 16.8, and no error | | 0.9 of the load |
+
+The first pair of `crumbs` runs lost 923 and 348 s of CPU time to their host, and the others under 2 s. So the quiet ratios are 1.01 and 1.08, and the noisy one 1.73. Before, a timeout of 600 s gave 16.32, 9.97 and 9.19 s. The sockets of `crumbs` were not counted.
+By reading, what is left is leases: once a job has run for 16 ticks, each new copy needs a report before it may be read. A holder could renew its lease earlier, and without its own reports. That was not built.
+The storm's script gave 0.78 for its own ratio, since its first 14 s had a higher load.
+
+| Other option | Verdict |
+|---|---|
+| A fixed number of probes a second, at all times | By reasoning. A rate that 260 nodes on two cores can bear is about 4 a tick, and would make errors late on idle clusters too |
+| A window of open probes | By reasoning. With 16 open and answers in 200 ms, 600 nodes would still send 48,000 a second |
+| Stretch the tick under load, as Lifeguard does | By reasoning. Every error would be late under load. Now a dead node's and a frozen owner's are not: `faults-under-load` has them at `0.9 T` |
+| Send accusations only to the subject and its observers | Not built. The first accusation now ends a presumption, so all must hear it |
+| Observers allow for their last round trip, and a node that is behind rations even a few parties | Built, and removed in the next commit ("Try more patience"). 74 of 200 `overload` seeds failed, against 69 |
+
+**The cost** is [a late error for a cut that neither the view nor TCP shows](bugs/transfer-overload-hides-a-partial-cut.md). An owner also learns later of an overloaded node's cached copies.
+
+### A node says that its owner is silent
+A reader used to guess whether a late pong meant a frozen owner or a slow path. That took five allowances, and pings whose only purpose was to take an allowance back.
+The owner's node knows, and now says so. One rule replaces four of the five: a slow answer gives a node's parties up to `T` from its question, unless the node has named them as silent.
+Of 1,000 `far` seeds, 29 failed before, two with false errors. Now 25 do, all with late ones.
+
+### What was not replaced
+- **Sweeps, monitors and forecasts.** We had expected the view to replace them. But they also find lost objects and cuts between two nodes, which no view shows. They were not taken out to try.
+- **Probe links and spares,** since only they get a ping past payload or a cut to one particular peer. Under overload few are dialed.
+- **`overload` seeds:** about a third still give false errors. In the five that were traced, the node that was blamed answered nothing for about `T` or longer. Their cores are so slow that heartbeats alone take most of them.
+- **`far` seeds:** most of the late errors are pushes. In those that were traced, the offer waited for a dial, so [its destination began to count too late](bugs/pushes-delayed-offer-restarts-the-timeout.md). An offer would have to carry the sender's clock, to be set against that of its pings.
+- **`mixed-gather` seeds:** 2 of 40 fail, where 5 did. Seed 9000001593 also still fails: its owner takes 12 ticks for each pong, and the next ping waits for the last.
+
+Three guesses were wrong. One was that a saturated machine makes timers tens of milliseconds late: with short rounds, the simulator's were late by under 16 ms. Another was that a reset is rare enough to send all reports at once, but crossed dials reset links all through a cold start.
+The third was that TCP shows every cut. It shows none before a connection exists, which made that error `1.15 T`, so a failed dial now counts as a probe.
 
 ## Wrong guesses
 The largest was that the old design needed only one more rule. [Its own wrong guesses](runs/failure-handling.md) are with its runs.

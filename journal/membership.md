@@ -32,7 +32,7 @@ The main job is no slower. `crumbs` was run alternately with version 1.1 (e18398
 | 600 s | 12.06, 10.46, 11.16 s | 10.22, 10.20, 10.27 s |
 | 10 s | 19.45, 15.47, 17.31 s | 16.17, 17.62, 19.01 s |
 
-The gap between the two rows is the detector's probes, which the view does not yet replace.
+The gap between the two rows was the detector's probes, which have since been [rationed](failure-detector.md#revisited-an-overloaded-node-rations-its-probes). Nothing ever read the mark of a node that was behind, so records no longer carry it.
 
 ## The options
 These ran on the made-up clock of `tests/unit/membership/cluster.h`, with 400 nodes, `T` = 10 s and four trials. Each variant differs from the first row in one line, and none was committed.

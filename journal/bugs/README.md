@@ -21,7 +21,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [A push hears late of its owner's death if a cut has delayed its offer](pushes-delayed-offer-restarts-the-timeout.md)
-- [A push of a worker's own objects can raise `OwnerDied`](pushes-owner-is-told-that-it-has-died.md)
+- [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)
@@ -285,6 +285,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Tiny objects that got through kept a large push trying for ever](pushes-tiny-offers-renewed-a-choked-push.md)
 - [A push that only waited for room failed along with a placement that could not pass](pushes-waiting-push-failed-with-a-choked-placement.md)
 - [A push that waited for room did not notice that its object was lost](pushes-waiting-push-misses-a-loss.md)
+- [A push of a worker's own objects can raise `OwnerDied`](pushes-owner-is-told-that-it-has-died.md)
 
 ## Memory
 - [The kernel killed the node when a job in its cgroup overran](node-killed-for-a-neighbour.md)
@@ -423,6 +424,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that thawed during a dial gave its frozen owner more time](transfer-thaw-renewed-a-frozen-owner.md)
 - [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
 - [A dead node cost every later call a timeout](transfer-dead-node-was-never-remembered.md)
+- [A gather whose objects had all failed waited for heap](transfer-failed-gather-waited-for-heap.md)
 
 ## The client and Python
 - [A slice stored its whole table, and some arrays were copied for each reader](client-slices-and-foreign-arrays.md)

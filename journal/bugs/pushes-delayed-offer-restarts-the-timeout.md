@@ -6,7 +6,7 @@ Status: open.
 
 **Cause.** A cut delays the offer, and the destination counts the owner's silence only from when the offer comes.
 
-**Why it is open.** No fix was tried. The failure detector is about to take its dates from [the view](../membership.md), which knows of the death from the start.
+**Why it is open.** The destination now fails a node 3 ticks after [the view](../membership.md) has it down. But it still gives the call 18 ticks, and an offer's age leaves out its time on the way.
 
 **Test.** `test_a_push_whose_offer_was_delayed_fails_in_time` runs seeds of the kind `timed-pushes`. It is expected to fail, and is too long to run with the suite. The ordinary seeds [leave this check out](../simulator.md).
 

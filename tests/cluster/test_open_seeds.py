@@ -77,9 +77,11 @@ def run_faults(seed: int) -> None:
     subprocess.run(command, check=True)
 
 
-@pytest.mark.xfail(reason="journal/bugs/pushes-owner-is-told-that-it-has-died.md", run=False)
-def test_a_push_of_a_healthy_workers_own_objects_gives_no_owner_died():
-    run_faults(12)
+@is_open("transfer-overload-hides-a-partial-cut")
+def test_an_overloaded_node_notices_a_partial_cut_in_time():
+    command = [ROOT / "build/release/simulate", "--experiment", "cut-under-load"]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert ended.returncode == 0, ended.stdout
 
 
 @pytest.mark.xfail(reason="journal/bugs/transfer-holder-freezes-as-it-restarts.md", run=False)

@@ -24,6 +24,7 @@ struct Knobs {
 bool storm(const Knobs& knobs);
 bool all_to_all(const Knobs& knobs);
 bool faults_under_load(const Knobs& knobs);
+bool cut_under_load(const Knobs& knobs);
 bool idle_owners(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
 bool members(const Knobs& knobs);
@@ -37,6 +38,7 @@ inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"members", members},
     {"costs", unit_costs},
     {"faults-under-load", faults_under_load},
+    {"cut-under-load", cut_under_load},
 };
 
 }  // namespace plasmid::sim

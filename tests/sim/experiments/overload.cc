@@ -150,7 +150,9 @@ bool faults_under_load(const Knobs& knobs) {
     sought.push_back(lab.save(lab.worker_on(node), {{kObjectBytes, node}}));
   }
   Gathers gathers(lab);
-  gathers.start(timeout / 5, 4 * timeout, kFirst);
+  gathers.start(timeout / 10, 2 * timeout, kFirst);
+  Gathers more(lab);  // A node probes freely between two gathers, unless a third is under way.
+  more.start(timeout / 10, 2 * timeout, kFirst);
   gathers.report("before the faults", timeout);
   Faults faults(lab.world, lab.machines);
   faults.pause(0, 100 * timeout);
@@ -178,6 +180,33 @@ bool faults_under_load(const Knobs& knobs) {
   }
   return conclude("errors within T for the lasting faults, and no others",
                   std::ranges::min(right) == kReaders && gathers.failed() == 0);
+}
+
+// The cut comes when TCP has nothing outstanding, and the holder's observers still reach it.
+bool cut_under_load(const Knobs& knobs) {
+  constexpr NodeId kReaders = 8;
+  Lab lab(knobs, {.nodes = 128, .cores = 1});
+  const Duration timeout = lab.run.scenario.timeout;
+  Gathers gathers(lab);
+  gathers.warm_up();
+  gathers.start(timeout / 10, 2 * timeout, 1);
+  Gathers more(lab);  // A node probes freely between two gathers, unless a third is under way.
+  more.start(timeout / 10, 2 * timeout, 1);
+  gathers.report("before the cut", timeout / 2);
+  const Objects sought = lab.save(lab.worker_on(0), {{kObjectBytes, 0}});
+  Faults faults(lab.world, lab.machines);
+  faults.pause(0, timeout / 10);
+  const Time cut_at = lab.run.now() + (timeout / 20);
+  NodeId in_time = 0;
+  for (NodeId reader = 1; reader <= kReaders; ++reader) {
+    lab.machines[reader]->add_client().get_then(sought, [&](std::size_t /*failures*/) {
+      fmt::print("a get ended {:.2f} s after the cut\n", seconds(lab.run.now() - cut_at));
+      if (lab.run.now() <= cut_at + timeout) ++in_time;
+    });
+    lab.run.at(cut_at, [&, reader] { faults.separate(0, reader, 100 * timeout); });
+  }
+  gathers.report("after it", 3 * timeout);
+  return conclude("each get ends within T", in_time == kReaders);
 }
 
 // Every node gathers from all at the same moment, with no connection made yet. Then the same, with
