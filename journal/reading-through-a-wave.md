@@ -22,13 +22,16 @@ The protocol had each member remember every no that it gave, with five more rule
 The steward calls the roll instead, and a reader treats a list as final only by rule 7. Members keep no state for readers.
 
 ## Measurements
-All are from a shared machine under other load. `plasmid bench wave` ran on ten cores, where the calm run is partly bound by CPU: its links alone need about 2.7 s. On 32 idle cores the same delay would be a larger ratio.
+No task of 120 failed in any run of `plasmid bench wave`. The first two rows alternated on 32 idle cores, at 1816fe61. All other figures here are from a machine under other load.
 
-| Variant | Tasks that fail | Wait, calm and wave | Ratio (goal 1.3) | Later reads, calm and wave | Ratio (goal 1.5) |
-|---|--:|--:|--:|--:|--:|
-| Silent rack | 0 of 120 | 3.22 and 3.71 s | 1.15 | 0.36 and 0.40 s | 1.13 |
-| Silent rack | 0 of 120 | 3.71 and 3.61 s | 0.97 | 0.38 and 0.31 s | 0.82 |
-| Notice | 0 of 120 | 3.64 and 3.76 s | 1.03 | 0.37 and 0.37 s | 1.02 |
+| Variant | Calm wait | Wait in the wave | Ratio (goal 1.3) | Later reads over calm (goal 1.5) |
+|---|--:|--:|--:|--:|
+| **Silent rack** | 3.03, 2.91, 3.05 s | 3.19, 3.11, 3.27 s | **1.05, 1.07, 1.07** | 1.02, 1.02, 0.97 |
+| The same, with no second holder in refs | 3.06, 3.13, 3.09 s | 5.13, 5.25, 5.50 s | 1.67, 1.68, 1.78 | 1.03, 0.98, 0.98 |
+| Silent rack, ten cores | 3.22, 3.71, 3.89, 3.88, 3.21 s | 3.71, 3.61, 5.37, 3.56, 3.59 s | 1.15, 0.97, 1.38, 0.92, 1.12 | 0.82 to 1.16 |
+| **Notice,** ten cores | 3.64, 3.38, 3.65 s | 3.76, 3.79, 3.66 s | **1.03, 1.12, 1.00** | 1.02, 1.15, 1.02 |
+
+The run of 1.38 misses the goal, and its cause is unknown. The machine's load was over 100 at the time.
 
 One reader on loopback, whose home and steward have just been frozen, with a timeout of 10 s:
 
@@ -38,7 +41,7 @@ One reader on loopback, whose home and steward have just been frozen, with a tim
 | 20 MiB | 9 ms | 159 ms | not measured |
 | 2,000 objects of 20 KB | 23 ms | 174 ms | 1,496 ms |
 
-The gains of rules 2, 5 and 6 were not measured by themselves. Without rule 2, a read whose steward is in the lost rack would wait four ticks, 2 s, before it asks the members.
+The gains of rules 5 and 6 were not measured by themselves.
 
 The main job in a job with one copy (`--in-job 1`), in three alternating runs:
 
@@ -56,3 +59,8 @@ Making and ending a job takes 0.25 ms. With a million objects, `jobs()` takes 0.
 - **That old silence should count against a new search.** A get that began just after a long cut had healed gave up at its home's first no, without one `Lookup`. Every search now lasts long enough to ask the members. That has [a price for very long gathers](bugs/transfer-huge-gather-fails-late.md).
 - **That a new steward deserves two more ticks.** A node that is cut off sees one heir after another go down, so its reads ran past the timeout. So did those to which an heir named a long-dead holder at the last moment.
 - **That a test of three objects covered rule 4.** Their sizes made no shared swarm, and the timer was set before such a swarm exists. Only timing a list of small objects showed the 1.5 s.
+- **That any no is news.** A restarted home's first no gave the search a new timeout, though nobody had counted on that node. Now only the no of a node that had seemed to hold the object does.
+
+## Open
+- Two of the simulator's seeds, 17000001411 and 17000001527, still give a late `ObjectLost`. The first is a gather in slices, at 1.05 `T`, and the second was not traced.
+- Seed 18000004007 gives a false `ObjectLost` to a get that begins 12 ms after a long fault has ended. No `Lookup` left the reader's node, so that node probably was the steward, and still had the holders as down.

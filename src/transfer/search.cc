@@ -115,6 +115,7 @@ void Search::on_denial(PeerId peer, const Failure& why, Time asked) {
   if (found == candidates_.end()) return;
   Candidate& candidate = found->second;
   note_answer(candidate);
+  if (candidate.has_claimed()) last_claim_lost_ = tools_.context.now;
   if (candidate.denied_at == Time::min()) {
     last_denial_ = tools_.context.now;
     last_denier_ = peer;
@@ -216,7 +217,7 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
 // an heir will follow. So the wait for its final list is simply as long as the timeout allows.
 Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
-  Time from = std::max({since, swarm.last_block, last_denial_});
+  Time from = std::max({since, swarm.last_block, last_claim_lost_});
   // Or each slice of a long call would wait anew for a steward that only this node cannot reach.
   if (!tools_.detector.has_timed_out(owner_.node, since)) from = std::max(from, started_);
   // A steward that is working through a long line of questions is only slow.

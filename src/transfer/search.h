@@ -146,6 +146,7 @@ class Search {
   Time listed_ = Time::min();
   Time ask_for_all_at_ = kNever;  // If the latest list was not complete.
   Time last_denial_ = Time::min();
+  Time last_claim_lost_ = Time::min();  // The latest denial by a node that had seemed to hold it.
   PeerId last_denier_ = kSelf;
   std::uint32_t owed_answers_ = 0;
   Failure loss_;  // What the waiters are told, unless a candidate is silent.
