@@ -37,7 +37,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | Measuring | [The benchmark](benchmark-harness.md) · [Real machines](real-machines.md) |
 | Testing | [The simulator](simulator.md) · [The fault test](fault-test.md) · [Fuzzing](fuzzing.md) · [Cluster tests](cluster-tests.md) · [Build time](build-time.md) |
 
-The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [what is only suspected](runs/leads-1.1.md), [the plan for building jobs](runs/jobs-build-plan.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
+The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [what is only suspected](runs/leads-1.1.md), [the promises of jobs and members](runs/promises-of-2.0.md), [jobs in the simulator](runs/jobs-in-the-simulator.md), [the plan for building jobs](runs/jobs-build-plan.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
 
 ## Terms
 The **main job** broadcasts an index while it scatters and gathers small arguments. A **cold** run includes the index, and a **warm** one does not. The **wire limit** is the time that the busiest link needs for its bytes,

@@ -5,6 +5,11 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [A get of a job's object can raise `ObjectLost` just after its node's long cut has healed](jobs-false-loss-just-after-a-heal.md)
+- [A job's freed object gives `ObjectLost` while its steward cannot answer](jobs-freed-object-is-called-lost.md)
+- [`ObjectLost` for a job's object is late if its steward changes during the get](jobs-new-steward-makes-an-error-late.md)
+- [Until it is found out, a namesake denies the copies of the node whose name it took](node-namesake-denies-a-copy.md)
+- [When most nodes drain at once, a drain can run for ten times its patience](owners-many-drains-outlast-their-patience.md)
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)

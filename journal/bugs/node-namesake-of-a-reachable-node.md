@@ -12,6 +12,7 @@ Its workers get `NodeUnreachable`, and its owners have then truly ended. Silence
 
 Two other designs were not built. To give out no ref before a dial would keep a node from working until its seed is up. To mark such refs would slow the errors for half of all old refs, which have no spare bit in their owner's id.
 A node that reaches no peer at all is not found out. Its owners are cut off, and `OwnerDied` is what promise 3a gives for those. It stops when the cut heals.
+If the seed runs on the hidden machine, members disagree on where the name leads. The younger of the two may then stop, even if it is the one that other machines reach, or neither may.
 
 **Wrong guesses.** The first version began its wait anew whenever it had no connection. The two namesakes replace each other's connections every tick, so it never asked.
 The second took a restarted node's earlier life for such a claim, which cost it two needless connections. A claim must now last a timeout.

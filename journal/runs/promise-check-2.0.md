@@ -1,12 +1,44 @@
 # The promise check for version 2.0
 
-**[The last full pass](#all-24-profiles-encrypted-at-2ea92e6a), at 2ea92e6a and encrypted, ended with `NOISY`: no violation, but 25 false errors and 2 late ones in storms of resets, while hosts stalled.**
+**[The first full pass with jobs](#with-jobs), at 3039d905, ended with `FAIL`.** It showed late errors, long drains and freed objects that were called lost. It showed no wrong byte, lost data or crash.
+
+**[The last full pass before jobs](#all-24-profiles-encrypted-at-2ea92e6a), at 2ea92e6a and encrypted, ended with `NOISY`: no violation, but 25 false errors and 2 late ones in storms of resets, while hosts stalled.**
 
 **The first full pass, at 97d56caf, ended with `FAIL`: 953 faults and 695,093 calls showed 7 violations.** All are delays, of two kinds that version 1.1 has too.
 There were no wrong bytes, lost data, false errors or crashes. The machine was starved, so the pass says little about deadlines.
 A review of the changed tests and a run of the earlier reproducers found two regressions, both in datasets and both fixed.
 
 An independent review ran [the check](../../docs/testing.md#the-promise-check). The timeout `T` is 2 s, and 3.5 s in `slow`. Before the last pass only `secure` encrypted, though that is now the default between machines.
+
+## With jobs
+The check now has six more profiles and twelve more rules, for [the promises of jobs and members](promises-of-2.0.md). Five runs at a time had 10 cores, on a machine whose other cores were overloaded.
+
+| Commit | Seed | Profiles | Faults | Calls | Violations | With the corrected rules |
+|---|---|---|--:|--:|--:|---|
+| 9210b348 | 5301 | `jobs`, `heirs`, `rolling`, `joins`, `waves`, for 35 s | 59 | 165,075 | 2,901 | Not judged again. About 1,850 were `ObjectLost` after a job's end, since fixed. Detached objects were not yet a job's, and the check took hosts that had yet to join for alive |
+| 316e4bbb | 5302 | `jobs`, `heirs`, `waves`, `swarm`, `cramped` | 134 | 241,480 | 24 | 1 `lost_in_time` in `jobs`, at `1.53 T` |
+| 3039d905 | 5303 | all 30 | 1,189 | 1,401,526 | 79 | 18, below, and one that was the driver's fault |
+
+| Seed 5303 | Profiles | Entry |
+|---|---|---|
+| 11 `no_hang` | `drains`, `churn` | [Drains outlast their patience](../bugs/owners-many-drains-outlast-their-patience.md) |
+| 4 `lost_in_time` and 1 `gather_in_time`, at up to `1.16 T` | `jobs`, `secure` | [A new steward makes an error late](../bugs/jobs-new-steward-makes-an-error-late.md) |
+| 2 `gone_after_free` | `choked` | [A freed object is called lost](../bugs/jobs-freed-object-is-called-lost.md) |
+
+`rolling`, `waves` and `heirs` passed under the first rules too. `calm`, `flapping`, `resets` and `churn` stalled for 11% to 30% of the time, and the others for under 10%.
+The links are capped, so no run opened several connections for a pair.
+
+**These rules for jobs were changed after they had fired.** A second review checked the first. The others have had none.
+
+| Rule | Change | Why |
+|---|---|---|
+| `lost_cause`, `gone_after_free` | `ObjectLost` for a freed object is a note if the reader could not reach some living node. Its bytes remain a violation | A node that is cut off hears of a free as in promise 10d |
+| `gone_after_free` | An object that may have been lost before its job's end may stay lost | A ref does not name its job |
+| `copies_made` | A holder that is silent for any node may be left out of `locations` | Any node may be the heir that answers |
+| `job_call_cause` | `refs` may raise `NodeUnreachable` while one member is silent for another | It gives no list that may be incomplete |
+| `error_type`, `unreachable_cause` | A put that races its job's end may raise `ObjectFreed`. A scatter may be refused by a draining node that it names | The interface says only that such a put raises, and that puts are passed on |
+
+In `joins` the driver made a job with three copies 0.65 s after the start, on a node that knew one other, and was refused. It now waits for `T` first.
 
 ## All 24 profiles, at 97d56caf
 Three runs at a time shared 6 cores with builds of low priority, on a machine whose load was 60 to 110.

@@ -275,3 +275,21 @@ def test_a_node_that_nobody_can_dial_reads_on_if_no_other_has_its_name(machines)
     hidden = start_hidden(machines, "--join=10.99.0.1:7000")
     wait_until(lambda: "event=name_unreached" in machines.log.read_text(), "it has noticed")
     assert hidden.get(ref) == b"GATTACA"
+
+
+@pytest.mark.xfail(reason="journal/bugs/node-namesake-denies-a-copy.md", raises=plasmid.Error)
+def test_a_namesake_that_keeps_restarting_fails_no_get(machines):
+    seed = "10.99.0.1:7000"
+    reader = machines.start(0, f"--listen={seed}", "--timeout=2s")
+    rightful = start_rightful(machines, f"--join={seed}")
+    assert reader.get(rightful.put(b"GATTACA")) == b"GATTACA"
+    machines.ip(1, f"address add {SHARED}/32 dev lo")
+
+    def has_stopped_after_a_get() -> bool:
+        assert reader.get(rightful.put(b"CATTAG")) == b"CATTAG"
+        return machines.process.poll() is not None
+
+    for _ in range(10):
+        with contextlib.suppress(plasmid.Error, AssertionError):  # It may have stopped already.
+            machines.start(1, f"--listen={SHARED}:7000", "--timeout=2s", f"--join={seed}")
+        wait_until(has_stopped_after_a_get, "the namesake has stopped")

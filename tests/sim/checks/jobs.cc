@@ -34,9 +34,9 @@ void JobChecks::judge_loss(const Call& call, const Call::Item& item, const Failu
                         describe(failure), short_name(object.ref.id), holders_of(object));
   }
   // A ref does not name its job, so the end of that need not reach an object that was lost before.
-  const News* end = object.owner.job->ended;
+  const News* end = object.owner.job->ended != nullptr ? object.free_news : nullptr;
   const auto saw_the_end = [&](const Presence& at) { return at.whole_until >= end->start; };
-  if (end != nullptr && object.free_news == end && object.count_holders(saw_the_end) == 0) return;
+  if (end != nullptr && object.count_holders(saw_the_end) == 0) return;
   if (news_.has_spread(object.free_news, call.start) &&
       !news_.may_be_forgotten(*object.free_news) &&
       !was_hindered_anywhere(call.start - run_.scenario.timeout)) {

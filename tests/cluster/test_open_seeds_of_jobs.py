@@ -1,0 +1,38 @@
+"""Bugs of jobs that a seeded run has shown. A change may shift a seed, so a pass proves no fix."""
+
+import subprocess
+import sys
+
+import pytest
+
+from support import ROOT
+
+
+def simulate(kind: str, seeds: int) -> None:
+    command = [ROOT / "build/release/simulate", "--kind", kind, "--seeds", str(seeds)]
+    subprocess.run(command, check=True)
+
+
+def check_promises(profiles: str, seed: int) -> None:
+    check = [sys.executable, ROOT / "tests/promises/check.py"]
+    subprocess.run([*check, "--profile", profiles, "--seed", str(seed)], check=True)
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-new-steward-makes-an-error-late.md", run=False)
+def test_a_get_of_a_jobs_lost_object_fails_in_time():
+    simulate("jobs", 3000)
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-false-loss-just-after-a-heal.md", run=False)
+def test_a_get_just_after_a_heal_finds_a_jobs_moved_object():
+    simulate("job-cases", 20_000)
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-freed-object-is-called-lost.md", run=False)
+def test_a_freed_object_is_not_called_lost_while_its_steward_is_choked():
+    check_promises("choked", 5303)
+
+
+@pytest.mark.xfail(reason="journal/bugs/owners-many-drains-outlast-their-patience.md", run=False)
+def test_drains_of_most_nodes_end_in_time():
+    check_promises("drains,churn", 5303)
