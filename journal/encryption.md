@@ -45,6 +45,19 @@ After that, `rack` took 1.45 at best on a saturated machine, and 1.62 to 1.67 in
 
 Withdrawing a secret closes all of a node's connections at once. No call failed when 12 nodes did so in the middle of `rack` (at half scale and 2 Gbit/s), but the broadcast took 15 to 25 s instead of 7 s. A swarm recovers badly from losing all its links, and we have not traced why.
 
+## Batches of records
+Since 7acc2dab, OpenSSL reads and writes through a BIO of ours, `TlsSocket`, which moves 192 KiB of records in one system call, and `TCP_CORK` has gone. The buffers belong to the thread. OpenSSL's own buffering BIO
+would take 512 KiB for each connection, or 300 MiB with 600 peers. A connection holds only what its socket refused, which is payload under the budget.
+
+| 3 GB between two nodes, single runs of `plasmid bench links --cases pair --encrypt` | Gbit/s | CPU s/GB |
+|---|--:|--:|
+| A system call for each record (ten cores of a busy machine) | 8.5 | 1.66 |
+| Batches (an idle machine) | 11.1 | 1.38 |
+| Batches and OpenSSL 3.5, which uses VAES (three busy cores) | 13.1 | 0.61 |
+| Batches and [stripes](connections.md) (the idle machine) | 34 to 40 | 1.8 to 2.0 |
+
+The machines differ, and plain transfers were also 30% faster on the idle one. So **these runs show no gain from batches alone,** though a throwaway patch had gained half. The newer OpenSSL matters far more.
+
 ## The default
 Version 1 left encryption off because of its cost, and [patients' data then travelled in clear text](bugs/node-clear-text-by-default.md) beside Dask's TLS. None of the rejected options was built.
 

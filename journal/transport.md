@@ -47,7 +47,7 @@ Our kernels default to BBR, and let a user other than root choose only that or r
 - **A fast link's socket holds a whole window,** once it has had 256 KiB to read at a time. The budget still bounds what can arrive.
 - **No low-water mark at each frame.** It might add a little speed, but a node would no longer see a slow block getting through, which is how it tells slow from stalled.
 
-The cost is that one pair of nodes is limited to what one core can read.
+One connection limits a pair of nodes to what one core can read. Since 2027-01-08 a fast pair has [several](connections.md), and those do use a low-water mark.
 
 ## Wrong guesses
 - **That fewer system calls would pay.** The time goes into what the calls do, not into entering the kernel.

@@ -91,7 +91,8 @@ What it costs:
 - On 30 separate machines at 200 Mbit/s, `larkspur --scale 0.2` took 1.17, 1.17 and 1.24 times the limit at d6b3120, interleaved with 1.32 and 1.26 for c6586bb. With 8 ms at both ends it took 1.14 to 1.15,
   but on other machines, where c6586bb also did better (1.18 to 1.21).
 - The first small get after a quiet time finds the longer queues.
-- No window exceeds an eighth of `--inflight`, so the default carries at most 16 Gbit/s over a round trip of 4 ms.
+- Since 2027-01-08, a swarm has 3 ms of slack above 12 Gbit/s, and a window may take a quarter of `--inflight` above 28 Gbit/s. [The gains](connections.md#what-each-change-gained) were about 27% and 5 to 16%.
+- Below that rate no window exceeds an eighth of `--inflight`, so the default carries at most 16 Gbit/s over a round trip of 4 ms.
 - The delaying relay terminates TCP, so the kernel's slow start on a long path is untested.
 
 ## Wrong guesses

@@ -27,6 +27,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [A push hears late of its owner's death if a cut has delayed its offer](pushes-delayed-offer-restarts-the-timeout.md)
 - [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
+- [With stripes, a destination that TCP disfavours can briefly fall behind the others](pushes-stripes-skew-shares.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)

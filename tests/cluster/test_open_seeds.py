@@ -44,6 +44,11 @@ def test_a_push_whose_offer_was_delayed_fails_in_time():
     subprocess.run(command, check=True)
 
 
+@is_open("pushes-stripes-skew-shares")
+def test_destinations_get_equal_shares_though_they_have_stripes():
+    simulate(7000001368)
+
+
 def run_disabled_unit_test(name: str) -> None:
     flags = ["--gtest_also_run_disabled_tests", f"--gtest_filter={name}"]
     command = [ROOT / "build/release/tests/unit_tests", *flags]
