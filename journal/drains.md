@@ -66,3 +66,4 @@ We left it out for those reasons and for lack of time. **Its cost against the go
 - **That one question to a steward is enough.** A restarted steward drops questions during its census, so drains waited out the second: a median of 1.46 s with two copies, against 0.26 s with one.
   The question is now repeated every 125 ms, and on loopback seven of eight drains take under 0.2 s. On capped links some still took over a second, for a reason that we did not find.
 - **That restarted nodes should take everything.** See the table.
+- **That every handover that succeeds is progress.** In the promise check, drains with a patience of 4 s ran for up to 42 s while most nodes drained. Now only a new minimum of unconfirmed copies counts, or bytes that have not moved before.

@@ -13,6 +13,8 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
     objects = step == wire::Drain::kStop ? 1 : poll();
   } else if (step == wire::Drain::kStart) {
     lapses_after_ = kTicksPerTimeout;
+    fewest_left_ = UINT64_MAX;
+    advanced_.clear();
     start();
   } else if (step == wire::Drain::kStop && context_.draining) {
     context_.draining = false;
@@ -23,7 +25,7 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
   } else if (context_.draining) {
     objects = step == wire::Drain::kPoll ? poll() : 1;
   }
-  return {.objects = objects, .gains = gains_ + handovers_.successes(), .stops = stops_};
+  return {.objects = objects, .gains = gains_, .stops = stops_};
 }
 
 void Drain::start_for_good() {
@@ -35,7 +37,6 @@ void Drain::start() {
   context_.draining = is_open_ = true;
   calling_ = answered_ = std::nullopt;
   fresh_for_ = context_.length_of(kBriefly);
-  advanced_.clear();
   handovers_.begin_drain();
 }
 
@@ -49,7 +50,13 @@ void Drain::close(bool has_succeeded) {
 // answer is still fresh when all else has left too.
 std::uint64_t Drain::poll() {
   if (!is_open_) start();  // It has lapsed, or another call has finished first.
-  if (const std::uint64_t left = handovers_.unconfirmed(); left > 0) return left;
+  const std::uint64_t left = handovers_.unconfirmed();
+  if (left < fewest_left_) {
+    fewest_left_ = left;
+    advanced_.clear();
+    ++gains_;
+  }
+  if (left > 0) return left;
   if (!roster_.shares().are_records_handed_on()) return 1;
   if (calling_ && calling_->missing.empty()) {
     answered_ = std::exchange(calling_, std::nullopt);
@@ -90,9 +97,6 @@ void Drain::on_pong(PeerId node, const wire::NodePong& pong) {
 void Drain::on_advanced(const wire::Advanced& advanced) {
   const ObjectId id{advanced.route.owner, advanced.number};
   if (!context_.draining || store_.find(id) == nullptr) return;
-  if (std::exchange(advanced_since_, handovers_.successes()) != handovers_.successes()) {
-    advanced_.clear();
-  }
   std::uint64_t& best = advanced_[id];
   if (advanced.bytes <= best) return;
   best = advanced.bytes;

@@ -68,8 +68,8 @@ class Drain {
   Ticks lapses_after_ = kTicksPerTimeout;  // Without a poll.
   std::uint64_t stops_ = 0;
   std::uint64_t gains_ = 0;
-  Map<ObjectId, std::uint64_t> advanced_;  // So that moving the same bytes again is no gain.
-  std::uint64_t advanced_since_ = 0;       // The count of successes when that was last emptied.
+  Map<ObjectId, std::uint64_t> advanced_;   // So that moving the same bytes again is no gain.
+  std::uint64_t fewest_left_ = UINT64_MAX;  // Nor is confirming the same copies again, or new ones.
 
   std::optional<RollCall> calling_;
   std::optional<RollCall> answered_;

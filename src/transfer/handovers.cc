@@ -147,7 +147,7 @@ void Handovers::scan_all() {
 std::uint64_t Handovers::unconfirmed() const {
   std::uint64_t count = 0;
   for (const auto& [owner, line] : lines_) {
-    if (line.is_scanning()) ++count;
+    if (line.is_scanning()) return std::max<std::uint64_t>(store_.objects(), 1);
     count += line.put_off.size() + line.refused_by_all.size() + line.short_of_nodes.size();
     if (!is_excused(line)) count += line.waiting.size() + line.open.size();
   }

@@ -344,6 +344,15 @@ TEST_F(Handover, APollDoesNotRestartADrain) {
   EXPECT_FALSE(core_.context().draining);
 }
 
+TEST_F(Handover, ConfirmingTheSameCopyAgainIsNoProgress) {
+  drain_until_roll_call();
+  const std::uint64_t gains = drain(wire::Drain::kPoll).gains;
+  promote(ref_of(1, 8));
+  demote(leaving());
+  ASSERT_EQ(vouch_for_all(), 1);
+  EXPECT_EQ(drain(wire::Drain::kPoll).gains, gains);
+}
+
 TEST_F(Handover, MovingTheSameBytesAgainIsNoProgress) {
   drain(wire::Drain::kStart);
   const auto gains_after = [this](std::uint64_t bytes) {
