@@ -130,7 +130,11 @@ bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
     return true;
   }
   if (!first_partner_ && wire::Kinds<wire::Replicate, wire::Leaving>::include(message)) {
-    first_partner_ = tools_.transfer.roster().take_first_partner();
+    // Owners on many nodes may each scatter a little to one home. A small ring keeps its order.
+    Roster& roster = tools_.transfer.roster();
+    const bool is_small = roster.nodes().size() <= Ring::kPartners + 1;
+    const std::uint64_t offset = is_small ? 0 : checksum_of(bytes_of(tools_.context.settings.self));
+    first_partner_ = static_cast<std::uint32_t>(offset + roster.take_first_partner());
     has_roster_ = false;
   }
   // No repair is possible until the owner has heard of a second holder, or been asked for one.
