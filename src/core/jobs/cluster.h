@@ -55,6 +55,7 @@ class Cluster {
   Peers& peers = tools.transfer.peers();
   const Roster& roster = tools.transfer.roster();
   plasmid::Shares& shares = roster.shares();
+  Time started_at = kNever;
 
  private:
   Map<PeerId, Time> reset_at_;

@@ -345,6 +345,7 @@ void Jobs::take_changes() {
 
 void Jobs::on_time() {
   const Time now = cluster_.context.now;
+  cluster_.started_at = std::min(cluster_.started_at, now);
   follow_view();
   if (ticks_.take_tick(now)) tick();
   if (rounds_.take_tick(now)) on_round();

@@ -10,11 +10,12 @@ Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::Nu
   on_new_view();
 }
 
+// The node through which the others joined knows of none after a restart, until they dial it.
 bool Roll::knows_members() const {
-  const bool has_joined =
-      cluster_.context.settings.seeds.empty() || cluster_.roster.nodes().size() > 1 ||
-      cluster_.context.settings.seeds == std::vector{cluster_.context.settings.self};
-  return is_founder_ || has_joined;
+  if (is_founder_ || cluster_.roster.nodes().size() > 1) return true;
+  const Settings& settings = cluster_.context.settings;
+  return cluster_.started_at < cluster_.context.now - settings.timeout &&
+         std::ranges::count(settings.seeds, settings.self) == std::ssize(settings.seeds);
 }
 
 Roll::Member& Roll::member(PeerId node) {
