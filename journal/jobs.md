@@ -1,91 +1,73 @@
 # Jobs: a steward keeps the directory, and only the holders keep the data safe
 
-2027-01-08. **Designed and model-checked, and not built.** The [build plan](runs/jobs-build-plan.md) maps it onto today's code, and the models in `tests/models` run in `make test`.
+2027-01-08. Designed, model-checked in `tests/models`, and built in `src/core/jobs` (fe5de0b0). The rules below are those of the code. [What changed from the design](#what-changed-from-the-design) has the differences, and 9f4a2a6b has the design as it stood.
 
 ## The problem
-An object ends with its owner's node, whatever `copies` is. When one rack of ten goes, 120 of 120 surviving tasks fail, though every object still has a copy, and a rolling restart loses every detached object.
-Datasets avoid that with [a second durability protocol](datasets.md). The two protocols together account for 88 of the 510 bugs of version 1.1 (model-labelled).
+An object ended with its owner's node, whatever `copies` was. When one rack of ten went, 120 of 120 surviving tasks failed, though every object still had a copy, and a rolling restart lost every detached object.
+Datasets avoided that with [a second durability protocol](datasets.md). The two protocols together account for 88 of the 510 bugs of version 1.1 (model-labelled).
 
 A **job** is an id with a label, a number of copies and a quota. Its objects outlive their worker and their node. They end by a free, by the job's end, or with their last copy.
 There is no consensus, since a cluster of spot machines may have no majority. Each node has a *view* of the members as up, suspect, down, draining or gone, and any view may be wrong for any length of time.
 
 ## The protocol
 ### State
-A **share** is the objects that one life of one node has put into one job, with one number of copies. A share has an `OwnerId` of its own, and its numbers count up from 1.
+A **share** is the objects that one life of one node has put into one job, with one number of copies. A share has an `OwnerId` of its own, of 56 random bits and that number, and its objects count up from 1.
 So a copy and a record need no field for their job, and neither has room for one. `detached=True` puts into the cluster's standing job, which never ends.
 
-| Role | Who | State |
-|---|---|---|
-| Member | every node | The living jobs, and the ids of the ended ones |
-| Holder | a node with a copy | For each copy: cache, provisional or primary. For each share: its job, copies, owner's address and *subscribers*, which are the stewards that may count on this node. Its open handovers |
-| Steward | the first in the share's ranking that is not down, gone or draining, by its own view | The directory: each object's size, checksum and holders. All of it can be rebuilt |
-| Recorder | the first four such nodes, the steward among them | The share's *freed set*: ranges of numbers, or a bitmap where they alternate |
+| Role | Who | State | Class |
+|---|---|---|---|
+| Member | every node | The living jobs, and the ended ones | `Ledger` |
+| Holder | a node with a copy | Each share's job and owner's address. A *feed* of its changes for each steward that may count on it | `Shares`, `Reports` |
+| Steward | the first in the share's ranking, by its own view | The directory: each object's size, checksum and holders. All of it can be rebuilt | `Steward`, `Roll` |
+| Recorder | the steward, and the first four in the ranking that are not draining | The share's *freed set*: a bitmap in which equal words are kept once | `Frees` |
 
-A share's **ranking** begins with its owner's address, in any life. The other members follow by rendezvous hashing of that address's *tag*, a hash of 24 bits. A steward that did not make the share is its **heir**.
-So all shares of a dead node have one heir, and a restarted node takes its own back. A node that is only *suspect* stays steward and counts as a holder: that state steers reads and new copies, and starts no census and no repair.
-
-### Messages
-Each is batched by share, and repeated until it is answered. A link delivers in order, but may lose its tail.
-
-| From, to | Message | Answer |
-|---|---|---|
-| putter, holder | `Offer` a provisional copy, with its share's description | `Stored` |
-| putter, holder | `Commit` these numbers | `Committed`, with those that are now primaries |
-| steward, member | `Census` of a window of numbers | `Report`, even if empty |
-| holder, subscriber | `Report` of each copy's role, with size and checksum for a census | `Confirm`, with those that are freed, or `NotSteward` |
-| steward, member | `Place` a primary, from this source | a `Report` |
-| steward, holder | `Demote`: this primary seems surplus, so ask these witnesses | a `Report`, if it lets go |
-| holder, witness | `AskToVouch`, with the handover's serial | `Vouch` |
-| anyone, recorder | `Record` these frees | `Recorded`, and whether it is draining |
-| steward, holder | `Drop` | `Dropped` |
-| anyone, member | `Ended`: this job | `Recorded` |
-| reader, steward | `Lookup` | The holders and the silent members, or freed, or lost |
-| steward, member | `Query`, and later `Heard` | `Answers`, with its life and a digest of its view; later `Gained` |
+A share's **ranking** begins with its owner's address, in any life, unless that is down or gone. The members that are up or suspect follow, by rendezvous hashing. The node that made the share is its *founder*, and any other steward is its **heir**.
+So all shares of a dead node have one heir, and a restarted node takes its own back. [The protocol](../docs/protocol.md#about-jobs) lists the messages.
 
 ### Rules
 **Puts**
-- **P1.** A put's copies are provisional: they are not served, do not vouch, and are no source for a repair. A holder may drop one whenever it doubts the putter.
-- **P2.** Once `copies` nodes have stored theirs, the putter commits them. The put returns only when each has answered that its copy is a primary, so a put with one copy on its own node needs no message.
-- **P3.** A put that raises while its node lives frees its numbers. A draining node passes the put's copy on to another, and commits it there.
+- **P1.** The founder records an object before its first copy is sent. A put returns once `copies` nodes have said that theirs is a primary.
+- **P2.** A put that raises, or whose worker ends, is freed by its node.
+- **P3.** A draining node passes a put's copies on to others.
 
 **Stewards**
-- **S1.** A node that finds itself the steward of a share that it has heard of asks every member for a census. It counts a holder only on a report from that holder's present life, so one that rejoins with its primaries is asked again.
-- **S2.** A holder reports to the steward of its own view, and to any node that asks for a census. Each of those becomes a subscriber.
-- **S3.** A holder tells every subscriber of every change, until that subscriber answers `NotSteward` or restarts. Changes that pile up for a silent one collapse into "ask me again".
+- **S1.** A node that finds itself the heir of a share that it has heard of calls the roll, and each member's first answer is its census. It counts a holder only on a feed that it has heard from the start, which a *term* shows.
+- **S2.** A holder feeds the steward of its own view, and any node that calls the roll.
+- **S3.** A feed ends when its steward resigns, restarts or is found absent. One that begins again lists all copies, and voids what was said before.
 - **S4.** A node that stops being the steward discards its directory. An object that a steward does not know is adopted, and is never taken for freed.
+- **S5.** An heir with no heap for all the records repairs one window of 16,384 numbers at a time.
 
 **Repairs and handovers**
-- **R1.** A steward that sees too few primaries orders another, from any whole copy that is not provisional. A node that is draining, or knows of the free or the end, refuses.
-- **R2.** A steward that sees a surplus or draining primary names `copies` witnesses to its holder. That is only a hint, and so is everything else that a steward says but `Drop`.
-- **R3.** A steward clears [a holder's doubt about its cache](../docs/durability.md#sparing-last-copies) only after its census, and begins one if it has never heard of the share. No home answers in its place, and no silence of an owner's node excuses a share.
+- **R1.** A steward that sees too few primaries orders another, from any whole copy. A draining node refuses, and one that knows of the free or the end drops the new copy at once.
+- **R2.** A steward that sees a surplus or draining primary names `copies` witnesses to its holder, and does so again every `2 T`. That is only a hint, and so is everything else that a steward says but `Drop`.
+- **R3.** A steward clears [a holder's doubt about its cache](../docs/durability.md#sparing-last-copies) only once it has recorded all that holder's copies. No home answers in its place, and no silence of an owner's node excuses a share.
 - **H1.** A primary becomes cache only when `copies` other nodes have vouched, all in answer to this very handover. Nodes count by their proved address.
 - **H2.** A node vouches only for a primary that it has hashed since it heard of that handover. It must have no handover of its own for that object, and must not be draining.
 - **H3.** A node that is not draining ends its own handover when it is asked to vouch. All answers to that handover are then void.
 
 **Frees and ends**
-- **F1.** Every free is added to the freed set, and returns once the recorders in the caller's view have confirmed it, one of them on another node if the cluster has one. Unless the steward says within a few ticks that it knows all holders and has told them, the caller's node tells every member itself.
-- **F2.** A steward has every reported copy dropped whose number is in the freed set. Nothing else drops a primary but a job's end, damage, and J4.
-- **F3.** A node that has a freed set tells it to each new recorder in its view, and sets merge by union. A set is kept for as long as its share has any object.
-- **J1.** A node takes a put only into a job that it knows as living. If it knows nothing of that job it asks the members, and raises unless one knows it as living and none as ended.
-- **J2.** `end_job` tells every member, and returns when each has confirmed or has been silent for `T`; gossip reaches the rest. A member drops the job's copies, and a steward records all numbers of its shares as freed.
+- **F1.** Every free is added to the freed set, and returns once the recorders in the caller's view have confirmed it, one of them on another node if one runs. Unless the steward says within a few ticks that it has told all holders, the caller's node tells every member itself.
+- **F2.** A copy is dropped if its number is in a freed set that its holder or its steward has. Nothing else drops a primary but a job's end, damage, and J4.
+- **F3.** A node that keeps a freed set tells it to each new life among the recorders in its view, and sets merge by union.
+- **J1.** A node takes a put only into a job that it knows as living. Unless it heard of the job from its maker, it first asks the members, once, and raises unless one knows it as living and none as ended.
+- **J2.** Making and ending a job tell every member. `end_job` returns when each has confirmed or has been silent for `T`. Each node also retells all its records to five neighbours, which reaches the rest.
 - **J3.** A job that is not detached also ends on proof that its creator's connection has ended.
-- **J4.** A holder drops its own copies of a job that is not detached once the creator has been silent for `--orphan-time`, and tells only its subscribers. A `Place` carries that silence's age, so a repair does not restart it.
+- **J4.** A node drops its copies of a job that is not detached, and refuses puts, once its view has had the creator's node down for `--orphan-time`. A node that has just started takes over the others' count.
 
 **Drains and reads**
-- **D1.** A draining node takes no primary, vouches for none, and counts as no recorder. It waits for no steward: it asks its partners what they have, orders the missing copies and chooses its witnesses itself, last copies first.
-- **D2.** A drain is over when no primary is left, and its freed sets and ends have been confirmed anew by four nodes that are not draining, or by all such that are up. An exit at the deadline is a crash like any other.
-- **L1.** A reader asks the ref's home, its second holder and then the first in the ranking that it can reach, and moves on as soon as one is suspect or stalls. Any whole copy that is not provisional serves, with no lease.
-- **L2.** A steward that knows of no free and no copy asks every member, once for all the readers that are waiting. It says `ObjectLost` when each present life has said no or is silent, and names the silent ones, which the reader tries for itself.
-- **L3.** A member that has said no remembers the id. If it then gains a copy it tells the steward, and vouches for that copy only once the steward has heard.
+- **D1.** A draining node takes no primary and vouches for none. It waits for no steward: it orders the missing copies and chooses its witnesses itself.
+- **D2.** A drain is over when every copy has been vouched for, cached ones too, and its freed sets and jobs have been confirmed by the nodes that take its place.
+- **L1.** A reader asks the ref's home, its second holder and the steward. Any whole copy serves, with no lease.
+- **L2.** A steward that knows of no free and no copy calls the roll, once for all waiting readers. Its answer is final only when a whole call has passed with no report of that object, and no member has come, or has left without answering. It names the members that are silent or down, which the reader tries for itself.
+- **L3.** A reader's node that hears nothing from the steward for `T/5` asks every member itself. Only those that have a copy answer.
 
-Clocks remain in four places, and none bears on I1 to I4. J4 is one, and counts as a crash of that holder. An answer to a handover lapses after `T/2`, which only narrows the time in which a crash goes unnoticed.
-A member forgets its no after `2 T`, and a steward counts it for `T`, so I5 needs clocks whose rates are within a factor of two.
+No clock bears on I1 to I4, but for J4, which counts as a crash of that holder.
 An end, or the freed set of an empty share, is forgotten after `--orphan-time`, whoever is still down. A holder that was away for longer brings its objects back, where they are listed and can be ended again. That is a leak, and never a loss.
 
 ## The invariants, and why they hold
 **I1. Only a crash or damage costs a primary.** After a put has returned, and until somebody frees the object or ends its job, its primaries and those lost to crashes number at least `copies`.
 
-By P2 there were `copies` primaries. By F2 none is dropped, since a freed set only ever gains numbers that somebody freed, and numbers are never reused. That leaves handovers.
+By P1 there were `copies` primaries. By F2 none is dropped, since a freed set only ever gains numbers that somebody freed, and numbers are never reused. That leaves handovers.
 Of those that have succeeded, take the one that began last. By H1 and H2, each of its witnesses had a primary and no handover at some moment after that beginning. To let go, a witness would need a handover that began later still, and none has succeeded.
 So all `copies` witnesses have their primaries, or have crashed. The argument orders events but reads no clock, and uses no view and nothing that a steward says.
 
@@ -94,12 +76,12 @@ So all `copies` witnesses have their primaries, or have crashed. The argument or
 The knowledge only grows, so it merges in any order. By F3 it reaches the first node in the ranking, which is the steward. By S2 each copy is reported there, even one that lands later, and by F2 it is dropped.
 F1 puts the knowledge on four nodes if so many are in reach, and D2 keeps a rolling restart from wearing that down while four others are up. Until the news reaches it, a node may still serve its copy, as [promise 10d](../docs/guarantees.md#10-datasets) allows for datasets.
 
-**I3. A put that fails before its commit leaves nothing, and so does any that raises while its node lives.** The first follows from P1, and the second from P3 and I2.
+**I3. A put that raises while its node lives leaves nothing.** That follows from P2 and I2.
 
 **I4. At rest, an object that has any copy has exactly `copies` primaries,** given nodes with room. By S1, S3 and S4 the one steward's directory is then the truth, and R1 and R2 act on any difference.
 
-**I5. No drain causes a false `ObjectLost`.** By L3, a member that has said no is nobody's witness until the steward knows of its copy. So a primary can only move to a member that has yet to answer, and the last of those says yes, or is silent at the verdict.
-This assumes that the steward's view names every life that has taken a primary. So a node takes none until its observers know it, and a steward that gets another digest merges the views and asks the new lives.
+**I5. No drain causes a false `ObjectLost`.** Some member has the object when a roll call begins. If the steward has its record, it names that member, and its answer is not final. Otherwise the number is still in that member's feed, and is reported before the member's answer, even if the copy has left since.
+If the member exits first, the call is void. This assumes that the steward's view names every life that had a copy when the call began.
 
 ### The hard cases
 | Case | What happens |
@@ -108,10 +90,10 @@ This assumes that the steward's view names every life that has taken a primary. 
 | A free races a takeover | The free needs no directory: it is a record at the recorders. An heir that has not yet heard of it may repair the object, and drops the new copy too when the record comes |
 | A node returns after its heir took over | It is first in the ranking, so it is the steward again. Its old directory can only give bad hints, and S3 has every holder that it counted on correct it. It learns the frees by F3 |
 | A job ends across a partition | One side drops its copies. The other goes on reading and putting until the heal, and then drops them all. No silence ends a job, so a side that is cut off from the creator cannot end it for the other |
-| A put races its job's end | After `end_job` has returned, only a node that was silent has not heard. A node that has heard of the end refuses the `Offer` or the `Commit`, and the put raises. Otherwise it returns, and the end frees its object. Either way nothing stays |
-| A put raises | I3. If its node dies between the first `Commit` and the return, the object may stay. It is whole, is listed by `refs(job)`, and ends with the job |
-| Drains move a copy between two questions | The new holder's word reaches the searcher before the old holder can let go (L3) |
-| An heir is short of memory | It keeps only the freed set and the list of holders, and repairs one window of 65,536 numbers at a time, in 2 MB. It sends frees to all the share's holders, and answers a reader by asking the members. With no room even for a record, the free raises `StoreFull` |
+| A put races its job's end | After `end_job` has returned, only a node that was silent has not heard. A node that has heard of the end refuses the seal, and the put raises. Otherwise it returns, and the end frees its object. Either way nothing stays |
+| A put raises | I3. If its node dies before the return, the object may stay. It is whole, is listed by `refs(job)`, and ends with the job |
+| Drains move a copy between two questions | The old holder's report voids the call for that object (L2) |
+| An heir is short of memory | It repairs in windows (S5), clears no doubt, and names all the share's holders to a reader. Frees go to every member. `refs(job)` raises, and `jobs()` leaves that share out of its totals |
 | The steward and all recorders crash | Holders report to the next, which adopts everything. Frees that a holder had missed are lost, which is a leak |
 
 ### Refs and names
@@ -130,9 +112,38 @@ Those 15 bytes pass through a fixed permutation that mixes every bit, such as a 
 The tag gives the ranking, and the steward gives the size, checksum and holders. An old name parses, and gives `ObjectLost`. A dataset from a path stays cache, with its keeper.
 
 A **worker's object** is in a share whose ranking is that worker alone. It uses R1, R2 and H1 to H3 unchanged, and its `Demote` carries `copies`, which must be fixed when the number is issued.
-That steward has issued every number and has no heir, so for it an absent record is a free, and it needs no recorders and no commit. Its readers keep their leases, for promise 3b.
+That steward has issued every number and has no heir, so for it an absent record is a free, and it needs no recorders. Its readers keep their leases, for promise 3b.
+
+## What changed from the design
+| The design | What was built | Why |
+|---|---|---|
+| A member that had said no remembered it, reported a later copy, and vouched for it only once it was heard (the old L3) | The roll call of L2 | Five of the sixteen open points were faults of that rule, and their proposed answers tied drains and fetches to searches, with three clocks. Holders already tell stewards of every change in order, so a search needs only a barrier in those feeds. Members keep nothing for it, and no drain waits |
+| Only the steward searches | L3 | In the simulator 2.5% of the seeds gave a false `ObjectLost`. A reader that is cut off from a steward which all others reach never gets an heir |
+| Subscribers that are told of everything for ever, with a rule for piles of changes | Feeds that end, and begin again with a census | One path serves a new heir, a restart, a return and a pile |
+| A draining owner hands its shares to an heir | It stays their steward until it is gone | Its late puts need its directory, and the drain needs no steward |
+| Provisional copies, and a commit | P1 and P2 | A commit costs two messages for each destination of a scatter. Without it, a put whose *node* dies may leave whole objects, which are listed and end with the job. No protocol closed that gap altogether |
+| Each holder times the creator's silence, and orders carry its age | J4 reads the view | The view is common to all that can reach each other, so a handover cannot bring a copy to a node with an older clock. A creator that is stopped, on a node that runs, keeps its job |
+| Gossip of the view carries ends | J2's neighbours | The view's records have a fixed size, and its links must stay light |
+| Each holder is told a share's number of copies | It is the last byte of the id | A holder needs it to let go, and no steward's word can now lower it |
+
+## What it costs
+These are from one busy machine, with three cores for all nodes. `plasmid bench heirs` gives the first five.
+
+| A million objects of 64 bytes with two copies, on eight nodes | |
+|---|--:|
+| From the founder's death being noticed to a whole census | 0.61 s |
+| The repair of its own copies, after that | 0.68 s |
+| The heir's memory for an object | 31 bytes |
+| `refs(job)` | 0.65 s |
+| `end_job` returns, and all copies are gone | 0.20 s, and 0.37 s later |
+| The founder's growth for an object with one copy, buffers included: in a job, and detached as before | 80 and 80 bytes; 80 and 50 |
+| The same with two copies | 166 and 164 bytes; 167 and 166 |
+
+The record is the same struct in both, so the single 50 is not its size. A scatter into a job sends no report, since the founder has recorded the homes.
 
 ## Where the first design was wrong
+The next three sections name rules as the design at 9f4a2a6b numbered them.
+
 The first sketch had heirs too. Each of these was one of its rules.
 
 | The sketch | The counter-example | Now |
@@ -167,37 +178,37 @@ A review of the first whole version (0ed2098f), by reading, could not break I1. 
 The checker had already broken a first version of the rule with counts. That one ignored the lives of silent members, and missed one that was silent in both rounds, but had started, taken the copy and handed it on in between.
 
 ## Open points, from a second attack
-A second review went after L3 and the rules that no model covers. It could not break I1 either. **The rules above do not yet answer these.** O1 was shown in `search.py`, which now obeys its rule. The others are by reasoning alone, and so are their rules.
+A second review went after L3 and the rules that no model covers. It could not break I1 either. O1 was shown in `search.py`, and the others by reasoning. `simulate --kind job-cases` has scripts for them.
 
 **Losses**
 
-| | Rule | Counter-example | Proposed rule |
+| | Rule | Counter-example | How it was settled |
 |---|---|---|---|
-| O2 | D2 | The only primary crashes with its steward, and A has a cached copy. A drains at once, has no primary left, and exits with the last copy | A drain also needs a vouch for each cached copy, or else hands it on as a primary |
-| O3 | J4 | B has been cut off from a living creator for nearly `--orphan-time`, and A has not. A drains, B vouches, A lets go, and B drops the only copy a second later. Nothing crashed | A question and a `Place` carry the age of the sender's last word from the creator. The receiver keeps the *younger* of that and its own, so one steward's cut cannot age a holder's other copies either |
-| O4 | R3 | An heir that is short of memory has finished its census, but holds one window. Its scan finds no last copy among the records that it has discarded, and clears the doubt | The holder names its cached numbers, and each is cleared only by a primary that has answered since the doubt began. An absent record clears nothing |
-| O5 | R3, D1 | A copy that a draining node orders comes from no steward, so nobody tells its target of a loss. It evicts the last copies of a share whose steward is silent. [Today's drains did the same](bugs/owners-repair-outwaited-an-owner.md) | Such an order always begins a doubt. Since a drain must not wait for a steward, any holder's fresh word that it has the primary ends it |
+| O2 | D2 | The only primary crashes with its steward, and A has a cached copy. A drains at once, has no primary left, and exits with the last copy | As proposed: a drain hands over cached copies too (D2) |
+| O3 | J4 | B has been cut off from a living creator for nearly `--orphan-time`, and A has not. A drains, B vouches, A lets go, and B drops the only copy a second later. Nothing crashed | J4 reads the view instead of carrying ages |
+| O4 | R3 | An heir that is short of memory has finished its census, but holds one window. Its scan finds no last copy among the records that it has discarded, and clears the doubt | An heir that has left out any of a holder's copies clears no doubt of that holder's |
+| O5 | R3, D1 | A copy that a draining node orders comes from no steward, so nobody tells its target of a loss. It evicts the last copies of a share whose steward is silent. [Today's drains did the same](bugs/owners-repair-outwaited-an-owner.md) | See [sparing last copies](../docs/durability.md#sparing-last-copies) |
 
 **False errors**
 
-| | Rule | Counter-example | Proposed rule |
+| | Rule | Counter-example | How it was settled |
 |---|---|---|---|
-| O1 | L3, I5 | All say no but A. Then N starts, its observers learn of it, and it takes A's primary. It never said no, so it vouches, and A exits. Every digest that the steward has is older than N, and the verdict is `ObjectLost` | A life vouches only once every search that is open must know of it: `2 T` after its observers do. If drains to new nodes cannot wait so long, a member that has said no reports each new life as it would a copy, before it admits that life |
-| O6 | L2 | A and B are silent for the steward, but not for the reader. B tells the reader no, A hands over to B, and A says no. L3 bound neither | A reader's own question is a `Query` too. L3 is owed to each node that was told no, and not to the steward of the member's view, which may have changed since |
-| O7 | L3 | B says no, and then fetches from A. A evicts its cached copy, or restarts, and says no while `Gained` is on its way. No vouch was needed, and B has the object | A member that is fetching says so instead of no. One that has said no begins a fetch only once the asker has heard, or the no has lapsed |
-| O8 | L2's clocks | A silent member takes `T` to count as silent, and the others' noes last `T`, so they have just lapsed. If they are counted from their arrival instead, one that was delayed by over `T` outlives the member's memory of it | A no counts from when its `Query` was sent, and the steward asks again every `T/2` |
-| O9 | L3, D1 | B says no to a steward, which dies. B can never be heard, so it cannot vouch for `2 T`, and a drain to B waits for a steward after all | B refuses such a copy at once, and the drain takes another partner. The proven end of the asker's life releases B |
-| O10 | J1 | A detached job is made, and its node crashes or drains before gossip has left it. No member knows the job, so every put raises | Making a job returns as a free does (F1), and D2 covers living jobs too |
+| O1 | L3, I5 | All say no but A. Then N starts, its observers learn of it, and it takes A's primary. It never said no, so it vouches, and A exits. Every digest that the steward has is older than N, and the verdict is `ObjectLost` | A's exit, or N's coming, voids the call. It remains open if a steward hears of A's exit and completes a new call before it hears of N |
+| O6 | L2 | A and B are silent for the steward, but not for the reader. B tells the reader no, A hands over to B, and A says no. L3 bound neither | The reader asks a candidate again after another's later no, as for a worker's object |
+| O7 | L3 | B says no, and then fetches from A. A evicts its cached copy, or restarts, and says no while `Gained` is on its way. No vouch was needed, and B has the object | A's eviction is a report, which voids the call, and B reports in the next |
+| O8 | L2's clocks | A silent member takes `T` to count as silent, and the others' noes last `T`, so they have just lapsed. If they are counted from their arrival instead, one that was delayed by over `T` outlives the member's memory of it | There is no memory of a no, so nothing lapses |
+| O9 | L3, D1 | B says no to a steward, which dies. B can never be heard, so it cannot vouch for `2 T`, and a drain to B waits for a steward after all | Vouching does not depend on searches |
+| O10 | J1 | A detached job is made, and its node crashes or drains before gossip has left it. No member knows the job, so every put raises | As proposed: making a job waits for three other nodes, and D2 covers jobs |
 
 **Frees and ends that do not hold**
 
-| | Rule | Counter-example | Proposed rule |
+| | Rule | Counter-example | How it was settled |
 |---|---|---|---|
-| O11 | F1 | B has fetched from A and not yet reported. The steward drops A's copy, says that it knows all holders, and dies. B is healthy and serves the freed object until an heir has its report, which is over `T` | `Dropped` names the nodes that were sent bytes since the holder's last confirmed report, and the steward's word waits for their `Dropped` too. A member that is told of a free while it has no copy remembers it for `2 T` |
-| O12 | F1 | With the steward dead, 1,000 nodes that each free one of its objects in a tick send a million messages in that tick | The first recorder that has confirmed tells the members, in one batch for each tick |
-| O13 | J1, J2 | B confirms an end and restarts, so a node that was never silent has not heard. It asks, one that missed the end answers first, and the put returns after `end_job` has | A new life takes a put or an `Offer` only once it has merged the ends from its observers. J1 waits for every member that is up |
-| O14 | J3, J4 | A creator's machine vanishes, so there is no proof. J4 drops copies but ends nothing: every member lists the job for ever, and a put into it returns and is then dropped | A member forgets a job when J4 would drop its copies, and J1 refuses from then on. A view's *down* is never J3's proof |
-| O15 | forgetting | Only the steward can know that a share is empty, and not while a holder is cut off. And a recorder that has forgotten is taught again by F3, with a new clock, so under churn nothing is ever forgotten | Records carry their age, which merges as the greater. Only a steward starts that clock, after a census, and any reported copy stops it |
+| O11 | F1 | B has fetched from A and not yet reported. The steward drops A's copy, says that it knows all holders, and dies. B is healthy and serves the freed object until an heir has its report, which is over `T` | Not closed. B serves it until an heir has its report, as promise 10d allows a node that missed a free. A member remembers a free for `2 T`, for copies that are on their way |
+| O12 | F1 | With the steward dead, 1,000 nodes that each free one of its objects in a tick send a million messages in that tick | Not closed. It happens only between a steward's death and its being found down, and each node's frees of one share go in batches of 4,096 |
+| O13 | J1, J2 | B confirms an end and restarts, so a node that was never silent has not heard. It asks, one that missed the end answers first, and the put returns after `end_job` has | J1. The simulator showed it in 2 of 300 scripted seeds while any record of a job's life was believed |
+| O14 | J3, J4 | A creator's machine vanishes, so there is no proof. J4 drops copies but ends nothing: every member lists the job for ever, and a put into it returns and is then dropped | As proposed (J4). The simulator then showed that each restart began the count anew |
+| O15 | forgetting | Only the steward can know that a share is empty, and not while a holder is cut off. And a recorder that has forgotten is taught again by F3, with a new clock, so under churn nothing is ever forgotten | Ends carry their age. A steward that has found its share empty for `--orphan-time` tells the members to forget its frees. A new steward begins that count anew |
 | O16 | names | A name has 4 bytes for its number, and the share also numbers detached objects. After 2^32 puts a name cannot be formed, or is an earlier one's | Datasets have shares of their own, and a share that reaches 2^32 gives way to a new one |
 
 ## The models
@@ -210,6 +221,8 @@ A second review went after L3 and the rules that no model covers. It could not b
 
 The random runs have one object, arbitrary views, cuts, stalls, crashes, restarts, drains, readers, frees and ends. A node repeats only what is unconfirmed, so a fact that nobody must pass on stays unknown, and a run must come to rest.
 Without whole turns of work between the faults, the first scheduler missed six mutations in 3,000 seeds. The rarest now takes 10,185, and two that 50,000 seeds miss have a scripted case.
+
+The models are those of the design: `search.py` has the old L3, and `heirs.py` has commits. The roll call has only the argument of I5, unit tests and the simulator.
 
 **They leave out** room, heap, damage, batches, J1, J3, J4, R3, F1's word to every member, the forgetting of records, a member that nobody has heard of, and all deadlines. The eviction of a cached last copy has [its own rule](../docs/durability.md#sparing-last-copies), which stays.
 Under a lasting partial cut, two stewards can undo each other's work for ever. That costs only bandwidth, and a steward should wait a few timeouts before it hints at a surplus.
@@ -258,3 +271,5 @@ These figures are computed. The speed of repair has yet to be raced on real link
 - **That faster repair makes random placement as safe.** Copying takes `1/S` of the time with `S` partners, but `S` times as many deaths are fatal, so those cancel. The time to notice a death does not shrink, and counts `S` times.
 - **That a takeover is bound by the network.** Its bytes take 15 ms. Reports that come holder by holder touch the records in random order, which costs three or four times the CPU of windows.
 - **That a holder need only tell its present steward.** A steward that was only thought dead keeps a directory that nobody corrects. Hence S3.
+- **That a node which is not the steward can stay silent.** After a job's end no node is, so readers waited for `T` and got `ObjectLost`, in 5% of the simulator's seeds. Whoever knows of the end now answers.
+- **That a hint need be sent only once.** A handover can come to nothing, and the surplus then stayed for good.

@@ -98,6 +98,8 @@ void Reports::send(Share& share, Feed& feed) {
     feed.sent.push_back(feed.changes.back());
     holdings.push_back(describe(share, feed.changes.back()));
     feed.changes.pop_back();
+    // The steward then forgets this home, though a scatter may still be on its way here.
+    if (holdings.back().change == wire::Change::kGone) feed.omits_puts = false;
   }
   feed.must_speak = false;
   if (!feed.has_news()) {
