@@ -50,7 +50,6 @@ class Session final : private os::ForkObserver {
   const Address& address() const { return greeting_.welcome.self.node; }
   uid_t node_user() const { return greeting_.user; }
   OwnerId owner() const { return greeting_.welcome.self.owner; }
-  OwnerId resident() const { return greeting_.welcome.resident; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }
   bool must_confirm_pushes() const { return greeting_.welcome.must_confirm_pushes != 0; }

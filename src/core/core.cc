@@ -11,32 +11,6 @@
 #include "wire/dataset_messages.h"
 
 namespace plasmid {
-namespace {
-
-template <class Handle>
-void deliver(Buffer& messages, Handle handle) {
-  const Buffer taken = std::exchange(messages, {});
-  Bytes unread = taken;
-  while (const auto message = wire::take_message(unread)) {
-    check(handle(*message), "a node and its resident owner understand each other");
-  }
-}
-
-}  // namespace
-
-Resident::Resident(const wire::Route& self, Duration timeout, WorkerLinks& others, HeapBudget& heap)
-    : others_(others),
-      directory_(self, timeout, said_, [&heap](std::uint64_t bytes, bool is_optional) {
-        return heap.take(bytes,
-                         is_optional ? HeapBudget::Use::kOptional : HeapBudget::Use::kReading);
-      }) {}
-
-void Resident::flush(Worker& self, Time now) {
-  deliver(heard_,
-          [&](const wire::Message& message) { return directory_.on_message(message, now); });
-  if (directory_.deadline() <= now) directory_.on_time(now);
-  deliver(said_, [&](const wire::Message& message) { return self.on_message(message); });
-}
 
 // Owner ids and request tags count up from the incarnation, so none matches one from before a
 // restart.
@@ -53,18 +27,23 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
       admission_(store_, spiller_, settings.full_timeout, context_.now),
       transfer_(context_, {memory, heap_, store_, spill_file_, restorer_, admission_}, links),
       ticker_(settings.timeout),
-      resident_({settings.resident(), settings.self}, settings.timeout, worker_links, heap_),
-      tools_{context_,   heap_,
-             store_,     spill_file_,
-             spiller_,   restorer_,
-             admission_, transfer_,
-             resident_,  resident_.directory(),
-             workers_,   layer_,
-             {},         (settings.incarnation >> 1) + 1},
+      links_(worker_links),
+      tools_{context_,
+             heap_,
+             store_,
+             spill_file_,
+             spiller_,
+             restorer_,
+             admission_,
+             transfer_,
+             links_,
+             workers_,
+             layer_,
+             {},
+             (settings.incarnation >> 1) + 1},
       jobs_(std::make_unique<jobs::Jobs>(*this, tools_)),
-      next_owner_(settings.incarnation) {
+      next_owner_(settings.incarnation + 1) {
   tools_.jobs = jobs_.get();
-  add_worker();  // The resident.
 }
 
 Core::~Core() = default;
@@ -72,7 +51,7 @@ Core::~Core() = default;
 Time Core::deadline_of_work() const {
   if (tools_.pace.has_work()) return context_.now;
   return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
-                   resident_.deadline(), jobs_->deadline(), layer_ ? layer_->deadline() : kNever});
+                   jobs_->deadline(), layer_ ? layer_->deadline() : kNever});
 }
 
 bool Core::on_peer_message(PeerId link, const wire::Message& message) {
@@ -237,21 +216,22 @@ OwnerId Core::add_worker(int process) {
 }
 
 void Core::add_steward(OwnerId share, Buffer& inbox) {
-  resident_.stewards().emplace(share, &inbox);
+  links_.inboxes.emplace(share, &inbox);
   workers_.emplace(share, std::make_unique<Worker>(tools_, share, 0, answered_));
   workers_.at(share)->owner()->on_new_roster();
 }
 
 void Core::remove_steward(OwnerId share) {
   remove_worker(share);
-  resident_.stewards().erase(share);
+  links_.inboxes.erase(share);
 }
 
 Layer::Seat Core::attach(Layer& layer) {
   layer_ = &layer;
   const OwnerId id = add_worker();
   transfer_.handovers().leave_to_datasets(id);
-  return {id, resident_.add_guest(id)};
+  links_.inboxes.emplace(id, &for_layer_);
+  return {id, for_layer_};
 }
 
 void Core::publish(const Pin& copy) {
@@ -288,12 +268,11 @@ void Core::flush() {
   do {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
-    resident_.flush(*workers_.at(resident()), now);
     jobs_->flush();
     answered_.clear();  // Destroying a request releases its share of the backlog.
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
-  } while (flush_transfers() || !answered_.empty() || !resident_.is_flushed() ||
-           !jobs_->is_flushed() || !tools_.deferred.empty() || (layer_ && layer_->flush()));
+  } while (flush_transfers() || !answered_.empty() || !jobs_->is_flushed() ||
+           !tools_.deferred.empty() || (layer_ && layer_->flush()));
   ticker_.run_if(needs_ticks(), now);
 }
 
@@ -375,18 +354,18 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"failed_reads", context_.errors.failed_reads},
           {"refusals_for_room", context_.errors.refusals_for_room + datasets.refusals_for_room},
           {"bad_blocks", context_.errors.bad_blocks},
-          {"detached_objects", tools_.resident.objects() + jobs_->detached_objects()},
+          {"detached_objects", jobs_->detached_objects()},
           {"encrypts", context_.settings.encrypts ? 1 : 0},
           {"members_up", transfer_.roster().nodes().size() - transfer_.roster().closed()},
           {"silent_subjects", membership().silent_subjects()},
           {"draining", context_.draining ? 1 : 0},
-          {"workers", workers_.size() - resident_.hosted()}};
+          {"workers", workers_.size() - links_.inboxes.size()}};
 }
 
 void Core::send_owners(OwnerId worker, wire::Tag tag) {
   std::vector<OwnerId> owners;
   for (const auto& [id, other] : workers_) {
-    if (other->owner() != nullptr && (id == resident() || !is_built_in(id))) owners.push_back(id);
+    if (other->owner() != nullptr && !is_built_in(id)) owners.push_back(id);
   }
   wire::append(tools_.links.outbox(worker), wire::Owners{tag}, owners);
 }

@@ -72,46 +72,23 @@ class Layer {
   ~Layer() = default;
 };
 
-// The owner of detached objects, which lasts as long as its node does. It runs the same Directory
-// as any worker. To the rest of the node it is one more worker, whose socket is a pair of buffers.
-class Resident final : public WorkerLinks {
+// The links to workers, and to the parts of the node that act as workers: the Layer's, and the
+// stewards of jobs' shares. The messages for those collect in buffers.
+class BuiltInLinks final : public WorkerLinks {
  public:
-  Resident(const wire::Route& self, Duration timeout, WorkerLinks& others, HeapBudget& heap);
+  explicit BuiltInLinks(WorkerLinks& others) : others_(others) {}
 
   Buffer& outbox(OwnerId worker) override {
-    if (worker == guest_) return for_guest_;
-    if (Buffer** inbox = find_in(stewards_, worker)) return **inbox;
-    return worker == directory_.id() ? heard_ : others_.outbox(worker);
+    Buffer** inbox = find_in(inboxes, worker);
+    return inbox != nullptr ? **inbox : others_.outbox(worker);
   }
   void recycle(Reservation room) override { others_.recycle(std::move(room)); }
   void renew(Renewal& renewal) override { others_.renew(renewal); }
-  // Hosts the Layer's worker too. Returns the buffer in which that worker's messages collect.
-  Buffer& add_guest(OwnerId worker) {
-    guest_ = worker;
-    return for_guest_;
-  }
-  // And the workers that stand for stewards, with their buffers.
-  Map<OwnerId, Buffer*>& stewards() { return stewards_; }
-  bool hosts(OwnerId worker) const {
-    return worker == directory_.id() || worker == guest_ || stewards_.contains(worker);
-  }
-  std::size_t hosted() const { return (guest_ ? 2 : 1) + stewards_.size(); }
 
-  // Passes messages both ways between the directory and `self`, the Worker that stands for it.
-  void flush(Worker& self, Time now);
-  bool is_flushed() const { return heard_.empty(); }
-
-  Directory& directory() { return directory_; }
-  Time deadline() const { return directory_.deadline(); }
+  Map<OwnerId, Buffer*> inboxes;
 
  private:
   WorkerLinks& others_;
-  Buffer heard_;
-  Buffer said_;
-  Directory directory_;
-  std::optional<OwnerId> guest_;
-  Buffer for_guest_;
-  Map<OwnerId, Buffer*> stewards_;
 };
 
 class Core {
@@ -146,7 +123,6 @@ class Core {
   // The oldest of the Disk's jobs is over.
   void on_disk_done(bool succeeded) { spill_file_.on_done(succeeded); }
 
-  OwnerId resident() const { return tools_.resident.id(); }
   // Takes the heap for one more worker's connection, or says why it cannot.
   std::optional<Error> objection_to_worker();
   // `process` is only for naming it to people.
@@ -166,10 +142,10 @@ class Core {
   // Shows other nodes a whole copy of an object that the layer's worker owns.
   void publish(const Pin& copy);
   // Whether the worker is a part of the node, rather than a process.
-  bool is_built_in(OwnerId worker) const { return resident_.hosts(worker); }
+  bool is_built_in(OwnerId worker) const { return links_.inboxes.contains(worker); }
 
   const WorkerTools& tools() const { return tools_; }
-  WorkerLinks& worker_links() { return resident_; }
+  WorkerLinks& worker_links() { return links_; }
   const Context& context() const { return context_; }
   const Layer* layer() const { return layer_; }
   Store& store() { return store_; }
@@ -207,7 +183,8 @@ class Core {
   Admission admission_;
   Transfer transfer_;
   Ticker ticker_;
-  Resident resident_;
+  BuiltInLinks links_;
+  Buffer for_layer_;
   WorkerTools tools_;
   std::unique_ptr<jobs::Jobs> jobs_;
   Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.

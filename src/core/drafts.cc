@@ -170,14 +170,12 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   copies.reserve(refs.size());
   for (const Ref& ref : refs) {
     const std::size_t index = copies.size();
-    const bool detached = ref.id.owner == worker_.tools().resident.id();
-    if ((ref.id.owner != worker_.id() && !detached && !ref.is_of_job()) ||
+    if ((ref.id.owner != worker_.id() && !ref.is_of_job()) ||
         ref.owner_node != context_.settings.self || ref.size != sizes_[index] ||
         store_.find(ref.id) != nullptr) {
       return std::nullopt;
     }
     const Pin& copy = copies.emplace_back(store_.add(ref, std::move(spaces[index])));
-    if (detached) store_.mark_detached(*copy);
     copy->mark_whole();
     copy->mark_live_at(context_.now);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/jobs/jobs.h"
 #include "core/worker.h"
 
 namespace plasmid {
@@ -67,11 +68,9 @@ void Scatter::tick() {
   lapse_if_idle();
   const std::size_t known = failed_.size();
   watchlist_.take_failed_nodes(failed_);
-  // A detached object's owner is the resident.
-  WorkerTools& tools = worker_.tools();
   for (const PeerId peer : std::span(failed_).subspan(known)) {
     worker_.owner()->on_timed_out(peer);
-    tools.workers.at(tools.resident.id())->owner()->on_timed_out(peer);
+    worker_.tools().jobs->on_timed_out(peer);
   }
   for_each_member(drafts_, [this](Drafts& drafts) {
     if (!failed_.empty() && drafts.waits_for_room()) refuse(drafts);

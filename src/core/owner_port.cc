@@ -152,10 +152,9 @@ bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
   });
 }
 
-// Workers seal objects in the resident owner's name, so any node may hold some.
+// Workers seal objects in a share's name, so any node may hold some.
 bool OwnerPort::is_concerned_with(PeerId peer) const {
-  return holders_.contains(peer) || id_ == tools_.resident.id() ||
-         tools_.transfer.roster().shares().is_share(id_);
+  return holders_.contains(peer) || tools_.transfer.roster().shares().is_share(id_);
 }
 
 // LinkLost is only a hint, so it is not queued for an owner that has stopped reading.

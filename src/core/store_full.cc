@@ -18,7 +18,6 @@ using Amounts = std::vector<std::pair<std::uint64_t, OwnerId>>;
 
 std::string name_of(const WorkerTools& tools, OwnerId owner) {
   if (const Share* share = tools.transfer.roster().shares().find(owner)) return share->job.name();
-  if (owner == tools.resident.id()) return "detached objects";
   if (const Worker* worker = find_stable(tools.workers, owner)) {
     return worker->process() == 0 ? "datasets" : fmt::format("process {}", worker->process());
   }

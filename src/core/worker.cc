@@ -150,7 +150,6 @@ bool Worker::on_repair_request(const wire::Message& message) {
           },
           [&](const wire::AskCensus& ask) { return start<CensusRequest>(ask.tag, ask.route); },
           [&](const wire::Drain& drain) { on_drain(drain); },
-          [&](const wire::AskNumbers& ask) { return on_ask_numbers(ask); },
       });
 }
 
@@ -166,17 +165,6 @@ bool Worker::on_job_request(const wire::Message& message) {
       },
   };
   return wire::JobCallKinds::dispatch(message, cases);
-}
-
-// The records stay on this node even if the objects are scattered to others.
-bool Worker::on_ask_numbers(const wire::AskNumbers& ask) {
-  if (ask.count > wire::kMostObjects) return false;
-  if (tools_.heap.take(ask.count * sizeof(Record), HeapBudget::Use::kReading)) {
-    wire::append(outbox(), wire::Numbers{ask.tag, tools_.resident.reserve(ask.count)});
-  } else {
-    refuse_for_heap(ask.tag);
-  }
-  return true;
 }
 
 bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,
@@ -241,9 +229,6 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   const Address& self = tools_.context.settings.self;
   if (refuse_if_draining(seal.tag, seal.items)) return true;
   if (!record_or_refuse(seal.tag, seal.items)) return true;
-  for (const Ref& ref : seal.items) {
-    if (ref.id.owner != id_ && !ref.is_of_job()) tools_.resident.record(ref);
-  }
   if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; })) {
     save_here(seal.tag, *copies);
     return true;

@@ -75,7 +75,6 @@ struct WorkerTools {
   Admission& admission;
   Transfer& transfer;
   WorkerLinks& links;
-  Directory& resident;
   const StableMap<OwnerId, Worker>& workers;
   Layer* const& layer;  // Null until one is attached.
   Map<std::uint64_t, OwnerRequest*> owner_requests{};
@@ -166,7 +165,6 @@ class Worker {
   bool on_seal(const wire::In<wire::Seal>& seal);
   void pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share);
   bool on_adopt(const wire::Adopt& adopt);
-  bool on_ask_numbers(const wire::AskNumbers& ask);
   void refuse_for_heap(wire::Tag tag);
   bool on_free(const wire::In<wire::Free>& free);
   bool on_next(wire::Tag tag, bool only_failures);

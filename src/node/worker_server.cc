@@ -100,7 +100,6 @@ bool WorkerServer::welcome(Connection& connection, const os::Fd& for_mapping) {
                               {connection.id, settings.self},
                               store_.size,
                               settings.timeout.count(),
-                              core_.resident(),
                               core_.store().capacity(),
                               settings.spill_bytes,
                               core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U};

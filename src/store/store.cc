@@ -187,26 +187,8 @@ void Store::count_bytes(Holdings& holdings, std::int64_t bytes) {
 void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
   primary_bytes_ += bytes;
   holdings.primary_bytes += bytes;
-  if (holdings.are_detached) detached_bytes_ += bytes;
   if (const JobId* job = find_in(job_of_, holdings.owner)) jobs_.at(*job).primary_bytes += bytes;
   if (holdings.is_in_doubt) doubted_bytes_ -= bytes;
-}
-
-void Store::mark_detached(const Copy& copy) {
-  if (copy.is_dropped()) return;
-  Holdings& holdings = owners_.at(copy.id.owner);
-  if (!std::exchange(holdings.are_detached, true)) detached_bytes_ += holdings.primary_bytes;
-}
-
-bool Store::is_within_quota(OwnerId owner, std::uint64_t more, bool is_detached) const {
-  if (job_of_.contains(owner)) {
-    const auto [limit, used] = quota_of(owner);
-    return limit == 0 || used + more <= limit;
-  }
-  if (quota_ == 0) return true;
-  const auto found = owners_.find(owner);
-  const bool is_shared = is_detached || (found != owners_.end() && found->second.are_detached);
-  return (is_shared ? detached_bytes_ : primary_bytes_of(owner)) + more <= quota_;
 }
 
 void Store::make_cache(const ObjectId& id) {

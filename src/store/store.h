@@ -351,10 +351,10 @@ class Store {
     std::uint64_t used;
   };
   Quota quota_of(OwnerId owner) const;
-  // `is_detached` is for an owner that may have no copy here yet.
-  bool is_within_quota(OwnerId owner, std::uint64_t more, bool is_detached = false) const;
-  // The copy's owner is a node's resident. The objects of all of those share one quota.
-  void mark_detached(const Copy& copy);
+  bool is_within_quota(OwnerId owner, std::uint64_t more) const {
+    const auto [limit, used] = quota_of(owner);
+    return limit == 0 || used + more <= limit;
+  }
 
   // Grows whenever memory is released, loses its last pin, or begins to be moved.
   std::uint64_t releases() const { return releases_ + mover_.moves_begun(); }
@@ -385,7 +385,6 @@ class Store {
     NumberMap<Pool<Copy>::Pointer> copies;
     std::uint64_t bytes = 0;
     std::uint64_t primary_bytes = 0;
-    bool are_detached = false;
     bool is_in_doubt = false;
     bool has_lost_primary = false;
   };
@@ -447,8 +446,7 @@ class Store {
   std::uint64_t primary_bytes_ = 0;
   std::map<std::uint64_t, std::int64_t> large_primaries_;
   std::uint64_t small_primaries_bound_ = 0;
-  std::uint64_t detached_bytes_ = 0;  // Of primaries.
-  std::uint64_t doubted_bytes_ = 0;   // Of all other copies of the owners in doubt.
+  std::uint64_t doubted_bytes_ = 0;  // Of all other copies of the owners in doubt.
   std::uint64_t cache_bytes_ = 0;
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;

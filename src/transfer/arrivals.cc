@@ -310,7 +310,6 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   arrival.has_joined = store_.find(ref.id) != nullptr && !interrupted_.contains(ref.id);
   arrival.copy = store_.pin_or_add(ref, evicts);
   if (!arrival.copy) return short_of_holes(bytes, bytes);
-  if (arrival.offer.is_detached != 0) store_.mark_detached(*arrival.copy);
   arrival.stop();
   if (!arrival.copy->matches(ref)) {
     arrival.on_fetched(failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));

@@ -19,7 +19,6 @@ namespace plasmid {
 struct Settings {
   // How many objects one step of a pass over a long call looks at.
   std::size_t objects_in_step() const { return 4 * reads_in_slice; }
-  OwnerId resident() const { return OwnerId{incarnation}; }
 
   Address self;
   std::uint64_t incarnation = 0;  // Random, and new at every start. Seeds all other randomness.

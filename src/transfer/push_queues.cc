@@ -463,10 +463,9 @@ void PushQueues::offer_more(Queue& queue) {
     ++to.offered;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
-    const bool is_detached = item.ref.id.owner == context_.settings.resident();
     peers_.send(to.peer, wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep,
                                      queue.id, entry.number, age_ms(*entry.order),
-                                     std::exchange(entry.was_offered, true), is_detached,
+                                     std::exchange(entry.was_offered, true),
                                      entry.order->occasion.follows_loss,
                                      entry.order->occasion.is_for_put, entry.order->is_handover});
   }

@@ -24,8 +24,7 @@ Failure Arrivals::decline(const Arrival& arrival) const {
 Failure Arrivals::why_no_room(const wire::Offer& offer, const Copy* copy) const {
   if (offer.keep == wire::Keep::kScattered || offer.keep == wire::Keep::kPromoted) return {};
   const std::uint64_t bytes = Layout(offer.ref.size).footprint();
-  if ((copy == nullptr || !copy->primary) &&
-      !store_.is_within_quota(offer.ref.id.owner, bytes, offer.is_detached != 0)) {
+  if ((copy == nullptr || !copy->primary) && !store_.is_within_quota(offer.ref.id.owner, bytes)) {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   if (offer.keep == wire::Keep::kReplica) return {};

@@ -213,9 +213,8 @@ struct Offer {
   std::uint64_t number = 0;       // One more than the queue's last offer.
   std::uint32_t age_ms = 0;       // Of the call, whose timeout has been running for that long.
   std::uint8_t is_repeat = 0;     // An earlier offer may have been stored, and its answer lost.
-  std::uint8_t is_detached = 0;   // Its owner is the sender's resident.
   std::uint8_t follows_loss = 0;  // As in Place.
-  std::uint8_t is_for_put = 0;    // As in Place.
+  std::uint16_t is_for_put = 0;   // As in Place.
   std::uint64_t is_handover = 0;  // The sender asks for its own sake, and no owner has ordered it.
 };
 

@@ -231,17 +231,4 @@ struct Owners {
   Tag tag;
 };
 
-// A worker to its node: "Let me seal this many objects in the resident owner's name."
-struct AskNumbers {
-  static constexpr std::uint32_t kKind = 135;
-  Tag tag;
-  std::uint64_t count;
-};
-
-struct Numbers {
-  static constexpr std::uint32_t kKind = 194;
-  Tag tag;
-  std::uint64_t first;
-};
-
 }  // namespace plasmid::wire

@@ -33,7 +33,6 @@ struct Welcome {
   Route self;
   std::uint64_t file_size;
   std::int64_t timeout_ns;
-  OwnerId resident{};         // The owner of detached objects.
   std::uint64_t capacity;     // Of the store, which is at the start of the file.
   std::uint64_t spill_bytes;  // What it can keep beyond that.
   // Not zero: connections that have ended left so many pushes that this one's may be rejected at
@@ -326,8 +325,8 @@ struct Overview {
 using RequestKinds = Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync,
                            AskPresence, Close, Audit, Locate, Free, Stream, Next, NextFailures,
                            Widen, Return, Adopt, Throttle, Verify, Check, Renew>;
-using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
+using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
-                         Undrained, Owners, Numbers>;
+                         Undrained, Owners>;
 
 }  // namespace plasmid::wire

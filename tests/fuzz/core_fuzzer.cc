@@ -53,13 +53,7 @@ class Scene : ClusterScene {
   }
 
   // Forgeries can leave the two ends of a link waiting for each other, so links start afresh.
-  // Detached objects end only with their node.
   void wind_down() {
-    for (std::size_t index = 0; index < kNodes; ++index) {
-      const OwnerId resident = nodes_[index]->core().resident();
-      const auto is_detached = [&](const Ref& ref) { return ref.id.owner == resident; };
-      if (std::ranges::any_of(refs_, is_detached)) restart(index);
-    }
     for (auto& node : nodes_) {
       for (const Ref& ref : refs_) node->check_copy(ref);
       for (std::size_t slot = 0; slot < FakeNode::kWorkers; ++slot) node->drop_worker(slot);
@@ -158,7 +152,6 @@ class Scene : ClusterScene {
         ref.size = input_.pick(kObjectSizes);
         ref.home = input_.one_in(3) ? forge_.make<Address>() : node.address();
         if (input_.one_in(8)) ref.id.number = 1;
-        if (input_.one_in(6)) ref.id = {node.core().resident(), 1 + input_.below(3)};
       }
       worker.put(std::move(refs));
       if (input_.one_in(4)) return;  // It stays a draft for now.

@@ -11,7 +11,6 @@ FakeNode::FakeNode(const Settings& settings, MutableBytes memory, std::vector<Re
       refs_(refs),
       core_(settings, memory, *this, *this, settings.spill_bytes > 0 ? &disk_ : nullptr) {
   core_.checks().use(hasher_, 128 * kKiB);
-  owners_.push_back(core_.resident());
   set_time(now);
 }
 

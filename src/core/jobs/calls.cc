@@ -39,7 +39,7 @@ void Call::canvass(std::span<const PeerId> nodes) {
 }
 
 void Call::on_answer(PeerId from, const wire::Recorded& /*recorded*/) {
-  if (from != kSelf && awaited_.contains(from)) ++witnesses_;
+  if (from != kSelf && (witnesses_ == 0 || awaited_.contains(from))) ++witnesses_;
   excuse(from);
 }
 
@@ -207,6 +207,10 @@ void FreeCall::ask(PeerId node) {
 void FreeCall::on_answer(PeerId /*from*/, const wire::Freed& /*freed*/) {
   are_holders_told_ = true;
   review();
+}
+
+void FreeCall::on_tick() {
+  if (tells_members_ && witnesses_ == 0 && age_ % kBriefly == 0) tell_members();
 }
 
 void FreeCall::review() {

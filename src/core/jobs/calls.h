@@ -112,6 +112,7 @@ class FreeCall final : public Call {
  private:
   void ask(PeerId node) override;
   void review() override;
+  void on_tick() override;
   void tell_members();
 
   wire::Route share_;

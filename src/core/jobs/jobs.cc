@@ -281,6 +281,11 @@ void Jobs::on_reset(PeerId node, Cause cause) {
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->excuse(node);
 }
 
+void Jobs::on_timed_out(PeerId node) {
+  for (const OwnerId id : std::views::values(own_))
+    core_.workers().at(id)->owner()->on_timed_out(node);
+}
+
 bool Jobs::has_refused(const Address& node, Time since) {
   const Time* refused = find_in(refused_at_, node);
   return refused != nullptr && *refused >= since;

@@ -33,6 +33,8 @@ class Jobs {
   // Records sealed objects at their homes. False, and records none, if their job has ended or they
   // are not from reserve(). Workers' own objects are passed over.
   bool record(std::span<const Ref> refs);
+  // REQUIRES: this node is its steward.
+  Directory& directory_of(OwnerId share) { return stewards_.at(share)->directory(); }
   void describe(const wire::Route& route, const wire::JobInfo& job);
   // Of the standing job, in this node's directories.
   std::uint64_t detached_objects() const;
@@ -42,6 +44,8 @@ class Jobs {
   void on_reset(PeerId node, Cause cause);
   // Whether a dial has found nothing listening there since then.
   bool has_refused(const Address& node, Time since);
+  // See OwnerPort::on_timed_out().
+  void on_timed_out(PeerId node);
   void on_worker_ended(OwnerId worker);
 
   // This begins a round of the Core. flush() may follow several times.

@@ -192,7 +192,6 @@ class Builder {
   }
 
   void read_memory(const json& report, Node& node) {
-    processes_[report.at("detached_owner")] = {{"pid", nullptr}, {"process", "detached objects"}};
     dataset_owners_.insert(report.value("dataset_owner", ""));
     for (json worker : report.at("workers")) {
       processes_[worker.at("owner")] = {{"pid", worker.at("pid")},

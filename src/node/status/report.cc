@@ -82,7 +82,7 @@ void add_worker(const Core& core, const Worker& worker, Snapshot& snapshot) {
     add_wait(core, {worker.id(), pending.call, request->asked_at(), pending.reason},
              pending.objects, snapshot);
   }
-  if (worker.id() == snapshot.resident) return;
+  if (core.transfer().roster().shares().is_share(worker.id())) return;
   if (core.is_built_in(worker.id())) {
     snapshot.dataset_owner = worker.id();
     return;
@@ -229,7 +229,7 @@ std::string heading(std::string_view name, std::string_view help, std::string_vi
 }  // namespace
 
 Snapshot take_snapshot(const Core& core) {
-  Snapshot snapshot{core.stats(), core.resident()};
+  Snapshot snapshot{core.stats()};
   for (const std::string_view reason : kReasons) snapshot.longest_waits[reason] = {};
   add_owners(core, snapshot);
   for (const auto& [id, worker] : core.workers()) add_worker(core, *worker, snapshot);
@@ -261,7 +261,6 @@ std::string as_json(const Snapshot& snapshot, const Identity& self, Time now) {
                     {"protocol", wire::kProtocolVersion},
                     {"uptime_seconds", in_seconds(now - self.started)},
                     {"stats", stats},
-                    {"detached_owner", label_of(snapshot.resident, self.key)},
                     {"dataset_owner", label_of(snapshot.dataset_owner, self.key)},
                     {"owners", list(snapshot.owners)},
                     {"workers", list(snapshot.workers)},

@@ -45,7 +45,6 @@ struct Snapshot {
   };
 
   std::vector<std::pair<std::string_view, std::uint64_t>> stats;
-  OwnerId resident{};
   OwnerId dataset_owner{};
   // Each of these is cut short, and has the largest or the longest first.
   std::vector<Owner> owners;

@@ -1,4 +1,5 @@
 // A node that has no heap to record who caches its detached objects, and a holder that is told so.
+#include "core/jobs/jobs.h"
 #include "unit/core_fixture.h"
 
 namespace plasmid {
@@ -10,8 +11,12 @@ class Declined : public CoreFixture {
  protected:
   // A detached object at home on node 1, which node 2 has read. A third holder takes heap.
   Ref detach() {
-    Ref ref{.size = 8, .home = node(1)};
-    core_.tools().resident.issue(ref);
+    jobs::Jobs& jobs = *core_.tools().jobs;
+    const Ref ref{.id = jobs.reserve(*jobs.ledger().living(kStandingJob), 1, 1),
+                  .size = 8,
+                  .home = node(1),
+                  .kind = RefKind::kOfJob};
+    jobs.directory_of(ref.id.owner).record(ref);
     report(2, ref);
     gauge_.reading = {100 * kMiB, 0};
     return ref;
@@ -27,7 +32,7 @@ class Declined : public CoreFixture {
   void take_for_dead(const Ref& ref, int holder) {
     const Buffer probed =
         encoded(wire::Probed{.route = {ref.id.owner, node(holder)}, .has_timed_out = 1});
-    ASSERT_TRUE(core_.tools().resident.on_message(first_in(probed), now_));
+    ASSERT_TRUE(core_.tools().jobs->directory_of(ref.id.owner).on_message(first_in(probed), now_));
   }
 
   std::vector<Address> look_up(const Ref& ref) {

@@ -290,8 +290,9 @@ TEST_F(LateErrors, ASearchThatBeginsLateGivesNoNewTimeToANodeThatWasOnlyMeantToG
 TEST_F(LateErrors, QuestionsAreAnsweredOnTheLinkThatTheyCameOn) {
   const PeerId link = probe_link_to(peer(2));
   ASSERT_TRUE(hear_on(link, encoded(wire::Query{}, {ref_of(1, 1).id})));
-  ASSERT_TRUE(hear_on(link, encoded(wire::Lookup{{core_.resident()}, 5}, {{1, 8}})));
-  ASSERT_TRUE(hear(2, encoded(wire::Lookup{{core_.resident()}, 6}, {{1, 8}})));
+  const wire::Route share{OwnerId{0x4201}, core_.context().settings.self, RefKind::kOfJob};
+  ASSERT_TRUE(hear_on(link, encoded(wire::Lookup{share, 5}, {{1, 8}})));
+  ASSERT_TRUE(hear(2, encoded(wire::Lookup{share, 6}, {{1, 8}})));
   EXPECT_THAT(take<wire::Answers>(probes_to(2)), SizeIs(1));
   EXPECT_EQ(take<wire::Listed>(probes_to(2)).at(0).tag, 5);
   EXPECT_EQ(take<wire::Listed>(sent_to(2)).at(0).tag, 6);

@@ -102,7 +102,6 @@ const Table kOfOwners{
     {132, {56, 72}},  // Census
     {133, {16, 0}},   // Drain
     {134, {8, 0}},    // AskOwners
-    {135, {16, 0}},   // AskNumbers
     {136, {8, 0}},    // Sync
     {137, {24, 0}},   // Renew
     {138, {40, 0}},   // CheckHolders
@@ -116,7 +115,7 @@ const Table kOfOwners{
 };
 
 const Table kOfWorkers{
-    {64, {88, 1}},    // Welcome
+    {64, {80, 1}},    // Welcome
     {65, {40, 8}},    // Allocate
     {66, {8, 72}},    // Seal
     {67, {24, 72}},   // Get
@@ -150,7 +149,6 @@ const Table kOfWorkers{
     {191, {24, 0}},   // Presence
     {192, {32, 0}},   // Undrained
     {193, {8, 8}},    // Owners
-    {194, {16, 0}},   // Numbers
     {240, {184, 0}},  // MakeJob
     {241, {16, 0}},   // EndJob
     {242, {8, 0}},    // ListJobs
