@@ -285,3 +285,9 @@ def test_dask_runs_its_programs_with_and_without_the_store():
     seconds = bench(f"dask {options} --cases broadcast tiny exchange")["seconds"]
     assert {"x + x.T", "rows to columns"} < set(seconds)
     assert set(seconds["broadcast"]) == set(seconds["32 tiny tasks"]) == {"plain", "plasmid"}
+
+
+def test_a_takeover_counts_and_checks_every_object():
+    figures = bench("heirs --nodes 4 --objects 40000 --runs 1")["median"]
+    assert figures["objects"] == 40_000
+    assert figures["census_seconds"] > 0
