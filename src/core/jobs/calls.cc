@@ -204,8 +204,9 @@ void FreeCall::ask(PeerId node) {
   cluster_.peers.send(node, wire::RecordFrees{share_, number_, must_keep}, runs_);
 }
 
-void FreeCall::on_answer(PeerId /*from*/, const wire::Freed& /*freed*/) {
-  are_holders_told_ = true;
+void FreeCall::on_answer(PeerId /*from*/, const wire::Freed& freed) {
+  are_holders_told_ = freed.route.owner == share_.owner;
+  if (!are_holders_told_ && !tells_members_) tell_members();
   review();
 }
 

@@ -156,8 +156,10 @@ void Roll::tick() {
   for (const PeerId node : awaited_) {
     if (cluster_.must_repeat(node, member(node).asked_at)) ask(node);
   }
-  if (unrecorded_.empty() || ++unrecorded_for_ % (4 * kTicksPerTimeout) != 0) return;
-  if (!window_.is_all() || !cluster_.store.has_ample_heap()) return;
+}
+
+void Roll::recount_if_heap_is_back() {
+  if (unrecorded_.empty() || !window_.is_all() || !cluster_.store.has_ample_heap()) return;
   for (const PeerId node : std::exchange(unrecorded_, {})) recount(node);
 }
 

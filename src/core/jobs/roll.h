@@ -40,8 +40,9 @@ class Roll {
 
   void on_new_view();
   void tick();
+  void recount_if_heap_is_back();
   bool needs_ticks() const {
-    return !awaited_.empty() || !sought_.empty() || (!unrecorded_.empty() && window_.is_all());
+    return !awaited_.empty() || !sought_.empty();
   }
 
  private:
@@ -74,7 +75,6 @@ class Roll {
   Map<std::uint64_t, std::uint64_t> sought_;  // The call that must end, for each object.
   Ticks quiet_for_ = 0;                       // Since the latest call or census got anywhere.
   Ticks unsought_for_ = 0;
-  Ticks unrecorded_for_ = 0;
 };
 
 }  // namespace plasmid::jobs

@@ -51,6 +51,7 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
   deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
   std::vector<std::uint64_t> freed;
   std::vector<wire::Holding> live;
+  live.reserve(report.items.size());
   for (const wire::Holding& holding : report.items) {
     share_.is_freed(holding.number) ? freed.push_back(holding.number) : live.push_back(holding);
   }
@@ -145,7 +146,11 @@ bool Steward::on_message(const wire::Message& message) {
     return true;
   }
   if (const auto leaving = message.as<wire::Leaving>()) return on_leaving(*leaving);
-  if (message.kind == wire::Free::kKind && !roll_.is_complete()) return true;
+  // An answer that names no share leaves it to the caller to tell the holders.
+  if (const auto free = message.as<wire::Free>(); free && !roll_.is_complete()) {
+    cluster_.peers.send(cluster_.peers.id_of(free->route.node), wire::Freed{{}, free->tag});
+    return true;
+  }
   if (const auto check = message.as<wire::CheckHolders>()) {
     if (!roll_.has_counted(cluster_.peers.id_of(check->route.node))) return true;
   }
@@ -240,6 +245,7 @@ std::optional<wire::NumberRange> Steward::tick() {
 }
 
 bool Steward::is_spent_after_round() {
+  roll_.recount_if_heap_is_back();
   must_pass_again_ = must_pass_again_ || !window_.is_all();  // For damage, or heap that is back.
   const bool is_empty = !is_founder_ && roll_.is_complete() && directory_.objects() == 0;
   empty_rounds_ = is_empty ? empty_rounds_ + 1 : 0;
