@@ -140,6 +140,7 @@ These are from one busy machine, with three cores for all nodes. `plasmid bench 
 | The same with two copies | 166 and 164 bytes; 167 and 166 |
 
 The record is the same struct in both, so the single 50 is not its size. A scatter into a job sends no report, since the founder has recorded the homes.
+The warm `crumbs` job on 60 nodes and ten shared cores took 1.22 and 1.22 s in a job with one copy, and 1.06 and 1.23 s with workers as owners, in alternating medians of three. That is 1.15 and 0.99, so the goal of 1.05 is not settled by these runs.
 
 ## Where the first design was wrong
 The next three sections name rules as the design at 9f4a2a6b numbered them.
@@ -187,7 +188,7 @@ A second review went after L3 and the rules that no model covers. It could not b
 | O2 | D2 | The only primary crashes with its steward, and A has a cached copy. A drains at once, has no primary left, and exits with the last copy | As proposed: a drain hands over cached copies too (D2) |
 | O3 | J4 | B has been cut off from a living creator for nearly `--orphan-time`, and A has not. A drains, B vouches, A lets go, and B drops the only copy a second later. Nothing crashed | J4 reads the view instead of carrying ages |
 | O4 | R3 | An heir that is short of memory has finished its census, but holds one window. Its scan finds no last copy among the records that it has discarded, and clears the doubt | An heir that has left out any of a holder's copies clears no doubt of that holder's |
-| O5 | R3, D1 | A copy that a draining node orders comes from no steward, so nobody tells its target of a loss. It evicts the last copies of a share whose steward is silent. [Today's drains did the same](bugs/owners-repair-outwaited-an-owner.md) | See [sparing last copies](../docs/durability.md#sparing-last-copies) |
+| O5 | R3, D1 | A copy that a draining node orders comes from no steward, so nobody tells its target of a loss. It evicts the last copies of a share whose steward is silent. [Today's drains did the same](bugs/owners-repair-outwaited-an-owner.md) | See [drains](drains.md) |
 
 **False errors**
 
@@ -272,4 +273,5 @@ These figures are computed. The speed of repair has yet to be raced on real link
 - **That a takeover is bound by the network.** Its bytes take 15 ms. Reports that come holder by holder touch the records in random order, which costs three or four times the CPU of windows.
 - **That a holder need only tell its present steward.** A steward that was only thought dead keeps a directory that nobody corrects. Hence S3.
 - **That a node which is not the steward can stay silent.** After a job's end no node is, so readers waited for `T` and got `ObjectLost`, in 5% of the simulator's seeds. Whoever knows of the end now answers.
+- **That a timer costs nothing.** A steward that had declined a copy kept ticking, to count again later, and its node was then never idle enough to trim its heap.
 - **That a hint need be sent only once.** A handover can come to nothing, and the surplus then stayed for good.

@@ -41,9 +41,7 @@ class Roll {
   void on_new_view();
   void tick();
   void recount_if_heap_is_back();
-  bool needs_ticks() const {
-    return !awaited_.empty() || !sought_.empty();
-  }
+  bool needs_ticks() const { return !awaited_.empty() || !sought_.empty(); }
 
  private:
   struct Member {
