@@ -38,6 +38,27 @@ that reached it raised `ObjectLost`. With the putting node cut off in the same w
 So a put or a drain is its own keeper from the start, and chooses only nodes that it can reach. A reader becomes its own keeper when it hears of no copy, or when the named holder is silent for six beats (0.3 timeouts).
 All 80 calls above now succeed, each within 0.2 timeouts. Paths are left as they were, since a wrong "nobody has it" costs only a second read of the master copy.
 
+### A crowd shares its census
+That rule had a cost that we had not measured. When the only holder paused for 4.5 s, every reader became a keeper and dialed every node. At 4,000 nodes that made 7 million sockets.
+
+| Option | Why not |
+|---|---|
+| Only a few readers may poll for themselves | Any other that alone reaches the holder gets a false `ObjectLost` |
+| A reader polls all only just before it would fail | A pause of 5 s, or a death, still goes all to all |
+| **The first four in the ranking poll for everyone, and name the holders and the silent** | Built. A member's "no" is true whoever heard it, so only silence has to be tried again |
+
+These are for 500 processes on ten cores and a file of 1 MiB, one run each. The rows ran in this order on one cluster, so the descriptors add up.
+
+| Open on all nodes | Descriptors on the median node, before | After | CPU seconds on the busiest node, before | After |
+|---|--:|--:|--:|--:|
+| A path | 41 | 42 | 0.15 | 0.12 |
+| A path whose holder pauses | 47 | 48 | 1.02 | 0.28 |
+| A put | 52 | 53 | 0.11 | 0.15 |
+| A put whose holder pauses | 529 | 93 | 0.70 | 0.36 |
+
+The descriptors are the shared census's gain. The path's CPU time is the keeper's: it made a pass over all members for each message, and within that pass another for each member that waited.
+The inner pass has gone, and a keeper of a crowd rests 8 µs for each member between passes.
+
 ### How to notice a changed file
 Git distrusts a file whose time is as new as its index. That compares two clocks, and a file server does not share ours. The loader instead waits for one tick of the filesystem's clock after its `stat`: 20 ms, or 2 s if times have no fraction.
 Every later change then shows in a second `stat`. Files that last changed over five minutes ago need no wait.

@@ -68,6 +68,11 @@ def test_node_measures_a_shared_read_a_seal_and_small_objects():
     assert min(runs[name][0] for name in names) > 0
 
 
+def test_repair_waits_until_every_object_has_two_sound_copies_again():
+    figures = bench("repair --nodes 5 --rate none --size 6MB --reader")
+    assert figures["lost_bytes"] > 6e6 and figures["senders"] > 2
+
+
 def test_socket_queues_show_bytes_that_nobody_has_read():
     with (
         contextlib.closing(machine.SocketQueues(os.getpid())) as queues,

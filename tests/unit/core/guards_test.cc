@@ -52,6 +52,13 @@ TEST_F(Guarding, AnyNumberOfHoldersShareAFixedNumberOfPings) {
   EXPECT_THAT(pinged, SizeIs(kHolders));
 }
 
+// journal/bugs/owners-many-holders-hide-a-partial-cut.md
+TEST_F(Guarding, DISABLED_EachOfManyHoldersIsPingedInTime) {
+  for (int holder = 2; holder <= 500; ++holder) guard(worker_, true, holder);
+  pass(Guards::kPingAfter);
+  EXPECT_THAT(take<wire::NodePing>(sent_to(500)), SizeIs(1));
+}
+
 TEST_F(Guarding, EndsWithTheLastOwnerThatWantsIt) {
   guard(owners_[0], false);
   guard(owners_[0], false);
