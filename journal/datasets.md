@@ -59,6 +59,12 @@ These are for 500 processes on ten cores and a file of 1 MiB, one run each. The 
 The descriptors are the shared census's gain. The path's CPU time is the keeper's: it made a pass over all members for each message, and within that pass another for each member that waited.
 The inner pass has gone, and a keeper of a crowd rests 8 µs for each member between passes.
 
+**The first version failed at 2,000 processes.** A plain open of a path was fine there: 41 descriptors, and 0.75 s on the busiest node. With the pause, the machine reached 3.4 million sockets and the run never ended.
+We did not trace it. But a reader whose four delegates were late polled everyone at once, and overload makes them late. Such a reader now polls 16 members, and makes the first that answers a delegate.
+It polls four times as many in each beat only while none answers and its own ticks are on time, and otherwise two. So a reader that reaches very few nodes gets its answer late.
+
+With that, 1,000 processes and a paused holder leave the median node 43 descriptors for a path and 70 for a put, and the busiest uses 0.6 s. **2,000 were not run again,** so the fix is not shown at the size that failed.
+
 ### How to notice a changed file
 Git distrusts a file whose time is as new as its index. That compares two clocks, and a file server does not share ours. The loader instead waits for one tick of the filesystem's clock after its `stat`: 20 ms, or 2 s if times have no fraction.
 Every later change then shows in a second `stat`. Files that last changed over five minutes ago need no wait.
