@@ -7,6 +7,6 @@ One read a master copy twice. Each false error came with a node slowed to about 
 
 **Cause.** Not traced. The likely one is that datasets count silence on a clock of their own, `0.7 T`, with none of the failure detector's allowance for a queue or a reconnection.
 
-**Why it is open.** That code is to be [replaced by the protocol of jobs](../runs/jobs-build-plan.md#what-remains-of-step-8).
+**Why it is open.** That code is to be [replaced by the protocol of jobs](../runs/jobs-build-plan.md).
 
 **Test.** `test_calls_on_datasets_give_no_false_error`, expected to fail, and not run by default.
