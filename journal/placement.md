@@ -16,9 +16,34 @@ Each owner also found out for itself who was alive and in which rack, so 64 idle
 | **One ring along which racks take turns, and the four nearest on each side** | With equal racks every node has eight, and is a partner of eight. A join shifts its whole rack along the ring, so under churn more pairs share objects |
 | Every member of another rack | Built, and raced below |
 
+## The race
+`plasmid bench repair` kills one node of 16, on links of 200 Mbit/s. The rate is the lost bytes over the time from the kill to the last new copy, in links. Each figure is one run, on a busy machine.
+
+| Placement | 200 MB lost | 345 MB lost | Pairs of the 16 that share an object | Odds of a loss among 1,000, if 2, 5 or 10 die at once |
+|---|---|---|--:|---|
+| The next address | 1.40, 1.42 | | 13% | 0.2%, 2%, 9% |
+| **Eight partners** | 4.69, 4.87, 4.99 | 5.70, 5.70, 5.74, 5.79 | 53% | 0.8%, 8%, 31% |
+| All members (b9821082) | 5.59, 6.47 | 7.76 | 100% | 100% |
+
+The odds are computed, for two copies and no racks. The wide placement took turns at all members, and did not draw them at random. Among 40 nodes it repaired 200 MB at 8.4 links' rate.
+
+**We chose eight.** The wide placement saves 0.6 s of a repair, which matters little when silence takes 8 s to notice, and it makes every double failure fatal.
+
+**The goal of 6 links is missed by 5%.** All eight senders fill their links while they copy, but some or all owners begin half a second after the kill.
+We blamed the failure detector, which believed a refusal only at its next tick. Believing it at once changed no total, and the delay was no longer with a longer tick. Its cause is not known.
+
+A rolling drain of 30 nodes now moves each byte 1.6 times.
+
+## Repairs do not yet yield to readers
+A sender shares its link equally among its peers, and a repair has seven. So a read of 8 MB from a sender takes 1,057 ms during a repair, and 318 ms after it. A read of 1 KB takes 13 ms, and 0.1 ms.
+
+We tried a lane for repairs, whose grants cost 32 times their bytes in the sender's round robin. The large read then took 481 ms in one run, and 948 ms in the other.
+Probably that reader's node was also a destination: one peer's grants are answered in order, so its read paid for its repair. The next step is to charge nothing while a peer has a read waiting. None of this was committed.
+
 ## An idle node
 An owner now gets racks and states with its roster, takes a node that the view has down for dead, and does not probe it until the view has it back. An idle owner sends nothing.
 The node's pings of holders have a budget of 16 a tick.
+With 64 owners, a node uses 0.2% of a core among 300 nodes and 0.24% among 1,000, where one without owners uses 0.09%. The two changes were not measured apart.
 
 **Probes could not go altogether,** as the plan had hoped. A view cannot give these:
 - Promise 6b covers a cut between just two nodes. Beyond 128 holders, the budget [makes that news late](bugs/owners-many-holders-hide-a-partial-cut.md).
@@ -29,4 +54,5 @@ The node's pings of holders have a budget of 16 a tick.
 
 ## Wrong guesses
 - **That the order of partners does not matter.** With a random first partner, nobody could tell where a copy would go among three nodes, and tests that set a trap for a repair missed it. Up to nine nodes now stand in order of address.
+- **That each node could then begin with its first partner.** When 39 nodes each scattered a little to one home, all chose the same, and two links did the repair again. In larger clusters a hash of the owner's node decides.
 - **That a limit for each flow was still enough.** A stuck source now has eight flows, which took the owner's whole budget of placements. A source's flows share two thirds.
