@@ -22,14 +22,14 @@ Each owner also found out for itself who was alive and in which rack, so 64 idle
 | Placement | 200 MB lost | 345 MB lost | Pairs of the 16 that share an object | Odds of a loss among 1,000, if 2, 5 or 10 die at once |
 |---|---|---|--:|---|
 | The next address | 1.40, 1.42 | | 13% | 0.2%, 2%, 9% |
-| **Eight partners** | 4.69, 4.87, 4.99 | 5.70, 5.70, 5.74, 5.79 | 53% | 0.8%, 8%, 31% |
+| **Eight partners** | 4.69, 4.87, 4.99, 7.00 | 5.70, 5.70, 5.74, 5.79 | 53% | 0.8%, 8%, 31% |
 | All members (b9821082) | 5.59, 6.47 | 7.76 | 100% | 100% |
 
 The odds are computed, for two copies and no racks. The wide placement took turns at all members, and did not draw them at random. Among 40 nodes it repaired 200 MB at 8.4 links' rate.
 
 **We chose eight.** The wide placement saves 0.6 s of a repair, which matters little when silence takes 8 s to notice, and it makes every double failure fatal.
 
-**The goal of 6 links is missed by 5%.** All eight senders fill their links while they copy, but some or all owners begin half a second after the kill.
+**The goal of 6 links is usually missed, by 5% to 20%.** All eight senders fill their links while they copy, but some or all owners begin half a second after the kill.
 We blamed the failure detector, which believed a refusal only at its next tick. Believing it at once changed no total, and the delay was no longer with a longer tick. Its cause is not known.
 
 A rolling drain of 30 nodes now moves each byte 1.6 times.
