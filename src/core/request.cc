@@ -26,6 +26,9 @@ void Request::reject_as_full(std::uint64_t needed) {
 
 Buffer& Request::outbox() { return worker_.outbox(); }
 
-void Request::mark_answered() { worker_.on_answered(tag_); }
+void Request::mark_answered() {
+  on_answered();
+  worker_.on_answered(tag_);
+}
 
 }  // namespace plasmid

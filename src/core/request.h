@@ -74,6 +74,8 @@ class Request {
   void reject_as_full(std::uint64_t needed);
   Buffer& outbox();
   void mark_answered();
+  // From now on no event may reach the request, though it is not yet destroyed.
+  virtual void on_answered() {}
 
   Worker& worker_;
   Context& context_;

@@ -23,9 +23,9 @@ Call::Call(Worker& worker, wire::Tag tag)
   jobs_.calls().emplace(number_, this);
 }
 
-Call::~Call() { leave(); }
+Call::~Call() { jobs_.calls().erase(number_); }
 
-void Call::leave() { jobs_.calls().erase(number_); }
+void Call::on_answered() { jobs_.calls().erase(number_); }
 
 Request::Pending Call::pending() const {
   return {"request",
@@ -70,19 +70,12 @@ bool Call::is_witnessed() const {
 }
 
 void Call::finish(const Failure& failure) {
-  leave();
   reply<wire::Done>(std::array{wire::Outcome{0, failure}});
 }
 
-void Call::finish() {
-  leave();
-  reply<wire::Done>({});
-}
+void Call::finish() { reply<wire::Done>({}); }
 
-void Call::fail(const Error& error) {
-  leave();
-  reject(error);
-}
+void Call::fail(const Error& error) { reject(error); }
 
 void Call::fail_for_silence(PeerId node) {
   fail({ErrorCode::kNodeUnreachable,
@@ -160,7 +153,6 @@ void NumbersCall::review() {
   }
   const auto copies = static_cast<std::uint8_t>(ask_.copies == 0 ? job->copies : ask_.copies);
   const ObjectId first = jobs_.reserve(*job, copies, ask_.count);
-  leave();
   wire::append(outbox(), wire::ShareNumbers{tag_, first.owner, first.number, copies});
   mark_answered();
 }
@@ -241,7 +233,6 @@ void LocateCall::on_tick() {
   const PeerId steward = cluster_.shares.steward_of(share.id);
   ask(steward);
   if (age_ >= kGiveUpAfter) {
-    leave();
     return reply<wire::Holders>(std::vector(claimants_.begin(), claimants_.end()));
   }
   if (age_ < 2 * kAskAfter || age_ % kAskAfter != 0) return;
@@ -257,7 +248,6 @@ void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) 
   if (located.is_freed != 0) {
     return finish({ErrorCode::kObjectFreed, Cause::kNone, locate_.route.node});
   }
-  leave();
   reply<wire::Holders>(located.items);
 }
 
@@ -293,7 +283,6 @@ void ListJobsCall::review() {
   }
   if (by_job.at(kStandingJob).objects == 0) by_job.erase(kStandingJob);
   const auto list = std::views::values(by_job);
-  leave();
   reply<wire::JobList>(std::vector<wire::JobTotal>(list.begin(), list.end()));
 }
 
@@ -334,7 +323,6 @@ void ListRefsCall::ask_for_page() {
     next_ = {shares_.begin()->first, 0};
   }
   if (shares_.empty() || refs_.size() >= kMostRefsInReply) {
-    leave();
     wire::append(outbox(), wire::RefList{tag_, next_}, refs_);
     return mark_answered();
   }

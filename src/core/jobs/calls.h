@@ -44,7 +44,7 @@ class Call : public Request {
   void fail(const Error& error);
   void fail_for_silence(PeerId node);
   void fail_as_ended();
-  void leave();
+  void on_answered() final;
 
   Jobs& jobs_;
   Cluster& cluster_;
