@@ -83,7 +83,7 @@ Result<std::uint64_t> Draft::State::end_writing(const Wait& wait) {
   const auto second_room = ask_for_second_room(wait);
   if (!second_room || *second_room) {
     ObjectWriter writer(memory);
-    const Result<std::uint64_t> sum = second_room.and_then([&](const auto& room) {
+    Result<std::uint64_t> sum = second_room.and_then([&](const auto& room) {
       const std::uint64_t checksum = writer.add(room.value(), mapping.bytes().first(size));
       return writer.finish().map([=] { return checksum; });
     });
