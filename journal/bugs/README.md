@@ -5,6 +5,7 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [A short cut just after a node's quick restart fails calls to it](transfer-short-cut-just-after-a-restart.md)
 - [A get of a job's object can raise `ObjectLost` just after its node's long cut has healed](jobs-false-loss-just-after-a-heal.md)
 - [A job's freed object gives `ObjectLost` while its steward cannot answer](jobs-freed-object-is-called-lost.md)
 - [`ObjectLost` for a job's object is late if its steward changes during the get](jobs-new-steward-makes-an-error-late.md)

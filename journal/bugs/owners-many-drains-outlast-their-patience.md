@@ -7,7 +7,7 @@ Some then succeeded, and others raised `Timeout`. Nothing was lost. Earlier runs
 
 **Cause.** Not traced. Something kept counting as progress. It may be the detached objects that a draining node's workers can now put, or copies that move among the few nodes that are left.
 
-**Why it is open.** It was found too late to be fixed. A drain's `timeout`, and SIGTERM's deadline, still end it.
+**Why it is open.** Since d214a9b0 only a new minimum of unconfirmed copies counts as progress, which may have fixed it. That is not yet shown. A drain's `timeout`, and SIGTERM's deadline, still end it.
 
 **Test.** `test_drains_of_most_nodes_end_in_time`, expected to fail, and not run with the suite.
 

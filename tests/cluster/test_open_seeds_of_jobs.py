@@ -1,4 +1,4 @@
-"""Bugs of jobs that a seeded run has shown. A change may shift a seed, so a pass proves no fix."""
+"""Bugs that the checks of jobs have shown. A change may shift a seed, so a pass proves no fix."""
 
 import subprocess
 import sys
@@ -36,3 +36,8 @@ def test_a_freed_object_is_not_called_lost_while_its_steward_is_choked():
 @pytest.mark.xfail(reason="journal/bugs/owners-many-drains-outlast-their-patience.md", run=False)
 def test_drains_of_most_nodes_end_in_time():
     check_promises("drains,churn", 5303)
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-just-after-a-restart.md", run=False)
+def test_a_short_cut_just_after_a_restart_fails_no_call():
+    check_promises("churn", 5304)
