@@ -54,6 +54,11 @@ Resident objects under 16 MiB, datasets, and the objects of an asyncio stream ar
 No page that a program has had may stay in the object, since [a device may still write to it](bugs/client-sealed-draft-under-a-device.md). Replacing the pages in place takes new ones, so it cannot beat the 250 ms above.
 A draft of over 64 MiB is now copied into a *second room* in the store, as a put would copy it, and the node replaces the first room's pages afterwards. The work is the same, but the caller does not wait for it.
 
+| `plasmid bench node --cases seal`: 3 GB, two runs at c2250b02 on 32 idle cores | Put, ms | Seal, ms | Seal over put |
+|---|---|---|---|
+| A store of twice the size | 92, 93 | 90, 91 | 0.97, 0.99 |
+| A store that just holds it | 88, 90 | 957, 1,325 | 10.9, 14.7 |
+
 The second room evicts nothing and passes no call that waits, so **in a store without a free hole of the draft's size, the goal of 2 is missed.** Until the first room is back, a second or so for 3 GB, other calls find that much less room.
 
 ## What `dense` waited for next
@@ -68,6 +73,27 @@ Its profile was flat. Sampling that node's `stats()` every 50 ms showed four cau
 | One thread was saturated at 1.6 GB/s, below the rate at which [helpers](io-threads.md) started | They also start when payload fills a core | 2.00, 2.26, 2.26 to 1.71, 1.83, 1.92, with 3 ms at the sender only |
 
 Scatters and repairs now share a link by round robin alone. The cost of the longer slack to a small get on a fast link was not measured.
+
+## The main job at c2250b02
+These runs had 32 idle cores, and include all other work up to that commit, such as several connections for a pair of nodes. They were **not interleaved** with version 1.1, whose runs failed to start because the harness named `plasmid.Job` on import.
+
+| | Version 1.1, from earlier runs | c2250b02 | Goal |
+|---|---|---|---|
+| `dense` cold, over the wire limit | 2.3 to 2.8 | 1.45, 1.49, 1.65 | 1.2 |
+| `dense` warm | 2.8 to 3.6 | 1.33, 1.37, 1.41 | 1.35 |
+| `rack` cold | 1.19 | 1.12 | 1.06 |
+| `rack` warm | 1.24 | 1.45 | 1.15 |
+| `cohort`, seconds | 2.8 | 2.95, 3.11, 3.44 | 1.7 |
+
+Cold, the scatters of `dense` end after 1.7 s, against 1.2 s warm, so they lose to the broadcast. The index took 1.29, 1.88 and 2.09 s. Neither has been profiled.
+
+**Small objects may have become slower.** Beside `rack` warm and `cohort`, `plasmid bench node` points that way, though its two columns are from different machines. The cause is not known.
+The first suspects are the limit on staging, and helpers that now start where they only contend for the lock.
+
+| Thousands a second, 8 workers | 9f4a2a6b, ten cores | c2250b02, 32 cores |
+|---|---|---|
+| `scatter` of 1 KB, and of 1 to 200 KB | 822, 109 | 402, 91 |
+| Remote `get_many` of the same | 373, 103 | 284, 110 |
 
 ## What is left
 - **Single local gets.** A get took three sends, and now takes one (b62d7e4e). Eight workers went from 128,000 a second to 136,000, which is within the noise. The node spends 60% of its time in system calls, so three times the rate needs a mailbox in shared memory.

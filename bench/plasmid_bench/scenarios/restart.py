@@ -91,7 +91,7 @@ def _stat(socket: str, name: str) -> int:
         return store.stats()[name]
 
 
-def _save(store: plasmid.Store, job: plasmid.Job, count: int, mean_size: int) -> Digests:
+def _save(store: plasmid.Store, job: "plasmid.Job", count: int, mean_size: int) -> Digests:
     data = [os.urandom(random.randint(1, 2 * mean_size)) for _ in range(count)]
     refs = store.put_many(data, job=job)
     return {ref: hashlib.sha1(each).digest() for ref, each in zip(refs, data, strict=True)}
@@ -103,7 +103,7 @@ def _check(store: plasmid.Store, refs: list[plasmid.Ref], saved: Digests) -> Non
             raise BenchError(f"{ref} has wrong bytes")
 
 
-def _load(socket: str, job: plasmid.Job, saved: Digests, over: threading.Event) -> Digests:
+def _load(socket: str, job: "plasmid.Job", saved: Digests, over: threading.Event) -> Digests:
     made: Digests = {}
     refs = list(saved)
     with plasmid.Store(socket) as store:
