@@ -70,7 +70,7 @@ Its profile was flat. Sampling that node's `stats()` every 50 ms showed four cau
 | For 250 ms the node sent 0.1 GB/s, while it staged all 80,000 objects | A scatter's homes take turns, and share at most 16 MiB of staging (58467b71) | The stall takes 100 ms |
 | `Leads` held destinations back for each other | Only the destinations of pushes take part (c7fe577d) | 1.68, 1.69, 1.84 times the limit to 1.43, 1.53, 1.55. The short slack was 3 ms in the first three and 2 ms in the rest |
 | A task's gather of a few refs is a lone read, which [cuts all windows](windows.md) to 0.5 ms. The rate fell from 2.9 GB/s to 1.3 | A fast link keeps 3 ms | 1.85 to 1.40, one run each, with 3 ms on every node |
-| One thread was saturated at 1.6 GB/s, below the rate at which [helpers](io-threads.md) started | They also start when payload fills a core | 2.00, 2.26, 2.26 to 1.71, 1.83, 1.92, with 3 ms at the sender only |
+| One thread was saturated at 1.6 GB/s, below the rate at which [more I/O threads](io-threads.md) started | They also start when payload fills a core | 2.00, 2.26, 2.26 to 1.71, 1.83, 1.92, with 3 ms at the sender only |
 
 Scatters and repairs now share a link by round robin alone. The cost of the longer slack to a small get on a fast link was not measured.
 
@@ -88,7 +88,7 @@ These runs had 32 idle cores, and include all other work up to that commit, such
 Cold, the scatters of `dense` end after 1.7 s, against 1.2 s warm, so they lose to the broadcast. The index took 1.29, 1.88 and 2.09 s. Neither has been profiled.
 
 **Small objects may have become slower.** Beside `rack` warm and `cohort`, `plasmid bench node` points that way, though its two columns are from different machines. The cause is not known.
-The first suspects are the limit on staging, and helpers that now start where they only contend for the lock.
+The first suspects are the limit on staging, and I/O threads that now start where they only contend for the lock.
 
 | Thousands a second, 8 workers | 9f4a2a6b, ten cores | c2250b02, 32 cores |
 |---|---|---|

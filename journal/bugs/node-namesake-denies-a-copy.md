@@ -2,7 +2,7 @@
 
 Status: open.
 
-**How it showed.** An independent review started [a namesake that nobody can dial](node-namesake-of-a-reachable-node.md) ten times, as a supervisor would, while a third node read the rightful node's new objects.
+**How it showed.** A test started [a namesake that nobody can dial](node-namesake-of-a-reachable-node.md) ten times, as a supervisor would, while a third node read the rightful node's new objects.
 In 2 of 6 runs a get raised `ObjectLost` ("it no longer has a copy"). Nothing was lost.
 
 **Cause.** Not traced. Probably the namesake's dial replaces the reader's connection to that name, and it then answers for objects that it never had. It takes about three ticks to find it out.

@@ -9,6 +9,6 @@ Reproducer: `idle_owners_probe`
 
 **Fix.** The node [pings each holder once](../membership.md#one-ping-for-each-pair-of-nodes) for all its owners, and warns them only if a pong is late.
 
-**Test.** `Repair.OnlyTheHoldersOfSeveralCopiesAreProbedAndOnlyWhileThereAreAny`, and `Guarding.ManyOwnersShareOnePingAndAreWarnedOnlyIfItIsLate`.
+**Test.** `Repair.OnlyTheHoldersOfSeveralCopiesAreGuardedAndOnlyWhileThereAreAny`, and `Guarding.ManyOwnersShareOnePingAndAreWarnedOnlyIfItIsLate`.
 
 **Cost.** An owner learns of a silent holder up to 6 ticks later than it did, which is still within `1.5 T`.

@@ -10,7 +10,7 @@ the first for the newer when it arrived.
 **Fix.** A node refuses a connection that it accepted before the one that it has last used. A `Demote` also no longer makes anything evictable by
 itself.
 
-**Test.** `StarvedNode.ReadsNothingFromAConnectionThatALaterOneHasOvertaken` and `Handover.AStaleDemoteCostsNoCopy`.
+**Test.** `StarvedNode.ReadsNothingFromAConnectionThatALaterOneHasOvertaken` and `Handover.AStaleDemoteCostsNoCopyAndTheOwnerHearsWhoRefused`.
 
 **Cost.** When dials cross, a sound connection can be refused, and is made again.
 

@@ -9,6 +9,6 @@ again, and that answer made it evictable. A retained copy that was being fetched
 
 **Fix.** A copy that was demoted again during a round waits for the next. A retained copy is asked about even while it is hidden from workers.
 
-**Test.** `Handover.ACopyThatIsPromotedAndDemotedAgainIsAskedAboutAgain` and `Handover.ADemotedCopyThatIsBeingFetchedAnewIsAskedAboutToo`.
+**Test.** `Handover.ACopyThatIsPromotedAndDemotedAgainNeedsANewAnswer` and `Handover.ADemotedCopyThatIsBeingFetchedAnewIsAskedAboutToo`.
 
 **Cost.** None.

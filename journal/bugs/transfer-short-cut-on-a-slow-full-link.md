@@ -14,6 +14,6 @@ It showed again [with seed 4103](../runs/promise-check-1.1.md#the-final-code), a
 **Fix.** The first two are fixed. A slow `Hello` on a probe link that has just broken gives the time that one on the usual link does. Any slow `Hello` on a probe link earns what a pong of that length would.
 The third is left. The node's own pong did come after 7 ticks, but so it does when a node thaws, and its owner may be frozen. More time would then make that error late.
 
-**Test.** `FirstDial.AProbeLinkThatIsDialedIntoTheQueueAfterACutHasTimeForItsPing` and `FirstDial.SlowProbeLinksGiveTheTimeOfALongPathAndNoMore`. For what is left, `test_a_short_cut_on_a_slow_and_full_link_gives_no_error`, which is expected to fail. It needs root and the whole profile, so the suite does not run it. The seed fixes the faults but not the timing, so a pass proves no fix.
+**Test.** `FirstDial.AProbeLinkThatIsDialedIntoTheQueueAfterACutHasTimeForItsPing` and `FirstDial.SlowProbeLinksGiveLessThanATimeoutFromTheirHellos`. For what is left, `test_a_short_cut_on_a_slow_and_full_link_gives_no_error`, which is expected to fail. It needs root and the whole profile, so the suite does not run it. The seed fixes the faults but not the timing, so a pass proves no fix.
 
 **Cost.** After a slow `Hello` an error can come two ticks later, which is still in time. If a cut has also broken the probe link, a frozen owner's can be late, as [behind a cut dial](transfer-frozen-owner-behind-a-cut-dial.md).
