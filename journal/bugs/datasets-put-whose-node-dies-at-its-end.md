@@ -8,6 +8,8 @@ Status: open.
 A further exchange only moves the moment. The window was once the whole time of copying, and is now one round trip. The error gives the dataset's name, so that it can be freed.
 `plasmid run --copies` has [a longer window of this kind](commands-dead-node-leaves-earlier-outputs.md).
 
+A put into a job has the same fault, for longer: its copies count from their arrival, since [the commit](../jobs.md) that would narrow it to the last round trip is not built. That case has no test of its own.
+
 **Test.** `test_a_put_whose_node_dies_in_its_last_round_trip_leaves_nothing`, which is expected to fail.
 
 **Review.** An independent review agrees, by reading. Telling the caller first would give a name whose copies may then go, which is worse. If a holder fails too, just as the copies are made final, the window lasts until it has been replaced.
