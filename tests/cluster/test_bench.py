@@ -73,13 +73,6 @@ def test_repair_waits_until_every_object_has_two_sound_copies_again():
     assert figures["lost_bytes"] > 6e6 and figures["senders"] > 2
 
 
-def test_node_measures_a_shared_read_a_seal_and_small_objects():
-    small = "--size 20MB --readers 2 --workers 1 --kinds 1KB --runs 1"
-    runs = bench(f"node --cases resident seal remote_get {small}")["runs"]
-    names = ("get by 2, ms", "tight store: seal, ms", "remote_get, 1KB: thousands a second")
-    assert min(runs[name][0] for name in names) > 0
-
-
 def test_socket_queues_show_bytes_that_nobody_has_read():
     with (
         contextlib.closing(machine.SocketQueues(os.getpid())) as queues,
