@@ -141,6 +141,7 @@ TEST_F(Declined, DISABLED_TheHolderOfAPushedCopyIsIdle) {
   EXPECT_THAT(take<wire::Report>(sent_to(1)), IsEmpty());
 }
 
+// A draining node finds witnesses for a job's object itself, so only its report is recorded.
 TEST_F(Declined, ADrainHasItsCopyRecordedOnlyIfThatMayBeTheLast) {
   const Ref ref = detach();
   const auto is_recorded_by_a_question = [&] {
@@ -154,6 +155,8 @@ TEST_F(Declined, ADrainHasItsCopyRecordedOnlyIfThatMayBeTheLast) {
   EXPECT_FALSE(is_recorded_by_a_question());
   report(1, ref, Change::kDamaged);
   report(2, ref, Change::kGone);
+  EXPECT_THAT(take<wire::Drop>(sent_to(3)).at(0).items, IsEmpty());  // It is asked to report.
+  EXPECT_FALSE(report(3, ref));
   EXPECT_TRUE(is_recorded_by_a_question());
 }
 
