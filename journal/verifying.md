@@ -87,13 +87,19 @@ These runs had 32 idle cores, and include all other work up to that commit, such
 
 Cold, the scatters of `dense` end after 1.7 s, against 1.2 s warm, so they lose to the broadcast. The index took 1.29, 1.88 and 2.09 s. Neither has been profiled.
 
-**Small objects may have become slower.** Beside `rack` warm and `cohort`, `plasmid bench node` points that way, though its two columns are from different machines. The cause is not known.
-The first suspects are the limit on staging, and I/O threads that now start where they only contend for the lock.
+**Objects of 1 KB, and `rack` warm, have become slower.** These are three interleaved runs on another machine of 32 cores. Rates are thousands a second through one node with 8 workers.
 
-| Thousands a second, 8 workers | 9f4a2a6b, ten cores | c2250b02, 32 cores |
-|---|---|---|
-| `scatter` of 1 KB, and of 1 to 200 KB | 822, 109 | 402, 91 |
-| Remote `get_many` of the same | 373, 103 | 284, 110 |
+| | e183981d | 79633119 | The same with `--threads 1` |
+|---|---|---|---|
+| `rack` warm, over the wire limit | 1.38, 1.41, 1.44 | 1.49, 1.52, 1.53 | 1.51, 1.52, 1.55 |
+| `cohort`, seconds | 3.79, 3.97, 4.00 | 3.76, 3.86, 4.03 | |
+| `scatter` of 1 KB | 558, 565, 589 | 387, 392, 429 | 636, 642, 647 |
+| `scatter` of 1 to 200 KB | 68, 74, 80 | 96, 100, 102 | 81, 86, 90 |
+| Remote `get_many` of 1 KB | 305, 371, 411 | 232, 253, 272 | 354, 360, 380 |
+| Remote `get_many` of 1 to 200 KB | 93, 101, 114 | 109, 110, 119 | 68, 78, 81 |
+
+Helpers cost objects of 1 KB a third of their rate. We had guessed that a node which is bound by decisions stays under 0.5 GB/s, and so would start none. The size of its pieces would be a better test.
+The loss in `rack` warm is not from helpers, and its cause is not known. One suspect is that fifteen nodes now start twelve hashing threads each, on cores that the producers share. The other is the limit on staging.
 
 ## What is left
 - **Single local gets.** A get took three sends, and now takes one (b62d7e4e). Eight workers went from 128,000 a second to 136,000, which is within the noise. The node spends 60% of its time in system calls, so three times the rate needs a mailbox in shared memory.
