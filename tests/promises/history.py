@@ -196,10 +196,26 @@ class History:
     def seems_dead(self, call, b, who=None, a=None) -> bool:
         """Was it dead, or silent for half of the last timeout, at some moment of the call?"""
         silence = self.silence(call.host if a is None else a, b, who)
-        ends = [min(end, call.end) for _, end in touching(silence, call.start, call.end)]
-        return bool(touching(self.down(b, MAYBE), call.start, call.end)) or any(
-            covered(silence, end - self.T, end) >= self.T / 2 for end in ends
+        is_down = bool(touching(self.down(b, MAYBE), call.start, call.end))
+        return is_down or self._fills_half_a_timeout(silence, call)
+
+    def lives_out_of_reach(self, call, b) -> bool:
+        """Did it seem dead to the caller's node while it lived, being frozen or behind a cut?"""
+        silence = self.spans("freeze_node", MAYBE, b) + [
+            (e.t[0], e.t[3])
+            for e in self.events["cut"]
+            if not e.dark and ([call.host, b] in e.pairs or [b, call.host] in e.pairs)
+        ]
+        while_alive = merged(
+            (max(start, life.t[0]), min(end, life.t[3]))
+            for life in self.lives[b]
+            for start, end in touching(silence, life.t[0], life.t[3])
         )
+        return self._fills_half_a_timeout(while_alive, call)
+
+    def _fills_half_a_timeout(self, silence, call) -> bool:
+        ends = [min(end, call.end) for _, end in touching(silence, call.start, call.end)]
+        return any(covered(silence, end - self.T, end) >= self.T / 2 for end in ends)
 
     def path(self, a, b, who=None, gone=FOREVER) -> list:
         """The stages that a question from `a` and its answer must pass, as the spans in which each

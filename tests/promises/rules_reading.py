@@ -54,8 +54,7 @@ class ReadingRules(Verdict):
         """
         h = self.h
         return bool(thing.job and thing.free_began <= call.end) and any(
-            h.seems_dead(call, host) and touching(h.hindrances(host), call.start, call.end)
-            for host in h.hosts
+            h.lives_out_of_reach(call, host) for host in h.hosts if host != call.host
         )
 
     def read_error(self, call, thing, error):

@@ -50,6 +50,24 @@ def free_missed_by_a_bystander(s, bad):
     s.call("get", 2, 22.2, 22.3, 7)
 
 
+def lost_after_free(s):
+    job(s)
+    s.call("free", 0, 12, 12.1, None)
+    s.call("get", 2, 25, 26.8, "ObjectLost")
+
+
+def cut_between_others(s, bad):
+    s.event("cut", 20, 30, pairs=[[3, 0 if bad else 2]])
+    die(s, 3, 26.5, 40)
+    lost_after_free(s)
+
+
+def cut_from_a_dead_node(s, bad):
+    s.event("cut", 20, 30, pairs=[[3, 2]])
+    die(s, 3, 19 if bad else 29, 40)
+    lost_after_free(s)
+
+
 def killed_creator(s, bad):
     job(s, detached=not bad)
     s.workers[3].update(t=[0, 0, 20, 20], how="kill")
@@ -100,6 +118,8 @@ JOB_CASES = [
     ),
     ("gone_after_free", free_missed_by_a_holder),
     ("gone_after_free", free_missed_by_a_bystander),
+    ("gone_after_free", cut_between_others),
+    ("gone_after_free", cut_from_a_dead_node),
     ("gone_after_free", lambda s, bad: (end(s), s.call("get", 2, 22.2 if bad else 22, 22.3, 7))),
     ("gone_after_free", lambda s, bad: (end(s), refs(s, *[77] * bad))),
     (
