@@ -7,8 +7,10 @@
 namespace plasmid {
 namespace {
 
-// In open handovers: what all owners share, with ample heap and without, and what each may have.
-constexpr std::size_t kSharedWindow = 16'384;
+// In open handovers: what all owners share in a drain, in service and with scarce heap, and what
+// each may have.
+constexpr std::size_t kDrainWindow = 16'384;
+constexpr std::size_t kServiceWindow = 4096;
 constexpr std::size_t kScarceWindow = 2048;
 constexpr std::size_t kLeastWindow = 32;
 // The copies that one round of the event loop scans or releases.
@@ -107,9 +109,13 @@ void Handovers::retain_until_saved(const ObjectId& id) {
   }
 }
 
-// Every copy on a node whose heap is full may be demoted at once, so only some are listed.
 void Handovers::add(Line& line, std::uint64_t number) {
   line.open.erase(number);
+  enqueue(line, number);
+}
+
+// Every copy on a node whose heap is full may be demoted at once, so only some are listed.
+void Handovers::enqueue(Line& line, std::uint64_t number) const {
   if (is_draining_ || line.waiting.size() < kCopiesInStep) return line.waiting.push_back(number);
   line.must_scan = true;
 }
@@ -262,7 +268,7 @@ void Handovers::requeue_unanswered(Line& line, Time begun_by) {
   boost::unordered::erase_if(line.open, [&](const auto& entry) {
     const auto& [number, handover] = entry;
     if (!handover.awaits_witnesses() || handover.began > begun_by) return false;
-    line.waiting.push_back(number);
+    enqueue(line, number);
     line.is_steward_late = true;
     return true;
   });
@@ -282,7 +288,8 @@ void Handovers::remind_steward(Line& line) {
 }
 
 std::size_t Handovers::window() const {
-  const std::size_t shared = store_.has_ample_heap() ? kSharedWindow : kScarceWindow;
+  const std::size_t ample = is_draining_ ? kDrainWindow : kServiceWindow;
+  const std::size_t shared = store_.has_ample_heap() ? ample : kScarceWindow;
   return std::max(shared / lines_.size(), kLeastWindow);
 }
 

@@ -112,6 +112,7 @@ class Handovers {
   bool is_excused(const Line& line) const;
   void scan_all();
   void add(Line& line, std::uint64_t number);
+  void enqueue(Line& line, std::uint64_t number) const;
   std::size_t window() const;
 
   void follow_view();

@@ -175,5 +175,129 @@ TEST_F(LongDrains, ACancelLetsGoOfAllItsCopiesInSteps) {
   EXPECT_EQ(transfer_.handovers().deadline(), kNever);
 }
 
+class LongDemotions : public HandoverFixture {
+ protected:
+  static constexpr std::uint64_t kObjects = 600'000;
+
+  LongDemotions() : HandoverFixture(64 * kMiB) {
+    for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
+  }
+
+  static std::size_t heap_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+  void demote_all() {
+    Numbers numbers(1000);
+    for (std::uint64_t first = 0; first < kObjects; first += numbers.size()) {
+      std::iota(numbers.begin(), numbers.end(), first);
+      demote(numbers);
+    }
+  }
+};
+
+// The witness answers no question meanwhile.
+TEST_F(LongDemotions, TakeNoHeapForEachCopy) {
+  const std::size_t before = heap_in_use();
+  demote_all();
+  EXPECT_LT(heap_in_use(), before + (3 * kMiB));
+  EXPECT_EQ(store_.primary_bytes(), 0);
+  EXPECT_EQ(store_.cache_bytes(), 0);
+}
+
+TEST_F(LongDemotions, CopiesThatWereNotListedAreFound) {
+  demote_all();
+  for (int step = 0; step < 200; ++step) {
+    vouch_for_all();
+    for (const auto& asked : take<wire::Leaving>(sent_to(1))) demote(asked.items);
+    pass_time(std::chrono::milliseconds(1));
+  }
+  EXPECT_EQ(store_.cache_bytes(), store_.used());
+}
+
+// The owner is alive, but names no witnesses.
+TEST_F(LongDemotions, CopiesThatAreNeverConfirmedHoldUpNoOthers) {
+  for (std::uint64_t number = 0; number < kObjects; ++number) {
+    store_.demote({kOwner, number});
+    transfer_.handovers().retain_until_saved({kOwner, number});
+  }
+  Set<std::uint64_t> asked;
+  for (int round = 0; round < 200 && asked.size() < kObjects; ++round) {
+    pass(kAskAfter);
+    answer_as_owner({});
+    for (const std::uint64_t number : leaving()) asked.insert(number);
+  }
+  EXPECT_EQ(asked.size(), kObjects);
+  EXPECT_EQ(store_.objects(), kObjects);
+  EXPECT_EQ(store_.cache_bytes(), 0);
+}
+
+// The copies of one owner, who has recorded them all.
+class LongLeases : public CoreFixture {
+ protected:
+  static constexpr std::uint64_t kObjects = 100'000;
+
+  LongLeases() : CoreFixture(32 * kMiB) {
+    for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
+    pass(1);
+  }
+
+  // False if there was no report.
+  bool confirm() {
+    const auto reports = take<wire::Report>(sent_to(1));
+    for (const auto& report : reports) {
+      if (report.has_dropped_all != 0) reported_.clear();
+      for (const wire::Reported& item : report.items) reported_.insert(item.number);
+      hear(1, encoded(wire::Confirm{{kOwner}, report.round, 1}));
+    }
+    return !reports.empty();
+  }
+
+  void confirm_all() {
+    do {
+      pass_time(std::chrono::milliseconds(3));
+    } while (confirm());
+  }
+
+  void stay_silent_until_the_first_drop() {
+    while (store_.objects() == kObjects) pass(1);
+  }
+
+  bool is_fresh(std::uint64_t number) {
+    return transfer_.leases().was_fresh(*store_.find(ref_of(number, 8).id), now_);
+  }
+
+  Set<std::uint64_t> reported_;
+};
+
+TEST_F(LongLeases, AllAreReportedAgainInStepsAndNoneIsRenewedBeforeItsTurn) {
+  pass(kTicksPerTimeout);
+  hear(1, encoded(wire::Drop{{kOwner}, 1}, Items<wire::Drop>{}));
+  EXPECT_TRUE(store_.find(ref_of(kObjects - 1, 8).id)->is_recorded());
+  pass(1);
+  ASSERT_TRUE(confirm());
+  EXPECT_FALSE(is_fresh(kObjects - 1));
+  confirm_all();
+  EXPECT_THAT(reported_, SizeIs(kObjects));
+  EXPECT_TRUE(is_fresh(0) && is_fresh(kObjects - 1));
+}
+
+TEST_F(LongLeases, OrphansAreDroppedInStepsAndTheirOwnerIsNotToldAtEach) {
+  stay_silent_until_the_first_drop();
+  EXPECT_GT(store_.objects(), kObjects / 2);
+  for (int step = 0; step < 100; ++step) pass_time(std::chrono::milliseconds(1));
+  EXPECT_EQ(store_.objects(), 0);
+  const auto reports = take<wire::Report>(sent_to(1));
+  EXPECT_EQ(std::ranges::count(reports, 1U, &wire::Report::has_dropped_all), 2);
+}
+
+TEST_F(LongLeases, AnOwnerThatComesBackBetweenTwoDropsLearnsExactlyWhatIsLeft) {
+  stay_silent_until_the_first_drop();
+  for (std::uint64_t number = 0; number < kObjects; ++number) reported_.insert(number);
+  for (const PeerId link : {peer(1), probe_link_to(peer(1))}) answer_owner_pings(link);
+  confirm_all();
+  EXPECT_GT(store_.objects(), kObjects / 2);
+  EXPECT_THAT(reported_, SizeIs(store_.objects()));
+  EXPECT_TRUE(is_fresh(kObjects - 1));
+}
+
 }  // namespace
 }  // namespace plasmid
