@@ -63,4 +63,3 @@ Making and ending a job takes 0.25 ms. With a million objects, `jobs()` takes 0.
 
 ## Open
 - Two of the simulator's seeds, 17000001411 and 17000001527, still give a late `ObjectLost`. The first is a gather in slices, at 1.05 `T`, and the second was not traced.
-- Seed 18000004007 gives a false `ObjectLost` to a get that begins 12 ms after a long fault has ended. No `Lookup` left the reader's node, so that node probably was the steward, and still had the holders as down.

@@ -42,7 +42,10 @@ void Roll::recount(PeerId node) {
 
 // Reports of an old term may still be on their way when a new one begins.
 bool Roll::accepts(PeerId from, const wire::Holdings& report) {
-  if (!members_.contains(from) && (!is_founder_ || away_.contains(from))) recount(from);
+  if (!members_.contains(from)) {
+    void_calls();  // None has asked it, and its report may be ahead of the view.
+    if (!is_founder_ || away_.contains(from)) recount(from);
+  }
   const Member& reporter = member(from);
   if (report.term == reporter.term) return true;
   if (reporter.has_begun) recount(from);
@@ -143,7 +146,16 @@ void Roll::on_new_view() {
     recount(node);
     is_void = true;
   }
-  if (!is_void) return;
+  // A founder's roll lacks the nodes that have never reported and were absent at its last call.
+  const auto is_new = [this](PeerId node) {
+    return !members_.contains(node) && !cluster_.is_absent(node);
+  };
+  if (is_void || (!sought_.empty() && std::ranges::any_of(cluster_.present(), is_new))) {
+    void_calls();
+  }
+}
+
+void Roll::void_calls() {
   sought_ = {};
   is_calling_ = wants_call_ = false;
 }

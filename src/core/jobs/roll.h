@@ -56,6 +56,7 @@ class Roll {
   void ask(PeerId node);
   void begin_call();
   void end_call();
+  void void_calls();
 
   Cluster& cluster_;
   const wire::Route share_;

@@ -67,6 +67,16 @@ TEST_F(Heirs, AnObjectIsLostOnlyAfterAWholeCallWithNoReportOfIt) {
   EXPECT_TRUE(look_up(5).is_complete);
 }
 
+TEST_F(Heirs, AReportFromANodeThatNoCallHasAskedVoidsTheCall) {
+  look_up(5);
+  for (const int member : {1, 2}) answer_roll_calls(member, {});
+  ASSERT_TRUE(look_up(5).is_complete);
+  report(3, {}, wire::Change::kKept, 0);
+  EXPECT_FALSE(look_up(5).is_complete);
+  for (const int member : {1, 2, 3}) answer_roll_calls(member, {});
+  EXPECT_TRUE(look_up(5).is_complete);
+}
+
 TEST_F(Heirs, OneThatIsShortOfHeapRepairsEveryObjectAndClearsNoDoubt) {
   gauge_.reading = {100 * kMiB, 4 * kMiB};
   Numbers held;
