@@ -6,7 +6,6 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Still open
 - [A short cut just after a node's quick restart fails calls to it](transfer-short-cut-just-after-a-restart.md)
-- [A get of a job's object can raise `ObjectLost` just after its node's long cut has healed](jobs-false-loss-just-after-a-heal.md)
 - [A job's freed object gives `ObjectLost` while its steward cannot answer](jobs-freed-object-is-called-lost.md)
 - [`ObjectLost` for a job's object is late if its steward changes during the get](jobs-new-steward-makes-an-error-late.md)
 - [Until it is found out, a namesake denies the copies of the node whose name it took](node-namesake-denies-a-copy.md)
@@ -261,6 +260,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A large scatter to a node that cannot be dialed failed late](owners-undialed-node-failed-a-scatter-late.md)
 - [The objects of a node that had left could not be freed, and blocked every drain](owner-that-left-blocked-drains.md)
 - [Each idle owner probed each of its holders](owner-each-idle-one-probed-each-holder.md)
+- [A get of a job's object raised `ObjectLost` just after its node's long cut had healed](jobs-false-loss-just-after-a-heal.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
