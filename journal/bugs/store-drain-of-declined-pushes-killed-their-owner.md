@@ -11,6 +11,6 @@ That was harmless while a declined copy lasted only as long as its readers, but 
 **Fix.** A question records the asker only if that takes no heap, or if no other copy is at hand. Otherwise the asker's report decides, as for any cached copy.
 A retained copy that was pushed may be declined too. It stays retained, and is reported again and again, so a free reaches it and it is recorded if it becomes the last.
 
-**Test.** `test_the_drain_of_their_holder_does_not_have_a_full_owner_record_them`, `Declined.ADrainHasItsCopyRecordedOnlyIfThatMayBeTheLast` and `Declined.APushedCopyThatADrainRetainsMayBeDeclinedAgainAndStays`.
+**Test.** `test_the_drain_of_their_holder_does_not_have_a_full_owner_record_them`, `Declined.ADrainsQuestionTakesNoHeapButTheLastCopysReportIsRecorded` and `Declined.APushedCopyThatADrainRetainsMayBeDeclinedAgainAndStays`.
 
 **Cost.** None. A copy that may be the last was still recorded without asking for the heap, [which killed the node too](store-last-copies-killed-their-owner.md).

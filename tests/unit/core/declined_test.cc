@@ -142,7 +142,7 @@ TEST_F(Declined, DISABLED_TheHolderOfAPushedCopyIsIdle) {
 }
 
 // A draining node finds witnesses for a job's object itself, so only its report is recorded.
-TEST_F(Declined, ADrainHasItsCopyRecordedOnlyIfThatMayBeTheLast) {
+TEST_F(Declined, ADrainsQuestionTakesNoHeapButTheLastCopysReportIsRecorded) {
   const Ref ref = detach();
   const auto is_recorded_by_a_question = [&] {
     hear(3, encoded(wire::Leaving{{ref.id.owner}, {}, 1}, {ref.id.number}));
