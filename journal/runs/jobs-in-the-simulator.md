@@ -20,6 +20,7 @@ O12's count of messages, O15 and O16 are not checked, and O4 is played without a
 | 620123eb | 44 of 2,000 | 34 of 2,000 | 10 of 2,000 |
 | 7dd193cc | 13 of 3,000 | 4 of 3,000 | 3 of 3,000 |
 | 9b71d82e | 8 of 3,000 | 7 of 4,000 | 0 of 4,000 |
+| a5e12788 | not run | 0 of 4,000 | 0 of 5,000 |
 
 The counts include failures that were the checks' own fault (below).
 

@@ -1,6 +1,6 @@
 # The promise check for version 2.0
 
-**[The first full pass with jobs](#with-jobs), at 3039d905, ended with `FAIL`.** It showed late errors, long drains and freed objects that were called lost. It showed no wrong byte, lost data or crash.
+**[Three full passes with jobs](#with-jobs) each ended with `FAIL`.** The last, at 79633119, had one violation: a freed object was called lost. The earlier two also had late and false errors, and long drains. None showed a wrong byte, lost data or a crash.
 
 **[The last full pass before jobs](#all-24-profiles-encrypted-at-2ea92e6a), at 2ea92e6a and encrypted, ended with `NOISY`: no violation, but 25 false errors and 2 late ones in storms of resets, while hosts stalled.**
 
@@ -18,6 +18,8 @@ The check now has six more profiles and twelve more rules, for [the promises of 
 | 9210b348 | 5301 | `jobs`, `heirs`, `rolling`, `joins`, `waves`, for 35 s | 59 | 165,075 | 2,901 | Not judged again. About 1,850 were `ObjectLost` after a job's end, since fixed. Detached objects were not yet a job's, and the check took hosts that had yet to join for alive |
 | 316e4bbb | 5302 | `jobs`, `heirs`, `waves`, `swarm`, `cramped` | 134 | 241,480 | 24 | 1 `lost_in_time` in `jobs`, at `1.53 T` |
 | 3039d905 | 5303 | all 30 | 1,189 | 1,401,526 | 79 | 18, below, and one that was the driver's fault |
+| a5e12788 | 5304 | all 30 | 1,176 | 1,371,600 | 10 | The same |
+| 79633119 | 5305 | all 30 | 1,190 | 1,386,580 | 1 | The same |
 
 | Seed 5303 | Profiles | Entry |
 |---|---|---|
@@ -25,7 +27,16 @@ The check now has six more profiles and twelve more rules, for [the promises of 
 | 4 `lost_in_time` and 1 `gather_in_time`, at up to `1.16 T` | `jobs`, `secure` | [A new steward makes an error late](../bugs/jobs-new-steward-makes-an-error-late.md) |
 | 2 `gone_after_free` | `choked` | [A freed object is called lost](../bugs/jobs-freed-object-is-called-lost.md) |
 
-`rolling`, `waves` and `heirs` passed under the first rules too. `calm`, `flapping`, `resets` and `churn` stalled for 11% to 30% of the time, and the others for under 10%.
+| Seeds 5304 and 5305 | Profiles | Entry |
+|---|---|---|
+| 5304: 4 `unreachable_cause` and 1 `lost_cause` | `churn` | [A short cut just after a restart](../bugs/transfer-short-cut-just-after-a-restart.md) |
+| 5304: 2 `lost_in_time`, at `1.27 T` and `1.31 T` | `jobs`, `crashes` | [A new steward makes an error late](../bugs/jobs-new-steward-makes-an-error-late.md), before its partial fix |
+| 5304: 2 `sigterm_drains` | `joins` | None, and not traced. Two nodes stayed to their deadline with 2 and 6 objects left, each while another machine was dark. Those may have been its workers', which no drain can move. If so, the rule asks too much |
+| Each seed: 1 `gone_after_free` | `choked` | [A freed object is called lost](../bugs/jobs-freed-object-is-called-lost.md) |
+
+With seed 5304, the command for the first ten profiles was interrupted after all ten had been judged. Six profiles stalled for 12% to 24% of the time. With 5305, none stalled for over 12%.
+
+With 5303, `rolling`, `waves` and `heirs` passed under the first rules too. `calm`, `flapping`, `resets` and `churn` stalled for 11% to 30% of the time, and the others for under 10%.
 The links are capped, so no run opened several connections for a pair.
 
 **These rules for jobs were changed after they had fired.** A second review checked the first. The others have had none.
