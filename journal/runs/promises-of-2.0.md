@@ -1,7 +1,7 @@
 # What version 2.0 promises of jobs and of members
 
-This extends [the list of version 1](../../tests/promises/promises.md). It was made from the design, the public interface and [the page on membership](../../docs/membership.md), without reading their implementation.
-`T` is `--timeout`. The third column names rules of [the promise check](../../tests/promises/README.md), and the last those of the simulator. A dash means "not by that check".
+This extends the list of version 1 (`tests/promises/promises.md`). It was made from the design, the public interface and [the page on membership](../../docs/membership.md), without reading their implementation.
+`T` is `--timeout`. The third column names rules of the promise check (`tests/promises/README.md`), and the last those of the simulator. A dash means "not by that check".
 
 ## Jobs
 A detached object, and a dataset that was put, is an object of the standing job.
