@@ -98,3 +98,7 @@ near the limit of 1.26 s, but the scatters ended only at 2.11 s. Encrypted `rack
   Keeping pushes whose pieces take over 20 ms on the usual link left [1 of 4,000](bugs/pushes-stripes-skew-shares.md).
 - **That the budget was all that a closed stripe had to give back.** Its pieces also counted in the sender's `QueueLimit`. Nine of the first 2,190 seeds hung or leaked.
 - **That the window was what held the uncapped pair back.** Alone, twice the window gained 5%.
+
+## A test of leaks that measured a peak
+`test_twenty_jobs_leave_nothing_behind` failed once in about seven runs of the suite: a node's heap was 3.7 MB larger just after the twentieth job than just after the third, and the limit was 3 MiB. It did not recur in 76 runs.
+The likely cause, which is not shown, is that a job's peak now depends on the stripes and threads that it happens to get. The test now waits until the nodes are idle, and allows all twenty jobs 2 MiB over a fresh node.

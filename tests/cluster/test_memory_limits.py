@@ -115,19 +115,22 @@ def test_twenty_jobs_leave_nothing_behind(start_cluster):
     cluster = start_cluster(4)
     watchers = [cluster.connect(index) for index in range(4)]
 
-    def private_memory() -> int:
+    def wait_until_unused() -> None:
         wait_until_empty(*watchers)
         wait_until(lambda: all(w.stats()["workers"] == 1 for w in watchers), "the workers are gone")
+
+    def private_memory() -> int:
         return max(process_status(node.pid, "RssAnon") for node in cluster.nodes) * KIB
 
     wait_for_view_links(cluster)
-    private_memory()
+    wait_until_unused()
+    fresh = private_memory()
     at_first = [len(descriptors(node.pid)) for node in cluster.nodes]
     for job in range(20):
         run_job(cluster, cancelled=job % 3 == 2)
-        if job == 2:  # Buffers and tables have grown for both kinds of job.
-            private = private_memory()
-    assert private_memory() < private + 3 * MIB
+    wait_until_unused()
+    # A job's peak varies with the stripes and threads that it gets, which go once the node is idle.
+    wait_until(lambda: private_memory() < fresh + 2 * MIB, "the nodes have given their heap back")
     wait_until_one_link_a_pair(cluster, at_first)
 
 
