@@ -102,3 +102,8 @@ near the limit of 1.26 s, but the scatters ended only at 2.11 s. Encrypted `rack
 ## A test of leaks that measured a peak
 `test_twenty_jobs_leave_nothing_behind` failed once in about seven runs of the suite: a node's heap was 3.7 MB larger just after the twentieth job than just after the third, and the limit was 3 MiB. It did not recur in 76 runs.
 The likely cause, which is not shown, is that a job's peak now depends on the stripes and threads that it happens to get. The test now waits until the nodes are idle, and allows all twenty jobs 2 MiB over a fresh node.
+A review found that stricter for leaks. It no longer bounds what a node that is never idle holds.
+
+## Bytes that may have been sent twice
+On a crowded machine, `test_every_payload_byte_goes_straight_between_store_and_socket` once saw 422,400 more bytes leave the sender than land. It did not recur in 90 runs, and **it is not traced or fixed**.
+A sender that waits for a core looks like a stalled stripe, and the grants of closed stripes are repeated.

@@ -99,5 +99,5 @@ An owner counts as ended only after one of these:
 
 Reading found no way for a freeze to cause any of them. If it recurs, keep the nodes' logs and the owner's exit status: they show whether something killed the owner, or its node dropped it (`worker_dropped`).
 
-The same symptom came once in the fault test, at 79633119, on a crowded machine that stalled for seconds. There the frozen worker had really ended: its status shows SIGHUP. The sender was not found. Nothing in the fault test sends that signal.
+The same symptom came once in the fault test, at 79633119, on a crowded machine that stalled for seconds. There the frozen worker had really ended: its status shows SIGHUP. Nothing in the fault test sends that signal. The kernel does, when a process group with a stopped member is orphaned, and the suite had been left running by a shell that then ended. Another frozen owner ended in the very second in which such a shell did. So start a suite in the background with `setsid`.
 In the same run of the suite, three of the Slurm tests of an overrun never saw their job end. They passed when run again.

@@ -24,3 +24,4 @@ That neighbour's dial also declared the rightful incarnation gone, which ended i
 **Test.** `test_a_node_whose_name_leads_members_to_another_stops`, in either order of starting, and `test_such_a_node_stops_even_if_it_was_told_of_no_members`.
 
 **Cost.** A node that nobody can dial costs its peers one dial every three ticks.
+A node that is killed before any observer has reached it, and restarts at once, may never have that life declared gone. Its jobs then last until `--orphan-time`. That happened in 5 of 48 runs of a test, until loopback, which has no NAT, was exempted.

@@ -128,6 +128,8 @@ def test_twenty_jobs_leave_nothing_behind(start_cluster):
     at_first = [len(descriptors(node.pid)) for node in cluster.nodes]
     for job in range(20):
         run_job(cluster, cancelled=job % 3 == 2)
+        if job == 2:  # Before a later job can clear what a cancelled one has left.
+            wait_until_unused()
     wait_until_unused()
     # A job's peak varies with the stripes and threads that it gets, which go once the node is idle.
     wait_until(lambda: private_memory() < fresh + 2 * MIB, "the nodes have given their heap back")
