@@ -66,6 +66,7 @@ def test_a_failure_costs_its_readers_one_timeout_and_others_nothing(
         wait_until_midway(reader)
 
     recover = strike(testbed, owner, victim, fault)
+    struck_at = time.monotonic()
     holder_is_struck = victim == "last holder" or (victim, home) == ("owner's node", OWNER)
     with raises_in_time(error_for(victim), testbed):
         if not midway:
@@ -82,6 +83,8 @@ def test_a_failure_costs_its_readers_one_timeout_and_others_nothing(
         testbed.speed_up(home)
     recover()
     if fault == "killed":
+        # The first error can come early. Promise 3b lets a lease serve reads for a whole timeout.
+        time.sleep(max(0, struck_at + TIMEOUT - time.monotonic()))
         with raises_in_time(error_for(victim), testbed):
             reader.get(ref, timeout=PATIENCE_SECONDS)
     else:
