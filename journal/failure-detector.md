@@ -196,4 +196,4 @@ A reviewer attacked the new design before the code existed, and found twelve bad
 
 ## A get that succeeded just after `OwnerDied`
 In one run of `test_a_failure_costs_its_readers_one_timeout_and_others_nothing`, `OwnerDied` came `0.67 T` after the owner's node was killed, and the next get returned without an error.
-Probably the lease had not yet run out, which promise 3b allows. That was not traced. The test's second get now starts `T` after the kill. The change has had no independent review.
+Probably the lease had not yet run out, which promise 3b allows. That was not traced. The test's second get now starts `T` after an owner's death. A review found that as strict as the promise.

@@ -84,7 +84,8 @@ def test_a_failure_costs_its_readers_one_timeout_and_others_nothing(
     recover()
     if fault == "killed":
         # The first error can come early. Promise 3b lets a lease serve reads for a whole timeout.
-        time.sleep(max(0, struck_at + TIMEOUT - time.monotonic()))
+        if victim != "last holder":
+            time.sleep(max(0, struck_at + TIMEOUT - time.monotonic()))
         with raises_in_time(error_for(victim), testbed):
             reader.get(ref, timeout=PATIENCE_SECONDS)
     else:
