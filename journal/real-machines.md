@@ -92,6 +92,11 @@ On 30 machines the fix changes nothing, as expected: 1.15, 1.17 and 1.16 at e5de
 
 We have never run 3 GB to 500 real nodes, 2 million arguments of the real sizes, or the default `--timeout` while 600 machines all dial each other for the first time.
 
+## The question for version 2
+On one machine, 600 nodes share 32 cores, so a slow or failed run cannot be told from a starved one. With a core for each node, do 600 nodes finish the lab's 2 million arguments with no false error? And what does a wave of a tenth of the machines cost them?
+
+That takes 600 cores. We use 100 machines with six nodes each, so that a tenth is ten whole machines. Ten small machines first show that the build starts there and that a victim can cut itself off.
+
 ## Wrong guesses
 - **That a straggler's place on the rings starves it.** Giving prompt neighbours a larger share was meant to cure that, and did not.
 - **That the regression came of stragglers' requests queueing behind their own uploads.** That guess may still explain why the last three tasks send at the cap and end up to 2.4 s after the median, but we have not tested it.

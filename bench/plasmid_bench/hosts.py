@@ -6,8 +6,11 @@ import json
 import re
 import socket
 import time
+from argparse import Namespace
+from collections.abc import Callable
 from pathlib import Path
 
+from plasmid_bench import options as parse
 from plasmid_bench.report import BenchError
 
 _DEFAULT_PORT = 7400
@@ -28,6 +31,9 @@ class Hosts:
         taken = {(host, port + i) for host, port in self._addresses for i in (0, 1)}
         if len(taken) < 2 * len(self.names):
             raise BenchError(f"{host_file} uses a port twice: each line takes PORT and PORT + 1")
+        numbers: dict[str, int] = {}
+        # For each rank, the number of its machine. Lines with the same HOST share one.
+        self.machines = [numbers.setdefault(host, len(numbers)) for host, _ in self._addresses]
         self.rank = rank
         self.secret_file = secret_file
         self._key = secret_file.read_bytes().strip() + json.dumps(self.names).encode()
@@ -67,6 +73,28 @@ class Hosts:
                         f"could not reach {self.describe(rank)} within {patience:g} s: {error}"
                     ) from None
             time.sleep(_RETRY_SECONDS)
+
+
+def add_host_options(add: Callable[..., object]) -> None:
+    """Declares the options that read_hosts() reads."""
+    add("--hosts", type=Path, metavar="FILE", help="run across machines: one HOST[:PORT] a line")
+    add("--rank", type=parse.at_least(0), help="with --hosts: this host's line, from 0")
+    add("--secret-file", type=Path, metavar="FILE", help="with --hosts: the same on all of them")
+    add("--node-log", type=Path, metavar="FILE", help="with --hosts: keep the node's output here")
+    add("--patience", type=parse.seconds, default=600, help="with --hosts: for a step; 600s")
+
+
+def read_hosts(options: Namespace, fewest: int) -> Hosts | None:
+    """None if the benchmark is to run on this machine alone."""
+    needed = (options.hosts, options.rank, options.secret_file)
+    if all(value is None for value in (*needed, options.node_log)):
+        return None
+    if None in needed:
+        raise BenchError("to run across machines, give all of --hosts, --rank and --secret-file")
+    hosts = Hosts(*needed)
+    if len(hosts.names) < fewest:
+        raise BenchError(f"the job needs {fewest} hosts or more, not {len(hosts.names)}")
+    return hosts
 
 
 def _parse(line: str, host_file: Path) -> tuple[str, int]:

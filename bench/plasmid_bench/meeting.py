@@ -15,7 +15,8 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from plasmid_bench.hosts import Hosts
-from plasmid_bench.report import BenchError
+from plasmid_bench.network import allow_many_descriptors
+from plasmid_bench.report import BenchError, progress
 
 _LONGEST_LINE = 1 << 20
 _KEEPALIVE_SECONDS = 10
@@ -130,6 +131,8 @@ class Meeting:
 
 def join(hosts: Hosts, patience: float) -> Meeting:
     """Opens the meeting, or waits for rank 0 to."""
+    allow_many_descriptors()
+    progress(f"{hosts.describe(hosts.rank)} of {len(hosts.names):,} waits for the others")
     return (_Guest if hosts.rank else _Chair)(hosts, patience)
 
 

@@ -22,6 +22,7 @@ ENDLESS = "--runs=100000"
 class Launcher:
     def __init__(self, directory: Path, cleanup: contextlib.ExitStack):
         self._cleanup = cleanup
+        self.command = JOB
         self.host_file, self.secret = directory / "hosts", directory / "secret"
         ports = machine.claim_ports(3 * HOSTS, cleanup)
         pairs = [port for port in ports if port % 2 == 0 and port + 1 in ports][:HOSTS]
@@ -32,7 +33,8 @@ class Launcher:
     def start(self, rank: int, *options: str) -> subprocess.Popen:
         place = [f"--hosts={self.host_file}", f"--rank={rank}", f"--secret-file={self.secret}"]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-        host = self._cleanup.enter_context(subprocess.Popen([*JOB, *place, *options], **pipes))
+        command = [*self.command, *place, *options]
+        host = self._cleanup.enter_context(subprocess.Popen(command, **pipes))
         self._cleanup.callback(host.kill)
         return host
 
@@ -120,3 +122,19 @@ def test_strangers_are_turned_away_and_the_job_goes_on(launcher, tmp_path):
 )
 def test_a_host_that_cannot_begin_says_why(launcher, rank, option, complaint):
     assert_all_report([launcher.start(rank, option)], complaint)
+
+
+def test_a_wave_takes_whole_machines_and_fails_no_other_task(launcher, tmp_path):
+    ports = [line.partition(":")[2] for line in launcher.host_file.read_text().split()]
+    lines = (f"127.0.0.{1 + rank % 10}:{port}\n" for rank, port in enumerate(ports))
+    launcher.host_file.write_text("".join(lines))
+    launcher.command = [*JOB[:4], "wave", "--runs=1", "--scale=0.02", "--pace=0.1", "--no-cuts"]
+    launcher.command += ["--variant=silent"]
+    others = [launcher.start(rank) for rank in range(1, HOSTS)]
+    said, errors = launcher.start(0, f"--json={tmp_path}/out").communicate()
+    assert "in 5 racks on 10 machines" in said, errors
+    assert [(host.communicate()[0], host.wait()) for host in others] == [("", 0)] * len(others)
+
+    (run,) = json.loads((tmp_path / "out").read_text())["silent"]["runs"]
+    # Machines 0 and 5 go, with the driver and the tasks of ranks 5 and 10.
+    assert (run["surviving_tasks"], run["failed_tasks"]) == (8, 0)

@@ -18,7 +18,7 @@ from plasmid_bench.network import Network
 from plasmid_bench.report import BenchError, progress
 from plasmid_bench.workers import Worker, answers, ask_all, sleep_until, start_together
 
-_STRIKE_SECONDS = 0.5
+STRIKE_SECONDS = 0.5
 _LARGEST_BATCH = 4000
 
 
@@ -55,23 +55,29 @@ class Wave:
         return chosen + others[: max(0, profile.nodes // 10 - len(chosen))]
 
 
-class _Driver:
+class Driver:
+    """Makes the job and the index."""
+
     def __init__(self, store: plasmid.Store, *, data: Job) -> None:
         self._store, self._data = store, data
 
     def save(self, copies: int) -> tuple["plasmid.Job", plasmid.Ref]:
+        """Returns once the index has its copies."""
         job = self._store.job("wave", copies=copies, detached=True)
         with self._store.create(self._data.index_bytes, job=job) as draft:
             self._data.index_noise.fill(draft.buffer, 0)
         return job, draft.ref
 
 
-class _Producer:
+class Producer:
+    """Saves its arguments before the clock."""
+
     def __init__(self, store: plasmid.Store, *, data: Job, worker: int) -> None:
         self._store, self._data = store, data
         self._first, self._end = np.searchsorted(data.writer, [worker, worker + 1]).tolist()
 
     def save(self, job: "plasmid.Job", names: Sequence[str]) -> list[plasmid.Ref]:
+        """Returns the refs in the order of the arguments."""
         refs = []
         for begin in range(self._first, self._end, _LARGEST_BATCH):
             call = slice(begin, min(begin + _LARGEST_BATCH, self._end))
@@ -80,7 +86,7 @@ class _Producer:
         return refs
 
 
-class _Task:
+class Task:
     """Keeps a view or an error for each object."""
 
     def __init__(self, store: plasmid.Store, *, data: Job) -> None:
@@ -89,10 +95,12 @@ class _Task:
         self._results: dict[int, memoryview | plasmid.Error] = {}
 
     def learn(self, index: plasmid.Ref, arguments: list[tuple[int, plasmid.Ref]]) -> None:
+        """Takes the refs, each argument's with its number."""
         self._index_ref = index
         self._halves = [dict(arguments[0::2]), dict(arguments[1::2])]
 
     def begin(self, start: float) -> None:
+        """Fetches the index from that moment on, in the background."""
         self._index = self._thread.submit(self._get, [self._index_ref], start)
 
     def read(self, moment: float) -> float:
@@ -102,8 +110,8 @@ class _Task:
         self._results |= zip(half, results, strict=True)
         return max(ended, self._index.result()[1])
 
-    def check(self) -> list[str]:
-        """Compares all that it holds with what was put, and returns the errors of the rest."""
+    def check(self) -> tuple[int, str]:
+        """Compares all that it holds with what was put. Counts the errors, and gives the first."""
         data, (index,) = self._data, self._index.result()[0]
         held = [(index, data.index_noise, 0, data.index_bytes)] + [
             (result, data.argument_noise, int(data.position[number]), int(data.size[number]))
@@ -112,7 +120,8 @@ class _Task:
         for result, noise, position, size in held:
             if isinstance(result, memoryview) and not noise.matches(result, position, size):
                 raise BenchError("an object is not what was put")
-        return [repr(result) for result, *_ in held if not isinstance(result, memoryview)]
+        errors = [result for result, *_ in held if not isinstance(result, memoryview)]
+        return len(errors), repr(errors[0]) if errors else ""
 
     def _get(self, refs: list[plasmid.Ref], moment: float) -> tuple[list, float]:
         sleep_until(moment)
@@ -126,9 +135,9 @@ class _Task:
 def measure(
     network: Network,
     profile: WaveProfile,
+    node_options: Sequence[str],
     wave: Wave,
     seed: Sequence[int],
-    node_options: Sequence[str],
     *,
     calm: bool,
 ) -> dict[str, float]:
@@ -136,14 +145,12 @@ def measure(
     random = np.random.default_rng(seed)
     data = Job(profile, random, np.random.SeedSequence())
     victims = wave.victims(profile, random)
-    # Its own arguments, its part of all the copies, and as much again for repairs and staging.
-    store = store_for(data.index_bytes + int(data.size.sum()) * 8 // profile.nodes)
-    with Cluster(network, [store] * profile.nodes, node_options) as cluster:
+    with Cluster(network, [store_size(profile, data)] * profile.nodes, node_options) as cluster:
         tasks = _prepare(cluster, profile, data, wave.copies, victims[0])
         survivors = [task for w, task in tasks.items() if w // profile.workers not in victims]
         start = start_together(list(tasks.values()), "begin")
         answers(survivors)
-        sleep_until(start + _STRIKE_SECONDS)
+        sleep_until(start + STRIKE_SECONDS)
         if not calm and not wave.notice_seconds:
             network.cut_rack(victims[0] % profile.rack_count)
         noticed = victims if wave.notice_seconds and not calm else []
@@ -152,7 +159,7 @@ def measure(
         for task in tasks.values():
             task.tell("read", 0)
         for node in noticed:
-            sleep_until(start + _STRIKE_SECONDS + wave.notice_seconds)
+            sleep_until(start + STRIKE_SECONDS + wave.notice_seconds)
             network.cut(node)
             cluster.nodes[node].kill()
         waits = np.array(answers(survivors)) - start
@@ -160,16 +167,28 @@ def measure(
         late_waits = np.array(ask_all(survivors, "read", late)) - late
         errors = ask_all(survivors, "check")
     network.heal_all()
-    if failed := [of_task for of_task in errors if of_task]:
-        progress(f"  the first error: {failed[0][0]}")
+    return figures_of(waits.tolist(), late_waits.tolist(), errors)
+
+
+def store_size(profile: WaveProfile, data: Job) -> int:
+    """Fits a node's own arguments, its part of all the copies, and as much again for repairs."""
+    return store_for(data.index_bytes + int(data.size.sum()) * 8 // profile.nodes)
+
+
+def figures_of(
+    waits: Sequence[float], late_waits: Sequence[float], errors: Sequence[tuple[int, str]]
+) -> dict[str, float]:
+    """Each argument has an entry for every surviving task."""
+    if failed := [first for count, first in errors if count]:
+        progress(f"  the first error: {failed[0]}")
     return {
-        "wait_seconds": float(waits.max()),
+        "wait_seconds": max(waits),
         "wait_p50_seconds": float(np.median(waits)),
-        "late_seconds": float(late_waits.max()),
+        "late_seconds": max(late_waits),
         "late_p50_seconds": float(np.median(late_waits)),
-        "surviving_tasks": len(survivors),
+        "surviving_tasks": len(waits),
         "failed_tasks": len(failed),
-        "unread_objects": sum(map(len, failed)),
+        "unread_objects": sum(count for count, _ in errors),
     }
 
 
@@ -177,13 +196,13 @@ def _prepare(
     cluster: Cluster, profile: WaveProfile, data: Job, copies: int, driver_node: int
 ) -> dict[int, Worker]:
     """Saves all the objects, and returns the tasks, which have their refs."""
-    driver = cluster.start_worker(driver_node, partial(_Driver, data=data))
+    driver = cluster.start_worker(driver_node, partial(Driver, data=data))
     producers = [
-        cluster.start_worker(w // profile.workers, partial(_Producer, data=data, worker=w))
+        cluster.start_worker(w // profile.workers, partial(Producer, data=data, worker=w))
         for w in profile.workers_on(profile.producers)
     ]
     tasks = {
-        w: cluster.start_worker(w // profile.workers, partial(_Task, data=data))
+        w: cluster.start_worker(w // profile.workers, partial(Task, data=data))
         for w in profile.workers_on(profile.tasks)
     }
     cluster.wait_for_workers()

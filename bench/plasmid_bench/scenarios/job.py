@@ -7,14 +7,12 @@ import math
 from argparse import Namespace
 from collections.abc import Callable, Iterator
 from functools import partial
-from pathlib import Path
 
 from plasmid_bench import cluster, machine, meeting, racks
 from plasmid_bench import options as parse
-from plasmid_bench.hosts import Hosts
+from plasmid_bench.hosts import Hosts, add_host_options, read_hosts
 from plasmid_bench.job import across_hosts, on_mpi, on_ray, on_tcp, one_run
 from plasmid_bench.job.workload import FEWEST_NODES, PROFILES, Profile, Workload
-from plasmid_bench.network import allow_many_descriptors
 from plasmid_bench.report import (
     BenchError,
     describe_rate,
@@ -94,11 +92,7 @@ def add_options(add: Callable[..., object]) -> None:
         help="default: default pipeline",
     )
     add("--mpi-segment", type=parse.size, default=1 << 18, help="when tuned; default: 256KiB")
-    add("--hosts", type=Path, metavar="FILE", help="run across machines: one HOST[:PORT] a line")
-    add("--rank", type=parse.at_least(0), help="with --hosts: this host's line, from 0")
-    add("--secret-file", type=Path, metavar="FILE", help="with --hosts: the same on all of them")
-    add("--node-log", type=Path, metavar="FILE", help="with --hosts: keep the node's output here")
-    add("--patience", type=parse.seconds, default=600, help="with --hosts: for a step; 600s")
+    add_host_options(add)
 
 
 def run(options: Namespace) -> dict[str, object]:
@@ -174,25 +168,17 @@ def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]
 
 @contextlib.contextmanager
 def _across(hosts: Hosts, profile: Profile, options: Namespace) -> Iterator[_Measure]:
-    allow_many_descriptors()
-    progress(f"{hosts.describe(hosts.rank)} of {len(hosts.names):,} waits for the others")
     with contextlib.closing(meeting.join(hosts, options.patience)) as joined:
         yield partial(across_hosts.measure, joined, profile, options)
 
 
 def _read_hosts(options: Namespace) -> Hosts | None:
-    needed = (options.hosts, options.rank, options.secret_file)
-    if all(value is None for value in (*needed, options.node_log)):
+    if not (hosts := read_hosts(options, FEWEST_NODES)):
         return None
-    if None in needed:
-        raise BenchError("to run across machines, give all of --hosts, --rank and --secret-file")
     if options.nodes or options.slow_links or options.jobs > 1 or options.racks:
         raise BenchError(
             "--nodes, --slow-links, --jobs and --racks are for one machine, not for --hosts"
         )
-    hosts = Hosts(*needed)
-    if len(hosts.names) < FEWEST_NODES:
-        raise BenchError(f"the job needs {FEWEST_NODES} hosts or more, not {len(hosts.names)}")
     return hosts
 
 
