@@ -296,3 +296,9 @@ def test_a_takeover_counts_and_checks_every_object():
     figures = bench("heirs --nodes 4 --objects 40000 --runs 1")["median"]
     assert figures["objects"] == 40_000
     assert figures["census_seconds"] > 0
+
+
+def test_overlapping_jobs_are_counted_for_each_share_and_number_of_copies():
+    rows = bench("overlap --store 16MiB --jobs 2 --shares 0.1 --gather 5 --seconds 0.5")["rows"]
+    assert [(row["copies"], row["StoreFull"]) for row in rows] == [(1, 0), (2, 0)]
+    assert all(row["finished"] >= 2 and row["MB/s read"] > 0 for row in rows)
