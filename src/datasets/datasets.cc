@@ -336,7 +336,7 @@ void Datasets::end_put_if_failed(const Key& key, Dataset& dataset) {
 
 // Memory.
 
-bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least) {
+bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts /*evicts*/) {
   const std::uint64_t available = images_.returning_bytes() + ledger_.totals().evictable_bytes;
   if (available == 0 || available < least) return false;
   bytes_to_reclaim_ = std::max(bytes_to_reclaim_, bytes);
@@ -370,6 +370,7 @@ bool Datasets::flush() {
     if (!was_draining_) drains_.end_all();
     schedule_all_datasets();
   }
+  std::ignore = site_.core().store().take_changed_images();
   doubt_after_a_loss();
   if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();

@@ -63,7 +63,7 @@ class Datasets final : public Layer, private Reclaimer {
     std::optional<Address> declining{};  // A recorder that has no heap to pin the tombstone.
   };
 
-  bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
+  bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) override;
   bool make_way() override { return relocator_.ask_for_move(); }
   bool may_have_last_copies() const override { return ledger_.totals().cached_puts > 0; }
   void doubt_after_a_loss();

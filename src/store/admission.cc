@@ -80,7 +80,8 @@ void Admission::retry(AllocationRequest& request) {
 }
 
 Allocated Admission::ask(AllocationRequest& request) {
-  const Allocated taken = request.try_allocate();
+  Allocated taken = request.try_allocate();
+  if (!taken) taken.error().evicts = request.evicts();
   request.is_unfinished_ = !taken && taken.error().is_unfinished;
   has_unfinished_ = has_unfinished_ || request.is_unfinished_;
   return taken;
@@ -363,21 +364,22 @@ Admission::Attempt Admission::attempt(AllocationRequest& request, Line& line) {
 }
 
 // Nothing is evicted for a request that would still not fit.
-bool Admission::reclaim(std::uint64_t bytes) {
+bool Admission::reclaim(std::uint64_t bytes, const Shortfall& shortfall) {
   return reclaimer_ != nullptr &&
-         reclaimer_->reclaim(bytes, bytes - std::min(bytes, spiller_.spillable()));
+         reclaimer_->reclaim(bytes, bytes - std::min(bytes, spiller_.spillable()),
+                             shortfall.evicts);
 }
 
 // True if room is being made.
 bool Admission::make_room(const Shortfall& shortfall, Line& line, bool leads) {
   if (shortfall.is_behind_a_move()) return true;
   if (shortfall.lacking > 0)
-    return reclaim(shortfall.lacking) || spiller_.make_room(shortfall.lacking);
+    return reclaim(shortfall.lacking, shortfall) || spiller_.make_room(shortfall.lacking);
   if (store_.has_more_to_evict()) {
     line.turn_at = std::min(line.turn_at, now_ + Compactor::kPause);
     return true;
   }
-  return shortfall.is_of_heap ? reclaim(1) : join_holes(shortfall, line, leads);
+  return shortfall.is_of_heap ? reclaim(1, shortfall) : join_holes(shortfall, line, leads);
 }
 
 bool Admission::join_holes(const Shortfall& shortfall, Line& line, bool leads) {
@@ -392,7 +394,7 @@ bool Admission::join_holes(const Shortfall& shortfall, Line& line, bool leads) {
   if (leads && head.survey == Head::Survey::kUnderWay) head.survey = Head::Survey::kNone;
   // Pins are in the way. If they stay, only spilling can clear a stretch between them, and only one
   // that is long enough.
-  if (reclaim(1) || (reclaimer_ != nullptr && reclaimer_->make_way())) return true;
+  if (reclaim(1, shortfall) || (reclaimer_ != nullptr && reclaimer_->make_way())) return true;
   if (compactor_.longest_stretch() < shortfall.footprint) return false;
   const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
   return (line.gate.is_open() || was_making_room) && spiller_.make_room(bytes);

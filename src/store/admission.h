@@ -87,6 +87,7 @@ struct Shortfall {
   std::uint64_t footprint = 0;  // Of the object that found no hole.
   bool is_of_heap = false;      // The store has room, but the node has no heap for more copies.
   bool is_unfinished = false;   // The attempt has more steps to take.
+  Store::Evicts evicts{};       // The request's.
 
   bool is_behind_a_move() const { return lacking == 0 && footprint == 0 && !is_of_heap; }
 };
@@ -142,6 +143,9 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   // requests. After unfinished() it is called again in later rounds, until it says something else.
   virtual Allocated try_allocate() = 0;
 
+  // What the Reclaimer may evict for it.
+  virtual Store::Evicts evicts() const { return Store::Evicts::kAnyCache; }
+
   // How many objects try_allocate() looks at.
   virtual std::size_t objects() const { return 1; }
 
@@ -167,7 +171,7 @@ class Reclaimer {
  public:
   // True if `bytes` are on their way back to the store, or as many as it has. It lets go of nothing
   // if it has fewer than `least`. It must not touch the store before the call has returned.
-  virtual bool reclaim(std::uint64_t bytes, std::uint64_t least) = 0;
+  virtual bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) = 0;
   // True if it will move some of its memory out of the way of holes. Until that is done, reclaim()
   // counts the memory as on its way back. It too must not touch the store at once.
   virtual bool make_way() = 0;
@@ -391,7 +395,7 @@ class Admission {
   void meet_or_fail(AllocationRequest& request, Line& line);
   Allocated try_head(Line& line);
   std::uint64_t enough_for(const Shortfall& shortfall) const;
-  bool reclaim(std::uint64_t bytes);
+  bool reclaim(std::uint64_t bytes, const Shortfall& shortfall);
   bool make_room(const Shortfall& shortfall, Line& line, bool leads);
   bool join_holes(const Shortfall& shortfall, Line& line, bool leads);
   std::uint64_t unpinned() const { return store_.obtainable() + store_.idle_bytes(); }

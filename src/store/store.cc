@@ -161,6 +161,7 @@ Pin Store::pin_or_add(const Ref& ref, Evicts evicts) {
 void Store::make_primary(const Pin& copy) {
   if (copy->primary) return;
   copy->primary = true;
+  note_change(*copy);
   count_footprint(*copy, 1);
   copy->retained = false;
   count_primary(owners_.at(copy->id.owner), static_cast<std::int64_t>(copy->layout().footprint()));
@@ -199,6 +200,7 @@ bool Store::demote(const ObjectId& id) {
   Copy* copy = find(id);
   if (copy == nullptr || !copy->primary) return false;
   copy->primary = false;
+  note_change(*copy);
   count_footprint(*copy, -1);
   copy->retained = true;
   note_lost_primary(id.owner);
@@ -211,6 +213,7 @@ void Store::retain(const ObjectId& id) {
   if (found == nullptr || found->primary || !found->is_visible()) return;
   const Pin copy(*this, *found, Pin::EvenIfMoving{});
   copy->retained = true;
+  note_change(*copy);
 }
 
 void Store::let_go(const ObjectId& id) {
@@ -218,6 +221,7 @@ void Store::let_go(const ObjectId& id) {
   if (found == nullptr || !found->retained) return;
   const Pin copy(*this, *found, Pin::EvenIfMoving{});
   copy->retained = false;
+  note_change(*copy);
 }
 
 void Store::decline(Copy& copy) { Pin(*this, copy, Pin::EvenIfMoving{})->mark_declined(); }
@@ -242,6 +246,7 @@ bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
 
 // After this the copy is owned by its pins and adopters, and the last of them destroys it.
 void Store::remove_from_table(Copy& copy, ErrorCode why) {
+  note_change(copy);
   const auto owner = owners_.find(copy.id.owner);
   auto& copies = owner->second.copies;
   const std::uint64_t bytes = copy.layout().footprint();

@@ -314,6 +314,8 @@ class Store {
   // spill file that have lost their objects.
   std::vector<ObjectId> take_evicted() { return std::exchange(evicted_, {}); }
   std::vector<Extent> take_freed_spill_ranges() { return std::exchange(freed_spill_ranges_, {}); }
+  // The copies in datasets' rooms that were dropped or have changed their role.
+  std::vector<ObjectId> take_changed_images() { return std::exchange(changed_images_, {}); }
   bool has_freed_spill_ranges() const { return !freed_spill_ranges_.empty(); }
 
   std::uint64_t capacity() const { return allocator_.capacity(); }
@@ -405,6 +407,9 @@ class Store {
   std::vector<Pin> pin_sharers(Copy& host);
   void remove_from_table(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
+  void note_change(const Copy& copy) {
+    if (copy.adopted_from() != nullptr && copy.is_in_dataset()) changed_images_.push_back(copy.id);
+  }
   void give_room(Copy& copy, Reservation reservation);
   void count_footprint(const Copy& primary, int change);
   void count_footprint(std::uint64_t footprint, int change);
@@ -441,6 +446,7 @@ class Store {
   Tombstones tombstones_;
   Set<OwnerId> have_freed_all_;  // Of their primaries here, at some time.
   std::vector<ObjectId> evicted_;
+  std::vector<ObjectId> changed_images_;
   std::vector<Extent> freed_spill_ranges_;
   std::uint64_t objects_ = 0;
   std::uint64_t primary_bytes_ = 0;

@@ -25,6 +25,7 @@ void Arrivals::Arrival::on_fetched(const Failure& failure) {
   if (!failure && !copy) return;  // It only monitored another's fetch.
   outcome = failure;
   if (failure) copy = {};
+  if (failure) image.reset();
   recheck.reset();
   queue.note_change();
 }
@@ -187,18 +188,18 @@ void Arrivals::tell_of_failures(const OfferQueue& queue) {
 void Arrivals::tell_of_progress(OfferQueue& queue) {
   if (queue.offers.empty()) return;
   const Arrival& front = queue.offers.front();
-  if (!wire::is_placement(front.offer.keep) || !front.copy) return;
   const ObjectId& id = front.offer.ref.id;
+  const Pin copy = front.image ? store_.pin(id) : front.copy;
+  if (!wire::is_placement(front.offer.keep) || !copy) return;
   const std::uint64_t hashed = front.recheck ? front.recheck->checked_blocks() : 0;
-  const std::pair progress{
-      id, front.copy->arrived_bytes() + hashed * front.copy->layout().block_size()};
+  const std::pair progress{id, copy->arrived_bytes() + hashed * copy->layout().block_size()};
   if (std::exchange(queue.told, progress) == progress) return;
   if (front.offer.is_handover != 0) {
     return peers_.send(queue.peer, wire::Advanced{{id.owner}, id.number, progress.second});
   }
-  peers_.send(queue.peer,
-              wire::Advancing{
-                  {id.owner}, id.number, progress.second, is_over_quota(*front.copy) ? 1U : 0U});
+  peers_.send(
+      queue.peer,
+      wire::Advancing{{id.owner}, id.number, progress.second, is_over_quota(*copy) ? 1U : 0U});
 }
 
 void Arrivals::wake_all() {
@@ -278,7 +279,7 @@ void Arrivals::start_more(OfferQueue& queue) {
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
     if (awaits_dial(next) || awaits_promotions(next)) return;
     const Copy* here = store_.find(next.offer.ref.id);
-    if (next.outcome || (here != nullptr && !store_.is_moving(*here))) {
+    if (next.outcome || is_for_image_maker(next) || (here != nullptr && !store_.is_moving(*here))) {
       try_start(queue.offers[queue.started++]);  // It needs no room.
     } else {
       admission_.submit(queue, Admission::Rank::kPush);
@@ -290,7 +291,8 @@ void Arrivals::start_more(OfferQueue& queue) {
 }
 
 Allocated Arrivals::try_start(Arrival& arrival) {
-  if (arrival.outcome) return {};
+  if (!arrival.outcome && is_for_image_maker(arrival)) order_image(arrival);
+  if (arrival.outcome || arrival.image) return {};
   const Ref& ref = arrival.offer.ref;
   if (store_.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = Layout(ref.size).footprint();
@@ -321,10 +323,6 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   }
   interrupted_.erase(ref.id);
   return {};
-}
-
-const Address& Arrivals::holder_for(const Arrival& arrival) const {
-  return arrival.offer.held != 0 ? peers_.address(arrival.queue.peer) : arrival.offer.ref.home;
 }
 
 // False if the owner has already failed this offer.
@@ -400,6 +398,7 @@ void Arrivals::give_way(std::uint64_t bytes) {
 void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
   while (queue.started > first) {
     Arrival& arrival = queue.offers[--queue.started];
+    arrival.image.reset();
     if (!arrival.copy) continue;  // It has failed, and stays so.
     arrival.gave_way = arrival.gave_way || arrival.copy->has(arrival.copy->layout().root());
     arrival.stop();
@@ -415,6 +414,7 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
 // up for it. So it is hashed again first, even if it is a primary. False if there is more to hash.
 bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   if (!arrival.is_primary() || !arrival.copy || !arrival.copy->is_visible()) return true;
+  if (arrival.image && arrival.image->is_fresh) return true;
   if (arrival.offer.keep == wire::Keep::kPromoted && !arrival.copy->must_be_kept()) {
     promotion_gate_.on_promoting();
   }

@@ -14,6 +14,7 @@
 #include "transfer/dialbacks.h"
 #include "transfer/fetcher.h"
 #include "transfer/handovers.h"
+#include "transfer/image_orders.h"
 #include "transfer/promotion_gate.h"
 #include "transfer/recheck.h"
 
@@ -37,6 +38,8 @@ class Arrivals {
         promotion_gate_(promotion_gate),
         spill_buffers_(spill_buffers),
         restorer_(restorer) {}
+
+  void set_image_maker(ImageMaker& maker) { image_maker_ = &maker; }
 
   // False for a breach of the protocol.
   bool on_offer(PeerId peer, const wire::Offer& offer);
@@ -87,6 +90,7 @@ class Arrivals {
     std::optional<ExpectedPrimary> expected;  // While a primary is being fetched.
     std::optional<Failure> outcome;
     std::unique_ptr<Recheck> recheck;  // Of a copy that was here already.
+    std::unique_ptr<ImageOrder> image;
     bool gave_way = false;
     bool has_joined = false;  // Its copy had its room already, which may have left no headroom.
     bool needs_disk = false;  // Its sender has been told so.
@@ -99,6 +103,9 @@ class Arrivals {
         : arrivals(of), peer(from), id(number) {}
     Allocated try_allocate() override;
     bool give_up() override;
+    Store::Evicts evicts() const override {
+      return arrivals.promotion_gate_.evicts_for(offers[started].offer);
+    }
     bool waits_for_room() const { return ListHook<AllocationRequest>::is_linked(); }
     void note_change() { enlist(arrivals.changed_, *this); }
 
@@ -147,7 +154,13 @@ class Arrivals {
   void interrupt(const Arrival& arrival);
   std::uint32_t window(PeerId peer) const;
   Allocated try_start(Arrival& arrival);
-  const Address& holder_for(const Arrival& arrival) const;
+  bool is_for_image_maker(const Arrival& arrival) const {
+    return image_maker_ != nullptr && arrival.is_primary() && wire::is_image(arrival.offer.ref);
+  }
+  void order_image(Arrival& arrival);
+  const Address& holder_for(const Arrival& arrival) const {
+    return arrival.offer.held != 0 ? peers_.address(arrival.queue.peer) : arrival.offer.ref.home;
+  }
   bool wait_for_owner(Arrival& arrival);
   void start_fetch(Arrival& arrival);
   void monitor_waiting(OfferQueue& queue, std::size_t first);
@@ -190,6 +203,7 @@ class Arrivals {
   PromotionGate& promotion_gate_;
   SpillBuffers& spill_buffers_;
   Restorer& restorer_;
+  ImageMaker* image_maker_ = nullptr;
   StableMap<PeerId, FromPeer> senders_;
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;

@@ -29,6 +29,10 @@ Fetcher::Fetch& Fetcher::join(const Ref& ref, Waiter& waiter, Time since, bool t
   waiter.since_ = since;
   waiter.takes_bytes_ = takes_bytes;
   fetch->waiters.push_back(waiter);
+  if (wire::is_image(ref)) {
+    if (fetch->ref.size == 0) fetch->ref = ref;  // A dataset's name gives only the id.
+    if (fetch->holder) waiter.on_holder(fetch->holder->node());
+  }
   if (fetch->search() != nullptr) review_by(*fetch, context_.now);
   return *fetch;
 }
@@ -198,6 +202,8 @@ Party Fetcher::party_for(const Fetch& fetch, PeerId holder) const {
 
 void Fetcher::set_holder(Fetch& fetch, PeerId holder) {
   fetch.holder.emplace(detector_, party_for(fetch, holder));
+  if (!wire::is_image(fetch.ref)) return;
+  for (Waiter& waiter : fetch.waiters) waiter.on_holder(holder);
 }
 
 void Fetcher::rely_on(Fetch& fetch, PeerId holder) {

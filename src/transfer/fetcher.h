@@ -33,6 +33,8 @@ class Fetcher {
 
     // With no failure, the copy is whole. This call must not destroy any waiter.
     virtual void on_fetched(const Failure& failure) = 0;
+    // Only for a dataset's image: the fetch has turned to this holder. It must not call back.
+    virtual void on_holder(PeerId /*holder*/) {}
     void stop_waiting();
 
    protected:

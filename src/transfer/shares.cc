@@ -10,10 +10,24 @@ namespace plasmid {
 Share& Shares::learn(const wire::Route& route) {
   if (Share* known = find(route.owner)) {
     known->idle_rounds = 0;
+    if (wire::is_stand_in(known->owner_node) && !wire::is_stand_in(route.node)) {
+      known->owner_node = route.node;
+      ++stranger_changes_;
+    }
     return *known;
   }
   changed_.push_back(route.owner);
-  return find_or_make(shares_, route.owner, route.owner, route.node);
+  return find_or_make(shares_, route.owner, route.owner, resolve(route.node));
+}
+
+Address Shares::resolve(const Address& node) const {
+  if (!wire::is_stand_in(node)) return node;
+  const std::uint32_t digest = wire::digest_of(node);
+  if (wire::digest_of(context_.settings.self) == digest) return context_.settings.self;
+  for (const auto& [address, member] : roster_.view().members()) {
+    if (wire::digest_of(address) == digest) return address;
+  }
+  return node;
 }
 
 Ref Shares::ref_of(const Copy& copy) const {
@@ -23,6 +37,7 @@ Ref Shares::ref_of(const Copy& copy) const {
 
 bool Shares::is_absent(const Address& node) const {
   if (node == context_.settings.self) return false;
+  if (wire::is_stand_in(node)) return true;
   return roster_.view().find(node) != nullptr ? roster_.is_absent(node)
                                               : unreachable_.contains(node);
 }
@@ -40,6 +55,7 @@ void Shares::set_unreachable(PeerId stranger, bool is_unreachable) {
 PeerId Shares::steward_of(OwnerId id) {
   Share& share = *shares_.at(id);
   if (std::exchange(share.ranked_at, version()) != version()) {
+    share.owner_node = resolve(share.owner_node);
     share.steward = is_absent(share.owner_node) ? recorders_of(share.owner_node).front()
                                                 : peers_.id_of(share.owner_node);
   }
@@ -51,7 +67,7 @@ std::vector<PeerId> Shares::recorders_of(const Address& owner_node) {
   std::vector<PeerId> recorders;
   if (!is_absent(owner_node)) recorders.push_back(peers_.id_of(owner_node));
   std::size_t wanted = kRecorders;
-  const std::uint64_t owner_hash = hash_value(owner_node);
+  const std::uint64_t owner_hash = wire::digest_of(owner_node);
   std::vector<std::pair<std::uint64_t, const Address*>> ranked;
   for (const Address& node : roster_.nodes().first(roster_.nodes().size() - roster_.closed())) {
     const std::array<std::uint64_t, 2> pair{owner_hash, hash_value(node)};

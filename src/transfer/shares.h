@@ -33,7 +33,7 @@ struct Share {
   bool is_freed(std::uint64_t number) const { return has_ended || freed.contains(number); }
 
   const OwnerId id;
-  const Address owner_node;
+  Address owner_node;   // It changes only from a stand-in to the real address.
   wire::JobInfo job{};  // Its id is zero until some node has described the share.
   bool has_ended = false;
   NumberSet freed;  // All of them on a recorder. Elsewhere, those that were heard of lately.
@@ -112,6 +112,7 @@ class Shares {
 
  private:
   void describe_to(PeerId peer, const Share& share);
+  Address resolve(const Address& node) const;
 
   const Context& context_;
   Peers& peers_;

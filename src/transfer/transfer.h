@@ -48,6 +48,7 @@ class Transfer {
   Dialbacks& dialbacks() { return dialbacks_; }
   Leases& leases() { return leases_; }
   Handovers& handovers() { return handovers_; }
+  void set_image_maker(ImageMaker& maker) { arrivals_.set_image_maker(maker); }
   Drain& drain() { return drain_; }
   PromotionGate& promotion_gate() { return promotion_gate_; }
   Fetcher& fetcher() { return fetcher_; }

@@ -15,6 +15,12 @@
 
 namespace plasmid::wire {
 
+// The job of all datasets that were put. Like the standing job, it is known everywhere and never
+// ends. It is not listed.
+inline constexpr JobId kDatasetJob{UINT64_MAX};
+
+inline bool is_made_by_worker(JobId job) { return job > kStandingJob && job != kDatasetJob; }
+
 // All that is fixed when a job is made.
 struct JobInfo {
   JobId id{};
@@ -29,6 +35,7 @@ struct JobInfo {
   // For messages.
   std::string name() const {
     if (id == kStandingJob) return "detached objects";
+    if (id == kDatasetJob) return "datasets";
     return "job \"" + std::string(label_text()) + '"';
   }
 };

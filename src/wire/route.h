@@ -53,6 +53,29 @@ struct Route {
 
 inline Route route_of(const Ref& ref) { return {ref.id.owner, ref.owner_node, ref.kind}; }
 
+// Set in the id of a share whose objects are datasets' images, and in no other share's.
+inline constexpr std::uint64_t kImageShareBit = std::uint64_t{1} << 63;
+
+inline bool has_images(OwnerId share) {
+  return static_cast<std::uint64_t>(share) >= kImageShareBit;
+}
+inline bool is_image(const Ref& ref) { return ref.is_of_job() && has_images(ref.id.owner); }
+
+// A dataset's name has room only for a digest of its founder's address. A node that knows no such
+// address uses a *stand-in*, which has the same digest and is never dialed.
+inline bool is_stand_in(const Address& node) { return node.port == 0; }
+
+inline std::uint32_t digest_of(const Address& node) {
+  return is_stand_in(node) ? load<std::uint32_t>(bytes_of(node.ip))
+                           : static_cast<std::uint32_t>(checksum_of(bytes_of(node)));
+}
+
+inline Address stand_in_for(std::uint32_t digest) {
+  Address node;
+  copy_bytes(bytes_of(digest), std::as_writable_bytes(std::span(node.ip)));
+  return node;
+}
+
 // What became of one of a request's objects. The value is an offset in the store, if the reply has
 // one.
 struct Outcome {
