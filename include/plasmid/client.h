@@ -436,6 +436,9 @@ class Client {
 
   // The nodes that the owner has recorded as holders.
   [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});
+  // The same for each ref, far faster than a call for each.
+  [[nodiscard]] std::vector<Result<std::vector<Address>>> locations_many(std::span<const Ref> refs,
+                                                                         const Wait& wait = {});
   // locations() without blocking.
   [[nodiscard]] PendingLocations start_locations(const Ref& ref);
 

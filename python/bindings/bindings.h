@@ -48,6 +48,9 @@ const Ref& to_ref(nb::handle object);
 std::vector<Ref> to_refs(nb::handle iterable);
 std::vector<Ref> one_or_many_refs(nb::handle object);
 
+// As this process's connections call the node, or else its address in digits. It never waits.
+nb::object name_of_node(const Address& node);
+
 // A read-only memoryview that keeps the object pinned until it is released or collected.
 nb::object to_memoryview(View view);
 

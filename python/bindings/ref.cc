@@ -112,6 +112,9 @@ void bind_ref(nb::module_& module) {
       "Reads what str(ref) gave.");
   add_property("size", [](const Ref& ref) { return ref.size; }, "The object's size in bytes.");
   add_property(
+      "home", [](const Ref& ref) { return name_of_node(ref.home); },
+      "The node where the object was first placed. It asks nobody, so that node may be gone.");
+  add_property(
       "_owner_node", [](const Ref& ref) { return ref.owner_node.to_string(); },
       "The name of its owner's node.");
   add("__bytes__", &to_bytes, nb::is_method());

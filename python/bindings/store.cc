@@ -7,7 +7,6 @@
 #include <nanobind/stl/vector.h>
 
 #include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -21,6 +20,7 @@
 #include "bindings/buffers.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
+#include "bindings/nodes.h"
 #include "bindings/puts.h"
 
 namespace plasmid::python {
@@ -229,6 +229,12 @@ class Store {
     return finish_locations(pending, timeout);
   }
 
+  nb::list locations_many(nb::handle objects, Timeout timeout) {
+    const std::vector<Ref> refs = to_refs(objects);
+    return blocking(timeout, [&](const Wait& wait) { return Located::find(*client_, refs, wait); })
+        .to_lists();
+  }
+
   std::map<std::string, std::uint64_t> stats(Timeout timeout) {
     return unwrap(blocking(timeout, [&](const Wait& wait) { return client_->stats(wait); }));
   }
@@ -271,31 +277,11 @@ class Store {
         blocking(timeout, [&](const Wait& wait) { return client_->address_of(name, wait); }));
   }
 
-  std::vector<Address> addresses_of(nb::handle iterable, const Countdown& countdown) const {
-    if (nb::isinstance<nb::str>(iterable)) {
-      throw nb::type_error("expected a list of node names, one for each buffer, not a single name");
-    }
-    const nb::tuple names = to_tuple(iterable);  // Keeps the text that `known` points into.
-    boost::unordered_flat_map<std::string_view, Address> known;
-    std::vector<Address> addresses;
-    addresses.reserve(names.size());
-    for (const nb::handle item : names) {
-      std::string_view name;
-      if (!nb::try_cast(item, name)) throw nb::type_error("a node's name is a str, 'HOST:PORT'");
-      const auto [entry, is_new] = known.try_emplace(name);
-      if (is_new) entry->second = address_of(name, countdown.left());
-      addresses.push_back(entry->second);
-    }
-    return addresses;
-  }
-
   std::vector<Address> homes_for(const Buffers& buffers, nb::handle names,
                                  const Countdown& countdown) const {
-    std::vector<Address> homes = addresses_of(names, countdown);
-    if (homes.size() == buffers.bytes().size()) return homes;
-    raise({ErrorCode::kInvalidArgument,
-           fmt::format("scatter takes a node for each buffer, but got {} buffers and {} nodes",
-                       buffers.bytes().size(), homes.size())});
+    const Homes homes(names, buffers.bytes().size());
+    return unwrap(blocking(countdown.left(),
+                           [&](const Wait& wait) { return homes.resolve(*client_, wait); }));
   }
 
   PausablePut start_placing(std::unique_ptr<Buffers> buffers, std::vector<Address> homes,
@@ -306,6 +292,7 @@ class Store {
   }
 
   std::unique_ptr<Client> client_;
+  NameSource names_{*client_};
   bool closed_ = false;
 };
 
@@ -394,7 +381,10 @@ void bind_reading(nb::class_<Store>& store) {
       .def("_start_locations", &Store::start_locations, "ref"_a)
       .def("_finish_locations", &Store::finish_locations, "pending"_a, timeout_argument())
       .def("locations", &Store::locations, "ref"_a, timeout_argument(),
-           "The nodes that the object's owner has recorded as holding it.");
+           "The nodes that the object's owner has recorded as holding it.")
+      .def("locations_many", &Store::locations_many, "refs"_a, timeout_argument(),
+           "A list of nodes for each ref, far faster than a call of locations for each.\n\n"
+           "If some fail, the error's `results` has a list or an error for each ref.");
 }
 
 void bind_draining(nb::class_<Store>& store) {

@@ -64,6 +64,8 @@ class Ref:
     @property
     def size(self) -> int: ...
     @property
+    def home(self) -> str: ...
+    @property
     def _owner_node(self) -> str: ...
     def __bytes__(self) -> bytes: ...
     def __lt__(self, other: Ref, /) -> bool: ...
@@ -438,6 +440,12 @@ class Store:
     ) -> list[str]: ...
     def locations(self, ref: Ref, timeout: float | None = None) -> list[str]:
         """The nodes that the object's owner has recorded as holding it."""
+
+    def locations_many(self, refs: Iterable[Ref], timeout: float | None = None) -> list[list[str]]:
+        """A list of nodes for each ref, far faster than a call of locations for each.
+
+        If some fail, the error's `results` has a list or an error for each ref.
+        """
 
     def owned_here(self, timeout: float | None = None) -> list[dict[str, Any]]:
         """What would end with this node: a dict for each owner on it that has objects.

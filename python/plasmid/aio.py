@@ -269,6 +269,12 @@ class AsyncStore:
                 self._locating -= 1
                 pending.clear()  # As in get_many.
 
+    async def locations_many(
+        self, refs: Iterable[Ref], timeout: float | None = None
+    ) -> list[list[str]]:
+        """A list of nodes for each ref."""
+        return await self._ask(partial(self.store.locations_many, list(refs)), timeout)
+
     async def stats(self, timeout: float | None = None) -> dict[str, int]:
         """This node's counters, by name."""
         return await self._ask(self.store.stats, timeout)

@@ -251,42 +251,6 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
   return start_free(refs).wait(wait);
 }
 
-struct PendingLocations::State {
-  State(std::shared_ptr<Session> of, const Ref& object)
-      : session(std::move(of)), call(*session), ref(object) {}
-
-  std::shared_ptr<Session> session;
-  Call call;
-  Ref ref;
-};
-
-PendingLocations::PendingLocations(std::unique_ptr<State> state) : state_(std::move(state)) {}
-PendingLocations::PendingLocations(PendingLocations&&) noexcept = default;
-PendingLocations& PendingLocations::operator=(PendingLocations&&) noexcept = default;
-PendingLocations::~PendingLocations() = default;
-
-PendingLocations Client::start_locations(const Ref& ref) {
-  auto pending = std::make_unique<PendingLocations::State>(state_->session, ref);
-  pending->call.send(wire::Locate{wire::route_of(ref), 0, ref.id.number});
-  return PendingLocations(std::move(pending));
-}
-
-Result<std::vector<Address>> Client::locations(const Ref& ref, const Wait& wait) {
-  return start_locations(ref).wait(wait);
-}
-
-Result<std::vector<Address>> PendingLocations::wait(const Wait& wait) {
-  auto& [session, call, ref] = *state_;
-  Deadline deadline(wait);
-  const Result<wire::Message> reply = call.wait(deadline);
-  if (!reply) return fail_for(ref, reply.error());
-  if (const auto holders = reply->as<wire::Holders>()) {
-    return std::vector(holders->items.begin(), holders->items.end());
-  }
-  const auto done = call.wait_for<wire::Done>(deadline, 1);
-  return fail(done ? describe(done->front().failure, ref.id) : done.error());
-}
-
 Result<std::string> Client::overview(std::string_view node, const Wait& wait) {
   Deadline deadline(wait);
   Call call(*state_->session);

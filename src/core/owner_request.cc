@@ -54,15 +54,13 @@ void FreeRequest::on_party_failed(const Failure& failure) {
 }
 
 void LocateRequest::ask() {
-  transfer_.peers().send(owner_node_, wire::Locate{{route_.owner}, number_, object_});
+  transfer_.peers().send(owner_node_, wire::Locate{{route_.owner}, number_}, objects_);
 }
 
 void LocateRequest::on_answer(const wire::In<wire::Located>& located) {
-  if (located.is_freed != 0) {
-    return finish({ErrorCode::kObjectFreed, Cause::kNone, route_.node});
-  }
   forget();
-  reply<wire::Holders>(located.items);
+  wire::append(outbox(), wire::Holders{tag_, located.answered}, located.items);
+  mark_answered();
 }
 
 void ReplicateRequest::ask() {

@@ -56,15 +56,16 @@ class FreeRequest final : public OwnerRequest {
 
 class LocateRequest final : public OwnerRequest {
  public:
-  LocateRequest(Worker& worker, wire::Tag tag, const wire::Route& route, std::uint64_t object)
-      : OwnerRequest(worker, tag, route), object_(object) {}
+  LocateRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Locate>& locate)
+      : OwnerRequest(worker, tag, locate.route),
+        objects_(locate.items.begin(), locate.items.end()) {}
 
   void on_answer(const wire::In<wire::Located>& located) override;
 
  private:
   void ask() override;
 
-  std::uint64_t object_;
+  std::vector<std::uint64_t> objects_;
 };
 
 class ReplicateRequest final : public OwnerRequest {

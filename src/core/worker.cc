@@ -123,11 +123,11 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::AskPresence& ask) { on_ask_presence(ask); },
           [&](const wire::Close&) { end_owner(); },
           [&](const wire::Audit& request) { transfer.audit(request); },
-          [&](const wire::Locate& locate) {
-            if (locate.route.kind == RefKind::kOfJob) {
-              return start<jobs::LocateCall>(locate.tag, locate);
-            }
-            return start<LocateRequest>(locate.tag, locate.route, locate.number);
+          [&](const wire::In<wire::Locate>& locate) {
+            if (locate.items.size() > wire::kMostItems) return false;
+            return locate.route.kind == RefKind::kOfJob
+                       ? start<jobs::LocateCall>(locate.tag, locate)
+                       : start<LocateRequest>(locate.tag, locate);
           },
           [&](const wire::In<wire::Free>& free) { return on_free(free); },
       });

@@ -107,7 +107,9 @@ bool Directory::on_request(const wire::Message& message, Time now) {
   const wire::Cases handle{
       [&](const wire::In<wire::Report>& report) { on_report(report, now); },
       [&](const wire::Dropped& dropped) { drops_.on_dropped(dropped); },
-      [&](const wire::Locate& locate) { on_locate(locate); },
+      [&](const wire::In<wire::Locate>& locate) {
+        answer(locate, [](std::uint64_t /*number*/, bool is_known) { return !is_known; });
+      },
       [&](const wire::In<wire::Free>& request) {
         free(request.items, wire::Freed{request.route, request.tag}, now);
       },
@@ -230,22 +232,32 @@ void Directory::doubt_if_down(Record& record) const {
   }
 }
 
-void Directory::on_locate(const wire::Locate& locate) {
-  const Record* record = records_.find(locate.number);
-  std::vector<Address> holders;
-  for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
-    const Location& location = record->locations[i];
-    // A firewall may refuse for a moment, so such a primary is named until it has been replaced.
-    const bool may_be_back_soon = location.role() == Role::kSpare && !record->is_saved() &&
-                                  holders_.may_be_back_soon(location.holder());
-    const bool is_credible = location.role() == Role::kKept || may_be_back_soon ||
-                             (location.has_copy() && !holders_.is_down(location.holder()));
-    if (is_credible && holders.size() < wire::kMostItems) {
-      holders.push_back(holders_.address(location.holder()));
+void Directory::answer(const wire::In<wire::Locate>& locate, const IsFreed& is_freed) {
+  std::vector<wire::Whereabouts> found;
+  std::uint16_t index = 0;
+  for (const std::uint64_t number : locate.items | std::views::take(wire::kMostItems)) {
+    const std::size_t before = found.size();
+    const Record* record = records_.find(number);
+    if (is_freed(number, record != nullptr)) {
+      found.push_back({index});
+      record = nullptr;
     }
+    for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
+      const Location& location = record->locations[i];
+      // A firewall may refuse for a moment, so such a primary is named until it has been replaced.
+      const bool may_be_back_soon = location.role() == Role::kSpare && !record->is_saved() &&
+                                    holders_.may_be_back_soon(location.holder());
+      const bool is_credible = location.role() == Role::kKept || may_be_back_soon ||
+                               (location.has_copy() && !holders_.is_down(location.holder()));
+      if (is_credible) found.push_back({index, holders_.address(location.holder())});
+    }
+    if (found.size() > wire::kMostItems) {
+      found.resize(index == 0 ? wire::kMostItems : before);
+      if (index > 0) break;
+    }
+    ++index;
   }
-  wire::append(outbox_, wire::Located{locate.route, locate.tag, record == nullptr ? 1U : 0U},
-               holders);
+  wire::append(outbox_, wire::Located{locate.route, locate.tag, index}, found);
 }
 
 // A search is also told of holders that this owner takes for dead, since the reader may reach them.

@@ -76,6 +76,9 @@ class Directory {
                    std::uint8_t copies, Time now);
   // Sends the holders, and leaves it to the caller to send Listed.
   std::vector<wire::Listing> look_up(const wire::In<wire::Lookup>& lookup, Time now);
+  // An heir has no record of some objects that live, so it says itself which are freed.
+  using IsFreed = std::function<bool(std::uint64_t number, bool is_known)>;
+  void answer(const wire::In<wire::Locate>& locate, const IsFreed& is_freed);
   // Sets its home and second holder. False if it is not saved anywhere.
   bool name_holders(Ref& ref) const;
 
@@ -91,7 +94,6 @@ class Directory {
   bool declines(Record& record, HolderIndex holder, Time now);
   bool vacate_location(Record& record, Time now);
   void recall_the_declined();
-  void on_locate(const wire::Locate& locate);
   void on_replicate(const wire::In<wire::Replicate>& request);
   void on_leaving(const wire::In<wire::Leaving>& leaving, Time now);
   void discount(Record& record, HolderIndex holder, const wire::Leaving& leaving);

@@ -68,21 +68,29 @@ struct Dropped {
   std::uint64_t batch;
 };
 
-// A worker's question about one object. Answered by Located.
+// A worker's question. Items: objects. Answered by Located.
 struct Locate {
   static constexpr std::uint32_t kKind = 36;
+  using Item = std::uint64_t;
   Route route;
   Tag tag;
-  std::uint64_t number;
 };
 
-// Items: the holders that the owner believes in.
+// One holder that the owner believes in, or word that the object is freed.
+struct Whereabouts {
+  std::uint16_t index;  // Among the question's objects.
+  Address holder{};
+
+  bool is_freed() const { return holder == Address{}; }
+};
+
+// It covers as many of the first objects as fit in kMostItems, and at least one.
 struct Located {
   static constexpr std::uint32_t kKind = 37;
-  using Item = Address;
+  using Item = Whereabouts;
   Route route;
   Tag tag;
-  std::uint64_t is_freed;
+  std::uint64_t answered;
 };
 
 struct Sought {

@@ -280,11 +280,12 @@ struct Rejected {
   std::uint64_t code;
 };
 
-// Answers a worker's Locate.
+// Answers a worker's Locate, as Located does.
 struct Holders {
   static constexpr std::uint32_t kKind = 76;
-  using Item = Address;
+  using Item = Whereabouts;
   Tag tag;
+  std::uint64_t answered;
 };
 
 struct Stat {

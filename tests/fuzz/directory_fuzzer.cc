@@ -66,7 +66,9 @@ class Owner {
     check(directory_.on_message(message, now_) == Directory::takes(message) ||
               message.as<wire::Placed>(),
           "it takes just what is meant for owners");
-    if (const auto locate = message.as<wire::Locate>()) located_ = locate->number;
+    if (const auto locate = message.as<wire::Locate>()) {
+      located_.assign(locate->items.begin(), locate->items.end());
+    }
     if (const auto lookup = message.as<wire::Lookup>()) {
       sought_.assign(lookup->items.begin(), lookup->items.end());
     }
@@ -124,7 +126,15 @@ class Owner {
 
   // A worker is not told of holders that are in doubt.
   void check_answer(const wire::In<wire::Located>& located) {
-    check_holders(located_, located.is_freed != 0, {located.items.begin(), located.items.end()});
+    check(located.answered > 0 || located_.empty(), "some question has an answer");
+    for (std::size_t index = 0; index < located.answered; ++index) {
+      std::set<Address> named;
+      for (const wire::Whereabouts& item : located.items) {
+        if (item.index == index) named.insert(item.holder);
+      }
+      const bool is_freed = named.erase(Address{}) > 0;
+      check_holders(located_.at(index), is_freed, named);
+    }
   }
 
   void check_answer(const wire::In<wire::Found>& found) {
@@ -201,8 +211,8 @@ class Owner {
   Directory directory_{{kOwner}, kTimeout, outbox_};
 
   std::map<std::uint64_t, std::set<Address>> holders_;
-  std::uint64_t located_ = 0;         // By the last Locate.
-  std::vector<wire::Sought> sought_;  // By the last Lookup.
+  std::vector<std::uint64_t> located_;  // By the last Locate.
+  std::vector<wire::Sought> sought_;    // By the last Lookup.
   std::map<std::uint64_t, std::set<Address>> found_;
   int unanswered_frees_ = 0;
   bool answers_all_ = false;

@@ -10,6 +10,7 @@
 #include "plasmid/ref.h"
 #include "transfer/wait_reason.h"  // Its kOwner must come before the one below.
 #include "wire/codec.h"
+#include "wire/owner_messages.h"
 
 namespace plasmid {
 
@@ -76,6 +77,12 @@ std::vector<Kept<M>> take(Buffer& outbox) {
     }
   }
   return taken;
+}
+
+inline std::vector<Address> holders_in(std::span<const wire::Whereabouts> items) {
+  std::vector<Address> holders;
+  for (const wire::Whereabouts& item : items) holders.push_back(item.holder);
+  return holders;
 }
 
 }  // namespace plasmid

@@ -222,33 +222,42 @@ void FreeCall::review() {
 }
 
 void LocateCall::ask(PeerId node) {
-  cluster_.peers.send(node, wire::Locate{locate_.route, number_, locate_.number});
+  cluster_.peers.send(node, wire::Locate{share_, number_}, numbers_);
 }
 
 void LocateCall::on_tick() {
-  const Share& share = cluster_.shares.learn(locate_.route);
-  if (share.is_freed(locate_.number)) {
-    return finish({ErrorCode::kObjectFreed, Cause::kNone, share.owner_node});
+  const Share& share = cluster_.shares.learn(share_);
+  std::vector<wire::Whereabouts> known;
+  for (std::uint16_t index = 0; const std::uint64_t number : numbers_) {
+    if (share.is_freed(number)) known.push_back({index});
+    ++index;
   }
-  const PeerId steward = cluster_.shares.steward_of(share.id);
-  ask(steward);
-  if (age_ >= kGiveUpAfter) {
-    return reply<wire::Holders>(std::vector(claimants_.begin(), claimants_.end()));
+  if (known.size() == numbers_.size() || age_ >= kGiveUpAfter) {
+    for (const auto& [node, indexes] : claims_) {
+      for (const std::uint16_t index : indexes)
+        known.push_back({index, cluster_.peers.address(node)});
+    }
+    return answer(numbers_.size(), known);
   }
+  ask(cluster_.shares.steward_of(share.id));
   if (age_ < 2 * kAskAfter || age_ % kAskAfter != 0) return;
-  for (const PeerId node : cluster_.present()) {
-    cluster_.peers.send(node, wire::Seek{number_}, std::array{ObjectId{share.id, locate_.number}});
-  }
+  std::vector<ObjectId> objects;
+  objects.reserve(numbers_.size());
+  for (const std::uint64_t number : numbers_) objects.push_back({share.id, number});
+  for (const PeerId node : cluster_.present())
+    cluster_.peers.send(node, wire::Seek{number_}, objects);
 }
 
 void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) {
-  if (located.route.owner == OwnerId{}) {
-    return static_cast<void>(claimants_.insert(cluster_.peers.address(from)));
-  }
-  if (located.is_freed != 0) {
-    return finish({ErrorCode::kObjectFreed, Cause::kNone, locate_.route.node});
-  }
-  reply<wire::Holders>(located.items);
+  if (located.route.owner != OwnerId{}) return answer(located.answered, located.items);
+  std::vector<std::uint16_t>& indexes = claims_[from];
+  indexes.resize(located.items.size());
+  std::ranges::transform(located.items, indexes.begin(), &wire::Whereabouts::index);
+}
+
+void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabouts> items) {
+  wire::append(outbox(), wire::Holders{tag_, answered}, items);
+  mark_answered();
 }
 
 void ListJobsCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskShares{number_, {}}); }

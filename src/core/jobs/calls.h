@@ -127,8 +127,10 @@ class FreeCall final : public Call {
 // If no steward answers, the holders speak for themselves.
 class LocateCall final : public Call {
  public:
-  LocateCall(Worker& worker, wire::Tag tag, const wire::Locate& locate)
-      : Call(worker, tag), locate_(locate) {}
+  LocateCall(Worker& worker, wire::Tag tag, const wire::In<wire::Locate>& locate)
+      : Call(worker, tag),
+        share_(locate.route),
+        numbers_(locate.items.begin(), locate.items.end()) {}
 
   void start() override { on_tick(); }
   using Call::on_answer;
@@ -138,9 +140,11 @@ class LocateCall final : public Call {
   void ask(PeerId node) override;
   void review() override {}
   void on_tick() override;
+  void answer(std::uint64_t answered, std::span<const wire::Whereabouts> items);
 
-  wire::Locate locate_;
-  std::set<Address> claimants_;
+  wire::Route share_;
+  std::vector<std::uint64_t> numbers_;
+  Map<PeerId, std::vector<std::uint16_t>> claims_;  // Indexes in `numbers_`.
 };
 
 // Both listings first ask the members which shares there are. The holders of a share name it too,

@@ -246,14 +246,18 @@ void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
 void Jobs::on_seek(PeerId from, const wire::In<wire::Seek>& seek) {
   const Address& self = cluster_.context.settings.self;
   std::map<OwnerId, std::vector<std::uint64_t>> held;
-  for (const ObjectId& id : seek.items) {
+  std::vector<wire::Whereabouts> here;
+  for (std::uint16_t index = 0; const ObjectId& id : seek.items) {
     const Copy* copy = cluster_.store.find(id);
-    if (copy != nullptr && copy->is_visible()) held[id.owner].push_back(id.number);
+    if (copy != nullptr && copy->is_visible()) {
+      seek.tag == 0 ? held[id.owner].push_back(id.number) : here.push_back({index, self});
+    }
+    ++index;
   }
-  for (const auto& [share, numbers] : held) {
-    seek.tag == 0 ? cluster_.peers.send(from, wire::Found{{share}, self}, numbers)
-                  : cluster_.peers.send(from, wire::Located{{}, seek.tag, 0}, std::span(&self, 1));
-  }
+  for (const auto& [share, numbers] : held)
+    cluster_.peers.send(from, wire::Found{{share}, self}, numbers);
+  if (here.size() > wire::kMostItems) here.resize(wire::kMostItems);
+  if (!here.empty()) cluster_.peers.send(from, wire::Located{{}, seek.tag, 0}, here);
 }
 
 void Jobs::send_seeks() {

@@ -155,12 +155,13 @@ bool Steward::on_message(const wire::Message& message) {
     if (!roll_.has_counted(cluster_.peers.id_of(check->route.node))) return true;
   }
   if (const auto locate = message.as<wire::Locate>(); locate && !is_founder_) {
-    const bool is_freed = share_.is_freed(locate->number);
-    if (!is_freed && (is_held() || !window_.is_all())) return true;
-    if (is_freed || !directory_.has(locate->number)) {
-      wire::append(said_, wire::Located{locate->route, locate->tag, is_freed}, {});
-      return true;
+    const auto is_freed = [this](std::uint64_t number, bool /*is_known*/ = false) {
+      return share_.is_freed(number);
+    };
+    if ((!is_held() && window_.is_all()) || std::ranges::all_of(locate->items, is_freed)) {
+      directory_.answer(*locate, is_freed);
     }
+    return true;
   }
   return directory_.on_message(message, cluster_.context.now);
 }

@@ -93,7 +93,8 @@ void Calls::on_request_to_owner(NodeId node, OwnerId worker, const wire::Message
     }
   } else if (const auto locate = message.as<wire::Locate>()) {
     Call& call = begin(Call::Kind::kLocate, node, {worker, locate->tag});
-    add_item(call, {locate->route.owner, locate->number}, node);
+    for (const std::uint64_t number : locate->items)
+      add_item(call, {locate->route.owner, number}, node);
   } else if (const auto replicate = message.as<wire::Replicate>()) {
     Call& call = begin(Call::Kind::kReplicate, node, {worker, replicate->tag});
     call.copies = replicate->copies;
@@ -156,7 +157,17 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
       call.last_answered = run_.now();
       streams_.insert(std::move(entry));
     } else if constexpr (std::is_same_v<M, wire::Holders>) {
-      durability_.judge_locations(call, reply.items);
+      for (std::size_t index = 0; index < reply.answered; ++index) {
+        std::vector<Address> named;
+        for (const wire::Whereabouts& item : reply.items) {
+          if (item.index == index) named.push_back(item.holder);
+        }
+        const Call::Item& item = call.items.at(index);
+        const Failure freed{ErrorCode::kObjectFreed, Cause::kNone, item.object.ref.owner_node};
+        std::ranges::count(named, Address{}) > 0
+            ? verdicts_.judge(call, item, freed)
+            : durability_.judge_locations(call, item.object, named);
+      }
     } else if constexpr (std::is_same_v<M, wire::Done> || std::is_same_v<M, wire::Got>) {
       on_outcomes(call, reply.items);
     }
@@ -172,7 +183,8 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
   if (frees_of_job && !outcomes[0].failure) news_.on_freed(call);
   for (std::size_t i = 0; i < call.items.size(); ++i) {
     const Call::Item& item = call.items[i];
-    const Failure& failure = outcomes[call.kind == Call::Kind::kFree ? 0 : i].failure;
+    const bool is_for_all = call.kind == Call::Kind::kFree || call.kind == Call::Kind::kLocate;
+    const Failure& failure = outcomes[is_for_all ? 0 : i].failure;
     if (call.asks_itself() && failure.code == ErrorCode::kOwnerDied &&
         item.object.owner.ended == kNever) {
       run_.violate("2b no false error", "{} was told that it had died", call.name);

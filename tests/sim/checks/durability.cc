@@ -12,9 +12,10 @@ bool is_sound(const Presence& holder) { return holder.is_visible() && !holder.wa
 
 }  // namespace
 
-void Durability::judge_locations(const Call& call, std::span<const Address> named) {
-  if (call.items.front().object.owner.job != nullptr) return;
-  for (const auto& [node, holder] : call.items.front().object.presences) {
+void Durability::judge_locations(const Call& call, const Object& object,
+                                 std::span<const Address> named) {
+  if (object.owner.job != nullptr) return;
+  for (const auto& [node, holder] : object.presences) {
     const bool is_named = std::ranges::find(named, address_of(node)) != named.end();
     if (is_named && should_be_missed(holder, call.start)) {
       run_.violate("6b learns in time", "{} still names n{}", call.name, node);

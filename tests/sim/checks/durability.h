@@ -17,7 +17,7 @@ class Durability {
   static Duration time_to_learn(const Scenario& scenario) { return scenario.timeout * 3 / 2; }
 
   // The owner leaves out of its answer the holders that it knows to be lost, and no others (2a).
-  void judge_locations(const Call& call, std::span<const Address> named);
+  void judge_locations(const Call& call, const Object& object, std::span<const Address> named);
   void check_homes();
 
   // An object that lacks a primary which its owner could give it now, or empty.

@@ -300,8 +300,9 @@ void Client::free(const std::vector<Object*>& objects) {
                numbers_of(objects));
 }
 
-void Client::locate(const Object& object) {
-  wire::append(outbox(), wire::Locate{route_to_owner(object), expect({}), object.ref.id.number});
+void Client::locate(const std::vector<Object*>& objects) {
+  wire::append(outbox(), wire::Locate{route_to_owner(*objects.front()), expect({})},
+               numbers_of(objects));
 }
 
 void Client::drain(std::uint64_t ticks) {

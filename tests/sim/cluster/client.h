@@ -55,9 +55,9 @@ class Client final : public Process {
   void adopt(const OnSaved& on_saved);
   void push(const std::vector<Object*>& objects, NodeId to);
   void throttle(NodeId to);
-  // REQUIRES: they have one owner.
+  // These two REQUIRE that the objects have one owner.
   void free(const std::vector<Object*>& objects);
-  void locate(const Object& object);
+  void locate(const std::vector<Object*>& objects);
   // Asks again each tick until nothing remains, for so many ticks at most.
   void drain(std::uint64_t ticks);
   void end_drain();

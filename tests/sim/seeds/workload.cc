@@ -12,6 +12,12 @@ using Shape = Scenario::Shape;
 constexpr std::uint64_t kAlwaysAffordable = 8 * kKiB;
 constexpr std::size_t kMostReadBack = 12;
 
+Objects of_first_owner(Objects objects) {
+  const OwnerId owner = objects.front()->ref.id.owner;
+  std::erase_if(objects, [&](const Object* object) { return object->ref.id.owner != owner; });
+  return objects;
+}
+
 }  // namespace
 
 Workload::Workload(World& world, Machines& machines)
@@ -39,7 +45,7 @@ Workload::Workload(World& world, Machines& machines)
               });
   add_reading(2, [this](Client& /*client*/, const Objects& all) { read_everywhere(all); });
   add_reading(2, [this](Client& client, const Objects& all) { free(client, all); });
-  add_reading(1, [](Client& client, const Objects& all) { client.locate(*all.front()); });
+  add_reading(1, [](Client& client, const Objects& all) { client.locate(of_first_owner(all)); });
   add(4, [this](Client& client) { save(client, false); });
   add(4, [this](Client& client) { save(client, true); });
   add(4 * if_owned, [this](Client& client) { put_in_a_run(client); });
@@ -223,16 +229,14 @@ void Workload::gather_from_many() {
 }
 
 void Workload::free(Client& client, Objects objects) {
-  const OwnerId owner = objects.front()->ref.id.owner;
-  std::erase_if(objects, [&](const Object* object) { return object->ref.id.owner != owner; });
-  client.free(objects);
+  client.free(of_first_owner(std::move(objects)));
 }
 
 void Workload::locate_replicated() {
   for (std::size_t i = 0; i < std::min(saved_.size(), kMostReadBack); ++i) {
-    const Object* object = dice_.any_of(saved_);
+    Object* object = dice_.any_of(saved_);
     if (!object->is_live() || object->copies == 1) continue;
-    if (Client* client = client_on(object->owner.node)) client->locate(*object);
+    if (Client* client = client_on(object->owner.node)) client->locate({object});
   }
 }
 

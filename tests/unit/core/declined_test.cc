@@ -146,8 +146,9 @@ TEST_F(Declined, ADrainsQuestionTakesNoHeapButTheLastCopysReportIsRecorded) {
   const Ref ref = detach();
   const auto is_recorded_by_a_question = [&] {
     hear(3, encoded(wire::Leaving{{ref.id.owner}, {}, 1}, {ref.id.number}));
-    hear(4, encoded(wire::Locate{{ref.id.owner}, 1, ref.id.number}));
-    return std::ranges::count(take<wire::Located>(sent_to(4)).at(0).items, node(3)) == 1;
+    hear(4, encoded(wire::Locate{{ref.id.owner}, 1}, {ref.id.number}));
+    return std::ranges::count(holders_in(take<wire::Located>(sent_to(4)).at(0).items), node(3)) ==
+           1;
   };
   ASSERT_TRUE(report(3, ref));
   EXPECT_FALSE(is_recorded_by_a_question());

@@ -215,7 +215,7 @@ TEST_F(OwnersNode, DoesNotTellAPausedOwnerThatItHasDied) {
 }
 
 TEST_F(OwnersNode, TellsAnotherWorkerThatAPausedOwnerHasDied) {
-  hear_worker(encoded(wire::Locate{{core_.add_worker(), node(0)}, 1, 7}));
+  hear_worker(encoded(wire::Locate{{core_.add_worker(), node(0)}, 1}, {7}));
   pass(kTicksPerTimeout);
   EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code, ErrorCode::kOwnerDied);
 }

@@ -56,8 +56,8 @@ class Refusals : public Repair {
 
 TEST_F(Refusals, APrimaryWhoseNodeRefusesDialsIsNamedForAsLongAsAFirewallMayBeTheCause) {
   const auto locate = [this] {
-    hear(encoded(wire::Locate{from(0), 5, 1}));
-    return take<wire::Located>(outbox_).at(0).items;
+    hear(encoded(wire::Locate{from(0), 5}, {1}));
+    return holders_in(take<wire::Located>(outbox_).at(0).items);
   };
   kill(2);
   for (Ticks beats = 0; beats < kBeatsToGiveUp; ++beats, beat({2})) {
@@ -70,8 +70,8 @@ TEST_F(Refusals, APrimaryWhoseNodeRefusesAfterASilenceGetsNoNewTimeout) {
   for (Ticks beats = 0; beats < kBeatsToGiveUp; ++beats) beat({2});
   answer_probe(node(2), false);
   beat({2});
-  hear(encoded(wire::Locate{from(0), 5, 1}));
-  EXPECT_THAT(take<wire::Located>(outbox_).at(0).items, ElementsAre(node(1)));
+  hear(encoded(wire::Locate{from(0), 5}, {1}));
+  EXPECT_THAT(holders_in(take<wire::Located>(outbox_).at(0).items), ElementsAre(node(1)));
 }
 
 TEST_F(Refusals, ARepairGetsPastAnyNumberOfFullNodes) {

@@ -309,8 +309,9 @@ TEST_F(Repair, AHolderThatSeemsToHaveRestartedIsAskedForAllItsCopies) {
 TEST_F(Repair, ADeadHolderIsNotNamedAgainUntilItHasSaidInWhichLifeItIs) {
   kill(2);
   answer(placement_on(3));
-  hear(encoded(wire::Locate{from(2), 5, 1}));
-  EXPECT_THAT(take<wire::Located>(outbox_).at(0).items, UnorderedElementsAre(node(1), node(3)));
+  hear(encoded(wire::Locate{from(2), 5}, {1}));
+  EXPECT_THAT(holders_in(take<wire::Located>(outbox_).at(0).items),
+              UnorderedElementsAre(node(1), node(3)));
 }
 
 TEST_F(Repair, AConfirmationFromBeforeARestartDoesNotCount) {

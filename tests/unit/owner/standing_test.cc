@@ -17,8 +17,8 @@ class Standing : public Repair {
   void cache_on(int reader) { hear(encoded(wire::Report{from(reader), 1}, {{2, Change::kHeld}})); }
 
   std::vector<Address> locations_of(std::uint64_t number) {
-    hear(encoded(wire::Locate{from(0), 1, number}));
-    return take<wire::Located>(outbox_).at(0).items;
+    hear(encoded(wire::Locate{from(0), 1}, {number}));
+    return holders_in(take<wire::Located>(outbox_).at(0).items);
   }
 };
 

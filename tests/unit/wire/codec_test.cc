@@ -7,15 +7,15 @@ namespace plasmid::wire {
 namespace {
 
 TEST(Codec, AMessageComesBackWithItsItemsAndIsPadded) {
-  Buffer bytes = encoded(Holders{9}, {node(1), node(2)});
+  Buffer bytes = encoded(Scatter{9}, {node(1), node(2)});
   EXPECT_EQ(bytes.size() % kAlignment, 0);
-  const auto holders = take<Holders>(bytes).at(0);
-  EXPECT_EQ(holders.tag, 9);
-  EXPECT_THAT(holders.items, ElementsAre(node(1), node(2)));
+  const auto scatter = take<Scatter>(bytes).at(0);
+  EXPECT_EQ(scatter.tag, 9);
+  EXPECT_THAT(scatter.items, ElementsAre(node(1), node(2)));
 }
 
 TEST(Codec, AMessageIsNotTakenUntilAllOfItIsThere) {
-  const Buffer bytes = encoded(Holders{9}, {node(1)});
+  const Buffer bytes = encoded(Scatter{9}, {node(1)});
   for (std::size_t length = 0; length < bytes.size(); ++length) {
     Bytes part = Bytes(bytes).first(length);
     EXPECT_FALSE(take_message(part));

@@ -68,8 +68,8 @@ const Table kOfOwners{
     {33, {48, 8}},    // Confirm
     {34, {40, 8}},    // Drop
     {35, {40, 0}},    // Dropped
-    {36, {48, 0}},    // Locate
-    {37, {48, 18}},   // Located
+    {36, {40, 8}},    // Locate
+    {37, {48, 20}},   // Located
     {38, {40, 8}},    // Free
     {39, {40, 0}},    // Freed
     {40, {16, 0}},    // OwnerGone
@@ -127,7 +127,7 @@ const Table kOfWorkers{
     {73, {0, 0}},     // Close
     {74, {8, 32}},    // Done
     {75, {16, 1}},    // Rejected
-    {76, {8, 18}},    // Holders
+    {76, {16, 20}},   // Holders
     {77, {8, 40}},    // Stats
     {78, {8, 32}},    // Got
     {100, {16, 72}},  // Stream
