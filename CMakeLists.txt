@@ -58,7 +58,7 @@ target_include_directories(plasmid_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 
-add_executable(plasmid src/cli/main.cc)
+add_executable(plasmid src/cli/main.cc src/cli/malloc.cc)
 target_include_directories(plasmid SYSTEM PRIVATE ${TOML_HEADERS})
 target_link_libraries(plasmid PRIVATE plasmid::node CLI11::CLI11)
 

@@ -15,9 +15,9 @@ namespace plasmid {
 // Owner ids and request tags count up from the incarnation, so none matches one from before a
 // restart.
 Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
-           Disk* disk, HeapGauge* gauge)
+           Disk* disk, HeapCounter* heap)
     : context_(settings),
-      heap_(gauge, context_.now),
+      heap_(heap, context_.now),
       store_(memory.first(memory.size() - settings.spill_buffer_bytes), settings.quota_bytes,
              &heap_),
       spill_file_(disk, settings.spill_bytes, std::max(settings.full_timeout, settings.timeout),
@@ -262,7 +262,7 @@ void Core::flush() {
   for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
     std::ignore = on_peer_message(held.from, {held.kind, held.body});
   }
-  heap_.reclaim();
+  heap_.end_round();
   admission_.begin_round();
   tools_.pace.begin_round();
   do {
@@ -335,6 +335,8 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"store_evictable_bytes", store_.cache_bytes() + datasets.evictable_bytes},
           {"store_pinned_bytes", store_.pinned_bytes() - datasets.evictable_bytes},
           {"store_moved_bytes", admission_.moved_bytes()},
+          {"heap_bytes", heap_.used()},
+          {"heap_limit_bytes", heap_.limit()},
           {"waiting_for_room", admission_.waiting()},
           {"spill_limit_bytes", spill_file_.limit()},
           {"spilled_bytes", spill_file_.used()},

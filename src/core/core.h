@@ -93,9 +93,9 @@ class BuiltInLinks final : public WorkerLinks {
 
 class Core {
  public:
-  // Without a `disk`, nothing spills. Without a `gauge`, the heap has no limit.
+  // Without a `disk`, nothing spills. Without a `heap`, that has no limit.
   Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
-       Disk* disk = nullptr, HeapGauge* gauge = nullptr);
+       Disk* disk = nullptr, HeapCounter* heap = nullptr);
   ~Core();
 
   void set_time(Time now) { context_.now = now; }

@@ -39,7 +39,7 @@ bool Views::make_room_for(std::size_t more, HeapBudget& heap) {
       is_large ? more + held : std::max(last.size() + more, last.bucket_count());
   const std::uint64_t groups = std::bit_ceil((wanted * 8 / 7 / 15) + 1);
   const std::uint64_t bytes = groups * (15 * sizeof(Table::value_type) + 16);
-  if (!heap.take(bytes, HeapBudget::Use::kViews)) return false;
+  if (!heap.take(bytes, HeapBudget::Use::kCalls)) return false;
   Table& table = is_large ? tables_.emplace_back() : tables_.back();
   table.reserve(wanted);
   // Or each view that is kept for good could keep a whole table.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/counted_heap.h"
 #include "node/image_hashing.h"
 #include "os/fd.h"
 #include "os/file_contents.h"
@@ -57,18 +58,14 @@ void DatasetFiles::run(Work work, Done<T> done) {
   if (!taken) thread_->hand_back([done, taken] { done(fail(taken.error())); });
 }
 
-// The image's slack pays for the heap that its manifest takes, but only while the work lasts.
+// The image's room pays for the heap that its manifest takes, but only while the work lasts.
 template <class T, class Work>
 void DatasetFiles::run_on(Extent room, Work work, Done<T> done) {
-  const auto work_and_trim = [=, this] {
-    Placed& image = by_offset_.at(room.offset);
-    store_.owed->is_manifest_read = image.shape.unpacked_bytes >= 16 * kMiB;
-    Result<T> result = work(image);
-    if (store_.owed->is_manifest_read) os::trim_heap();
-    store_.owed->is_manifest_read = false;
-    return result;
+  const auto exempt_work = [=, this]() -> Result<T> {
+    const CountedHeap::Exemption exemption;
+    return work(by_offset_.at(room.offset));
   };
-  run(work_and_trim, std::move(done));
+  run(exempt_work, std::move(done));
 }
 
 void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::string> done) {
@@ -93,13 +90,12 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
   os::sweep_datasets();
   Placed placed;
   placed.shape = shape;
-  placed.debt = std::make_unique<os::Debt>(store_.owed->moving);
-  placed.slack = std::make_unique<os::Debt>(store_.owed->slack);
+  placed.debt = std::make_unique<os::Debt>(*store_.owed);
   if (auto given = give_directories(placed); !given) return fail(given.error());
   Placed& image = by_offset_[room.offset] = std::move(placed);
   if (!make_directory(image.parts)) return cannot_make(image.parts);
 
-  const auto changing = store_.owed->begin_change();
+  const std::lock_guard changing(store_.owed->changing);
   image.debt->set(shape.unpacked_bytes);
   store_.lent->add(room);
   if (const std::uint64_t unpacked = shape.unpacked_bytes; unpacked > 0) {
@@ -141,7 +137,6 @@ void DatasetFiles::copy(Extent from, Extent to, Done<void> done) {
 void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Contents> done) {
   const auto work = [=, this](Placed& image) {
     return install_tree(image).map([&](datasets::Contents contents) {
-      image.is_installed = true;
       const std::uint64_t size = image.shape.image_size();
       if (add_checksums) contents.checksum = hash_image(room.of(store_.bytes()), size);
       return contents;
@@ -151,9 +146,6 @@ void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Conte
 }
 
 Result<datasets::Contents> DatasetFiles::install_tree(const Placed& image) {
-  // The slack pays for the manifest's heap, and only the manifest says how much that may be.
-  image.slack->set(image.shape.unpacked_bytes);
-  image.debt->set(0);
   const auto manifest = manifest_of(image);
   // A loader that finds the pack unlinked stops, and leaves no manifest.
   if (!manifest && status_of(image.parts / "0").st_ino != image.inodes.front()) {
@@ -187,22 +179,20 @@ Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
       image.pages.front().of(store_.bytes()).first(image.shape.parts.front()));
 }
 
-// What an inode takes depends on the kernel, so the slack is measured. Its bound is for a neighbour
-// that shrinks meanwhile.
+// What an inode takes depends on the kernel, so the debt that stays is measured. Its bound is for a
+// neighbour that shrinks meanwhile.
 Result<> DatasetFiles::install_entries(const Placed& image, const wire::Manifest::Plan& plan,
                                        DatasetTree& tree) {
-  image.debt->set(image.shape.unpacked_bytes - plan.most_slack);
-  image.slack->set(plan.most_slack);
-  const auto changing = store_.owed->begin_change();
+  const std::lock_guard changing(store_.owed->changing);
+  const std::uint64_t before = os::free_memory().value_or(0);
   for (const std::uint32_t i : tree.order_of_making()) {
     const auto make_file = [&] {
       return install_file(image, tree.entry(i), plan.places[i], tree.path(i));
     };
     if (auto made = tree.make(i, make_file); !made) return made;
   }
-  image.debt->set(0);
-  const auto most = static_cast<std::int64_t>(plan.most_slack);
-  image.slack->set(std::clamp<std::int64_t>(most + store_.owed->gain_in_change(), 0, most));
+  const std::uint64_t with_debt = os::free_memory().value_or(0) + image.debt->bytes();
+  image.debt->set(std::min(with_debt - std::min(with_debt, before), plan.most_slack));
   return {};
 }
 
@@ -315,13 +305,11 @@ bool DatasetFiles::is_in_order(const Placed& image, const wire::Manifest::Entry&
 // place.
 Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& entry,
                                    wire::Manifest::Place place, const fs::path& path) {
-  // Small files can be too many for a reading of the free memory each.
-  const auto changing =
-      place.part == 0 ? std::unique_lock(store_.owed->changing) : store_.owed->begin_change();
-  os::Debt twice(store_.owed->moving);
+  const std::lock_guard changing(store_.owed->changing);
+  os::Debt twice(*store_.owed);
   twice.set(entry.size);
   if (place.part == 0) return install_file(image, entry, place, path);
-  if (!os::can_spare_memory(entry.size)) {
+  if (os::free_memory().value_or(UINT64_MAX) < entry.size + (16 * kMiB)) {
     return fail(ErrorCode::kStoreFull,
                 "something has removed its files from /dev/shm, and this machine lacks the memory "
                 "to make them again; other nodes can still open it");
@@ -347,11 +335,12 @@ void DatasetFiles::remove(Extent room, Done<void> done) {
 }
 
 // The room stays taken for as long as a command keeps the files, a process has them open or mapped,
-// /dev/shm has no pages for it, or the heap has its slack.
+// or /dev/shm has no pages for it.
 Result<> DatasetFiles::remove_files(Extent room) {
   if (!by_offset_.contains(room.offset)) return {};  // Its creation failed at the outset.
   const Placed& image = by_offset_.at(room.offset);
-  const auto changing = store_.owed->begin_change();
+  const std::lock_guard changing(store_.owed->changing);
+  const std::uint64_t owed = image.debt->bytes();
   image.debt->set(room.length);
   if (!os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite)) {
     return os::last_error("map a dataset's room again");
@@ -361,18 +350,12 @@ Result<> DatasetFiles::remove_files(Extent room) {
   const std::array trees{image.tree, image.parts};
   // A look for open files can fail a reader's open, so files that are kept get none.
   const auto is_open = [](const fs::path& tree) { return os::has_open_files(tree, kMostLeftOpen); };
-  const std::uint64_t pack = image.shape.parts.front();  // Only that has gone so far.
-  const std::uint64_t due = pack + image.slack->bytes() + (store_.owed->moving - room.length);
-  if (std::ranges::any_of(trees, os::is_kept) || std::ranges::any_of(trees, is_open) ||
-      (image.is_installed && os::has_heap_taken(due))) {
-    image.debt->set(pack);
-    return fail(ErrorCode::kStoreFull, "a dataset's files are open, or the heap has its memory");
+  if (std::ranges::any_of(trees, os::is_kept) || std::ranges::any_of(trees, is_open)) {
+    const std::uint64_t pack = image.shape.parts.front();  // Only that has gone so far.
+    image.debt->set(std::min(owed, image.shape.unpacked_bytes) + pack);
+    return fail(ErrorCode::kStoreFull, "a dataset's files are open");
   }
-  // The debt has the slack in it, and no call may borrow that from now on.
-  store_.owed->take_in_change(image.slack->bytes());
-  image.slack->set(0);
   const bool is_removed = std::ranges::all_of(trees, os::remove_unless_kept);
-  if (is_removed && image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // The slack is due now.
   if (!is_removed || !store_.commit(room, image.debt.get()))
     return os::last_error("take back a dataset's room");
   by_offset_.erase(room.offset);

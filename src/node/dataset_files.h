@@ -40,15 +40,13 @@ class DatasetFiles final : public datasets::FileHost {
  private:
   struct Placed {
     wire::Shape shape;
-    std::unique_ptr<os::Debt> debt;   // What its room has given up, and its files have yet to take.
-    std::unique_ptr<os::Debt> slack;  // What they will never take.
+    std::unique_ptr<os::Debt> debt;   // What its room has given up, and its files have not taken.
     std::vector<Extent> pages;        // Of each part, in the store.
     std::vector<ino_t> inodes;        // Of the file that is mapped there.
     // The paths below lead through its descriptor.
     std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.
     std::filesystem::path tree;   // Has the dataset's root.
-    bool is_installed = false;    // Until then `slack` is only a bound.
 
     // The name by which workers find `parts` or `tree`.
     std::filesystem::path name_of(const std::filesystem::path& own) const {

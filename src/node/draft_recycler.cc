@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kSlice = wire::Renew::kMostBytes;
 constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
+constexpr Duration kReviewAfter = std::chrono::milliseconds(200);
 constexpr Duration kLookAgainAfter = std::chrono::milliseconds(2);
 constexpr Duration kLongestRest = std::chrono::milliseconds(20);  // The node may have been paused.
 // What held pages must leave free. It is small, since below it a neighbour's growth looks the same.
@@ -30,9 +31,9 @@ Time end_of_rest(Time began) {
 
 // It is negative if more is owed than is free.
 std::int64_t DraftRecycler::spare_memory() const {
-  const std::uint64_t owed_before = store_.owed->bytes();
+  const std::uint64_t owed_before = store_.owed->bytes.load();
   const std::int64_t free = free_memory();
-  return free - static_cast<std::int64_t>(std::max(owed_before, store_.owed->bytes()));
+  return free - static_cast<std::int64_t>(std::max(owed_before, store_.owed->bytes.load()));
 }
 
 // Old pages that a device holds stay charged to the node, and the kernel does not refuse new ones:
@@ -47,10 +48,26 @@ DraftRecycler::Replaced DraftRecycler::replace(Extent pages) {
       floors_.try_emplace(pages.offset, std::min(kReserve, before - kNoise)).first->second;
   if (!store_.remove_pages(pages)) return Replaced::kNo;
   const std::int64_t needed =
-      length + std::max(floor, -static_cast<std::int64_t>(store_.owed->bytes()));
+      length + std::max(floor, -static_cast<std::int64_t>(store_.owed->bytes.load()));
   if ((before < needed && spare_memory() < needed) || !store_.commit(pages)) return Replaced::kNo;
   floors_.erase(pages.offset);
+  if (before - length < unused_heap()) {
+    const std::int64_t after = spare_memory();
+    if (before - after > kNoise) withhold_heap(std::min(before - after, length), after);
+  }
   return Replaced::kYes;
+}
+
+std::int64_t DraftRecycler::unused_heap() const {
+  const HeapBudget& heap = core_.tools().heap;
+  return static_cast<std::int64_t>(heap.limit() - heap.used());
+}
+
+// Nothing tells when a device lets go, so this is asked again for as long as any is withheld.
+void DraftRecycler::withhold_heap(std::int64_t newly_held, std::int64_t spare) {
+  const std::int64_t bytes = std::clamp<std::int64_t>(unused_heap() - spare, 0, withheld_ + newly_held);
+  core_.tools().heap.promised() += bytes - std::exchange(withheld_, bytes);
+  review_at_ = withheld_ > 0 ? os::now() + kReviewAfter : kNever;
 }
 
 void DraftRecycler::add(Reservation room) {
@@ -77,6 +94,7 @@ void DraftRecycler::renew_some() {
 }
 
 bool DraftRecycler::on_time(Time now) {
+  if (now >= review_at_) withhold_heap(0, spare_memory());
   if (now >= retry_at_) {
     ready_.splice(ready_.end(), stalled_);
     retry_at_ = kNever;
@@ -105,7 +123,7 @@ bool DraftRecycler::on_time(Time now) {
 
 Time DraftRecycler::deadline() const {
   return std::min(
-      {retry_at_, ready_.empty() ? kNever : recycle_at_, renewals_.empty() ? kNever : renew_at_});
+      {retry_at_, review_at_, ready_.empty() ? kNever : recycle_at_, renewals_.empty() ? kNever : renew_at_});
 }
 
 void DraftRecycler::stop() {

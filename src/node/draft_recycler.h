@@ -10,7 +10,7 @@
 #include <list>
 
 #include "base/time.h"
-#include "core/worker.h"
+#include "core/core.h"
 #include "os/store_file.h"
 #include "store/store.h"
 
@@ -18,7 +18,7 @@ namespace plasmid {
 
 class DraftRecycler {
  public:
-  explicit DraftRecycler(const os::StoreFile& store) : store_(store) {}
+  DraftRecycler(const os::StoreFile& store, const Core& core) : store_(store), core_(core) {}
 
   void add(Reservation room);
   void add(Renewal& renewal) { renewals_.push_back(renewal); }
@@ -40,8 +40,14 @@ class DraftRecycler {
 
   std::int64_t spare_memory() const;
   Replaced replace(Extent pages);
+  std::int64_t unused_heap() const;
+  void withhold_heap(std::int64_t newly_held, std::int64_t spare);
 
   const os::StoreFile& store_;
+  const Core& core_;
+  // The part of the heap's budget whose memory is in old pages that a device still holds.
+  std::int64_t withheld_ = 0;
+  Time review_at_ = kNever;
   // For each slice that has been left without pages, the spare memory that its new ones must leave.
   Map<std::uint64_t, std::int64_t> floors_;
   List<Renewal> renewals_;

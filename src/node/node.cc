@@ -10,13 +10,13 @@
 #include "core/departure.h"
 #include "datasets/datasets.h"
 #include "node/cluster_files.h"
+#include "node/counted_heap.h"
 #include "node/dataset_files.h"
 #include "node/hash_threads.h"
 #include "node/io_threads.h"
 #include "node/job_thread.h"
 #include "node/log.h"
 #include "node/member_list.h"
-#include "node/memory_gauge.h"
 #include "node/name_check.h"
 #include "node/network.h"
 #include "node/oom_guard.h"
@@ -66,9 +66,9 @@ class Node final : private IoThreads::Host,
         reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
         dataset_files_(poller_, resources.store, os::find_group(options.group),
                        resources.are_datasets_immutable),
-        gauge_(resources.settings, options.store_bytes, *resources.store.owed),
+        heap_(resources.heap_bytes),
         core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get(),
-              &gauge_),
+              &heap_),
         datasets_(core_, dataset_files_) {
     if (!members_.has_joined()) set_roster();
   }
@@ -188,9 +188,10 @@ class Node final : private IoThreads::Host,
   void trim_heap_if_idle(Time now) {
     const std::uint64_t work = core_.work_done() + status_.work_done();
     if (std::exchange(work_done_, work) != work) {
+      std::ignore = heap_.used();  // It trims a busy heap if it must.
       trim_at_ = now + kTrimAfter;
     } else if (now >= trim_at_) {
-      os::trim_heap();
+      heap_.trim();
       trim_at_ = kNever;
     }
   }
@@ -232,7 +233,7 @@ class Node final : private IoThreads::Host,
   std::unique_ptr<DiskThread> disk_;
   Reloader reloader_;
   DatasetFiles dataset_files_;
-  MemoryGauge gauge_;
+  CountedHeap heap_;
   Core core_;  // After the links, since its requests may still say something as they are destroyed.
   datasets::Datasets datasets_;
   std::optional<Departure> departure_;
@@ -255,6 +256,8 @@ Result<> serve(const NodeOptions& options) {
   log::info("ready", "the node is ready",
             {{"node", resources->self.name},
              {"store", format_size(options.store_bytes)},
+             {"heap", format_size(resources->heap_bytes)},
+             {"memory", format_size(resources->heap_bytes + resources->bytes_beside_heap)},
              {"socket", options.socket},
              {"http", resources->http_name},
              {"encrypt", resources->keyring.encrypts ? "yes" : "no"},

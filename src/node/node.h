@@ -61,6 +61,7 @@ struct NodeOptions {
   std::uint64_t quota_bytes = 0;
   std::uint64_t store_bytes = default_store_bytes();
   std::uint64_t inflight_bytes = default_inflight_bytes();
+  std::uint64_t heap_bytes = 0;  // Zero: what the memory has left beside the rest, up to a limit.
   Duration timeout = std::chrono::seconds(10);
   Duration full_timeout = std::chrono::seconds(60);
   Duration orphan_time = std::chrono::hours(1);

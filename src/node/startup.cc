@@ -5,6 +5,7 @@
 #include <sodium/randombytes.h>
 
 #include "node/cluster_files.h"
+#include "node/counted_heap.h"
 #include "node/log.h"
 #include "node/network.h"
 #include "node/own_name.h"
@@ -23,7 +24,8 @@ namespace plasmid {
 namespace {
 
 constexpr std::uint64_t kSmallestStore = 4 * kKiB;
-constexpr std::uint64_t kProcessBytes = 16 * kMiB;
+constexpr std::uint64_t kProcessBytes = 8 * kMiB;  // Stacks, and the kernel's records.
+constexpr std::uint64_t kTakenAtStart = 2 * kMiB;  // Of those, before the node looks at its limit.
 constexpr int kHttpBacklog = 128;
 constexpr Duration kHttpUnacknowledgedLimit = std::chrono::seconds(10);
 constexpr Duration kShortestTimeout = std::chrono::milliseconds(100);
@@ -184,24 +186,36 @@ Result<> take_spill_file(const NodeOptions& options, Resources& resources) {
 }
 
 // The kernel would not refuse the pages: it would kill something. See docs/memory.md.
-Result<> check_memory_limit(const NodeOptions& options, Resources& resources) {
+Result<> size_heap(const NodeOptions& options, Resources& resources) {
+  if (options.heap_bytes != 0 && options.heap_bytes < CountedHeap::kSmallest)
+    return refuse("--heap must be at least {}", format_size(CountedHeap::kSmallest));
   const std::uint64_t page_tables = options.store_bytes / 256;
-  const std::uint64_t beside = kProcessBytes + page_tables + options.inflight_bytes +
-                               2 * resources.settings.spill_buffer_bytes;
+  const std::uint64_t rest = options.store_bytes + page_tables + options.inflight_bytes +
+                             kProcessBytes + (2 * resources.settings.spill_buffer_bytes);
+  const std::uint64_t free = os::free_memory().value_or(UINT64_MAX);
+  const std::uint64_t left = free - std::min(free, rest - kTakenAtStart);
+  const std::uint64_t usual = std::max(4 * kGiB, options.store_bytes / 8);
+  resources.bytes_beside_heap = rest;
+  resources.heap_bytes = options.heap_bytes != 0 ? options.heap_bytes
+                                                 : std::clamp(left, CountedHeap::kSmallest, usual);
+  if (resources.heap_bytes <= left) return {};
   const std::optional<os::MemoryLimit> group = os::tightest_memory_limit();
-  if (!group || options.store_bytes + beside <= group->free()) return {};
-  return fail(
-      ErrorCode::kSystem,
-      fmt::format("a store of {} and {} beside it do not fit in the memory cgroup {}, which "
-                  "has {} left of its limit of {}; choose a smaller --store or --inflight, "
-                  "or ask for more memory",
-                  format_size(options.store_bytes), format_size(beside), group->path,
-                  format_size(group->free()), format_size(group->limit)));
+  const std::uint64_t all = rest + std::min(resources.heap_bytes, UINT64_MAX - rest);
+  const bool is_for_group = group && all - kTakenAtStart > group->free();
+  if (!is_for_group && options.heap_bytes == 0) return {};  // The store has a check of its own.
+  const std::string place =
+      is_for_group ? fmt::format("the memory cgroup {}, which has {} left of its limit of {}",
+                                 group->path, format_size(group->free()), format_size(group->limit))
+                   : fmt::format("the {} that the machine has available", format_size(free));
+  return fail(ErrorCode::kSystem,
+              fmt::format("a store of {} and {} beside it do not fit in {}; choose a smaller "
+                          "--store, --inflight or --heap, or ask for more memory",
+                          format_size(options.store_bytes), format_size(all - options.store_bytes), place));
 }
 
 Result<> take_store(const NodeOptions& options, Resources& resources) {
   auto store = os::StoreFile::create(options.store_bytes + resources.settings.spill_buffer_bytes,
-                                     os::kLeastHeap + options.inflight_bytes);
+                                     CountedHeap::kSmallest + options.inflight_bytes);
   if (!store) return fail(store.error());
   resources.store = std::move(*store);
   return {};
@@ -219,16 +233,20 @@ Result<> try_immutability(const NodeOptions& options, Resources& resources) {
   return {};
 }
 
-// For the reserve, the threads' stacks and a first job's heap.
-Result<> check_address_space(const NodeOptions& /*options*/, Resources& /*resources*/) {
-  constexpr std::uint64_t kNeeded = 2 * kProcessBytes;
-  if (const auto left = os::address_space_left(); left && *left < kNeeded) {
+// For the reserve, the threads' stacks and the heap, whose gaps take addresses too.
+Result<> check_address_space(const NodeOptions& options, Resources& resources) {
+  constexpr std::uint64_t kBesideHeap = 16 * kMiB;
+  const std::uint64_t needed = kBesideHeap + (2 * std::max(options.heap_bytes, CountedHeap::kSmallest));
+  const auto left = os::address_space_left();
+  if (!left) return {};
+  if (*left < needed) {
     return fail(
         ErrorCode::kSystem,
         fmt::format("ulimit -v or -d leaves {} beside the store, and a node needs {}; raise "
                     "it, or choose a smaller --store",
-                    format_size(*left), format_size(kNeeded)));
+                    format_size(*left), format_size(needed)));
   }
+  resources.heap_bytes = std::min(resources.heap_bytes, (*left - kBesideHeap) / 2);
   os::keep_address_space_in_reserve();
   return {};
 }
@@ -303,7 +321,7 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   for (const auto step :
        {take_limits, take_secrets, take_peers, take_port, take_http_port, check_socket,
         take_exit_with, take_spill_file, check_descriptors, check_name_is_free, ask_seeds,
-        check_memory_limit, take_store, try_immutability, check_address_space, start_listening}) {
+        size_heap, take_store, try_immutability, check_address_space, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }
   return resources;

@@ -26,6 +26,8 @@ struct Resources {
   os::Fd exit_with;
   os::Fd spill_file;  // Empty if nothing spills.
   os::StoreFile store;
+  std::uint64_t heap_bytes = 0;
+  std::uint64_t bytes_beside_heap = 0;  // All else that the node will ever take.
   bool are_datasets_immutable = false;
 };
 

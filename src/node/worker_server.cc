@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include "node/log.h"
-#include "os/address_space.h"
 
 namespace plasmid {
 namespace {
@@ -14,7 +13,7 @@ constexpr std::size_t kMostUnread = 64 * kMiB;
 // again.
 constexpr std::size_t kAlwaysUnread = 256 * kKiB;
 // Of address space. With less, a new worker's buffers might be what ends the node.
-constexpr std::uint64_t kLeastToAdmit = 4 * kMiB;
+constexpr std::uint64_t kKernelBytesForWorker = 8 * kKiB;
 constexpr int kMostReadsAtOnce = 16;
 constexpr Duration kQuickestLook = std::chrono::milliseconds(1);
 constexpr Duration kSlowestLook = std::chrono::milliseconds(250);
@@ -72,9 +71,6 @@ void WorkerServer::accept(os::Fd socket) {
     return log::warn("worker_refused", "there is no memory left beside the store");
   }
   host_.make_room();
-  if (os::address_space_left().value_or(kLeastToAdmit) < kLeastToAdmit) {
-    return log::warn("worker_refused", "the node has no memory left; raise its ulimit -v or -d");
-  }
   os::Fd file = store_.open_for_worker(accepted_);
   host_.make_room();
   os::Fd for_mapping = store_.open_for_mapping(accepted_);
@@ -86,6 +82,7 @@ void WorkerServer::accept(os::Fd socket) {
   connection.socket = {poller_, std::move(socket), connection};
   connection.store_file = std::move(file);
   connection.number = accepted_++;
+  connection.for_kernel.emplace(core_.tools().heap.promised(), kKernelBytesForWorker);
   if (!welcome(connection, std::exchange(for_mapping, {}))) return close(connection);
   host_.make_room();
   os::Fd process = os::watch_process(worker.pid);
@@ -265,7 +262,10 @@ void WorkerServer::remove_unmapped_workers(Time now) {
 
 // A child of a worker that has ended keeps the file, and has no thread that would free its pages.
 void WorkerServer::stop() {
-  for (const auto& [id, connection] : connections_) connection->for_message.reset();
+  for (const auto& [id, connection] : connections_) {
+ connection->for_message.reset();
+ connection->for_kernel.reset();
+ }
   recycler_.stop();
   if (!ended_.empty() || forked_ > 0)
     os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));

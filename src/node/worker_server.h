@@ -107,6 +107,7 @@ class WorkerServer final : public WorkerLinks {
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     std::optional<wire::BacklogShare> for_message;  // The heap of one that the inbox is holding.
+    std::optional<wire::BacklogShare> for_kernel;  // Its socket and files, which malloc does not see.
     os::SendQueue outbox;
     // How many more bytes can pass even if the worker has not run since askers were set aside.
     std::size_t buffered_in = 0;
@@ -142,7 +143,7 @@ class WorkerServer final : public WorkerLinks {
   Time last_ended_at_;
   Time look_at_ended_at_ = kNever;
   StoreSweeper sweeper_{store_};
-  DraftRecycler recycler_{store_};
+  DraftRecycler recycler_{store_, core_};
   bool any_closed_ = false;
   os::Spinner spinner_{kLongestLinger};
   Time last_call_;

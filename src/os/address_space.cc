@@ -50,9 +50,7 @@ std::optional<std::uint64_t> address_space_left() {
 }
 
 void keep_address_space_in_reserve() {
-  const bool has_room = address_space_left().value_or(UINT64_MAX) >= 2 * kReserve;
   const std::lock_guard lock(reserve_mutex);
-  if (reserve != MAP_FAILED || !has_room) return;
   reserve = mmap(nullptr, kReserve, PROT_READ | PROT_WRITE,
                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   std::set_new_handler(release_reserve);

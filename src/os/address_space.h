@@ -10,7 +10,7 @@ namespace plasmid::os {
 std::optional<std::uint64_t> address_space_left();
 
 // Sets some address space aside, which takes no memory, and gives it up when an allocation would
-// fail otherwise. A further call takes it back if there is plenty of room again.
+// fail otherwise.
 void keep_address_space_in_reserve();
 
 // For threads that start from now on. By default each would take all of `ulimit -s`.

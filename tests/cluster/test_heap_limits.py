@@ -40,9 +40,8 @@ def confine(cgroup):  # noqa: F811
             limit = next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max")
             options = {"store": store, "inflight": MIB, "full_timeout": full_timeout}
             cluster = stack.enter_context(plasmid.LocalCluster(nodes, **options))
-            restart_under(cluster.nodes[0], *inside(cgroup))
             limit.write_text(str(store + store // 256 + 17 * MIB + spare))
-            time.sleep(0.25)  # What the node last read of its limit lasts for 0.2 s.
+            restart_under(cluster.nodes[0], *inside(cgroup))
             return cluster
 
         yield start
@@ -115,7 +114,6 @@ def test_readers_of_detached_objects_do_not_make_a_full_node_grow(confine):
     wait_until(lambda: growth() < 8 * len(refs), "the node keeps nothing of its readers")
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-cached-inodes-count-as-used.md")
 def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):  # noqa: F811
     store = confine(170 * 100_000).connect()
     touch = f"for name in range(20_000): open('{scratch}/%d' % name, 'w').close()"
@@ -124,7 +122,6 @@ def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):  # noq
         store.put_many([b"x"] * 5000)
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-cached-inodes-keep-a-datasets-room.md", strict=False)
 def test_a_freed_dataset_gives_its_room_back_beside_cached_inodes(confine, cgroup, scratch):  # noqa: F811
     if not (limit := cgroup / "memory.limit_in_bytes").exists():
         pytest.skip("only a cgroup of version 1 counts cached inodes as used")
@@ -218,9 +215,8 @@ def test_pages_that_a_device_holds_do_not_overfill_the_nodes_cgroup(confine, end
 
 
 @pytest.fixture
-def held_draft_and_file(confine, cgroup, closed_rings):  # noqa: F811
+def held_draft_and_file(confine, closed_rings):  # noqa: F811
     """A store, a draft in it that a device holds, and a file that fits beside that."""
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
     store = confine(30 * MIB, store=512 * MIB).connect()
     draft = store.create(200 * MIB)
     pinned = PinnedPages(draft.buffer)
@@ -261,8 +257,7 @@ def test_a_draft_that_waits_for_memory_takes_none_of_small_files(held_draft_and_
     wait_until(lambda: store.stats()["store_used_bytes"] < 250 * MIB, "the room to come back")
 
 
-def test_a_dataset_at_rest_is_owed_no_memory(confine, cgroup, closed_rings, tmp_path):  # noqa: F811
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def test_a_dataset_at_rest_is_owed_no_memory(confine, closed_rings, tmp_path):  # noqa: F811
     store = confine(60 * MIB, store=128 * MIB).connect()
     for index in range(45_000):
         (tmp_path / str(index)).touch()
@@ -288,8 +283,7 @@ def free_and_wait_for_room(store, name: str) -> None:
     wait_until(lambda: store.stats()["store_used_bytes"] < 60 * MIB, "the room to come back")
 
 
-def test_the_heap_leaves_a_dataset_the_unused_part_of_its_room(confine, cgroup, deep_files):  # noqa: F811
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def test_the_heap_leaves_a_dataset_the_unused_part_of_its_room(confine, deep_files):
     store = confine(170 * 100_000, store=160 * MIB).connect()
     name = plasmid.datasets.put(store, deep_files)
     fill(store)
@@ -307,8 +301,7 @@ def many_descriptors():
 
 
 @pytest.mark.usefixtures("many_descriptors")
-def test_a_freed_dataset_waits_for_memory_that_workers_have_taken(confine, cgroup, deep_files):  # noqa: F811
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def test_a_freed_dataset_waits_for_memory_that_workers_have_taken(confine, deep_files):
     cluster = confine(170 * 100_000, store=160 * MIB)
     store = cluster.connect()
     name = plasmid.datasets.put(store, deep_files)
@@ -324,8 +317,7 @@ def test_a_freed_dataset_waits_for_memory_that_workers_have_taken(confine, cgrou
 
 
 @pytest.mark.usefixtures("closed_rings")
-def test_held_pages_leave_a_dataset_the_unused_part_of_its_room(confine, cgroup, deep_files):  # noqa: F811
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def test_held_pages_leave_a_dataset_the_unused_part_of_its_room(confine, deep_files):
     store = confine(20 * MIB, store=160 * MIB).connect()
     name = plasmid.datasets.put(store, deep_files)
     time.sleep(1.5)  # An idle node gives back the heap that the installing took.
@@ -338,8 +330,7 @@ def test_held_pages_leave_a_dataset_the_unused_part_of_its_room(confine, cgroup,
     wait_until_empty(store)
 
 
-def test_the_heap_takes_none_of_the_memory_of_a_dataset_that_is_loading(confine, cgroup, tmp_path):  # noqa: F811
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def test_the_heap_takes_none_of_the_memory_of_a_dataset_that_is_loading(confine, tmp_path):
     cluster = confine(170 * 100_000, store=256 * MIB)
     store = cluster.connect()
     for index in range(6000):
@@ -358,8 +349,7 @@ def test_the_heap_takes_none_of_the_memory_of_a_dataset_that_is_loading(confine,
     store.stats()
 
 
-def test_an_open_of_many_files_fails_no_detached_put(confine, cgroup, deep_files):  # noqa: F811
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def test_an_open_of_many_files_fails_no_detached_put(confine, deep_files):
     cluster = confine(0, store=160 * MIB, full_timeout=60)
     store, reader = cluster.connect(), cluster.connect()
     name = plasmid.datasets.put(store, deep_files)
@@ -371,12 +361,11 @@ def test_an_open_of_many_files_fails_no_detached_put(confine, cgroup, deep_files
 
 
 @pytest.mark.xfail(reason="journal/bugs/store-dataset-put-fails-detached-puts.md", run=False)
-def test_a_put_of_many_files_fails_no_detached_put(confine, cgroup, scratch):  # noqa: F811
+def test_a_put_of_many_files_fails_no_detached_put(confine, scratch):
     for number in range(80_000):
         if number % 1000 == 0:
             (directory := scratch / f"images/class{number // 1000:04}").mkdir(parents=True)
         (directory / f"image_{number:08}.jpg").touch()
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(1024 * MIB))
     cluster = confine(MIB + 170 * 100_000, store=512 * MIB, full_timeout=60)
     keeper, end = cluster.connect(), time.monotonic() + 75
     refs = [ref for _ in range(20) for ref in keeper.put_many([b"x"] * 5000)]
@@ -401,8 +390,7 @@ def test_a_put_of_many_files_fails_no_detached_put(confine, cgroup, scratch):  #
         list(pool.map(repeat, calls))
 
 
-def test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup(confine, cgroup, deep_files):  # noqa: F811
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup(confine, deep_files):
     cluster = confine(170 * 150_000, store=256 * MIB)
     store, loader = cluster.connect(), cluster.connect()
     refs = [ref for _ in range(20) for ref in store.put_many([b"x"] * 5000)]
@@ -420,8 +408,7 @@ def test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup(confine, cgrou
         loading.result()
 
 
-def test_datasets_that_come_and_go_fail_no_seal_in_a_tight_cgroup(confine, cgroup, tmp_path):  # noqa: F811
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def test_datasets_that_come_and_go_fail_no_seal_in_a_tight_cgroup(confine, tmp_path):
     cluster = confine(0, store=512 * MIB)
     store, loader = cluster.connect(), cluster.connect()
     with open(tmp_path / "file", "wb") as file:

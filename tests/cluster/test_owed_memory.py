@@ -25,8 +25,7 @@ pytestmark = [measures_memory, pytest.mark.usefixtures("many_descriptors")]
 
 
 @pytest.fixture
-def cluster(confine, cgroup):
-    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+def cluster(confine):
     return confine(170 * 100_000, store=256 * MIB)
 
 

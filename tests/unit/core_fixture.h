@@ -18,12 +18,14 @@ inline wire::Subscribe subscription_to(const Ref& ref) {
 }
 
 // Says what the test has set.
-struct FakeGauge final : HeapGauge {
-  Reading read() override { return reading; }
-  void trim() override { ++trims; }
+struct FakeHeap final : HeapCounter {
+  std::uint64_t used() override { return reading.used; }
+  std::uint64_t limit() const override { return reading.used + reading.spare; }
 
-  Reading reading{0, std::uint64_t{1} << 40};
-  int trims = 0;
+  struct {
+    std::uint64_t used = 0;
+    std::uint64_t spare = std::uint64_t{1} << 40;
+  } reading;
 };
 
 // The Core of node 0. The test plays all its peers and workers.
@@ -160,7 +162,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   bool was_dialed_ = true;
   std::map<PeerId, std::vector<wire::Piece>> pieces_;
   std::map<OwnerId, Buffer> to_workers_;
-  FakeGauge gauge_;
+  FakeHeap gauge_;
   Core core_{{.self = node(0),
               .incarnation = 1000,
               .inflight_bytes = inflight_bytes_,

@@ -170,6 +170,8 @@ constexpr std::array kMetrics{
     Metric{"store_evictable_bytes", "Memory that is given up as soon as it is needed."},
     Metric{"store_pinned_bytes", "Memory that views, drafts and transfers hold in place."},
     Metric{"store_moved_bytes", "Moved within the store to join its holes.", kCounter},
+    Metric{"heap_bytes", "Private memory, for the records of objects and calls."},
+    Metric{"heap_limit_bytes", "The part of --heap that new work may take."},
     Metric{"objects", "Copies on this node."},
     Metric{"detached_objects", "Objects that this node owns itself."},
     Metric{"datasets", "Datasets that are whole on this node."},

@@ -1,4 +1,4 @@
-// A node's HeapGauge. The simulator shares one real heap, so the use of each node's is reckoned
+// A node's HeapCounter. The simulator shares one real heap, so the use of each node's is reckoned
 // from what the node holds.
 #pragma once
 
@@ -7,21 +7,21 @@
 
 namespace plasmid::sim {
 
-class Heap final : public HeapGauge {
+class Heap final : public HeapCounter {
  public:
   Heap(const Core& core, Outages& outages, NodeId node, std::uint64_t limit)
       : core_(core), outages_(outages), node_(node), limit_(limit) {}
 
-  Reading read() override {
+  std::uint64_t used() override {
     const std::uint64_t used = kAtStart + (kForObject * core_.store().objects()) +
                                (HeapBudget::kFetchBytes * core_.transfer().counts().fetches);
     const std::uint64_t spare = is_squeezed ? 0 : limit_ - std::min(limit_, used);
     outages_.note_heap(node_, spare < kEnough);
-    return {used, spare};
+    return limit_ - spare;
   }
-  void trim() override {}
+  std::uint64_t limit() const override { return limit_; }
 
-  bool is_squeezed = false;  // Another process has taken all that was spare.
+  bool is_squeezed = false;  // Other work has taken all that was spare.
 
  private:
   static constexpr std::uint64_t kAtStart = 16 * kKiB;

@@ -9,7 +9,6 @@ class HeapForPeers : public CoreFixture {
   void leave(std::uint64_t spare, std::uint64_t used) {
     gauge_.reading = {used, spare};
     pass_time(std::chrono::seconds(1));
-    core_.tools().heap.take(kMiB, HeapBudget::Use::kCalls);  // It takes a reading.
   }
 };
 

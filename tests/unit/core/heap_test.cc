@@ -46,13 +46,16 @@ class Heap : public CoreFixture {
   std::uint64_t fetches() { return transfer_.counts().fetches; }
 };
 
-TEST_F(Heap, IsTrimmedWhenItGrowsIntoItsReserveThoughNothingAsksForMore) {
-  leave(16 * kMiB, 100 * kMiB);
-  core_.objection_to_worker();
-  leave(16 * kMiB, 100 * kMiB);
-  EXPECT_EQ(gauge_.trims, 0);
-  leave(kMiB, 115 * kMiB);
-  EXPECT_EQ(gauge_.trims, 1);
+TEST_F(Heap, EstimatesAddUpUntilTheRoundEndsAndThenOnlyTheCountMatters) {
+  leave(4 * kMiB);
+  HeapBudget& heap = core_.tools().heap;
+  EXPECT_TRUE(heap.take(3 * kMiB, HeapBudget::Use::kCalls));
+  EXPECT_FALSE(heap.take(2 * kMiB, HeapBudget::Use::kCalls));
+  gauge_.reading = {2 * kMiB, 2 * kMiB};
+  EXPECT_TRUE(heap.take(kMiB, HeapBudget::Use::kCalls));
+  core_.flush();
+  EXPECT_FALSE(heap.take(3 * kMiB, HeapBudget::Use::kCalls));
+  EXPECT_TRUE(heap.take(2 * kMiB, HeapBudget::Use::kCalls));
 }
 
 TEST_F(Heap, ALargeGatherBeginsOverManyRounds) {

@@ -65,7 +65,7 @@ void FakeFiles::damage() {
 }
 
 TestNode::TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes,
-                   HeapGauge* gauge)
+                   HeapCounter* gauge)
     : cluster_(cluster),
       memory_(store_bytes),
       core_(settings, memory_, *this, *this, nullptr, gauge) {

@@ -53,7 +53,7 @@ class Cluster;
 
 class TestNode final : private Links, private WorkerLinks {
  public:
-  TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes, HeapGauge* gauge);
+  TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes, HeapCounter* gauge);
 
   // These give the request's tag. A path's key makes an open, and any other a put.
   wire::Tag load(const Key& key, std::uint64_t size);
@@ -142,7 +142,7 @@ class Cluster {
     std::uint64_t inflight_bytes = 8 * kMiB;
     int silent_members = 0;      // In --peers, beyond the real nodes.
     int racks = 0;               // The nodes take turns at them.
-    HeapGauge* gauge = nullptr;  // Of node 0.
+    HeapCounter* gauge = nullptr;  // Of node 0.
   };
 
   explicit Cluster(int nodes) : Cluster(nodes, {}) {}

@@ -4,20 +4,19 @@
 namespace plasmid::datasets {
 namespace {
 
-class DatasetHeap : public testing::Test, private HeapGauge {
+class DatasetHeap : public testing::Test, private HeapCounter {
  protected:
   static constexpr std::uint64_t kHeap = 400 * kKiB;
   static constexpr std::uint32_t kTooMany = 150;
 
-  std::uint64_t used() { return has_started_ ? 4 * kKiB * cluster_[0].usage().count : 0; }
+  std::uint64_t used() override { return has_started_ ? 4 * kKiB * cluster_[0].usage().count : 0; }
 
   bool has_started_ = false;
   Cluster cluster_{1, {.store_bytes = 4 * kMiB, .gauge = this}};
 
  private:
   void SetUp() override { has_started_ = true; }
-  Reading read() override { return {used(), kHeap - std::min(kHeap, used())}; }
-  void trim() override {}
+  std::uint64_t limit() const override { return kHeap; }
 };
 
 TEST_F(DatasetHeap, CachedDatasetsGiveWayToNewOnes) {
@@ -38,21 +37,8 @@ TEST_F(DatasetHeap, APutIsRefusedAndTheOthersCanStillBeOpened) {
   EXPECT_EQ(cluster_.read(0, key_of(1, 0)), kSuccess);
 }
 
-TEST(DatasetSlack, ViewsMayHaveItOnlyWhileAManifestIsRead) {
-  struct Gauge final : HeapGauge {
-    Reading read() override { return {40 * kMiB, 0, 30 * kMiB, is_manifest_read}; }
-    void trim() override {}
-    bool is_manifest_read = false;
-  } gauge;
-  const Time now;
-  HeapBudget heap(&gauge, now);
-  EXPECT_FALSE(heap.take(kMiB, HeapBudget::Use::kViews));
-  gauge.is_manifest_read = true;
-  EXPECT_TRUE(HeapBudget(&gauge, now).take(kMiB, HeapBudget::Use::kViews));
-}
-
 // Node 0 has a heap of its own, whatever it does.
-class ShortHeap : public testing::Test, private HeapGauge {
+class ShortHeap : public testing::Test, private HeapCounter {
  protected:
   static constexpr std::uint32_t kKeys = 20;
 
@@ -62,14 +48,14 @@ class ShortHeap : public testing::Test, private HeapGauge {
     return next_tag_++;
   }
 
-  HeapGauge* gauge() { return this; }
+  HeapCounter* gauge() { return this; }
 
-  Reading reading_{0, 400 * kKiB};
+  std::pair<std::uint64_t, std::uint64_t> reading_{0, 400 * kKiB};  // Used, and spare.
   Cluster cluster_{4, {.gauge = this}};
 
  private:
-  Reading read() override { return reading_; }
-  void trim() override {}
+  std::uint64_t used() override { return reading_.first; }
+  std::uint64_t limit() const override { return reading_.first + reading_.second; }
 
   wire::Tag next_tag_ = 1000;
 };

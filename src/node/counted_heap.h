@@ -1,0 +1,56 @@
+// The node's heap, as its program's malloc counts it: see cli/malloc.cc.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "store/heap_budget.h"
+
+namespace plasmid {
+
+// The bytes that some threads have allocated, and freed, since the process began.
+struct alignas(64) HeapTally {
+  std::atomic<std::uint64_t> allocated = 0;
+  std::atomic<std::uint64_t> freed = 0;
+};
+
+class CountedHeap final : public HeapCounter {
+ public:
+  static constexpr std::uint64_t kSmallest = 8 * kMiB;
+
+  // For work whose heap something else pays for. What its thread allocates counts only once the
+  // work has ended. REQUIRES: there is one at a time, and not on the node's first thread.
+  struct Exemption {
+    Exemption();
+    Exemption(const Exemption&) = delete;
+    Exemption& operator=(const Exemption&) = delete;
+    ~Exemption();
+  };
+
+  // A thread with a tally of its own is spared a locked instruction.
+  static void count(std::atomic<std::uint64_t> HeapTally::* which, std::uint64_t bytes) {
+    if (own_tally == nullptr) {
+      (shared_tally.*which).fetch_add(bytes, std::memory_order_relaxed);
+    } else {
+      (own_tally->*which).store(own_tally->*which + bytes, std::memory_order_relaxed);
+    }
+  }
+
+  // REQUIRES: a process has one, which its first thread makes.
+  explicit CountedHeap(std::uint64_t size);
+
+  // It also gives freed memory back to the system, before that could take the heap past its size.
+  std::uint64_t used() override;
+  // The rest of the size is for what cannot be refused, such as the holes that frees leave.
+  std::uint64_t limit() const override { return size_ - (size_ / 16); }
+  void trim();
+
+ private:
+  static inline HeapTally shared_tally;
+  static inline constinit thread_local HeapTally* own_tally = nullptr;
+
+  std::uint64_t size_;
+  std::uint64_t freed_before_trim_ = 0;
+};
+
+}  // namespace plasmid
