@@ -31,8 +31,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
 - [With stripes, a destination that TCP disfavours can briefly fall behind the others](pushes-stripes-skew-shares.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
-- [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
-- [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)
 - [In a tight cgroup, a few detached puts raise `StoreFull` while a dataset of many files is put](store-dataset-put-fails-detached-puts.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
@@ -299,6 +297,8 @@ with which an independent review first showed the bug. The README's [known issue
 ## Memory
 - [The kernel killed the node when a job in its cgroup overran](node-killed-for-a-neighbour.md)
 - [Nodes ran their cgroup out of memory as they started](node-start-overran-its-cgroup.md)
+- [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
+- [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)
 - [A dataset's removal took memory that workers, or a dataset that was loading, already had](store-removal-took-memory-that-was-gone.md)
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [An adoption raised StoreFull at once where a put would have waited](store-adoption-did-not-wait.md)

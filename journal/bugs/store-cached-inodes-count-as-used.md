@@ -1,5 +1,5 @@
 # Under cgroup version 1, cached inodes count against a node's heap
-Status: open.
+Status: fixed.
 Reproducer: none; an independent review of the heap's budget found it.
 
 **How it showed.** Another process in the node's cgroup made 90,000 files on a disk and ended. The node then raised `StoreFull` after 55,000 objects, with a limit that should hold 400,000. Nothing is lost.
@@ -14,3 +14,5 @@ Now that [the node is the OOM killer's last choice](../oom-killer.md), subtracti
 **Test.** `CgroupTwo.CachedInodesDoNotCountButThoseOfTmpfsDo`, on imitations of the files. `test_cached_inodes_leave_the_heap_its_room` is expected to fail under version 1, and has passed under version 2 on Linux 6.1.
 
 **Cost.** None.
+
+**Later fix.** [The heap has a fixed size](../heap.md), so nothing that a neighbour caches after the start counts. The test passes under version 1. Inodes that are cached before the start still lower the default size.

@@ -1,6 +1,6 @@
 # Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back
 
-Status: open.
+Status: fixed.
 
 **How it shows.** Two independent testers found it. A node in a cgroup of the documented size held 80,000 objects, which is 11 MiB of heap, and a dataset of 40,000 files. A job in the same cgroup wrote 32,000 files to disk and ended, and the dataset was freed.
 25 s later 59 of 200 MiB were still used, and a put of 150 MiB raised `StoreFull`, in 3 of 3 runs. Gets can fail likewise. After an eviction, 108 of 256 MiB stayed taken, and opens of other paths failed too, against promise 10c.
@@ -15,4 +15,6 @@ No fix was built. One idea is to wait only if the heap has grown since the datas
 
 **Workaround.** A cgroup of its own for the node, or version 2, should avoid it. Neither was run.
 
-**Test.** `test_a_freed_dataset_gives_its_room_back_beside_cached_inodes`, expected to fail. It showed the bug in 21 of 24 runs.
+**Test.** `test_a_freed_dataset_gives_its_room_back_beside_cached_inodes`. It showed the bug in 21 of 24 runs.
+
+**Later fix.** [The heap has a fixed size](../heap.md) and cannot borrow a dataset's memory, so a removal waits for nothing. If a neighbour has taken that memory, the kernel kills [the neighbour](../oom-killer.md).

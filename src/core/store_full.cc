@@ -94,9 +94,11 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
 Error no_heap(const WorkerTools& tools) {
   return {
       ErrorCode::kStoreFull,
-      fmt::format("{} has no memory left beside its store. Its records of {} objects and of unfinished calls take {}; free objects, ask for fewer at once, or give the node a larger --heap.{}",
-                  tools.context.settings.self.to_string(), tools.store.objects(),
-                  format_size(tools.heap.used()), holders(tools))};
+      fmt::format(
+          "{} has no memory left beside its store. Its records of {} objects and of unfinished "
+          "calls take {}; free objects, ask for fewer at once, or give the node a larger --heap.{}",
+          tools.context.settings.self.to_string(), tools.store.objects(),
+          format_size(tools.heap.used()), holders(tools))};
 }
 
 Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {

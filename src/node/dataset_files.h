@@ -40,9 +40,9 @@ class DatasetFiles final : public datasets::FileHost {
  private:
   struct Placed {
     wire::Shape shape;
-    std::unique_ptr<os::Debt> debt;   // What its room has given up, and its files have not taken.
-    std::vector<Extent> pages;        // Of each part, in the store.
-    std::vector<ino_t> inodes;        // Of the file that is mapped there.
+    std::unique_ptr<os::Debt> debt;  // What its room has given up, and its files have not taken.
+    std::vector<Extent> pages;       // Of each part, in the store.
+    std::vector<ino_t> inodes;       // Of the file that is mapped there.
     // The paths below lead through its descriptor.
     std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.

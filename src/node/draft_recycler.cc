@@ -65,7 +65,8 @@ std::int64_t DraftRecycler::unused_heap() const {
 
 // Nothing tells when a device lets go, so this is asked again for as long as any is withheld.
 void DraftRecycler::withhold_heap(std::int64_t newly_held, std::int64_t spare) {
-  const std::int64_t bytes = std::clamp<std::int64_t>(unused_heap() - spare, 0, withheld_ + newly_held);
+  const std::int64_t bytes =
+      std::clamp<std::int64_t>(unused_heap() - spare, 0, withheld_ + newly_held);
   core_.tools().heap.promised() += bytes - std::exchange(withheld_, bytes);
   review_at_ = withheld_ > 0 ? os::now() + kReviewAfter : kNever;
 }
@@ -122,8 +123,8 @@ bool DraftRecycler::on_time(Time now) {
 }
 
 Time DraftRecycler::deadline() const {
-  return std::min(
-      {retry_at_, review_at_, ready_.empty() ? kNever : recycle_at_, renewals_.empty() ? kNever : renew_at_});
+  return std::min({retry_at_, review_at_, ready_.empty() ? kNever : recycle_at_,
+                   renewals_.empty() ? kNever : renew_at_});
 }
 
 void DraftRecycler::stop() {

@@ -67,8 +67,7 @@ class Node final : private IoThreads::Host,
         dataset_files_(poller_, resources.store, os::find_group(options.group),
                        resources.are_datasets_immutable),
         heap_(resources.heap_bytes),
-        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get(),
-              &heap_),
+        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get(), &heap_),
         datasets_(core_, dataset_files_) {
     if (!members_.has_joined()) set_roster();
   }

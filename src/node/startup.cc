@@ -207,10 +207,11 @@ Result<> size_heap(const NodeOptions& options, Resources& resources) {
       is_for_group ? fmt::format("the memory cgroup {}, which has {} left of its limit of {}",
                                  group->path, format_size(group->free()), format_size(group->limit))
                    : fmt::format("the {} that the machine has available", format_size(free));
-  return fail(ErrorCode::kSystem,
-              fmt::format("a store of {} and {} beside it do not fit in {}; choose a smaller "
-                          "--store, --inflight or --heap, or ask for more memory",
-                          format_size(options.store_bytes), format_size(all - options.store_bytes), place));
+  return fail(
+      ErrorCode::kSystem,
+      fmt::format("a store of {} and {} beside it do not fit in {}; choose a smaller "
+                  "--store, --inflight or --heap, or ask for more memory",
+                  format_size(options.store_bytes), format_size(all - options.store_bytes), place));
 }
 
 Result<> take_store(const NodeOptions& options, Resources& resources) {
@@ -236,7 +237,8 @@ Result<> try_immutability(const NodeOptions& options, Resources& resources) {
 // For the reserve, the threads' stacks and the heap, whose gaps take addresses too.
 Result<> check_address_space(const NodeOptions& options, Resources& resources) {
   constexpr std::uint64_t kBesideHeap = 16 * kMiB;
-  const std::uint64_t needed = kBesideHeap + (2 * std::max(options.heap_bytes, CountedHeap::kSmallest));
+  const std::uint64_t needed =
+      kBesideHeap + (2 * std::max(options.heap_bytes, CountedHeap::kSmallest));
   const auto left = os::address_space_left();
   if (!left) return {};
   if (*left < needed) {

@@ -263,9 +263,9 @@ void WorkerServer::remove_unmapped_workers(Time now) {
 // A child of a worker that has ended keeps the file, and has no thread that would free its pages.
 void WorkerServer::stop() {
   for (const auto& [id, connection] : connections_) {
- connection->for_message.reset();
- connection->for_kernel.reset();
- }
+    connection->for_message.reset();
+    connection->for_kernel.reset();
+  }
   recycler_.stop();
   if (!ended_.empty() || forked_ > 0)
     os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));

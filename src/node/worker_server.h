@@ -107,7 +107,8 @@ class WorkerServer final : public WorkerLinks {
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     std::optional<wire::BacklogShare> for_message;  // The heap of one that the inbox is holding.
-    std::optional<wire::BacklogShare> for_kernel;  // Its socket and files, which malloc does not see.
+    std::optional<wire::BacklogShare>
+        for_kernel;  // Its socket and files, which malloc does not see.
     os::SendQueue outbox;
     // How many more bytes can pass even if the worker has not run since askers were set aside.
     std::size_t buffered_in = 0;

@@ -1,5 +1,6 @@
 // Memory that looks free only because a dataset has given it up, and will take it again. The kernel
-// would not refuse it to the new pages of a draft that a device holds: it would kill the node later.
+// would not refuse it to the new pages of a draft that a device holds: it would kill the node
+// later.
 #pragma once
 
 #include <atomic>

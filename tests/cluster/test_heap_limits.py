@@ -301,19 +301,16 @@ def many_descriptors():
 
 
 @pytest.mark.usefixtures("many_descriptors")
-def test_a_freed_dataset_waits_for_memory_that_workers_have_taken(confine, deep_files):
+def test_a_freed_datasets_room_comes_back_though_workers_fill_the_heap(confine, deep_files):
     cluster = confine(170 * 100_000, store=160 * MIB)
     store = cluster.connect()
     name = plasmid.datasets.put(store, deep_files)
-    refs = fill(store)
+    fill(store)
     with contextlib.ExitStack() as workers:
-        for _ in range(1000):
-            workers.enter_context(cluster.connect()).stats()
-        plasmid.datasets.free(store, name)
-        time.sleep(3)
-        assert cluster.nodes[0].running
-    store.free(refs)
-    wait_until(lambda: store.stats()["store_used_bytes"] < 60 * MIB, "the room to come back")
+        with pytest.raises(plasmid.StoreFull):
+            for _ in range(1000):
+                workers.enter_context(cluster.connect()).stats()
+        free_and_wait_for_room(store, name)
 
 
 @pytest.mark.usefixtures("closed_rings")

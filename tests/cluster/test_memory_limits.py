@@ -62,6 +62,31 @@ def test_a_node_that_does_not_fit_its_cgroup_refuses_with_the_figures(cgroup, sc
     assert all(part in refused.stderr for part in ("100", "128", "MiB", cgroup.name))
 
 
+def test_a_heap_that_is_too_small_or_does_not_fit_is_refused(cgroup, scratch):
+    for heap, why in (("1MiB", "at least 8"), ("100MiB", cgroup.name), ("0", "--heap")):
+        refused = run(*inside(cgroup), *node_command(scratch, "32MiB"), f"--heap={heap}")
+        assert refused.returncode != 0 and why in refused.stderr
+
+
+@measures_memory
+def test_the_heap_stays_within_its_size_as_small_records_give_way_to_large_calls(start_cluster):
+    cluster = start_cluster(2, heap="32MiB", full_timeout=0.2)
+    store, far = cluster.connect(0), cluster.connect(1).put_many([b"y"] * 50_000)
+    for _ in range(3):
+        refs = []
+        with pytest.raises(plasmid.StoreFull, match="--heap"):
+            while True:
+                refs += store.put_many([b"x"] * 5000)
+        assert len(refs) >= 24 * MIB // 170
+        store.free(refs[::2])
+        store.free(refs[1::2])
+        wait_until(lambda: store.stats()["store_primary_bytes"] == 0, "they are gone")
+        assert store.get_many(far) == [b"y"] * len(far)
+    pid = cluster.nodes[0].pid
+    shared = process_status(pid, "RssShmem") + process_status(pid, "RssFile")
+    assert (process_status(pid, "VmHWM") - shared) * KIB < 33 * MIB
+
+
 def test_a_node_that_does_not_fit_dev_shm_refuses_with_the_figures(scratch):
     refused = run(*with_own_shm("32m"), *node_command(scratch, "33MiB"))
     assert refused.returncode == 1 and "/dev/shm has 32" in refused.stderr

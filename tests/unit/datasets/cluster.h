@@ -53,7 +53,8 @@ class Cluster;
 
 class TestNode final : private Links, private WorkerLinks {
  public:
-  TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes, HeapCounter* gauge);
+  TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes,
+           HeapCounter* gauge);
 
   // These give the request's tag. A path's key makes an open, and any other a put.
   wire::Tag load(const Key& key, std::uint64_t size);
@@ -140,8 +141,8 @@ class Cluster {
     std::uint64_t store_bytes = kMiB;
     std::uint64_t quota_bytes = 0;
     std::uint64_t inflight_bytes = 8 * kMiB;
-    int silent_members = 0;      // In --peers, beyond the real nodes.
-    int racks = 0;               // The nodes take turns at them.
+    int silent_members = 0;        // In --peers, beyond the real nodes.
+    int racks = 0;                 // The nodes take turns at them.
     HeapCounter* gauge = nullptr;  // Of node 0.
   };
 
