@@ -143,7 +143,3 @@ The 5,000 seeds of `make test` make 7,300 runs, and take 6.4 minutes of CPU time
 - **That 10,000 nodes could join in one process.** Every node is sent every record on each of its links, which passed 34 GB. A thousand at a time needed less memory, and had not finished after 200 s of CPU time.
 
 Its checks of fair shares have [their own history](push-scheduler.md#wrong-guesses).
-
-## A dropped primary that is not yet explained
-Seed 9000001977, of the kind `busy`, fails the check of promise 2a at 02b519a4. Its cores are slowed 16 times, and `--orphan-time` is 12 s. The holder dropped a primary 9 s after the owner's last answers had arrived, and the newest pong among those was for a ping of 18 s before the drop.
-So the orphan time probably ran out on a starved but living owner. Whether the check or the node is wrong has not been settled.

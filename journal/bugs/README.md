@@ -259,6 +259,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The objects of a node that had left could not be freed, and blocked every drain](owner-that-left-blocked-drains.md)
 - [Each idle owner probed each of its holders](owner-each-idle-one-probed-each-holder.md)
 - [A get of a job's object raised `ObjectLost` just after its node's long cut had healed](jobs-false-loss-just-after-a-heal.md)
+- [An owner whose answers were very late lost its copies as orphans](owners-late-answers-counted-as-silence.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)

@@ -209,7 +209,12 @@ void Leases::start_round(Lease& lease) {
   if (!lease.watch) lease.watch.emplace(detector_, Party{lease.node, lease.owner});
 }
 
+void Leases::on_answer(OwnerId owner) {
+  if (Lease* lease = find_stable(leases_, owner)) lease->answered_at = context_.ticks;
+}
+
 void Leases::on_confirm(const wire::Confirm& confirm, std::span<const std::uint64_t> declined) {
+  on_answer(confirm.route.owner);
   Lease* lease = find_stable(leases_, confirm.route.owner);
   if (lease == nullptr || !lease->round || lease->round->number != confirm.round) return;
   const Time asked = lease->round->sent;
@@ -349,7 +354,9 @@ void Leases::check_by(Lease& lease, Time time) {
 void Leases::check(Lease& lease) {
   const Duration orphan_time =
       std::max(context_.settings.orphan_time, context_.length_of(Detector::kPatience));
-  const Duration silence = context_.length_of(lease.watch ? detector_.overdue(*lease.watch) : 0);
+  const Ticks overdue = lease.watch ? detector_.overdue(*lease.watch) : 0;
+  const Duration silence =
+      context_.length_of(std::min(overdue, context_.ticks - lease.answered_at));
   const bool is_unused = lease.waiters.empty() && !store_.holds_any_of(lease.owner) &&
                          lease.changes.empty() && !lease.round && !lease.has_dropped_all;
   const bool is_orphan = silence >= orphan_time || roster_.has_ended(lease.node, lease.owner);

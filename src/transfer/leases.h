@@ -12,8 +12,8 @@
 // come, and so does one that may be the last. Those are reported again and again instead, until the
 // owner records them or says that they are freed.
 //
-// Copies are destroyed only on proof that their owner or its node has ended, or once the Detector
-// has heard nothing from that owner for the whole --orphan-time.
+// Copies are destroyed only on proof that their owner or its node has ended, or once no answer of
+// that owner's has arrived for the whole --orphan-time.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
@@ -84,6 +84,9 @@ class Leases {
 
   // REQUIRES: the freed objects that it lists have been dropped.
   void on_confirm(const wire::Confirm& confirm, std::span<const std::uint64_t> declined);
+  // The Detector dates a proof by its question. Here an answer counts from its arrival, since an
+  // owner whose answers are very late is no orphan.
+  void on_answer(OwnerId owner);
   void on_owner_gone(PeerId peer, OwnerId owner);
   // If the node is gone, its owners' copies go as orphans do, since it may yet rejoin.
   void on_view_changed(PeerId node);
@@ -124,7 +127,8 @@ class Leases {
     std::size_t distinct_changes = 0;  // The size of `changes` after its last deduplication.
     std::optional<Round> round;
     std::optional<Detector::Watch> watch;  // From a report until an answer.
-    Set<std::uint64_t> damaged;            // Among the changes that the owner has not confirmed.
+    Ticks answered_at = 0;
+    Set<std::uint64_t> damaged;  // Among the changes that the owner has not confirmed.
     std::vector<std::uint64_t> declined_pushes;
     Time report_pushes_at = kNever;
     // From this number on, copies have yet to be reported again, and no renewal covers them.

@@ -125,6 +125,7 @@ PeerId Transfer::dialed_probe_link(PeerId peer) {
 
 // If an owner that was disowned lives, the usual link leads to the wrong node.
 void Transfer::on_owner_pong(PeerId link, const wire::OwnerPong& pong) {
+  leases_.on_answer(pong.owner);
   on_pong(link, pong.owner, time_of(pong.sent));
   const OwnerId* disowned = find_in(disowned_, peer_at(link));
   if (disowned == nullptr || *disowned != pong.owner) return;

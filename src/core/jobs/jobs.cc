@@ -89,6 +89,7 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   Shares& shares = cluster_.shares;
   const PeerId from = peer_at(link);
   shares.set_unreachable(from, false);
+  ledger_.on_heard(from);
   if (const auto grant = message.as<wire::Grant>()) {
     shares.describe_to(from, grant->object.owner);
     return std::nullopt;

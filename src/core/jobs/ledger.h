@@ -37,6 +37,10 @@ class Ledger {
   // For a node that lists the jobs, and may have joined too lately to have been told.
   void tell_news(PeerId node);
   void on_recorded(PeerId from, wire::Tag tag);
+  // A node that is starved of CPU stays down in the view, but is not silent.
+  void on_heard(PeerId node) {
+    if (!absent_rounds_.empty()) absent_rounds_.erase(cluster_.peers.address(node));
+  }
   void on_new_view();
   void tick();
   void on_round();

@@ -1,6 +1,7 @@
 #include "sim/checks/wiretap.h"
 
 #include "sim/engine/describe.h"
+#include "wire/owner_messages.h"
 #include "wire/repair_messages.h"
 
 namespace plasmid::sim {
@@ -47,6 +48,10 @@ void Wiretap::on_message(const End& end, const wire::Message& message) {
     if (wire::is_placement(offer->keep)) there.placement_offered = run_.now();
   } else if (const auto ack = message.as<wire::Ack>()) {
     coming.push_back({Arrival::Kind::kAck, position, {}, ack->pieces});
+  } else if (const auto pong = message.as<wire::OwnerPong>()) {
+    coming.push_back({Arrival::Kind::kOwnersAnswer, position, {}, 0, {}, pong->owner});
+  } else if (const auto confirm = message.as<wire::Confirm>()) {
+    coming.push_back({Arrival::Kind::kOwnersAnswer, position, {}, 0, {}, confirm->route.owner});
   }
 }
 
@@ -96,6 +101,9 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
         charge(end, -std::int64_t{books.unacknowledged.front()});
         books.unacknowledged.pop_front();
       }
+      return;
+    case Arrival::Kind::kOwnersAnswer:
+      catalog_.owner(arrival.owner).last_answered[end.node] = run_.now();
       return;
     case Arrival::Kind::kPiece:
       check_payload(end, arrival);

@@ -42,13 +42,14 @@ class Wiretap {
  private:
   // Something that takes effect when the stream has been read up to `position`.
   struct Arrival {
-    enum class Kind : std::uint8_t { kGrant, kAck, kPiece, kMissing };
+    enum class Kind : std::uint8_t { kGrant, kAck, kPiece, kMissing, kOwnersAnswer };
 
     Kind kind;
     std::uint64_t position;
     wire::Grant grant{};
     std::uint64_t pieces = 0;
     Bytes payload{};  // In the sender's store.
+    OwnerId owner{};
   };
 
   struct Books {

@@ -37,9 +37,10 @@ class Content {
 // A worker, or a share of a job.
 struct Owner {
   NodeId node;
-  JobRecord* job = nullptr;  // Of a share, which never ends.
-  std::uint64_t copies = 1;  // Of a share's objects.
-  Time ended = kNever;       // When its node knew, or died.
+  JobRecord* job = nullptr;                // Of a share, which never ends.
+  std::uint64_t copies = 1;                // Of a share's objects.
+  Time ended = kNever;                     // When its node knew, or died.
+  std::map<NodeId, Time> last_answered{};  // When each other node last read an answer of its.
 };
 
 struct Object;

@@ -52,6 +52,14 @@ TEST_F(Lease, CopiesAreNoOrphansWhileTheQuestionWaitsBehindPayload) {
   EXPECT_TRUE(is_held());
 }
 
+TEST_F(Lease, CopiesAreNoOrphansWhileLateAnswersArrive) {
+  const std::int64_t long_ago = now_.time_since_epoch().count();
+  for (const Time end = now_ + 2 * kOrphanTime; now_ < end; pass(kTicksPerTimeout)) {
+    hear(1, encoded(wire::OwnerPong{long_ago, kOwner}));
+  }
+  EXPECT_TRUE(is_held());
+}
+
 TEST_F(Lease, AReplicaIsReportedSinceAFreeMayHaveOvertakenIt) {
   confirm(next_report());
   const Pin landed = store_.pin_or_add(ref_of(2, kKiB));
