@@ -5,6 +5,7 @@ namespace plasmid {
 // The holder may have been given its copy long ago, so the first ping comes sooner.
 void Guards::add(PeerId holder, const membership::View& view) {
   Guard& guard = guards_[holder];
+  if (guard.owners == 0 && are_kept_alive_) detector_.keep_alive(holder, true);
   if (guard.owners++ > 0 && !guard.is_absent) return;
   on_view_changed(holder, view);
   ping_at(holder, guard, context_.ticks + kAskAfter);
@@ -15,6 +16,7 @@ void Guards::remove(PeerId holder) {
   if (--guard.owners > 0) return;
   leave_alone(holder, guard);
   guards_.erase(holder);
+  if (are_kept_alive_) detector_.keep_alive(holder, false);
 }
 
 void Guards::leave_alone(PeerId holder, const Guard& guard) {
@@ -48,7 +50,12 @@ void Guards::on_view_changed(PeerId holder, const membership::View& view) {
 std::vector<PeerId> Guards::tick() {
   std::vector<PeerId> late;
   if (idle()) return late;
-  for (std::size_t left = kMostPings; left > 0 && !unpinged_.empty(); --left) {
+  const bool are_many = guards_.size() > kMostPings * kPingAfter;
+  if (std::exchange(are_kept_alive_, are_many) != are_many) {
+    for (const auto& [holder, guard] : guards_) detector_.keep_alive(holder, are_many);
+  }
+  const std::size_t most = peers_.links().are_keepalives_prompt() ? kMostPings : guards_.size();
+  for (std::size_t left = most; left > 0 && !unpinged_.empty(); --left) {
     const auto [due, holder] = *unpinged_.begin();
     if (due > context_.ticks) break;
     unpinged_.erase(unpinged_.begin());

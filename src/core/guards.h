@@ -5,8 +5,8 @@
 // rely on it. The owners hear nothing unless a pong is late, and then have the holder probed.
 //
 // The pings have a fixed budget, so an idle node's work does not grow with the cluster. Beyond
-// kMostPings * kPingAfter holders each is asked less often, which delays only the news of such a
-// cut.
+// kMostPings * kPingAfter holders each is asked less often, and TCP's keepalives show such a cut:
+// it breaks the link, which has the owners probe the holder.
 #pragma once
 
 #include <set>
@@ -27,7 +27,8 @@ class Guards {
                 kTicksPerTimeout * 3 / 2);
   static constexpr std::size_t kMostPings = 16;  // In a tick.
 
-  Guards(const Context& context, Peers& peers) : context_(context), peers_(peers) {}
+  Guards(const Context& context, Peers& peers, Detector& detector)
+      : context_(context), peers_(peers), detector_(detector) {}
 
   // Once for each owner. REQUIRES: each remove() follows an add().
   void add(PeerId holder, const membership::View& view);
@@ -52,6 +53,8 @@ class Guards {
 
   const Context& context_;
   Peers& peers_;
+  Detector& detector_;
+  bool are_kept_alive_ = false;  // All the holders' links.
   Map<PeerId, Guard> guards_;
   // A holder is in one of these, unless it is absent and its owners have been warned.
   std::set<std::pair<Ticks, PeerId>> unpinged_;  // By when they are due.

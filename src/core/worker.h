@@ -90,7 +90,7 @@ struct WorkerTools {
   Pace pace{context.settings};
   Checks checks{context, store};
   jobs::Jobs* jobs = nullptr;
-  Guards guards{context, transfer.peers()};
+  Guards guards{context, transfer.peers(), transfer.detector()};
 };
 
 class Worker {

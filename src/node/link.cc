@@ -43,6 +43,8 @@ bool Link::is_unacknowledged(Duration silence) const {
   return os::is_unacknowledged(socket_.fd.get(), silence);
 }
 
+void Link::set_idle_limit(Duration limit) { os::set_idle_limit(socket_.fd.get(), limit); }
+
 bool Link::has_passed_large_packets() const {
   return os::has_passed_large_packets(socket_.fd.get());
 }

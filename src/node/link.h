@@ -50,6 +50,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   void measure_round_trip();
   // See os::is_unacknowledged(). REQUIRES: is_attached()
   bool is_unacknowledged(Duration silence) const;
+  void set_idle_limit(Duration limit);  // REQUIRES: is_attached()
   // See os::has_passed_large_packets(). REQUIRES: is_attached()
   bool has_passed_large_packets() const;
   // See Links::take_path_trouble(). REQUIRES: is_attached()

@@ -87,6 +87,18 @@ bool Network::is_unacknowledged(PeerId link) const {
          found->is_unacknowledged(tick_length(settings_.timeout) + kDelayedAcknowledgement);
 }
 
+void Network::keep_alive(PeerId peer, bool is_wanted) {
+  is_wanted ? void(kept_alive_.insert(peer)) : void(kept_alive_.erase(peer));
+  Link* link = find_stable(links_, peer);
+  if (link == nullptr || !link->is_attached()) return;
+  const Duration limit = unacknowledged_limit(settings_.timeout);
+  link->set_idle_limit(is_wanted ? os::short_idle_limit(limit) : os::idle_limit(limit));
+}
+
+bool Network::are_keepalives_prompt() const {
+  return os::kSoonestIdleBreak <= settings_.timeout / 2;
+}
+
 // Loss shows best on the usual link, which carries the payload.
 bool Network::take_path_trouble(PeerId link) {
   const Duration long_trip = std::max(tick_length(settings_.timeout) / 2, kDelayedAcknowledgement);
@@ -144,6 +156,8 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   if (is_for_probes || is_long(os::round_trip(socket))) {
     os::persist_through_cuts(socket, unacknowledged_limit(settings_.timeout));
   }
+  if (kept_alive_.contains(peer))
+    os::set_idle_limit(socket, os::short_idle_limit(unacknowledged_limit(settings_.timeout)));
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
 }
 

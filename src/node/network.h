@@ -29,6 +29,8 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool was_dialed() const override { return name_proof_.holds(os::now()); }
   bool has_spare(PeerId peer) const override { return connected_.contains(spare_link_to(peer)); }
   bool is_unacknowledged(PeerId link) const override;
+  void keep_alive(PeerId peer, bool is_wanted) override;
+  bool are_keepalives_prompt() const override;
   bool has_passed_large_packets(PeerId link) const override { return ended_moving_.contains(link); }
   bool take_path_trouble(PeerId link) override;
 
@@ -108,8 +110,9 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool is_callers_turn_ = false;
   Set<PeerId> connected_;  // But for the next.
   Set<PeerId> view_links_;
-  Set<PeerId> probe_links_;    // Those that are connected, and are closed when idle.
-  Set<PeerId> resting_;        // The next dial to these waits for a tick.
+  Set<PeerId> probe_links_;  // Those that are connected, and are closed when idle.
+  Set<PeerId> resting_;      // The next dial to these waits for a tick.
+  Set<PeerId> kept_alive_;
   Set<PeerId> ended_moving_;   // See has_passed_large_packets().
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;

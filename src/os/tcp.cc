@@ -86,10 +86,8 @@ Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
   set_option(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit.count()));
   // A lost pong is then sent again at even intervals, and gets more tries within that limit.
   set_option(fd, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
-  const auto idle = std::chrono::ceil<std::chrono::seconds>(idle_limit(unacknowledged_limit));
-  const int idle_seconds = static_cast<int>(std::min<std::int64_t>(idle.count(), kLongestIdle));
   set_option(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(fd, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
+  set_idle_limit(fd.get(), idle_limit(unacknowledged_limit));
   set_option(fd, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsent);
@@ -271,6 +269,12 @@ void set_low_water_mark(int socket, int bytes) {
   setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &bytes, sizeof bytes);
 }
 
+void set_idle_limit(int socket, Duration limit) {
+  const auto idle = std::chrono::ceil<std::chrono::seconds>(limit);
+  const int seconds = static_cast<int>(std::min<std::int64_t>(idle.count(), kLongestIdle));
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
+}
+
 void stop_keepalives(int socket) {
   const int off = 0;
   setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &off, sizeof off);
@@ -280,7 +284,8 @@ Duration round_trip(int socket) { return std::chrono::microseconds(info_of(socke
 
 bool is_unacknowledged(int socket, Duration silence) {
   const auto info = info_of(socket);
-  return info.tcpi_unacked > 0 && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= silence;
+  return (info.tcpi_unacked > 0 || info.tcpi_probes > 0) &&
+         std::chrono::milliseconds(info.tcpi_last_ack_recv) >= silence;
 }
 
 bool has_passed_large_packets(int socket) {

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -49,7 +50,7 @@ Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 
 // Zero if it is not known.
 Duration round_trip(int socket);
-// Whether packets await an acknowledgement, and none has come for this long.
+// Whether packets or keepalives await an acknowledgement, and none has come for this long.
 bool is_unacknowledged(int socket, Duration silence);
 // Whether the peer's kernel has acknowledged two full packets' worth, which is more than a
 // connection's first messages. It still answers once the connection has broken.
@@ -64,6 +65,14 @@ void persist_through_cuts(int socket, Duration unacknowledged_limit);
 // After this long an idle connection is probed. Otherwise, if one end closed during a partition,
 // the other would never learn of it, and would keep its upload slots and leases.
 inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknowledged_limit; }
+// With keepalives this early, a cut breaks even an idle connection at `unacknowledged_limit`. The
+// kernel counts whole seconds and waits one for an answer, so that takes two at least.
+inline Duration short_idle_limit(Duration unacknowledged_limit) {
+  using std::chrono::seconds;
+  return std::max(std::chrono::floor<seconds>(unacknowledged_limit / 2), seconds(1));
+}
+inline constexpr std::chrono::seconds kSoonestIdleBreak{2};
+void set_idle_limit(int socket, Duration limit);
 void stop_keepalives(int socket);
 
 std::uint16_t bound_port(int socket);

@@ -244,23 +244,21 @@ void Detector::on_far_dial_opened(PeerId link) {
   if (!is_view_link(link)) note_answer(node_at(peer_at(link)), context_.now);
   if (is_probe_link(link)) return;
   Node& node = node_at(link);
-  const auto unless_failed = [this](const Record& record) {
-    return overdue(record) < kPatience ? overdue(record) : 0;
-  };
-  Ticks most_overdue = unless_failed(node.record);
-  for (const auto& [id, owner] : node.owners) {
-    most_overdue = std::max(most_overdue, unless_failed(*owner));
-  }
-  if (most_overdue < kPatience - kAskAfter) return;
-  const Ticks left = kPatience + kMostForDistance - most_overdue;
-  node.reprieved_until = std::max(node.reprieved_until, context_.ticks + left);
+  if (most_overdue(node) >= kPatience - kAskAfter) allow_for_distance(node, kMostForDistance);
 }
 
+// A handshake starts a new wait only if it makes or mends a connection that pings rely on. One that
+// merely adds a link shows no more than how long the path is.
 void Detector::on_handshake(PeerId link, Time asked) {
   if (is_view_link(link)) return;
   Node& node = node_at(peer_at(link));
-  note_answer(node, asked);
-  if (!is_probe_link(link)) node.handshake_way = (context_.now - asked) / context_.length_of(1);
+  const auto took = static_cast<Ticks>((context_.now - asked) / context_.length_of(1));
+  if (!is_probe_link(link)) node.handshake_way = took;
+  const Time lately = context_.now - context_.settings.timeout;
+  const bool only_adds = is_probe_link(link) && std::ranges::max(node.unconnected_since) < lately;
+  note_answer(node, only_adds ? context_.now : asked);
+  if (only_adds && is_late(asked))
+    allow_for_distance(node, std::clamp<Ticks>(took, 1, kMostForDistance));
 }
 
 void Detector::on_connected(PeerId link) {
@@ -399,7 +397,9 @@ std::vector<PeerId> Detector::tick() {
   const bool rations = is_rationing();
   for_each_member(watched_, [&](Record& record) {
     const auto [node, owner] = record.party;
-    if (record.watches == 0 && record.waits.empty()) {
+    const bool is_watched = record.watches > 0 || !record.waits.empty();
+    keep_alive(record, is_watched && rations && record.put_off_for > 0);
+    if (!is_watched) {
       record.unlink();
       --parties_;
       if (owner) node_at(node).owners.erase(*owner);

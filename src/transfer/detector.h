@@ -85,6 +85,9 @@ class Detector {
   // REQUIRES: a Watch or a Wait exists for the party.
   void probe_now(const Party& party);
 
+  // Counts those who want keepalives on the node's link. See Links::keep_alive().
+  void keep_alive(PeerId id, bool is_wanted);
+
   // The tick at which the party fails a call that began at `since`, unless a proof comes first.
   // Silence from before `since` does not count, because a partition may have healed just before the
   // call.
@@ -99,6 +102,11 @@ class Detector {
   bool is_absent(PeerId node) const;
   // The same, and not only gone: it has then been silent for over half a timeout.
   bool is_down(PeerId node) const { return is_absent(node) && !find_node(node)->is_gone; }
+  // It is gone, and a fresh dial has had no answer. Its next life may only be cut off for a moment,
+  // so this suits only a wait whose early end costs no more than needless work.
+  bool has_left(PeerId node) const {
+    return is_absent(node) && !is_down(node) && overdue(node) >= kPatienceIfAbsent;
+  }
   // This node is overloaded, and nothing speaks against that one. Optional questions to it are to
   // be left out, and its slowness is no reason to look elsewhere.
   bool presumes_alive(PeerId node) const;
@@ -192,6 +200,7 @@ class Detector {
     std::array<Time, 3> pinged{kNever, kNever, kNever};
     Time answered_at = Time::min();  // When the latest ping that it has answered was sent.
     bool is_silent = false;          // An owner whose node has said so since its last proof.
+    bool is_kept_alive = false;
     bool has_ended = false;
     bool is_doubted = false;
     bool is_buried = false;  // An owner whose node is gone. It comes back if that node rejoins.
@@ -225,7 +234,8 @@ class Detector {
     Time absent_since = kNever;  // By the view, unless the node has answered since.
     Time answered_at = Time::min();
     bool is_gone = false;
-    bool was_reset = false;  // Its usual link, since its last proof.
+    bool was_reset = false;        // Its usual link, since its last proof.
+    std::uint32_t keepalives = 0;  // See keep_alive().
     Ticks unacknowledged_for = 0;
     Ticks looked_at = 0;
     Ticks pinged_at = 0;  // Itself, or any of its owners.
@@ -258,6 +268,8 @@ class Detector {
   bool is_newly_connected(const Node& node) const;
   void note_trouble(Node& node, Cause cause);
   void note_answer(Node& node, Time asked) const;
+  Ticks most_overdue(const Node& node) const;
+  void allow_for_distance(Node& node, Ticks way) const;
   bool is_swamped() const;
   bool is_late(Time pinged) const;
   void probe_if_due(Record& record);
@@ -271,6 +283,7 @@ class Detector {
   bool is_covered(const Record& record) const;
   void count_failed_dial(Record& record) const;
   void look_at_path(Node& node);
+  void keep_alive(Record& record, bool is_wanted);
   bool put_off_probe(Record& record) const;
   void probe_longest_presumed();
 

@@ -99,26 +99,46 @@ void Detector::note_answer(Node& node, Time asked) const {
       std::max(node.reprieved_until, context_.tick_at(asked) + kProbeAfter + kPatience + way);
 }
 
+// Of the node and its owners, but for those that have failed.
+Ticks Detector::most_overdue(const Node& node) const {
+  const auto unless_failed = [this](const Record& record) {
+    return overdue(record) < kPatience ? overdue(record) : 0;
+  };
+  Ticks most = unless_failed(node.record);
+  for (const auto& [id, owner] : node.owners) most = std::max(most, unless_failed(*owner));
+  return most;
+}
+
+void Detector::allow_for_distance(Node& node, Ticks way) const {
+  const Ticks late = most_overdue(node);
+  if (late == 0) return;
+  node.reprieved_until = std::max(node.reprieved_until, context_.ticks + kPatience + way - late);
+}
+
 // A call has the usual patience unless its node was already down, and long silent to this one, when
 // it began. Otherwise the two waits could add up to less than an outage that must cause no error.
 // A path that was last known to be slow needs that patience too.
+//
+// Gone is proof only about one life. The next may be at the address already, behind a short cut, so
+// the address counts as down only from when observers would have found it so.
 Ticks Detector::expiry_if_absent(const Record& record, Time since) const {
   const Node& node = record.node;
   if (node.absent_since == kNever) return std::numeric_limits<Ticks>::max();
-  const bool may_answer = node.absent_since > since || node.handshake_way > 0 ||
+  const Ticks to_be_down = node.is_gone ? membership::kSilentAfter + membership::kDownAfter : 0;
+  const Time down_since = node.absent_since + context_.length_of(to_be_down);
+  if (down_since > context_.now) return std::numeric_limits<Ticks>::max();
+  const bool may_answer = down_since > since || node.handshake_way > 0 ||
                           node.answered_at + (context_.settings.timeout / 2) > since;
-  if (may_answer && !node.is_gone) {
+  if (may_answer) {
     // The observers have sat through the silence, though this node may have begun to ask only now.
-    const Ticks asked = std::max(context_.tick_at(node.absent_since), record.due);
+    const Ticks asked = std::max(context_.tick_at(down_since), record.due);
     return std::max({context_.tick_at(since) + kProbeAfter + kPatience, node.reprieved_until,
                      asked + kPatienceIfAbsent + (kAskAfter * node.handshake_way)});
   }
-  since = std::max(since, node.absent_since);
   const Ticks end = std::max(context_.tick_at(since + (context_.length_of(1) / 2)), record.due) +
                     kPatienceIfAbsent;
   // If this node is cut off itself, the other may be back without its knowing.
-  const bool is_sure = node.is_gone || roster_.membership().is_current_at(since);
-  return is_sure ? end : std::max(end, context_.ticks + 1);
+  return roster_.membership().is_current_at(since) ? end : std::max(end, context_.ticks + 1);
 }
 
 }  // namespace plasmid

@@ -110,6 +110,11 @@ class Links {
   // Whether the link's path is short, and yet the peer's kernel has stopped acknowledging what is
   // sent on it. That is a cut or a connection that a firewall has forgotten, and never a pause.
   virtual bool is_unacknowledged(PeerId /*link*/) const { return false; }
+  // Has the kernels exchange frequent keepalives on the peer's present and future connections. A
+  // cut then shows as above though nothing is sent, and neither process is woken until it does.
+  virtual void keep_alive(PeerId /*peer*/, bool /*is_wanted*/) {}
+  // Whether they break a connection that is cut within half a timeout.
+  virtual bool are_keepalives_prompt() const { return true; }
   // Whether the connection that has just ended got large packets through to the peer.
   virtual bool has_passed_large_packets(PeerId /*link*/) const { return false; }
   // Whether TCP finds the round trip long, or has seen loss from the peer since the last call.

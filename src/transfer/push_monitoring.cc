@@ -53,6 +53,12 @@ void PushQueues::monitor_batch(Queue& queue, PushOrder& order, std::size_t count
   }
 }
 
+// No more than a timeout of a call's age can matter.
+std::uint32_t PushQueues::age_ms(const PushOrder& order) const {
+  const Duration age = std::min(context_.now - order.since, context_.settings.timeout);
+  return static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
+}
+
 void PushQueues::send_monitor(const Queue& queue, const Entry& entry) {
   const Ref& ref = entry.item().ref;
   peers_.send(queue.to.peer, wire::Monitor{ref, entry.serial(), age_ms(*entry.order), holds(ref)});

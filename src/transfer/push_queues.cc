@@ -14,6 +14,11 @@ constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
 // What the queues to one destination share until it has said how many offers it can take.
 constexpr std::size_t kFirstWindow = 64;
 
+bool may_go_elsewhere(const PushOrder& order) {
+  if (order.keep == wire::Keep::kScattered) return order.items.front().ref.is_of_job();
+  return order.keep != wire::Keep::kCache;
+}
+
 }  // namespace
 
 PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
@@ -208,7 +213,7 @@ void PushQueues::start_over(Queue& queue, bool gives_up) {
   queue.waiting.insert(queue.waiting.begin(), queue.offered.begin(), queue.offered.end());
   queued_ += queue.offered.size();
   for (Entry& entry : queue.offered) entry.is_closed = true;
-  if (gives_up) fail_if(queue, [](Time /*since*/) { return true; });
+  if (gives_up) fail_if(queue, [](const PushOrder& /*order*/) { return true; });
   erase_void(queue);
 }
 
@@ -386,8 +391,11 @@ std::vector<PeerId> PushQueues::tick() {
   std::vector<PeerId> silent;
   for (const auto& [peer, to] : destinations_) {
     if (Queue* pushes = find_queue(peer, wire::QueueId::kPushes)) tick_monitors(*pushes);
-    const auto is_due = [&, id = peer](Time since) { return detector_.has_timed_out(id, since); };
-    if (!is_due(Time::min()) && !detector_.is_absent(peer)) continue;
+    const auto is_due = [&, id = peer](const PushOrder& order) {
+      return detector_.has_timed_out(id, order.since) ||
+             (may_go_elsewhere(order) && detector_.has_left(id));
+    };
+    if (!detector_.has_timed_out(peer, Time::min()) && !detector_.is_absent(peer)) continue;
     bool any = false;
     for (auto& [id, queue] : to->queues) any = fail_if(queue, is_due) || any;
     if (any) silent.push_back(peer);
@@ -395,14 +403,14 @@ std::vector<PeerId> PushQueues::tick() {
   return silent;
 }
 
-// Fails the pushes whose start time satisfies `is_due`. True if there were any.
+// Fails the orders that satisfy `is_due`. True if there were any.
 template <class Predicate>
 bool PushQueues::fail_if(Queue& queue, Predicate is_due) {
   const Failure failure = detector_.blame(ErrorCode::kNodeUnreachable, queue.to.peer);
   const PushOrder* due = nullptr;
   for (auto* entries : {&queue.offered, &queue.waiting}) {
     for (Entry& entry : *entries) {
-      if (entry.is_closed || (entry.order.get() != due && !is_due(entry.order->since))) continue;
+      if (entry.is_closed || (entry.order.get() != due && !is_due(*entry.order))) continue;
       due = entry.order.get();
       settle(entry, failure);
     }
@@ -469,12 +477,6 @@ void PushQueues::offer_more(Queue& queue) {
                                      entry.order->occasion.follows_loss,
                                      entry.order->occasion.is_for_put, entry.order->is_handover});
   }
-}
-
-// No more than a timeout of a call's age can matter.
-std::uint32_t PushQueues::age_ms(const PushOrder& order) const {
-  const Duration age = std::min(context_.now - order.since, context_.settings.timeout);
-  return static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
 }
 
 void PushQueues::forecast(PushOrder& order) {

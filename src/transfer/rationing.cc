@@ -68,6 +68,16 @@ void Detector::look_at_path(Node& node) {
   node.unacknowledged_for = is_unacknowledged ? node.unacknowledged_for + 1 : 0;
 }
 
+void Detector::keep_alive(PeerId id, bool is_wanted) {
+  std::uint32_t& count = node_at(id).keepalives;
+  if (is_wanted ? count++ == 0 : --count == 0) peers_.links().keep_alive(id, is_wanted);
+}
+
+void Detector::keep_alive(Record& record, bool is_wanted) {
+  if (std::exchange(record.is_kept_alive, is_wanted) != is_wanted)
+    keep_alive(record.party.node, is_wanted);
+}
+
 // True if no probe is to be sent. Silence is not counted meanwhile.
 bool Detector::put_off_probe(Record& record) const {
   if (!presumes_alive(record) && !is_covered(record)) return false;

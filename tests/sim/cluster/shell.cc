@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "os/tcp.h"
 #include "sim/engine/costs.h"
 
 namespace plasmid::sim {
@@ -77,6 +78,16 @@ void Shell::finish_reading(PeerId peer) {
 bool Shell::is_unacknowledged(PeerId peer) const {
   const Link* link = find_stable(links_, peer);
   return link != nullptr && link->line && link->line->socket->is_unacknowledged();
+}
+
+void Shell::keep_alive(PeerId peer, bool is_wanted) {
+  is_wanted ? void(kept_alive_.insert(peer)) : void(kept_alive_.erase(peer));
+  const Link* link = find_stable(links_, peer);
+  if (link != nullptr && link->line) link->line->socket->keep_alive(is_wanted);
+}
+
+bool Shell::are_keepalives_prompt() const {
+  return os::kSoonestIdleBreak <= world_.run.scenario.timeout / 2;
 }
 
 bool Shell::was_accepted(PeerId peer) const {
@@ -159,6 +170,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
   if (line->was_accepted) name_proof_.on_opened(peer);
   if (!is_stripe(peer)) core_.transfer().detector().on_connected(peer);
   line->stage = Line::Stage::kAttached;
+  line->socket->keep_alive(kept_alive_.contains(peer));
   line->attached_at = world_.run.now();
   enlist(to_serve_, *line);
   link_to_flush(peer).line = std::move(line);

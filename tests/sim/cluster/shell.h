@@ -28,6 +28,8 @@ class Shell final : public Links {
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
   bool is_unacknowledged(PeerId peer) const override;
+  void keep_alive(PeerId peer, bool is_wanted) override;
+  bool are_keepalives_prompt() const override;
   bool take_path_trouble(PeerId peer) override;
   bool was_dialed() const override { return name_proof_.holds(world_.run.now()); }
 
@@ -108,6 +110,7 @@ class Shell final : public Links {
   StableMap<PeerId, Line> dials_;
   std::list<std::unique_ptr<Line>> strangers_;
   Map<PeerId, Time> stale_before_;
+  Set<PeerId> kept_alive_;
   Set<PeerId> resting_;
   bool any_reset_ = false;
   NameProof name_proof_{world_.run.scenario.timeout};

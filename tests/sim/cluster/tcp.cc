@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 // Linux's, which double with each try.
 constexpr Duration kFirstSynRetry = 1s;
 constexpr Duration kFirstRetransmission = 200ms;
+constexpr Duration kKeepaliveRetry = 1s;
 
 }  // namespace
 
@@ -102,6 +103,31 @@ void Socket::await_keepalive() {
   });
 }
 
+void Socket::keep_alive(bool is_wanted) {
+  is_kept_alive_ = is_wanted;
+  if (!has_idle_timer_) probe_if_idle();
+}
+
+void Socket::probe_if_idle() {
+  has_idle_timer_ = is_kept_alive_ && state_ == State::kOpen;
+  if (!has_idle_timer_) return;
+  Run& run = fabric_.run;
+  const Duration idle = os::short_idle_limit(unacknowledged_limit(run.scenario.timeout));
+  if (heard_at_ + idle <= run.now()) {
+    heard_at_ = run.now();
+    const std::shared_ptr<Socket> far = far_.lock();
+    const Outages& outages = fabric_.outages;
+    if (outages.is_cut(host_, far_host_) || outages.is_cut(far_host_, host_)) {
+      const Duration limit = unacknowledged_limit(run.scenario.timeout);
+      const Time since = run.now() - std::min<Duration>(idle, limit - kKeepaliveRetry);
+      if (!std::exchange(is_unacknowledged_, true)) retransmit(since, kKeepaliveRetry);
+    } else if (!far || far->state_ == State::kBroken) {
+      abort();
+    }
+  }
+  run.at(heard_at_ + idle, [self = shared_from_this()] { self->probe_if_idle(); });
+}
+
 void Socket::queue(Segment segment) {
   if (state_ == State::kBroken) return;
   segment.written = fabric_.run.now();
@@ -118,6 +144,7 @@ void Socket::transmit() {
   if (is_stalled_) return;
 
   Run& run = fabric_.run;
+  heard_at_ = run.now();
   const std::uint64_t largest = std::clamp(host().bytes_per_second / 100, kKiB, 256 * kKiB) /
                                 fabric_.hosts[far_host_].disfavour;
   if (run.now() - std::max(unsent_.front().written, moving_since_) > run.scenario.tick()) {
@@ -157,6 +184,7 @@ void Socket::launch(Segment segment) {
 }
 
 void Socket::on_arrived(Segment segment) {
+  heard_at_ = fabric_.run.now();
   if (segment.bytes.empty()) {
     far_closed_ = true;
   } else {

@@ -68,6 +68,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   // As sendfile: the bytes are taken from `memory` only when the far end reads them.
   void write(const Memory& memory, Extent extent);
 
+  // See Links::keep_alive().
+  void keep_alive(bool is_wanted);
   bool is_unacknowledged() const { return is_unacknowledged_; }
   bool has_hung_up() const { return far_closed_; }
   bool is_readable() const { return !unread_.empty(); }
@@ -104,6 +106,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void launch(Segment segment);
   void on_arrived(Segment segment);
   void await_keepalive();
+  void probe_if_idle();
   void await_acknowledgement();
   void retransmit(Time since, Duration waited);
 
@@ -125,9 +128,12 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::uint64_t buffered_ = 0;  // Written here, and not yet read there.
   bool is_transmitting_ = false;
   bool is_unacknowledged_ = false;
+  bool is_kept_alive_ = false;
+  bool has_idle_timer_ = false;
   bool is_stalled_ = false;  // A packet was lost, and nothing follows it until it is sent again.
   Time established_at_{};
   Time moving_since_{};
+  Time heard_at_{};  // The last packet or acknowledgement.
   Time last_arrival_{};
 };
 

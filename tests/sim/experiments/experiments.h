@@ -26,6 +26,7 @@ bool all_to_all(const Knobs& knobs);
 bool faults_under_load(const Knobs& knobs);
 bool cut_under_load(const Knobs& knobs);
 bool idle_owners(const Knobs& knobs);
+bool cut_from_a_holder(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
 bool members(const Knobs& knobs);
 bool unit_costs(const Knobs& knobs);
@@ -34,6 +35,7 @@ inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"storm", storm},
     {"all-to-all", all_to_all},
     {"idle-owners", idle_owners},
+    {"cut-from-a-holder", cut_from_a_holder},
     {"dead-node", dead_node},
     {"members", members},
     {"costs", unit_costs},

@@ -37,6 +37,32 @@ bool idle_owners(const Knobs& knobs) {
   return conclude("0.5% of a core", cores <= 0.005);
 }
 
+// An idle owner has more holders than its node pings in time, and is cut off from one at a time.
+bool cut_from_a_holder(const Knobs& knobs) {
+  Lab lab(knobs, {.nodes = 500, .cores = 64});
+  const Duration timeout = lab.run.scenario.timeout;
+  const Objects objects = lab.save(lab.worker_on(0), one_for_each(lab.nodes()), 2);
+  Faults faults(lab.world, lab.machines);
+  Duration longest{};
+  for (NodeId holder = 1; holder < lab.nodes(); holder += (lab.nodes() / 6) + 1) {
+    lab.wait(lab.run.dice.up_to(timeout));
+    const Time start = lab.run.now();
+    faults.separate(0, holder, 1000 * timeout);
+    const auto has_it = [&](const auto& machine) {
+      const Copy* copy = machine->core().store().find(objects.at(holder)->ref.id);
+      return copy != nullptr && copy->is_whole();
+    };
+    lab.await([&] {
+      return std::ranges::count_if(lab.machines, has_it) > 2 ||
+             lab.run.now() > start + (4 * timeout);
+    });
+    fmt::print("its copy is replaced after {:.2f} s\n", seconds(lab.run.now() - start));
+    longest = std::max(longest, lab.run.now() - start);
+    faults.heal();
+  }
+  return conclude("1.5 T", longest <= timeout * 3 / 2);
+}
+
 // One node has been frozen for three timeouts. Each call comes from a new worker.
 bool dead_node(const Knobs& knobs) {
   Lab lab(knobs, {.nodes = 10, .cores = 4});

@@ -15,6 +15,13 @@ class Guarding : public CoreFixture {
     ASSERT_TRUE(core_.on_worker_message(owner, first_in(message)));
   }
 
+  void keep_alive(PeerId holder, bool is_wanted) override {
+    is_wanted ? void(kept_alive_.insert(holder)) : void(kept_alive_.erase(holder));
+  }
+  bool are_keepalives_prompt() const override { return are_keepalives_prompt_; }
+
+  Set<PeerId> kept_alive_;
+  bool are_keepalives_prompt_ = true;
   const std::array<OwnerId, 3> owners_{worker_, core_.add_worker(), core_.add_worker()};
 };
 
@@ -52,8 +59,17 @@ TEST_F(Guarding, AnyNumberOfHoldersShareAFixedNumberOfPings) {
   EXPECT_THAT(pinged, SizeIs(kHolders));
 }
 
-// journal/bugs/owners-many-holders-hide-a-partial-cut.md
-TEST_F(Guarding, DISABLED_EachOfManyHoldersIsPingedInTime) {
+TEST_F(Guarding, EachOfManyHoldersHasKeepalivesWhileItIsGuarded) {
+  for (int holder = 2; holder <= 500; ++holder) guard(worker_, true, holder);
+  pass(1);
+  EXPECT_THAT(kept_alive_, SizeIs(500));
+  core_.remove_worker(worker_);
+  pass(1);
+  EXPECT_THAT(kept_alive_, IsEmpty());
+}
+
+TEST_F(Guarding, EachOfManyHoldersIsPingedInTimeIfKeepalivesWouldBeLate) {
+  are_keepalives_prompt_ = false;
   for (int holder = 2; holder <= 500; ++holder) guard(worker_, true, holder);
   pass(Guards::kPingAfter);
   EXPECT_THAT(take<wire::NodePing>(sent_to(500)), SizeIs(1));

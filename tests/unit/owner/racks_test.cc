@@ -164,6 +164,14 @@ TEST_F(Racked, ARackIsSharedBeforeAFullOneIsWaitedFor) {
   EXPECT_THAT(racks_of(keepers), ElementsAre(1));
 }
 
+TEST_F(Racked, ASilentRackCostsLessThanATimeout) {
+  start(80, in_forties, false);
+  silent_rack_ = 2;
+  EXPECT_THAT(put(0, 2), SizeIs(1));
+  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat();
+  EXPECT_THAT(keepers_, SizeIs(2));
+}
+
 TEST_F(Racked, ARackThatIsCutOffOnlyFromHereCostsOneTimeout) {
   start(80, in_forties);
   silent_rack_ = 2;

@@ -92,12 +92,32 @@ TEST_F(Absence, ACallThatBeganBeforeTheNodeWasFoundDownHasItsFullTime) {
   EXPECT_EQ(1 + ticks_until_failure(), kFull);
 }
 
-TEST_F(Absence, WhatWaitsForANodeFailsSoonAfterItIsGone) {
+// Its next life may be behind a short cut.
+TEST_F(Absence, ACallToANodeThatHasJustGoneHasItsFullTime) {
   gossip(5, 1);
+  gossip(5, 0, Record::kGone);
+  pass(1);
   begin({peer(1)});
+  EXPECT_EQ(ticks_until_failure(), kFull);
+}
+
+TEST_F(Absence, ACallToANodeThatHasLongBeenGoneFailsAsSoonAsIfItWereDown) {
+  gossip(5, 1);
+  gossip(5, 0, Record::kGone);
+  pass(Detector::kPatience);
+  begin({peer(1)});
+  EXPECT_EQ(ticks_until_failure(), Detector::kPatienceIfAbsent);
+}
+
+TEST_F(Absence, APlacementFailsSoonAfterItsDestinationIsGone) {
+  gossip(5, 1);
+  Ref ref = ref_of(1, kKiB);
+  ref.id.owner = worker_;
+  ASSERT_TRUE(hear_worker(encoded(wire::Place{1, wire::Keep::kReplica, node(1)}, {ref})));
   pass(1);
   gossip(5, 0, Record::kGone);
-  EXPECT_EQ(ticks_until_failure(), Detector::kPatienceIfAbsent);
+  pass(Detector::kPatienceIfAbsent);
+  EXPECT_THAT(take<wire::Placed>(replies()), SizeIs(1));
 }
 
 TEST_F(Absence, TheOwnersOfANodeThatIsGoneHaveEndedAndTheirCopiesGo) {

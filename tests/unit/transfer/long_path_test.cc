@@ -34,6 +34,15 @@ TEST_F(SpareLink, LiesIdleUntilAShortCutIsOverAndThenBringsAProofInTime) {
   EXPECT_THAT(replies(), IsEmpty());
 }
 
+TEST_F(SpareLink, LeavesNoReasonToWaitForASlowProbeLink) {
+  pass(kRoundTrip);
+  transfer_.detector().on_handshake(peer(1), now_ - ticks_length(kTimeout, kRoundTrip));
+  pass(Detector::kPatience);
+  transfer_.detector().on_handshake(probe_link_to(peer(1)), now_ - tick_length(kTimeout));
+  pass(Detector::kProbeAfter);
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
 TEST_F(SpareLink, IsNotDialedForANodeThatIsAlreadySilent) {
   is_connected_ = false;
   pass(kTicksPerTimeout);
@@ -262,12 +271,12 @@ TEST_F(FirstDial, AProbeLinkThatIsDialedIntoTheQueueAfterACutHasTimeForItsPing) 
   EXPECT_THAT(replies(), IsEmpty());
 }
 
-TEST_F(FirstDial, SlowProbeLinksGiveLessThanATimeoutFromTheirHellos) {
+TEST_F(FirstDial, SlowProbeLinksGiveTheTimeOfALongPathAndNoMore) {
   pass(Detector::kPatience);
   for (const PeerId link : {probe_link_to(peer(1)), spare_link_to(peer(1))}) {
     transfer_.detector().on_handshake(link, now_ - tick_length(kTimeout));
   }
-  pass(kTicksPerTimeout - 3);
+  pass(Detector::kProbeAfter);
   ASSERT_THAT(replies(), IsEmpty());
   pass(1);
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
