@@ -6,39 +6,6 @@
 
 namespace plasmid {
 
-Gather::Slice::Slice(Gather& of, std::size_t from, std::size_t count)
-    : gather(of), first(from), reads(count) {
-  for (std::size_t index = first; index < first + count; ++index) {
-    if (gather.targets_[index].failure) continue;
-    Read& read = *(reads[index - first] = std::make_unique<Read>());
-    read.ref = gather.targets_[index].ref;
-    read.since = gather.since_;
-    read.index = index;
-    ++unsettled;
-  }
-  free_settled();
-}
-
-void Gather::Slice::on_settled(Read& read) {
-  ReadTarget& target = gather.targets_[read.index];
-  target.copy = std::move(read.copy);
-  target.failure = read.failure;
-  target.is_checked = read.is_checked && gather.marks_checked_;
-  if (read.failure) gather.remember_failure(read.index);
-  settled.push_back(read.index - first);
-  const bool is_worth_freeing = --unsettled == 0 || settled.size() > reads.size() / 16;
-  if (is_worth_freeing || gather.stage_ == Stage::kInLine) enlist(tools().deferred, gather);
-  gather.count_settled();
-}
-
-void Gather::Slice::free_settled() {
-  for (const std::size_t place : settled) reads[place].reset();
-  settled.clear();
-  while (known_settled < reads.size() && !reads[known_settled]) ++known_settled;
-  open.emplace(gather.pace_.open_reads, unsettled);
-  for_searches.emplace(tools().heap.promised(), unsettled * HeapBudget::kSearchBytes);
-}
-
 Gather::Intake::Intake(Worker& worker, std::span<const Ref> items)
     : refs(worker.handling(), items),
       for_targets(worker.tools().heap.promised(), items.size() * sizeof(ReadTarget)) {
@@ -129,7 +96,7 @@ Allocated Gather::try_allocate() {
   is_lone_ = claim_->bytes() <= kLargestLoneRead;
   claim_.reset();
   if (!taken) {
-    for (Slice& slice : slices_) monitor(slice);
+    for (Slice& slice : slices_) slice.monitor();
     if (slices_.empty() && is_long()) pace_.resume_later(*this);
     return taken;
   }
@@ -150,7 +117,7 @@ void Gather::flush() {
   if (stage_ == Stage::kTakingIn) return take_in();
   if (stage_ == Stage::kInLine && !claim_ && unsettled_ <= size_) retry_if_all_here();
   for (Slice& slice : slices_) slice.free_settled();
-  slices_.remove_if([](const Slice& slice) { return slice.unsettled == 0; });
+  slices_.remove_if([](const Slice& slice) { return slice.unsettled() == 0; });
   open_slices();
 }
 
@@ -173,7 +140,7 @@ void Gather::retry_if_all_here() {
 void Gather::tick() {
   if (watchlist_) watchlist_->add_suspects();
   if (stage_ == Stage::kInLine) {
-    for (Slice& slice : slices_) monitor(slice);
+    for (Slice& slice : slices_) slice.monitor();
   }
   if (opened_ == size_ || stage_ == Stage::kOver) return;
   const bool stands_still = std::exchange(opened_at_tick_, opened_) == opened_ && !slices_.empty();
@@ -226,9 +193,9 @@ bool Gather::fail_the_lost() {
 void Gather::open_slices() {
   if (stage_ == Stage::kOver || !fail_the_lost()) return;
   for (Slice& slice : slices_) {
-    if (stage_ != Stage::kReading || slice.has_begun || !may_read()) continue;
-    pace_.count_reads(slice.reads.size());
-    begin(slice);
+    if (stage_ != Stage::kReading || slice.has_begun() || !may_read()) continue;
+    pace_.count_reads(slice.size());
+    slice.begin();
   }
   while (opened_ < size_ && stage_ != Stage::kOver) {
     if (targets_[opened_].failure) {
@@ -239,9 +206,15 @@ void Gather::open_slices() {
     const std::size_t count = size_of_next_slice();
     if (count == 0) break;
     pace_.count_reads(count);
-    Slice& slice = slices_.emplace_back(*this, std::exchange(opened_, opened_ + count), count);
-    stage_ == Stage::kInLine ? monitor(slice) : begin(slice);
-    if (stage_ == Stage::kInLine) poll_if_late(slice);
+    const auto targets =
+        std::span(targets_).subspan(std::exchange(opened_, opened_ + count), count);
+    Slice& slice =
+        slices_.emplace_back(static_cast<Call&>(*this), worker_.tools(), targets, since_);
+    stage_ == Stage::kInLine ? slice.monitor() : slice.begin();
+    // A call in line opens more slices as earlier ones fail. If each then waited for its first
+    // poll, those waits would add up.
+    const bool is_late = context_.now >= since_ + context_.length_of(Fetcher::kPollEvery);
+    if (stage_ == Stage::kInLine && is_late) slice.poll_now();
   }
   if (opened_ == size_ || stage_ == Stage::kOver) return;
   if (!watchlist_) watch(std::span(targets_).subspan(opened_));
@@ -261,8 +234,8 @@ std::size_t Gather::size_of_next_slice() {
   std::size_t count =
       std::min(settings.reads_in_slice - (opened_ % settings.reads_in_slice), size_ - opened_);
   // After a tick of standing still, a slice with only a few reads left counts as none.
-  const bool is_idle = slices_.empty() ||
-                       (all_nodes_ && slices_.back().unsettled <= slices_.back().reads.size() / 8);
+  const bool is_idle =
+      slices_.empty() || (all_nodes_ && slices_.back().unsettled() <= slices_.back().size() / 8);
   for (;; count = std::max(count / 4, kLeastSlice)) {
     if (slices_.empty() && count <= kLeastSlice) return count;
     if (pace_.open_reads + count <= most_open &&
@@ -292,34 +265,18 @@ void Gather::remember_failure(std::size_t index) {
 }
 
 Failure Gather::earlier_failure_of(const Ref& ref) const {
+  if (failed_.empty()) return {};
   const auto found = failed_.find(ref.id);
   if (found == failed_.end()) return {};
   const ReadTarget& earlier = targets_[found->second];
   return earlier.ref == ref ? earlier.failure : Failure{};
 }
 
-void Gather::begin(Slice& slice) {
-  slice.has_begun = true;
-  for (Read& read : slice.live_reads()) {
-    if (read.failure) continue;
-    read.copy = std::move(targets_[read.index].copy);
-    const Failure earlier = earlier_failure_of(read.ref);
-    earlier ? read.fail(slice, earlier) : read.begin(slice);
-  }
-  transfer_.fetcher().start_together();
-}
-
-void Gather::monitor(Slice& slice) {
-  for (Read& read : slice.live_reads()) read.monitor(slice);
-}
-
-// A call in line opens more slices as earlier ones fail. If each then waited for its first poll,
-// those waits would add up.
-void Gather::poll_if_late(const Slice& slice) {
-  if (context_.now < since_ + context_.length_of(Fetcher::kPollEvery)) return;
-  for (const Read& read : slice.live_reads()) {
-    if (!read.failure) transfer_.fetcher().poll_now(read.ref.id);
-  }
+void Gather::on_settled(ReadTarget& target, bool has_garbage) {
+  target.is_checked = target.is_checked && marks_checked_;
+  if (target.failure) remember_failure(&target - targets_.data());
+  if (has_garbage || stage_ == Stage::kInLine) enlist(worker_.tools().deferred, *this);
+  count_settled();
 }
 
 void Gather::count_settled(std::size_t count) {
@@ -336,15 +293,7 @@ Request::Pending Gather::pending() const {
     return {"get", {WaitReason::Kind::kRoom}, size_};
   }
   if (slices_.empty()) return {"get", {WaitReason::Kind::kBudget}, unsettled_};
-  const Slice& slice = slices_.front();
-  WaitReason worst;
-  std::size_t examined = 0;
-  for (const auto& read : slice.reads | std::views::drop(slice.known_settled)) {
-    if (!read || !read->wait_reason()) continue;
-    worst.consider(read->wait_reason());
-    if (++examined == kMostExamined) break;
-  }
-  return {"get", worst, unsettled_};
+  return {"get", slices_.front().wait_reason(kMostExamined), unsettled_};
 }
 
 }  // namespace plasmid

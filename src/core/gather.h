@@ -1,8 +1,8 @@
 // A worker's get. A Gather is given room for all its objects at once, or waits with none. From then
 // on it pins them all. It answers when each object is either readable or has failed.
 //
-// A Read and its fetch take ten times the heap of a ref, and a microsecond to begin. So the objects
-// are read in *slices*, of which the node opens only a few in each round of its loop, and only
+// An object that meets trouble takes ten times the heap of its ref. So the objects
+// are read in Slices, of which the node opens only a few in each round of its loop, and only
 // while it has the heap for them. A call with no open slice always gets a small one, so no call
 // waits for another's fetches.
 //
@@ -16,12 +16,16 @@
 
 #include "core/long_calls.h"
 #include "core/long_sweeps.h"
-#include "core/read.h"
 #include "core/room_claim.h"
+#include "core/slice.h"
 
 namespace plasmid {
 
-class Gather final : public Request, public AllocationRequest, public Deferred, public Ticking {
+class Gather final : public Request,
+                     public AllocationRequest,
+                     public Deferred,
+                     public Ticking,
+                     private Slice::Call {
  public:
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
   ~Gather() override;
@@ -40,34 +44,6 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   void tick() override;
 
  private:
-  // The Reads of a run of `targets_`. Each hands its result to its target as it settles, and
-  // is soon freed. So a few that wait for a silent node do not keep the places of all the others.
-  struct Slice final : Reader {
-    Slice(Gather& of, std::size_t from, std::size_t count);
-
-    WorkerTools& tools() override { return gather.worker_.tools(); }
-    Lane lane_for_small() const override {
-      return gather.is_lone_ ? Lane::kLoneReads : Lane::kSmallReads;
-    }
-    void on_settled(Read& read) override;
-    void free_settled();
-    // Those that have not been freed.
-    auto live_reads() const {
-      return reads | std::views::filter([](const auto& read) { return read != nullptr; }) |
-             std::views::transform([](const auto& read) -> Read& { return *read; });
-    }
-
-    Gather& gather;
-    std::size_t first;
-    std::vector<std::unique_ptr<Read>> reads;
-    std::vector<std::size_t> settled;  // Places in `reads`, until they are freed.
-    std::size_t unsettled = 0;
-    bool has_begun = false;
-    std::size_t known_settled = 0;  // Leading reads that pending() can skip.
-    std::optional<wire::BacklogShare> open;
-    std::optional<wire::BacklogShare> for_searches;
-  };
-
   enum class Stage : std::uint8_t { kTakingIn, kInLine, kReading, kOver };
 
   // The request, while its refs become targets, and what they have shown so far.
@@ -96,10 +72,9 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   void watch(std::span<const ReadTarget> targets);
   void watch_all_nodes();
   void remember_failure(std::size_t index);
-  Failure earlier_failure_of(const Ref& ref) const;
-  void begin(Slice& slice);
-  void monitor(Slice& slice);
-  void poll_if_late(const Slice& slice);
+  Failure earlier_failure_of(const Ref& ref) const override;
+  Lane lane_for_small() const override { return is_lone_ ? Lane::kLoneReads : Lane::kSmallReads; }
+  void on_settled(ReadTarget& target, bool has_garbage) override;
   void count_settled(std::size_t count = 1);
 
   static constexpr std::size_t kLeastSlice = 16;
@@ -115,7 +90,7 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   std::uint64_t bytes_ = 0;         // Of all the objects.
   std::optional<RoomClaim> claim_;  // While an attempt is unfinished.
   std::size_t found_here_ = 0;      // How far retry_if_all_here() has come.
-  std::size_t opened_ = 0;          // The targets before this one have had a Read.
+  std::size_t opened_ = 0;          // The targets before this one have had a slice.
   std::list<Slice> slices_;
   // The first few objects to fail, with their places in `targets_`. A later slice that names one
   // again shares its verdict, since a new search would wait anew for an owner that has died since.

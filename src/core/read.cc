@@ -3,6 +3,23 @@
 #include "core/worker.h"
 
 namespace plasmid {
+namespace {
+
+// False unless the copy's lease was fresh at that time.
+bool publish(WorkerTools& tools, const ReadTarget& target, Time at) {
+  Leases& leases = tools.transfer.leases();
+  leases.shares().learn(target.ref);
+  leases.publish(target.copy, target.ref.owner_node, target.ref.home);
+  return leases.was_fresh(*target.copy, at);
+}
+
+}  // namespace
+
+bool Read::shows_at_once(WorkerTools& tools, const ReadTarget& target) {
+  const Copy& here = *target.copy;
+  return here.is_whole() && here.matches(target.ref) && !here.is_dropped() && here.is_in_memory() &&
+         publish(tools, target, tools.context.now);
+}
 
 Allocated Read::take_room_alone(Store& store) {
   if (store.is_moving(ref.id)) return behind_a_move();
@@ -134,9 +151,7 @@ void Read::show() {
     return begin_again();
   }
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, tools.context.settings.self));
-  tools.transfer.roster().shares().learn(ref);
-  leases.publish(copy, ref.owner_node, ref.home);
-  if (leases.was_fresh(*copy, whole_at_)) return settle({});
+  if (publish(tools, *this, whole_at_)) return settle({});
   if (wait_for_owner(*leases.node_of(ref.id.owner))) leases.await_renewal(*this, ref.id.owner);
 }
 

@@ -39,6 +39,9 @@ class Read final : public ReadTarget,
   Time since;             // When the worker's call began.
   std::size_t index = 0;  // Among that call's objects.
 
+  // Whether the target needs no Read, since its copy is here and under a fresh lease.
+  static bool shows_at_once(WorkerTools& tools, const ReadTarget& target);
+
   // For a Read that is admitted by itself. Takes nothing if it fails.
   Allocated take_room_alone(Store& store);
 

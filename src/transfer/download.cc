@@ -33,21 +33,23 @@ Download::~Download() {
   tools_.store.drop(*copy_, failure_);
 }
 
-void Download::share(std::span<Download* const> downloads, PeerId holder) {
-  std::vector<Swarm::Member*> members;
-  std::uint64_t blocks = 0;
-  for (Download* download : downloads) {
-    download->has_started_ = true;
-    members.push_back(download);
-    blocks += download->missing_blocks_;
-    if (blocks < Swarm::kMostSharedBlocks && download != downloads.back()) continue;
-    download->tools_.swarms.start(std::exchange(members, {}), holder, download->lane());
-    blocks = 0;
-  }
+void Download::Tools::note_sound(Want& from, const Landed& piece, Copy& copy,
+                                 std::uint64_t length) const {
+  from.mismatches = 0;
+  receiver.note_sound_piece(from.peer(), length);
+  store.note_progress(copy);
+  copy.mark_live_at(piece.vouched);
+}
+
+void Download::take_over(PeerId holder, Swarm::Member& other, Granted* grant) {
+  has_started_ = true;
+  if (other.swarm() != nullptr) return replace(other);
+  aim_at(holder, tools_.peers.links());
+  grant != nullptr ? take_grant(*grant) : tools_.receiver.queue(*this);
 }
 
 void Download::take_from(PeerId holder) {
-  if (std::exchange(has_started_, true)) is_referable_ = false;
+  if (std::exchange(has_started_, true) || swarm() != nullptr) is_referable_ = false;
   if (swarm() != nullptr) return tools_.swarms.turn_to(*swarm(), holder);
   if (!copy_->layout().is_small()) {
     return tools_.swarms.start(std::array<Swarm::Member*, 1>{this}, holder, lane());
@@ -107,10 +109,7 @@ bool Download::land(Want& from, const Landed& piece) {
     if (copy_->has(layout.root())) audit(layout.root());
     return false;
   }
-  from.mismatches = 0;
-  tools_.receiver.note_sound_piece(from.peer(), layout.extent(piece.block).length);
-  tools_.store.note_progress(*copy_);
-  copy_->mark_live_at(piece.vouched);
+  tools_.note_sound(from, piece, *copy_, layout.extent(piece.block).length);
   copy_->mark_landed(piece.block, piece.granted_at);
   if (--missing_blocks_ > 0) return true;
   copy_->mark_whole();

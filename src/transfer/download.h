@@ -24,6 +24,9 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
     Receiver& receiver;
     Swarms& swarms;
     List<Download> changed{};  // These are complete, or have had a setback.
+
+    // A piece of `length` bytes has matched its checksum.
+    void note_sound(Want& from, const Landed& piece, Copy& copy, std::uint64_t length) const;
   };
 
   // Why the download cannot go on as it was. The Fetcher decides what follows.
@@ -48,8 +51,8 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
   bool is_complete() const { return copy_->is_whole(); }
   std::optional<Setback> take_setback() { return std::exchange(setback_, std::nullopt); }
 
-  // Starts these in shared swarms. REQUIRES: none has been started.
-  static void share(std::span<Download* const> downloads, PeerId holder);
+  // Starts where `other` is: in its swarm, with its grant, or in line at its holder.
+  void take_over(PeerId holder, Swarm::Member& other, Granted* grant);
   // Starts, or turns to another holder. Blocks that have landed are kept.
   void take_from(PeerId holder);
   // For a download that is starving in a shared swarm with a different holder. The first call
@@ -71,10 +74,10 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
   void audit(std::uint32_t block);
   // The reason for which the copy is dropped, if it is not complete by then.
   void fail(ErrorCode code) { failure_ = code; }
+  void on_piece(const Landed& piece) override;
 
  private:
   std::optional<Range> choose() override;
-  void on_piece(const Landed& piece) override;
 
   Range range_of(std::uint32_t block) const override;
   bool land(Want& from, const Landed& piece) override;

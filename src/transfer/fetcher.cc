@@ -23,6 +23,7 @@ Fetcher::Fetch& Fetcher::join(const Ref& ref, Waiter& waiter, Time since, bool t
     Fetch* done = find(ref.id);
     if (done != nullptr && done->download && done->download->is_complete()) end(*done, {});
   }
+  find_or_split(ref.id);
   auto& fetch = fetches_[ref.id];
   if (!fetch) fetch = pool_.make(*this, ref);
   waiter.fetch_ = fetch.get();
@@ -50,8 +51,9 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
   // A download can outlast its copy's place in the store, as when the copy's owner has ended.
   if (fetch.download && &fetch.download->copy() == &*copy) return;
   fetch.download.emplace(downloads_, ref, copy, lane);
-  if (is_offered(lane)) return start(fetch);  // Pushes keep their order.
-  enlist(starting_, fetch);
+  if (!is_offered(lane)) return enlist(starting_, fetch);
+  is_run_open_ = false;  // Pushes keep their order.
+  start(fetch);
 }
 
 void Fetcher::monitor(const Ref& ref, Waiter& waiter, Time since) {
@@ -75,41 +77,6 @@ void Fetcher::start(Fetch& fetch) {
     fetch.download->take_from(fetch.holder->node());
   }
   keep_polling(fetch);
-}
-
-// Readers that want the same objects make the same groups, and so meet in the same swarms.
-void Fetcher::start_together() {
-  using Source = std::pair<PeerId, OwnerId>;
-  const auto source_of = [](const Fetch& fetch) {
-    return Source{fetch.holder->node(), fetch.ref.id.owner};
-  };
-  const auto may_share = [&](const Fetch& fetch) {
-    return fetch.download && !fetch.recovery && fetch.holder->node() != kSelf &&
-           fetch.ref.size < Swarm::kLeastForOwnSwarm;
-  };
-  Map<Source, std::uint64_t> bytes;
-  if (!starting_.empty() && &starting_.front() != &starting_.back()) {
-    for (const Fetch& fetch : starting_) {
-      if (may_share(fetch)) bytes[source_of(fetch)] += fetch.ref.size;
-    }
-  }
-  boost::unordered::erase_if(bytes, [&](const auto& entry) {
-    return entry.second < context_.settings.shared_swarm_bytes;
-  });
-  std::map<Source, std::vector<Download*>> groups;
-  while (!starting_.empty()) {
-    Fetch& fetch = take_front(starting_);
-    if (!bytes.empty() && may_share(fetch) && bytes.contains(source_of(fetch))) {
-      groups[source_of(fetch)].push_back(&*fetch.download);
-      keep_polling(fetch);
-    } else {
-      start(fetch);
-    }
-  }
-  for (auto& [source, downloads] : groups) {
-    std::ranges::sort(downloads, {}, &Download::id);
-    Download::share(downloads, source.first);
-  }
 }
 
 // The fetch leaves the table first, since a waiter that is told may start another.
@@ -142,13 +109,14 @@ void Fetcher::on_deserted(Fetch& fetch) {
   if (std::ranges::none_of(fetch.waiters, &Waiter::takes_bytes_)) fetch.download.reset();
 }
 
-bool Fetcher::is_downloading(const ObjectId& id) const {
+bool Fetcher::is_downloading(const ObjectId& id) {
   const Fetch* fetch = find(id);
-  return fetch != nullptr && fetch->download && !fetch->download->is_complete();
+  if (fetch == nullptr) return runs_.find(id) != nullptr;
+  return fetch->download && !fetch->download->is_complete();
 }
 
 void Fetcher::on_freed(const ObjectId& id) {
-  if (Fetch* fetch = find(id)) end(*fetch, {ErrorCode::kObjectFreed});
+  if (Fetch* fetch = find_or_split(id)) end(*fetch, {ErrorCode::kObjectFreed});
 }
 
 void Fetcher::audit(const ObjectId& id, std::uint32_t block) {
@@ -193,11 +161,13 @@ bool Fetcher::is_fed_by_others(const Fetch& fetch) {
 // alive, which halves the pings at a broadcast's source. Suspecting that node sooner would not
 // help, since only the owner can name other holders. A pusher is probed as a node, because a push
 // goes on while its owner is frozen.
+Party Fetcher::party_for(const Ref& ref, PeerId holder) const {
+  if (ref.is_of_job() || peers_.address(holder) != ref.owner_node) return {holder};
+  return {holder, ref.id.owner};
+}
+
 Party Fetcher::party_for(const Fetch& fetch, PeerId holder) const {
-  const bool is_pusher = holder != kSelf && holder == fetch.pusher;
-  if (is_pusher || fetch.ref.is_of_job() || peers_.address(holder) != fetch.ref.owner_node)
-    return {holder};
-  return {holder, fetch.ref.id.owner};
+  return holder != kSelf && holder == fetch.pusher ? Party{holder} : party_for(fetch.ref, holder);
 }
 
 void Fetcher::set_holder(Fetch& fetch, PeerId holder) {
@@ -229,22 +199,26 @@ void Fetcher::keep_polling(Fetch& fetch) {
 
 // A fetch that waits for its turn, or for room, would not otherwise notice that its holder has lost
 // the object.
-void Fetcher::poll(PeerId holder, List<Fetch, Polled>& fetches) {
-  if (detector_.presumes_alive(holder)) return;
-  const Ticks every = detector_.is_backed_up(holder) ? kTicksPerTimeout : kPollEvery;
-  const Ticks now = context_.ticks;
-  for (std::size_t count = 0; count < wire::kMostItems && !fetches.empty(); ++count) {
-    Fetch& fetch = fetches.front();
-    if (fetch.polled_at + every > now) return;
-    fetch.polled_at = now;
-    fetches.push_back(take_front(fetches));
-    const Swarm* swarm = fetch.swarm();
-    // The blocks that reach a shared swarm say nothing of its other objects.
-    if (swarm != nullptr && swarm->is_fed() && !swarm->is_shared()) continue;
-    if (swarm != nullptr && !swarm->is_fed()) fetch.download->insist_on(holder);
-    questions_.ask({holder}, fetch.poll);
-    detector_.probe_now(fetch.holder->party());
+void Fetcher::poll(PeerId peer, Holder& holder) {
+  if (detector_.presumes_alive(peer)) return;
+  const Ticks every = detector_.is_backed_up(peer) ? kTicksPerTimeout : kPollEvery;
+  std::size_t count = split_old_runs(holder.runs, every);
+  for (; count < wire::kMostItems && !holder.polled.empty(); ++count) {
+    if (holder.polled.front().polled_at + every > context_.ticks) return;
+    holder.polled.push_back(take_front(holder.polled));
+    poll(holder.polled.back());
   }
+}
+
+void Fetcher::poll(Fetch& fetch) {
+  const PeerId holder = fetch.holder->node();
+  fetch.polled_at = context_.ticks;
+  const Swarm* swarm = fetch.swarm();
+  // The blocks that reach a shared swarm say nothing of its other objects.
+  if (swarm != nullptr && swarm->is_fed() && !swarm->is_shared()) return;
+  if (swarm != nullptr && !swarm->is_fed()) fetch.download->insist_on(holder);
+  questions_.ask({holder}, fetch.poll);
+  detector_.probe_now(fetch.holder->party());
 }
 
 void Fetcher::poll_now(const ObjectId& id) {
@@ -254,16 +228,18 @@ void Fetcher::poll_now(const ObjectId& id) {
 }
 
 void Fetcher::tick() {
-  for (auto& [peer, holder] : holders_) poll(peer, holder->polled);
+  for (auto& [peer, holder] : holders_) poll(peer, *holder);
+  recover_some();
   boost::unordered::erase_if(holders_, [](const auto& entry) {
-    return entry.second->polled.empty() && entry.second->troubled.empty();
+    const Holder& holder = *entry.second;
+    return holder.runs.empty() && holder.polled.empty() && holder.troubled.empty();
   });
 }
 
 // A small object is fetched from the relay. A large one leaves its shared swarm for one of its own,
 // where it meets the object's other readers.
 void Fetcher::on_referral(PeerId peer, const wire::Referral& referral) {
-  Fetch* fetch = find(referral.object);
+  Fetch* fetch = find_or_split(referral.object);
   if (!is_downloading(referral.object) || !fetch->download->take_referral()) return;
   if (fetch->recovery || fetch->holder->node() != peer) return;
   fetch->download->go_alone();
@@ -279,14 +255,17 @@ void Fetcher::flush() {
   while (!downloads_.changed.empty()) on_download_changed(take_front(downloads_.changed));
   while (!deserted_.empty() && take_step()) on_deserted(take_front(deserted_));
   start_together();
+  split_unanswered();
   recover_unanswered();
   recover_some();
   review_some();
+  runs_.flush();
   shrink_if_sparse(fetches_);
 }
 
 bool Fetcher::is_flushed() const {
-  return downloads_.changed.empty() && starting_.empty() && deadline() > context_.now;
+  return downloads_.changed.empty() && starting_.empty() && starting_runs_.empty() &&
+         deadline() > context_.now;
 }
 
 WaitReason Fetcher::wait_reason(const Waiter& waiter) const {

@@ -5,6 +5,8 @@
 // the fetch simply waits for its turn: slow is not dead. When the holder denies having a copy,
 // stalls, is suspect or loses its link, the fetch starts a Search, and turns to the first other
 // holder that answers. None of that fails a call. Only the search's deadline does.
+//
+// A small object needs no fetch until then: see Run.
 #pragma once
 
 #include <boost/intrusive/set.hpp>
@@ -12,6 +14,7 @@
 #include "base/containers.h"
 #include "transfer/download.h"
 #include "transfer/leases.h"
+#include "transfer/run.h"
 #include "transfer/search.h"
 #include "transfer/wait_reason.h"
 
@@ -64,6 +67,15 @@ class Fetcher {
   // REQUIRES: the copy is arriving, and is not dropped.
   void fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane, Waiter& waiter,
              Time since);
+  static bool suits_a_run(const Ref& ref, const Copy& copy) {
+    return copy.is_blank() && Layout(ref.size).is_small() && copy.matches(ref) &&
+           !copy.is_dropped();
+  }
+  // Instead of fetch(). Successive calls for one holder make a run. False, with nothing done, if
+  // the object needs a fetch.
+  bool add_to_run(Parcel& parcel, const Ref& ref, const Pin& copy, PeerId holder, Lane lane);
+  // REQUIRES: it is under way.
+  void split_off(Parcel& parcel) { split(parcel); }
   // For a reader that is still waiting for room. It takes no bytes, but hears of a failure as early
   // as it would with room. REQUIRES: the store has no whole copy.
   void monitor(const Ref& ref, Waiter& waiter, Time since);
@@ -71,11 +83,11 @@ class Fetcher {
   void monitor_push(const Ref& ref, const Address& pusher, Waiter& waiter, Time since);
   // Asks the holder whether it still has the object, ahead of the next poll.
   void poll_now(const ObjectId& id);
-  // Starts the fetches that were asked for since the last call. Those from one holder may share a
-  // swarm.
+  // Starts the fetches and runs that were asked for since the last call. Those from one holder may
+  // share a swarm.
   void start_together();
 
-  bool is_downloading(const ObjectId& id) const;
+  bool is_downloading(const ObjectId& id);
   void on_freed(const ObjectId& id);
   // Checks a block that has landed once more, and fetches it again if it has gone bad.
   void audit(const ObjectId& id, std::uint32_t block);
@@ -93,7 +105,7 @@ class Fetcher {
   bool is_flushed() const;
   Time deadline() const;
 
-  std::size_t fetches() const { return fetches_.size(); }
+  std::size_t fetches() const { return fetches_.size() + runs_.parcels(); }
   // REQUIRES: `waiter` is waiting.
   WaitReason wait_reason(const Waiter& waiter) const;
 
@@ -156,10 +168,19 @@ class Fetcher {
 
   // The fetches that rely on one holder and have no search.
   struct Holder : ListHook<Holder> {
+    List<Run> runs;                // Oldest first.
     List<Fetch, Polled> polled;    // In the order in which they were last polled.
     List<Fetch, Polled> troubled;  // These wait for their turn to start a search.
     // Set if a connection has broken since those were troubled.
     std::optional<Receiver::Yield> broke_after;
+  };
+
+  // An object that may share a swarm.
+  struct Sharer {
+    PeerId holder;
+    ObjectId id;
+    std::uint64_t size;
+    Swarm::Member* member;
   };
 
   Fetch* find(const ObjectId& id) const;
@@ -173,11 +194,22 @@ class Fetcher {
   PeerId first_holder(const Ref& ref, PeerId home);
   bool is_healthy_for(const Fetch& fetch, PeerId peer) const;
   static bool is_fed_by_others(const Fetch& fetch);
+  Party party_for(const Ref& ref, PeerId holder) const;
   Party party_for(const Fetch& fetch, PeerId holder) const;
   void set_holder(Fetch& fetch, PeerId holder);
   void rely_on(Fetch& fetch, PeerId holder);
   void keep_polling(Fetch& fetch);
-  void poll(PeerId holder, List<Fetch, Polled>& fetches);
+  void poll(PeerId peer, Holder& holder);
+  void poll(Fetch& fetch);
+
+  // In splitting.cc.
+  std::vector<Sharer> list_sharers();
+  void share_swarms();
+  Fetch* find_or_split(const ObjectId& id);
+  Fetch* split(Parcel& parcel);
+  std::size_t split_old_runs(List<Run>& runs, Ticks age);
+  void split_troubled(Run& run, const std::optional<Receiver::Yield>& broke_after);
+  void split_unanswered();
 
   // In recovery.cc.
   static Recovery& recovery_of(Fetch& fetch);
@@ -205,6 +237,14 @@ class Fetcher {
   const Receiver& receiver_;
   Search::Tools searches_;
   Download::Tools downloads_;
+  Run::Table runs_{downloads_, [this](Parcel& parcel) {
+                     Fetch* fetch = split(parcel);
+                     return fetch == nullptr ? nullptr : &*fetch->download;
+                   }};
+  List<Run, StartingRuns> starting_runs_;
+  bool is_run_open_ = false;  // No other want has been queued since the last of those was made.
+  List<Run, SubscribingRuns> subscribing_runs_;
+  List<Run, SplittingRuns> splitting_;
   List<Fetch, Starting> starting_;
   List<Fetch, Subscribing> subscribing_;  // Those that have a second holder, oldest first.
   List<Fetch, Deserted> deserted_;        // A waiter has left each of these.

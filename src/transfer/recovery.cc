@@ -61,6 +61,7 @@ void Fetcher::lose_holder(Fetch& fetch) {
 void Fetcher::on_slow(PeerId peer) {
   Holder* holder = find_stable(holders_, peer);
   if (holder == nullptr || detector_.presumes_alive(peer)) return;
+  for (Run& run : holder->runs) split_troubled(run, {});
   for_each_member(holder->polled, [&](Fetch& fetch) {
     if (is_fed_by_others(fetch)) return;
     fetch.ListHook<Polled>::unlink();
@@ -81,6 +82,7 @@ void Fetcher::on_reset(PeerId peer) {
   }
   Holder* holder = find_stable(holders_, peer);
   if (holder == nullptr) return;
+  for (Run& run : holder->runs) split_troubled(run, yield);
   holder->troubled.splice(holder->troubled.end(), holder->polled);
   holder->broke_after = yield;
   enlist(troubled_, *holder);
@@ -116,6 +118,7 @@ void Fetcher::recover_unanswered() {
 }
 
 void Fetcher::recover_some() {
+  while (!splitting_.empty() && take_step()) split(splitting_.front().front());
   while (!troubled_.empty()) {
     Holder& holder = troubled_.front();
     if (holder.troubled.empty()) {
@@ -331,10 +334,12 @@ void Fetcher::review_some() {
 }
 
 Time Fetcher::deadline() const {
-  const bool is_due = !troubled_.empty() || !deserted_.empty();
+  const bool is_due = !troubled_.empty() || !deserted_.empty() || !splitting_.empty();
   Time due = reviews_.empty() ? kNever : reviews_.begin()->review_at;
   if (!subscribing_.empty())
     due = std::min(due, subscribing_.front().subscribed_at + kAnswerWithin);
+  if (!subscribing_runs_.empty())
+    due = std::min(due, subscribing_runs_.front().began + kAnswerWithin);
   if (is_due) due = context_.now;
   return steps_ < kMostStepsInRound ? due : std::max(due, round_ + Duration(1));
 }

@@ -61,7 +61,7 @@ struct Granted : ListHook<Granted>, wire::Grant {
   Charge charge;
 };
 
-// A source of grants to one peer: the Download of a small object, or one source of a Swarm.
+// A source of grants to one peer: a Run, the Download of a small object, or one source of a Swarm.
 // Destroying a want revokes its grants.
 class Want : public ListHook<Want> {
  public:
@@ -79,12 +79,14 @@ class Want : public ListHook<Want> {
   template <class Predicate>
   void revoke_if(Predicate is_revoked) {
     for_each_member(granted_, [&](Granted& grant) {
-      if (!is_revoked(grant)) return;
-      links_->finish_reading(stripe_from(peer_, grant.stripe));
-      grant.want = nullptr;
-      grant.unlink();
-      --granted_count_;
+      if (is_revoked(grant)) revoke(grant);
     });
+  }
+  void revoke(Granted& grant) {
+    links_->finish_reading(stripe_from(peer_, grant.stripe));
+    grant.want = nullptr;
+    grant.unlink();
+    --granted_count_;
   }
 
   // The block to grant next. A want that has none leaves the queue, until Receiver::queue().
@@ -118,6 +120,17 @@ class Want : public ListHook<Want> {
     cancel();
     if (std::exchange(peer_, peer) != peer) mismatches = 0;
     links_ = &links;
+  }
+  Granted* find_grant(std::uint32_t unit) {
+    const auto found = std::ranges::find(granted_, unit, &Granted::unit);
+    return found == granted_.end() ? nullptr : &*found;
+  }
+  // REQUIRES: it is another want's, to the same peer.
+  void take_grant(Granted& grant) {
+    --std::exchange(grant.want, this)->granted_count_;
+    grant.unlink();
+    granted_.push_back(grant);
+    ++granted_count_;
   }
 
  private:

@@ -94,6 +94,7 @@ Swarm::Part Swarm::part_of(std::uint32_t unit) const {
     const std::uint32_t index = rooted_[unit - data_units()];
     return {members_[index], first_units_[index + 1] - first_units_[index]};
   }
+  if (members_.size() == data_units()) return {members_[unit], 0};
   const auto index = std::ranges::upper_bound(first_units_, unit) - first_units_.begin() - 1;
   return {members_[index], unit - first_units_[index]};
 }
@@ -193,15 +194,20 @@ void Swarm::wake_sources() {
 void Swarm::on_piece(Source& source, const Landed& piece) {
   Member& member = *part_of(piece.unit).member;  // Not null: leaving revokes its grants.
   if (piece.missing || !member.land(source, piece)) {
+    Member* const present = part_of(piece.unit).member;
+    if (present == nullptr) return;
     want_again(piece.unit);
     if (piece.missing == wire::Holds::kReferred || !(piece.missing || source.is_faulty())) return;
-    return on_refused(source, &member, piece.missing.value_or(wire::Holds::kDamaged),
+    return on_refused(source, present, piece.missing.value_or(wire::Holds::kDamaged),
                       piece.granted_at);
   }
   last_block_ = tools_.context.now;
   last_block_tick_ = tools_.context.ticks;
   note_landed(piece.unit);
-  if (member.copy().is_whole()) remove_member(member);
+  if (member.copy().is_whole()) {
+    remove_member(member);
+    member.on_complete();
+  }
   if (is_over()) return;
   piece.unit >= data_units() && missing_roots_ == 0 ? wake_sources()
                                                     : tools_.receiver.queue(source);

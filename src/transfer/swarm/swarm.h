@@ -34,8 +34,11 @@ class Swarm : public ListHook<Swarm> {
    public:
     virtual Copy& copy() const = 0;
     virtual Range range_of(std::uint32_t block) const = 0;
-    // Checks a piece. False if the block must be fetched again.
+    // Checks a piece. False if the block must be fetched again, and then the member may have been
+    // replaced or have left.
     virtual bool land(Want& from, const Landed& piece) = 0;
+    // Its last block has landed, and it has left the swarm.
+    virtual void on_complete() {}
     // The holder cannot give the object, or any peer says that it was freed.
     virtual void on_refused(const Want& by, wire::Holds holds, Time asked) = 0;
     // The member has been removed from a shared swarm, and must be fetched by itself.
@@ -46,6 +49,11 @@ class Swarm : public ListHook<Swarm> {
    protected:
     ~Member() = default;
     void leave_swarm();
+    // REQUIRES: `other` is in a swarm, and fills the same copy.
+    void replace(Member& other) {
+      swarm_ = std::exchange(other.swarm_, nullptr);
+      swarm_->members_[index_ = other.index_] = this;
+    }
     // A block that had landed is found damaged.
     void want_again(std::uint32_t block);
 
