@@ -9,7 +9,8 @@ namespace {
 // least a frame, and longer if the peer owes enough to give every stripe one.
 constexpr std::uint64_t kShortestRun = 256 * kKiB;
 constexpr std::uint64_t kRunsOwed = wire::kMostStripes + 3;
-constexpr Duration kStripesStay = std::chrono::seconds(1);
+// Longer than a retransmission takes, or than a holder waits for a core.
+constexpr Duration kLongestPatience = std::chrono::seconds(1);
 constexpr Duration kFirstBackoff = std::chrono::milliseconds(50);
 
 }  // namespace
@@ -33,6 +34,7 @@ std::uint8_t Routes::choose() {
   const auto load = [](const Route& on) { return std::max(on.owed_bytes, kShortestRun - 1); };
   chosen_ = 0;
   run_bytes_ = 0;
+  if (!is_fast()) return 0;
   std::uint64_t owed = 0;
   for (std::uint8_t number = 1; const auto& stripe : stripes_) {
     owed += stripe->owed_bytes;
@@ -119,13 +121,19 @@ void Routes::on_stripe_reset(std::uint8_t stripe) {
   if (stripe <= stripes_.size() && route(stripe).is_open) back_off();
 }
 
-void Routes::review(Duration patience) {
+Duration Routes::patience() const {
+  return std::min(kLongestPatience, context_.length_of(kAskAfter));
+}
+
+// A stripe that merely is no longer needed delivers what it owes first, so no piece is sent twice.
+void Routes::review(Duration time_to_stall) {
+  const auto owes = [](const auto& stripe) { return !stripe->granted.empty(); };
   const auto has_stalled = [&](const auto& stripe) {
-    return !stripe->granted.empty() && context_.now - stripe->last_progress >= patience;
+    return owes(stripe) &&
+           context_.now - stripe->last_progress >= std::max(time_to_stall, patience());
   };
   if (std::ranges::any_of(stripes_, has_stalled)) return back_off();
-  if (context_.now - fast_at_ >= std::min(kStripesStay, context_.length_of(kAskAfter)))
-    close_stripes();
+  if (!is_fast() && std::ranges::none_of(stripes_, owes)) close_stripes();
 }
 
 // The pause doubles while failures follow each other within a timeout.

@@ -53,8 +53,8 @@ class Routes {
   void dial_stripes();
   void on_stripe_open(std::uint64_t stripe);
   void on_stripe_reset(std::uint8_t stripe);
-  // Closes the stripes if the peer is no longer fast, or if one has been quiet for `patience`.
-  void review(Duration patience);
+  // Closes the stripes if the peer is no longer fast, or if one has stalled.
+  void review(Duration time_to_stall);
   // The peer closes its ends by itself when the usual link is reset.
   void disconnect_stripes();
 
@@ -68,6 +68,9 @@ class Routes {
   };
 
   Route& route(std::uint8_t stripe) { return stripe == 0 ? usual_ : *stripes_[stripe - 1]; }
+  // How long a stripe may be silent, or its peer slow.
+  Duration patience() const;
+  bool is_fast() const { return context_.now - fast_at_ < patience(); }
   void measure(std::uint64_t bytes);
   void close_stripes();
   void back_off();

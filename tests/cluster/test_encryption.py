@@ -116,17 +116,19 @@ def test_a_connection_that_is_cut_in_the_middle_of_a_record_costs_only_time(star
     testbed.settle()
     holder, reader = testbed.connect(HOLDER), testbed.connect(READER)
     wire, end = testbed.wires[HOLDER][READER], MIB
+    cuts = []  # Not every connection carries payload: both ends may dial at once, or probe.
 
     def cut_short(chunk: bytes, offset: int) -> bytes:
-        if len(wire.streams) > 2:
+        if len(cuts) == 2:
             return chunk
         if offset == end:
+            cuts.append(offset)
             raise ConnectionResetError
         return chunk[: end - offset]
 
     wire.tamper = cut_short
     assert reader.get(holder.put(data := random_bytes(8 * MIB))) == data
-    assert [len(stream) for stream in wire.streams[:2]] == [end, end]
+    assert [len(stream) for stream in wire.streams if len(stream) > 16 * KIB][:2] == [end, end]
 
 
 def test_nodes_that_differ_in_encrypt_refuse_each_other_and_all_are_told_why(start_testbed):

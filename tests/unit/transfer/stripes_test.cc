@@ -25,6 +25,8 @@ class StripedReader : public CoreFixture {
 
   PeerId stripe(int number) { return stripe_from(peer(1), number); }
 
+  static Duration patience() { return std::min<Duration>(milliseconds(1000), kTimeout / 5); }
+
   std::deque<wire::Grant>& open_on(int number) {
     for (const wire::Grant& grant : take<wire::Grant>(to_peers_[stripe(number)]))
       open_[number].push_back(grant);
@@ -103,8 +105,21 @@ TEST_F(StripedReader, TheGrantsOfABrokenStripeAreRepeated) {
 
 TEST_F(StripedReader, TheGrantsOfAStalledStripeAreRepeated) {
   open_two_stripes();
-  pass_time(milliseconds(200));
+  pass_time(patience() - milliseconds(60));
+  EXPECT_THAT(take<wire::EndStripes>(sent_to(1)), SizeIs(0)) << "its holder may wait for a core";
+  pass_time(milliseconds(110));
   expect_an_end_on_the_usual_link();
+}
+
+TEST_F(StripedReader, StripesThatHaveBecomeSlowDeliverWhatTheyOweBeforeTheyClose) {
+  open_two_stripes();
+  while (!open_on(1).empty() || !open_on(2).empty()) {
+    ASSERT_THAT(take<wire::EndStripes>(sent_to(1)), SizeIs(0));
+    for (const int number : {0, 1, 2}) deliver(number, 1, milliseconds(20));
+  }
+  deliver(0, 5, milliseconds(20));
+  EXPECT_THAT(take<wire::EndStripes>(sent_to(1)), SizeIs(1));
+  EXPECT_FALSE(open_on(0).empty()) << "the gather is still under way";
 }
 
 TEST_F(StripedReader, IdleStripesAreClosed) {
