@@ -141,7 +141,16 @@ void Membership::speak_for_self() {
   const Member& known = *view_.find(options_.self);
   const bool has_rival = known.is_heard_of() && known.state() != State::kGone &&
                          known.record.incarnation != incarnation_;
-  if (has_rival) rival_seen_at_ = now_;
+  if (has_rival) {
+    rival_seen_at_ = now_;
+    succeed(known.record.incarnation);
+  }
+  // An observer that this node has refuted waits up to a timeout before it accuses again.
+  const bool is_accused = !has_rival && known.record.accusers != 0 && !callers_.empty();
+  if (has_rival || is_accused || callers_.empty()) {
+    const Ticks wait = is_accused ? 2 * kTicksPerTimeout : kDownAfter;
+    contested_until_ = std::max(contested_until_, ticks_ + wait);
+  }
   if (has_rival && callers_.empty()) return;
   if (counter_ == 0) room_ = rough(free_bytes_);
   const bool is_guest = !has_seeds_ && !is_self_listed_;
@@ -156,6 +165,23 @@ void Membership::speak_for_self() {
   if (own == known.record) return;
   own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
   gossip_.say(own);
+}
+
+bool Membership::has_living_rival() const {
+  const Member& known = *view_.find(options_.self);
+  return known.is_heard_of() && known.record.incarnation != incarnation_ && !known.is_suspect() &&
+         !known.is_absent();
+}
+
+void Membership::succeed(std::uint64_t earlier) {
+  if (!could_own(incarnation_, OwnerId{earlier})) predecessors_.insert(earlier);
+}
+
+// One dial is no proof, since it may come from a neighbour behind the same NAT. But while the name
+// leads any observer to another machine, that machine claims it, or the observer accuses it.
+void Membership::bury_predecessors() {
+  if (ticks_ < contested_until_) return;
+  for (const std::uint64_t earlier : std::exchange(predecessors_, {})) bury(options_.self, earlier);
 }
 
 void Membership::fall_behind() { behind_for_ = kBehindFor; }
@@ -189,6 +215,7 @@ void Membership::tick(Duration lateness) {
   if (!is_heartbeat) return;
   must_speak_ = true;
   speak_for_self();
+  if (counts) bury_predecessors();
   gossip_.send_news();
 }
 

@@ -48,6 +48,9 @@ class Membership {
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
   // Declares the member's present incarnation gone. False if the view has no such member.
   bool remove(const Address& address);
+  // Another incarnation, or an owner of one, has had this node's name. It is declared gone once all
+  // observers reach this node, and no rival claims the name.
+  void succeed(std::uint64_t earlier);
   // Declares this node gone, and queues that at once. REQUIRES: its workers' owners have ended, or
   // will never be heard from again.
   void leave();
@@ -77,6 +80,8 @@ class Membership {
   std::uint64_t incarnation() const { return incarnation_; }
   // When the view last had another incarnation at this node's name.
   Time rival_seen_at() const { return rival_seen_at_; }
+  // That is so now, and its observers have nothing against it.
+  bool has_living_rival() const;
   bool is_behind() const { return behind_for_ > 0; }
   // To be called in each round with a deadline that this node sleeps for, to see how late it wakes.
   void note_timer(Time due) {
@@ -96,6 +101,7 @@ class Membership {
   void note_lateness(Duration lateness);
   void tick(Duration lateness);
   void speak_for_self();
+  void bury_predecessors();
   bool is_alone() const {
     return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty());
   }
@@ -122,6 +128,8 @@ class Membership {
   bool is_self_listed_ = true;  // Or there is no list.
   bool must_speak_ = true;      // Its own record in the view may be out of date.
   Time rival_seen_at_ = Time::min();
+  std::set<std::uint64_t> predecessors_;
+  Ticks contested_until_ = 0;  // Until this tick, an accusation or a rival may yet be heard of.
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
   std::uint32_t counter_ = 0;

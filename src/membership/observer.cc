@@ -146,8 +146,9 @@ void Observer::dial(const Address& address, Watch& watch) {
   watch.link_silent_for = watch.differed_for = watch.digests = 0;
   watch.expected = member == nullptr ? 0 : member->record.incarnation;
   // From behind NAT, the name of a member that others reach may always have led to a namesake.
-  const bool may_bury = member != nullptr && (watch.reached == watch.expected ||
-                                              member->is_absent() || address.is_loopback());
+  // A life that no observer has reached is left to Membership::succeed().
+  const bool may_bury =
+      member != nullptr && (watch.reached == watch.expected || address.is_loopback());
   wire::append(links_.outbox({address, true}),
                wire::Observe{incarnation_, may_bury ? watch.expected : watch.reached});
   gossip_.compare({address, true});

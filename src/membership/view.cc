@@ -21,11 +21,6 @@ auto rank_of(const Record& record) {
                     record.room);
 }
 
-// The ids of a node's owners count up from its incarnation.
-bool could_own(std::uint64_t incarnation, OwnerId owner) {
-  return static_cast<std::uint64_t>(owner) - incarnation < std::uint64_t{1} << 40U;
-}
-
 }  // namespace
 
 State Member::state() const {

@@ -27,6 +27,11 @@ inline constexpr std::size_t kRings = 5;
 // A suspect that has not refuted for this long is down.
 inline constexpr Ticks kDownAfter = 10;
 
+// The ids of a node's owners count up from its incarnation.
+inline bool could_own(std::uint64_t incarnation, OwnerId owner) {
+  return static_cast<std::uint64_t>(owner) - incarnation < std::uint64_t{1} << 40U;
+}
+
 struct Member {
   State state() const;
   bool is_suspect() const;  // Most of its observers accuse it.

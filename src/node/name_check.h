@@ -33,7 +33,7 @@ class NameCheck {
     if (now < ask_at_) return;
     asked_at_ = now;
     ask_at_ = now + period;
-    dialbacks.ask(network.peer_of_open_link(turn_++ % network.open_links()));
+    dialbacks.ask(spare_link_to(network.peer_of_open_link(turn_++ % network.open_links())));
   }
   Time deadline() const { return ask_at_; }
 

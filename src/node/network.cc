@@ -133,6 +133,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   const bool is_accepted = !greeted.connection.handshake().is_dialer();
   if (is_accepted) greeted.peer.second = wire::as_accepted(greeted.peer.second);
   const PeerId peer = link_to(greeted.peer);
+  if (is_accepted && !was_dialed()) end_rests();
   if (is_accepted) name_proof_.on_dialed(os::now());
   if (is_accepted && greeted.began < stale_before(peer)) return;
   if (warned_.erase(peer) > 0)
@@ -232,7 +233,18 @@ void Network::dial_some(Time now) {
   }
 }
 
+// A namesake's dial would replace the peer's connection to the rightful node, and then deny that
+// node's copies. NameCheck has stopped it within half a timeout, and asks on a spare link.
+bool Network::may_be_a_namesake() {
+  if (!core_.transfer().dialbacks().doubts_name() || was_dialed()) return false;
+  if (!core_.membership().has_living_rival()) return false;
+  rivalled_since_ = std::min(rivalled_since_, os::now());
+  return os::now() < rivalled_since_ + (settings_.timeout / 2);
+}
+
 void Network::dial(PeerId peer) {
+  if (!is_view_link(peer) && !is_spare_link(peer) && may_be_a_namesake())
+    return static_cast<void>(resting_.insert(peer));
   ++dials_in_round_;
   is_callers_turn_ = true;
   core_.on_dial(peer);

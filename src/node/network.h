@@ -75,6 +75,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void log_failure(PeerId id, Cause cause);
   bool needs_dial(PeerId peer);
   void dial_some(Time now);
+  bool may_be_a_namesake();
   void dial(PeerId peer);
   void report_starved_dials(Time now);
   void reset(PeerId peer, Cause cause);
@@ -117,6 +118,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;
   bool any_reset_ = false;
+  Time rivalled_since_ = kNever;
   NameProof name_proof_{settings_.timeout};
 };
 

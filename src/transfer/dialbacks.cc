@@ -13,8 +13,8 @@ bool Dialbacks::may_hold_for(PeerId peer) {
   return false;
 }
 
-void Dialbacks::ask(PeerId peer) {
-  if (asked_.insert(peer).second) peers_.send(peer, wire::DialBack{context_.settings.incarnation});
+void Dialbacks::ask(PeerId link) {
+  if (asked_.insert(link).second) peers_.send(link, wire::DialBack{context_.settings.incarnation});
 }
 
 void Dialbacks::hold(PeerId from, const wire::Message& message) {
@@ -22,9 +22,10 @@ void Dialbacks::hold(PeerId from, const wire::Message& message) {
   held_.push_back({from, message.kind, {message.body.begin(), message.body.end()}, context_.ticks});
 }
 
-void Dialbacks::expect(PeerId peer, std::uint64_t incarnation) {
-  Caller& caller = callers_[peer];
+void Dialbacks::expect(PeerId link, std::uint64_t incarnation) {
+  Caller& caller = callers_[peer_at(link)];
   if (caller.incarnation != incarnation) caller = {incarnation, context_.now};
+  caller.link = link;
 }
 
 // The answer to an older ping may be from the caller's earlier life.
@@ -33,7 +34,7 @@ bool Dialbacks::is_misled(PeerId link, const wire::NodePong& pong) {
   const Caller* caller = find_in(callers_, peer_at(link));
   if (Time(Duration(pong.sent)) < caller->since) return false;
   const bool is_another = caller->incarnation != pong.incarnation;
-  if (is_another) peers_.send(peer_at(link), wire::NameTaken{caller->incarnation});
+  if (is_another) peers_.send(caller->link, wire::NameTaken{caller->incarnation});
   callers_.erase(peer_at(link));
   return is_another;
 }

@@ -50,7 +50,7 @@ class Dialbacks {
 
   // Whether this node may act as a holder for that peer. If not, the peer is asked to dial back.
   bool may_hold_for(PeerId peer);
-  void ask(PeerId peer);
+  void ask(PeerId link);
   bool has_proof() const { return peers_.links().was_dialed(); }
   // Whether a ref with this node's name may be another machine's, as behind NAT, and not from an
   // earlier life. The first proof settles that for good.
@@ -76,7 +76,7 @@ class Dialbacks {
 
   // At the other end. is_misled() is true if the answer to the dial is not from the node that asked
   // for it, which is then told so.
-  void expect(PeerId peer, std::uint64_t incarnation);
+  void expect(PeerId link, std::uint64_t incarnation);
   bool checks_a_name_on(PeerId link) const {
     return is_probe_link(link) && callers_.contains(peer_at(link)) &&
            !peers_.links().was_accepted(link);
@@ -90,6 +90,7 @@ class Dialbacks {
   struct Caller {
     std::uint64_t incarnation = 0;
     Time since;
+    PeerId link{};  // On which it asked.
   };
 
   const Context& context_;

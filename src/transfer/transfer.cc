@@ -46,17 +46,18 @@ bool Transfer::on_message(PeerId link, const wire::Message& message) {
     return true;
   }
   if (on_probe_message(link, message)) return true;
-  if (is_probe_link(link)) return on_question_message(link, message);
-  detector_.on_message(link);
   if (const auto request = message.as<wire::DialBack>()) {
     dialbacks_.expect(link, request->incarnation);
-    peers_.send(dialed_probe_link(link), wire::NodePing{context_.now.time_since_epoch().count()});
+    peers_.send(dialed_probe_link(peer_at(link)),
+                wire::NodePing{context_.now.time_since_epoch().count()});
     return true;
   }
   if (const auto news = message.as<wire::NameTaken>()) {
     dialbacks_.on_name_taken(link, *news);
     return true;
   }
+  if (is_probe_link(link)) return on_question_message(link, message);
+  detector_.on_message(link);
   if (wire::BlockKinds::include(message)) return on_block_message(link, message);
   if (wire::SwarmKinds::include(message)) return on_swarm_message(link, message);
   if (wire::PushKinds::include(message)) return on_push_message(link, message);

@@ -1,6 +1,8 @@
 """The name that a node takes, and the names that it reads from --peers."""
 
 import contextlib
+import signal
+import time
 
 import pytest
 
@@ -270,6 +272,42 @@ def test_such_a_node_stops_even_if_a_neighbour_that_is_hidden_with_it_dials_it(m
     assert reader.get(kept) == b"CATTAG"
 
 
+def test_a_hidden_namesake_and_its_neighbour_end_nothing_of_a_paused_nodes(machines):
+    reader = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s")
+    rightful = start_rightful(machines, join := "--join=10.99.0.1:7000")
+    paused = machines.process
+    wait_until(lambda: len(rightful.nodes()) == 2, "it has joined")
+    refs = [
+        *rightful.scatter([b"GATTACA"], [reader.node], job=rightful.job("run", copies=1)),
+        *rightful.scatter([b"CATTAG"], [reader.node]),
+    ]
+    # After a refutation, its record outranks the first of any newcomer.
+    for sent, members in (signal.SIGSTOP, 1), (signal.SIGCONT, 2), (signal.SIGSTOP, 1):
+        paused.send_signal(sent)
+        wait_until(lambda n=members: len(reader.nodes()) == n, "the view has followed")
+    machines.ip(1, "address add 10.0.2.16/32 dev lo")
+    machines.start(1, "--listen=10.0.2.16:7000", "--timeout=2s", join)
+    start_hidden(machines, join)
+    time.sleep(8)  # The observer's accusations have slowed to one in a timeout by then.
+    paused.send_signal(signal.SIGCONT)
+    assert all(reader.contains(ref) for ref in refs)
+    assert_gives_way(machines.process, machines.log)
+    assert reader.get_many(refs) == [b"GATTACA", b"CATTAG"]
+
+
+def test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts(machines):
+    seed = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s")
+    options = ["--advertise=10.99.0.2:7000", "--timeout=2s", "--join=10.99.0.1:7000"]
+    first = machines.start(1, "--listen=10.99.0.2:7001", *options)
+    wait_until(lambda: seed.node in first.nodes(), "it has joined")
+    first.job("run", copies=1)
+    assert [job.label for job in seed.jobs()] == ["run"]
+    machines.process.kill()
+    machines.process.wait()
+    machines.start(1, "--listen=10.99.0.2:7000", *options)
+    wait_until(lambda: not seed.jobs(), "the job has ended")
+
+
 def test_a_node_that_nobody_can_dial_reads_on_if_no_other_has_its_name(machines):
     ref = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s").put(b"GATTACA")
     hidden = start_hidden(machines, "--join=10.99.0.1:7000")
@@ -277,7 +315,6 @@ def test_a_node_that_nobody_can_dial_reads_on_if_no_other_has_its_name(machines)
     assert hidden.get(ref) == b"GATTACA"
 
 
-@pytest.mark.xfail(reason="journal/bugs/node-namesake-denies-a-copy.md", raises=plasmid.Error)
 def test_a_namesake_that_keeps_restarting_fails_no_get(machines):
     seed = "10.99.0.1:7000"
     reader = machines.start(0, f"--listen={seed}", "--timeout=2s")

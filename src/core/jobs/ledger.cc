@@ -76,6 +76,8 @@ void Ledger::merge(const wire::JobRecord& record) {
   } else if (entry.job.creator != OwnerId{} &&
              entry.job.creator_node == cluster_.context.settings.self) {
     made_here_.emplace(entry.job.creator, id);
+    cluster_.tools.transfer.roster().membership().succeed(
+        static_cast<std::uint64_t>(entry.job.creator));
   }
   for (Neighbour& neighbour : std::views::values(neighbours_)) neighbour.untold.insert(id);
   constexpr std::size_t kMostRecent = 16;
