@@ -81,6 +81,14 @@ class Directory {
   void answer(const wire::In<wire::Locate>& locate, const IsFreed& is_freed);
   // Sets its home and second holder. False if it is not saved anywhere.
   bool name_holders(Ref& ref) const;
+  // Visits the address of each primary that counts.
+  void for_each_keeper(std::uint64_t number, auto visit) const {
+    const Record* record = records_.find(number);
+    if (record == nullptr) return;
+    for (const Location& at : record->locations) {
+      if (at.role() == Role::kKept) visit(holders_.address(at.holder()));
+    }
+  }
 
  private:
   void note_role(std::uint64_t number, Record& record, HolderIndex holder, wire::Change change);

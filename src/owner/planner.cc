@@ -209,7 +209,8 @@ bool Planner::on_refusal(Location& location, const Failure& failure) {
   const HolderIndex holder = location.holder();
   holders_.shun(holder);
   task_.refused_by.push_back(holder);
-  task_.last_refusal = failure;
+  // A draining node was never a candidate, so any other's reason is the one to tell.
+  if (failure.cause != Cause::kDraining || !task_.last_refusal) task_.last_refusal = failure;
   const bool blames_itself = failure.node == holders_.address(holder);
   if (blames_itself && cannot_keep(failure.cause)) location.set_home(false);
   if (!blames_itself && cannot_give(failure.cause)) return false;

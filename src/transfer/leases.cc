@@ -94,6 +94,7 @@ void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
 
 void Leases::publish(const Pin& copy, const Address& owner_node, const Address& home) {
   if (shares().note_change(copy->id, copy->primary && !copy->is_visible())) {
+    shares().commit(copy->id);
     return copy->mark_visible();
   }
   if (copy->is_visible() && !copy->is_declined()) return;

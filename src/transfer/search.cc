@@ -219,7 +219,11 @@ Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   Time from = std::max({since, swarm.last_block, last_claim_lost_});
   // Or each slice of a long call would wait anew for a steward that only this node cannot reach.
-  if (!tools_.detector.has_timed_out(owner_.node, since)) from = std::max(from, started_);
+  if (!tools_.detector.has_timed_out(owner_.node, since)) {
+    from = std::max(from, started_);
+  } else if (last_round_ && last_round_->is_answered && round_at_ >= std::max(from, last_denial_)) {
+    return context.tick_at(from) + Detector::kPatience;
+  }
   // A steward that is working through a long line of questions is only slow.
   const bool is_in_line = lookup_.is_open() && asked_at_ < context.now - context.length_of(1);
   if (is_in_line && answered_ < from) from = std::max(from, tools_.questions.last_answer(owner_));
@@ -229,8 +233,13 @@ Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
 }
 
 // One copy in reach is enough, even if this node can reach no steward that knows of it.
-void Search::seek_without_steward() {
+void Search::seek_without_steward(Time since) {
   const Context& context = tools_.context;
+  if (round_at_ < std::max(since, last_denial_) &&
+      tools_.detector.has_timed_out(owner_.node, since)) {
+    round_at_ = context.now;
+    last_round_ = tools_.roster.shares().seek_in_round(ref_.id);
+  }
   const Time heard = std::max(answered_, tools_.questions.last_answer(owner_));
   const Time lately = context.now - context.length_of(kAskAfter);
   if (std::max({started_, heard, sought_at_}) > lately) return;
@@ -240,7 +249,6 @@ void Search::seek_without_steward() {
 }
 
 void Search::follow_steward() {
-  seek_without_steward();
   const PeerId steward = tools_.roster.shares().steward_of(ref_);
   if (steward == owner_.node) return tools_.questions.remind(owner_);
   owner_.node = steward;
@@ -337,7 +345,10 @@ Time Search::next_lookup(Time since, const Prospects& swarm) const {
 
 Time Search::pursue(Time since, const Prospects& swarm) {
   const Context& context = tools_.context;
-  if (ref_.is_of_job()) follow_steward();
+  if (ref_.is_of_job()) {
+    seek_without_steward(since);
+    follow_steward();
+  }
   const Time due = next_lookup(since, swarm);
   const bool is_due = due <= context.now;
   if (is_due && answered_ == Time::min()) tools_.detector.probe_now(owner_watch_->party());
@@ -352,7 +363,9 @@ Time Search::pursue(Time since, const Prospects& swarm) {
   }
   call_up_reserves(since);
   const Ticks pause = reserves_.empty() && !is_crowded() && !ref_.is_of_job() ? kAskAfter : 1;
-  return std::min(is_due ? kNever : due, context.now + context.length_of(pause));
+  Duration wait = context.length_of(pause);
+  if (last_round_) wait = std::clamp(context.now - round_at_, wait / 32, wait);
+  return std::min(is_due ? kNever : due, context.now + wait);
 }
 
 WaitReason Search::wait_reason() const {

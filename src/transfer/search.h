@@ -125,7 +125,7 @@ class Search {
   Duration grace() const;
   Time final_list_due(Time since, const Prospects& swarm) const;
 
-  void seek_without_steward();
+  void seek_without_steward(Time since);
   void follow_steward();
   Ticks patience_with_steward(Time since, const Prospects& swarm) const;
   Failure blame_holders(Time since) const;
@@ -138,6 +138,8 @@ class Search {
   Time trouble_since_;  // Earlier than `started_` if the home was already denying other objects.
   std::optional<Detector::Watch> owner_watch_;  // Never empty.
   Time sought_at_ = Time::min();
+  std::shared_ptr<const SeekRound> last_round_;  // It began once the steward had timed out.
+  Time round_at_ = Time::min();
   bool lists_a_denier_ = false;  // The list that is arriving names a node that has said no.
   Question lookup_;
   Time asked_at_ = kNever;  // When `lookup_` last joined its line.

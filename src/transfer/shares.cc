@@ -92,6 +92,20 @@ bool Shares::note_change(const ObjectId& id, bool is_put) {
   return true;
 }
 
+void Shares::await_commit(const ObjectId& id) {
+  Share* share = find(id.owner);
+  if (share == nullptr || copies_of(id.owner) <= 1) return;
+  if (share->owner_node != context_.settings.self) share->provisional.insert(id.number);
+}
+
+// Only heirs need hear of it.
+void Shares::commit(const ObjectId& id) {
+  Share* share = find(id.owner);
+  if (share == nullptr || share->provisional.erase(id.number) == 0) return;
+  if (share->provisional.empty()) share->provisional = Set<std::uint64_t>();
+  note_change(id, true);
+}
+
 bool Shares::note_damage(const ObjectId& id) {
   if (Share* share = find(id.owner)) share->damaged.insert(id.number);
   return note_change(id);

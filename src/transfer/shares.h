@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -38,13 +39,19 @@ struct Share {
   bool has_ended = false;
   NumberSet freed;  // All of them on a recorder. Elsewhere, those that were heard of lately.
   std::vector<Change> changes;
-  Set<std::uint64_t> damaged;  // Copies that were dropped as such, until a steward has heard.
+  Set<std::uint64_t> damaged;      // Copies that were dropped as such, until a steward has heard.
+  Set<std::uint64_t> provisional;  // Copies of puts that may yet fail. See core/jobs/commits.h.
   std::optional<std::uint64_t> check_round;  // The PromotionGate's, until it is sent.
   int idle_rounds = 0;
 
   // As of a version of the roster.
   PeerId steward{};
   std::uint64_t ranked_at = 0;
+};
+
+struct SeekRound {
+  std::vector<ObjectId> objects;
+  bool is_answered = false;  // By every member that has not timed out. That may never happen.
 };
 
 class Shares {
@@ -83,6 +90,14 @@ class Shares {
   void set_unreachable(PeerId stranger, bool is_unreachable);
   std::uint64_t version() const { return roster_.version() + stranger_changes_; }
 
+  bool is_provisional(const ObjectId& id) const {
+    const Share* share = find(id.owner);
+    return share != nullptr && share->provisional.contains(id.number);
+  }
+  // For a put's new copy. Only a job's object with several copies needs a commit.
+  void await_commit(const ObjectId& id);
+  void commit(const ObjectId& id);
+
   // These two do nothing for a worker's object, and then return false.
   bool note_change(const ObjectId& id, bool is_put = false);
   bool note_damage(const ObjectId& id);
@@ -99,6 +114,14 @@ class Shares {
   void seek(const ObjectId& id) { sought_.push_back(id); }
   std::vector<ObjectId> take_sought() { return std::exchange(sought_, {}); }
   bool has_sought() const { return !sought_.empty(); }
+  // The same, but at once, and each member must answer.
+  std::shared_ptr<const SeekRound> seek_in_round(const ObjectId& id) {
+    if (!round_) round_ = std::make_shared<SeekRound>();
+    round_->objects.push_back(id);
+    return round_;
+  }
+  std::shared_ptr<SeekRound> take_round() { return std::move(round_); }
+  bool has_round() const { return round_ != nullptr; }
 
   // Goes before an offer or a piece of that owner's, if it is a share.
   void describe_to(PeerId peer, OwnerId id) {
@@ -120,6 +143,7 @@ class Shares {
   StableMap<OwnerId, Share> shares_;
   std::vector<OwnerId> changed_;
   std::vector<ObjectId> sought_;
+  std::shared_ptr<SeekRound> round_;
   Set<Address> unreachable_;
   std::uint64_t stranger_changes_ = 0;
   Set<std::pair<PeerId, OwnerId>> described_;

@@ -76,6 +76,7 @@ struct RollCall {
   std::uint64_t term;
   std::uint64_t call;
   NumberRange window{};  // A census need have only these, and the lowest number beyond them.
+  std::uint64_t is_founder = 0;  // Zero: the steward is an heir, and hears of no provisional copy.
 };
 
 // The term in which the node that made a share hears of all its copies from the start.
@@ -157,15 +158,41 @@ struct ForgetShare {
 };
 
 // A reader's node to the members, when a steward does not answer. Items: objects. A member that has
-// some of them answers Found, or Located if there is a tag. The others say nothing.
+// some of them answers Found, or Located if there is a tag. One that knows some as freed answers
+// RecordFrees. The others say nothing.
 struct Seek {
   static constexpr std::uint32_t kKind = 313;
   using Item = ObjectId;
   Tag tag;
+  Tag receipt = 0;  // Not zero: every member ends its answer with a Recorded of this tag.
 };
 
-using JobPeerKinds =
-    Kinds<Describe, RecordJobs, RecordFrees, Recorded, AskJob, RollCall, Holdings, HoldingsNoted,
-          AskShares, ShareTotals, AskRefs, RefPage, ForgetShare, Seek>;
+// A founder to a holder. Items: copies that are no longer provisional. Answered by Committed, if
+// there is a tag.
+struct Commit {
+  static constexpr std::uint32_t kKind = 314;
+  using Item = std::uint64_t;
+  OwnerId share;
+  Tag tag;
+};
+
+struct Committed {
+  static constexpr std::uint32_t kKind = 315;
+  OwnerId share;
+  Tag tag;
+  std::uint64_t has_all;  // Zero: some are not primaries here, and a report follows.
+};
+
+// A holder to a founder. Items: provisional copies. Answered by a Commit of those whose put is
+// over.
+struct AskCommit {
+  static constexpr std::uint32_t kKind = 316;
+  using Item = std::uint64_t;
+  Route share;
+};
+
+using JobPeerKinds = Kinds<Describe, RecordJobs, RecordFrees, Recorded, AskJob, RollCall, Holdings,
+                           HoldingsNoted, AskShares, ShareTotals, AskRefs, RefPage, ForgetShare,
+                           Seek, Commit, Committed, AskCommit>;
 
 }  // namespace plasmid::wire

@@ -38,6 +38,16 @@ void Call::canvass(std::span<const PeerId> nodes) {
   }
 }
 
+bool Call::asks_the_down(JobId job) {
+  if (jobs_.ledger().record_of(job) || std::exchange(awaits_the_down_, true)) return false;
+  for (const Address& node : cluster_.roster.nodes()) {
+    const membership::Member* member = cluster_.roster.view().find(node);
+    if (member != nullptr && member->state() == membership::State::kGone) continue;
+    canvass(std::array{cluster_.peers.id_of(node)});
+  }
+  return !is_over();
+}
+
 void Call::on_answer(PeerId from, const wire::Recorded& /*recorded*/) {
   if (from != kSelf && (witnesses_ == 0 || awaited_.contains(from))) ++witnesses_;
   excuse(from);
@@ -49,7 +59,9 @@ void Call::excuse(PeerId node) {
 
 void Call::tick() {
   ++age_;
-  std::erase_if(awaited_, [this](const auto& entry) { return cluster_.is_absent(entry.first); });
+  std::erase_if(awaited_, [this](const auto& entry) {
+    return !awaits_the_down_ && cluster_.is_absent(entry.first);
+  });
   for (auto& [node, asked_at] : awaited_) {
     if (!cluster_.must_repeat(node, asked_at)) continue;
     asked_at = context_.now;
@@ -145,7 +157,7 @@ void NumbersCall::review() {
   const wire::JobInfo* job = jobs_.ledger().living(ask_.job);
   const bool has_waited = job != nullptr && age_ >= kAskAfter;
   if (!is_over() && !has_waited && !jobs_.ledger().has_ended(ask_.job)) return;
-  if (job == nullptr) return fail_as_ended();
+  if (job == nullptr) return asks_the_down(ask_.job) ? void() : fail_as_ended();
   jobs_.ledger().confirm(ask_.job);
   if (!cluster_.tools.heap.take(ask_.count * sizeof(Record), HeapBudget::Use::kReading)) {
     ++context_.errors.refusals_for_room;
@@ -307,9 +319,10 @@ void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>&
 }
 
 void ListRefsCall::review() {
-  if (is_paging_ || !is_over()) return;
   const wire::JobInfo* job = jobs_.ledger().living(job_);
-  if (job == nullptr) return fail_as_ended();
+  if (job != nullptr && age_ >= kAskAfter) awaits_the_down_ = false;
+  if (is_paging_ || !is_over()) return;
+  if (job == nullptr) return asks_the_down(job_) ? void() : fail_as_ended();
   if (!awaited_.empty()) {
     if (age_ >= kWaitForHeir) fail_for_silence(awaited_.begin()->first);
     return;

@@ -36,6 +36,9 @@ class Call : public Request {
   virtual void on_tick() {}
 
   void canvass(std::span<const PeerId> nodes);
+  // For a job that the members present know nothing of. Just after a heal, the view still has those
+  // down that do. False if there is nobody left to ask.
+  bool asks_the_down(JobId job);
   bool is_over() const { return awaited_.empty() || age_ >= kGiveUpAfter; }
   // Another node has confirmed, or there is none that could.
   bool is_witnessed() const;
@@ -52,6 +55,7 @@ class Call : public Request {
   std::map<PeerId, Time> awaited_;
   std::size_t witnesses_ = 0;
   Ticks age_ = 0;
+  bool awaits_the_down_ = false;
 };
 
 class MakeCall final : public Call {

@@ -8,8 +8,6 @@
 namespace plasmid::jobs {
 namespace {
 
-constexpr std::size_t kMostSoughtInTick = 1 << 20;  // Ids, to all members together.
-
 Duration round_length(const Settings& settings) {
   return std::max(settings.orphan_time, settings.timeout) / kRoundsInOrphanTime;
 }
@@ -90,6 +88,7 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   const PeerId from = peer_at(link);
   shares.set_unreachable(from, false);
   ledger_.on_heard(from);
+  provisionals_.on_heard(from);
   if (const auto grant = message.as<wire::Grant>()) {
     shares.describe_to(from, grant->object.owner);
     return std::nullopt;
@@ -161,20 +160,14 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::Recorded& recorded) {
         ledger_.on_recorded(from, recorded.tag);
         frees_.on_recorded(from, recorded);
+        seeks_.on_recorded(from, recorded.tag);
         on_answer(from, recorded);
       },
       [&](const wire::AskJob& ask) {
         tell_of(ask.job, from);
         cluster_.peers.send(from, wire::Recorded{ask.tag});
       },
-      [&](const wire::RollCall& call) {
-        const Share& share = cluster_.shares.learn(call.share);
-        if (share.has_ended) tell_of(share, from);
-        frees_.on_roll_call(from, share);
-        take_changes();
-        reports_.on_roll_call(from, call);
-        return call.term != wire::kNoTerm;
-      },
+      [&](const wire::RollCall& call) { return on_roll_call(from, call); },
       [&](const wire::In<wire::Holdings>& report) { on_holdings(from, report); },
       [&](const wire::In<wire::HoldingsNoted>& noted) { reports_.on_noted(from, noted); },
       [&](const wire::AskShares& ask) { on_ask_shares(from, ask); },
@@ -184,8 +177,17 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
         if (steward != nullptr) steward->on_ask_refs(from, ask);
       },
       [&](const wire::In<wire::RefPage>& page) { on_answer(from, page); },
-      [&](const wire::In<wire::Seek>& seek) { on_seek(from, seek); },
+      [&](const wire::In<wire::Seek>& seek) { seeks_.answer(from, seek); },
       [&](const wire::ForgetShare& spent) { frees_.forget(spent.share); },
+      [&](const wire::In<wire::Commit>& commit) { provisionals_.on_commit(from, commit); },
+      [&](const wire::Committed& committed) {
+        const auto steward = stewards_.find(committed.share);
+        if (steward != stewards_.end()) steward->second->commits().on_committed(from, committed);
+      },
+      [&](const wire::In<wire::AskCommit>& ask) {
+        Steward* steward = steward_for(cluster_.shares.learn(ask.share));
+        if (steward != nullptr) steward->on_ask_commit(from, ask);
+      },
   };
   return wire::JobPeerKinds::dispatch(message, cases);
 }
@@ -219,6 +221,18 @@ bool Jobs::on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees) {
   return true;
 }
 
+// An heir with the founder's address is its next life.
+bool Jobs::on_roll_call(PeerId from, const wire::RollCall& call) {
+  const Share& share = cluster_.shares.learn(call.share);
+  if (share.has_ended) tell_of(share, from);
+  if (call.is_founder == 0 && cluster_.peers.address(from) == share.owner_node)
+    provisionals_.on_founder_lost(share);
+  frees_.on_roll_call(from, share);
+  take_changes();
+  reports_.on_roll_call(from, call);
+  return call.term != wire::kNoTerm;
+}
+
 void Jobs::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
   Share& share = cluster_.shares.learn(report.share);
   if (share.has_ended || report.lacks_job != 0) tell_of(share, from);
@@ -242,36 +256,6 @@ void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
   for_each_part(totals, wire::kMostShareTotals,
                 [&](auto part) { cluster_.peers.send(from, wire::ShareTotals{ask.tag}, part); });
   cluster_.peers.send(from, wire::Recorded{ask.tag});
-}
-
-void Jobs::on_seek(PeerId from, const wire::In<wire::Seek>& seek) {
-  const Address& self = cluster_.context.settings.self;
-  std::map<OwnerId, std::vector<std::uint64_t>> held;
-  std::vector<wire::Whereabouts> here;
-  for (std::uint16_t index = 0; const ObjectId& id : seek.items) {
-    const Copy* copy = cluster_.store.find(id);
-    if (copy != nullptr && copy->is_visible()) {
-      seek.tag == 0 ? held[id.owner].push_back(id.number) : here.push_back({index, self});
-    }
-    ++index;
-  }
-  for (const auto& [share, numbers] : held)
-    cluster_.peers.send(from, wire::Found{{share}, self}, numbers);
-  if (here.size() > wire::kMostItems) here.resize(wire::kMostItems);
-  if (!here.empty()) cluster_.peers.send(from, wire::Located{{}, seek.tag, 0}, here);
-}
-
-void Jobs::send_seeks() {
-  const std::vector<ObjectId> sought = cluster_.shares.take_sought();
-  if (sought.empty()) return;
-  // What does not fit is sought again later. Otherwise a long gather could queue gigabytes.
-  const std::vector<PeerId> nodes = cluster_.present();
-  const std::size_t most = std::max<std::size_t>(kMostSoughtInTick / nodes.size(), 1);
-  const auto some = std::span(sought).first(std::min(most, sought.size()));
-  for (const PeerId node : nodes | std::views::drop(1)) {
-    for_each_part(some, wire::kMostItems,
-                  [&](auto part) { cluster_.peers.send(node, wire::Seek{0}, part); });
-  }
 }
 
 // A node that is not running has no copy to drop, and knows of no job.
@@ -316,6 +300,7 @@ void Jobs::end(Share& share) {
   share.has_ended = true;
   share.idle_rounds = 0;
   share.damaged.clear();
+  share.provisional.clear();
   if (stewards_.contains(share.id) || frees_.keeps(share.id)) frees_.keep(share);
   frees_.sweep(share.id);
   reports_.forget(share.id);
@@ -348,6 +333,7 @@ void Jobs::take_changes() {
       share->changes.clear();
       frees_.sweep(id);
     } else if (!share->changes.empty() || share->check_round) {
+      provisionals_.on_changed(*share);
       reports_.on_changed(*share);
     }
   }
@@ -360,6 +346,7 @@ void Jobs::on_time() {
   if (ticks_.take_tick(now)) tick();
   if (rounds_.take_tick(now)) on_round();
   if (!orphaned_.empty()) drop_orphans();
+  if (provisionals_.has_work()) provisionals_.drop_some();
   has_swept_ = false;
 }
 
@@ -367,7 +354,8 @@ void Jobs::tick() {
   ledger_.tick();
   frees_.tick();
   reports_.tick();
-  send_seeks();
+  provisionals_.tick();
+  seeks_.tick();
   for (auto next = stewards_.begin(); next != stewards_.end();) {
     const OwnerId id = next->first;
     Steward& steward = *(next++)->second;
@@ -386,9 +374,10 @@ void Jobs::flush() {
   take_changes();
   if (frees_.has_work() && !std::exchange(has_swept_, true)) frees_.flush();
   reports_.flush();
+  seeks_.flush();
   const bool is_told = ledger_.is_told();
-  bool needs_ticks = !is_told || !calls_.empty() || cluster_.shares.has_sought() ||
-                     frees_.needs_ticks() || reports_.needs_ticks();
+  bool needs_ticks = !is_told || !calls_.empty() || seeks_.needs_ticks() || frees_.needs_ticks() ||
+                     reports_.needs_ticks() || provisionals_.needs_ticks();
   for (const auto& steward : std::views::values(stewards_)) {
     steward->flush();
     needs_ticks = needs_ticks || steward->needs_ticks();
@@ -410,7 +399,8 @@ bool Jobs::is_flushed() const {
 }
 
 Time Jobs::deadline() const {
-  const bool has_steps = frees_.has_work() || !orphaned_.empty();
+  const bool has_steps =
+      frees_.has_work() || !orphaned_.empty() || provisionals_.has_work() || seeks_.has_work();
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
   Time deadline = std::min({ticks_.deadline(), rounds_.deadline(), reports_.deadline()});
   for (const auto& [id, steward] : stewards_) deadline = std::min(deadline, steward->deadline());

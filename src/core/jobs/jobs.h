@@ -11,6 +11,7 @@
 #include "core/jobs/frees.h"
 #include "core/jobs/ledger.h"
 #include "core/jobs/reports.h"
+#include "core/jobs/seeks.h"
 #include "core/jobs/steward.h"
 
 namespace plasmid {
@@ -60,11 +61,10 @@ class Jobs {
   template <class Answer>
   bool on_answer(PeerId from, const Answer& answer);
   bool on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees);
+  bool on_roll_call(PeerId from, const wire::RollCall& call);
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   void on_ask_shares(PeerId from, const wire::AskShares& ask);
   void on_demote(const wire::In<wire::Demote>& demote);
-  void on_seek(PeerId from, const wire::In<wire::Seek>& seek);
-  void send_seeks();
   void tell_of(JobId job, PeerId node);
   void tell_of(const Share& share, PeerId node);
   Steward* steward_for(Share& share);
@@ -84,6 +84,8 @@ class Jobs {
   Ledger ledger_{cluster_};
   Frees frees_{cluster_};
   Reports reports_{cluster_};
+  Seeks seeks_{cluster_};
+  Provisionals provisionals_{cluster_};
   std::map<OwnerId, std::unique_ptr<Steward>> stewards_;
   std::map<std::pair<JobId, std::uint8_t>, OwnerId> own_;  // By job and copies.
   std::map<wire::Tag, Call*> calls_;

@@ -1,6 +1,7 @@
 #include "core/jobs/reports.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace plasmid::jobs {
 
@@ -98,6 +99,8 @@ void Reports::send(Share& share, Feed& feed) {
     feed.sent.push_back(feed.changes.back());
     holdings.push_back(describe(share, feed.changes.back()));
     feed.changes.pop_back();
+    if (feed.is_to_heir && share.provisional.contains(feed.sent.back()))
+      holdings.back().change = wire::Change::kGone;
     // The steward then forgets this home, though a scatter may still be on its way here.
     if (holdings.back().change == wire::Change::kGone) feed.omits_puts = false;
   }
@@ -148,6 +151,7 @@ void Reports::on_roll_call(PeerId from, const wire::RollCall& call) {
              .from = call.window.first,
              .window = call.window};
     feed->is_anew = held.has_had_copies;
+    feed->is_to_heir = call.is_founder == 0;
     const Share& share = *cluster_.shares.find(id);
     if (feed->is_anew) cluster_.peers.send(from, wire::Describe{share.route(), share.job});
   }
@@ -172,7 +176,7 @@ void Reports::on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted) 
     if (std::ranges::count(feed->changes, number) == 0) share.damaged.erase(number);
   }
   feed->tag = 0;
-  feed->is_anew = false;
+  feed->is_anew = feed->has_asked_recorders = false;
   const bool is_owed = feed->answered_call != feed->call || feed->must_speak || share.check_round;
   if (is_owed || feed->changes.empty() || feed->changes.size() >= wire::kMostHoldings) {
     return send(noted.share);
@@ -214,12 +218,30 @@ void Reports::flush() {
   for (const OwnerId id : std::exchange(pressing_, {})) send(id);
 }
 
+// A free may have overtaken these copies. The steward would say so, but its heir only after a
+// timeout. Copies that came later were not fetched before that free, so the oldest are enough.
+void Reports::ask_recorders(const Share& share, Feed& feed) {
+  const membership::Member* steward =
+      cluster_.roster.view().find(cluster_.peers.address(feed.to.node));
+  if (steward == nullptr || !steward->is_suspect() || feed.sent.empty()) return;
+  if (std::exchange(feed.has_asked_recorders, true)) return;
+  std::vector<ObjectId> ids;
+  for (const auto* numbers : {&feed.sent, &feed.changes}) {
+    for (const std::uint64_t number : *numbers | std::views::take(wire::kMostItems - ids.size()))
+      ids.push_back({share.id, number});
+  }
+  for (const PeerId node : cluster_.shares.recorders_of(share.owner_node)) {
+    if (node != feed.to.node) cluster_.peers.send(node, wire::Seek{0}, ids);
+  }
+}
+
 void Reports::tick() {
   const bool is_time = ++ticks_ % kReportWithin == 0;
   for (const OwnerId id : std::vector(busy_.begin(), busy_.end())) {
     Held& held = held_.at(id);
     bool must_send = is_time || held.feed_to(cluster_.shares.steward_of(id)) == nullptr;
     for (Feed& feed : held.feeds) {
+      ask_recorders(*cluster_.shares.find(id), feed);
       if (feed.tag == 0 || !cluster_.must_repeat(feed.to.node, feed.sent_at)) continue;
       for (const std::uint64_t number : std::exchange(feed.sent, {})) add_change(feed, number);
       feed.tag = feed.answered_call = 0;

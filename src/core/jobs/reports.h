@@ -49,6 +49,8 @@ class Reports {
     bool must_speak = false;
     bool is_anew = false;
     bool omits_puts = false;
+    bool is_to_heir = false;
+    bool has_asked_recorders = false;  // Since the steward's last answer.
     // The open message.
     wire::Tag tag = 0;
     Time sent_at{};
@@ -65,6 +67,7 @@ class Reports {
   Feed& feed_to_steward(OwnerId id, Held& held);
   static void add_change(Feed& feed, std::uint64_t number);
   void list_some(OwnerId id, Feed& feed);
+  void ask_recorders(const Share& share, Feed& feed);
   void send(OwnerId id);
   void send(Share& share, Feed& feed);
   wire::Holding describe(const Share& share, std::uint64_t number) const;

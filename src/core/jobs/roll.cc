@@ -28,12 +28,13 @@ void Roll::ask(PeerId node) {
   Member& asked = member(node);
   asked.asked_at = cluster_.context.now;
   awaited_.insert(node);
-  cluster_.peers.send(node, wire::RollCall{share_, asked.term, call_, window_});
+  cluster_.peers.send(node, wire::RollCall{share_, asked.term, call_, window_, is_founder_});
 }
 
 void Roll::recount(PeerId node) {
   member(node) = {cluster_.life_of(node), cluster_.next_tag() | (std::uint64_t{1} << 63), false};
   away_.erase(node);
+  silent_.erase(node);
   unrecorded_.erase(node);
   uncounted_.insert(node);
   quiet_for_ = 0;
@@ -61,7 +62,9 @@ void Roll::on_report(PeerId from, const wire::In<wire::Holdings>& report, bool i
   if (awaited_.contains(from)) quiet_for_ = 0;
   if (report.call > 0) uncounted_.erase(from);
   if (report.call >= call_) awaited_.erase(from);
-  if (is_calling_ && awaited_.empty()) end_call();
+  silent_.erase(from);
+  // Readers try the silent for themselves, so each call need not sit through their silence again.
+  if (is_calling_ && std::ranges::includes(silent_, awaited_)) end_call();
 }
 
 bool Roll::has_counted(PeerId node) const {
@@ -98,6 +101,7 @@ void Roll::begin_call() {
 void Roll::end_call() {
   is_calling_ = false;
   ended_call_ = call_;
+  silent_ = awaited_;
 }
 
 std::vector<PeerId> Roll::unheard() const {

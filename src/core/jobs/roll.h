@@ -7,6 +7,7 @@
 // began would have reported it, whether it still had it or not.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -30,7 +31,9 @@ class Roll {
   bool is_complete() const { return uncounted_.empty() && unrecorded_.empty() && knows_members(); }
   bool has_counted(PeerId node) const;
   // The census is still getting somewhere, so a repair now might be needless.
-  bool is_counting() const { return !uncounted_.empty() && quiet_for_ < kAskAfter; }
+  bool is_counting() const {
+    return quiet_for_ < kAskAfter && !std::ranges::includes(silent_, uncounted_);
+  }
   // Whether a whole call has passed without a report of the object. If not, one is made.
   bool has_missed(std::uint64_t number);
   // Some of the members that may have copies of which this steward has no record.
@@ -67,6 +70,7 @@ class Roll {
   std::set<PeerId> uncounted_;
   std::set<PeerId> unrecorded_;  // There was no heap for all that they reported.
   std::set<PeerId> awaited_;     // They have yet to answer the latest call.
+  std::set<PeerId> silent_;      // Those of them that have let a whole call pass without a word.
   std::uint64_t call_ = 1;
   std::uint64_t ended_call_ = 0;
   bool is_calling_ = false;

@@ -61,6 +61,7 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
         directory_.on_holdings(cluster_.peers.address(from), live, report.is_anew != 0,
                                copies_of(share_.id), cluster_.context.now);
     roll_.on_report(from, report, may_adopt && is_recorded);
+    commits_.on_holdings();
   }
   cluster_.peers.send(from, wire::HoldingsNoted{share_.id, report.tag, 1}, freed);
 }
@@ -83,6 +84,11 @@ void Steward::free_some() {
     if (run.first >= run.end) unapplied_.pop_front();
   }
   directory_.abandon(freed, cluster_.context.now);
+}
+
+// Only a restart puts an heir at the founder's address, and its roll call tells the holder so.
+void Steward::on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask) {
+  is_founder_ ? commits_.on_ask(from, ask) : roll_.recount(from);
 }
 
 void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
@@ -146,6 +152,7 @@ bool Steward::on_message(const wire::Message& message) {
     return true;
   }
   if (const auto leaving = message.as<wire::Leaving>()) return on_leaving(*leaving);
+  if (const auto request = message.as<wire::Replicate>()) commits_.on_request(*request);
   // An answer that names no share leaves it to the caller to tell the holders.
   if (const auto free = message.as<wire::Free>(); free && !roll_.is_complete()) {
     cluster_.peers.send(cluster_.peers.id_of(free->route.node), wire::Freed{{}, free->tag});
@@ -172,6 +179,8 @@ bool Steward::pass_on(const wire::Message& message) {
     const PeerId holder = cluster_.peers.id_of(drop->route.node);
     if (!cluster_.is_absent(holder) && roll_.has_counted(holder)) roll_.recount(holder);
   }
+  if (const auto answer = message.as<wire::Replicated>(); answer && commits_.holds_back(*answer))
+    return true;
   if (const auto demote = message.as<wire::Demote>()) {
     hinted_.insert(demote->route.node);
     hint_again_at_ =
@@ -225,6 +234,7 @@ std::optional<wire::NumberRange> Steward::tick() {
   constexpr std::uint64_t kWindow = 16'384;
   constexpr wire::NumberRange kFirstWindow{0, kWindow};
   roll_.tick();
+  commits_.tick();
   if (window_.is_all()) return must_pass_again_ ? std::optional(kFirstWindow) : std::nullopt;
   if (!is_passing_) {
     if (!must_pass_again_ || ++stuck_for_ < kAskAfter) return std::nullopt;

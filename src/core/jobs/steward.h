@@ -11,6 +11,7 @@
 #include <deque>
 #include <span>
 
+#include "core/jobs/commits.h"
 #include "core/jobs/roll.h"
 #include "owner/directory.h"
 
@@ -23,11 +24,13 @@ class Steward {
   Buffer& inbox() { return heard_; }
   Directory& directory() { return directory_; }
   Roll& roll() { return roll_; }
+  Commits& commits() { return commits_; }
   bool is_founder() const { return is_founder_; }
   bool knows_all() const { return is_founder_ || roll_.is_complete(); }
 
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   void on_freed(std::span<const NumberSet::Run> runs);
+  void on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask);
   void on_ask_refs(PeerId from, const wire::AskRefs& ask);
 
   // Passes messages both ways between the directory and its Worker.
@@ -37,7 +40,9 @@ class Steward {
   void on_new_view();
   // Returns the window with which to begin anew, if any.
   std::optional<wire::NumberRange> tick();
-  bool needs_ticks() const { return roll_.needs_ticks() || is_passing_ || must_pass_again_; }
+  bool needs_ticks() const {
+    return roll_.needs_ticks() || commits_.needs_ticks() || is_passing_ || must_pass_again_;
+  }
   // A loss may have come after an earlier window's turn.
   bool& must_pass_again() { return must_pass_again_; }
   // True once it has been empty for --orphan-time, and nothing can be put into it.
@@ -61,6 +66,7 @@ class Steward {
   Buffer said_;
   Directory directory_;
   Roll roll_;
+  Commits commits_{cluster_, directory_, heard_, said_};
   std::deque<NumberSet::Run> unapplied_;  // Frees that the directory has yet to hear of.
   std::set<Address> hinted_;              // The holders that have been sent a Demote lately.
   Time hint_again_at_ = kNever;

@@ -62,8 +62,6 @@ void Deadlines::check_each(const Call& stream) {
 // A push is a fetch by its destination, which the sender can serve too. Pushes become visible in
 // order, so one whose object has arrived may still wait.
 Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
-  // A job's put may try one node after another, as a worker's copies do.
-  if (call.kind == Call::Kind::kSeal && item.object.owner.job != nullptr) return kNever;
   if (!call.is_sending()) return reading_decided_since(call, item);
   const Path path{call.node, item.reader};
   const Presence& there = item.object.presences.at(item.reader);
@@ -100,8 +98,7 @@ Time Deadlines::reading_decided_since(const Call& call, const Call::Item& item) 
   return std::min(owner_lost, was_away ? std::max(lost, owner_back) : lost);
 }
 
-// Any member may have a job's object, or have to record its free. So one that falls silent during
-// the call must be waited for (2b).
+// A free needs some other member, so one that falls silent during it must be waited for (2b).
 Time Deadlines::decided_since_without_owner(const Call& call, const Call::Item& item) const {
   Time since = call.start;
   if (call.kind == Call::Kind::kGet || call.kind == Call::Kind::kPush) {
@@ -110,7 +107,7 @@ Time Deadlines::decided_since_without_owner(const Call& call, const Call::Item& 
       const bool is_crowded = crowding_[call.node] >= run_.now() - run_.scenario.timeout;
       return is_crowded ? kNever : here.stays.back().begin;
     }
-    since = std::max(since, lost_since(item));
+    return std::max(since, lost_since(item));
   }
   for (NodeId node = 0; node < run_.scenario.nodes && since != kNever; ++node)
     since =

@@ -10,11 +10,24 @@ namespace {
 
 bool is_sound(const Presence& holder) { return holder.is_visible() && !holder.was_damaged; }
 
+// A founder is held to all that is asked of an owner. JobChecks judges its heirs.
+bool has_lost_founder(const Object& object) {
+  if (object.owner.job == nullptr) return false;
+  const auto there = object.presences.find(object.owner.node);
+  return there == object.presences.end() || there->second.node_died != kNever;
+}
+
 }  // namespace
 
 void Durability::judge_locations(const Call& call, const Object& object,
                                  std::span<const Address> named) {
-  if (object.owner.job != nullptr) return;
+  // A caller that has the founder down asks an heir.
+  const Time viewed = call.start - (2 * run_.scenario.timeout);
+  if (has_lost_founder(object) || (object.owner.job != nullptr &&
+                                   outages_.longest_break({call.node, object.owner.node}, viewed) >=
+                                       run_.scenario.timeout / 2)) {
+    return;
+  }
   for (const auto& [node, holder] : object.presences) {
     const bool is_named = std::ranges::find(named, address_of(node)) != named.end();
     if (is_named && should_be_missed(holder, call.start)) {
@@ -46,9 +59,17 @@ bool Durability::should_be_missed(const Presence& holder, Time asked) const {
   return is_gone || outages_.broken_since(object.path_to_owner(holder.node)) < long_ago;
 }
 
+bool Durability::may_have_had_heir(const Object& object) const {
+  for (NodeId node = 0; node < run_.scenario.nodes && object.owner.job != nullptr; ++node) {
+    if (outages_.longest_break({node, object.owner.node}, Time{}) >= run_.scenario.timeout / 2)
+      return true;
+  }
+  return has_lost_founder(object);
+}
+
 void Durability::check_homes() {
   for (const Object& object : catalog_.objects()) {
-    if (object.owner.job != nullptr) continue;  // An heir cannot know its home.
+    if (may_have_had_heir(object)) continue;  // An heir cannot know its home.
     if (!object.is_home_unharmed() || !object.presences.at(node_at(object.ref.home)).was_demoted)
       continue;
     run_.violate("2a home kept", "{} is no primary at home", short_name(object.ref.id));
@@ -59,7 +80,7 @@ void Durability::check_homes() {
 std::string Durability::unrepaired() const {
   if (!run_.scenario.is_roomy()) return {};
   for (const Object& object : catalog_.objects()) {
-    if (!object.is_live() || object.copies == 1 || object.owner.job != nullptr) continue;
+    if (!object.is_live() || object.copies == 1 || has_lost_founder(object)) continue;
     const std::uint64_t primaries = object.count_holders([&](const Presence& holder) {
       return holder.primary_until == kNever && is_within_reach(object, holder.node);
     });

@@ -77,6 +77,13 @@ TEST_F(Heirs, AReportFromANodeThatNoCallHasAskedVoidsTheCall) {
   EXPECT_TRUE(look_up(5).is_complete);
 }
 
+TEST_F(Heirs, ARecorderTellsAReaderThatSeeksAFreedObject) {
+  hear(2, encoded(wire::RecordFrees{share_, 1, 1}, {{0, 1, 1 << 5}}));
+  hear(9, encoded(wire::Seek{0}, {{share_.owner, 4}, {share_.owner, 5}}));
+  EXPECT_THAT(take<wire::RecordFrees>(sent_to(9)).at(0).items,
+              testing::ElementsAre(NumberSet::Run{0, 1, 1 << 5}));
+}
+
 TEST_F(Heirs, OneThatIsShortOfHeapRepairsEveryObjectAndClearsNoDoubt) {
   gauge_.reading = {100 * kMiB, 4 * kMiB};
   Numbers held;

@@ -192,7 +192,7 @@ const Table kOfJobs{
     {302, {48, 24}},  // RecordFrees
     {303, {16, 0}},   // Recorded
     {304, {16, 0}},   // AskJob
-    {305, {64, 0}},   // RollCall
+    {305, {72, 0}},   // RollCall
     {306, {72, 32}},  // Holdings
     {307, {24, 8}},   // HoldingsNoted
     {308, {16, 0}},   // AskShares
@@ -200,7 +200,10 @@ const Table kOfJobs{
     {310, {48, 0}},   // AskRefs
     {311, {32, 72}},  // RefPage
     {312, {8, 0}},    // ForgetShare
-    {313, {8, 16}},   // Seek
+    {313, {16, 16}},  // Seek
+    {314, {16, 8}},   // Commit
+    {315, {24, 0}},   // Committed
+    {316, {32, 8}},   // AskCommit
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

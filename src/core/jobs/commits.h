@@ -1,0 +1,90 @@
+// The commit of a put with several copies. The copies that it sends to other nodes are provisional:
+// no heir hears of them, and their holder drops them once the founder is dead. So a put whose node
+// dies leaves nothing, unless it dies in this last round trip.
+//
+// That costs no saved object, since a put returns only when each holder that it counts on has
+// confirmed the commit. Any use of a copy that needs its ref, or a vouch, commits it too.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "core/jobs/cluster.h"
+#include "owner/directory.h"
+
+namespace plasmid::jobs {
+
+// The founder's side. It holds back the Directory's answers to Replicate.
+class Commits {
+ public:
+  // `to_directory` takes a request whose holders have changed, and `to_worker` the answers.
+  Commits(Cluster& cluster, const Directory& directory, Buffer& to_directory, Buffer& to_worker)
+      : cluster_(cluster),
+        directory_(directory),
+        to_directory_(to_directory),
+        to_worker_(to_worker) {}
+
+  void on_request(const wire::In<wire::Replicate>& request);
+  // False if the answer may pass.
+  bool holds_back(const wire::In<wire::Replicated>& answer);
+  void on_committed(PeerId from, const wire::Committed& committed);
+  void on_ask(PeerId from, const wire::In<wire::AskCommit>& ask);
+  // A holder that has refused goes on to report what it lacks.
+  void on_holdings();
+  void tick();
+  bool needs_ticks() const { return !puts_.empty(); }
+
+ private:
+  struct Put {
+    wire::Replicate request;
+    std::vector<std::uint64_t> numbers;
+    NumberSet all;
+    Time asked_at;
+    std::vector<Failure> outcomes{};
+    std::map<Address, std::vector<std::uint64_t>> awaited{};
+    wire::Tag round = 0;
+    Time sent_at{};
+    bool was_refused = false;
+  };
+
+  void send(const Put& put, const Address& holder);
+  bool starts_again(Put& put);
+  bool is_open(std::uint64_t number) const;
+
+  Cluster& cluster_;
+  const Directory& directory_;
+  Buffer& to_directory_;
+  Buffer& to_worker_;
+  std::map<wire::Tag, Put> puts_;
+};
+
+// The holder's side. Share::provisional has the numbers.
+class Provisionals {
+ public:
+  explicit Provisionals(Cluster& cluster) : cluster_(cluster) {}
+
+  void on_changed(const Share& share);
+  void on_commit(PeerId from, const wire::In<wire::Commit>& commit);
+  void on_heard(PeerId node);
+  void on_founder_lost(const Share& share);
+  void tick();
+  bool needs_ticks() const { return !founders_.empty(); }
+  void drop_some();
+  bool has_work() const { return !doomed_.empty(); }
+
+ private:
+  struct Founder {
+    std::set<OwnerId> shares;
+    Ticks age = 0;
+    Ticks silent_for = 0;
+  };
+
+  void ask(PeerId founder, Share& share);
+
+  Cluster& cluster_;
+  std::map<PeerId, Founder> founders_;
+  std::vector<ObjectId> doomed_;
+};
+
+}  // namespace plasmid::jobs
