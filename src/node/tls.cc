@@ -1,5 +1,6 @@
 #include "node/tls.h"
 
+#include <malloc.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -98,6 +99,39 @@ struct TlsCallbacks {
 
 namespace {
 
+// OpenSSL allocates a buffer for each record, and all threads share one heap with one lock. So each
+// thread keeps the last such buffer that it freed.
+class RecordBuffers {
+ public:
+  // False if OpenSSL has allocated already, which costs only time.
+  static bool install() { return CRYPTO_set_mem_functions(allocate, reallocate, release) == 1; }
+
+ private:
+  static constexpr std::size_t kSize = kRecordBytes + (2 * kKiB);
+  using Kept = std::unique_ptr<void, decltype([](void* memory) { std::free(memory); })>;
+
+  static Kept& kept() {
+    thread_local Kept buffer;
+    return buffer;
+  }
+  static void* allocate(std::size_t size, const char* /*file*/, int /*line*/) {
+    if (size <= kRecordBytes || size > kSize) return std::malloc(size);
+    return kept() ? kept().release() : std::malloc(kSize);
+  }
+  static void* reallocate(void* memory, std::size_t size, const char* /*file*/, int /*line*/) {
+    return std::realloc(memory, size);
+  }
+  static void release(void* memory, const char* /*file*/, int /*line*/) {
+    const bool is_for_record = malloc_usable_size(memory) / kKiB == kSize / kKiB;
+    is_for_record ? kept().reset(memory) : std::free(memory);
+  }
+};
+
+SSL_CTX* new_context() {
+  std::ignore = RecordBuffers::install();
+  return SSL_CTX_new(TLS_method());
+}
+
 bool configure(SSL_CTX* context) {
   SSL_CTX_set_psk_use_session_callback(context, TlsCallbacks::offer_key);
   SSL_CTX_set_psk_find_session_callback(context, TlsCallbacks::find_key);
@@ -118,7 +152,7 @@ bool configure(SSL_CTX* context) {
 // Null if it cannot be made. A node without --encrypt never asks, and so never sets OpenSSL up.
 SSL_CTX* shared_context() {
   using Context = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
-  static const Context context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  static const Context context(new_context(), SSL_CTX_free);
   static const bool is_configured = context && configure(context.get());
   return is_configured ? context.get() : nullptr;
 }
@@ -163,7 +197,7 @@ int Tls::note_failure(int result) {
 Tls::Progress Tls::shake_hands() {
   if (!ssl_) return Progress::kFailed;
   ERR_clear_error();
-  const int result = SSL_do_handshake(ssl_.get());
+  const int result = socket_.add_to_batch([this] { return SSL_do_handshake(ssl_.get()); });
   const bool is_sent = socket_.flush();
   if (result == 1)
     return is_sent && SSL_session_reused(ssl_.get()) == 1 ? Progress::kDone : Progress::kFailed;
@@ -171,14 +205,7 @@ Tls::Progress Tls::shake_hands() {
   return waits && is_sent ? Progress::kWaiting : Progress::kFailed;
 }
 
-// OpenSSL would otherwise free its buffer after each record of a batch, and allocate it again.
-void Tls::keep_buffers(bool keeps) {
-  keeps ? SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS)
-        : SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
-}
-
 os::Received Tls::receive(std::span<const MutableBytes> places) {
-  const std::lock_guard lock(mutex_);
   ERR_clear_error();
   const os::Received received = decrypt_into(places);
   socket_.end_reading();
@@ -193,37 +220,43 @@ os::Received Tls::decrypt_into(std::span<const MutableBytes> places) {
   for (const MutableBytes place : places) room += place.size();
   ssize_t total = 0;
   for (MutableBytes place : places) {
-    for (std::size_t count = 0; !place.empty(); place = place.subspan(count)) {
+    for (ssize_t count = 0; !place.empty(); place = place.subspan(count)) {
       socket_.allow_read_ahead(room - std::min(room, kInOpenSsl));
-      keep_buffers(socket_.has_read_ahead());
-      if (SSL_read_ex(ssl_.get(), place.data(), place.size(), &count) != 1) {
+      count = decrypt(place);
+      if (count < 0) {
         // The end of a connection stays readable, so what came before it can be reported first.
-        errno = note_failure(0);
         const bool is_failure = errno == EBADMSG || (total == 0 && errno != ESHUTDOWN);
         return {is_failure ? -1 : total, false};
       }
-      total += static_cast<ssize_t>(count);
+      total += count;
       room -= count;
     }
   }
   return {total, true};
 }
 
+// Gives -1 and an errno on failure.
+ssize_t Tls::decrypt(MutableBytes place) {
+  const std::lock_guard lock(lock_);
+  std::size_t count = 0;
+  if (SSL_read_ex(ssl_.get(), place.data(), place.size(), &count) == 1)
+    return static_cast<ssize_t>(count);
+  errno = note_failure(0);
+  return -1;
+}
+
 // A batch counts as sent only once the socket has taken all of it.
 ssize_t Tls::send(Bytes head, std::span<const Extent> payload, Bytes memory) {
-  const std::lock_guard lock(mutex_);
   if (!socket_.flush()) return -1;
   if (batched_ > 0) return static_cast<ssize_t>(std::exchange(batched_, 0));
   ERR_clear_error();
-  socket_.begin_batch();
   bool is_sound = true;
   TlsRecords records(head, payload, memory);
-  for (bool is_last = records.is_used_up(); is_sound && !is_last;) {
+  while (is_sound && !records.is_used_up() && batched_ < TlsSocket::kBatchBytes) {
     const Bytes record = records.next();
     batched_ += record.size();
-    is_last = records.is_used_up() || batched_ >= TlsSocket::kBatchBytes;
-    keep_buffers(!is_last);
-    is_sound = encrypt(record);
+    const std::lock_guard lock(lock_);
+    is_sound = socket_.add_to_batch([&] { return encrypt(record); });
   }
   const bool is_sent = socket_.flush();
   if (!is_sound) errno = ECONNRESET;
@@ -241,7 +274,7 @@ bool Tls::encrypt(Bytes record) {
 }
 
 bool Tls::hides_input() {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(lock_);
   return SSL_has_pending(ssl_.get()) == 1 && !os::is_readable(socket_.get());
 }
 

@@ -6,8 +6,8 @@
 #include <openssl/types.h>
 
 #include <memory>
-#include <mutex>
 
+#include "node/brief_lock.h"
 #include "node/tls_socket.h"
 #include "os/tcp.h"
 #include "wire/handshake.h"
@@ -44,13 +44,13 @@ class Tls {
   friend struct TlsCallbacks;
 
   int note_failure(int result);
-  void keep_buffers(bool keeps);
+  ssize_t decrypt(MutableBytes place);
   os::Received decrypt_into(std::span<const MutableBytes> places);
   bool encrypt(Bytes record);
 
   const wire::Key key_;
   TlsSocket socket_;
-  std::mutex mutex_;
+  BriefLock lock_;  // Of `ssl_`. It is taken for each record, so neither direction waits long.
   std::unique_ptr<SSL, FreeSsl> ssl_;
   std::uint64_t records_under_key_ = 0;
   std::size_t batched_ = 0;  // Plaintext that has been encrypted, and not yet reported as sent.

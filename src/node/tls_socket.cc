@@ -9,6 +9,11 @@
 #include "os/tcp.h"
 
 namespace plasmid {
+namespace {
+
+thread_local Buffer batch_to_send;
+
+}  // namespace
 
 struct TlsSocketCallbacks {
   static TlsSocket& of(BIO* bio) { return *static_cast<TlsSocket*>(BIO_get_data(bio)); }
@@ -21,7 +26,7 @@ struct TlsSocketCallbacks {
   }
 
   static int write(BIO* bio, const char* bytes, int size) {
-    extend(*of(bio).written_, std::as_bytes(std::span(bytes, size)));
+    if (of(bio).is_adding_) extend(batch_to_send, std::as_bytes(std::span(bytes, size)));
     return size;
   }
 
@@ -60,18 +65,13 @@ ssize_t TlsSocket::read(MutableBytes place) {
   return std::min(count, std::ssize(place));
 }
 
-void TlsSocket::begin_batch() {
-  thread_local Buffer batch;
-  batch.clear();
-  written_ = &batch;
-}
-
 bool TlsSocket::flush() {
-  const Buffer& written = *std::exchange(written_, &unsent_);
+  const Buffer& written = unsent_.empty() ? batch_to_send : unsent_;
   if (written.empty()) return true;
   const ssize_t count = send(socket_, written.data(), written.size(), MSG_NOSIGNAL);
   const int error = count < 0 ? errno : EAGAIN;
   unsent_ = Buffer(written.begin() + std::max<ssize_t>(count, 0), written.end());
+  batch_to_send.clear();
   errno = error;
   return unsent_.empty();
 }

@@ -33,9 +33,16 @@ class TlsSocket {
     ahead_ = {};
   }
 
-  // What OpenSSL writes waits for flush(). From begin_batch() until then, it does so in the
-  // thread's buffer. REQUIRES: the last flush() succeeded.
-  void begin_batch();
+  // What OpenSSL writes during the call waits in the thread's buffer. At other times it writes only
+  // the alert with which a connection ends, and that is dropped.
+  // REQUIRES: the last flush() succeeded, and the next comes before this thread turns elsewhere.
+  template <class Call>
+  auto add_to_batch(Call call) {
+    is_adding_ = true;
+    const auto result = call();
+    is_adding_ = false;
+    return result;
+  }
   // False, with errno, unless all has been sent.
   bool flush();
 
@@ -48,8 +55,8 @@ class TlsSocket {
   std::size_t read_ahead_ = 0;
   Bytes ahead_;
   bool has_ended_ = false;
+  bool is_adding_ = false;
   Buffer unsent_;
-  Buffer* written_ = &unsent_;
 };
 
 }  // namespace plasmid
