@@ -44,10 +44,6 @@ class Connection {
   ssize_t send(int socket, Bytes head, std::span<const Extent> payload = {},
                const os::StoreFile& store = {});
 
-  // How many plain bytes one of these counts as, when the node decides whether it needs more
-  // threads. One thread moves about half as many in TLS, and must get help well before its limit.
-  std::uint64_t weight_of_a_byte() const { return tls_ ? 4 : 1; }
-
   // If so, the reader must go on receiving: a poll of the socket would not wake it.
   bool hides_input() { return tls_ && tls_->hides_input(); }
 

@@ -1,4 +1,5 @@
 // The real Hasher. Its threads start as jobs come, and end when they have had none for a moment.
+// All but one give way when cores are short, since they would delay the transfers beside them.
 #pragma once
 
 #include <condition_variable>
@@ -27,6 +28,7 @@ class HashThreads final : public Hasher, private os::Poller::Handler {
 
   void on_ready(bool readable, bool writable) override;
   void start_thread();
+  bool must_give_way(Duration waited);
   void work(const std::stop_token& stop, Thread& self);
 
   Checks& checks_;
@@ -36,6 +38,9 @@ class HashThreads final : public Hasher, private os::Poller::Handler {
   std::condition_variable_any has_jobs_;
   std::deque<HashJob*> waiting_;
   std::size_t unfinished_ = 0;
+  std::size_t running_ = 0;
+  std::size_t allowed_ = most_;
+  Time allowed_at_;  // When `allowed_` last changed.
   std::vector<HashJob*> done_;
   std::list<Thread> threads_;
 };

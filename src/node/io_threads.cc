@@ -12,13 +12,10 @@ namespace plasmid {
 namespace {
 
 constexpr Duration kReviewEvery = std::chrono::milliseconds(5);
-// Bytes a second, in and out together. This is a little more than a link of 10 Gbit/s can carry.
-// One thread fills such a link, and more would only add CPU time.
-constexpr double kFastRate = 2.7e9;
-// Small pieces cost more for each byte, so they fill a core at a lower rate. At less than this one,
-// the core is busy with decisions, which no helper can share.
-constexpr double kBusyRate = 0.5e9;
-constexpr double kBusyCore = 0.9;
+// Bytes a second, in and out together. Below this, slow system calls show only a crowded machine.
+constexpr double kLeastRateForHelpers = 0.4e9;
+// Of its time, for moving bytes. The rest goes on decisions, which no helper can share.
+constexpr double kShareOfThread = 0.5;
 constexpr Duration kHelpersStay = std::chrono::seconds(1);
 constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link, between two reviews.
 
@@ -73,21 +70,28 @@ void IoThreads::run_once(os::Poller& poller, Time latest) {
   host_.serve(poller);
 }
 
-void IoThreads::note_moved(Socket& socket, std::uint64_t bytes) {
+void IoThreads::note_moved(Socket& socket, std::uint64_t bytes, Duration took) {
   bytes_ += bytes;
+  moving_ += took;
   socket.bytes += bytes;
   if (socket.bytes >= kLeastToDeal) enlist(carrying_, socket);
 }
 
+// One thread at a time reads a link, so a single busy link has no use for helpers.
+std::size_t IoThreads::threads_needed(Duration elapsed) const {
+  const double rate = static_cast<double>(bytes_) / in_seconds(elapsed);
+  if (rate < kLeastRateForHelpers || carrying_.size() <= 1) return 1;
+  const double cores = in_seconds(moving_) / in_seconds(elapsed);
+  return std::min(full_size_, 1 + static_cast<std::size_t>(cores / kShareOfThread));
+}
+
 void IoThreads::review(Time now) {
-  const std::chrono::duration<double> elapsed = now - std::exchange(reviewed_at_, now);
-  const double rate = static_cast<double>(std::exchange(bytes_, 0)) / elapsed.count();
-  const Duration spent = os::cpu_time();
-  const double cores = (spent - std::exchange(cpu_time_, spent)) / elapsed;
-  // One thread at a time reads a link, so a single busy link has no use for helpers.
-  if ((rate >= kFastRate || (rate >= kBusyRate && cores >= kBusyCore)) && carrying_.size() > 1)
-    helpers_needed_until_ = now + kHelpersStay;
-  const std::size_t wanted = is_size_fixed_ || now < helpers_needed_until_ ? full_size_ : 1;
+  const Duration elapsed = now - std::exchange(reviewed_at_, now);
+  const std::size_t needed = is_size_fixed_ ? full_size_ : threads_needed(elapsed);
+  bytes_ = 0;
+  moving_ = {};
+  if (2 * needed > size()) helpers_needed_until_ = now + kHelpersStay;
+  const std::size_t wanted = now < helpers_needed_until_ ? std::max(needed, size()) : needed;
   while (size() < wanted && start_helper()) {
   }
   while (size() > wanted) stop_helper();

@@ -1,5 +1,6 @@
-// The node's threads. A node has one until it moves payload fast. It then starts its helpers, all
-// at once, and deals the busy links among them. They end after a second of slower traffic.
+// The node's threads. A node has one until it moves payload fast. It then starts as many helpers
+// as that keeps half busy, and deals the busy links among them. They end after a second of slower
+// traffic.
 //
 // All run the same loop under the CoreLock, and differ only in the sockets that they poll. So the
 // thread that reads a block also checks it, decides what follows and sends that, and no byte or
@@ -13,38 +14,23 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "node/brief_lock.h"
 #include "os/poller.h"
+#include "os/process.h"
 
 namespace plasmid {
 
 // Only the thread that holds this lock may touch the Core, or the shell around it. So decisions are
 // made one at a time and need no locks of their own. A thread releases it only to sleep, or for an
 // UnlockedIo.
-class CoreLock {
+class CoreLock : public BriefLock {
  public:
-  // Spins first. The lock is held for microseconds, which is less than it costs to sleep and be
-  // woken.
-  void lock() {
-    constexpr int kTries = 2000;
-    for (int i = 0; i < kTries; ++i) {
-      if (mutex_.try_lock()) return;
-#ifdef __x86_64__
-      __builtin_ia32_pause();
-#endif
-    }
-    mutex_.lock();
-  }
-  void unlock() { mutex_.unlock(); }
-
   template <class Work>
   void unlock_for(Work work) {
     unlock();
     work();
     lock();
   }
-
- private:
-  std::mutex mutex_;
 };
 
 // Lets a thread move bytes in one direction of one link while it does not hold the CoreLock. The
@@ -67,6 +53,9 @@ class UnlockedIo {
   // yet.
   void wait() { const std::lock_guard lock(working_); }
 
+  // How long the last work took.
+  Duration took() const { return took_; }
+
   // False if the UnlockedIo was destroyed meanwhile, and so was its link. REQUIRES: !is_under_way()
   template <class Work>
   [[nodiscard]] bool run(CoreLock& lock, Work work) {
@@ -74,7 +63,9 @@ class UnlockedIo {
     destroyed_ = &destroyed;
     working_.lock();
     lock.unlock_for([&] {
+      const Time start = os::now();
       work();
+      took_ = os::now() - start;
       working_.unlock();
     });
     if (!destroyed) destroyed_ = nullptr;
@@ -83,6 +74,7 @@ class UnlockedIo {
 
  private:
   std::mutex working_;
+  Duration took_{};
   // Points into the stack of the thread that is doing the work.
   bool* destroyed_ = nullptr;
 };
@@ -126,7 +118,7 @@ class IoThreads {
   void stop() { stopping_ = true; }
 
   CoreLock& core_lock() { return core_lock_; }
-  void note_moved(Socket& socket, std::uint64_t bytes);
+  void note_moved(Socket& socket, std::uint64_t bytes, Duration took);
 
  private:
   struct Thread {
@@ -153,6 +145,7 @@ class IoThreads {
 
   void run_once(os::Poller& poller, Time latest);
   void review(Time now);
+  std::size_t threads_needed(Duration elapsed) const;
   void deal_sockets();
   void move(Socket& socket, std::size_t thread);
   bool start_helper();
@@ -168,8 +161,8 @@ class IoThreads {
 
   List<Socket, Carrying> carrying_;
   std::uint64_t bytes_ = 0;
+  Duration moving_{};  // The time that those took, on all threads.
   Time reviewed_at_;
-  Duration cpu_time_{};  // Of the process, then.
   Time helpers_needed_until_;
 };
 

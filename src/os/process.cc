@@ -163,9 +163,9 @@ void use_one_heap() { mallopt(M_ARENA_MAX, 1); }
 
 void trim_heap() { malloc_trim(0); }
 
-Duration cpu_time() {
+Duration cpu_time_of_thread() {
   timespec spent{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &spent);
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &spent);
   return std::chrono::seconds(spent.tv_sec) + std::chrono::nanoseconds(spent.tv_nsec);
 }
 
@@ -174,6 +174,9 @@ void raise_descriptor_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  constexpr rlim_t kUsualMost = 4096;
+  const Fd any(open("/", O_PATH | O_CLOEXEC));
+  const Fd highest(fcntl(any.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsualMost) - 1));
 }
 
 // A new descriptor gets the lowest free number, so the reserve is the numbers just below the limit.

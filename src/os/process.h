@@ -61,9 +61,10 @@ void use_one_heap();
 // Gives the heap's free pages back to the system.
 void trim_heap();
 
-// Of all the threads of this process.
-Duration cpu_time();
+Duration cpu_time_of_thread();
 
+// Also enlarges the kernel's table of descriptors. Once a process has threads, each doubling of
+// that table stops the caller for tens of milliseconds.
 void raise_descriptor_limit();
 // Whether connections of one kind, which have `held` descriptors, may take another. Each kind
 // leaves half as many free as it holds, up to 128, so that no crowd keeps the node from opening a
