@@ -48,6 +48,12 @@ const Ref& to_ref(nb::handle object);
 std::vector<Ref> to_refs(nb::handle iterable);
 std::vector<Ref> one_or_many_refs(nb::handle object);
 
+bool is_closed(nb::handle store);
+nb::list to_dicts(const std::vector<Owned>& all);
+// The arguments of plasmid.Job.
+nb::tuple fields_of(const Job& job);
+nb::list fields_of_each(const std::vector<Job>& jobs);
+
 // As this process's connections call the node, or else its address in digits. It never waits.
 nb::object name_of_node(const Address& node);
 
@@ -57,9 +63,17 @@ nb::object to_memoryview(View view);
 // An iterator of (ref, view). `timeout` is for each step.
 nb::object to_iterator(Stream stream, std::optional<double> timeout);
 
-// `client` must live for as long as these do.
-nb::object to_draft(Draft draft, Client& client, bool detached);
+nb::object to_draft(Draft draft, nb::handle store, bool detached);
+// `client` must live for as long as this does.
 nb::object to_scope(Client& client);
+
+// Draft.seal in two halves. The first raises unless the draft is open.
+struct Sealing {
+  std::shared_ptr<Draft> draft;
+  bool is_detached;
+};
+Sealing begin_seal(nb::handle draft);
+void end_seal(nb::handle draft, const Ref& ref);
 
 // The innermost open scope on `client` that the caller is inside, or None. But `rival`, if that is
 // an open scope that was entered later.
@@ -67,5 +81,7 @@ nb::object innermost_scope(const Client& client, const nb::object& rival);
 
 // Gives new objects to the caller's innermost scope on `client`, if it has one.
 void add_to_scope(Client& client, std::span<const Result<Ref>> made);
+// The same for a call that began in `scope`, which may have ended since, or be None.
+void add_to_heir_of(const nb::object& scope, std::span<const Result<Ref>> made);
 
 }  // namespace plasmid::python

@@ -73,7 +73,7 @@ auto blocking(Timeout timeout, Call call, bool may_be_quick = false) {
   Unlocked unlocked(!may_be_quick);
   wait.before_waiting = [&unlocked] { unlocked.unlock(); };
   wait.interrupted = [&unlocked] { return unlocked.signal_raised(); };
-  const TicketUse ticket(wait);
+  tie_to_ticket(wait);
   return call(wait);
 }
 

@@ -2,70 +2,30 @@
 
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/vector.h>
-#include <sys/eventfd.h>
 
 #include <atomic>
-#include <chrono>
 #include <cstdint>
-#include <memory>
-#include <mutex>
 #include <utility>
-#include <vector>
 
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
-#include "os/fd.h"
-#include "os/process.h"
+#include "bindings/queue.h"
 
 namespace plasmid::python {
 namespace {
 
 using namespace nb::literals;
 
-// Carries numbers from the client's thread, which must never wait for the GIL, to an event loop.
-class Bell {
- public:
-  Bell() {
-    if (!state_->event) raise(os::last_error("open an eventfd").value());
-  }
-
-  int fileno() const { return state_->event.get(); }
-
-  void ring(std::uint64_t number) const {
-    const std::lock_guard lock(state_->mutex);
-    if (state_->rung.empty()) eventfd_write(fileno(), 1);
-    state_->rung.push_back(number);
-  }
-
-  std::vector<std::uint64_t> take() const {
-    const std::lock_guard lock(state_->mutex);
-    eventfd_t count = 0;
-    eventfd_read(fileno(), &count);
-    return std::exchange(state_->rung, {});
-  }
-
- private:
-  struct State {
-    os::Fd event{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
-    std::mutex mutex;
-    std::vector<std::uint64_t> rung;
-  };
-
-  std::shared_ptr<State> state_ = std::make_shared<State>();  // A call may outlive the loop.
-};
-
 struct Ticket {
-  Ticket(Bell to_ring, std::uint64_t own, nb::object of_task)
-      : bell(std::move(to_ring)), number(own), scope(std::move(of_task)) {}
+  Ticket(const Queue& queue, Queue::Number number, nb::object of_task)
+      : ready(queue.completions().ready(number)), scope(std::move(of_task)) {}
 
-  Bell bell;
-  std::uint64_t number;
+  std::function<void()> ready;
   nb::object scope;
   bool is_muted = false;
   std::atomic<bool> cancelled = false;
-  std::atomic<Time> blocked_since = kNever;
 };
 
 thread_local Ticket* current_ticket = nullptr;
@@ -86,31 +46,17 @@ void wait_until_freed(PendingFree& pending, Timeout timeout) {
   unwrap(blocking(timeout, [&](const Wait& wait) { return pending.wait(wait); }, true));
 }
 
-void wait_until_located(PendingLocations& pending, Timeout timeout) {
-  unwrap(blocking(timeout, [&](const Wait& wait) { return pending.wait(wait); }, true));
-}
-
-double seconds_blocked(const Ticket& ticket) {
-  const Time since = ticket.blocked_since;
-  return since == kNever ? 0 : std::chrono::duration<double>(os::now() - since).count();
-}
-
 }  // namespace
 
-TicketUse::~TicketUse() {
-  if (current_ticket != nullptr) current_ticket->blocked_since = kNever;
-}
-
-TicketUse::TicketUse(Wait& wait) {
+void tie_to_ticket(Wait& wait) {
   Ticket* ticket = current_ticket;
   if (ticket == nullptr) return;
   if (ticket->is_muted) {
     wait.timeout_ends_verifying = true;
     return;
   }
-  ticket->blocked_since = os::now();
   wait.interrupted = [ticket] { return ticket->cancelled.load(); };
-  wait.ready = [bell = ticket->bell, number = ticket->number] { bell.ring(number); };
+  wait.ready = ticket->ready;
   wait.caller_watches_node = true;
 }
 
@@ -119,21 +65,25 @@ nb::object scope_of_ticket() {
 }
 
 void bind_event_loop(nb::module_& module) {
-  nb::class_<Bell>(module, "Bell", "A descriptor that is readable while tickets have rung.")
-      .def(nb::init<>())
-      .def("fileno", &Bell::fileno)
-      .def("take", &Bell::take, "The numbers of the tickets that have rung since the last time.");
+  nb::class_<Queue> queue(module, "Queue", "The completion queue of one event loop.");
+  queue.def(nb::init<nb::object>(), "store"_a)
+      .def("fileno", [](const Queue& self) { return self.completions().descriptor(); })
+      .def("take", &Queue::take, "The numbers that were reported since the last time.")
+      .def("finish", &Queue::finish, "number"_a, "scope"_a.none(),
+           "Returns or raises what the call did. Its objects go to the scope.")
+      .def("give_up", &Queue::give_up, "number"_a,
+           "Cancels and undoes the call. False if it still runs, and will be reported.")
+      .def("leave", &Queue::leave, "number"_a, "Lets the call run on, with nobody to finish it.");
+  bind_queued_calls(queue);
 
   nb::class_<Ticket>(module, "Ticket", "Ties the store's calls to an event loop.")
-      .def(nb::init<Bell, std::uint64_t, nb::object>(), "bell"_a, "number"_a,
+      .def(nb::init<const Queue&, Queue::Number, nb::object>(), "queue"_a, "number"_a,
            "scope"_a = nb::none())
       .def("run", &run, "call"_a,
-           "Returns call(). A wait in it that raises Timeout rings the bell when it would not.")
+           "Returns call(). A wait in it that raises Timeout is reported when it would not.")
       .def(
           "mute", [](Ticket& ticket) { ticket.is_muted = true; },
           "Later waits in run() ask for no ring, and count their node's silence themselves.")
-      .def("seconds_blocked", &seconds_blocked,
-           "How long run() has been in its current blocking call of the store, or 0.")
       .def(
           "cancel", [](Ticket& ticket) { ticket.cancelled = true; },
           "From any thread, makes the waits in run() raise Cancelled.");
@@ -143,9 +93,6 @@ void bind_event_loop(nb::module_& module) {
 
   nb::class_<PendingFree>(module, "PendingFree", "A free in progress. It goes on if dropped.")
       .def("wait", &wait_until_freed, "timeout"_a = nb::none());
-
-  nb::class_<PendingLocations>(module, "PendingLocations", "A call of locations in progress.")
-      .def("wait", &wait_until_located, "timeout"_a = nb::none());
 }
 
 }  // namespace plasmid::python

@@ -15,15 +15,6 @@ namespace {
 
 using namespace nb::literals;
 
-// The arguments of plasmid.Job. A C++ program's label need not be UTF-8.
-nb::tuple fields_of(const Job& job) {
-  const nb::bytes label(job.label.data(), job.label.size());
-  return nb::make_tuple(static_cast<std::uint64_t>(job.id),
-                        label.attr("decode")("utf-8", "backslashreplace"), job.copies,
-                        job.quota != 0 ? std::optional(job.quota) : std::nullopt, job.detached,
-                        job.objects, job.bytes);
-}
-
 nb::tuple make_job(nb::handle store, std::string_view label, std::optional<std::int64_t> copies,
                    std::uint64_t quota, bool detached, Timeout timeout) {
   Client& client = client_of(store);
@@ -37,10 +28,8 @@ nb::tuple make_job(nb::handle store, std::string_view label, std::optional<std::
 
 nb::list list_jobs(nb::handle store, Timeout timeout) {
   Client& client = client_of(store);
-  nb::list all;
   const auto ask = [&](const Wait& wait) { return client.jobs(wait); };
-  for (const Job& job : unwrap(blocking(timeout, ask))) all.append(fields_of(job));
-  return all;
+  return fields_of_each(unwrap(blocking(timeout, ask)));
 }
 
 std::vector<Ref> refs_of_job(nb::handle store, nb::handle object, Timeout timeout) {
@@ -56,6 +45,21 @@ void end_job(nb::handle store, nb::handle object, Timeout timeout) {
 }
 
 }  // namespace
+
+// A C++ program's label need not be UTF-8.
+nb::tuple fields_of(const Job& job) {
+  const nb::bytes label(job.label.data(), job.label.size());
+  return nb::make_tuple(static_cast<std::uint64_t>(job.id),
+                        label.attr("decode")("utf-8", "backslashreplace"), job.copies,
+                        job.quota != 0 ? std::optional(job.quota) : std::nullopt, job.detached,
+                        job.objects, job.bytes);
+}
+
+nb::list fields_of_each(const std::vector<Job>& jobs) {
+  nb::list all;
+  for (const Job& job : jobs) all.append(fields_of(job));
+  return all;
+}
 
 Job to_job(nb::handle object) {
   if (!nb::hasattr(object, "_job_id")) {

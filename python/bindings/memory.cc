@@ -39,10 +39,11 @@ nb::object export_by(Exporter exporter) {
 // A Draft, and what became of it. The GIL guards `draft_`, so only one thread ever ends it.
 class PythonDraft {
  public:
-  PythonDraft(Draft draft, Client& client, bool detached)
+  PythonDraft(Draft draft, nb::handle store, bool detached)
       : size_(draft.buffer().size()),
         draft_(std::make_shared<Draft>(std::move(draft))),
-        client_(&client),
+        store_(nb::borrow(store)),
+        client_(&client_of(store)),
         detached_(detached) {}
 
   bool is_open() const { return draft_ != nullptr; }
@@ -74,6 +75,12 @@ class PythonDraft {
     return ref_.emplace(unwrap(std::move(sealed)));
   }
 
+  Sealing begin_seal() {
+    require_open();
+    return {std::move(draft_), detached_};
+  }
+  void end_seal(const Ref& ref) { ref_ = ref; }
+
   void discard() {
     if (const std::shared_ptr<Draft> draft = std::move(draft_)) draft->discard();
   }
@@ -92,6 +99,7 @@ class PythonDraft {
   std::size_t size_;
   // Until its end. Programs keep drafts for their refs, and each would otherwise keep a mapping.
   std::shared_ptr<Draft> draft_;
+  nb::object store_;
   Client* client_;
   bool detached_;
   std::optional<Ref> ref_;
@@ -167,9 +175,13 @@ const PyType_Slot kOwnPagesSlots[] = {{Py_bf_getbuffer, reinterpret_cast<void*>(
 
 nb::object to_memoryview(View view) { return export_by(std::move(view)); }
 
-nb::object to_draft(Draft draft, Client& client, bool detached) {
-  return nb::cast(PythonDraft(std::move(draft), client, detached));
+nb::object to_draft(Draft draft, nb::handle store, bool detached) {
+  return nb::cast(PythonDraft(std::move(draft), store, detached));
 }
+
+Sealing begin_seal(nb::handle draft) { return nb::cast<PythonDraft&>(draft).begin_seal(); }
+
+void end_seal(nb::handle draft, const Ref& ref) { nb::cast<PythonDraft&>(draft).end_seal(ref); }
 
 void bind_memory(nb::module_& module) {
   PlainType<View>::define("plasmid._native.Pin",

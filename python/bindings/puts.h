@@ -1,10 +1,9 @@
-// What the calls that make objects share, and the put that plasmid.aio makes in steps.
+// What the calls that make objects share.
 #pragma once
 
 #include <nanobind/nanobind.h>
 
 #include <cstdint>
-#include <memory>
 #include <utility>
 #include <vector>
 
@@ -16,6 +15,11 @@ namespace plasmid::python {
 // A number out of range becomes one that the client refuses, with the range.
 inline std::uint32_t to_copies(std::int64_t copies) {
   return std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0;
+}
+
+inline std::uint64_t to_draft_size(std::int64_t size) {
+  if (size < 0) raise({ErrorCode::kInvalidArgument, fmt::format("size {} is negative", size)});
+  return size;
 }
 
 // The keywords of a put. Making one needs the GIL, and using it does not.
@@ -37,16 +41,5 @@ class PutKeywords {
 // freed.
 Ref hand_over(Client& client, Result<Ref> made, bool detached);
 nb::list hand_over(Client& client, std::vector<Result<Ref>> made, bool detached);
-
-struct PausablePut {
-  Client* client;
-  std::unique_ptr<Buffers> buffers;  // Until the end, so that their owners can then resize them.
-  PendingPut put;
-  bool detached;
-  bool is_single;
-  bool has_exports = buffers->has_exports();
-};
-
-void bind_pausable_put(nb::module_& module);
 
 }  // namespace plasmid::python

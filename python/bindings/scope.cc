@@ -181,13 +181,13 @@ class Scope {
     return fmt::format("<plasmid.Scope of {} objects, {} kept>", objects_.added(), objects_.kept());
   }
 
- private:
   // For a scope or None, the open scope that gets the writes which were begun in it, if any.
   static Scope* heir_of(const nb::object& object) {
     auto* scope = nb::cast<Scope*>(object);
     return scope == nullptr || scope->open_ ? scope : scope->outer_;
   }
 
+ private:
   bool is_open_on(const Client& client) const { return open_ && client_ == &client; }
 
   static Scope* with_number(nb::handle number) {
@@ -301,6 +301,12 @@ void add_to_scope(Client& client, std::span<const Result<Ref>> made) {
   }
   for (auto& found = nb::cast<Scope&>(scope); const Result<Ref>& ref : made) {
     if (ref) found.add(*ref);
+  }
+}
+
+void add_to_heir_of(const nb::object& scope, std::span<const Result<Ref>> made) {
+  for (Scope* heir = Scope::heir_of(scope); const Result<Ref>& ref : made) {
+    if (heir != nullptr && ref) heir->add(*ref);
   }
 }
 

@@ -22,6 +22,7 @@
 #include "bindings/interpreter.h"
 #include "bindings/nodes.h"
 #include "bindings/puts.h"
+#include "bindings/queue.h"
 
 namespace plasmid::python {
 namespace {
@@ -61,10 +62,13 @@ class Store {
 
   void close() {
     closed_ = true;
+    // Once nothing can be freed, a call that has succeeded must give its refs.
+    if (!client_->has_ended()) Queue::undo_lasting_calls(*client_);
     const Unlocked unlocked;
     client_->close();
   }
 
+  bool is_closed() const { return closed_; }
   Client& client() const { return *client_; }
   const std::string& node() const { return client_->node(); }
   std::vector<std::string> nodes(bool all) const { return client_->nodes(all); }
@@ -103,7 +107,9 @@ class Store {
     const PutKeywords how(copies, detached, job);
     const Buffers buffers(objects);
     const Countdown countdown(timeout);
-    const std::vector<Address> places = homes_for(buffers, names, countdown);
+    const Homes homes(names, buffers.bytes().size());
+    const std::vector<Address> places =
+        unwrap(blocking(timeout, [&](const Wait& wait) { return homes.resolve(*client_, wait); }));
     return hand_over(*client_,
                      blocking(countdown.left(),
                               [&](const Wait& wait) {
@@ -112,37 +118,13 @@ class Store {
                      how.detaches());
   }
 
-  PausablePut start_put_many(nb::handle objects, std::int64_t copies, bool detached,
-                             nb::handle job) {
-    const PutKeywords how(copies, detached, job);
-    auto buffers = std::make_unique<Buffers>(objects);
-    std::vector homes(buffers->bytes().size(), address_of(node(), {}));
-    return start_placing(std::move(buffers), std::move(homes), how);
-  }
-
-  PausablePut start_scatter(nb::handle objects, nb::handle names, std::int64_t copies,
-                            bool detached, nb::handle job) {
-    const PutKeywords how(copies, detached, job);
-    auto buffers = std::make_unique<Buffers>(objects);
-    std::vector<Address> homes = homes_for(*buffers, names, Countdown({}));
-    return start_placing(std::move(buffers), std::move(homes), how);
-  }
-
-  PausablePut start_put_joined(nb::handle objects, std::int64_t copies, bool detached,
-                               nb::handle job) {
-    const PutKeywords how(copies, detached, job);
-    auto parts = std::make_unique<Buffers>(objects);
-    PendingPut put = client_->start_put_joined(parts->bytes(), how.with({}));
-    return {client_.get(), std::move(parts), std::move(put), how.detaches(), true};
-  }
-
   nb::object create(std::int64_t size, Timeout timeout, std::int64_t copies, bool detached,
                     nb::handle job) {
     const PutKeywords how(copies, detached, job);
-    if (size < 0) raise({ErrorCode::kInvalidArgument, fmt::format("size {} is negative", size)});
-    Draft draft = unwrap(
-        blocking(timeout, [&](const Wait& wait) { return client_->create(size, how.with(wait)); }));
-    return to_draft(std::move(draft), *client_, how.detaches());
+    const std::uint64_t bytes = to_draft_size(size);
+    Draft draft = unwrap(blocking(
+        timeout, [&](const Wait& wait) { return client_->create(bytes, how.with(wait)); }));
+    return to_draft(std::move(draft), nb::find(this), how.detaches());
   }
 
   nb::object scope() { return to_scope(*client_); }
@@ -213,20 +195,11 @@ class Store {
     return client_->start_free(one_or_many_refs(objects));
   }
 
-  PendingLocations start_locations(nb::handle object) {
-    return client_->start_locations(to_ref(object));
-  }
-
-  std::vector<std::string> finish_locations(PendingLocations& pending, Timeout timeout) {
-    const Countdown countdown(timeout);
-    const std::vector<Address> holders =
-        unwrap(blocking(timeout, [&](const Wait& wait) { return pending.wait(wait); }));
-    return names_of(*client_, holders, countdown);
-  }
-
   std::vector<std::string> locations(nb::handle object, Timeout timeout) {
-    PendingLocations pending = start_locations(object);
-    return finish_locations(pending, timeout);
+    const Ref& ref = to_ref(object);
+    const Countdown countdown(timeout);
+    const auto locate = [&](const Wait& wait) { return client_->locations(ref, wait); };
+    return names_of(*client_, unwrap(blocking(timeout, locate)), countdown);
   }
 
   nb::list locations_many(nb::handle objects, Timeout timeout) {
@@ -245,10 +218,8 @@ class Store {
   }
 
   nb::list owned_here(Timeout timeout) {
-    nb::list owners;
     const auto ask = [&](const Wait& wait) { return client_->owned_here(wait); };
-    for (const Owned& owned : unwrap(blocking(timeout, ask))) owners.append(to_dict(owned));
-    return owners;
+    return to_dicts(unwrap(blocking(timeout, ask)));
   }
 
   void drain(Timeout timeout, bool force, double patience) {
@@ -275,20 +246,6 @@ class Store {
   Address address_of(std::string_view name, Timeout timeout) const {
     return unwrap(
         blocking(timeout, [&](const Wait& wait) { return client_->address_of(name, wait); }));
-  }
-
-  std::vector<Address> homes_for(const Buffers& buffers, nb::handle names,
-                                 const Countdown& countdown) const {
-    const Homes homes(names, buffers.bytes().size());
-    return unwrap(blocking(countdown.left(),
-                           [&](const Wait& wait) { return homes.resolve(*client_, wait); }));
-  }
-
-  PausablePut start_placing(std::unique_ptr<Buffers> buffers, std::vector<Address> homes,
-                            const PutKeywords& how) {
-    PendingPut put =
-        unwrap(client_->start_scatter(buffers->bytes(), std::move(homes), how.with({})));
-    return {client_.get(), std::move(buffers), std::move(put), how.detaches(), false};
   }
 
   std::unique_ptr<Client> client_;
@@ -321,7 +278,7 @@ void bind_writing(nb::class_<Store>& store) {
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
       .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached,
-           job, nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
+           job, "Returns a Draft of `size` bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
       .def(
@@ -338,21 +295,6 @@ void bind_writing(nb::class_<Store>& store) {
       .def("free", &Store::free, "refs"_a, timeout_argument(),
            "Ends one object or many, whoever owns them. Every copy goes.\n\n"
            "Views that were already handed out stay valid. Freeing twice is not an error.");
-}
-
-void bind_pausable_writing(nb::class_<Store>& store) {
-  // As in bind_writing().
-  const auto copies = "copies"_a = 1;
-  const auto detached = "detached"_a = false;
-  const auto job = "job"_a = nb::none();
-  const nb::keep_alive<0, 1> keeps_store;
-  store
-      .def("_start_put_many", &Store::start_put_many, "buffers"_a, nb::kw_only(), copies, detached,
-           job, keeps_store)
-      .def("_start_put_joined", &Store::start_put_joined, "parts"_a, nb::kw_only(), copies,
-           detached, job, keeps_store)
-      .def("_start_scatter", &Store::start_scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies,
-           detached, job, keeps_store);
 }
 
 void bind_reading(nb::class_<Store>& store) {
@@ -378,8 +320,6 @@ void bind_reading(nb::class_<Store>& store) {
            "Is the object whole on this node now? Fetches nothing.")
       .def("arrived_bytes", &Store::arrived_bytes, "ref"_a, timeout_argument(),
            "How much of the object is on this node now: the progress of a fetch.")
-      .def("_start_locations", &Store::start_locations, "ref"_a)
-      .def("_finish_locations", &Store::finish_locations, "pending"_a, timeout_argument())
       .def("locations", &Store::locations, "ref"_a, timeout_argument(),
            "The nodes that the object's owner has recorded as holding it.")
       .def("locations_many", &Store::locations_many, "refs"_a, timeout_argument(),
@@ -427,6 +367,14 @@ void bind_push(nb::module_& module) {
 
 }  // namespace
 
+nb::list to_dicts(const std::vector<Owned>& all) {
+  nb::list owners;
+  for (const Owned& owned : all) owners.append(to_dict(owned));
+  return owners;
+}
+
+bool is_closed(nb::handle store) { return nb::cast<const Store&>(store).is_closed(); }
+
 Client& client_of(nb::handle store) {
   if (!nb::isinstance<Store>(store)) throw nb::type_error("expected a plasmid.Store");
   return nb::cast<const Store&>(store).client();
@@ -434,7 +382,6 @@ Client& client_of(nb::handle store) {
 
 void bind_store(nb::module_& module) {
   bind_push(module);
-  bind_pausable_put(module);
   nb::class_<Store> store(
       module, "Store", nb::is_weak_referenceable(),
       "A worker's connection to its node, from plasmid.connect. Any thread may use it.\n\n"
@@ -460,7 +407,6 @@ void bind_store(nb::module_& module) {
       .def("__repr__", &Store::repr)
       .attr("__module__") = "plasmid";
   bind_writing(store);
-  bind_pausable_writing(store);
   bind_reading(store);
   bind_draining(store);
 }

@@ -203,44 +203,72 @@ class Failures:
 
     def put_in(self, results: object) -> None: ...
 
-class Bell:
-    """A descriptor that is readable while tickets have rung."""
+class Queue:
+    """The completion queue of one event loop."""
 
-    def __init__(self) -> None: ...
+    def __init__(self, store: Store) -> None: ...
     def fileno(self) -> int: ...
-    def take(self) -> list[int]:
-        """The numbers of the tickets that have rung since the last time."""
+    def take(self) -> list[int]: ...
+    def finish(self, number: int, scope: Scope | None) -> Any: ...
+    def give_up(self, number: int) -> bool: ...
+    def leave(self, number: int) -> None: ...
+    def put_joined(
+        self,
+        parts: Iterable[Buffer],
+        *,
+        copies: int = 1,
+        detached: bool = False,
+        job: Job | None = None,
+    ) -> int: ...
+    def put_many(
+        self,
+        buffers: Iterable[Buffer],
+        *,
+        copies: int = 1,
+        detached: bool = False,
+        job: Job | None = None,
+    ) -> int: ...
+    def scatter(
+        self,
+        buffers: Iterable[Buffer],
+        nodes: Iterable[str],
+        *,
+        copies: int = 1,
+        detached: bool = False,
+        job: Job | None = None,
+    ) -> int: ...
+    def create(
+        self, size: int, *, copies: int = 1, detached: bool = False, job: Job | None = None
+    ) -> int: ...
+    def seal(self, draft: Draft) -> int: ...
+    def adopt(self, ref: Ref, *, job: Job | None = None) -> int: ...
+    def job(self, label: str, copies: int | None, quota: int, detached: bool) -> int: ...
+    def push(self, refs: Ref | Iterable[Ref], node: str) -> int: ...
+    def locations_many(self, refs: Iterable[Ref]) -> int: ...
+    def contains(self, ref: Ref) -> int: ...
+    def arrived_bytes(self, ref: Ref) -> int: ...
+    def jobs(self) -> int: ...
+    def refs(self, job: Job) -> int: ...
+    def end_job(self, job: Job) -> int: ...
+    def stats(self) -> int: ...
+    def overview(self, node: str) -> int: ...
+    def remove_node(self, node: str, force: bool) -> int: ...
+    def owned_here(self) -> int: ...
+    def drain(self, *, force: bool = False, patience: float = 60.0) -> int: ...
+    def resume(self) -> int: ...
 
 class Ticket:
     """Ties the store's calls to an event loop."""
 
-    def __init__(self, bell: Bell, number: int, scope: Scope | None = None) -> None: ...
+    def __init__(self, queue: Queue, number: int, scope: Scope | None = None) -> None: ...
     def run(self, call: Callable[[], _T]) -> _T:
         """Returns call(). A wait in it that raises Timeout rings the bell when it would not."""
 
     def mute(self) -> None:
         """Later waits in run() ask for no ring, and count their node's silence themselves."""
 
-    def seconds_blocked(self) -> float:
-        """How long run() has been in its current blocking call of the store, or 0."""
-
     def cancel(self) -> None:
         """From any thread, makes the waits in run() raise Cancelled."""
-
-class PausablePut:
-    """A put or a scatter in steps, one at a time."""
-
-    @property
-    def holds_buffers(self) -> bool:
-        """Whether it was given any buffer that its owner could close or resize."""
-
-    def advance(self, patience: float | None = None) -> Ref | list[Ref] | None:
-        """Ends as the blocking call does, or gives None if a wait outlasts `patience` seconds."""
-
-class PendingLocations:
-    """A call of locations in progress."""
-
-    def wait(self, timeout: float | None = None) -> None: ...
 
 class PendingFree:
     """A free in progress. It goes on if dropped."""
@@ -384,31 +412,6 @@ class Store:
         """
 
     def _innermost_scope(self, rival: Scope | None = None) -> Scope | None: ...
-    def _start_put_many(
-        self,
-        buffers: Iterable[Buffer],
-        *,
-        copies: int = 1,
-        detached: bool = False,
-        job: Job | None = None,
-    ) -> PausablePut: ...
-    def _start_put_joined(
-        self,
-        parts: Iterable[Buffer],
-        *,
-        copies: int = 1,
-        detached: bool = False,
-        job: Job | None = None,
-    ) -> PausablePut: ...
-    def _start_scatter(
-        self,
-        buffers: Iterable[Buffer],
-        nodes: Iterable[str],
-        *,
-        copies: int = 1,
-        detached: bool = False,
-        job: Job | None = None,
-    ) -> PausablePut: ...
     def _start_free(self, refs: Ref | Iterable[Ref]) -> PendingFree: ...
     def _has_ended(self) -> bool: ...
     def _start_get(self, refs: Iterable[Ref], verify: bool = True) -> PendingGet: ...
@@ -434,10 +437,6 @@ class Store:
     def arrived_bytes(self, ref: Ref, timeout: float | None = None) -> int:
         """How much of the object is on this node now: the progress of a fetch."""
 
-    def _start_locations(self, ref: Ref) -> PendingLocations: ...
-    def _finish_locations(
-        self, pending: PendingLocations, timeout: float | None = None
-    ) -> list[str]: ...
     def locations(self, ref: Ref, timeout: float | None = None) -> list[str]:
         """The nodes that the object's owner has recorded as holding it."""
 

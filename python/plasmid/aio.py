@@ -1,12 +1,12 @@
 """The waiting calls of a Store, for asyncio.
 
-Reads, pushes and frees wait without a thread, however many there are: the client rings a descriptor
-when the node has answered. Writes copy and hash, so they take turns on a few threads, and give
-their thread up while they wait.
+Any number of calls wait without a thread, on one completion queue of the C++ client. Those that copy
+or hash take turns on its few threads.
 """
 
 import asyncio
 import contextlib
+import json
 import os
 from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable, Sized
 from concurrent.futures import Future
@@ -14,18 +14,16 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import plasmid
-from plasmid import Draft, Job, Push, Ref, Scope, Store, _native, datasets, values
-from plasmid._native import Dataset
-from plasmid.background import Pool
-from plasmid.errors import Cancelled, Error, NodeUnreachable
-from plasmid.waiting import StartPut, Waiting, copy_of, for_each_of, time_limit
+from plasmid import Draft, Job, Push, Ref, Scope, Store, datasets, values
+from plasmid._native import Dataset, Queue
+from plasmid.errors import Error, NodeUnreachable
+from plasmid.jobs import label_text, quota_bytes
+from plasmid.waiting import Listener, copy_of, for_each_of, time_limit
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
 __all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "NewJob", "connect"]
-
-_MOST_LOCATING = 16_384  # The node keeps only so many of one worker's requests.
 
 T = TypeVar("T")
 Pending = Coroutine[Any, Any, T]
@@ -58,8 +56,7 @@ class AsyncStore:
 
     def __init__(self, store: Store) -> None:
         self.store = store
-        self._waiting = Waiting(store)
-        self._locating = 0
+        self._listener: Listener | None = None
 
     def __repr__(self) -> str:
         return repr(self.store).replace("plasmid.Store", "plasmid.aio.AsyncStore", 1)
@@ -103,7 +100,7 @@ class AsyncStore:
         pending = [self.store._start_get(refs, verify)]
         try:
             async with time_limit(timeout, self.store):
-                return await self._waiting.until(lambda: pending[0].wait(0), None, pending)
+                return await self._listen().until(lambda: pending[0].wait(0), None, pending)
         except NodeUnreachable as error:
             if error.results is None:
                 for_each_of(refs, error)
@@ -134,37 +131,33 @@ class AsyncStore:
         self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
     ) -> "AsyncStream":
         """`async for ref, view in store.stream(refs)`: as they arrive, in bounded memory."""
-        return AsyncStream(
-            self.store.stream(refs, timeout=0, verify=verify), self._waiting, timeout
-        )
+        return AsyncStream(self.store.stream(refs, timeout=0, verify=verify), self._listen, timeout)
 
     async def push(self, refs: Ref | Iterable[Ref], node: str) -> "AsyncPush":
         """Starts to copy one object or many to `node`. The AsyncPush tells when they are there."""
-        return AsyncPush(await self._ask(partial(self.store.push, refs, node)), self._waiting)
+        return AsyncPush(await self._ask(None, Queue.push, refs, node), self._listen)
 
     def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Pending[Ref]:
         """Copies a buffer into the store. The options are `copies`, `detached` and `job`."""
-        return self._write(StartPut(self.store._start_put_joined, [buffer], **options), timeout)
+        return self._write(partial(Queue.put_joined, parts=[buffer], **options), timeout)
 
     def put_many(
         self, buffers: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> Pending[list[Ref]]:
         """Puts each buffer, and returns their refs."""
-        return self._write(
-            StartPut(self.store._start_put_many, buffers, **options), timeout, buffers
-        )
+        return self._write(partial(Queue.put_many, buffers=buffers, **options), timeout, buffers)
 
     def put_joined(
         self, parts: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> Pending[Ref]:
         """The same as put(b''.join(parts)), without making that copy."""
-        return self._write(StartPut(self.store._start_put_joined, parts, **options), timeout)
+        return self._write(partial(Queue.put_joined, parts=parts, **options), timeout)
 
     def put_value(
         self, value: object, timeout: float | None = None, **options: Any
     ) -> Pending[Ref]:
         """Puts anything that pickles. It must not change until this returns."""
-        return self._write(StartPut(self._start_put_value, value, **options), timeout)
+        return self._put_value(value, self.store._innermost_scope(), timeout, options)
 
     def scatter(
         self,
@@ -175,7 +168,7 @@ class AsyncStore:
     ) -> Pending[list[Ref]]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there."""
         return self._write(
-            StartPut(self.store._start_scatter, buffers, nodes, **options), timeout, buffers
+            partial(Queue.scatter, buffers=buffers, nodes=nodes, **options), timeout, buffers
         )
 
     @contextlib.asynccontextmanager
@@ -183,11 +176,11 @@ class AsyncStore:
         self, size: int, timeout: float | None = None, **options: Any
     ) -> AsyncIterator[Draft]:
         """`async with store.create(size) as draft`: sealed on leaving, dropped on an exception."""
-        draft = await self._write(partial(self.store.create, size, **options), timeout)
+        draft = await self._write(partial(Queue.create, size=size, **options), timeout)
         try:
             yield draft
             if draft._is_open:
-                await self._make(self._waiting.askers, draft.seal, None, None, options)
+                await self._make(partial(Queue.seal, draft=draft), None, None, _lasts(options))
         finally:
             draft.discard()
 
@@ -203,179 +196,177 @@ class AsyncStore:
             # The objects are freed even if this task is cancelled meanwhile. Only the end of the
             # connection fails that, and they end with it.
             with contextlib.suppress(Error):
-                free = partial(self.store.free, scope._leave(has_failed))
-                await self._waiting.finish(self._waiting.start(self._waiting.askers, free))
+                await self.free(scope._leave(has_failed))
 
     async def open(
         self, source: str | os.PathLike, timeout: float | None = None, *, verify: bool = True
     ) -> Dataset:
         """As plasmid.datasets.open: brings a dataset to this node, until the result is closed."""
         call = partial(datasets.open, self.store, source, verify=verify)
-        return await self._make(self._waiting.writers, call, None, timeout, {})
+        return await self._run(call, None, timeout)
 
     def adopt(
         self, ref: Ref, timeout: float | None = None, *, job: Job | None = None
     ) -> Pending[Ref]:
         """Returns a new ref, this worker's or the job's, to the same bytes on this node."""
-        return self._adopt(ref, job, self.store._innermost_scope(), timeout)
+        return self._write(partial(Queue.adopt, ref=ref, job=job), timeout)
 
     def job(self, label: str, timeout: float | None = None, **options: Any) -> "NewJob":
         """`async with store.job(label) as job`, which ends it on leaving, or `await` it.
 
         The options are `copies`, `quota` and `detached`.
         """
-        make = partial(self.store.job, label, **options)
-        return NewJob(self, self._make(self._waiting.askers, make, None, timeout, options))
+        return NewJob(self, self._job(label, timeout, **options))
 
     async def jobs(self, timeout: float | None = None) -> list[Job]:
         """The cluster's jobs, by label."""
-        return await self._ask(self.store.jobs, timeout)
+        return [Job(*fields) for fields in await self._ask(timeout, Queue.jobs)]
 
     async def refs(self, job: Job, timeout: float | None = None) -> list[Ref]:
         """All that the job has saved."""
-        return await self._ask(partial(self.store.refs, job), timeout)
+        return await self._ask(timeout, Queue.refs, job)
 
     async def end_job(self, job: Job, timeout: float | None = None) -> None:
         """Frees all the job's objects. If this is cancelled, the job ends all the same."""
-        end = self._waiting.start(self._waiting.askers, partial(self.store.end_job, job))
-        async with time_limit(timeout, self.store):
-            await self._waiting.finish(end)
+        time_limit(timeout, self.store)  # A bad one must not end the job.
+        listener = self._listen()
+        await listener.finish_regardless(listener.queue.end_job(job), timeout)
 
     async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
         """Ends one object or many, whoever owns them."""
         async with time_limit(timeout, self.store):
             pending = [self.store._start_free(refs)]
             try:
-                await self._waiting.until(lambda: pending[0].wait(0), None, pending)
+                await self._listen().until(lambda: pending[0].wait(0), None, pending)
             finally:
                 pending.clear()  # As in get_many.
 
     async def contains(self, ref: Ref, timeout: float | None = None) -> bool:
         """Is the object whole on this node now? Fetches nothing."""
-        return await self._ask(partial(self.store.contains, ref), timeout)
+        return await self._ask(timeout, Queue.contains, ref)
 
     async def locations(self, ref: Ref, timeout: float | None = None) -> list[str]:
         """The nodes that the object's owner has recorded as holding it."""
-        if self._locating >= _MOST_LOCATING:
-            return await self._ask(partial(self.store.locations, ref), timeout)
-        async with time_limit(timeout, self.store):
-            pending = [self.store._start_locations(ref)]
-            self._locating += 1
-            try:
-                await self._waiting.until(lambda: pending[0].wait(0), None, pending)
-                # On a thread, since the nodes' names may have to be looked up.
-                return await self._ask(partial(self.store._finish_locations, pending[0]))
-            finally:
-                self._locating -= 1
-                pending.clear()  # As in get_many.
+        try:
+            return (await self.locations_many([ref], timeout))[0]
+        except Error as error:
+            raise copy_of(error.results[0] if error.results else error) from None
 
     async def locations_many(
         self, refs: Iterable[Ref], timeout: float | None = None
     ) -> list[list[str]]:
         """A list of nodes for each ref."""
-        return await self._ask(partial(self.store.locations_many, list(refs)), timeout)
+        return await self._ask(timeout, Queue.locations_many, refs)
 
     async def stats(self, timeout: float | None = None) -> dict[str, int]:
         """This node's counters, by name."""
-        return await self._ask(self.store.stats, timeout)
+        return await self._ask(timeout, Queue.stats)
 
     async def arrived_bytes(self, ref: Ref, timeout: float | None = None) -> int:
         """How much of the object is on this node."""
-        return await self._ask(partial(self.store.arrived_bytes, ref), timeout)
+        return await self._ask(timeout, Queue.arrived_bytes, ref)
 
     async def overview(self, node: str = "", timeout: float | None = None) -> dict[str, Any]:
         """What `plasmid status` shows, of the cluster or of one node."""
-        return await self._ask(partial(self.store.overview, node), timeout)
+        return json.loads(await self._ask(timeout, Queue.overview, node))
 
     async def remove_node(
         self, node: str, timeout: float | None = None, *, force: bool = False
     ) -> None:
         """Declares a member gone for good. Unless forced, it is refused if that node answers."""
-        await self._ask(partial(self.store.remove_node, node, force=force), timeout)
+        await self._ask(timeout, Queue.remove_node, node, force=force)
 
     async def owned_here(self, timeout: float | None = None) -> list[dict[str, Any]]:
         """The objects that would die with this node, by owner."""
-        return await self._ask(self.store.owned_here, timeout)
+        return await self._ask(timeout, Queue.owned_here)
 
     async def drain(self, timeout: float | None = None, **options: Any) -> None:
         """Has this node's primaries saved on others. The options are `force` and `patience`."""
-        await self._ask(partial(self.store.drain, **options), timeout)
+        await self._ask(timeout, Queue.drain, **options)
 
     async def resume(self, timeout: float | None = None) -> None:
         """Puts a drained node back in service."""
-        await self._ask(self.store.resume, timeout)
+        await self._ask(timeout, Queue.resume)
 
     def run(self, call: Callable[[], T], timeout: float | None = None) -> Pending[T]:
-        """Makes any other blocking call on a thread, cancellably, such as datasets.ls."""
-        return self._run(self._waiting.runners, call, self.store._innermost_scope(), timeout)
+        """Makes any other blocking call on a new thread, cancellably, such as datasets.ls."""
+        return self._run(call, self.store._innermost_scope(), timeout)
 
-    def _ask(self, call: Callable[[], T], timeout: float | None = None) -> Pending[T]:
-        return self._run(self._waiting.askers, call, None, timeout)
+    def _listen(self) -> Listener:
+        listener = self._listener
+        if not listener or listener.loop is not asyncio.get_running_loop():
+            listener = self._listener = Listener(self.store)
+        return listener
 
-    async def _run(
-        self, pool: Pool, call: Callable[[], T], scope: Scope | None, timeout: float | None
-    ) -> T:
+    async def _ask(
+        self, timeout: float | None, start: Callable[..., int], /, *arguments: Any, **options: Any
+    ) -> Any:
         async with time_limit(timeout, self.store):
-            job = self._waiting.start(pool, call, scope)
-            try:
-                return await self._waiting.finish(job)
-            finally:
-                job.give_up()
+            listener = self._listen()
+            return await listener.finish(start(listener.queue, *arguments, **options))
 
-    async def _adopt(
-        self, ref: Ref, job: Job | None, scope: Scope | None, timeout: float | None
+    async def _run(self, call: Callable[[], T], scope: Scope | None, timeout: float | None) -> T:
+        async with time_limit(timeout, self.store):
+            return await self._listen().on_a_thread(call, self.store._innermost_scope(scope))
+
+    async def _job(
+        self,
+        label: str,
+        timeout: float | None,
+        *,
+        copies: int | None = None,
+        quota: int | str | None = None,
+        detached: bool = False,
+    ) -> Job:
+        arguments = label_text(label), copies, quota_bytes(quota), detached
+        return Job(*await self._ask(timeout, Queue.job, *arguments), _store=self.store)
+
+    async def _put_value(
+        self, value: object, scope: Scope | None, timeout: float | None, options: dict[str, Any]
     ) -> Ref:
+        scope, listener = self._later_scope(scope), self._listen()
         async with time_limit(timeout, self.store):
-            with await self.get(ref):
-                adopt = partial(self.store.adopt, ref, job=job)
-                return await self._make(self._waiting.writers, adopt, scope, None, adopt.keywords)
+            async with listener.pickling:
+                parts = await listener.on_a_thread(partial(values.to_parts, value), scope)
+            try:
+                start = partial(Queue.put_joined, parts=parts, **options)
+                return await self._make(start, scope, None, _lasts(options))
+            finally:
+                parts.clear()  # They may be views of the caller's buffers.
 
-    def _start_put_value(self, value: object, **options: Any) -> _native.PausablePut:
-        return self.store._start_put_joined(values.to_parts(value), **options)
-
-    def _write(self, call: partial[T], timeout: float | None, inputs: object = None) -> Pending[T]:
+    def _write(
+        self, start: partial[int], timeout: float | None, inputs: object = None
+    ) -> Pending[Any]:
         # The scope is noted at the call, since gather and wait_for await it in another task.
         scope = self.store._innermost_scope()
         places = range(len(inputs)) if isinstance(inputs, Sized) else None
-        return self._make(self._waiting.writers, call, scope, timeout, call.keywords, places)
+        return self._make(start, scope, timeout, _lasts(start.keywords), places)
 
     async def _make(
         self,
-        pool: Pool,
-        call: Callable[[], T],
+        start: Callable[[Queue], int],
         scope: Scope | None,
         timeout: float | None,
-        options: dict[str, Any],
+        lasts: bool,
         inputs: object = None,
-    ) -> T:
+    ) -> Any:
         async with time_limit(timeout, self.store):
-            detached = bool(options.get("detached") or options.get("job"))
-            job = self._waiting.start(pool, call, scope, self._undo, detached=detached)
-            del call  # Or an error's traceback would keep the caller's buffers.
+            listener = self._listen()
+            scope = None if lasts else self._later_scope(scope)
             try:
-                await self._waiting.until_ended(job, inputs)
-                # After its first error, gather lets the other writes run on, unclaimed.
-                if scope and scope._has_failed and not detached:
-                    raise for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
-                return job.take()
-            except (Error, asyncio.CancelledError):
-                job.give_up()
-                await job.until_buffers_are_free()
-                raise
+                number = start(listener.queue)
             finally:
-                job.give_up()
+                del start  # Or an error's traceback would keep the caller's buffers.
+            return await listener.finish(number, scope, inputs)
 
-    def _undo(self, made: Any) -> None:
-        """Gets rid of what a cancelled write made all the same, since nobody will see it."""
-        if isinstance(made, Draft):
-            made.discard()
-        elif isinstance(made, Dataset):
-            made.close()
-        elif isinstance(made, Job):
-            self.store.end_job(made)
-        else:
-            refs = [made] if isinstance(made, Ref) else [r for r in made if isinstance(r, Ref)]
-            self.store.free(refs)
+    def _later_scope(self, scope: Scope | None) -> Scope | None:
+        """The one that this task has entered since, if any. A scope that has failed stands."""
+        return scope if scope and scope._has_failed else self.store._innermost_scope(scope)
+
+
+def _lasts(options: dict[str, Any]) -> bool:
+    """Whether a write's objects outlast their maker, and so its scopes."""
+    return bool(options.get("detached") or options.get("job"))
 
 
 class NewJob:
@@ -392,17 +383,20 @@ class NewJob:
         self._job = await self._making
         return self._job
 
-    async def __aexit__(self, *exception: object) -> None:
-        waiting = self._store._waiting
-        await waiting.finish(waiting.start(waiting.askers, partial(self._job.__exit__, *exception)))
+    async def __aexit__(self, kind: object, *exception: object) -> None:
+        if self._job.detached or not self._store.store._has_ended():  # As in Job.__exit__.
+            with contextlib.suppress(Error) if kind else contextlib.nullcontext():
+                await self._store.end_job(self._job)
 
 
 class AsyncStream:
     """From AsyncStore.stream. A step raises the error of an object, and the rest can follow."""
 
-    def __init__(self, stream: plasmid.Stream, waiting: Waiting, timeout: float | None) -> None:
+    def __init__(
+        self, stream: plasmid.Stream, listen: Callable[[], Listener], timeout: float | None
+    ) -> None:
         self._stream = stream
-        self._waiting = waiting
+        self._listen = listen
         self._timeout = timeout
 
     def __repr__(self) -> str:
@@ -412,7 +406,9 @@ class AsyncStream:
         return self
 
     async def __anext__(self) -> tuple[Ref, memoryview]:
-        item = await self._waiting.until_next(lambda: next(self._stream, None), self._timeout, self)
+        item = await self._listen().until_next(
+            lambda: next(self._stream, None), self._timeout, self
+        )
         if item is None:
             raise StopAsyncIteration
         return item
@@ -420,22 +416,22 @@ class AsyncStream:
     async def aclose(self) -> None:
         """Gives up the rest, as dropping the stream does."""
         self._stream.close()
-        self._waiting.wake(self)
+        self._listen().wake(id(self))
 
 
 class AsyncPush:
     """A push in progress, from AsyncStore.push."""
 
-    def __init__(self, push: Push, waiting: Waiting) -> None:
+    def __init__(self, push: Push, listen: Callable[[], Listener]) -> None:
         self._push = push
-        self._waiting = waiting
+        self._listen = listen
 
     def __repr__(self) -> str:
         return repr(self._push).replace("plasmid.Push", "plasmid.aio.AsyncPush", 1)
 
     async def wait(self, timeout: float | None = None) -> None:
         """Returns once every object has arrived. If this is cancelled, the push goes on."""
-        await self._waiting.until_next(lambda: self._push.wait(0), timeout, self)
+        await self._listen().until_next(lambda: self._push.wait(0), timeout, self)
 
     def cancel(self) -> None:
         """Stops what has not arrived. wait() then raises Cancelled, unless everything had."""

@@ -76,6 +76,13 @@ class Job:
                 raise
 
 
+def label_text(label: str) -> str:
+    """What the native calls take."""
+    if not isinstance(label, str):
+        raise TypeError(f"a job's label is a str, not {type(label).__name__}")
+    return label.encode(errors="backslashreplace").decode()
+
+
 def quota_bytes(quota: int | str | None) -> int:
     """What the native calls take, with zero for no quota."""
     if quota is None:

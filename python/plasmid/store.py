@@ -1,20 +1,12 @@
 """The calls of a Store that are written in Python. The rest are in python/bindings/store.cc."""
 
-import threading
-from collections.abc import Callable, Iterable
-from typing import Any, Protocol
+from collections.abc import Iterable
+from typing import Any
 
 from plasmid import _native, values
 from plasmid._native import Ref
 from plasmid.errors import InvalidArgument
-from plasmid.jobs import Job, quota_bytes
-
-
-class Undoing(Protocol):
-    """A call that close() has stopped, and whose objects would outlast the connection."""
-
-    def wait(self) -> object:
-        """Returns once the connection can be closed without leaving any of them."""
+from plasmid.jobs import Job, label_text, quota_bytes
 
 
 class Store(_native.Store):
@@ -26,28 +18,7 @@ class Store(_native.Store):
             str(socket_path).encode()
         except UnicodeEncodeError:
             raise InvalidArgument(f"the socket's path is not UTF-8: {socket_path!r}") from None
-        self._before_close: set[Callable[[], Undoing]] = set()
-        self._is_undoing = False  # A call that joins `_before_close` now may be missed.
-        # One for each process, since a forked child's copy may be held for ever.
-        self._closing: dict[int, threading.RLock] = {}
         super().__init__(socket_path, timeout)
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
-
-    def close(self) -> None:
-        """Ends this owner and its objects. Views stay valid."""
-        # One at a time, or this could end the connection while another caller's undo needs it.
-        with self._closing.setdefault(_native.this_process(), threading.RLock()):
-            try:
-                self._is_undoing = True
-                # Once nothing can be freed, a call that has succeeded must give its refs.
-                undos = () if self._has_ended() else self._before_close.copy()
-                for undone in [undo() for undo in undos]:
-                    undone.wait()
-            finally:
-                super().close()
-                self._is_undoing = False
 
     # JobOptions in plasmid/client.h says why `detached` is off, and when to turn it on.
     def job(
@@ -64,10 +35,9 @@ class Store(_native.Store):
         The job ends on leaving `with`, at end_job, or with this connection unless it is `detached`.
         `copies` defaults to 2, or to 1 in a cluster of one node. `quota` is for each node.
         """
-        if not isinstance(label, str):
-            raise TypeError(f"a job's label is a str, not {type(label).__name__}")
-        label = label.encode(errors="backslashreplace").decode()
-        fields = _native.make_job(self, label, copies, quota_bytes(quota), detached, timeout)
+        fields = _native.make_job(
+            self, label_text(label), copies, quota_bytes(quota), detached, timeout
+        )
         return Job(*fields, _store=self)
 
     def jobs(self, timeout: float | None = None) -> list[Job]:

@@ -1,24 +1,32 @@
-"""How a task of plasmid.aio waits for one call, with its timeout and its cancellation."""
+"""How the tasks of one event loop wait for a store's calls: on one completion queue."""
 
 import asyncio
 import contextlib
+import contextvars
 import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Sized
-from functools import partial
+from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from plasmid import Scope, Store, _native
-from plasmid.background import Job, Listener, Pool, PutJob, Resumer, Watch
-from plasmid.errors import Error, InvalidArgument, Timeout
+from plasmid import Scope, Store, _native, threads
+from plasmid.errors import Cancelled, Error, InvalidArgument, Timeout
 
 T = TypeVar("T")
+_Waiter = asyncio.Future[Error | None]
+
+_WATCH_SECONDS = 0.05
+_MOST_PICKLING = 8
+
+
+def time_limit(timeout: float | None, store: Store) -> contextlib.AbstractAsyncContextManager[None]:
+    if timeout is not None and not timeout >= 0:
+        raise InvalidArgument(f"timeout is {timeout}: give zero or more seconds, or None")
+    return contextlib.nullcontext() if timeout is None else _time_limit(timeout, store)
 
 
 @contextlib.asynccontextmanager
-async def time_limit(timeout: float | None, store: Store) -> AsyncIterator[None]:
-    if timeout is not None and not timeout >= 0:
-        raise InvalidArgument(f"timeout is {timeout}: give zero or more seconds, or None")
+async def _time_limit(timeout: float, store: Store) -> AsyncIterator[None]:
     try:
         async with asyncio.timeout(timeout) as limit:
             yield
@@ -39,42 +47,59 @@ def for_each_of(inputs: object, error: Error) -> Error:
     return error
 
 
-class StartPut(partial):
-    """A call that gives a PausablePut, and stands for what that gives in the end."""
-
-
-class Waiting:
-    """The two ways to wait for a call: for the node's answer, or for a thread."""
+class Listener:
+    """Wakes the tasks of one event loop as the queue reports their numbers."""
 
     def __init__(self, store: Store) -> None:
-        # Apart, so that a quick call need not wait while large objects are copied.
-        self.writers, self.askers = Pool("plasmid-write"), Pool("plasmid-ask")
-        self.runners = Pool("plasmid-run")  # The program's own calls, which may take any time.
-        # A cancelled write may be waiting for these, so they queue behind nothing.
-        self._cleaners = Pool("plasmid-undo", in_turns=False)
-        self._resumer = Resumer(self.writers)
+        self.loop = asyncio.get_running_loop()
+        self.queue = _native.Queue(store)
+        self.pickling = asyncio.Semaphore(_MOST_PICKLING)
         self._store = store
-        self._process = _native.this_process()
-        self._watch = Watch(store, [self.writers, self.askers, self.runners])
-        self._listener: Listener | None = None
+        self._waiters: dict[int, set[_Waiter]] = {}
+        # Only a call in the queue notices that its node is silent. `_probe` is one, made for these.
+        self._watched: set[_Waiter] = set()
+        self._probe: int | None = None
+        self._is_listening = False
         self._interrupted: weakref.WeakSet[object] = weakref.WeakSet()
+
+    async def finish(self, number: int, scope: Scope | None = None, inputs: object = None) -> Any:
+        """What a call in the queue gives. Its objects go to `scope`, or are undone."""
+        try:
+            await self._report_of(number)
+            # After its first error, gather lets the other writes run on, unclaimed.
+            if scope and scope._has_failed:
+                raise for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
+            return self.queue.finish(number, scope)
+        except asyncio.CancelledError:
+            if not self.queue.give_up(number):
+                await self._report_of(number)  # It has the caller's buffers until then.
+            raise
+        finally:
+            self.queue.give_up(number)
+
+    async def finish_regardless(self, number: int, timeout: float | None) -> None:
+        """The same for a call that goes on if its task is cancelled."""
+        try:
+            async with time_limit(timeout, self._store):
+                await self._report_of(number)
+            self.queue.finish(number, None)
+        finally:
+            self.queue.leave(number)
 
     async def until(self, attempt: Callable[[], T], timeout: float | None, request: object) -> T:
         """Returns attempt() once it no longer raises Timeout.
 
-        A request rings only the ticket of its last attempt, so all who wait for it share a number.
+        A request reports only the number of its last attempt, so all who wait for it share one.
         """
-        listener, number = self._listen(), id(request)
-        ticket = _native.Ticket(listener.bell, number)
+        ticket = _native.Ticket(self.queue, id(request))
         with contextlib.suppress(Timeout):
             async with time_limit(timeout, self._store):
                 while True:
                     with contextlib.suppress(Timeout):
                         return ticket.run(attempt)
-                    with listener.expect(number) as waiter:
-                        if error := await self._watch.wait(waiter):
-                            raise copy_of(error)
-        ticket.mute()  # The watch misses short waits, so the request counts its node's silence.
+                    if error := await self._report_of(id(request), is_watched=True):
+                        raise copy_of(error)
+        ticket.mute()  # The probe misses short waits, so the request counts its node's silence.
         return ticket.run(attempt)
 
     async def until_next(
@@ -86,7 +111,7 @@ class Waiting:
         """
         if request in self._interrupted:
             self._interrupted.remove(request)
-            ticket = _native.Ticket(self._listen().bell, id(request))
+            ticket = _native.Ticket(self.queue, id(request))
             ticket.mute()
             with contextlib.suppress(Timeout):
                 return ticket.run(attempt)
@@ -96,53 +121,75 @@ class Waiting:
             self._interrupted.add(request)
             raise
 
-    def wake(self, request: object) -> None:
-        """Has all who wait for the request make another attempt."""
-        self._listen().wake(id(request))
+    async def on_a_thread(self, call: Callable[[], T], scope: Scope | None = None) -> T:
+        """For the program's own code, and for reading files. A cancellation ends its waits."""
+        ticket, context = _native.Ticket(self.queue, 0, scope), contextvars.copy_context()
+        outcome: Future[T] = Future()
 
-    def start(
-        self,
-        pool: Pool,
-        call: Callable[[], Any],
-        scope: Scope | None = None,
-        undo: Callable[[Any], None] | None = None,
-        *,
-        detached: bool = False,
-    ) -> Job:
-        """What the call puts goes to `scope`, unless this task has entered a later one."""
-        if _native.this_process() != self._process:
-            self._store.stats()  # Raises. A forked child has neither the connection nor threads.
+        def work(outcome: Future[T] = outcome) -> None:
+            if outcome.set_running_or_notify_cancel():
+                try:
+                    outcome.set_result(context.run(ticket.run, call))
+                except BaseException as error:
+                    outcome.set_exception(error)
+
         # Or a loop on a daemon thread could keep a program that has ended from ever exiting.
         is_daemon = threading.current_thread().daemon and not threading.main_thread().is_alive()
-        pool.is_daemon = self._cleaners.is_daemon = is_daemon
-        scope = self._store._innermost_scope(scope)
-        if isinstance(call, StartPut):
-            job: Job = PutJob(call, scope, undo, self._cleaners, self._resumer)
-        else:  # No request has the number 0.
-            job = Job(call, _native.Ticket(self._listen().bell, 0, scope), undo, self._cleaners)
         try:
-            if detached:
-                job.undo_before_close(self._store)
-            pool.submit(job.run, job.ticket)
-        except BaseException:
-            job.give_up()
-            raise
-        return job
+            threads.start(work, "plasmid-run", daemon=is_daemon)
+            return await asyncio.wrap_future(outcome)
+        finally:
+            ticket.cancel()
+            del outcome, work  # Or an error's traceback would keep what the call has made.
 
-    async def finish(self, job: Job) -> Any:
-        """Returns what the job gives."""
-        await self.until_ended(job)
-        return job.take()
+    def wake(self, number: int) -> None:
+        for waiter in list(self._waiters.get(number, ())):
+            if not waiter.done():
+                waiter.set_result(None)
 
-    async def until_ended(self, job: Job, inputs: object = None) -> None:
-        """An error has `results` for the `inputs`, if the job has many."""
-        while not job.has_ended:
-            error = await self._watch.wait(job.waiter)
-            if error and not job.has_ended and not job.watches_node:
-                raise for_each_of(inputs, copy_of(error))
-            job.waiter = asyncio.get_running_loop().create_future()
+    async def _report_of(self, number: int, *, is_watched: bool = False) -> Error | None:
+        """A wait that is watched also ends if the node fails, and then gives the error."""
+        if not self._is_listening:
+            self.loop.add_reader(self.queue, self._take_reports)
+            self.loop.call_later(_WATCH_SECONDS, self._watch)
+            self._is_listening = True
+        waiter = self.loop.create_future()
+        waiters = self._waiters.setdefault(number, set())
+        try:
+            waiters.add(waiter)
+            if is_watched:
+                self._watched.add(waiter)
+            return await waiter
+        finally:
+            self._watched.discard(waiter)
+            waiters.discard(waiter)
+            if not waiters:
+                self._waiters.pop(number, None)
 
-    def _listen(self) -> Listener:
-        if not self._listener or self._listener.loop is not asyncio.get_running_loop():
-            self._listener = Listener()
-        return self._listener
+    def _take_reports(self) -> None:
+        for number in self.queue.take():
+            if number == self._probe:
+                self._probe = None
+                self._fail_watched_unless(self.queue.finish, number, None)
+            self.wake(number)
+
+    def _watch(self) -> None:
+        if self._watched and self._probe is None:
+            self._probe = self._fail_watched_unless(self.queue.stats)
+        elif not self._watched and self._probe is not None:
+            self.queue.give_up(self._probe)
+            self._probe = None
+        if self._waiters:
+            self.loop.call_later(_WATCH_SECONDS, self._watch)
+        else:
+            self._is_listening = False
+            self.loop.remove_reader(self.queue)
+
+    def _fail_watched_unless(self, step: Callable[..., T], *arguments: object) -> T | None:
+        try:
+            return step(*arguments)
+        except Error as error:
+            for waiter in list(self._watched):
+                if not waiter.done():
+                    waiter.set_result(copy_of(error))
+            return None

@@ -84,6 +84,7 @@ void Call::settle(Result<Reply> result) {
   result_ = std::move(result);
   ring();
   if (settled_) settled_->notify_all();
+  for (os::Fiber* fiber : sleepers_) os::wake(*fiber);
   if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
   if (is_scatter_ && *result_ && (*result_)->message().kind == wire::Done::kKind) on_preempted();
 }
@@ -223,6 +224,15 @@ void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadlin
   settled_->wait_until(lock, until, [&] { return result_.has_value(); });
 }
 
+void Call::wait_as_fiber(std::unique_lock<std::mutex>& lock, os::Fiber& fiber, Time until) {
+  if (until <= os::now()) return;
+  sleepers_.push_back(&fiber);
+  lock.unlock();
+  os::sleep_until(until);
+  lock.lock();
+  std::erase(sleepers_, &fiber);
+}
+
 // The time between two waits counts, but it neither replaces the ping nor brings the verdict near:
 // the node may have been thawed a moment ago, or have been paused together with this process.
 Call::Silence Call::resume_silence() const {
@@ -250,8 +260,13 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
     if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
     const Time look_at = others.empty() ? kNever : os::now() + kLookAtOthersEvery;
     const Time wake_at = std::min({ticker.deadline(), deadline.wake_at(), look_at});
-    session_.can_read() ? session_.read_for(*this, others, lock, deadline, wake_at)
-                        : wait_for_reader(lock, deadline, wake_at);
+    if (os::Fiber* fiber = os::this_fiber()) {
+      wait_as_fiber(lock, *fiber, wake_at);
+    } else if (session_.can_read()) {
+      session_.read_for(*this, others, lock, deadline, wake_at);
+    } else {
+      wait_for_reader(lock, deadline, wake_at);
+    }
     if (result_) break;
     if (ticker.take_tick(os::now())) {
       ticks = std::exchange(reads, session_.reads_) == session_.reads_ ? ticks + 1 : 0;

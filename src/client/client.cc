@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <cstring>
 #include <limits>
-#include <thread>
 #include <tuple>
 #include <utility>
 
@@ -121,7 +120,7 @@ Result<wire::Undrained> start_unless_objects_would_die(Session& session, Deadlin
 Result<> pause(const Session& session, Deadline& deadline) {
   const Time until = os::now() + wire::Drain::kBetweenPolls;
   while (os::now() < until) {
-    std::this_thread::sleep_until(std::min(until, deadline.wake_at()));
+    os::sleep_until(std::min(until, deadline.wake_at()));
     if (const auto ended = deadline.check()) return fail(gave_up(*ended, session.node()));
   }
   return {};

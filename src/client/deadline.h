@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "os/fibers.h"
 #include "os/process.h"
 #include "plasmid/client.h"
 
@@ -28,10 +29,10 @@ class Deadline {
 
   Time began() const { return began_; }
 
-  // When check() should next be called.
+  // When check() should next be called. A fiber need not poll: it is woken when it is cancelled.
   Time wake_at() const {
     if (ended_) return began_;
-    return wait_.interrupted ? std::min(until_, next_poll_) : until_;
+    return wait_.interrupted && os::this_fiber() == nullptr ? std::min(until_, next_poll_) : until_;
   }
 
   const std::function<void()>& ready() const { return wait_.ready; }
@@ -58,7 +59,7 @@ class Deadline {
     before_sleeping();
     const Time now = os::now();
     if (!ended_ && now >= until_) ended_ = ErrorCode::kTimeout;
-    if (!ended_ && wait_.interrupted && now >= next_poll_) {
+    if (!ended_ && wait_.interrupted && (now >= next_poll_ || os::this_fiber() != nullptr)) {
       // Thousands of long waits on one machine would otherwise keep a core busy waking up.
       next_poll_ = now + std::clamp((now - began_) / 2, kFirstPoll, kSlowestPoll);
       if (wait_.interrupted()) ended_ = ErrorCode::kCancelled;

@@ -75,6 +75,7 @@ Result<> Client::end_job(const Job& job, const Wait& wait) {
   }
   Deadline deadline(wait);
   Call call(*state_->session);
+  call.detach();
   call.send(wire::EndJob{0, job.id});
   state_->session->set_own_job(job.id, false);
   return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});

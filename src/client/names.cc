@@ -58,7 +58,11 @@ Result<Address> Names::look_up(std::string_view name, Deadline& deadline) {
     if (const auto ended = deadline.check()) {
       return fail(gave_up(*ended, "the look-up of " + std::string(name)));
     }
-    until = std::min(deadline.wake_at(), os::now() + std::chrono::hours(1));
+    if (os::this_fiber() != nullptr) {
+      os::sleep_until(os::now() + std::chrono::milliseconds(2));
+    } else {
+      until = std::min(deadline.wake_at(), os::now() + std::chrono::hours(1));
+    }
   }
   lock.lock();
   lookups_.erase(std::string(name));

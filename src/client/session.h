@@ -335,6 +335,7 @@ class Call {
   Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
                  std::span<const Call* const> others = {});
   void wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until);
+  void wait_as_fiber(std::unique_lock<std::mutex>& lock, os::Fiber& fiber, Time until);
   void listen(const Deadline& deadline);
   void ring();
   bool take_verdict_on_node();
@@ -355,6 +356,7 @@ class Call {
   std::optional<Result<Reply>> result_;
   // The Wait::ready callbacks to run when the call is settled.
   std::map<Waiter, std::function<void()>> listeners_;
+  std::vector<os::Fiber*> sleepers_;
   // The ticks since the session's `reads_` became `heard_`, while this call had listeners.
   Ticks silence_ = 0;
   std::uint64_t heard_ = 0;

@@ -7,7 +7,6 @@ import time
 import pytest
 
 import plasmid
-import plasmid.background
 from faults import TIMEOUT, raises_in_time
 from plasmid.aio import AsyncStore
 from support import MIB, PATIENCE_SECONDS, frozen, wait_until, wait_until_empty, wait_until_queued
@@ -110,10 +109,7 @@ def test_a_detached_put_that_its_program_gives_up_leaves_nothing(
     wait_until_empty(here)
 
 
-def test_locations_beyond_any_number_of_threads_hear_of_a_silent_owner_in_time(
-    start_testbed, monkeypatch
-):
-    monkeypatch.setattr(plasmid.background, "_MOST_THREADS", 8)
+def test_locations_beyond_any_number_of_threads_hear_of_a_silent_owner_in_time(start_testbed):
     testbed = start_testbed(2)
     store, there = AsyncStore(testbed.connect(0)), testbed.connect(1)
     refs = there.put_many([b"AC"] * 20)
@@ -126,10 +122,7 @@ def test_locations_beyond_any_number_of_threads_hear_of_a_silent_owner_in_time(
         asyncio.run(main())
 
 
-def test_frees_beyond_any_number_of_threads_hear_of_a_silent_owner_in_time(
-    start_testbed, monkeypatch
-):
-    monkeypatch.setattr(plasmid.background, "_MOST_THREADS", 8)
+def test_frees_beyond_any_number_of_threads_hear_of_a_silent_owner_in_time(start_testbed):
     testbed = start_testbed(2)
     store, there = AsyncStore(testbed.connect(0)), testbed.connect(1)
     refs = there.put_many([b"AC"] * 20)
@@ -160,8 +153,7 @@ def test_values_that_are_slow_to_pickle_take_turns(here):
     assert len(counts) == 24 and max(counts) <= 8
 
 
-def test_writes_beyond_the_most_threads_hold_up_no_other(cluster, here, monkeypatch):
-    monkeypatch.setattr(plasmid.background, "_MOST_THREADS", 8)
+def test_writes_beyond_the_most_threads_hold_up_no_other(cluster, here):
     store = AsyncStore(here)
 
     async def main():

@@ -1,6 +1,7 @@
 """Writes of an AsyncStore that give up their thread while they wait."""
 
 import asyncio
+import os
 import random
 import threading
 import time
@@ -8,7 +9,6 @@ import time
 import pytest
 
 import plasmid
-import plasmid.background
 from faults import TIMEOUT
 from plasmid.aio import AsyncStore
 from support import (
@@ -16,17 +16,11 @@ from support import (
     MIB,
     PATIENCE_SECONDS,
     frozen,
+    process_status,
     wait_until,
     wait_until_empty,
     wait_until_queued,
 )
-
-
-@pytest.fixture(autouse=True)
-def few_threads_and_no_patience(monkeypatch):
-    monkeypatch.setattr(plasmid.background, "_MOST_THREADS", 8)
-    monkeypatch.setattr(plasmid.background, "_PATIENCE_SECONDS", 0, raising=False)
-
 
 WRITES = {
     "put": lambda store, data: store.put(data),
@@ -124,9 +118,9 @@ def test_other_calls_beyond_the_most_threads_hold_up_no_other(cluster, here, the
     assert asyncio.run(main()) is False
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-other-asyncio-calls-take-threads.md")
 def test_creates_beyond_the_most_threads_hold_up_no_other_call(start_cluster):
     store = AsyncStore(start_cluster(1, store="8MiB", timeout="10m").connect())
+    threads = process_status(os.getpid(), "Threads")
 
     async def create():
         async with store.create(6 * MIB):
@@ -134,8 +128,9 @@ def test_creates_beyond_the_most_threads_hold_up_no_other_call(start_cluster):
 
     async def main():
         async with store.create(6 * MIB):
-            others = [asyncio.create_task(create()) for _ in range(8)]
-            await asyncio.sleep(0)
+            others = [asyncio.create_task(create()) for _ in range(5000)]
+            await asyncio.to_thread(wait_until_queued, store.store, 5000)
+            assert process_status(os.getpid(), "Threads") < threads + 20
             [late] = await asyncio.gather(store.put(b"A", 0.5), return_exceptions=True)
             for other in others:
                 other.cancel()

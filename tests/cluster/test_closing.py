@@ -91,47 +91,26 @@ def test_a_dataset_can_be_closed_while_another_thread_reads_its_path(
     assert (*worker.communicate(), worker.returncode) == ("", "", 0)
 
 
-def test_a_close_waits_for_another_that_is_undoing_a_call(cluster):
-    store, has_begun, undone = cluster.connect(), threading.Event(), threading.Event()
-
-    def undo() -> threading.Event:
-        store._before_close.clear()
-        has_begun.set()
-        return undone
-
-    store._before_close.add(undo)
-    first, second = (threading.Thread(target=store.close) for _ in range(2))
-    first.start()
-    has_begun.wait()
-    second.start()
-    second.join(0.5)
-    has_ended = store._has_ended()
-    undone.set()
-    first.join(), second.join()
-    assert not has_ended
-    store._before_close.add(lambda: pytest.fail("it is too late to undo a call"))
-    store.close()
-    store._before_close.clear()
-
-
-def test_a_detached_async_put_that_begins_during_a_close_makes_nothing(cluster, here):
-    store, has_begun, undone = cluster.connect(), threading.Event(), threading.Event()
-
-    def undo() -> threading.Event:
-        has_begun.set()
-        return undone
-
-    store._before_close.add(undo)
-    closer = threading.Thread(target=store.close)
-    closer.start()
-    has_begun.wait()
-    try:
+def test_closes_that_race_with_detached_async_puts_leave_only_what_was_returned(cluster, here):
+    async def race(store: plasmid.aio.AsyncStore, turns: int) -> list:
+        closers, puts = [threading.Thread(target=store.close) for _ in range(2)], []
+        for turn in range(40):
+            puts.append(asyncio.create_task(store.put(b"A", detached=True)))
+            if turn in (turns, turns + 1):
+                closers[turn - turns].start()
+            await asyncio.sleep(0)
+        results = await asyncio.gather(*puts, return_exceptions=True)
+        for closer in closers:
+            closer.join()
         with pytest.raises(plasmid.NodeUnreachable):
-            asyncio.run(plasmid.aio.AsyncStore(store).put(b"A", detached=True))
-    finally:
-        undone.set()
-        closer.join()
-    assert here.stats()["detached_objects"] == 0
+            await store.put(b"A", detached=True)
+        return results
+
+    for turns in range(114):
+        results = asyncio.run(race(plasmid.aio.AsyncStore(cluster.connect()), turns % 38))
+        assert set(map(type, results)) <= {plasmid.Ref, plasmid.NodeUnreachable}
+        here.free(result for result in results if isinstance(result, plasmid.Ref))
+    wait_until(lambda: here.stats()["detached_objects"] == 0, "nothing else is left")
 
 
 @pytest.mark.parametrize("handler", ["store.close()", "sys.exit()"])
@@ -142,7 +121,7 @@ def test_a_handler_can_end_a_detached_async_put_at_any_line(start_cluster, start
 
         def trace(frame, event, _):
             global lines_left
-            if not frame.f_code.co_filename.endswith("plasmid/background.py"):
+            if not frame.f_code.co_filename.endswith(("plasmid/aio.py", "plasmid/waiting.py")):
                 return None
             # No signal is handled between the end of a `with` block and the release of its lock.
             is_at_with = "with " in linecache.getline(frame.f_code.co_filename, frame.f_lineno)

@@ -228,7 +228,7 @@ def test_the_exit_cuts_off_no_thread_that_an_async_store_is_starting(cluster, st
         threading.Thread(target=loop.run_forever, daemon=True).start()
 
         def ask():
-            call = plasmid.aio.AsyncStore(store).stats()
+            call = plasmid.aio.AsyncStore(store).run(store.stats)
             return asyncio.run_coroutine_threadsafe(call, loop)
 
         def start_slowly(thread, start=threading.Thread.start):
