@@ -13,7 +13,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
-- [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
 - [`create` raises StoreFull where a put fits, if under a page is to spare and the room is in two pieces](client-tight-draft-gets-no-compaction.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
@@ -496,6 +495,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push or stream that was waited for in short steps never heard that its own node was silent](client-polling-missed-a-silent-node.md)
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
 - [With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node](client-queued-asyncio-writes.md)
+- [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [Wait::ready on a Push was called once for each wait that had timed out](client-ready-of-a-push.md)
 - [Eight calls of `AsyncStore.run` held up every push, seal and end of a scope](client-run-held-up-other-asyncio-calls.md)
 - [A scatter to a full node waited a --full-timeout for each window of objects](client-scatter-to-a-full-node-waited-for-each-window.md)

@@ -4,9 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import IO, Any, Self, TypeVar, final, overload
-
 from typing_extensions import Buffer
-
 from plasmid.jobs import Job
 
 _T = TypeVar("_T")
@@ -208,10 +206,18 @@ class Queue:
 
     def __init__(self, store: Store) -> None: ...
     def fileno(self) -> int: ...
-    def take(self) -> list[int]: ...
-    def finish(self, number: int, scope: Scope | None) -> Any: ...
-    def give_up(self, number: int) -> bool: ...
-    def leave(self, number: int) -> None: ...
+    def take(self) -> list[int]:
+        """The numbers that were reported since the last time."""
+
+    def finish(self, number: int, scope: Scope | None) -> Any:
+        """Returns or raises what the call did. Its objects go to the scope."""
+
+    def give_up(self, number: int) -> bool:
+        """Cancels and undoes the call. False if it still runs, and will be reported."""
+
+    def leave(self, number: int) -> None:
+        """Lets the call run on, with nobody to finish it."""
+
     def put_joined(
         self,
         parts: Iterable[Buffer],
@@ -262,7 +268,7 @@ class Ticket:
 
     def __init__(self, queue: Queue, number: int, scope: Scope | None = None) -> None: ...
     def run(self, call: Callable[[], _T]) -> _T:
-        """Returns call(). A wait in it that raises Timeout rings the bell when it would not."""
+        """Returns call(). A wait in it that raises Timeout is reported when it would not."""
 
     def mute(self) -> None:
         """Later waits in run() ask for no ring, and count their node's silence themselves."""

@@ -1,7 +1,7 @@
 """The waiting calls of a Store, for asyncio.
 
-Any number of calls wait without a thread, on one completion queue of the C++ client. Those that copy
-or hash take turns on its few threads.
+Any number of calls wait without a thread, on one completion queue of the C++ client. Those that
+copy or hash take turns on its few threads.
 """
 
 import asyncio

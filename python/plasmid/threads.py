@@ -5,6 +5,8 @@ And a thread that is created later never runs, so that Thread.start() waits for 
 """
 
 import atexit
+import collections
+import contextlib
 import os
 import sys
 import threading
@@ -14,6 +16,7 @@ from collections.abc import Callable
 from plasmid.errors import SystemFailure
 
 _MOST_SECONDS_TO_START = 10
+_MOST_IDLE_SECONDS = 0.05
 
 _starting: set[threading.Thread] = set()
 _exit_is_next = threading.Event()
@@ -53,3 +56,38 @@ def start(work: Callable[[], None], name: str, *, daemon: bool) -> None:
     finally:
         _starting.discard(thread)
     threading.Event().wait()
+
+
+class _Crew:
+    """Gives each piece of work a thread at once. To start one takes 0.7 ms, so they linger."""
+
+    def __init__(self) -> None:
+        self._work: collections.deque[Callable[[], None]] = collections.deque()
+        self._idle: list[threading.Lock] = []
+
+    def submit(self, work: Callable[[], None], daemon: bool) -> None:
+        check_can_run()
+        self._work.append(work)
+        with contextlib.suppress(IndexError):
+            return self._idle.pop().release()
+        start(self._serve, "plasmid-run", daemon=daemon)
+
+    def _serve(self) -> None:
+        (bell := threading.Lock()).acquire()
+        while True:
+            with contextlib.suppress(IndexError):
+                self._work.popleft()()
+                continue
+            self._idle.append(bell)
+            if not bell.acquire(timeout=_MOST_IDLE_SECONDS):
+                with contextlib.suppress(ValueError):  # It has just been called on.
+                    return self._idle.remove(bell)
+
+
+_crews: dict[bool, _Crew] = collections.defaultdict(_Crew)
+os.register_at_fork(after_in_child=_crews.clear)
+
+
+def submit(work: Callable[[], None], *, daemon: bool) -> None:
+    """As start(), but on a thread that has just finished other work, if there is one."""
+    _crews[daemon].submit(work, daemon)

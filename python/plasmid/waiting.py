@@ -136,10 +136,11 @@ class Listener:
         # Or a loop on a daemon thread could keep a program that has ended from ever exiting.
         is_daemon = threading.current_thread().daemon and not threading.main_thread().is_alive()
         try:
-            threads.start(work, "plasmid-run", daemon=is_daemon)
+            threads.submit(work, daemon=is_daemon)
             return await asyncio.wrap_future(outcome)
         finally:
             ticket.cancel()
+            outcome.cancel()
             del outcome, work  # Or an error's traceback would keep what the call has made.
 
     def wake(self, number: int) -> None:

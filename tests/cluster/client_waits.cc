@@ -2,6 +2,7 @@
 // still works. See test_process_limits.py.
 //
 //     client_waits SOCKET HOLDERS_SOCKET HOLDERS_PID CASE
+#include <poll.h>
 #include <pthread.h>
 
 #include <array>
@@ -13,7 +14,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "plasmid/client.h"
+#include "plasmid/completion_queue.h"
 
 namespace plasmid {
 namespace {
@@ -138,10 +139,35 @@ void least_timeout(const Scene& scene) {
   check(!got && got.error().code == ErrorCode::kTimeout, "the timeout has passed");
 }
 
+void queue(const Scene& scene) {
+  CompletionQueue calls = CompletionQueue::make().value();
+  std::vector<ErrorCode> codes(3000, ErrorCode::kSystem);
+  const auto await = [&](std::size_t count) {
+    for (pollfd news{calls.descriptor(), POLLIN, 0}; count > 0; count -= calls.take().size())
+      poll(&news, 1, -1);
+  };
+  for (std::size_t i = 0; i < codes.size(); ++i) {
+    const auto get = [&, i](Wait wait) {
+      if (i % 3 == 0) wait.timeout = 10ms;
+      const Result<View> got = scene.client.get(scene.far, {wait});
+      codes[i] = got ? ErrorCode{} : got.error().code;
+    };
+    const CompletionQueue::Ticket ticket = calls.start(get).value();
+    if (i % 3 == 1) calls.cancel(ticket);
+  }
+  await(2000);
+  scene.thaw();
+  await(1000);
+  constexpr std::array kExpected{ErrorCode::kTimeout, ErrorCode::kCancelled, ErrorCode{}};
+  for (std::size_t i = 0; i < codes.size(); ++i)
+    check(codes[i] == kExpected[i % 3], "each call ends in its own way");
+}
+
 void run(std::span<char*> words) {
   const std::map<std::string, void (*)(const Scene&)> cases{
       {"captures", captures},
       {"captures_all", captures_all},
+      {"queue", queue},
       {"throws", throws},
       {"cancelled", cancelled},
       {"ready_once", ready_once},

@@ -241,6 +241,8 @@ def test_the_exit_cuts_off_no_thread_that_an_async_store_is_starting(cluster, st
         @atexit.register
         def after_the_librarys_own():
             ask().result()
+            while threading.active_count() > 2:
+                time.sleep(0.01)
             threading.Thread.start = start_slowly
             ask()
             began.wait()
@@ -275,6 +277,7 @@ def test_a_program_exits_though_it_has_abandoned_a_write_that_has_ended(cluster,
     [
         "captures",
         "captures_all",
+        "queue",
         "throws",
         "cancelled",
         "ready_once",
