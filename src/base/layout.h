@@ -22,12 +22,13 @@ inline constexpr std::uint64_t kPage = 4 * kKiB;
 inline constexpr std::uint64_t kHugePage = 2 * kMiB;
 inline constexpr std::uint64_t kSumBytes = sizeof(std::uint64_t);  // Of one checksum.
 
-// The huge pages that lie wholly within `extent`. There may be none.
-inline Extent whole_huge_pages(Extent extent) {
-  const std::uint64_t first = round_up(extent.offset, kHugePage);
-  const std::uint64_t end = extent.end() / kHugePage * kHugePage;
+// The pages that lie wholly within `extent`. There may be none.
+inline Extent whole_pages(Extent extent, std::uint64_t page) {
+  const std::uint64_t first = round_up(extent.offset, page);
+  const std::uint64_t end = extent.end() / page * page;
   return {first, end - std::min(end, first)};
 }
+inline Extent whole_huge_pages(Extent extent) { return whole_pages(extent, kHugePage); }
 
 class Layout {
  public:

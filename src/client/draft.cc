@@ -44,7 +44,6 @@ struct Draft::State {
 
   Extent pages() const { return {offset, Layout(size).footprint()}; }
 
-  Result<std::uint64_t> take_room_at_once(Deadline& deadline, Error refusal);
   Result<std::uint64_t> end_writing(const Wait& wait);
   Result<std::optional<std::uint64_t>> ask_for_second_room(const Wait& wait) const;
   Result<> copy_scratch_in() const;
@@ -59,19 +58,6 @@ struct Draft::State {
   Extent shared{};  // The part of the store that `mapping` has, if any.
   os::Mapping mapping;
 };
-
-// Gives the offset, or `refusal` if the room would have to be waited for.
-Result<std::uint64_t> Draft::State::take_room_at_once(Deadline& deadline, Error refusal) {
-  object = new_object();
-  object->ask_for_room();
-  Call sync(*session);
-  sync.send(wire::Sync{});
-  if (const auto synced = sync.wait_for<wire::Done>(deadline, 1); !synced) {
-    return fail(synced.error());
-  }
-  if (object->would_wait()) return fail(std::move(refusal));
-  return object->wait_for_room(deadline).map([](auto offsets) { return offsets.front().value; });
-}
 
 // Gives the checksum. The buffer is cut off before the hash, since another thread may still be
 // writing to it.
@@ -100,6 +86,7 @@ Result<std::uint64_t> Draft::State::end_writing(const Wait& wait) {
 // A large draft is best copied as a put is, on many threads and into pages that are there already.
 // The node replaces the draft's own pages afterwards.
 Result<std::optional<std::uint64_t>> Draft::State::ask_for_second_room(const Wait& wait) const {
+  if (shared.length == 0) return offset;  // The program has had no page of its first.
   if (shared.length < 8 * wire::Renew::kMostBytes) return std::nullopt;
   Deadline deadline(wait);
   object->call().send(wire::Renew{0, shared});
@@ -200,15 +187,11 @@ Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
   Deadline deadline(options.wait);
   object.ask_for_room(os::page_size());
   auto offset = object.wait_for_room(deadline).map([](auto all) { return all.front().value; });
-  if (offset) {
-    draft->shared = whole_huge_pages({*offset, size});
-  } else if (offset.error().code == ErrorCode::kStoreFull) {
-    // If the store has room for the bytes but not for whole pages, all of the draft is scratch.
-    offset = draft->take_room_at_once(deadline, offset.error());
-  }
   if (!offset) return fail(offset.error());
   draft->offset = *offset;
   StoreMemory& memory = state_->session->memory();
+  // If the store had room for the bytes but not for whole pages, all of the draft is scratch.
+  if (*offset % os::page_size() == 0) draft->shared = memory.huge_pages_of({*offset, size});
   return memory.map_draft(draft->pages(), draft->shared, draft->mapping).map([&] {
     return Draft(std::move(draft));
   });

@@ -150,10 +150,11 @@ bool Session::free_if_only_here(OwnerId owner, std::span<const std::uint64_t> nu
 // Holds the lock, because a closed session unmaps the store as soon as it has no views.
 Result<Bytes> Session::add_view(Extent extent) {
   const std::lock_guard lock(mutex_);
-  if (!ended_) return memory_.add_view(extent);
+  Result<Bytes> bytes = ended_ ? fail(*ended_) : memory_.add_view(extent);
+  if (bytes) return bytes;
   unpinned_.push_back(extent.offset);
   release_soon();
-  return fail(*ended_);
+  return bytes;
 }
 
 void Session::end_view(std::uint64_t offset) {
@@ -445,6 +446,10 @@ std::shared_ptr<const PeerList> Session::peers() const {
 bool Session::on_message(const wire::Message& message) {
   if (message.kind == wire::Pong::kKind) return true;
   if (message.kind == wire::Recall::kKind) return on_recall();
+  if (const auto paged = message.as<wire::Paged>()) {
+    memory_.note_alias(paged->alias, paged->items);
+    return true;
+  }
   if (const auto members = message.as<wire::Members>()) {
     new_peers_.assign(members->items.begin(), members->items.end());
     return true;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/layout.h"
 #include "os/process.h"
 
@@ -33,10 +34,64 @@ tl::unexpected<Error> StoreMemory::not_writable() {
   return fail(ErrorCode::kNodeUnreachable, "the connection to the node ended during the write");
 }
 
+void StoreMemory::note_alias(Extent alias, std::span<const Extent> extents) {
+  const std::lock_guard lock(viewing_);
+  Alias& known = aliases_.try_emplace(alias.end(), Alias{alias.offset}).first->second;
+  if (!extents.empty()) {
+    if (known.uses++ == 0) alias_table_.add(alias.offset, extents);
+  } else if (--known.uses == 0) {
+    alias_table_.remove(alias);
+    aliases_.erase(alias.end());
+  }
+}
+
+Extents StoreMemory::in_file(Extent range) const {
+  if (range.offset < size_) return {range};
+  const std::lock_guard lock(viewing_);
+  return alias_table_.in_file(range);
+}
+
+Extent StoreMemory::huge_pages_of(Extent room) const {
+  const std::lock_guard lock(viewing_);
+  return alias_table_.huge_pages_of(room);
+}
+
+Result<Bytes> StoreMemory::find_bytes(Extent range) {
+  if (range.offset < size_) return range.of(mapping_.bytes());
+  const auto found = aliases_.upper_bound(range.offset);
+  check(found != aliases_.end() && found->second.offset <= range.offset,
+        "the node has described each alias that is in use");
+  auto& [end, alias] = *found;
+  if (alias.mapping.bytes().empty()) {
+    const Extents extents = alias_table_.in_file({alias.offset, end - alias.offset});
+    auto mapping = os::Mapping::map_all(file_.get(), extents, os::Mapping::Access::kRead);
+    if (!mapping) return fail(mapping.error());
+    alias.mapping = std::move(*mapping);
+  }
+  return alias.mapping.bytes().subspan(range.offset - alias.offset, range.length);
+}
+
+Result<Bytes> StoreMemory::bytes_at(Extent range) {
+  const std::lock_guard lock(viewing_);
+  return find_bytes(range);
+}
+
+void StoreMemory::drop_resident(Extent part) { bytes_at(part).map(os::drop_resident); }
+
 Result<> StoreMemory::write(std::uint64_t offset, Bytes bytes) {
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
   if (bytes.empty()) return {};
+  for (const Extent extent : in_file({offset, bytes.size()})) {
+    check(extent.end() <= size_, "a worker writes only within the store");
+    if (auto written = write_to_file(extent.offset, bytes.first(extent.length)); !written)
+      return written;
+    bytes = bytes.subspan(extent.length);
+  }
+  return {};
+}
+
+Result<> StoreMemory::write_to_file(std::uint64_t offset, Bytes bytes) {
   if (offset + bytes.size() > os::file_size_limit()) return write_through_mapping(offset, bytes);
   while (!bytes.empty()) {
     const ssize_t count =
@@ -50,10 +105,11 @@ Result<> StoreMemory::write(std::uint64_t offset, Bytes bytes) {
 }
 
 Result<> StoreMemory::read(std::uint64_t offset, MutableBytes bytes) {
-  return while_writable([&] {
-    const Extent part{offset, bytes.size()};
-    copy_bytes(part.of(mapping_.bytes()), bytes);
-    mapping_.drop_resident(part);
+  const std::shared_lock lock(writing_);
+  if (!writable_) return not_writable();
+  return bytes_at({offset, bytes.size()}).map([&](Bytes stored) {
+    copy_bytes(stored, bytes);
+    os::drop_resident(stored);
   });
 }
 
@@ -68,7 +124,7 @@ Result<> StoreMemory::write_through_mapping(std::uint64_t offset, Bytes bytes) {
 Result<os::Mapping> StoreMemory::map_for_writing(Extent pages) {
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
-  return os::Mapping::map(file_.get(), pages, os::Mapping::Access::kWrite);
+  return os::Mapping::map_all(file_.get(), in_file(pages), os::Mapping::Access::kWrite);
 }
 
 Result<> StoreMemory::map_draft(Extent pages, Extent shared, os::Mapping& draft) {
@@ -79,7 +135,7 @@ Result<> StoreMemory::map_draft(Extent pages, Extent shared, os::Mapping& draft)
   }
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
-  auto mapping = os::Mapping::map_part(file_.get(), pages, shared);
+  auto mapping = os::Mapping::map_part(file_.get(), pages, shared, in_file(shared));
   if (!mapping) return fail(mapping.error());
   draft = std::move(*mapping);
   const std::lock_guard listing(listing_drafts_);
@@ -100,17 +156,19 @@ bool StoreMemory::end_draft(os::Mapping& draft) {
 Result<std::uint64_t> StoreMemory::hash_draft(std::uint64_t offset, std::uint64_t size) {
   const Layout layout(size);
   std::vector<std::uint64_t> sums(layout.data_blocks());
-  const Result<> hashed = while_writable([&] {
-    Extent resident{offset, 0};
+  {
+    const std::shared_lock lock(writing_);
+    const Result<Bytes> stored = writable_ ? bytes_at({offset, size}) : not_writable();
+    if (!stored) return fail(stored.error());
+    Extent resident;
     for (std::uint32_t index = 0; index < sums.size(); ++index) {
       const Extent block = layout.extent(index);
-      sums[index] = checksum_of(block.of(mapping_.bytes().subspan(offset)));
+      sums[index] = checksum_of(block.of(*stored));
       resident.length += block.length;
       if (resident.length < kMostResident && index + 1 < sums.size()) continue;
-      mapping_.drop_resident(std::exchange(resident, {resident.end(), 0}));
+      os::drop_resident(std::exchange(resident, {resident.end(), 0}).of(*stored));
     }
-  });
-  if (!hashed) return fail(hashed.error());
+  }
   if (layout.is_small()) return sums.front();
   const Bytes list = std::as_bytes(std::span(sums));
   return write(offset + layout.extent(layout.root()).offset, list).map([&] {
@@ -126,10 +184,11 @@ void StoreMemory::stop_writing() {
   for (os::Mapping* draft : std::exchange(drafts_, {})) draft->detach();
 }
 
-Bytes StoreMemory::add_view(Extent extent) {
+Result<Bytes> StoreMemory::add_view(Extent extent) {
   const std::lock_guard lock(viewing_);
-  views_.add(extent);
-  return extent.of(mapping_.bytes());
+  Result<Bytes> bytes = find_bytes(extent);
+  if (bytes) views_.add(extent);
+  return bytes;
 }
 
 void StoreMemory::share_view(std::uint64_t offset) {
@@ -179,9 +238,10 @@ Result<MutableBytes> StoreMemory::map_copy_on_write(Extent extent, os::Mapping& 
   // elsewhere. The kernel maps neighbouring pages at each fault.
   constexpr std::uint64_t kFaultAround = 64 * kKiB;
   const std::uint64_t from = extent.offset - std::min(extent.offset, kFaultAround);
-  mapping_.drop_resident({from, std::min(extent.end() + kFaultAround, size_) - from});
+  const std::uint64_t to = std::min(extent.end() + kFaultAround, size_);
+  drop_resident(extent.offset < size_ ? Extent{from, to - from} : extent);
   const Extent around = pages_around(extent);
-  return os::Mapping::map(file_.get(), around, os::Mapping::Access::kCopyOnWrite)
+  return os::Mapping::map_all(file_.get(), in_file(around), os::Mapping::Access::kCopyOnWrite)
       .map([&](os::Mapping mapped) {
         pages = std::move(mapped);
         return pages.bytes().subspan(extent.offset - around.offset, extent.length);
@@ -190,7 +250,9 @@ Result<MutableBytes> StoreMemory::map_copy_on_write(Extent extent, os::Mapping& 
 
 os::KeptPages StoreMemory::pinned_pages() const {
   os::KeptPages kept(size_);
-  views_.for_each_pinned([&](Extent extent) { kept.add(extent); });
+  views_.for_each_pinned([&](Extent extent) {
+    for (const Extent part : alias_table_.in_file(extent)) kept.add(part);
+  });
   return kept;
 }
 
@@ -209,6 +271,7 @@ bool StoreMemory::free_unpinned_pages(bool node_is_ending) {
   if (has_pins) return true;
   lock.lock();
   mapping_ = {};
+  aliases_.clear();
   file_ = {};
   lock_ = {};
   views_.drop_token();
@@ -247,6 +310,7 @@ void StoreMemory::unmap_if_child_is_done() {
   views_.settle();
   if (views_.has_views()) return;
   mapping_ = {};
+  aliases_.clear();
   lock_ = {};
   views_.drop_token();
 }

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <shared_mutex>
 #include <vector>
@@ -34,6 +35,10 @@ class StoreMemory {
         lock_(std::move(lock)),
         size_(size) {}
 
+  // As wire::Paged. Every offset below may be in an alias.
+  void note_alias(Extent alias, std::span<const Extent> extents);
+  Extent huge_pages_of(Extent room) const;
+
   Result<> write(std::uint64_t offset, Bytes bytes);
   // For room that is being written.
   Result<> read(std::uint64_t offset, MutableBytes bytes);
@@ -61,13 +66,14 @@ class StoreMemory {
   void stop_writing();
 
   // These four are as in ViewTable. REQUIRES of the first: not after free_unpinned_pages().
-  Bytes add_view(Extent extent);
+  // It fails, and adds nothing, if a paged object cannot be mapped.
+  Result<Bytes> add_view(Extent extent);
   void share_view(std::uint64_t offset);
   void expect_views(std::size_t count);
   void remove_view(std::uint64_t offset);
 
   // REQUIRES: `part` is of a view, which keeps the mapping.
-  void drop_resident(Extent part) const { mapping_.drop_resident(part); }
+  void drop_resident(Extent part);
 
   bool has_pins();
   bool awaits_children();
@@ -87,7 +93,18 @@ class StoreMemory {
   void after_fork_in_child();
 
  private:
+  struct Alias {
+    std::uint64_t offset = 0;
+    std::size_t uses = 0;
+    os::Mapping mapping{};  // For reading, once that is needed.
+  };
+
   static tl::unexpected<Error> not_writable();
+  Extents in_file(Extent range) const;
+  // REQUIRES of the first: `viewing_` is locked.
+  Result<Bytes> find_bytes(Extent range);
+  Result<Bytes> bytes_at(Extent range);
+  Result<> write_to_file(std::uint64_t offset, Bytes bytes);
   Result<> write_through_mapping(std::uint64_t offset, Bytes bytes);
   os::KeptPages pinned_pages() const;
   void unmap_if_child_is_done();
@@ -103,9 +120,11 @@ class StoreMemory {
   std::mutex listing_drafts_;
   Set<os::Mapping*> drafts_;
 
-  std::mutex viewing_;
+  mutable std::mutex viewing_;
   ViewTable views_;
-  bool has_locked_loan_ = false;  // At the last fork. Otherwise the child keeps `lock_`.
+  AliasTable alias_table_;
+  std::map<std::uint64_t, Alias> aliases_;  // By their ends.
+  bool has_locked_loan_ = false;            // At the last fork. Otherwise the child keeps `lock_`.
 };
 
 }  // namespace plasmid

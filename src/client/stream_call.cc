@@ -46,13 +46,15 @@ std::vector<StreamCall::Arrived> StreamCall::keep_views(
       failed.push_back({ref, fail(describe(outcome.failure, ref.id))});
     } else if (are_recalled) {
       continue;
-    } else if (session_.ended_) {
+    } else if (const Result<Bytes> stored =
+                   session_.ended_ ? fail(*session_.ended_)
+                                   : session_.memory_.add_view(
+                                         {outcome.value, Layout(ref.size).stored_size()})) {
+      views.push_back({index, outcome.value, *stored});
+    } else {
       session_.unpinned_.push_back(outcome.value);
       session_.release_soon();
-      failed.push_back({ref, fail_for(ref, *session_.ended_)});
-    } else {
-      const Extent extent{outcome.value, Layout(ref.size).stored_size()};
-      views.push_back({index, extent.offset, session_.memory_.add_view(extent)});
+      failed.push_back({ref, fail_for(ref, stored.error())});
     }
   }
   kept_.insert(kept_.begin(), views.rbegin(), views.rend());

@@ -17,20 +17,33 @@ constexpr std::uint64_t kBytesInPush = 150;
 Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& allocate)
     : Request(worker, tag),
       sizes_(allocate.items.begin(), allocate.items.end()),
-      alignment_(std::max(allocate.page_size, kGranule)),
+      page_size_(std::max(allocate.page_size, kGranule)),
       scatter_(allocate.scatter),
       staged_bytes_(allocate.staged_bytes),
       staged_(allocate.staged != 0),
       some_stay_(allocate.staged < sizes_.size()) {
+  set_alignment(kGranule);
+}
+
+void Drafts::set_alignment(std::uint64_t alignment) {
+  if (std::exchange(alignment_, alignment) == alignment) return;
+  needed_ = 0;
   for (const std::uint64_t size : sizes_) {
     needed_ = Store::add_footprint(needed_, size, alignment_);
   }
 }
 
-// Only a draft with pages of its own is mapped for the program.
+// Only a draft that asked for pages of its own is mapped for the program.
 Drafts::~Drafts() {
-  if (alignment_ % kPage != 0) return;
-  for (Reservation& space : spaces_) worker_.tools().links.recycle(std::move(space));
+  for (Reservation& space : take_rooms()) {
+    if (page_size_ % kPage == 0) worker_.tools().links.recycle(std::move(space));
+  }
+}
+
+std::vector<Reservation> Drafts::take_rooms() {
+  if (second_room_ && !spaces_.empty()) worker_.note_use_of(second_room_->extent(), false);
+  for (const Reservation& space : spaces_) worker_.note_use_of(space.extent(), false);
+  return std::exchange(spaces_, {});
 }
 
 void Drafts::start() {
@@ -62,17 +75,11 @@ std::uint64_t Drafts::wanted(const Scatter* scatter) const {
   return std::max(to_save, (is_favoured ? staged / 3 : staged) + 2 * needed_);
 }
 
-// A large staged object cannot be moved, and must not cut the room that it leaves in two. So cache
-// is evicted, if that helps, until one stretch holds both the drafts and an object as large.
-void Drafts::clear_room_to_receive() {
-  constexpr std::uint64_t kLargeShare = 8;
-  const std::uint64_t largest = sizes_.empty() ? 0 : std::ranges::max(sizes_);
-  const std::uint64_t both = Store::add_footprint(needed_, largest);
-  if (largest < store_.capacity() / kLargeShare || both > store_.obtainable()) return;
-  std::ignore = store_.reserve(both);
-}
-
 Allocated Drafts::try_allocate() {
+  // Whole pages are not worth a wait, and to align them can take a page more.
+  set_alignment(page_size_);
+  if (admission_.with_headroom(needed_ + page_size_) > admission_.obtainable_within_limit())
+    set_alignment(kGranule);
   auto* scatter = worker_.find_request<Scatter>(scatter_);
   const std::uint64_t bytes =
       std::max(wanted(scatter), scatter != nullptr ? scatter->wanted(needed_) : 0);
@@ -83,7 +90,6 @@ Allocated Drafts::try_allocate() {
   if (!store_.make_entries(sizes_.size(), use, for_pushes + sizes_.size() * kBytesForDraft)) {
     return short_of_heap();
   }
-  if (staged_) clear_room_to_receive();
   std::vector<Reservation> spaces;
   std::vector<wire::Outcome> offsets;
   spaces.reserve(sizes_.size());
@@ -97,6 +103,7 @@ Allocated Drafts::try_allocate() {
     spaces.push_back(std::move(*space));
   }
   spaces_ = std::move(spaces);
+  for (const Reservation& space : spaces_) worker_.note_use_of(space.extent(), true);
   if (some_stay_) largest_.emplace(store_, Layout(std::ranges::max(sizes_)).footprint());
   if (scatter != nullptr) scatter->on_allocated(needed_ - std::min(needed_, staged_bytes_));
   for_seal_.emplace(worker_.tools().heap.promised(),
@@ -123,8 +130,9 @@ bool Drafts::give_up() {
 
 bool Drafts::renew(Extent pages) {
   if (spaces_.size() != 1 || Renewal::is_linked() || second_room_) return false;
-  const Extent own = whole_huge_pages(spaces_.front().extent());
-  const Extent mapped = whole_huge_pages({spaces_.front().extent().offset, sizes_.front()});
+  const AliasTable& aliases = store_.pager().table();
+  const Extent own = aliases.huge_pages_of(spaces_.front().extent());
+  const Extent mapped = aliases.huge_pages_of({spaces_.front().extent().offset, sizes_.front()});
   if (pages.length > wire::Renew::kMostBytes && pages.offset == mapped.offset &&
       pages.length == mapped.length) {
     give_second_room();
@@ -140,16 +148,15 @@ bool Drafts::renew(Extent pages) {
   return true;
 }
 
-// It evicts nothing, and passes no call that waits. It lies at the far end of its hole, so that the
-// first room joins the rest of that hole when it comes back.
+// It evicts nothing, and passes no call that waits.
 void Drafts::give_second_room() {
   const std::uint64_t bytes = Layout(sizes_.front()).footprint();
-  const std::optional<Extent> hole = store_.allocator().best_fit(bytes);
-  if (!hole || !admission_.idle() || admission_.with_headroom(bytes) > store_.obtainable()) {
-    return on_renewed(false);
-  }
-  second_room_.emplace(store_.reserve_at(*hole, {hole->end() - bytes, bytes}));
-  wire::append(outbox(), wire::Done{tag_}, std::array{wire::Outcome{hole->end() - bytes}});
+  const bool is_spare = admission_.idle() && admission_.with_headroom(bytes) <= store_.obtainable();
+  auto room = is_spare ? store_.reserve_if_free(sizes_.front()) : std::nullopt;
+  if (!room) return on_renewed(false);
+  const Extent extent = second_room_.emplace(std::move(*room)).extent();
+  worker_.note_use_of(extent, true);
+  wire::append(outbox(), wire::Done{tag_}, std::array{wire::Outcome{extent.offset}});
 }
 
 void Drafts::on_renewed(bool has_pages) {
@@ -160,7 +167,7 @@ void Drafts::on_renewed(bool has_pages) {
 
 std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   if (refs.empty() || refs.size() != spaces_.size()) return std::nullopt;
-  std::vector<Reservation> spaces = std::exchange(spaces_, {});
+  std::vector<Reservation> spaces = take_rooms();
   if (second_room_) {
     worker_.tools().links.recycle(std::move(spaces.back()));
     spaces.pop_back();

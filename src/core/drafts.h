@@ -44,11 +44,13 @@ class Drafts final : public Request,
 
  private:
   std::uint64_t wanted(const Scatter* scatter) const;
-  void clear_room_to_receive();
+  void set_alignment(std::uint64_t alignment);
+  std::vector<Reservation> take_rooms();
   void give_second_room();
 
   std::vector<std::uint64_t> sizes_;
-  std::uint64_t alignment_;
+  std::uint64_t page_size_;  // As in wire::Allocate, but at least a granule.
+  std::uint64_t alignment_ = 0;
   wire::Tag scatter_;
   std::uint64_t staged_bytes_;
   bool staged_;

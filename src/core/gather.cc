@@ -38,7 +38,7 @@ void Gather::start() {
 
 const Copy* Gather::find_in_memory(const Ref& ref) const {
   const Copy* copy = store_.find(ref.id);
-  return copy != nullptr && copy->storage().has_room() && !store_.is_moving(*copy) ? copy : nullptr;
+  return copy != nullptr && copy->storage().has_room() ? copy : nullptr;
 }
 
 void Gather::take_in() {

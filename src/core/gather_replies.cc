@@ -8,8 +8,8 @@ void GatherReplies::send(wire::Tag tag, std::vector<ReadTarget>& targets, Views:
   WorkerTools& tools = worker_.tools();
   const std::size_t count = targets.size();
   if (count <= tools.pace.step()) {
-    wire::append_head(worker_.outbox(), wire::Got{tag}, count);
-    return add_outcomes(targets, worker_.outbox());
+    const std::vector<wire::Outcome> outcomes = add_views(targets);
+    return wire::append(worker_.outbox(), wire::Got{tag}, outcomes);
   }
   LongReply& reply =
       long_replies_.emplace_back(std::exchange(targets, {}), std::move(booking), tools.heap);
@@ -17,14 +17,14 @@ void GatherReplies::send(wire::Tag tag, std::vector<ReadTarget>& targets, Views:
   tools.pace.resume_later(*this);
 }
 
-void GatherReplies::add_outcomes(std::span<ReadTarget> targets, Buffer& message) {
+std::vector<wire::Outcome> GatherReplies::add_views(std::span<ReadTarget> targets) {
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(targets.size());
   for (ReadTarget& target : targets) {
     const std::uint64_t offset = target.failure ? 0 : worker_.views().add(std::move(target.copy));
     outcomes.push_back({offset | (target.is_checked ? wire::Got::kChecked : 0), target.failure});
   }
-  extend(message, std::as_bytes(std::span(outcomes)));
+  return outcomes;
 }
 
 void GatherReplies::flush() {
@@ -32,7 +32,8 @@ void GatherReplies::flush() {
   if (long_replies_.empty() || !pace.take_step(*this)) return;
   LongReply& reply = long_replies_.front();
   const std::size_t count = std::min(pace.step(), reply.targets.size() - reply.done);
-  add_outcomes(std::span(reply.targets).subspan(reply.done, count), reply.message);
+  const auto outcomes = add_views(std::span(reply.targets).subspan(reply.done, count));
+  extend(reply.message, std::as_bytes(std::span(outcomes)));
   reply.done += count;
   reply.booking.reduce_to(reply.targets.size() - reply.done);
   if (reply.done == reply.targets.size()) {

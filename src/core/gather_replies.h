@@ -43,7 +43,7 @@ class GatherReplies final : private Deferred {
   };
 
   void flush() override;
-  void add_outcomes(std::span<ReadTarget> targets, Buffer& message);
+  std::vector<wire::Outcome> add_views(std::span<ReadTarget> targets);
 
   Worker& worker_;
   std::list<LongReply> long_replies_;

@@ -22,7 +22,6 @@ bool Read::shows_at_once(WorkerTools& tools, const ReadTarget& target) {
 }
 
 Allocated Read::take_room_alone(Store& store) {
-  if (store.is_moving(ref.id)) return behind_a_move();
   copy = store.pin(ref.id);
   if (!copy && !store.make_entries(1, HeapBudget::Use::kReading, HeapBudget::kFetchBytes)) {
     return short_of_heap();

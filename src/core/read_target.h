@@ -16,7 +16,7 @@ struct ReadTarget {
     return !failure && (!copy || (!copy->storage().has_room() && copy->matches(ref)));
   }
   bool take_room(Store& store) {
-    if (!copy && !store.is_moving(ref.id)) copy = store.pin_or_add(ref);
+    if (!copy) copy = store.pin_or_add(ref);
     return copy && (!needs_room() || store.find_room_for(copy));
   }
 };

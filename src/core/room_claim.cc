@@ -24,14 +24,13 @@ Allocated RoomClaim::go_on() {
 }
 
 // Admission takes a shortfall for news, and would wait for the same room to come a second time. If
-// all of it has come, the call is like one whose object has been moving: it need only be tried
-// again.
+// all of it has come, the call need only be tried again.
 void RoomClaim::note_room_gained() {
   Shortfall& shortfall = result_.error();
   const auto gained = static_cast<std::uint64_t>(gained_);
   if (shortfall.is_of_heap) return;
   if (gained >= std::max(shortfall.lacking, shortfall.footprint)) {
-    shortfall = behind_a_move().error();
+    shortfall = try_again().error();
   } else if (shortfall.lacking > 0) {
     shortfall.lacking -= gained;
   }
@@ -73,8 +72,6 @@ void RoomClaim::take_step() {
 // What is here is pinned first, so that making room for the rest cannot evict it. A ref that is
 // named twice counts twice, unless the sum is then too much.
 void RoomClaim::pin(std::span<ReadTarget> part) {
-  const auto is_moving = [&](const ReadTarget& target) { return store_.is_moving(target.ref.id); };
-  if (std::ranges::any_of(part, is_moving)) return fail(behind_a_move());
   for (ReadTarget& target : part) {
     if (!target.failure) target.copy = store_.pin(target.ref.id);
     if (target.needs_room()) needed_.add(target.ref);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/worker.h"
+
 namespace plasmid {
 namespace {
 
@@ -64,6 +66,7 @@ std::uint64_t Views::add(Pin copy) {
   viewed.began_at = admission_.closings();
   viewed.granules = length / kGranule <= kMostGranules ? (length / kGranule) & kMostGranules : 0;
   bytes_ += length;
+  worker_.note_use_of({offset, length}, true);
   return offset;
 }
 
@@ -79,6 +82,7 @@ bool Views::release(std::span<const std::uint64_t> offsets) {
     viewed.began_at = admission_.closings();
     if (--viewed.views > 0) continue;
     bytes_ -= viewed.length();
+    worker_.note_use_of({offset, viewed.length()}, false);
     table.erase(found);
   }
   const auto last = tables_.end() - 1;

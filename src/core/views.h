@@ -11,6 +11,8 @@
 
 namespace plasmid {
 
+class Worker;
+
 class Views {
  public:
   // Places in the table, for views that one call is yet to add. A full table doubles at a stroke,
@@ -34,7 +36,8 @@ class Views {
     std::size_t places_ = 0;
   };
 
-  Views(Pace& pace, Admission& admission) : pace_(pace), admission_(admission) {}
+  Views(Worker& worker, Pace& pace, Admission& admission)
+      : worker_(worker), pace_(pace), admission_(admission) {}
   Views(const Views&) = delete;
   Views& operator=(const Views&) = delete;
   ~Views();
@@ -74,6 +77,7 @@ class Views {
   bool make_room_for(std::size_t more, HeapBudget& heap);
   Table& table_for(std::uint64_t offset);
 
+  Worker& worker_;
   Pace& pace_;
   Admission& admission_;
   // New views go in the last. A large table is never rehashed, which would take too long: it is

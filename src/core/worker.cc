@@ -332,6 +332,11 @@ bool Worker::on_next(wire::Tag tag, bool only_failures) {
   return stream != nullptr && stream->on_next(only_failures);
 }
 
+void Worker::send_paged(Extent alias, bool begins) {
+  const Extents extents = begins ? tools_.store.pager().table().in_file(alias) : Extents();
+  wire::append(outbox(), wire::Paged{alias}, std::span(extents.data(), extents.size()));
+}
+
 void Worker::recall_streamed_views() {
   if (std::exchange(has_streamed_views_, false)) wire::append(outbox(), wire::Recall{});
 }

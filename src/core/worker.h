@@ -118,6 +118,11 @@ class Worker {
   void recall_streamed_views();
   void note_streamed_view() { has_streamed_views_ = true; }
 
+  // Sends wire::Paged, if `room` is an alias.
+  void note_use_of(Extent room, bool begins) {
+    if (tools_.store.pager().is_alias(room) && owner_) send_paged(room, begins);
+  }
+
   // Null once the owner has ended.
   OwnerPort* owner() { return owner_ ? &*owner_ : nullptr; }
 
@@ -151,6 +156,7 @@ class Worker {
   }
 
  private:
+  void send_paged(Extent alias, bool begins);
   bool on_request(const wire::Message& message);
   bool on_repair_request(const wire::Message& message);
   bool on_job_request(const wire::Message& message);
@@ -181,7 +187,7 @@ class Worker {
   wire::Message handling_{};
   bool has_streamed_views_ = false;
   std::map<std::uint32_t, std::uint64_t> backlogs_;
-  Views views_{tools_.pace, tools_.admission};
+  Views views_{*this, tools_.pace, tools_.admission};
   GatherReplies gather_replies_{*this};
   StableMap<wire::Tag, Request> requests_;
 };

@@ -88,23 +88,6 @@ bool Dataset::can_be_spared_since(Serial serial) const {
   return !was_filled_before(serial) || (handover_ && handover_->is_confirmed_since(serial));
 }
 
-std::optional<Extent> Dataset::movable_room() const {
-  return is_kept() && is_at_rest() && !is_in_use() ? image_->movable_room() : std::nullopt;
-}
-
-// Each image numbers its own checks. A peer that was fetching the old image turns to the new one,
-// as after any source's failure.
-void Dataset::advance_move() {
-  std::shared_ptr<Image> successor = image_->advance_move();
-  if (!successor) return;
-  image_ = std::move(successor);
-  for (auto& [asker, inquiry] : inquiries_) inquiry.check = image_->ask_for_check();
-  for (Use& use : waiters_) {
-    use.checked = image_;
-    use.check = image_->ask_for_check();
-  }
-}
-
 // A primary needs more room than a cached copy does, and may never get it.
 bool Dataset::holds_up_a_reader() const {
   return is_in(Image::Stage::kWaitingForRoom) && order_ && !waiters_.empty() &&

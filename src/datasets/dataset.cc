@@ -95,8 +95,7 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
 void Dataset::advance() {
   drop_if_unfit();
   if (is_whole()) {
-    if (image_->is_moving()) advance_move();
-    if (!image_->is_moving()) serve_waiters();
+    serve_waiters();
   } else if (is_wanted()) {
     obtain();
   }
@@ -234,7 +233,7 @@ void Dataset::start_fetch_or_load() {
   if (search_.source ? awaits_promotions() : loader == nullptr) return;
   const wire::Shape& shape = search_.source ? search_.source->shape : loader->shape;
   if (!image_ || image_->shape() != shape) {
-    image_ = images_.make(key_, shape, is_primary_, std::nullopt, repair_ordered_at());
+    image_ = images_.make(key_, shape, is_primary_, repair_ordered_at());
     image_made_at_ = site_.now();
   }
   search_.last_progress = site_.beats();

@@ -9,7 +9,7 @@
 // news or names a holder that is silent, and while a put or a drain here waits for primaries.
 //
 // dataset.cc gets the copy, and reports.cc talks to the keeper. custody.cc has the rules by which a
-// copy becomes a primary, vouches for others, moves, and stops being a primary.
+// copy becomes a primary, vouches for others, and stops being a primary.
 #pragma once
 
 #include <map>
@@ -100,11 +100,6 @@ class Dataset {
   WaitReason wait_reason() const;
   std::uint64_t room_bytes() const { return image_ ? image_->room_bytes() : 0; }
 
-  // That of a kept copy which nobody is using, and which can be moved.
-  std::optional<Extent> movable_room() const;
-  // Opens wait until the move is over.
-  void begin_move(Reservation space) { image_->begin_move(std::move(space)); }
-
   bool is_putting() const { return put_ != Put::kNone; }
   bool has_put_failed() const {
     return is_putting() && std::ranges::none_of(waiters_, &Use::is_put);
@@ -190,7 +185,6 @@ class Dataset {
   bool can_vouch() const;
   bool holds_up_a_reader() const;
   void resign(bool is_full);
-  void advance_move();
   void review_custody();
   void answer_inquiries();
 

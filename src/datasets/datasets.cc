@@ -374,7 +374,6 @@ bool Datasets::flush() {
   doubt_after_a_loss();
   if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();
-  if (const std::optional<Key> moving = relocator_.begin_move()) changed_.insert(*moving);
   end_turns();
   while (const std::optional<Key> key = loans_.grant(site_.beats())) {
     changed_.insert(*key);

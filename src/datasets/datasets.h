@@ -17,7 +17,6 @@
 #include "datasets/keeper.h"
 #include "datasets/keeper_loans.h"
 #include "datasets/listings.h"
-#include "datasets/relocator.h"
 #include "datasets/turn.h"
 
 namespace plasmid::datasets {
@@ -64,7 +63,6 @@ class Datasets final : public Layer, private Reclaimer {
   };
 
   bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) override;
-  bool make_way() override { return relocator_.ask_for_move(); }
   bool may_have_last_copies() const override { return ledger_.totals().cached_puts > 0; }
   void doubt_after_a_loss();
   void evict();
@@ -147,7 +145,6 @@ class Datasets final : public Layer, private Reclaimer {
   std::map<RequestId, Free> frees_;
   Listings listings_{site_, datasets_};
   Drains drains_{site_, datasets_};
-  Relocator relocator_{site_, datasets_};
   std::set<Address> asked_again_;  // In this beat.
   std::set<Address> reset_again_;  // Since they were asked again.
   BrokenLinks broken_;             // In this beat. Only the awaited keys have been told.

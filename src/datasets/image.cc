@@ -6,28 +6,22 @@
 namespace plasmid::datasets {
 namespace {
 
-// The kernel allows a process 65,530. An image takes one for each part, and splits the store's.
-constexpr std::size_t kMostMappings = 56000;
-// Holes that are too small for the images beside them cannot be joined, so some room is lost.
-constexpr std::uint64_t kSliverShare = 16;
-
 // The records of a Dataset, its Image, its files and its Keeper.
 constexpr std::uint64_t kHeapBytes = 5 * kKiB;
 
-std::size_t mappings_of(const wire::Shape& shape) { return shape.parts.size() + 1; }
+// An image takes one for each part, and splits the store's.
+std::ptrdiff_t mappings_of(const wire::Shape& shape) { return std::ssize(shape.parts) + 1; }
 
 }  // namespace
 
 Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
-             std::optional<Reservation> space, std::optional<Time> ordered_at)
+             std::optional<Time> ordered_at)
     : images_(images),
       key_(key),
       shape_(std::move(shape)),
       is_kept_(is_kept),
       ordered_at_(ordered_at) {
-  if (space) {
-    take_room(std::move(*space));
-  } else if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
+  if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
     give_up();
   } else {
     images_.site_.core().admission().submit(*this, Admission::Rank::kWorker);
@@ -49,17 +43,13 @@ Allocated Image::try_allocate() {
   const std::uint64_t wanted = std::max(is_kept_ ? admission.with_headroom(needed, 0) : 0,
                                         needed + store.spared_bytes(evicts));
   if (wanted > store.obtainable()) return short_of_bytes(wanted - store.obtainable());
-  if (!has_mappings_for_room()) return short_of_bytes(1);
+  if (std::cmp_less(store.pager().spare_mappings(), mappings_of(shape_))) return short_of_bytes(1);
   const auto use = key_.is_path() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
   if (!store.make_entries(1, use, kHeapBytes, evicts)) return short_of_heap();
   std::optional<Reservation> space = store.reserve(shape_.room(), kPage, evicts);
   if (!space) return short_of_holes(needed + kPage - kGranule, needed + kPage - kGranule);
   take_room(std::move(*space));
   return {};
-}
-
-bool Image::has_mappings_for_room() const {
-  return images_.mappings_ + mappings_of(shape_) <= kMostMappings;
 }
 
 void Image::take_room(Reservation space) {
@@ -69,7 +59,7 @@ void Image::take_room(Reservation space) {
   room_ = store.add(nameless, std::move(space));
   room_->mark_dataset_room();
   store.drop(*room_, ErrorCode::kCancelled);
-  images_.mappings_ += mappings_of(shape_);
+  store.pager().count_other_mappings(mappings_of(shape_));
   if (is_kept_) images_.kept_bytes_ += room_bytes();
   enter(Stage::kCreating);
   images_.files_.create(room_->own.extent, shape_, [this](Result<std::string> directory) {
@@ -212,42 +202,6 @@ void Image::withdraw() {
   set_kept(false);
 }
 
-std::optional<Extent> Image::movable_room() const {
-  const bool can_move = stage_ == Stage::kWhole && !is_damaged() && !is_moving() &&
-                        !has_failed_to_move_ && has_mappings_for_room();
-  return can_move ? std::optional(room_->own.extent) : std::nullopt;
-}
-
-// One of the two rooms will be the store's again, so calls that need it wait for that.
-void Image::begin_move(Reservation space) {
-  successor_ = images_.make(key_, shape_, false, std::move(space));
-  set_returning(true);
-}
-
-std::shared_ptr<Image> Image::advance_move() {
-  Image& next = *successor_;
-  if (next.stage_ == Stage::kEmpty) next.fill_from(*this);
-  if (next.stage_ != Stage::kWhole && next.stage_ != Stage::kFailed) return nullptr;
-  if (next.stage_ == Stage::kWhole && next.ref_.checksum == ref_.checksum) {
-    next.filled_ = filled_;
-    return std::move(successor_);
-  }
-  successor_.reset();
-  set_returning(false);
-  has_failed_to_move_ = true;
-  ask_for_check();  // The fault may be this image's.
-  return nullptr;
-}
-
-// The source's removal would be a later job, so its room outlasts this one.
-void Image::fill_from(const Image& source) {
-  enter(Stage::kInstalling);
-  images_.files_.copy(source.room_->own.extent, room_->own.extent, [this](Result<> copied) {
-    if (is_retired_) return;
-    copied ? install(true) : fail_with(std::move(copied.error()));
-  });
-}
-
 void Image::set_returning(bool is_returning) {
   if (std::exchange(is_returning_, is_returning)) images_.returning_bytes_ -= room_bytes();
   if (is_returning) images_.returning_bytes_ += room_bytes();
@@ -255,7 +209,6 @@ void Image::set_returning(bool is_returning) {
 
 void Image::retire() {
   is_retired_ = true;
-  successor_.reset();
   set_returning(true);
   AllocationRequest::unlink();
   if (stage_ == Stage::kFetching) stop_fetching();
@@ -271,10 +224,9 @@ Images::Images(Site& site, Layer::Seat seat, FileHost& files,
       directory_({seat.worker, site.self()}, site.settings().timeout, said_) {}
 
 std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_kept,
-                                    std::optional<Reservation> space,
+
                                     std::optional<Time> ordered_at) {
-  return {new Image(*this, key, std::move(shape), is_kept, std::move(space), ordered_at),
-          [this](Image* image) {
+  return {new Image(*this, key, std::move(shape), is_kept, ordered_at), [this](Image* image) {
             retired_.emplace_back(image);
             image->retire();
           }};
@@ -283,7 +235,7 @@ std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_k
 bool Images::can_keep(std::uint64_t bytes) const {
   const std::uint64_t largest = site_.core().admission().largest_spilled();
   const std::uint64_t kept = kept_bytes_ + bytes;
-  const std::uint64_t for_slivers = std::min({kept, largest, store().capacity() / kSliverShare});
+  const std::uint64_t for_slivers = std::min({kept, largest, store().capacity() / 16});
   return largest == 0 || kept + for_slivers + largest <= store().capacity();
 }
 
@@ -335,7 +287,7 @@ void Images::remove_if_unread(Retired::iterator entry) {
     Image& image = **entry;
     image.set_returning(false);
     if (!removed) return unremoved_.splice(unremoved_.end(), being_removed_, entry);
-    mappings_ -= mappings_of(image.shape_);
+    store().pager().count_other_mappings(-mappings_of(image.shape_));
     being_removed_.erase(entry);
   });
 }

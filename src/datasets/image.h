@@ -4,8 +4,6 @@
 // The room belongs to no object, so it outlasts the node that the bytes came from. A fetch lands in
 // it under the source's id, and stays in that swarm afterwards. The whole image then gets a second
 // id that this node owns, which is the one that this node offers to others.
-//
-// A room never moves. To move a dataset, its image is copied to a *successor* in another room.
 #pragma once
 
 #include <functional>
@@ -39,8 +37,6 @@ class FileHost {
 
   // Puts a file for each part in the place of the room's pages, and gives their directory.
   virtual void create(Extent room, const wire::Shape& shape, Done<std::string> done) = 0;
-  // Fills the parts of a room that has just been created from an installed image of the same shape.
-  virtual void copy(Extent from, Extent to, Done<void> done) = 0;
   // Turns the parts into the tree that their manifest describes.
   virtual void install(Extent room, bool add_checksums, Done<Contents> done) = 0;
   // Hashes an installed image again, and fails only if it does not match its ref's `checksum`. The
@@ -71,10 +67,10 @@ class Image final : private AllocationRequest {
     kFailed,
   };
 
-  // Without `space`, it waits for room. One that was `ordered_at` some time, for a repair or a
+  // It waits for room. One that was `ordered_at` some time, for a repair or a
   // drain, evicts no copy that is in doubt for as long as it is kept.
   Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
-        std::optional<Reservation> space, std::optional<Time> ordered_at);
+        std::optional<Time> ordered_at);
 
   Stage stage() const { return stage_; }
   const wire::Shape& shape() const { return shape_; }
@@ -112,22 +108,12 @@ class Image final : private AllocationRequest {
   // evicted nor spilled.
   void set_kept(bool is_kept);
 
-  // Empty unless a move can begin now.
-  std::optional<Extent> movable_room() const;
-  void begin_move(Reservation space);
-  bool is_moving() const { return successor_ != nullptr; }
-  // Gives the successor once that is whole, and has this image's checksum. A move that fails leaves
-  // this image as it was, and is its last.
-  std::shared_ptr<Image> advance_move();
-
  private:
   friend class Images;
 
   Allocated try_allocate() override;
   bool give_up() override;
-  bool has_mappings_for_room() const;
   void take_room(Reservation space);
-  void fill_from(const Image& source);
   void set_returning(bool is_returning);
   void enter(Stage stage);
   void fail_with(Error error);
@@ -157,8 +143,6 @@ class Image final : private AllocationRequest {
   std::uint64_t checks_passed_ = 0;
   std::optional<Error> flaw_;
   bool has_failed_check_ = false;
-  std::shared_ptr<Image> successor_;
-  bool has_failed_to_move_ = false;
   bool is_kept_;
   std::optional<Time> ordered_at_;
   bool is_retired_ = false;
@@ -173,7 +157,7 @@ class Images {
 
   // The image is removed, in the background, when the last pointer to it has gone.
   std::shared_ptr<Image> make(const Key& key, wire::Shape shape, bool is_kept,
-                              std::optional<Reservation> space = std::nullopt,
+
                               std::optional<Time> ordered_at = std::nullopt);
 
   OwnerId owner() const { return directory_.id(); }
@@ -204,7 +188,6 @@ class Images {
   Directory directory_;
   wire::Tag next_tag_ = 1;
   Map<wire::Tag, Image*> fetches_;
-  std::size_t mappings_ = 0;
   std::uint64_t returning_bytes_ = 0;
   std::uint64_t kept_bytes_ = 0;
   Retired retired_;        // Since the last flush, or still read by a peer.

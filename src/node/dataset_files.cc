@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "node/counted_heap.h"
@@ -46,6 +47,12 @@ void empty_parts(const fs::path& directory, std::size_t count) {
     const os::Fd file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
     if (file && unlink(path.c_str()) == 0) std::ignore = ftruncate(file.get(), 0);
   }
+}
+
+// A huge page that the room shares cannot be split while a socket has a neighbour's bytes.
+void give_up_pages(const os::StoreFile& store, Extent pages) {
+  for (int tries = 0; !store.remove_pages(pages) && tries < 10; ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(tries));
 }
 
 }  // namespace
@@ -97,15 +104,15 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
 
   const std::lock_guard changing(store_.owed->changing);
   image.debt->set(shape.unpacked_bytes);
-  store_.lent->add(room);
+  store_.remapped->lend(room);
   if (const std::uint64_t unpacked = shape.unpacked_bytes; unpacked > 0) {
-    os::punch_hole(store_.file.get(), {room.end() - unpacked, unpacked});
+    give_up_pages(store_, {room.end() - unpacked, unpacked});
   }
   for (std::uint64_t offset = room.offset; const std::uint64_t size : shape.parts) {
     const fs::path path = image.parts / std::to_string(image.pages.size());
     const Extent pages{offset, round_up(size, kPage)};
     image.debt->set(shape.unpacked_bytes + pages.length);
-    os::punch_hole(store_.file.get(), pages);
+    give_up_pages(store_, pages);
     const os::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     if (!file || !open_to_loaders(file, group_) ||
         ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
@@ -121,17 +128,6 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
     offset = pages.end();
   }
   return image.name_of(image.parts).string();
-}
-
-void DatasetFiles::copy(Extent from, Extent to, Done<void> done) {
-  const auto work = [=, this](const Placed& image) -> Result<> {
-    if (has_truncated_file(image)) {
-      return fail(ErrorCode::kObjectCorrupt, "this node's copy has been changed");
-    }
-    copy_bytes(from.of(store_.bytes()).first(image.shape.image_size()), to.of(store_.bytes()));
-    return {};
-  };
-  run_on(from, work, std::move(done));
 }
 
 void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Contents> done) {
@@ -342,10 +338,12 @@ Result<> DatasetFiles::remove_files(Extent room) {
   const std::lock_guard changing(store_.owed->changing);
   const std::uint64_t owed = image.debt->bytes();
   image.debt->set(room.length);
-  if (!os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite)) {
+  const Extents own = store_.remapped->in_file(room);
+  if (!os::map_over(room.of(store_.bytes()), store_.file.get(), {own.data(), own.size()},
+                    Access::kWrite)) {
     return os::last_error("map a dataset's room again");
   }
-  store_.lent->remove(room);
+  store_.remapped->take_back(room);
   empty_parts(image.parts, image.pages.size());
   const std::array trees{image.tree, image.parts};
   // A look for open files can fail a reader's open, so files that are kept get none.

@@ -28,7 +28,6 @@ class DatasetFiles final : public datasets::FileHost {
         sweeper_(group || are_immutable ? start_leftover_sweeper() : std::jthread()) {}
 
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
-  void copy(Extent from, Extent to, Done<void> done) override;
   void install(Extent room, bool add_checksums, Done<datasets::Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
   void mend(Extent room, Done<std::string> done) override;

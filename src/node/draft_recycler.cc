@@ -72,7 +72,7 @@ void DraftRecycler::withhold_heap(std::int64_t newly_held, std::int64_t spare) {
 }
 
 void DraftRecycler::add(Reservation room) {
-  const Extent pages = whole_huge_pages(room.extent());
+  const Extent pages = store_.remapped->huge_pages_of(room.extent());
   if (!is_stopped_ && pages.length > 0) ready_.push_back({std::move(room), pages});
 }
 

@@ -37,6 +37,20 @@ struct Signals {
   os::Fd stops;
 };
 
+class StoreMapper final : public AliasMapper {
+ public:
+  explicit StoreMapper(const os::StoreFile& store) : store_(store) {}
+
+  Pager::Space space() { return {store_.bytes(), store_.first_alias(), os::page_size(), this}; }
+  bool map(Extent alias, std::span<const Extent> extents) override {
+    return store_.map_alias(alias, extents);
+  }
+  void unmap(Extent alias) override { store_.unmap_alias(alias); }
+
+ private:
+  const os::StoreFile& store_;
+};
+
 // Each thread goes round: wait, hand the events to the Core, let it decide, send what it queued.
 class Node final : private IoThreads::Host,
                    private Reloader::Host,
@@ -66,9 +80,12 @@ class Node final : private IoThreads::Host,
         reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
         dataset_files_(poller_, resources.store, os::find_group(options.group),
                        resources.are_datasets_immutable),
+        mapper_(resources.store),
         heap_(resources.heap_bytes),
-        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get(), &heap_),
+        core_(resources.settings, resources.store.bytes().first(resources.store.size), network_,
+              workers_, disk_.get(), &heap_),
         datasets_(core_, dataset_files_) {
+    core_.store().allow_paging(mapper_.space());
     if (!members_.has_joined()) set_roster();
   }
 
@@ -232,6 +249,7 @@ class Node final : private IoThreads::Host,
   std::unique_ptr<DiskThread> disk_;
   Reloader reloader_;
   DatasetFiles dataset_files_;
+  StoreMapper mapper_;
   CountedHeap heap_;
   Core core_;  // After the links, since its requests may still say something as they are destroyed.
   datasets::Datasets datasets_;

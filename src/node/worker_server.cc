@@ -221,7 +221,10 @@ void WorkerServer::close(Connection& connection) {
   core_.end_worker(id);
   const Views& views = core_.workers().at(id)->views();
   os::KeptPages kept(store_.size);
-  views.for_each_extent([&](Extent extent) { kept.add(extent); });
+  views.for_each_extent([&](Extent extent) {
+    if (extent.offset < store_.size) return kept.add(extent);
+    for (const Extent part : store_.remapped->in_file(extent)) kept.add(part);
+  });
   os::unlock_except(connection.store_file.get(), kept);
   const std::uint64_t number = connection.number;
   if (connection.has_forked && --forked_ == 0) look_at_ended_at_ = os::now();
@@ -236,8 +239,10 @@ void WorkerServer::release_unlent_views(Ended& ended) {
   if (ended.has_only_loans) return;
   const auto lent = store_.last_loan_of(ended.number, static_cast<std::uint64_t>(ended.id));
   if (!lent) return;
-  ended.has_only_loans = core_.workers().at(ended.id)->views().release_all_but(
-      [&](Extent extent) { return lent->covers(extent); });
+  ended.has_only_loans = core_.workers().at(ended.id)->views().release_all_but([&](Extent extent) {
+    return std::ranges::all_of(core_.store().pager().table().in_file(extent),
+                               [&](Extent part) { return lent->covers(part); });
+  });
   if (!ended.has_only_loans) last_ended_at_ = os::now();  // So that the next look comes soon.
   any_closed_ = true;
 }

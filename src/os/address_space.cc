@@ -34,19 +34,22 @@ void release_reserve() {
   if (std::exchange(releases_seen, releases) == releases) throw std::bad_alloc();
 }
 
+std::optional<std::uint64_t> left_under(decltype(RLIMIT_AS) resource, std::string_view name) {
+  rlimit limit{};
+  if (getrlimit(resource, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return std::nullopt;
+  const auto used = read_kibibytes("/proc/self/status", name);
+  if (!used) return std::nullopt;
+  return limit.rlim_cur - std::min(*used, limit.rlim_cur);
+}
+
 }  // namespace
 
+std::optional<std::uint64_t> addresses_left() { return left_under(RLIMIT_AS, "VmSize:"); }
+
 std::optional<std::uint64_t> address_space_left() {
-  std::optional<std::uint64_t> least;
-  for (const auto& [resource, name] : {std::pair(RLIMIT_AS, "VmSize:"), {RLIMIT_DATA, "VmData:"}}) {
-    rlimit limit{};
-    if (getrlimit(resource, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) continue;
-    const auto used = read_kibibytes("/proc/self/status", name);
-    if (!used) return std::nullopt;
-    const std::uint64_t left = limit.rlim_cur - std::min(*used, limit.rlim_cur);
-    least = std::min(least.value_or(left), left);
-  }
-  return least;
+  const auto addresses = addresses_left();
+  const auto data = left_under(RLIMIT_DATA, "VmData:");
+  return addresses && data ? std::min(addresses, data) : std::max(addresses, data);
 }
 
 void keep_address_space_in_reserve() {

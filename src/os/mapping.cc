@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <fstream>
 #include <vector>
@@ -63,12 +64,16 @@ bool fill_with_scratch(MutableBytes pages) {
 
 std::uint64_t page_size() { return sysconf(_SC_PAGESIZE); }
 
-Result<Mapping> Mapping::map(int file, Extent extent, Access access) {
-  extent.length = round_up(extent.length, page_size());
-  std::byte* start = reserve_aligned(extent);
+Result<Mapping> Mapping::map_all(int file, const Extents& extents, Access access,
+                                 std::uint64_t spare) {
+  std::uint64_t length = spare;
+  for (const Extent extent : extents) length += round_up(extent.length, page_size());
+  std::byte* start = reserve_aligned({extents.front().offset, length});
   if (start == nullptr) return last_error("find addresses for the store");
-  Mapping mapping({start, extent.length});
-  if (!map_over(mapping.bytes(), file, extent.offset, access)) return last_error("map the store");
+  Mapping mapping({start, length}, extents.size());
+  if (!map_over(mapping.bytes(), file, {extents.data(), extents.size()}, access))
+    return last_error("map the store");
+  map_nothing_over(mapping.bytes().last(spare));
   return mapping;
 }
 
@@ -80,17 +85,17 @@ Result<Mapping> Mapping::scratch(std::uint64_t length) {
   return Mapping({static_cast<std::byte*>(start), length});
 }
 
-Result<Mapping> Mapping::map_part(int file, Extent extent, Extent shared) {
+Result<Mapping> Mapping::map_part(int file, Extent extent, Extent shared, const Extents& in_file) {
   // Mere scratch need not line up with the file, where it may begin in the middle of a page.
   if (shared.length == 0) shared.offset = extent.offset = 0;
   extent.length = round_up(extent.length, page_size());
   std::byte* start = reserve_aligned(extent);
   if (start == nullptr) return last_error("find addresses for the store");
-  Mapping mapping({start, extent.length}, shared.length == 0 ? 1 : 3);
+  Mapping mapping({start, extent.length}, shared.length == 0 ? 1 : 2 + in_file.size());
   const MutableBytes head = mapping.bytes().first(shared.offset - extent.offset);
   const MutableBytes tail = mapping.bytes().last(extent.end() - shared.end());
   if (!fill_with_scratch(head) || !fill_with_scratch(tail) ||
-      !map_over(mapping.bytes().subspan(head.size(), shared.length), file, shared.offset,
+      !map_over(mapping.bytes().subspan(head.size()), file, {in_file.data(), in_file.size()},
                 Access::kWrite)) {
     return last_error("map memory for a draft");
   }
@@ -98,17 +103,31 @@ Result<Mapping> Mapping::map_part(int file, Extent extent, Extent shared) {
 }
 
 bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Access access) {
-  if (pages.empty()) return true;
+  return map_over(pages, file, std::array{Extent{offset, pages.size()}}, access);
+}
+
+bool map_over(MutableBytes pages, int file, std::span<const Extent> extents,
+              Mapping::Access access) {
   using enum Mapping::Access;
   const int protection = access == kRead ? PROT_READ : PROT_READ | PROT_WRITE;
   const int sharing = access == kCopyOnWrite ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
-  if (mmap(pages.data(), pages.size(), protection, sharing | MAP_FIXED, file,
-           static_cast<off_t>(offset)) == MAP_FAILED) {
-    return false;
+  std::uint64_t mapped = 0;
+  for (const auto [offset, length] : extents) {
+    if (length > 0 && mmap(pages.data() + mapped, length, protection, sharing | MAP_FIXED, file,
+                           static_cast<off_t>(offset)) == MAP_FAILED) {
+      return false;
+    }
+    mapped += length;
   }
-  if (access == kWrite) madvise(pages.data(), pages.size(), MADV_DONTFORK);
-  madvise(pages.data(), pages.size(), MADV_DONTDUMP);
+  if (mapped == 0) return true;
+  if (access == kWrite) madvise(pages.data(), mapped, MADV_DONTFORK);
+  madvise(pages.data(), mapped, MADV_DONTDUMP);
   return true;
+}
+
+void map_nothing_over(MutableBytes pages) {
+  if (pages.empty()) return;
+  std::ignore = mmap(pages.data(), pages.size(), PROT_READ, kAnonymous | MAP_FIXED, -1, 0);
 }
 
 bool collapse(MutableBytes huge_pages) {
@@ -124,7 +143,7 @@ bool Mapping::can_spare_one() {
   return mappings < most / 2;
 }
 
-Mapping::Mapping(MutableBytes bytes, std::uint8_t parts) : bytes_(bytes), counted_(parts) {
+Mapping::Mapping(MutableBytes bytes, std::size_t parts) : bytes_(bytes), counted_(parts) {
   mappings += parts;
 }
 
@@ -147,9 +166,9 @@ void Mapping::reserve_addresses() const {
       mmap(bytes_.data(), bytes_.size(), PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE, -1, 0);
 }
 
-void Mapping::drop_resident(Extent part) const {
-  const std::uint64_t lead = part.offset % page_size();
-  madvise(bytes_.data() + part.offset - lead, lead + part.length, MADV_DONTNEED);
+void drop_resident(Bytes bytes) {
+  const std::uint64_t lead = reinterpret_cast<std::uintptr_t>(bytes.data()) % page_size();
+  madvise(const_cast<std::byte*>(bytes.data()) - lead, lead + bytes.size(), MADV_DONTNEED);
 }
 
 // Private memory merges with its neighbours into one mapping, but all of it counts against

@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "os/address_space.h"
 #include "os/fd.h"
 #include "os/process.h"
 
@@ -91,6 +92,14 @@ Result<> commit_while_it_fits(const StoreFile& store, std::uint64_t margin) {
                           format_size(store.size)));
 }
 
+// Several times the store, so that aliases seldom lack a gap. Addresses are scarce only under a
+// limit, of which they leave the heap half.
+std::uint64_t addresses_for_aliases(std::uint64_t size) {
+  const std::uint64_t left = addresses_left().value_or(UINT64_MAX);
+  const std::uint64_t spare = left - std::min(left, size + (64 * kMiB));
+  return std::min((4 * size) + (2 * kHugePage), spare / 2) / kHugePage * kHugePage;
+}
+
 flock lock_of(short type, Extent extent) {
   return {.l_type = type,
           .l_whence = SEEK_SET,
@@ -159,20 +168,42 @@ std::vector<Extent> KeptPages::runs_of(bool kept) const {
   return runs;
 }
 
-void LentRanges::add(Extent range) {
+void Remapped::lend(Extent range) {
   const std::lock_guard lock(mutex_);
-  starts_by_end_.emplace(range.end(), range.offset);
+  lent_.emplace(range.end(), range.offset);
 }
 
-void LentRanges::remove(Extent range) {
+void Remapped::take_back(Extent range) {
   const std::lock_guard lock(mutex_);
-  starts_by_end_.erase(range.end());
+  lent_.erase(range.end());
 }
 
-bool LentRanges::contains(std::uint64_t offset) const {
+std::optional<std::uint64_t> Remapped::offset_in_file(Extent range) const {
   const std::lock_guard lock(mutex_);
-  const auto range = starts_by_end_.upper_bound(offset);
-  return range != starts_by_end_.end() && range->second <= offset;
+  const auto lent = lent_.upper_bound(range.offset);
+  if (lent != lent_.end() && lent->second <= range.offset) return std::nullopt;
+  const Extents extents = aliases_.in_file(range);
+  return extents.size() == 1 ? std::optional(extents.front().offset) : std::nullopt;
+}
+
+void Remapped::add_alias(std::uint64_t alias, std::span<const Extent> extents) {
+  const std::lock_guard lock(mutex_);
+  aliases_.add(alias, extents);
+}
+
+void Remapped::remove_alias(Extent alias) {
+  const std::lock_guard lock(mutex_);
+  aliases_.remove(alias);
+}
+
+Extents Remapped::in_file(Extent range) const {
+  const std::lock_guard lock(mutex_);
+  return aliases_.in_file(range);
+}
+
+Extent Remapped::huge_pages_of(Extent room) const {
+  const std::lock_guard lock(mutex_);
+  return aliases_.huge_pages_of(room);
 }
 
 std::optional<std::uint64_t> StoreFile::room() {
@@ -188,7 +219,8 @@ Result<StoreFile> StoreFile::create(std::uint64_t size, std::uint64_t margin) {
       !set_lock(file.get(), F_RDLCK, node_mark(size))) {
     return last_error(fmt::format("create the store in {}", kDirectory));
   }
-  auto mapping = Mapping::map(file.get(), {0, size}, Mapping::Access::kWrite);
+  auto mapping = Mapping::map_all(file.get(), {Extent{0, size}}, Mapping::Access::kWrite,
+                                  addresses_for_aliases(size));
   if (!mapping) return fail(mapping.error());
   StoreFile store{std::move(file), size, std::move(*mapping)};
   if (auto committed = commit_while_it_fits(store, margin); !committed)
@@ -196,10 +228,23 @@ Result<StoreFile> StoreFile::create(std::uint64_t size, std::uint64_t margin) {
   return store;
 }
 
+bool StoreFile::map_alias(Extent alias, std::span<const Extent> extents) const {
+  const bool is_mapped = map_over(alias.of(bytes()), file.get(), extents, Mapping::Access::kWrite);
+  is_mapped ? remapped->add_alias(alias.offset, extents) : map_nothing_over(alias.of(bytes()));
+  return is_mapped;
+}
+
+void StoreFile::unmap_alias(Extent alias) const {
+  remapped->remove_alias(alias);
+  map_nothing_over(alias.of(bytes()));
+}
+
 bool StoreFile::commit(Extent part, Debt* debt) const {
-  return for_each_slice(part, kGiB, debt, [this](Extent slice) {
-    if (populate_slice(bytes(), slice)) return true;
-    return errno == EINVAL && allocate_range(file.get(), slice);
+  return std::ranges::all_of(remapped->in_file(part), [&](Extent extent) {
+    return for_each_slice(extent, kGiB, debt, [this](Extent slice) {
+      if (populate_slice(bytes(), slice)) return true;
+      return errno == EINVAL && allocate_range(file.get(), slice);
+    });
   });
 }
 
@@ -211,9 +256,13 @@ bool StoreFile::populate(Extent part, Debt& debt) const {
 // A huge page that is only partly in the hole must be split. While a device holds it, the kernel
 // cannot do that, and merely zeroes the part.
 bool StoreFile::remove_pages(Extent pages) const {
-  punch_hole(file.get(), pages);
-  const off_t data = lseek(file.get(), static_cast<off_t>(pages.offset), SEEK_DATA);
-  return data < 0 || static_cast<std::uint64_t>(data) >= pages.end();
+  bool are_gone = true;
+  for (const Extent extent : remapped->in_file(pages)) {
+    punch_hole(file.get(), extent);
+    const off_t data = lseek(file.get(), static_cast<off_t>(extent.offset), SEEK_DATA);
+    are_gone = are_gone && (data < 0 || static_cast<std::uint64_t>(data) >= extent.end());
+  }
+  return are_gone;
 }
 
 Fd StoreFile::open_without_locks() const {

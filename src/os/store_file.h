@@ -29,16 +29,25 @@
 
 namespace plasmid::os {
 
-// The ranges of the store that are mapped to other files. It is safe on any thread.
-class LentRanges {
+// The parts of the node's mapping that are not the store's file at the same offset: aliases, and
+// ranges that are *lent* to other files. It is safe on any thread.
+class Remapped {
  public:
-  void add(Extent range);
-  void remove(Extent range);
-  bool contains(std::uint64_t offset) const;
+  void lend(Extent range);
+  void take_back(Extent range);
+  // Where a range that starts in one object's room is in the file, unless it is lent or in pieces.
+  std::optional<std::uint64_t> offset_in_file(Extent range) const;
+
+  // As in AliasTable.
+  void add_alias(std::uint64_t alias, std::span<const Extent> extents);
+  void remove_alias(Extent alias);
+  Extents in_file(Extent range) const;
+  Extent huge_pages_of(Extent room) const;
 
  private:
   mutable std::mutex mutex_;
-  std::map<std::uint64_t, std::uint64_t> starts_by_end_;
+  std::map<std::uint64_t, std::uint64_t> lent_;  // The start of each range, by its end.
+  AliasTable aliases_;
 };
 
 // The parts of a store that someone still reads. They are kept in whole huge pages, which also
@@ -79,6 +88,9 @@ struct StoreFile {
   // What that worker gave lock_loan(), once no process can be reading anything else through it.
   std::optional<KeptPages> last_loan_of(std::uint64_t number, std::uint64_t lender) const;
 
+  bool map_alias(Extent alias, std::span<const Extent> extents) const;
+  void unmap_alias(Extent alias) const;
+
   // Both are safe on any thread, and pay the debt as they go. False if there are no pages to be
   // had.
   bool commit(Extent part, Debt* debt = nullptr) const;
@@ -91,10 +103,12 @@ struct StoreFile {
   Fd file;
   std::uint64_t size = 0;
   Mapping mapping;
-  std::unique_ptr<LentRanges> lent = std::make_unique<LentRanges>();
+  std::unique_ptr<Remapped> remapped = std::make_unique<Remapped>();
   std::unique_ptr<OwedMemory> owed = std::make_unique<OwedMemory>();
 
-  MutableBytes bytes() const { return mapping.bytes().first(size); }
+  // The file, and from first_alias() on, the addresses for aliases.
+  MutableBytes bytes() const { return mapping.bytes(); }
+  std::uint64_t first_alias() const { return round_up(size, kHugePage); }
 };
 
 // Narrows a worker's lock to what it still reads.

@@ -329,13 +329,13 @@ ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const
   Vectors vectors;
   if (!head.empty()) vectors.push_back(vector_of(head));
   const auto is_copied = [&](Extent part) {
-    return part.length < kLeastForSendfile || store.lent->contains(part.offset);
+    return part.length < kLeastForSendfile || !store.remapped->offset_in_file(part);
   };
   for (; !payload.empty() && is_copied(payload.front()); payload = payload.subspan(1)) {
     vectors.push_back(vector_of(payload.front().of(store.bytes())));
   }
   if (vectors.empty()) {
-    auto offset = static_cast<off_t>(payload.front().offset);
+    auto offset = static_cast<off_t>(store.remapped->in_file(payload.front()).front().offset);
     return sendfile(socket, store.file.get(), &offset, payload.front().length);
   }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};

@@ -40,14 +40,10 @@ void Admission::submit_for_worker(AllocationRequest& request, std::uint64_t byte
   if (!ask(request)) queue(request, Rank::kWorker);
 }
 
-// A pin of any size cuts the store in two, so none slips past a head that needs holes joined. Nor
-// does a second pin of a copy that is in a head's way, or readers that overlap would never let go.
+// No second pin of a copy slips past a head that it is in the way of, or readers that overlap would
+// never let go.
 void Admission::submit_local_read(AllocationRequest& request, std::uint64_t bytes,
                                   std::uint64_t shared_bytes) {
-  const bool is_joining_holes = std::ranges::any_of(lines_, [](const Line& line) {
-    return line.is_closed() && line.head.shortfall.footprint > 0;
-  });
-  if (is_joining_holes) return submit(request, Rank::kWorker);
   const auto waits = [this](const Line& line) {
     return line.is_closed() && awaits_pins(line.head);
   };
@@ -92,7 +88,7 @@ void Admission::begin_round() {
   met_in_round_ = 0;
   if (!has_unfinished_) return;
   const auto is_unfinished = [](const auto& request) { return request.is_unfinished_; };
-  changed_ = compactor_.finish_move(now_) || changed_ || store_.releases() != releases_seen_;
+  changed_ = changed_ || store_.releases() != releases_seen_;
   for (Line& line : lines_) {
     const auto first = std::ranges::find_if(line.requests, is_unfinished);
     if (first == line.requests.end()) continue;
@@ -114,7 +110,7 @@ void Admission::continue_attempt(AllocationRequest& request, Line& line) {
   }
   if (request.leads_) {
     note_failure_of_head(line, result.taken.error());
-  } else if (result.taken.error().is_behind_a_move() && !store_.mover().is_busy()) {
+  } else if (result.taken.error().is_out_of_date()) {
     line.rest = {};
     changed_ = true;
   } else {
@@ -159,7 +155,7 @@ bool Admission::admit_waiting() {
   // The lines that yielded to an overdue one get their chance as soon as it is no longer overdue.
   const bool is_overdue = overdue_line() != nullptr;
   changed_ = was_overdue_ && !is_overdue;
-  changed_ = compactor_.finish_move(now_) || changed_;
+  if (idle()) compactor_.stop();
   was_overdue_ = is_overdue;
   store_.set_reads_renew(!awaits_only_frees());
   releases_seen_ = store_.releases();
@@ -262,21 +258,9 @@ void Admission::follow(Line& line, const Store::News& news, bool outranked) {
   if (drain == WaitClock::Drain::kOlder ||
       (is_newer_draining && !has_stalled && line.clock.could_fit(sight))) {
     line.gate.on_draining(now_);
-    if (head.shortfall.footprint > 0 && !sight.is_making_room) head.survey = Head::Survey::kWanted;
   }
   if (line.gate.is_due_to_close(now_)) return close(line, 2 * line.gate.patience());
-  open_if_due(line);
-}
-
-void Admission::open_if_due(Line& line) {
-  if (!line.gate.is_due_to_open(now_)) return;
-  Head& head = line.head;
-  if (head.survey == Head::Survey::kNone || head.shortfall.footprint == 0) return open(line);
-  if (std::exchange(head.survey, Head::Survey::kUnderWay) == Head::Survey::kWanted) {
-    compactor_.forget_surveys_before(kNever);
-  }
-  line.gate.on_draining(now_);
-  changed_ = true;
+  if (line.gate.is_due_to_open(now_)) open(line);
 }
 
 bool Admission::admit_heads(Line& line) {
@@ -332,7 +316,7 @@ Allocated Admission::try_head(Line& line) {
   const bool lacks_bytes = head.shortfall.lacking > 0;
   const bool has_new_holes = store_.has_more_to_evict() ||
                              head.compactions != compactor_.passes() ||
-                             (head.shortfall.is_behind_a_move() && !store_.mover().is_busy());
+                             head.shortfall.is_out_of_date();
   AllocationRequest& request = line.requests.front();
   if (!request.is_unfinished_ && !head.backoff.is_over(now_, store_.obtainable()) &&
       (lacks_bytes || !has_new_holes)) {
@@ -372,7 +356,7 @@ bool Admission::reclaim(std::uint64_t bytes, const Shortfall& shortfall) {
 
 // True if room is being made.
 bool Admission::make_room(const Shortfall& shortfall, Line& line, bool leads) {
-  if (shortfall.is_behind_a_move()) return true;
+  if (shortfall.is_out_of_date()) return true;
   if (shortfall.lacking > 0)
     return reclaim(shortfall.lacking, shortfall) || spiller_.make_room(shortfall.lacking);
   if (store_.has_more_to_evict()) {
@@ -383,19 +367,15 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line, bool leads) {
 }
 
 bool Admission::join_holes(const Shortfall& shortfall, Line& line, bool leads) {
-  Head& head = line.head;
-  const bool was_making_room = leads && head.is_making_room;
-  if (was_making_room && spiller_.is_writing()) return true;  // Its pins would spoil a survey.
-  const Compactor::Progress progress = compactor_.step(shortfall.total, shortfall.footprint, now_);
+  const bool was_making_room = leads && line.head.is_making_room;
+  if (was_making_room && spiller_.is_writing()) return true;  // Its pins would be in the way.
+  const Compactor::Progress progress = compactor_.step(shortfall.total, now_);
   if (progress != Compactor::Progress::kStuck) {
     line.turn_at = std::min(line.turn_at, compactor_.next_step_at());
     return progress == Compactor::Progress::kMoved || was_making_room;
   }
-  if (leads && head.survey == Head::Survey::kUnderWay) head.survey = Head::Survey::kNone;
-  // Pins are in the way. If they stay, only spilling can clear a stretch between them, and only one
-  // that is long enough.
-  if (reclaim(1, shortfall) || (reclaimer_ != nullptr && reclaimer_->make_way())) return true;
-  if (compactor_.longest_stretch() < shortfall.footprint) return false;
+  // Too much of what is free lies in pages that pinned copies share.
+  if (reclaim(1, shortfall)) return true;
   const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
   return (line.gate.is_open() || was_making_room) && spiller_.make_room(bytes);
 }
@@ -406,7 +386,7 @@ bool Admission::idle() const {
 
 Time Admission::deadline() const {
   if (has_unfinished_) return now_;
-  Time deadline = store_.mover().is_busy() ? compactor_.next_step_at() : kNever;
+  Time deadline = kNever;
   for (const Line& line : lines_) {
     if (line.requests.empty()) continue;
     deadline = std::min({deadline, line.turn_at, line.gate.opens_at(), stalls_at(line)});

@@ -89,7 +89,7 @@ struct Shortfall {
   bool is_unfinished = false;   // The attempt has more steps to take.
   Store::Evicts evicts{};       // The request's.
 
-  bool is_behind_a_move() const { return lacking == 0 && footprint == 0 && !is_of_heap; }
+  bool is_out_of_date() const { return lacking == 0 && footprint == 0 && !is_of_heap; }
 };
 
 using Allocated = tl::expected<void, Shortfall>;
@@ -106,13 +106,11 @@ inline Allocated short_of_heap() { return tl::unexpected(Shortfall{.is_of_heap =
 
 inline Allocated unfinished() { return tl::unexpected(Shortfall{.is_unfinished = true}); }
 
-// One of the request's objects is being moved by compaction, and must not be pinned until it has
-// arrived.
-inline Allocated behind_a_move() { return tl::unexpected(Shortfall{}); }
+// The room has come while the attempt was being undone.
+inline Allocated try_again() { return tl::unexpected(Shortfall{}); }
 
 // Says why the store has refused an extent for one object.
 inline Allocated short_of_room(const Store& store, const Ref& ref) {
-  if (store.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = Layout(ref.size).footprint();
   return bytes > store.obtainable() ? short_of_bytes(bytes - store.obtainable())
                                     : short_of_holes(bytes, bytes);
@@ -166,15 +164,12 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   std::uint64_t hopeless_below_ = 0;  // It is not tried again while less memory is unpinned.
 };
 
-// Holds pinned memory that is only cache, or that it can move by itself, and does so when asked.
+// Holds pinned memory that is only cache, and lets go of it when asked.
 class Reclaimer {
  public:
   // True if `bytes` are on their way back to the store, or as many as it has. It lets go of nothing
   // if it has fewer than `least`. It must not touch the store before the call has returned.
   virtual bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) = 0;
-  // True if it will move some of its memory out of the way of holes. Until that is done, reclaim()
-  // counts the memory as on its way back. It too must not touch the store at once.
-  virtual bool make_way() = 0;
   // Whether it has cache, in use or not, that a loss could turn into a last copy.
   virtual bool may_have_last_copies() const = 0;
 
@@ -329,9 +324,6 @@ class Admission {
     Time overdue_at = kNever;
     bool is_overdue = false;
     bool is_making_room = false;  // Spilling or compaction is under way for it.
-    // A head that needs holes joined gets a new survey once the pins have drained, and the gate
-    // stays closed for it.
-    enum class Survey : std::uint8_t { kNone, kWanted, kUnderWay } survey = Survey::kNone;
     // What the head's last attempt found. Spilling and compaction go by this while the head backs
     // off.
     Backoff backoff{};
@@ -362,9 +354,8 @@ class Admission {
   void open(Line& line);
   void start_with_new_head(Line& line, bool has_moved_up);
   WaitClock::Sight sight_for(const Line& line, const Store::News& news) const;
-  void open_if_due(Line& line);
   Time last_progress(const AllocationRequest& request, const Line& line) const;
-  bool awaits_survey(const Shortfall& shortfall, Time progress);
+  bool awaits_compaction(const Shortfall& shortfall, Time progress);
   void follow(Line& line, const Store::News& news, bool outranked);
   bool is_put_off(Line& line) const;
   bool admit_heads(Line& line);

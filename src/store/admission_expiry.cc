@@ -6,8 +6,8 @@
 namespace plasmid {
 namespace {
 
-// A request outlasts its timeout by at most this factor while a survey for it is unfinished.
-constexpr int kMostTimeoutsForSurvey = 4;
+// A request outlasts its timeout by at most this factor while a compaction for it is unfinished.
+constexpr int kMostTimeoutsForCompaction = 4;
 // A lull lasts this long after its last event, so that the head has a turn.
 constexpr Duration kLull = 2 * Admission::kBetweenTurns;
 constexpr Duration kShortestStall = std::chrono::milliseconds(20);
@@ -48,13 +48,12 @@ void Admission::expire() {
 
 void Admission::expire_early(AllocationRequest& request, Rank rank) {
   Line& line = lines_[static_cast<std::size_t>(rank)];
-  if (!has_unfinished_ && !store_.mover().is_busy() && !has_lull(line)) meet_or_fail(request, line);
+  if (!has_unfinished_ && !has_lull(line)) meet_or_fail(request, line);
 }
 
 // Requests are in order of age, and a later one has seen all the progress that an earlier one has.
 // So only the head and those that fail are looked at.
 void Admission::fail_expired() {
-  if (store_.mover().is_busy()) return;  // A request may be waiting for nothing but the move.
   for (Line& line : lines_) {
     for (auto next = line.requests.begin(); next != line.requests.end() && !has_lull(line);) {
       AllocationRequest& request = *next++;
@@ -79,7 +78,7 @@ void Admission::meet_or_fail(AllocationRequest& request, Line& line) {
 }
 
 void Admission::fail_unless_excused(AllocationRequest& request, Line& line, const Attempt& last) {
-  if (last.is_making_room || awaits_survey(last.taken.error(), last_progress(request, line)))
+  if (last.is_making_room || awaits_compaction(last.taken.error(), last_progress(request, line)))
     return;
   changed_ = true;
   if (request.leads_ && begin_lull(line.head, last.taken.error())) return;
@@ -111,24 +110,23 @@ void Admission::follow_lull(Head& head) {
     head.is_lull_draining = false;
     head.backoff = {};
     head.lull_until = now_ + kLull;
-    compactor_.forget_surveys_before(kNever);
+    compactor_.forget_passes_before(kNever);
     changed_ = true;
   }
   const std::uint64_t hole = head.shortfall.footprint;
-  const bool may_help =
-      head.is_lull_draining || (hole > 0 && !compactor_.has_found_no_hole_for(hole));
+  const bool may_help = head.is_lull_draining || (hole > 0 && !compactor_.has_done_a_pass());
   if (head.is_making_room || (may_help && now_ - head.lull_began < full_timeout_)) {
     head.lull_until = now_ + kLull;
   }
 }
 
-// A request is not refused for pins that a survey saw long ago, nor while a survey is under way.
-bool Admission::awaits_survey(const Shortfall& shortfall, Time progress) {
-  if (shortfall.footprint == 0 || now_ - progress >= kMostTimeoutsForSurvey * full_timeout_) {
+// A request is not refused for pins that a compaction met long ago, nor while one is under way.
+bool Admission::awaits_compaction(const Shortfall& shortfall, Time progress) {
+  if (shortfall.footprint == 0 || now_ - progress >= kMostTimeoutsForCompaction * full_timeout_) {
     return false;
   }
-  compactor_.forget_surveys_before(progress + (full_timeout_ / 2));
-  return !compactor_.has_found_no_hole_for(shortfall.footprint);
+  compactor_.forget_passes_before(progress + (full_timeout_ / 2));
+  return !compactor_.has_done_a_pass();
 }
 
 }  // namespace plasmid

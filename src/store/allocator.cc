@@ -1,5 +1,7 @@
 #include "store/allocator.h"
 
+#include "base/check.h"
+
 namespace plasmid {
 namespace {
 
@@ -44,6 +46,13 @@ void Allocator::take(Extent hole, Extent part) {
   used_ += part.length;
 }
 
+void Allocator::take(Extent part) {
+  const auto hole =
+      bytes(by_offset_.below(granules(part.offset + kGranule, 0))).value_or(SortedPairs::Pair{});
+  check(part.end() <= hole.first + hole.second, "only free bytes are taken");
+  take({hole.first, hole.second}, part);
+}
+
 Extent Allocator::release(Extent extent) {
   used_ -= extent.length;
   const Extent before = hole_before(extent.offset);
@@ -68,14 +77,10 @@ std::optional<Extent> Allocator::hole_from(std::uint64_t offset) const {
   return Extent{next->first, next->second};
 }
 
-std::vector<Extent> Allocator::largest_holes(std::size_t most) const {
-  std::vector<Extent> holes;
-  for (Extent last{capacity_, capacity_}; holes.size() < most;) {
-    const auto next = bytes(by_length_.below(granules(last.length, last.offset)));
-    if (!next) break;
-    last = holes.emplace_back(Extent{next->second, next->first});
-  }
-  return holes;
+std::optional<Extent> Allocator::next_smaller_hole(Extent hole) const {
+  const auto next = bytes(by_length_.below(granules(hole.length, hole.offset)));
+  if (!next) return std::nullopt;
+  return Extent{next->second, next->first};
 }
 
 void Allocator::add_hole(Extent hole) {

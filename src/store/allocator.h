@@ -5,7 +5,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/layout.h"
@@ -23,6 +22,8 @@ class Allocator {
   std::optional<Extent> best_fit(std::uint64_t length, std::uint64_t alignment = kGranule) const;
   // REQUIRES: `hole` is one of the holes, and `part` lies within it.
   void take(Extent hole, Extent part);
+  // REQUIRES: it lies within a hole.
+  void take(Extent part);
   // Returns the hole that the extent has become part of.
   Extent release(Extent extent);
 
@@ -30,7 +31,9 @@ class Allocator {
   Extent hole_before(std::uint64_t offset) const;
   // The first hole that starts at `offset` or later.
   std::optional<Extent> hole_from(std::uint64_t offset) const;
-  std::vector<Extent> largest_holes(std::size_t most) const;
+  // These two go through the holes by falling length.
+  std::optional<Extent> largest_hole() const { return next_smaller_hole({capacity_, capacity_}); }
+  std::optional<Extent> next_smaller_hole(Extent hole) const;
 
   std::uint64_t capacity() const { return capacity_; }
   std::uint64_t used() const { return used_; }

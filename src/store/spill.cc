@@ -179,7 +179,9 @@ std::uint64_t Spiller::least_headroom(std::uint64_t bytes, std::uint64_t largest
   const std::uint64_t in_the_way = store_.largest_primary();
   const std::uint64_t needed =
       in_the_way > largest() ? in_the_way + batch_for(store_, bytes) : std::max(largest(), bytes);
-  return !failed_ && file_.room() >= needed ? headroom_for_waste(bytes, largest_new) : largest();
+  const std::uint64_t least =
+      !failed_ && file_.room() >= needed ? headroom_for_waste(bytes, largest_new) : largest();
+  return least == 0 ? 0 : least + store_.slivers();
 }
 
 // Unless the file can take all that is in memory, spilling may end at an object that does not fit,

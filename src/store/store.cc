@@ -7,7 +7,6 @@
 namespace plasmid {
 namespace {
 
-constexpr std::size_t kMostEvictedAtOnce = 16384;
 constexpr std::uint64_t kShareOfLarge = 16;
 
 }  // namespace
@@ -23,51 +22,6 @@ Pin Store::pin(const ObjectId& id) {
   return copy == nullptr ? Pin() : Pin(*this, *copy);
 }
 
-std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment,
-                                          Evicts evicts) {
-  const std::uint64_t bytes = Layout(size).footprint(alignment);
-  has_more_to_evict_ = false;
-  for (std::size_t evicted = 0;
-       bytes + spared_bytes(evicts) <= obtainable() && !has_more_to_evict_;) {
-    if (const auto extent = allocator_.allocate(bytes, alignment)) {
-      count_pinned(epoch_, static_cast<std::int64_t>(bytes));
-      return Reservation(*this, *extent, epoch_);
-    }
-    if (!can_evict(evicts)) break;
-    evict_coldest(evicts);
-    has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
-  }
-  return std::nullopt;
-}
-
-Reservation Store::reserve_at(Extent hole, Extent part) {
-  allocator_.take(hole, part);
-  count_pinned(epoch_, static_cast<std::int64_t>(part.length));
-  return {*this, part, epoch_};
-}
-
-bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside,
-                         Evicts evicts) {
-  has_more_to_evict_ = false;
-  if (heap_ == nullptr) return true;
-  const auto lacking = [&] { return pool_.growth_for(count); };
-  const auto take = [&](HeapBudget::Use to_grow) {
-    const std::uint64_t rest = (count * kIndexBytes) + beside;
-    return heap_->take(lacking() + rest, lacking() > 0 ? to_grow : HeapBudget::Use::kCalls);
-  };
-  if (!can_evict(evicts)) return take(use);
-  // Cache gives way early, since a call that finds no heap cannot wait for it to be evicted.
-  if (take(HeapBudget::Use::kKeepingCache)) return true;
-  // If there are places enough, the heap itself is short, and only emptied slabs give it back.
-  const bool wants_places = lacking() > 0;
-  for (std::size_t evicted = 0; can_evict(evicts) && !has_more_to_evict_;) {
-    evict_coldest(evicts);
-    if (wants_places && lacking() == 0) break;
-    has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
-  }
-  return !has_more_to_evict_ && take(use);
-}
-
 // A copy that is spared counts as just used, so readers too evict the other cache first.
 void Store::evict_coldest(Evicts evicts) {
   Copy& oldest = *cache_.oldest();
@@ -75,7 +29,7 @@ void Store::evict_coldest(Evicts evicts) {
     oldest.unlink();
     return cache_.add(oldest);
   }
-  const Pin coldest(*this, oldest, Pin::EvenIfMoving{});
+  const Pin coldest(*this, oldest, Pin::NoUse{});
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
 }
 
@@ -98,7 +52,7 @@ Staging::Staging(Store& store, const Pin& copy) : store_(&store), copy_(&*copy) 
 
 Staging::~Staging() {
   if (copy_ == nullptr) return;
-  const Pin last(*store_, *copy_, Pin::EvenIfMoving{});
+  const Pin last(*store_, *copy_, Pin::NoUse{});
   --copy_->adopters;
   store_->set_staged(*copy_, false);
 }
@@ -211,7 +165,7 @@ bool Store::demote(const ObjectId& id) {
 void Store::retain(const ObjectId& id) {
   Copy* found = find(id);
   if (found == nullptr || found->primary || !found->is_visible()) return;
-  const Pin copy(*this, *found, Pin::EvenIfMoving{});
+  const Pin copy(*this, *found, Pin::NoUse{});
   copy->retained = true;
   note_change(*copy);
 }
@@ -219,17 +173,17 @@ void Store::retain(const ObjectId& id) {
 void Store::let_go(const ObjectId& id) {
   Copy* found = find(id);
   if (found == nullptr || !found->retained) return;
-  const Pin copy(*this, *found, Pin::EvenIfMoving{});
+  const Pin copy(*this, *found, Pin::NoUse{});
   copy->retained = false;
   note_change(*copy);
 }
 
-void Store::decline(Copy& copy) { Pin(*this, copy, Pin::EvenIfMoving{})->mark_declined(); }
+void Store::decline(Copy& copy) { Pin(*this, copy, Pin::NoUse{})->mark_declined(); }
 
 void Store::drop(Copy& copy, ErrorCode why) {
   if (copy.is_dropped()) return;
   if (why == ErrorCode::kObjectFreed && copy.is_whole()) tombstones_.add(copy.id);
-  const Pin last(*this, copy, Pin::EvenIfMoving{});
+  const Pin last(*this, copy, Pin::NoUse{});
   remove_from_table(copy, why);
 }
 
@@ -270,7 +224,7 @@ Pin Store::pin_idlest(std::uint64_t longest) {
   constexpr std::size_t kMostPassedOver = 1024;
   Copy* idlest = idle_.oldest_within(longest, kMostPassedOver);
   if (idlest == nullptr) idlest = idle_.oldest();
-  return idlest == nullptr || is_moving(*idlest) ? Pin() : Pin(*this, *idlest);
+  return idlest == nullptr ? Pin() : Pin(*this, *idlest);
 }
 
 bool Store::find_room_for(const Pin& copy) {
@@ -285,7 +239,6 @@ bool Store::find_room_for(const Pin& copy) {
 void Store::unload(Copy& copy) {
   Copy& host = copy.host();
   host.unloaded = true;
-  if (mover_.is_moving(host)) mover_.abandon();
   if (host.staged) staged_bytes_ -= host.own.extent.length;
   if (host.own.has_room()) release(std::exchange(host.own.extent, {}), host.own.held_since);
 }
@@ -438,7 +391,6 @@ void Store::add_to_lru(Copy& copy) {
 
 void Store::destroy(Copy& copy) {
   const Pool<Copy>::Pointer unowned(&copy);
-  if (mover_.is_moving(copy)) mover_.abandon();
   if (copy.adopted_from() != nullptr) --copy.adopted_from()->adopters;
   if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
   if (copy.own.is_spilled())
@@ -451,7 +403,11 @@ void Store::release(const Reservation& reservation) {
 }
 
 void Store::release(Extent extent, Epoch held_since) {
-  allocator_.release(extent);
+  if (pager_.is_alias(extent)) {
+    pager_.release(extent);
+  } else {
+    allocator_.release(extent);
+  }
   count_pinned(held_since, -static_cast<std::int64_t>(extent.length));
   ++releases_;
   news_.released = std::min(news_.released, held_since);

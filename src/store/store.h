@@ -26,9 +26,9 @@
 #include "base/containers.h"
 #include "plasmid/job.h"
 #include "store/allocator.h"
-#include "store/compactor.h"
 #include "store/copy.h"
 #include "store/heap_budget.h"
+#include "store/pager.h"
 #include "store/tombstones.h"
 
 namespace plasmid {
@@ -85,8 +85,8 @@ class Pin {
   friend class Store;
   friend class Staging;
   // For the store's own changes to a copy, which read none of its bytes.
-  struct EvenIfMoving {};
-  Pin(Store& store, Copy& copy, EvenIfMoving /*tag*/);
+  struct NoUse {};
+  Pin(Store& store, Copy& copy, NoUse /*tag*/);
 
   Store* store_ = nullptr;
   Copy* copy_ = nullptr;
@@ -152,6 +152,9 @@ class Store {
   static constexpr std::uint64_t kCopyBytes = sizeof(Copy);
   static constexpr std::uint64_t kIndexBytes = 48;
 
+  // A larger copy never moves, since that would pause the node.
+  static constexpr std::uint64_t kLargestMovable = 8 * kMiB;
+
   // What may be evicted for a new copy. See doubt().
   enum class Evicts : std::uint8_t { kAnyCache, kNoneInDoubt };
 
@@ -161,16 +164,21 @@ class Store {
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
 
+  void allow_paging(const Pager::Space& space) {
+    pager_.open(space);
+    memory_ = space.memory;
+  }
+
   Copy* find(const ObjectId& id) const;
   Pin pin(const ObjectId& id);  // Empty if there is no copy.
   bool was_lately_freed(const ObjectId& id) const { return tombstones_.contains(id); }
   bool holds_any_of(OwnerId owner) const { return owners_.contains(owner); }
 
-  // Reserves an extent for an object of `size`, evicting cache if it must.
+  // Reserves an extent for an object of `size`, evicting cache if it must. It may be an alias.
   std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule,
                                      Evicts evicts = Evicts::kAnyCache);
-  // REQUIRES: `hole` is one of the holes, and `part` lies within it.
-  Reservation reserve_at(Extent hole, Extent part);
+  // The same, but it evicts nothing.
+  std::optional<Reservation> reserve_if_free(std::uint64_t size);
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
   bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0,
@@ -300,14 +308,16 @@ class Store {
   }
 
   const Allocator& allocator() const { return allocator_; }
-  Mover& mover() { return mover_; }
-  // Pinning a copy that is moving finishes its move, which stalls the node if the copy is large.
-  bool is_moving(const Copy& copy) const { return mover_.is_moving(copy.host()); }
-  bool is_moving(const ObjectId& id) const {
-    const Copy* copy = mover_.is_busy() ? find(id) : nullptr;
-    return copy != nullptr && is_moving(*copy);
+  Pager& pager() { return pager_; }
+  const Pager& pager() const { return pager_; }
+  // A bound on the free bytes that no object can have: the ends of pages, beside what cannot move.
+  std::uint64_t slivers() const {
+    return 2 * pager_.page() * (pager_.mappings() + (used() / kLargestMovable));
   }
-  // REQUIRES: it is not moving.
+  // These three are for the Compactor. `to` is the start of a hole that fits or ends at the copy.
+  bool is_movable(const Copy& copy) const;
+  void move(Copy& copy, std::uint64_t to);
+  void note_holes_are_joined() { are_holes_joined_ = true; }
   Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
 
   // Since the last call: the copies evicted, for their owners to be told, and the ranges of the
@@ -319,7 +329,7 @@ class Store {
   bool has_freed_spill_ranges() const { return !freed_spill_ranges_.empty(); }
 
   std::uint64_t capacity() const { return allocator_.capacity(); }
-  std::uint64_t used() const { return allocator_.used() - mover_.extra_bytes_held(); }
+  std::uint64_t used() const { return allocator_.used(); }
   std::uint64_t cache_bytes() const { return cache_bytes_; }
   std::uint64_t idle_bytes() const { return idle_bytes_; }  // Could be spilled or moved.
   std::uint64_t pinned_bytes() const { return used() - idle_bytes() - cache_bytes(); }
@@ -358,8 +368,8 @@ class Store {
     return limit == 0 || used + more <= limit;
   }
 
-  // Grows whenever memory is released, loses its last pin, or begins to be moved.
-  std::uint64_t releases() const { return releases_ + mover_.moves_begun(); }
+  // Grows whenever memory is released, loses its last pin, or is moved.
+  std::uint64_t releases() const { return releases_; }
 
   // Whether the read of an idle primary makes its memory count as taken anew.
   void set_reads_renew(bool renew) { reads_renew_ = renew; }
@@ -398,6 +408,7 @@ class Store {
   };
 
   bool can_evict(Evicts evicts) const { return cache_bytes_ > spared_bytes(evicts); }
+  Reservation hold(Extent extent);
   void evict_coldest(Evicts evicts);
   void note_dropped_primary(OwnerId owner, const Holdings& holdings, ErrorCode why);
   void count_bytes(Holdings& holdings, std::int64_t bytes);
@@ -429,6 +440,8 @@ class Store {
   std::uint64_t quota_;
   HeapBudget* heap_;
   Allocator allocator_;
+  Pager pager_{allocator_};
+  bool are_holes_joined_ = false;  // As far as they can be, since a large object last got room.
   Pool<Copy> pool_;
   bool has_more_to_evict_ = false;
   // Keyed by owner first, so that dropping one owner's copies costs nothing for the others'.
@@ -436,10 +449,9 @@ class Store {
   Map<OwnerId, JobId> job_of_;
   Map<JobId, JobAccount> jobs_;
   // Each unpinned copy that has storage of its own is in one of these.
-  LruList cache_{memory_.size()};
-  LruList idle_{memory_.size()};
-  LruList on_disk_{memory_.size()};
-  Mover mover_{memory_, allocator_, cache_, idle_};
+  LruList cache_;
+  LruList idle_;
+  LruList on_disk_;
   // Maps each copy that fetch_anew() made to the unreadable copy that it replaces. The new copy
   // counts as an adopter of the old, which keeps the old one alive.
   Map<const Copy*, Copy*> fallbacks_;
@@ -473,10 +485,9 @@ inline void Reservation::note_progress() const {
 
 inline Pin::Pin(Store& store, Copy& copy) : store_(&store), copy_(&copy) {
   if (copy.pins++ == 0) store.on_first_pin(copy, true);
-  if (store.is_moving(copy)) store.mover_.slide_on(copy.storage().extent.length);
 }
 
-inline Pin::Pin(Store& store, Copy& copy, EvenIfMoving /*tag*/) : store_(&store), copy_(&copy) {
+inline Pin::Pin(Store& store, Copy& copy, NoUse /*tag*/) : store_(&store), copy_(&copy) {
   if (copy.pins++ == 0) store.on_first_pin(copy, false);
 }
 

@@ -279,7 +279,7 @@ void Arrivals::start_more(OfferQueue& queue) {
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
     if (awaits_dial(next) || awaits_promotions(next)) return;
     const Copy* here = store_.find(next.offer.ref.id);
-    if (next.outcome || is_for_image_maker(next) || (here != nullptr && !store_.is_moving(*here))) {
+    if (next.outcome || is_for_image_maker(next) || here != nullptr) {
       try_start(queue.offers[queue.started++]);  // It needs no room.
     } else {
       admission_.submit(queue, Admission::Rank::kPush);
@@ -294,7 +294,6 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   if (!arrival.outcome && is_for_image_maker(arrival)) order_image(arrival);
   if (arrival.outcome || arrival.image) return {};
   const Ref& ref = arrival.offer.ref;
-  if (store_.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = Layout(ref.size).footprint();
   const Store::Evicts evicts = promotion_gate_.evicts_for(arrival.offer);
   const std::uint64_t wanted =

@@ -131,7 +131,7 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   if (!fits || !express_.has_room()) return false;
   if (grant.length > kLeastCost && (is_held_ || shared_queue_.is_full())) return false;
   Copy* copy = store_.find(grant.object);
-  if (!can_serve(copy, grant) || !copy->is_in_memory() || store_.is_moving(*copy)) return false;
+  if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
   const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size() - outlet.striped_grants);
   if (refer(outlet.peer, grant, *copy)) {
     peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kReferred}, 0);
@@ -308,7 +308,7 @@ void Sender::flush() {
     if (!is_serving(peer)) leads_.leave(peer);
   }
   drained_.clear();
-  for (const PeerId peer : std::exchange(behind_a_move_, {})) {
+  for (const PeerId peer : std::exchange(in_lull_, {})) {
     if (Outlet* outlet = find_stable(outlets_, peer)) turns_.join(*outlet);
   }
   const bool was_held = std::exchange(is_held_, false);
@@ -379,9 +379,8 @@ Step Sender::send_next(Outlet& outlet) {
 
   const wire::Grant grant = outlet.grants.front();
   Copy* copy = store_.find(grant.object);
-  if (copy != nullptr &&
-      (store_.is_moving(*copy) || (is_served_in_place(*copy) && admission_.is_in_lull()))) {
-    behind_a_move_.push_back(outlet.peer);
+  if (copy != nullptr && is_served_in_place(*copy) && admission_.is_in_lull()) {
+    in_lull_.push_back(outlet.peer);
     return {Step::Kind::kIdle};
   }
   std::optional<SpillBuffers::Block> bytes = locate(outlet, copy);

@@ -212,8 +212,8 @@ class Sender final : private Server {
   Time next_pings_ = kNever;
   RoundRobin<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;
-  // Their next block is in a copy that compaction is moving, or waits for the end of a lull.
-  std::vector<PeerId> behind_a_move_;
+  // Their next block waits for the end of a lull.
+  std::vector<PeerId> in_lull_;
   // They were owed nothing at an acknowledgement, but grants may have come with it.
   std::vector<PeerId> drained_;
   std::size_t grant_limit_ = wire::kMostGrants;  // No peer may have been told more.

@@ -126,6 +126,15 @@ struct Check {
   Tag verify = 0;  // The call. Without one, it begins now.
 };
 
+// Comes unasked, before the reply that gives a worker a view or a draft of a paged object. Items:
+// the extents of the store's file that make up `alias`: see base/alias_table.h. The same without
+// items follows once that draft, or the last of those views, has ended.
+struct Paged {
+  static constexpr std::uint32_t kKind = 90;
+  using Item = Extent;
+  Extent alias;
+};
+
 // Items: offsets.
 struct Release {
   static constexpr std::uint32_t kKind = 68;

@@ -36,7 +36,6 @@ def test_the_small_outputs_of_many_jobs_leave_room_for_a_large_one(here, there, 
         assert read_dataset(here, name) == read_dataset(there, name) == tree
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-large-primary-cannot-move.md", strict=False)
 def test_a_primary_that_is_larger_than_every_hole_makes_way(start_cluster, scratch):
     store = start_cluster(1, store="32MiB", timeout="10m", full_timeout=0.5).connect(0)
     open_an_input(store, scratch / "sample", 9 * MIB)
@@ -44,7 +43,6 @@ def test_a_primary_that_is_larger_than_every_hole_makes_way(start_cluster, scrat
     store.put(bytes(16 * MIB))
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-primary-splits-the-headroom.md", strict=False)
 def test_a_spilled_object_is_read_back_beside_a_primary_at_the_spill_limit(start_cluster, scratch):
     options = {"spill_dir": scratch, "spill_limit": "32MiB", "full_timeout": 1}
     store = start_cluster(1, store="32MiB", **options).connect(0)

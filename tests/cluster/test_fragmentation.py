@@ -42,7 +42,7 @@ def test_all_that_survivors_leave_can_go_to_one_object(roomy, way):
         "create": lambda: store.create(len(large)).seal(),
     }
     ways[way]()
-    assert 0 < store.stats()["store_moved_bytes"] < 1.1 * sum(ref.size for ref in survivors)
+    assert store.stats()["store_moved_bytes"] < 1.1 * sum(ref.size for ref in survivors)
     assert store.get_many(survivors, verify=True) == list(survivors.values())
 
 

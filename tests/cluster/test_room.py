@@ -125,11 +125,6 @@ def test_a_large_draft_fits_where_a_put_of_its_size_does(start_cluster):
     assert store.get_many([draft.ref, neighbour]) == [data, b"n" * 1000]
 
 
-@pytest.mark.xfail(
-    raises=plasmid.StoreFull,
-    reason="journal/bugs/client-tight-draft-gets-no-compaction.md",
-    strict=False,
-)
 def test_a_draft_fits_in_the_last_page_of_room_that_is_in_two_pieces(start_cluster):
     store = start_cluster(1, store="8MiB", full_timeout=0.2).connect()
     hole = store.put(bytes(50_000))

@@ -54,13 +54,6 @@ class FakeFileHost final : public datasets::FileHost {
     });
   }
 
-  void copy(Extent from, Extent to, Done<void> done) override {
-    add(std::move(done), [=, this] {
-      copy_bytes(from.of(memory_).first(sizes_.at(from.offset)), to.of(memory_));
-      return Result<>();
-    });
-  }
-
   void install(Extent room, bool with_checksums, Done<datasets::Contents> done) override {
     add(std::move(done), [=, this] {
       const std::uint64_t size = sizes_.at(room.offset);

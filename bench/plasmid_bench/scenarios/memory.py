@@ -230,7 +230,7 @@ def _longest_put_during(store: plasmid.Store, action: Callable[[], object]) -> f
 
 
 def _stalls(start: Callable, store_bytes: int) -> _Figures:
-    """What bystanders pay for a waiting gather, a read of a moving object and a large seal."""
+    """What bystanders pay for a waiting gather, an object whose room is split and a large seal."""
     waiting = store_bytes // 2500
     alone, beside = (_reads_a_second(start, store_bytes, refs) for refs in (0, waiting))
     with start(1) as cluster:
@@ -238,16 +238,11 @@ def _stalls(start: Callable, store_bytes: int) -> _Figures:
         left, large, right = (maker.create(int(n * quarter)).seal() for n in (1, 1.9, 1))
         maker.free([left, right])
 
-        def read_in_mid_move() -> None:
-            while not reader.stats()["store_moved_bytes"]:
-                time.sleep(0.001)
-            reader.get(large).release()
-
         with _probing(cluster.nodes[0]) as waits:
-            _timed(lambda: maker.create(large.size).discard(), read_in_mid_move)
+            _timed(lambda: maker.create(large.size).discard(), lambda: reader.get(large).release())
         return {
             "slowdown_beside_a_waiting_gather": alone / beside,
-            "longest_pause_in_a_move_ms": max(waits),
+            "longest_pause_for_split_room_ms": max(waits),
             "longest_put_in_a_seal_ms": _longest_put_during(maker, maker.create(large.size).seal),
         }
 

@@ -42,7 +42,7 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
       allocated_[{worker, allocate->tag}] = call.start;
     }
     for (const std::uint64_t size : allocate->items) {
-      call.footprint += Layout(size).footprint(std::max(allocate->page_size, kGranule));
+      call.footprint += Layout(size).footprint();
     }
   } else if (const auto seal = message.as<wire::Seal>()) {
     Call& call = begin(Call::Kind::kSeal, node, {worker, seal->tag});

@@ -18,7 +18,7 @@ void Census::take(NodeId node, const Store& store) {
     }
     on_appeared(*presence);
     // It may be on the move already, or adopted from one on disk. Its reader checks that one.
-    if (copy->is_in_memory() && !store.is_moving(*copy)) check_bytes(*presence, store.bytes(*copy));
+    if (copy->is_in_memory()) check_bytes(*presence, store.bytes(*copy));
   }
 }
 

@@ -93,7 +93,7 @@ bool Primaries::has_stand_ins(const Presence& leaving) const {
 
 // A sound primary may be given up for it, so the copy that was cache must be sound too.
 void Primaries::check_promotion(const Presence& presence, const Store& store, const Copy& copy) {
-  if (!presence.is_visible() || !copy.is_in_memory() || store.is_moving(copy)) return;
+  if (!presence.is_visible() || !copy.is_in_memory()) return;
   if (presence.object.content.is_at(store.bytes(copy))) return;
   run_.violate("6c sound promotion", "n{} promoted a damaged {}", presence.node,
                short_name(copy.id));

@@ -40,13 +40,6 @@ void Files::create(Extent room, const wire::Shape& shape, Done<std::string> done
   });
 }
 
-void Files::copy(Extent from, Extent to, Done<void> done) {
-  queue([=, this] {
-    copy_bytes(rooms_.at(from.offset).image, rooms_.at(to.offset).image);
-    done({});
-  });
-}
-
 void Files::install(Extent room, bool with_checksums, Done<datasets::Contents> done) {
   queue([=, this] {
     Room& mine = rooms_.at(room.offset);

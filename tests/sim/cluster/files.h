@@ -17,7 +17,6 @@ class Files final : public datasets::FileHost {
       : world_(world), node_(node), memory_(std::move(memory)) {}
 
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
-  void copy(Extent from, Extent to, Done<void> done) override;
   void install(Extent room, bool with_checksums, Done<datasets::Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
   void mend(Extent room, Done<std::string> done) override;

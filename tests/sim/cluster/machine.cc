@@ -56,19 +56,24 @@ Settings settings_for(NodeId id, Run& run) {
   return settings;
 }
 
+std::uint64_t file_size(const Scenario& scenario) {
+  return scenario.store_bytes + spill_buffer_bytes(scenario);
+}
+
 }  // namespace
 
 Machine::Machine(World& world, NodeId id)
     : Process(world.run, world.cores),
       world_(world),
       id_(id),
-      memory_(new_memory(world.run.scenario.store_bytes + spill_buffer_bytes(world.run.scenario))),
+      memory_(new_memory(file_size(world.run.scenario))),
       shell_(world, id, memory_, core_, *this),
       drive_(world.run, memory_),
       files_(world, id, memory_),
       heap_(core_, world.outages, id, world.run.scenario.heap_bytes),
-      core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_,
-            world.run.scenario.heap_bytes > 0 ? &heap_ : nullptr) {
+      core_(settings_for(id, world.run), memory_->first(file_size(world.run.scenario)), shell_,
+            *this, &drive_, world.run.scenario.heap_bytes > 0 ? &heap_ : nullptr) {
+  core_.store().allow_paging({*memory_, first_alias(file_size(run_.scenario))});
   if (run_.scenario.kind == Kind::kDatasets) datasets_.emplace(core_, files_);
   core_.checks().use(hashing_, 1);
   drive_.on_failed_read = [this] {

@@ -56,14 +56,18 @@ class HotObject : public CoreFixture {
     for (const Time end = now_ + 2 * kTimeout; replies().empty() && now_ < end;) read_on();
   }
 
+  Buffer with_aliases_;
   Ref hot_ = ref_of(1, 8);
   std::vector<Reader> readers_;
   Duration longest_wait_{};
 };
 
-TEST_F(HotObject, IsMovedThoughItsViewsAreSlowAndAlwaysOverlap) {
+TEST_F(HotObject, NeitherKeepsAPutOutNorWaitsForItThoughItsViewsAlwaysOverlap) {
+  with_aliases_.resize(2 * store_.capacity());
+  store_.allow_paging({with_aliases_, store_.capacity()});
   put_while_read_for({milliseconds(101), milliseconds(137), milliseconds(173)});
   EXPECT_EQ(take<wire::Done>(replies()).size(), 1);
+  EXPECT_EQ(longest_wait_, Duration());
 }
 
 // Node 2 keeps fetching a primary that lies in the middle of the store, with two pieces on their
@@ -125,23 +129,6 @@ TEST_F(HotObject, ACachedOneThatAWorkerKeepsForGoodHardlyHoldsUpItsOtherReaders)
   put_beside({4 * kTimeout, milliseconds(3), milliseconds(5)});
   EXPECT_EQ(take<wire::Rejected>(replies()).size(), 1);
   EXPECT_LT(longest_wait_, milliseconds(60));
-}
-
-TEST_F(HotObject, ItsNextReaderWaitsWhileHolesAreJoined) {
-  const Ref hot = ref_of(1, 8);
-  {
-    const auto before_it = store_.reserve(4 * kMiB);
-    add_copy(hot, true);
-  }
-  hear_worker(encoded(wire::Get{1}, {hot}));
-  const std::uint64_t offset = take<wire::Got>(replies()).at(0).items.at(0).value;
-  hear_worker(encoded(wire::Allocate{2, 0}, Items<wire::Allocate>{6 * kMiB}));
-  hear_worker(encoded(wire::Get{3}, {hot}));
-  ASSERT_THAT(replies(), testing::IsEmpty());
-  hear_worker(encoded(wire::Release{}, Items<wire::Release>{offset}));
-  for (int step = 0; step < 100; ++step) pass_time(std::chrono::milliseconds(1));
-  EXPECT_EQ(take<wire::Done>(replies()).size(), 1);
-  EXPECT_EQ(take<wire::Got>(replies()).size(), 1);
 }
 
 }  // namespace

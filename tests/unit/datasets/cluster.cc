@@ -19,13 +19,6 @@ void FakeFiles::create(Extent room, const wire::Shape& shape, Done<std::string> 
   });
 }
 
-void FakeFiles::copy(Extent from, Extent to, Done<void> done) {
-  jobs_.emplace_back([=, this] {
-    copy_bytes(from.of(memory_).first(sizes_.at(from.offset)), to.of(memory_));
-    done({});
-  });
-}
-
 void FakeFiles::install(Extent room, bool with_checksums, Done<Contents> done) {
   jobs_.emplace_back([=, this] {
     if (!can_install) return done(fail(ErrorCode::kStoreFull, "/dev/shm is full"));
@@ -67,8 +60,9 @@ void FakeFiles::damage() {
 TestNode::TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes,
                    HeapCounter* gauge)
     : cluster_(cluster),
-      memory_(store_bytes),
-      core_(settings, memory_, *this, *this, nullptr, gauge) {
+      memory_(round_up(store_bytes, kHugePage) + (2 * store_bytes)),
+      core_(settings, MutableBytes(memory_).first(store_bytes), *this, *this, nullptr, gauge) {
+  core_.store().allow_paging({memory_, round_up(store_bytes, kHugePage)});
   core_.set_time(cluster.now());
 }
 

@@ -18,7 +18,6 @@ class FakeFiles final : public FileHost {
   explicit FakeFiles(MutableBytes memory) : memory_(memory) {}
 
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
-  void copy(Extent from, Extent to, Done<void> done) override;
   void install(Extent room, bool with_checksums, Done<Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
   void mend(Extent room, Done<std::string> done) override;

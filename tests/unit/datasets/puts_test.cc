@@ -118,11 +118,11 @@ void split_store(Cluster& cluster, int number) {
   cluster.settle();
 }
 
-TEST(DatasetPuts, ManyNodesWithoutARangeCostLittleMoreThanOneFullTimeout) {
+TEST(DatasetPuts, NodesWhoseRoomIsSplitTakeThem) {
   Cluster cluster(17);
   for (int number = 1; number < cluster.size(); ++number) split_store(cluster, number);
   const wire::Tag put = cluster[0].load(key_of(2), 600 * kKiB);
-  EXPECT_EQ(cluster.finish(0, put, 2 * Cluster::kFullTimeout), ErrorCode::kStoreFull);
+  EXPECT_EQ(cluster.finish(0, put, 2 * Cluster::kFullTimeout), kSuccess);
 }
 
 TEST(DatasetPuts, TheOneNodeWithARangeIsFound) {

@@ -35,22 +35,13 @@ class Compaction : public testing::Test {
   }
 
   Progress step(std::uint64_t wanted) {
-    return compactor_.step(wanted, wanted, std::max(Time(), compactor_.next_step_at()));
+    return compactor_.step(wanted, std::max(Time(), compactor_.next_step_at()));
   }
 
   Buffer memory_ = Buffer(kCapacity);
   Store store_{memory_};
   Compactor compactor_{store_};
 };
-
-TEST_F(Compaction, AHoleThatIsSurveyedTwiceLeadsNoSlidePastTheEnd) {
-  constexpr std::uint64_t kCount = 3000;  // So many use up the effort of a step.
-  for (std::uint64_t number = 0; number < kCount; ++number) add(number, 64);
-  for (int steps = 0; steps < 2; ++steps) ASSERT_EQ(step(kCapacity), Progress::kNotYet);
-  add(kCount, kMiB);
-  for (int steps = 0; steps < 5; ++steps) step(kCapacity);
-  EXPECT_TRUE(is_intact(kCount));
-}
 
 TEST_F(Compaction, ManySmallCopiesTakeManySteps) {
   constexpr std::uint64_t kCount = kCapacity / 256;
@@ -64,43 +55,38 @@ TEST_F(Compaction, ManySmallCopiesTakeManySteps) {
   for (std::uint64_t number = 1; number < kCount; number += 2) ASSERT_TRUE(is_intact(number));
 }
 
-TEST_F(Compaction, ALargeCopyMovesInStepsAndIsWholeWhenPinnedMidway) {
-  add(1, kMiB);
-  add(2, 6 * kMiB);
-  free(1);
-  const std::uint64_t used = store_.used();
-  EXPECT_EQ(step(kCapacity - used), Progress::kMoved);
-  EXPECT_TRUE(store_.is_moving(*store_.find({kOwner, 2})));
-  EXPECT_EQ(store_.used(), used);
-  EXPECT_FALSE(store_.reserve(kMiB));
-  EXPECT_TRUE(is_intact(2));
-  EXPECT_TRUE(store_.reserve(kCapacity - used - 16 * kKiB));
+TEST_F(Compaction, CopiesGoToSmallerHolesSoLittleMoreThanTheHoleIsMoved) {
+  constexpr std::uint64_t kCount = kCapacity / kKiB;
+  for (std::uint64_t number = 0; number < kCount; ++number) add(number, kKiB);
+  for (std::uint64_t number = 0; number < kCount; number += 16) free(number);
+  while (!store_.reserve(kCapacity / 20)) ASSERT_NE(step(kCapacity / 19), Progress::kStuck);
+  EXPECT_LE(compactor_.moved_bytes(), kCapacity / 16);
+  for (std::uint64_t number = 0; number < kCount; ++number)
+    ASSERT_TRUE(number % 16 == 0 || is_intact(number));
 }
 
-TEST_F(Compaction, FreeingAMovingCopyEndsItsMoveWithoutCopyingTheRest) {
-  add(1, kMiB);
-  add(2, 6 * kMiB);
-  free(1);
-  ASSERT_EQ(step(kCapacity - store_.used()), Progress::kMoved);
-  const Buffer before = memory_;
-  store_.drop(*store_.find({kOwner, 2}), ErrorCode::kObjectFreed);
-  EXPECT_TRUE(memory_ == before);
-  EXPECT_TRUE(store_.reserve(kCapacity - 16 * kKiB));
-}
-
-TEST_F(Compaction, NothingMovesInVainAroundAPin) {
+TEST_F(Compaction, APinnedCopyStaysWhereItIs) {
   for (std::uint64_t number = 0; number < 32; ++number) add(number, kCapacity / 32);
-  for (const std::uint64_t number : {3, 20}) free(number);
-  const Pin between = pin(10);
-  EXPECT_EQ(step(kCapacity / 16), Progress::kStuck);
-  EXPECT_EQ(compactor_.moved_bytes(), 0);
+  std::vector<std::pair<Pin, std::uint64_t>> pinned;
+  for (std::uint64_t number = 0; number < 32; number += 2) {
+    free(number);
+    pinned.emplace_back(pin(number + 1), pin(number + 1)->own.extent.offset);
+  }
+  while (step(kCapacity / 16) != Progress::kStuck) ASSERT_EQ(compactor_.moved_bytes(), 0);
+  for (const auto& [copy, offset] : pinned) EXPECT_EQ(copy->own.extent.offset, offset);
 }
 
-TEST_F(Compaction, TheCheapestHolesAreJoined) {
-  for (std::uint64_t number = 0; number < 32; ++number) add(number, kCapacity / 32);
-  for (const std::uint64_t number : {3, 20, 22}) free(number);
-  EXPECT_EQ(step(kCapacity / 16), Progress::kMoved);
-  EXPECT_EQ(compactor_.moved_bytes(), kCapacity / 32);
+TEST_F(Compaction, CopiesMayGoAndComeDuringAPass) {
+  constexpr std::uint64_t kCount = kCapacity / 256;
+  for (std::uint64_t number = 0; number < kCount; ++number) add(number, 256);
+  for (std::uint64_t number = 0; number < kCount; number += 2) free(number);
+  std::uint64_t first = 1;
+  for (; step(kCapacity) != Progress::kStuck; first += 2) {
+    free(first);
+    add(kCount + first, 100);
+  }
+  for (std::uint64_t number = first; number < kCount + first; number += 2)
+    ASSERT_TRUE(is_intact(number));
 }
 
 }  // namespace

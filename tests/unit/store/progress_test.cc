@@ -52,19 +52,6 @@ TEST_F(Waits, APushThatCannotFitEndsWhileWorkersPutAndSpill) {
   EXPECT_TRUE(large.gave_up);
 }
 
-TEST_F(Waits, NothingIsSpilledForOneThatNoStretchBetweenPinsCanTake) {
-  primary(30 * kKiB);
-  const Pin view = primary(kKiB);
-  free(1);
-  const Claim& large = ask(40 * kKiB);
-  int step = 0;
-  pass(kTimeout * 5 / 4, [&] {
-    if (++step % 100 == 0) primary(kKiB);
-  });
-  EXPECT_TRUE(large.gave_up);
-  EXPECT_EQ(file_.used(), 0);
-}
-
 class WaitsAtTheSpillLimit : public SpillingFixture {
  protected:
   WaitsAtTheSpillLimit() : SpillingFixture(kKiB) {}
@@ -177,7 +164,7 @@ TEST_F(Waits, SoIsReadingSmallObjectsBack) {
   EXPECT_FALSE(second.gave_up);
 }
 
-// Surveys of this store take several steps, and are followed by a long pause.
+// Compactions of this store take several steps, and are followed by a long pause.
 class WaitsForHoles : public SpillingFixture {
  protected:
   static constexpr std::uint64_t kCount = 65536;
@@ -186,20 +173,24 @@ class WaitsForHoles : public SpillingFixture {
     while (numbers_ < kCount) primary(kGranule);
     for (std::uint64_t number = 2; number <= kCount; number += 2) free(number);
   }
+
+  std::array<Pin, 2> pin_in_three() {
+    return {store_.pin({kOwner, (kCount / 3) | 1}), store_.pin({kOwner, (2 * kCount / 3) | 1})};
+  }
 };
 
-TEST_F(WaitsForHoles, ASurveyThatMetAPinIsNotBelievedOnceThatHasGone) {
-  Pin view = store_.pin({kOwner, (kCount / 2) + 1});
+TEST_F(WaitsForHoles, APassThatMetAPinIsNotBelievedOnceThatHasGone) {
+  std::array<Pin, 2> views = pin_in_three();
   const Claim& first = ask(store_.capacity() * 3 / 8);
   while (!first.gave_up) pass(kStep);
-  view = {};
+  views = {};
   const Claim& second = ask(store_.capacity() * 3 / 8);
   while (admission_.waiting() > 0) pass(kStep);
   EXPECT_TRUE(second.space);
 }
 
 TEST_F(WaitsForHoles, OneBehindAHopelessHeadGetsItsHolesJoined) {
-  const Pin view = store_.pin({kOwner, (kCount / 2) + 1});
+  const std::array<Pin, 2> views = pin_in_three();
   ask(store_.capacity() * 3 / 8);
   pass(kTimeout / 8);
   const Claim& second = ask(store_.capacity() / 64);

@@ -1,0 +1,96 @@
+// The part of Store that decides where a copy lies, and how much is evicted for it.
+#include "base/check.h"
+#include "store/store.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kMostEvictedAtOnce = 16384;
+// Objects of this share of the store are too few to use up the Pager's mappings.
+constexpr std::uint64_t kShareToPageAtOnce = 256;
+// So much of a store may lie free in small holes before it is worth mapping or joining them.
+constexpr std::uint64_t kShareOfHoles = 16;
+
+}  // namespace
+
+// A large object evicts only until there are pages enough for it. If that takes a quarter more than
+// its size, the holes are too small, and the Compactor gets a turn. A smaller object evicts until
+// it has a hole, since the next objects will fill the holes that were too small.
+std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment,
+                                          Evicts evicts) {
+  const Layout layout(size);
+  const std::uint64_t bytes = layout.footprint(alignment);
+  const bool is_large = !layout.is_small() && bytes >= capacity() / kShareToPageAtOnce;
+  const std::uint64_t most_free = std::max(bytes + (bytes / 4), capacity() / kShareOfHoles);
+  std::uint64_t page_at = is_large ? bytes : most_free;
+  has_more_to_evict_ = false;
+  for (std::size_t evicted = 0;
+       bytes + spared_bytes(evicts) <= obtainable() && !has_more_to_evict_;) {
+    std::optional<Extent> extent = allocator_.allocate(bytes, alignment);
+    const std::uint64_t free = capacity() - used();
+    const bool is_last_try =
+        !can_evict(evicts) || (is_large && free >= most_free && !are_holes_joined_);
+    if (!extent && (is_last_try || (!layout.is_small() && free >= page_at))) {
+      extent = pager_.allocate(bytes, is_large);
+      page_at = free + (bytes / 32);
+    }
+    if (extent && is_large) are_holes_joined_ = false;
+    if (extent) return hold(*extent);
+    if (is_last_try) break;
+    evict_coldest(evicts);
+    has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
+  }
+  return std::nullopt;
+}
+
+std::optional<Reservation> Store::reserve_if_free(std::uint64_t size) {
+  const std::uint64_t bytes = Layout(size).footprint();
+  std::optional<Extent> extent = allocator_.allocate(bytes);
+  if (!extent) extent = pager_.allocate(bytes, bytes >= capacity() / kShareToPageAtOnce);
+  return extent ? std::optional(hold(*extent)) : std::nullopt;
+}
+
+Reservation Store::hold(Extent extent) {
+  count_pinned(epoch_, static_cast<std::int64_t>(extent.length));
+  return {*this, extent, epoch_};
+}
+
+bool Store::is_movable(const Copy& copy) const {
+  const Copy& host = copy.host();
+  return host.pins == 0 && host.own.has_room() && host.own.extent.length <= kLargestMovable &&
+         !pager_.is_alias(host.own.extent);
+}
+
+void Store::move(Copy& copy, std::uint64_t to) {
+  check(is_movable(copy), "nothing reads a copy that is moved");
+  Extent& extent = copy.host().own.extent;
+  copy_bytes(extent.of(memory_), memory_.subspan(to));
+  allocator_.release(extent);
+  extent.offset = to;
+  allocator_.take(extent);
+  ++releases_;
+}
+
+bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside,
+                         Evicts evicts) {
+  has_more_to_evict_ = false;
+  if (heap_ == nullptr) return true;
+  const auto lacking = [&] { return pool_.growth_for(count); };
+  const auto take = [&](HeapBudget::Use to_grow) {
+    const std::uint64_t rest = (count * kIndexBytes) + beside;
+    return heap_->take(lacking() + rest, lacking() > 0 ? to_grow : HeapBudget::Use::kCalls);
+  };
+  if (!can_evict(evicts)) return take(use);
+  // Cache gives way early, since a call that finds no heap cannot wait for it to be evicted.
+  if (take(HeapBudget::Use::kKeepingCache)) return true;
+  // If there are places enough, the heap itself is short, and only emptied slabs give it back.
+  const bool wants_places = lacking() > 0;
+  for (std::size_t evicted = 0; can_evict(evicts) && !has_more_to_evict_;) {
+    evict_coldest(evicts);
+    if (wants_places && lacking() == 0) break;
+    has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
+  }
+  return !has_more_to_evict_ && take(use);
+}
+
+}  // namespace plasmid
