@@ -138,60 +138,38 @@ void Gather::retry_if_all_here() {
 // Since the last tick, a copy that is here may have been freed, and other calls may have given back
 // heap.
 void Gather::tick() {
-  if (watchlist_) watchlist_->add_suspects();
   if (stage_ == Stage::kInLine) {
     for (Slice& slice : slices_) slice.monitor();
   }
   if (opened_ == size_ || stage_ == Stage::kOver) return;
   const bool stands_still = std::exchange(opened_at_tick_, opened_) == opened_ && !slices_.empty();
-  if (stands_still) watch_all_nodes();
-  if (stands_still && !sweep_) start_sweep();
-  if (sweep_) sweep_->tick();
-  if (judged_ == size_) judged_ = 0;
+  if (!lookout_ && watchlist_ && (stands_still || has_failures_)) {
+    lookout_ = std::make_unique<Lookout>(worker_.tools(), *watchlist_, static_cast<Objects&>(*this),
+                                         size_);
+  }
+  if (lookout_) lookout_->tick();
   enlist(worker_.tools().deferred, *this);
 }
 
-// Only a search learns an object's other holders. If each slice began to count their silence only
-// then, the timeouts would add up.
-void Gather::watch_all_nodes() {
-  std::weak_ptr<Watchlist>& shared = pace_.all_nodes;
-  all_nodes_ = shared.lock();
-  if (all_nodes_) return;
-  shared = all_nodes_ = std::make_shared<Watchlist>(transfer_, context_.now);
-  for (const Address& node : transfer_.roster().nodes() | std::views::take(wire::kMostNodes)) {
-    all_nodes_->add_node(node);
-    transfer_.detector().probe_now({transfer_.peers().id_of(node)});
-  }
-}
-
-void Gather::start_sweep() {
-  if (transfer_.detector().suspects().empty() ||
-      !worker_.tools().heap.take(size_ * OwnerSweep::kBytesForEach, HeapBudget::Use::kReading)) {
-    return;
-  }
-  sweep_.emplace(transfer_, context_, store_, targets_, opened_, since_);
-}
-
-// False while it has more steps to take. The pins go only after the reply, which is due.
-bool Gather::fail_the_lost() {
-  if (!sweep_ || claim_ || judged_ == size_ || !sweep_->is_due()) return true;
-  if (!pace_.take_step(*this)) return false;
-  judged_ = std::max(judged_, opened_);
+// Of the targets that are about to get a slice. True if any has failed.
+bool Gather::fail_the_lost(std::size_t count) {
+  if (!lookout_ || !lookout_->may_have_verdicts() || claim_) return false;
+  constexpr std::size_t kVerdictsForRead = 8;
+  pace_.count_reads(count / kVerdictsForRead);
   std::size_t lost = 0;
-  for (const std::size_t end = std::min(size_, judged_ + pace_.step()); judged_ < end; ++judged_) {
-    ReadTarget& target = targets_[judged_];
-    if (target.failure) continue;
-    target.failure = sweep_->verdict_on(judged_);
-    if (target.failure) ++lost;
+  for (std::size_t index = opened_; index < opened_ + count; ++index) {
+    if (upcoming(index) == nullptr) continue;
+    targets_[index].failure = lookout_->verdict_on(index);
+    if (targets_[index].failure) ++lost;
   }
   context_.errors.failed_reads += lost;
   if (lost > 0) count_settled(lost);
-  if (judged_ < size_ || stage_ == Stage::kInLine) pace_.resume_later(*this);
-  return judged_ == size_ && stage_ != Stage::kOver;
+  if (lost > 0 && stage_ == Stage::kInLine) pace_.resume_later(*this);
+  return lost > 0;
 }
 
 void Gather::open_slices() {
-  if (stage_ == Stage::kOver || !fail_the_lost()) return;
+  if (stage_ == Stage::kOver) return;
   for (Slice& slice : slices_) {
     if (stage_ != Stage::kReading || slice.has_begun() || !may_read()) continue;
     pace_.count_reads(slice.size());
@@ -205,6 +183,7 @@ void Gather::open_slices() {
     if (!may_read()) break;
     const std::size_t count = size_of_next_slice();
     if (count == 0) break;
+    if (fail_the_lost(count)) continue;
     pace_.count_reads(count);
     const auto targets =
         std::span(targets_).subspan(std::exchange(opened_, opened_ + count), count);
@@ -235,7 +214,7 @@ std::size_t Gather::size_of_next_slice() {
       std::min(settings.reads_in_slice - (opened_ % settings.reads_in_slice), size_ - opened_);
   // After a tick of standing still, a slice with only a few reads left counts as none.
   const bool is_idle =
-      slices_.empty() || (all_nodes_ && slices_.back().unsettled() <= slices_.back().size() / 8);
+      slices_.empty() || (lookout_ && slices_.back().unsettled() <= slices_.back().size() / 8);
   for (;; count = std::max(count / 4, kLeastSlice)) {
     if (slices_.empty() && count <= kLeastSlice) return count;
     if (pace_.open_reads + count <= most_open &&
@@ -258,23 +237,9 @@ void Gather::watch(std::span<const ReadTarget> targets) {
   }
 }
 
-void Gather::remember_failure(std::size_t index) {
-  constexpr std::size_t kMostRemembered = 256;
-  if (opened_ == size_ || failed_.size() == kMostRemembered) return;
-  failed_.try_emplace(targets_[index].ref.id, index);
-}
-
-Failure Gather::earlier_failure_of(const Ref& ref) const {
-  if (failed_.empty()) return {};
-  const auto found = failed_.find(ref.id);
-  if (found == failed_.end()) return {};
-  const ReadTarget& earlier = targets_[found->second];
-  return earlier.ref == ref ? earlier.failure : Failure{};
-}
-
 void Gather::on_settled(ReadTarget& target, bool has_garbage) {
   target.is_checked = target.is_checked && marks_checked_;
-  if (target.failure) remember_failure(&target - targets_.data());
+  has_failures_ = has_failures_ || target.failure;
   if (has_garbage || stage_ == Stage::kInLine) enlist(worker_.tools().deferred, *this);
   count_settled();
 }
@@ -283,7 +248,6 @@ void Gather::count_settled(std::size_t count) {
   unsettled_ -= count;
   if (unsettled_ > 0) return;
   stage_ = Stage::kOver;
-  sweep_.reset();
   worker_.gather_replies().send(tag_, targets_, std::move(for_views_));
   mark_answered();
 }

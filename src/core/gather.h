@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "core/long_calls.h"
-#include "core/long_sweeps.h"
+#include "core/lookout.h"
 #include "core/room_claim.h"
 #include "core/slice.h"
 
@@ -25,7 +25,8 @@ class Gather final : public Request,
                      public AllocationRequest,
                      public Deferred,
                      public Ticking,
-                     private Slice::Call {
+                     private Slice::Call,
+                     private Lookout::Objects {
  public:
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
   ~Gather() override;
@@ -65,14 +66,15 @@ class Gather final : public Request,
   Allocated check_headroom() const;
   void retry_if_all_here();
   bool may_read() { return size_ <= kLeastSlice || pace_.may_read(*this); }
-  void start_sweep();
-  bool fail_the_lost();
+  const Ref* upcoming(std::size_t index) const override {
+    return index < opened_ || stage_ == Stage::kOver || targets_[index].failure
+               ? nullptr
+               : &targets_[index].ref;
+  }
+  bool fail_the_lost(std::size_t count);
   void open_slices();
   std::size_t size_of_next_slice();
   void watch(std::span<const ReadTarget> targets);
-  void watch_all_nodes();
-  void remember_failure(std::size_t index);
-  Failure earlier_failure_of(const Ref& ref) const override;
   Lane lane_for_small() const override { return is_lone_ ? Lane::kLoneReads : Lane::kSmallReads; }
   void on_settled(ReadTarget& target, bool has_garbage) override;
   void count_settled(std::size_t count = 1);
@@ -92,14 +94,10 @@ class Gather final : public Request,
   std::size_t found_here_ = 0;      // How far retry_if_all_here() has come.
   std::size_t opened_ = 0;          // The targets before this one have had a slice.
   std::list<Slice> slices_;
-  // The first few objects to fail, with their places in `targets_`. A later slice that names one
-  // again shares its verdict, since a new search would wait anew for an owner that has died since.
-  Map<ObjectId, std::size_t> failed_;
   // So that a target whose slice opens late starts no new timeout.
   std::optional<Watchlist> watchlist_;
-  std::shared_ptr<Watchlist> all_nodes_;
-  std::optional<OwnerSweep> sweep_;
-  std::size_t judged_ = 0;  // How far fail_the_lost() has come since it last began.
+  std::unique_ptr<Lookout> lookout_;  // Once the call has stood still for a tick, or met a failure.
+  bool has_failures_ = false;
   std::size_t opened_at_tick_ = 0;
   wire::BacklogShare for_reply_;
   Views::Booking for_views_{worker_.views()};

@@ -18,29 +18,34 @@ void Watchlist::add_node(const Address& node) {
 void Watchlist::add_object(const Ref& ref) {
   if (ref.is_of_job()) return add_node(ref.home);
   if (ref.home != ref.owner_node) add_node(ref.home);
-  if (owners_.contains(ref.id.owner)) return;
+  const std::pair key(ref.id.owner, ref.owner_node);
+  if (owners_.contains(key)) return;
   const Party owner{transfer_.peers().id_of(ref.owner_node), ref.id.owner};
-  owners_.try_emplace(ref.id.owner, transfer_.detector(), owner);
+  owners_.try_emplace(key, transfer_.detector(), owner);
 }
 
-void Watchlist::add_suspects() {
-  for (const PeerId peer : transfer_.detector().suspects()) {
-    if (suspects_.size() == wire::kMostNodes) return;
-    suspects_.try_emplace(peer, transfer_.detector(), Party{peer});
-  }
+const Detector::Watch& Watchlist::probe(PeerId node) {
+  const auto [entry, is_new] = others_.try_emplace(node, transfer_.detector(), Party{node});
+  if (is_new) transfer_.detector().probe_now({node});
+  return entry->second;
+}
+
+const Detector::Watch& Watchlist::owner_of(const Ref& ref) const {
+  return owners_.at({ref.id.owner, ref.owner_node});
+}
+
+bool Watchlist::has_failed(const Detector::Watch& party) const {
+  return transfer_.detector().has_failed(party, since_);
+}
+
+bool Watchlist::has_failed_owner() const {
+  return std::ranges::any_of(owners_,
+                             [this](const auto& owner) { return has_failed(owner.second); });
 }
 
 bool Watchlist::has_trouble() const {
-  const auto is_late = [this](const auto& entry) {
-    return transfer_.detector().overdue(entry.second) > 0;
-  };
-  return std::ranges::any_of(nodes_, is_late) || std::ranges::any_of(owners_, is_late);
-}
-
-bool Watchlist::is_in_trouble(const Ref& ref) const {
-  const Detector& detector = transfer_.detector();
-  return detector.is_suspect(transfer_.peers().id_of(ref.home)) ||
-         (!ref.is_of_job() && detector.overdue(owners_.at(ref.id.owner)) > 1);
+  return std::ranges::any_of(
+      nodes_, [this](const auto& node) { return transfer_.detector().overdue(node.second) > 0; });
 }
 
 void Watchlist::take_failed_nodes(std::vector<PeerId>& failed) {

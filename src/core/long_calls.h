@@ -17,11 +17,14 @@ class Watchlist {
   Time since() const { return since_; }
   void add_node(const Address& node);
   void add_object(const Ref& ref);
-  // A search may have found further holders. Their silence must go on being counted after it ends.
-  void add_suspects();
-  // Whether any home or owner is slow to answer, and whether the object's is.
+  // Adds a node that the call has only now heard of, and pings it at once.
+  const Detector::Watch& probe(PeerId node);
+  // REQUIRES: the object has been added, and is not a job's.
+  const Detector::Watch& owner_of(const Ref& ref) const;
+  bool has_failed(const Detector::Watch& party) const;
+  bool has_failed_owner() const;
+  // Whether any home or destination is slow to answer.
   bool has_trouble() const;
-  bool is_in_trouble(const Ref& ref) const;
   // Adds the nodes that have timed out, and watches them no longer.
   void take_failed_nodes(std::vector<PeerId>& failed);
 
@@ -29,8 +32,8 @@ class Watchlist {
   Transfer& transfer_;
   Time since_;
   std::map<PeerId, Detector::Watch> nodes_;
-  std::map<PeerId, Detector::Watch> suspects_;
-  std::map<OwnerId, Detector::Watch> owners_;
+  std::map<PeerId, Detector::Watch> others_;
+  std::map<std::pair<OwnerId, Address>, Detector::Watch> owners_;
 };
 
 // A scatter's batches may have to wait for room. When a destination has failed, the worker is told

@@ -11,8 +11,6 @@
 
 namespace plasmid {
 
-class Watchlist;
-
 class Pace final : private Deferred {
  public:
   explicit Pace(const Settings& settings)
@@ -34,8 +32,7 @@ class Pace final : private Deferred {
   void begin_round();
   bool has_work() const { return !next_round_.empty(); }
 
-  std::uint64_t open_reads = 0;        // Of all gathers.
-  std::weak_ptr<Watchlist> all_nodes;  // Shared by the gathers that stand still.
+  std::uint64_t open_reads = 0;  // Of all gathers.
 
  private:
   void flush() override;

@@ -57,9 +57,7 @@ void Slice::begin() {
   for (std::uint32_t index = 0; index < size() && unsettled_ > 0; ++index) {
     const ReadTarget& target = targets_[index];
     if (target.failure) continue;
-    if (const Failure earlier = call_.earlier_failure_of(target.ref)) {
-      read_at(index).fail(*this, earlier);
-    } else if (has_read(index)) {
+    if (has_read(index)) {
       begin_read(index);
     } else {
       Fetcher::suits_a_run(target.ref, *target.copy) ? absent.push_back(index) : show(index);

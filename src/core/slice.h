@@ -17,8 +17,6 @@ class Slice final : private Reader {
   class Call {
    public:
     virtual Lane lane_for_small() const = 0;
-    // A verdict that the object shares with an earlier mention of it, if any.
-    virtual Failure earlier_failure_of(const Ref& ref) const = 0;
     // This call must not destroy the slice. `has_garbage`: free_settled() is worth calling.
     virtual void on_settled(ReadTarget& target, bool has_garbage) = 0;
 

@@ -9,10 +9,10 @@ namespace {
 // The worker may hold views of as many bytes again.
 constexpr std::uint64_t kMostAhead = 256 * kMiB;
 constexpr std::size_t kMostObjectsAhead = 8192;
-// The next objects in line are monitored whenever the worker waits, and others in turn.
+// The next objects in line are monitored whenever the worker waits.
 constexpr std::size_t kNextMonitored = 256;
 constexpr std::size_t kMostMonitored = 8192;
-constexpr std::size_t kMostScannedAtOnce = 262144;
+constexpr std::size_t kMostScannedAtOnce = 32768;
 constexpr std::uint64_t kBytesForRead = HeapBudget::kFetchBytes + HeapBudget::kSearchBytes;
 // Long enough for the holder to be polled, and to answer.
 constexpr Ticks kMonitorFor = Fetcher::kPollEvery + kBriefly;
@@ -96,7 +96,7 @@ void StreamRequest::flush() {
   if (!settled_.empty()) ListHook<AllocationRequest>::unlink();
   if (ListHook<AllocationRequest>::is_linked()) return;
   if (is_asked_ ? !settled_.empty() : is_asked_for_failures_ && has_failures_) answer();
-  monitor_later();
+  fail_the_lost();
   if (next_ == refs_.size()) return;
   if (!is_asked_ || begun_ > 0 || !settled_.empty()) {
     if (!has_given_back_ && admission_.is_clear_for(Admission::Rank::kWorker)) read_ahead();
@@ -151,31 +151,31 @@ void StreamRequest::monitor_next() {
   }
 }
 
-// Objects whose home has denied them, or whose home or owner does not answer, come first. The
-// others get only half of the places.
-void StreamRequest::monitor_later() {
-  std::size_t looks_left = kMostMonitored / 2;  // In the store.
-  const auto scan = [&](std::size_t& index, std::size_t reach, std::size_t most, auto is_wanted) {
-    if (index >= refs_.size()) return;
-    index = std::max(index, next_);
-    const std::size_t end = std::min(refs_.size(), index + reach);
-    for (; index < end && monitored() < most && looks_left > 0; ++index) {
-      if (is_taken_[index] || !is_wanted(index) || upcoming_.contains(index)) continue;
-      if (!tools().heap.take(kBytesForRead, HeapBudget::Use::kReading)) return;
-      read_at(index).monitor(*this);
-      if (sweep_ && sweep_->is_denied(index)) transfer_.fetcher().poll_now(refs_[index].id);
-    }
-  };
-  scan(denied_up_to_, refs_.size(), kMostMonitored,
-       [this](std::size_t index) { return sweep_->is_denied(index); });
-  scan(troubled_up_to_, kMostScannedAtOnce, kMostMonitored,
-       [this](std::size_t index) { return watchlist_.is_in_trouble(refs_[index]); });
-  // An object that is here can fail only by its owner, which the watchlist has.
-  scan(others_up_to_, kMostScannedAtOnce, kMostMonitored / 2, [&](std::size_t index) {
-    --looks_left;
-    const Copy* here = store_.find(refs_[index].id);
-    return here == nullptr || !here->is_whole();
-  });
+const Ref* StreamRequest::upcoming(std::size_t index) const {
+  return is_taken_[index] || upcoming_.contains(index) ? nullptr : &refs_[index];
+}
+
+bool StreamRequest::has_place_for_read() {
+  return monitored() < kMostMonitored &&
+         tools().heap.take(kBytesForRead, HeapBudget::Use::kReading);
+}
+
+bool StreamRequest::search_for(std::size_t index) {
+  if (!has_place_for_read()) return false;
+  read_at(index).monitor(*this);
+  transfer_.fetcher().poll_now(refs_[index].id);
+  return true;
+}
+
+void StreamRequest::fail_the_lost() {
+  for (std::size_t left = kMostScannedAtOnce; judged_ < refs_.size(); ++judged_, --left) {
+    if (left == 0) return tools().pace.resume_later(*this);
+    const Failure verdict =
+        upcoming(judged_) != nullptr ? lookout_->verdict_on(judged_) : Failure();
+    if (!verdict) continue;
+    if (!has_place_for_read()) return;
+    read_at(judged_).fail(*this, verdict);
+  }
 }
 
 void StreamRequest::stop_monitoring_the_sound() {
@@ -193,17 +193,13 @@ void StreamRequest::stop_monitoring_the_sound() {
 
 // Nothing beyond the window is monitored before the first tick, so a quick stream pays nothing.
 void StreamRequest::tick() {
-  watchlist_.add_suspects();
   monitor_next();
-  if (unanswered_ - begun_ > kMostMonitored / 2) {
-    stop_monitoring_the_sound();
-    if (!sweep_) sweep_.emplace(transfer_, refs_, is_taken_);
-    sweep_->tick();
-  }
-  if (denied_up_to_ >= refs_.size() && sweep_ && sweep_->has_denials()) denied_up_to_ = 0;
-  if (troubled_up_to_ >= refs_.size() && watchlist_.has_trouble()) troubled_up_to_ = 0;
-  if (others_up_to_ >= refs_.size()) others_up_to_ = 0;
-  monitor_later();
+  stop_monitoring_the_sound();
+  if (next_ == refs_.size()) return;
+  if (!lookout_) lookout_.emplace(tools(), watchlist_, static_cast<Objects&>(*this), refs_.size());
+  lookout_->tick();
+  if (judged_ >= refs_.size() && lookout_->may_have_verdicts()) judged_ = next_;
+  fail_the_lost();
 }
 
 Allocated StreamRequest::try_allocate() {

@@ -2,9 +2,8 @@
 // that the worker asks. It waits in line for room only when nothing else of its own is on the way,
 // and then for a single object. So any number of streams can get through a store of any size.
 //
-// Objects beyond the window are monitored, some thousands at a time, so that a failure is handed
-// over without waiting for its object's turn. In a longer stream, a HomeSweep says which of them
-// to monitor first.
+// A failure is handed over without waiting for its object's turn. The next objects are monitored
+// for that, and a Lookout has the rest.
 //
 // What has been read ahead is only cache, but its pins can keep room from a call that the stream's
 // own caller is waiting for. So it is given back when Admission has stalled.
@@ -13,7 +12,7 @@
 #include <vector>
 
 #include "core/long_calls.h"
-#include "core/long_sweeps.h"
+#include "core/lookout.h"
 #include "core/read.h"
 #include "core/worker.h"
 
@@ -24,7 +23,8 @@ class StreamRequest final : public Request,
                             public Deferred,
                             public Ticking,
                             public ListHook<StreamRequest>,
-                            private Reader {
+                            private Reader,
+                            private Lookout::Objects {
  public:
   StreamRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Stream>& stream);
 
@@ -69,7 +69,10 @@ class StreamRequest final : public Request,
   bool watch_all();
 
   void monitor_next();
-  void monitor_later();
+  const Ref* upcoming(std::size_t index) const override;
+  bool search_for(std::size_t index) override;
+  bool has_place_for_read();
+  void fail_the_lost();
   void stop_monitoring_the_sound();
   std::size_t monitored() const { return reads_.size() - begun_; }
 
@@ -83,12 +86,9 @@ class StreamRequest final : public Request,
   Map<std::size_t, Read*> upcoming_;  // Those of `reads_` that are not taken, by index.
   std::size_t begun_ = 0;             // Those of `reads_` that have begun,
   std::uint64_t bytes_ = 0;           // and their footprints.
-  // How far monitor_later() has looked for objects that are denied, in trouble, and any others.
-  std::size_t denied_up_to_ = SIZE_MAX;
-  std::size_t troubled_up_to_ = SIZE_MAX;
-  std::size_t others_up_to_ = SIZE_MAX;
-  std::size_t watched_ = 0;  // How many of `refs_` are in the watchlist.
-  std::optional<HomeSweep> sweep_;
+  std::size_t judged_ = SIZE_MAX;     // How far fail_the_lost() has come.
+  std::size_t watched_ = 0;           // How many of `refs_` are in the watchlist.
+  std::optional<Lookout> lookout_;
   std::vector<Read*> settled_;
   bool has_failures_ = false;  // Among those.
   Views::Booking for_views_{worker_.views()};

@@ -17,6 +17,10 @@ constexpr Ticks kRepeatIfBackedUp = (kTicksPerTimeout / 2) + 1;
 // on the spare link before then could be lost as well, and TCP would hold back the next.
 constexpr Ticks kUseSpareAfter = (kTicksPerTimeout / 2) + 1 + Detector::kMostForDistance;
 
+// A probe link can overtake a dial of the usual link that a cut has interrupted. But if many dials
+// are slow, more of them would only feed the congestion.
+constexpr std::size_t kMostDialedTwice = 16;
+
 std::size_t index_of(PeerId link) {
   if (is_spare_link(link)) return kSpareLink;
   return is_probe_link(link) ? kProbeLink : kUsualLink;
@@ -41,9 +45,9 @@ Detector::Record* Detector::find(const Party& party) {
   return party.owner ? find_stable(node.owners, *party.owner) : &node.record;
 }
 
-// A record outlasts its last watch until the next tick. So a silence goes on being counted when one
-// call follows another.
-Detector::Record& Detector::start_probing(const Party& party) {
+// A record outlasts its last watch until the next tick, or if its party is silent, until that has
+// lasted a timeout. So the windows of a long call do not each count a silence anew.
+Detector::Record& Detector::start_probing(const Party& party, Time since) {
   Node& node = node_at(party.node);
   Record& record = party.owner ? find_or_make(node.owners, *party.owner, node, party) : node.record;
   if (!record.is_linked()) {
@@ -53,14 +57,15 @@ Detector::Record& Detector::start_probing(const Party& party) {
     watched_.push_back(record);
     ++parties_;
     record.is_buried = party.owner && roster_.has_ended(party.node, *party.owner);
-    if (node.absent_since != kNever) probe_now(party);
+    const bool is_behind = since <= context_.now - context_.length_of(1);
+    if (is_behind || node.absent_since != kNever) probe_now(party);
   }
   return record;
 }
 
 Failure Detector::wait(Wait& wait, const Party& party, Time since) {
   wait.unlink();
-  Record& record = start_probing(party);
+  Record& record = start_probing(party, since);
   wait.since_ = since;
   if (has_failed(record, wait)) return blame(record);
   record.waits.push_back(wait);
@@ -307,6 +312,8 @@ void Detector::on_reset(PeerId link, Cause cause) {
 bool Detector::needs_probe_link(const Record& record) const {
   const PeerId node = record.party.node;
   if (node == kSelf || (is_swamped() && !peers_.is_exchanging(node))) return false;
+  if (parties_ > kMostDialedTwice && record.node.dialed > record.node.connected_at[kUsualLink])
+    return false;
   // The usual connection may be left over from before the outage, and slow to recover.
   if (record.node.absent_since != kNever && peers_.links().is_unacknowledged(node)) return true;
   const Time usual = record.pinged[kUsualLink];
@@ -397,7 +404,8 @@ std::vector<PeerId> Detector::tick() {
   const bool rations = is_rationing();
   for_each_member(watched_, [&](Record& record) {
     const auto [node, owner] = record.party;
-    const bool is_watched = record.watches > 0 || !record.waits.empty();
+    const bool is_falling_silent = overdue(record) > kBriefly && overdue(record) < kTicksPerTimeout;
+    const bool is_watched = record.watches > 0 || !record.waits.empty() || is_falling_silent;
     keep_alive(record, is_watched && rations && record.put_off_for > 0);
     if (!is_watched) {
       record.unlink();

@@ -92,6 +92,9 @@ class Detector {
   // Silence from before `since` does not count, because a partition may have healed just before the
   // call.
   Ticks expiry(const Watch& watch, Time since) const;
+  bool has_failed(const Watch& watch, Time since) const {
+    return expiry(watch, since) <= context_.ticks;
+  }
   // An earlier expiry, for a party that is worth waiting for only while it answers: about two ticks
   // after its proof is due, but never less than kPatience after `since`.
   Ticks short_expiry(const Watch& watch, Time since) const;
@@ -142,10 +145,7 @@ class Detector {
   bool is_probing(PeerId link) const;
   // Says why a party does not answer.
   Failure blame(ErrorCode code, PeerId node) const;
-  Failure blame_owner(const Watch& watch) const {
-    return watch.record_.is_doubted ? blame(watch.record_)
-                                    : blame(ErrorCode::kOwnerDied, watch.node());
-  }
+  Failure blame_owner(const Watch& watch) const { return blame(watch.record_); }
 
   // `asked` is when the question that was answered was sent.
   void on_proof(const Party& party, Time asked);
@@ -244,7 +244,7 @@ class Detector {
   Node& node_at(PeerId id);
   const Node* find_node(PeerId id) const;
   Record* find(const Party& party);
-  Record& start_probing(const Party& party);
+  Record& start_probing(const Party& party, Time since = kNever);
   Ticks overdue(const Record& record) const;
   bool is_hopeless(const Node& node, Time since) const;
   bool is_gone(const Record& record, Time since) const {

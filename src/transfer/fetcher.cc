@@ -225,6 +225,7 @@ void Fetcher::poll_now(const ObjectId& id) {
   Fetch* fetch = find(id);
   if (fetch == nullptr || !fetch->ListHook<Polled>::is_linked()) return;
   questions_.ask({fetch->holder->node()}, fetch->poll);
+  detector_.probe_now(fetch->holder->party());
 }
 
 void Fetcher::tick() {

@@ -88,6 +88,7 @@ class Fetcher {
   void start_together();
 
   bool is_downloading(const ObjectId& id);
+  PeerId second_holder_of(const Ref& ref) { return searches_.second_holder_of(ref); }
   void on_freed(const ObjectId& id);
   // Checks a block that has landed once more, and fetches it again if it has gone bad.
   void audit(const ObjectId& id, std::uint32_t block);

@@ -3,6 +3,9 @@
 // A push ends only when each of its objects has arrived or failed, so one that can still arrive is
 // reason enough to wait. The destination therefore monitors only the last object of each. If that
 // fails, it is given those before it, a batch at a time, until it finds one that does not.
+//
+// It also monitors one object for each other owner and home that the push needs. The Detector there
+// then counts all their silences together, and they cost the push one timeout.
 #include <algorithm>
 
 #include "transfer/monitors.h"
@@ -31,14 +34,34 @@ void PushQueues::monitor_more(Queue& queue) {
   auto next = queue.waiting.begin();
   for (std::size_t seen = 0; seen < most && next != queue.waiting.end(); ++seen) {
     PushOrder& order = *next->order;
-    // Most pushes are over within a tick, and their parties are being probed meanwhile.
-    if (queue.monitored.size() >= most || order.since + context_.length_of(1) > context_.now)
+    // Most pushes are over within half a tick.
+    if (queue.monitored.size() >= most || order.since + (context_.length_of(1) / 2) > context_.now)
       return;
     const std::uint64_t end = order.first_serial + order.size();
     next = first_from(queue, end);
     const auto open = queue.monitored.lower_bound(order.first_serial);
     if (order.cancelled || order.intake || (open != queue.monitored.end() && *open < end)) continue;
-    monitor_batch(queue, order, order.monitored == 0 ? 1 : (most - queue.monitored.size() + 1) / 2);
+    const std::size_t count = (most - queue.monitored.size() + 1) / 2;
+    order.monitored == 0 ? monitor_parties(queue, order, count)
+                         : monitor_batch(queue, order, count);
+  }
+}
+
+void PushQueues::monitor_parties(Queue& queue, PushOrder& order, std::size_t count) {
+  Set<OwnerId> owners;
+  Set<Address> homes;
+  auto entry = first_from(queue, order.first_serial + order.size());
+  while (count > 0 && entry != queue.waiting.begin() && (--entry)->order.get() == &order) {
+    if (entry->is_closed) continue;
+    const Ref& ref = entry->item().ref;
+    const bool needs_home =
+        !homes.contains(ref.home) && ref.home != context_.settings.self && !holds(ref);
+    if (needs_home) homes.insert(ref.home);
+    if (!owners.insert(ref.id.owner).second && !needs_home) continue;
+    if (order.monitored == 0) order.monitored = order.size() - entry->index;
+    --count;
+    queue.monitored.insert(entry->serial());
+    send_monitor(queue, *entry);
   }
 }
 

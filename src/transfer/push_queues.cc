@@ -120,8 +120,6 @@ void PushQueues::enter(const std::shared_ptr<PushOrder>& order) {
   order->queues.assign(queues.begin(), queues.end());
   queued_ += order->items.size() - order->entered;
   order->entered = order->items.size();
-  // A scatter or a handover needs no party but its sender.
-  if (order->keep != wire::Keep::kScattered && !order->is_handover) started_.push_back(order);
 }
 
 void PushQueues::cancel(PushOrder& order) {
@@ -131,7 +129,6 @@ void PushQueues::cancel(PushOrder& order) {
   } else {
     stop_monitoring(order.items.front().to, order.first_serial, order.size());
   }
-  retract(order);
   for (const auto& [peer, id] : order.queues) {
     Queue* queue = find_queue(peer, id);
     if (queue == nullptr) continue;
@@ -340,9 +337,8 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
   item.staged = {};
   PushOrder& order = *entry.order;
   if (order.keep == wire::Keep::kCache) destinations_.at(item.to)->last_push_ended = context_.now;
-  if (entry.index + order.monitored >= order.size()) stop_monitoring(item.to, entry.serial(), 1);
+  if (order.monitored > 0) stop_monitoring(item.to, entry.serial(), 1);
   if (++order.settled < order.size() || order.cancelled) return;
-  retract(order);
   order.on_done();
 }
 
@@ -382,7 +378,6 @@ void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_
     queue.repeat_monitors_at = context_.now;
   }
   to->offered = to->lent = 0;
-  forecasts_.on_reset(peer);
 }
 
 // A refused connection does not fail a push early, since a push to a node that restarts in time
@@ -429,10 +424,6 @@ void PushQueues::flush() {
     serve_starved(queue.to);
     erase_if_empty(queue);
   }
-  for (const auto& order : std::exchange(started_, {})) {
-    const bool is_over = order->cancelled || order->settled == order->size();
-    if (!is_over && order->offers < order->size()) forecast(*order);
-  }
 }
 
 // One that has cancelled entries is yet to be flushed, and makes its offer then.
@@ -465,7 +456,6 @@ void PushQueues::offer_more(Queue& queue) {
     Entry& entry = queue.offered.emplace_back(std::move(queue.waiting.front()));
     queue.waiting.pop_front();
     entry.number = queue.next_number++;
-    ++entry.order->offers;
     entry.is_lent = to.offered - to.lent >= wire::kMostLastingOffers;
     if (entry.is_lent) ++to.lent;
     ++to.offered;
@@ -477,24 +467,6 @@ void PushQueues::offer_more(Queue& queue) {
                                      entry.order->occasion.follows_loss,
                                      entry.order->occasion.is_for_put, entry.order->is_handover});
   }
-}
-
-void PushQueues::forecast(PushOrder& order) {
-  std::set<Need> needs(order.needs.begin(), order.needs.end());
-  const std::size_t first = std::exchange(order.forecast, order.items.size());
-  for (const PushOrder::Item& item : std::span(order.items).subspan(first)) {
-    if (needs.size() >= kMostNeeds) break;
-    if (!item.ref.is_of_job()) needs.insert({item.ref.owner_node, item.ref.id.owner});
-    if (!holds(item.ref)) needs.insert({item.ref.home});
-  }
-  std::vector<Need> all(needs.begin(), needs.end());
-  forecasts_.add(order.items.front().to, all);
-  retract(order);
-  order.needs = std::move(all);
-}
-
-void PushQueues::retract(PushOrder& order) {
-  forecasts_.remove(order.items.front().to, std::exchange(order.needs, {}));
 }
 
 }  // namespace plasmid

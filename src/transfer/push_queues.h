@@ -29,7 +29,6 @@
 
 #include "store/store.h"
 #include "transfer/detector.h"
-#include "transfer/forecasts.h"
 #include "wire/backlog.h"
 #include "wire/peer_messages.h"
 
@@ -70,13 +69,10 @@ struct PushOrder {
   Occasion occasion{};
   bool is_handover = false;  // See wire::Offer.
   std::vector<std::pair<PeerId, wire::QueueId>> queues{};
-  std::vector<Need> needs{};  // What its destination has been told to expect.
   std::unique_ptr<Intake> intake{};
-  std::size_t entered = 0;         // How many of `items` have been queued,
-  std::size_t forecast = 0;        // and how many `needs` covers.
+  std::size_t entered = 0;         // How many of `items` have been queued.
   std::uint64_t first_serial = 0;  // Of a worker's push. Its items are numbered from this on.
   std::size_t monitored = 0;       // How many of its last items have had their turn to be.
-  std::size_t offers = 0;
   std::size_t settled = 0;
   bool cancelled = false;
   std::unique_ptr<wire::BacklogShare> abandoned{};
@@ -85,7 +81,7 @@ struct PushOrder {
 class PushQueues {
  public:
   PushQueues(const Context& context, Peers& peers, Detector& detector, const Store& store)
-      : context_(context), peers_(peers), detector_(detector), store_(store), forecasts_(peers) {}
+      : context_(context), peers_(peers), detector_(detector), store_(store) {}
 
   // REQUIRES: at least one item.
   void start(const std::shared_ptr<PushOrder>& order);
@@ -221,8 +217,6 @@ class PushQueues {
     const Copy* copy = store_.find(ref.id);
     return copy != nullptr && copy->is_whole();
   }
-  void forecast(PushOrder& order);
-  void retract(PushOrder& order);
   bool takes_us_for_dead(const Entry& entry, const Failure& why) const;
   void withdraw(const Queue& queue, const Entry& entry);
   void move_to(Queue& queue, Entry& entry);
@@ -239,6 +233,7 @@ class PushQueues {
   static Entries::iterator first_from(Queue& queue, std::uint64_t serial);
   static Entry* find_waiting(Queue& queue, std::uint64_t serial);
   void monitor_more(Queue& queue);
+  void monitor_parties(Queue& queue, PushOrder& order, std::size_t count);
   void monitor_batch(Queue& queue, PushOrder& order, std::size_t count);
   void send_monitor(const Queue& queue, const Entry& entry);
   void tick_monitors(Queue& queue);
@@ -248,7 +243,6 @@ class PushQueues {
   Peers& peers_;
   Detector& detector_;
   const Store& store_;
-  Forecasts forecasts_;
   std::uint64_t abandoned_bytes_ = 0;
   StableMap<PeerId, Destination> destinations_;
   std::uint64_t last_queue_id_ = 0;
@@ -256,7 +250,6 @@ class PushQueues {
   List<Queue, Changed> changed_;
   std::map<PeerId, std::deque<std::shared_ptr<PushOrder>>> entering_;
   Time last_step_ = Time::min();
-  std::vector<std::shared_ptr<PushOrder>> started_;  // Since the last flush.
   std::size_t queued_ = 0;
 };
 

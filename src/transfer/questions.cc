@@ -29,6 +29,42 @@ std::optional<Questions::Batch> Questions::take_answered(const Party& party, std
   return std::exchange(line.batch, {});
 }
 
+Inquiry::Inquiry(Questions& questions, const ObjectId& about)
+    : Question(about), counted(questions.inquiry_count_, 1) {}
+
+void Questions::inquire(const Party& party, Inquiry& inquiry) {
+  if (!inquiry.set_base_hook::is_linked()) unanswered_.insert(inquiry);
+  inquiry.is_for_owner = party.owner.has_value();
+  inquiry.named.clear();
+  inquiry.Question::unlink();
+  ask(party, inquiry);
+}
+
+// An inquiry that is still open was not in the batch, so the answer may be older than it.
+template <class Keep>
+void Questions::settle(const ObjectId& id, bool is_from_owner, Keep keep) {
+  for (auto [next, end] = unanswered_.equal_range(id); next != end;) {
+    Inquiry& inquiry = *next++;
+    if (inquiry.is_open() || inquiry.is_for_owner != is_from_owner) continue;
+    inquiry.set_base_hook::unlink();
+    keep(inquiry);
+    inquiry.on_answered();
+  }
+}
+
+void Questions::tell(const ObjectId& id, wire::Holds holds) {
+  settle(id, false, [&](Inquiry& inquiry) { inquiry.holds = holds; });
+}
+
+void Questions::tell(const ObjectId& id, PeerId named) {
+  for (auto [next, end] = unanswered_.equal_range(id); next != end; ++next)
+    next->named.insert(named);
+}
+
+void Questions::tell(const ObjectId& id, const wire::Listing& listing) {
+  settle(id, true, [&](Inquiry& inquiry) { inquiry.listing = listing; });
+}
+
 void Questions::ask_again(PeerId node) {
   for (auto next = lines_.lower_bound({node, std::nullopt});
        next != lines_.end() && next->first.first == node; ++next) {

@@ -1,6 +1,8 @@
 // The questions that fetches put about their objects, and the batches in which they travel.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+#include <boost/intrusive/set.hpp>
 #include <map>
 #include <optional>
 #include <vector>
@@ -20,6 +22,28 @@ struct Question : ListHook<Question> {
 
   ObjectId object;
   std::uint32_t most_holders = 0;  // How many the owner should name.
+};
+
+class Questions;
+
+// A question that no fetch has put. It keeps its own answer.
+struct Inquiry
+    : Question,
+      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  using Nodes = boost::container::flat_set<PeerId>;
+
+  Inquiry(Questions& questions, const ObjectId& about);
+  // This call must not destroy any inquiry.
+  virtual void on_answered() = 0;
+
+  wire::BacklogShare counted;
+  bool is_for_owner = false;
+  wire::Holds holds = wire::Holds::kWhole;
+  std::optional<wire::Listing> listing;
+  Nodes named;
+
+ protected:
+  ~Inquiry() = default;
 };
 
 // Batches the questions that fetches put about their objects: to a peer, whether it holds one, and
@@ -47,6 +71,14 @@ class Questions {
   // The batch that has just been answered, or nothing if that answer is a stale one.
   std::optional<Batch> take_answered(const Party& party, std::uint64_t tag, std::size_t answers);
 
+  // Replaces the inquiry's open question, if it has one.
+  void inquire(const Party& party, Inquiry& inquiry);
+  std::size_t inquiries() const { return inquiry_count_; }
+  // Each answer is passed to the inquiries about its object.
+  void tell(const ObjectId& id, wire::Holds holds);
+  void tell(const ObjectId& id, PeerId named);
+  void tell(const ObjectId& id, const wire::Listing& listing);
+
   // Repeats the open batches, which may have been lost.
   void ask_again(PeerId node);
   // A node says nothing of a share until it finds itself the steward, so its batch is repeated once
@@ -62,6 +94,8 @@ class Questions {
   bool is_flushed() const { return ready_.empty(); }
 
  private:
+  friend struct Inquiry;
+
   struct Line : ListHook<Line> {
     explicit Line(const Party& to) : party(to) {}
 
@@ -77,6 +111,13 @@ class Questions {
 
   using Key = std::pair<PeerId, std::optional<OwnerId>>;
 
+  struct ObjectOf {
+    using type = ObjectId;  // NOLINT(readability-identifier-naming): Boost's name.
+    const ObjectId& operator()(const Inquiry& inquiry) const { return inquiry.object; }
+  };
+
+  template <class Keep>
+  void settle(const ObjectId& id, bool is_from_owner, Keep keep);
   bool is_behind_payload(PeerId node) const;
   void start_over(Line& line);
   void send_batch(Line& line);
@@ -88,6 +129,10 @@ class Questions {
   std::uint64_t next_tag_;  // It starts at random, so an answer to an earlier life matches nothing.
   std::map<Key, Line> lines_;
   List<Line> ready_;  // These have no batch open.
+  std::uint64_t inquiry_count_ = 0;
+  boost::intrusive::multiset<Inquiry, boost::intrusive::key_of_value<ObjectOf>,
+                             boost::intrusive::constant_time_size<false>>
+      unanswered_;
 };
 
 }  // namespace plasmid

@@ -175,6 +175,7 @@ void Fetcher::on_answers(PeerId peer, const wire::In<wire::Answers>& answers) {
   if (!batch) return;
   detector_.on_proof({peer}, batch->asked);
   for (std::size_t i = 0; i < answers.items.size(); ++i) {
+    questions_.tell(batch->objects[i], answers.items[i]);
     Fetch* fetch = find(batch->objects[i]);
     if (fetch == nullptr || (fetch->download && fetch->download->is_complete())) continue;
     if (answers.items[i] != wire::Holds::kWhole) {
@@ -190,6 +191,7 @@ void Fetcher::on_answers(PeerId peer, const wire::In<wire::Answers>& answers) {
 void Fetcher::on_found(const wire::In<wire::Found>& found) {
   const PeerId holder = peers_.id_of(found.holder);
   for (const std::uint64_t number : found.items) {
+    questions_.tell({found.route.owner, number}, holder);
     Fetch* fetch = find({found.route.owner, number});
     if (fetch != nullptr && fetch->search() != nullptr) ask(*fetch, holder, found.is_unsure != 0);
   }
@@ -201,6 +203,7 @@ void Fetcher::on_listed(PeerId peer, const wire::In<wire::Listed>& listed) {
   if (!batch) return;
   detector_.on_proof(owner, batch->asked);
   for (std::size_t i = 0; i < listed.items.size(); ++i) {
+    questions_.tell(batch->objects[i], listed.items[i]);
     Fetch* fetch = find(batch->objects[i]);
     if (fetch == nullptr) continue;
     const auto [fate, is_complete] = listed.items[i];

@@ -18,7 +18,6 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       detector_(context, peers_, roster_),
       dialbacks_(context, peers_),
       questions_(context, peers_, detector_),
-      sweeps_(context, peers_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, roster_, detector_, store_),
       promotion_gate_(context, peers_, detector_, store_, memory.admission, leases_),
@@ -31,7 +30,6 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       fetcher_(context, peers_, roster_, detector_, questions_, store_, leases_, receiver_,
                swarms_),
       pushes_(context, peers_, detector_, store_),
-      expected_(peers_, detector_),
       monitors_(context, peers_, detector_, store_, fetcher_),
       arrivals_(context, peers_, detector_, dialbacks_, store_, memory.admission, fetcher_, leases_,
                 handovers_, promotion_gate_, spill_buffers_, restorer_) {}
@@ -68,13 +66,12 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::NodePing& ping) {
         leases_.on_pinged(peer_at(link));
-        const wire::Rack rack = context_.settings.rack;
-        if (rack != wire::Rack{}) peers_.send(link, wire::InRack{rack});
-        peers_.send(link, wire::NodePong{ping.sent, context_.settings.incarnation});
+        const Settings& own = context_.settings;
+        peers_.send(link, wire::NodePong{ping.sent, own.incarnation, own.rack});
       },
-      [&](const wire::InRack& said) { peers_.set_rack(peer_at(link), said.rack); },
       [&](const wire::NodePong& pong) {
         if (dialbacks_.is_misled(link, pong)) misled_.insert(peer_at(link));
+        peers_.set_rack(peer_at(link), pong.rack);
         on_pong(link, {}, time_of(pong.sent));
         drain_.on_pong(peer_at(link), pong);
       },
@@ -83,8 +80,8 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
         detector_.on_silent(link, said.owner, time_of(said.sent));
       },
   };
-  return wire::Kinds<wire::NodePing, wire::InRack, wire::NodePong, wire::OwnerPong,
-                     wire::OwnerSilent>::dispatch(message, cases);
+  return wire::Kinds<wire::NodePing, wire::NodePong, wire::OwnerPong, wire::OwnerSilent>::dispatch(
+      message, cases);
 }
 
 // A node that does not know an owner has either restarted, or is a second node with the same name.
@@ -179,10 +176,7 @@ bool Transfer::on_block_message(PeerId link, const wire::Message& message) {
       [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Referral& referral) { fetcher_.on_referral(peer, referral); },
       [&](const wire::In<wire::Query>& query) { answer(peer, query); },
-      [&](const wire::In<wire::Answers>& answers) {
-        sweeps_.on_answers(peer, answers);
-        fetcher_.on_answers(peer, answers);
-      },
+      [&](const wire::In<wire::Answers>& answers) { fetcher_.on_answers(peer, answers); },
   };
   return wire::BlockKinds::dispatch(message, cases);
 }
@@ -227,7 +221,6 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
         if (wire::is_placement(offer.keep)) restorer_.try_again(offer.ref.id);
         return arrivals_.on_offer(peer, offer);
       },
-      [&](const wire::Expect& expect) { expected_.on_expect(peer, expect); },
       [&](const wire::Withdraw& withdraw) { arrivals_.on_withdraw(peer, withdraw); },
       [&](const wire::Noted&) { arrivals_.on_noted(peer); },
       [&](const wire::Stored& stored) {
@@ -264,14 +257,8 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
         if (drop.items.empty()) leases_.report_all(drop.route.owner);
         peers_.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
       },
-      [&](const wire::In<wire::Found>& found) {
-        sweeps_.on_found(found);
-        fetcher_.on_found(found);
-      },
-      [&](const wire::In<wire::Listed>& listed) {
-        sweeps_.on_listed(peer, listed);
-        fetcher_.on_listed(peer, listed);
-      },
+      [&](const wire::In<wire::Found>& found) { fetcher_.on_found(found); },
+      [&](const wire::In<wire::Listed>& listed) { fetcher_.on_listed(peer, listed); },
       [&](const wire::In<wire::Demote>& demote) { handovers_.on_demote(demote); },
       [&](const wire::In<wire::Witnesses>& witnesses) { handovers_.on_witnesses(witnesses); },
       [&](const wire::Advanced& advanced) { drain_.on_advanced(advanced); },
@@ -295,12 +282,10 @@ void Transfer::on_reset(PeerId link, Cause cause) {
     return detector_.on_reset(link, cause);
   }
   arrivals_.on_reset(link);
-  expected_.on_reset(link);
   monitors_.on_reset(link);
   uploads_.on_reset(link);
   swarms_.on_reset(link);
   fetcher_.on_reset(link);
-  sweeps_.on_reset(link);
   receiver_.on_reset(link);
   if (detector_.has_carried(link) && sender_.has_kept_up_with(link)) pushes_.on_progress(link);
   const Set<ObjectId> owed = sender_.owed_to(link);
@@ -354,7 +339,6 @@ std::vector<PeerId> Transfer::tick() {
     if (std::ranges::count(links, link) == 0) links.push_back(link);
   };
   dialbacks_.tick();
-  sweeps_.tick();
   arrivals_.tick();
   monitors_.tick();
   drain_.tick();
@@ -406,7 +390,6 @@ bool Transfer::flush() {
   handovers_.flush();
   pushes_.flush();
   questions_.flush();
-  sweeps_.flush();
   receiver_.flush();
   spill_buffers_.flush();
   sender_.flush();
@@ -418,8 +401,8 @@ bool Transfer::flush() {
 
 Time Transfer::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), leases_.deadline(),
-                   fetcher_.deadline(), sweeps_.deadline(), arrivals_.deadline(),
-                   pushes_.deadline(), handovers_.deadline(), peers_.deadline()});
+                   fetcher_.deadline(), arrivals_.deadline(), pushes_.deadline(),
+                   handovers_.deadline(), peers_.deadline()});
 }
 
 Transfer::Counts Transfer::counts() const {

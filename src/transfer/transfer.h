@@ -13,7 +13,6 @@
 #include "transfer/monitors.h"
 #include "transfer/push_queues.h"
 #include "transfer/roster.h"
-#include "transfer/sweeps.h"
 
 namespace plasmid {
 
@@ -52,7 +51,7 @@ class Transfer {
   Drain& drain() { return drain_; }
   PromotionGate& promotion_gate() { return promotion_gate_; }
   Fetcher& fetcher() { return fetcher_; }
-  Sweeps& sweeps() { return sweeps_; }
+  Questions& questions() { return questions_; }
   PushQueues& pushes() { return pushes_; }
   const Peers& peers() const { return peers_; }
   const Detector& detector() const { return detector_; }
@@ -120,7 +119,6 @@ class Transfer {
   Detector detector_;
   Dialbacks dialbacks_;
   Questions questions_;
-  Sweeps sweeps_;
   Budget budget_;
   Leases leases_;
   PromotionGate promotion_gate_;
@@ -133,7 +131,6 @@ class Transfer {
   PushQueues pushes_;
   Handovers handovers_{context_, peers_, roster_, detector_, store_, leases_, pushes_};
   Drain drain_{context_, peers_, roster_, store_, handovers_};
-  Expected expected_;
   Monitors monitors_;
   Arrivals arrivals_;
 };

@@ -35,12 +35,7 @@ struct NodePong {
   static constexpr std::uint32_t kKind = 16;
   std::int64_t sent;
   std::uint64_t incarnation;
-};
-
-// A node that has a --rack sends this ahead of each NodePong.
-struct InRack {
-  static constexpr std::uint32_t kKind = 29;
-  Rack rack;
+  Rack rack{};  // For an owner whose view has not yet heard of this node.
   std::array<std::uint8_t, 6> unused{};
 };
 
@@ -218,17 +213,6 @@ struct Offer {
   std::uint64_t is_handover = 0;  // The sender asks for its own sake, and no owner has ordered it.
 };
 
-// "Offers that I have yet to make will need this node, or this owner on it." The destination probes
-// that party meanwhile, so that its silence costs one timeout, however many offers it fails.
-struct Expect {
-  static constexpr std::uint32_t kKind = 50;
-  OwnerId owner;
-  Address node;
-  std::uint8_t is_owner;
-  std::uint8_t is_over;  // The offers have been settled.
-  std::uint32_t unused = 0;
-};
-
 // A holder to a home, if the owner is silent: "Do you still have the primaries of that owner's?"
 // Answered by HomeChecked only if it does.
 struct CheckHome {
@@ -320,8 +304,8 @@ struct NeedsDisk {
 };
 
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
-using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed,
-                        NeedsDisk, Monitor, MonitorFailed, CheckHome, HomeChecked>;
+using PushKinds = Kinds<Offer, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed, NeedsDisk,
+                        Monitor, MonitorFailed, CheckHome, HomeChecked>;
 using BlockKinds =
     Kinds<Grant, GrantLimit, Ack, Stripe, EndStripes, Audit, Referral, Query, Answers>;
 

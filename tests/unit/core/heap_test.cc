@@ -146,8 +146,7 @@ TEST_F(Heap, AGatherOfOneSliceFailsInTimeThoughItsOwnerDiesMeanwhile) {
   EXPECT_TRUE(fails_in_time_as_its_owner_dies(10));
 }
 
-// Expected to fail: journal/bugs/transfer-later-slice-meets-a-second-failure.md.
-TEST_F(Heap, DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile) {
+TEST_F(Heap, AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile) {
   EXPECT_TRUE(fails_in_time_as_its_owner_dies(10'000));
 }
 

@@ -81,7 +81,6 @@ TEST_P(LostWithTheirOwner, AShortPauseOfItsCostsNoObjectThatHasGainedAHolder) {
 
 INSTANTIATE_TEST_SUITE_P(AtEachTick, LostWithTheirOwner, testing::Range<Ticks>(1, 17));
 
-// The home denies its copy, so no sweep covers the places that have no read yet.
 TEST_F(LostInBulk, OneThatIsNamedInEverySliceFailsInTimeThoughItsOwnerDiesMeanwhile) {
   hear_worker(encoded(wire::Get{1}, Items<wire::Get>(kObjects, refs_[0])));
   const auto deny = [this] { answer_as_holder(2, wire::Holds::kNothing); };

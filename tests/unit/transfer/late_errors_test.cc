@@ -113,7 +113,6 @@ TEST_F(LateErrors, ASilentNodeThatNoObjectNamesIsNoTrouble) {
   own.add_node(node(2));
   for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick, pass(1)) {
     answer_pings(2);
-    own.add_suspects();
   }
   answer_pings(2);
   EXPECT_TRUE(others.has_trouble());

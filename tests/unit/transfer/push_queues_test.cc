@@ -180,30 +180,32 @@ TEST_F(Offering, OldWordThatTheDestinationIsFullFailsNoLaterOffer) {
   EXPECT_THAT(outcomes(), IsEmpty());
 }
 
-TEST_F(Offering, ALaterOfferCarriesItsCallsAgeAndItsPartiesAreForecast) {
+TEST_F(Offering, ALaterOfferCarriesItsCallsAgeAndItsPartiesAreWatchedMeanwhile) {
   std::vector<Ref> refs = refs_at(3, 1, 100);
   refs.push_back(ref_at(4, 101));
   hear_worker(encoded(wire::Push{1, node(2)}, refs));
   const auto expected = [&](bool is_over) {
     std::vector<Address> nodes;
-    for (const wire::Expect& expect : take<wire::Expect>(sent_to(2))) {
-      if ((expect.is_over != 0) == is_over) nodes.push_back(expect.node);
+    for (const wire::Monitor& monitor : take<wire::Monitor>(sent_to(2))) {
+      if ((monitor.is_over != 0) == is_over) nodes.push_back(monitor.ref.home);
     }
     return nodes;
   };
-  EXPECT_THAT(expected(false), UnorderedElementsAre(node(1), node(3), node(4)));
+  pass(1);
+  EXPECT_THAT(expected(false), UnorderedElementsAre(node(3), node(4)));
   reset(2);
-  EXPECT_THAT(expected(false), SizeIs(3));
+  pass(1);
+  EXPECT_THAT(expected(false), SizeIs(2));
   offers();
 
-  pass(kTicksPerTimeout / 2);
+  pass((kTicksPerTimeout / 2) - 2);
   const Failure lost{ErrorCode::kObjectLost, Cause::kSilent, node(3)};
   hear(2, encoded(wire::Refused{lost, QueueId::kPushes, 1000}));
   const auto rest = offers();
   ASSERT_THAT(rest, SizeIs(101 - 64));
   EXPECT_EQ(std::chrono::milliseconds(rest[0].age_ms), kTimeout / 2);
   store(QueueId::kPushes, 100);
-  EXPECT_THAT(expected(true), SizeIs(3));
+  EXPECT_THAT(expected(true), SizeIs(2));
 }
 
 TEST_F(Offering, AScatterWhoseStagedCopyWasDamagedIsCorruptWhateverItsDestinationSays) {
@@ -322,9 +324,9 @@ TEST_F(Offered, APlacementThatWaitsForRoomIsToldOfAndAPushIsNot) {
   EXPECT_EQ(told[0].room, store_.obtainable());
 }
 
-TEST_F(Offered, AnOfferFailsAtOnceIfItsOwnerHasBeenSilentSinceItWasForecast) {
-  hear(2, encoded(wire::Expect{kOwner, node(1), 1, 0}));
-  pass_with_live_sender(kTicksPerTimeout);
+TEST_F(Offered, AnOfferFailsAtOnceIfItsOwnerHasBeenSilentSinceAnEarlierWindow) {
+  hear(2, encoded(wire::Monitor{ref_of(3, kKiB), 7}));
+  pass_with_live_sender(kTicksPerTimeout - 1);
   offer(ref_of(1, kKiB), false, Keep::kCache, {}, 1'000'000);
   EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.code, ErrorCode::kOwnerDied);
   offer(ref_of(2, kKiB), false, Keep::kCache);
@@ -372,8 +374,8 @@ TEST_F(Offered, AScatteredObjectIsReportedOnlyIfItWasOfferedBefore) {
   }
 }
 
-TEST_F(Offered, AForecastEndsWithItsSendersSilence) {
-  hear(2, encoded(wire::Expect{kOwner, node(1), 1, 0}));
+TEST_F(Offered, AMonitorEndsWithItsSendersSilence) {
+  hear(2, encoded(wire::Monitor{ref_of(3, kKiB), 7}));
   pass(2 * kTicksPerTimeout);
   EXPECT_TRUE(transfer_.detector().idle());
 }

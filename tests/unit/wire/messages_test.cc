@@ -41,7 +41,7 @@ const Table kOfNodes{
     {13, {24, 0}},   // Stored
     {14, {40, 0}},   // Refused
     {15, {8, 0}},    // NodePing
-    {16, {16, 0}},   // NodePong
+    {16, {24, 0}},   // NodePong
     {17, {16, 0}},   // OwnerPing
     {18, {16, 0}},   // OwnerPong
     {19, {0, 0}},    // Noted
@@ -53,7 +53,6 @@ const Table kOfNodes{
     {25, {8, 0}},    // EndStripes
     {27, {8, 0}},    // GrantLimit
     {28, {8, 0}},    // DialBack
-    {29, {8, 0}},    // InRack
     {30, {16, 0}},   // OwnerSilent
     {199, {8, 0}},   // NameTaken
     {200, {16, 0}},  // Observe
@@ -77,7 +76,6 @@ const Table kOfOwners{
     {42, {56, 8}},    // Found
     {43, {40, 2}},    // Listed
     {44, {0, 0}},     // AskAgain
-    {50, {32, 0}},    // Expect
     {51, {24, 0}},    // Waiting
     {57, {32, 0}},    // Failed
     {58, {16, 0}},    // NeedsDisk
@@ -157,6 +155,7 @@ const Table kOfWorkers{
     {245, {24, 72}},  // RefList
     {246, {32, 0}},   // AskShare
     {247, {32, 0}},   // ShareNumbers
+    {90, {16, 16}},   // Paged
 };
 
 const Table kOfDatasets{
