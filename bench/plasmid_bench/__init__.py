@@ -18,6 +18,7 @@ from plasmid_bench.report import BenchError
 from plasmid_bench.scenarios import (
     broadcast,
     calls,
+    congestion,
     datasets,
     gather,
     heirs,
@@ -51,6 +52,7 @@ _SCENARIOS = {
     "datasets": datasets,
     "gather": gather,
     "overload": overload,
+    "congestion": congestion,
     "members": members,
     "repair": repair,
     "restart": restart,

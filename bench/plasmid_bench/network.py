@@ -242,6 +242,14 @@ class Network:
         """What has left and entered each rack so far."""
         return self._counters(f"spine{rack}" for rack in range(self.racks.count))
 
+    def cap_packets(self, host: int, rate: int, queue_seconds: int) -> None:
+        """Lets so many small packets a second pass each way on the host's link, after a queue."""
+        counted, smallest = 500, 74  # Bytes of a packet.
+        cap = f"root tbf rate {rate * counted * 8}bit burst 20000 mpu {counted}"
+        cap += f" limit {rate * smallest * queue_seconds}"
+        self._hosts[host].run("tc", [f"qdisc replace dev eth0 {cap}"])
+        self._switch.run("tc", [f"qdisc replace dev port{host} {cap}"])
+
     def cut(self, host: int, *, sending: bool = True, receiving: bool = True) -> None:
         """Makes the switch drop what the host sends, what is sent to it, or both, silently."""
         self._drop(f"port{host}", ["ingress"] * sending + ["egress"] * receiving)

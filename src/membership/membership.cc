@@ -161,6 +161,7 @@ void Membership::speak_for_self() {
              .room = room_,
              .flags = static_cast<std::uint8_t>((is_draining_ ? Record::kDraining : 0) |
                                                 (silent_owner_for_ > 0 ? Record::kSilentOwner : 0) |
+                                                (congested_until_ > now_ ? Record::kCongested : 0) |
                                                 (is_guest ? Record::kGuest : 0))};
   if (own == known.record) return;
   own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
@@ -196,6 +197,19 @@ void Membership::note_lateness(Duration lateness) {
       now_ + std::min(ticks_length(options_.timeout, kSilentAfter), kLongestOverload);
 }
 
+void Membership::note_slow_connection() {
+  constexpr std::size_t kCrowd = 48;  // More than a small cluster can open to one node.
+  constexpr int kTimeoutsCongested = 3;
+  if (++slow_connections_ < kCrowd || !is_large()) return;
+  congested_until_ = now_ + (kTimeoutsCongested * options_.timeout);
+  must_speak_ = true;
+}
+
+bool Membership::is_congested(const Address& peer) const {
+  const Member* member = view_.find(peer);
+  return congested_until_ > now_ || (member != nullptr && member->record.has(Record::kCongested));
+}
+
 void Membership::tick(Duration lateness) {
   if (lateness > tick_length(options_.timeout) / 2) fall_behind();
   note_lateness(lateness);
@@ -203,6 +217,7 @@ void Membership::tick(Duration lateness) {
   const bool counts = behind_for_ + kCatchUp <= kBehindFor;
   if (behind_for_ > 0) --behind_for_;
   const bool is_heartbeat = ++ticks_ % kHeartbeatEvery == 0;
+  if (ticks_ % kTicksPerTimeout == 0) slow_connections_ = 0;
   if (ticks_ % kTellRoomEvery == 0) room_ = rough(free_bytes_);
   if (counts) view_.tick();
   observer_.tick(is_heartbeat, counts);

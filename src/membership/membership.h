@@ -45,6 +45,9 @@ class Membership {
   void note_silent_owner() {
     must_speak_ = std::exchange(silent_owner_for_, kAskAfter) == 0 || must_speak_;
   }
+  // A connection has opened with a long round trip. Many of those within a timeout mean that a
+  // crowd has filled this node's link, and its record then says so for a while.
+  void note_slow_connection();
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
   // Declares the member's present incarnation gone. False if the view has no such member.
   bool remove(const Address& address);
@@ -89,6 +92,8 @@ class Membership {
   }
   // This node has to wait for a core, in a cluster so large that probes could add much to that.
   bool is_overloaded() const { return overloaded_until_ > now_; }
+  // This node's link, or that peer's, is full. A further connection would only lengthen its queue.
+  bool is_congested(const Address& peer) const;
   bool is_large() const { return view_.members().size() >= kLargeCluster; }
   // None of its subjects answers, so its view says nothing of who lives.
   bool is_cut_off() const { return !observer_.hears_anybody(); }
@@ -119,6 +124,8 @@ class Membership {
   Time last_round_;
   Duration mean_lateness_{};
   Time overloaded_until_ = Time::min();
+  Time congested_until_ = Time::min();
+  std::size_t slow_connections_ = 0;  // In this timeout.
   Ticks silent_owner_for_ = 0;        // Counts down.
   std::map<Address, Ticks> callers_;  // Who has dialed this node, and for how long it is silent.
   std::vector<Address> listed_;

@@ -13,6 +13,10 @@ namespace {
 constexpr std::size_t kMostStrangers = 4096;
 // A node sends its Hello as soon as it has connected, however long the path.
 constexpr Duration kFairTimeForHello = std::chrono::milliseconds(100);
+// Hedges for every dial of a large cluster can fill the very link that is holding those dials up.
+// Each hedge that wins shows that a cut has ended, so the rest follow within a few round trips.
+constexpr std::size_t kHedgesInTick = 16;
+constexpr std::size_t kHedgesForASuccess = 4;
 
 // What is not a node at all, such as a scan of ports, is not worth a line.
 void log_refusal(const wire::Handshake& handshake, int socket) {
@@ -45,6 +49,7 @@ Greeter::Greeter(const Settings& settings, const wire::Keyring& keyring, os::Pol
 void Greeter::Hedge::on_ready(bool readable, bool writable) {
   greeting.socket = std::move(socket);
   greeting.socket.hand_to(greeting);
+  greeting.greeter.hedge_some(kHedgesForASuccess);
   greeting.on_ready(readable, writable);
 }
 
@@ -138,24 +143,40 @@ bool Greeter::shed_dial() {
   return true;
 }
 
-// A connection that has not opened gets a fresh hedge at each tick: TCP's own retries are too far
-// apart to notice a healed network in time. The first try stays, in case the way is merely long.
-// For the same reason a hedge lasts several ticks.
+// A connection that has not opened gets a fresh hedge at each tick, or in its turn: TCP's own
+// retries are too far apart to notice a healed network in time. The first try stays, in case the
+// way is merely long. For the same reason a hedge lasts several ticks.
 void Greeter::tick(const std::function<bool()>& may_hedge) {
+  may_hedge_ = may_hedge;
+  to_hedge_.clear();
   for (Greeting& stranger : strangers_) ++stranger.age;
   while (!strangers_.empty() && strangers_.front().age > kTicksPerTimeout) strangers_.pop_front();
   std::vector<Greeting*> late;
   for (auto& [peer, dial] : dials_) {
-    if (++dial->age >= kConnectWithin) late.push_back(dial.get());
-    if (dial->age == 1 || dial->connection.has_spoken()) continue;
+    if (++dial->age >= (getenv("LT") ? 3 : 1) * kConnectWithin) late.push_back(dial.get());
+    if (dial->age > 1 && !dial->connection.has_spoken()) to_hedge_.push_back(peer);
+  }
+  std::ranges::sort(to_hedge_, {}, [this](const Endpoint& peer) {
+    const Greeting& dial = *dials_.at(peer);
+    return dial.age - dial.hedged_at;
+  });
+  for (Greeting* dial : late) end(*dial, Cause::kSilent);
+  hedge_some(kHedgesInTick);
+}
+
+void Greeter::hedge_some(std::size_t count) {
+  for (; count > 0 && !to_hedge_.empty(); to_hedge_.pop_back()) {
+    Greeting* dial = find_stable(dials_, to_hedge_.back());
+    if (dial == nullptr || dial->connection.has_spoken()) continue;
+    --count;
+    dial->hedged_at = dial->age;
     Hedge& hedge = dial->hedges[dial->age % dial->hedges.size()];
     hedge.socket = {};
-    if (!may_hedge()) continue;
-    hedge.socket = {poller_, os::dial_tcp(peer.first, unacknowledged_limit(settings_.timeout)),
-                    hedge};
+    if (!may_hedge_()) continue;
+    const Duration limit = unacknowledged_limit(settings_.timeout);
+    hedge.socket = {poller_, os::dial_tcp(to_hedge_.back().first, limit), hedge};
     if (hedge.socket) hedge.socket.watch(true, true);
   }
-  for (Greeting* dial : late) end(*dial, Cause::kSilent);
 }
 
 }  // namespace plasmid

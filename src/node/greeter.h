@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 #include <optional>
+#include <vector>
 
 #include "base/containers.h"
 #include "node/connection.h"
@@ -57,7 +58,8 @@ class Greeter {
   std::size_t strangers() const { return strangers_.size(); }
   std::size_t sockets() const { return dials_.size() + strangers_.size(); }
 
-  // `may_hedge` says whether there is a descriptor to spare for a second try at a dial.
+  // `may_hedge` says whether there is a descriptor to spare for a second try at a dial. It is
+  // asked until the next tick.
   void tick(const std::function<bool()>& may_hedge);
   bool idle() const { return dials_.empty() && strangers_.empty(); }
 
@@ -84,6 +86,7 @@ class Greeter {
     Connection connection;
     std::array<Hedge, 3> hedges{Hedge(*this), Hedge(*this), Hedge(*this)};  // Used in turn.
     Ticks age = 0;
+    Ticks hedged_at = 0;  // Its age at the last hedge.
     const Time began = os::now();
     Time spoke_at;
     std::optional<Endpoint> dialed;
@@ -91,6 +94,7 @@ class Greeter {
   };
 
   void advance(Greeting& greeting, bool readable);
+  void hedge_some(std::size_t count);
   bool is_trusted(int socket) const;
   void end(Greeting& greeting, Cause failure);
 
@@ -101,7 +105,9 @@ class Greeter {
   Host& host_;
   PortGuard guard_;
   StableMap<Endpoint, Greeting> dials_;
-  std::list<Greeting> strangers_;  // Oldest first.
+  std::list<Greeting> strangers_;   // Oldest first.
+  std::vector<Endpoint> to_hedge_;  // In this tick. The one that has waited longest is last.
+  std::function<bool()> may_hedge_;
 };
 
 }  // namespace plasmid

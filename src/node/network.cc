@@ -154,7 +154,9 @@ void Network::on_greeted(Greeter::Greeted greeted) {
     probe_links_.insert(peer);
     os::stop_keepalives(socket);  // Losing one would break a spare. The sweep ends idle links.
   }
-  if (is_for_probes || is_long(os::round_trip(socket))) {
+  const bool is_slow = is_long(os::round_trip(socket));
+  if (is_slow) core_.membership().note_slow_connection();
+  if (is_for_probes || is_slow) {
     os::persist_through_cuts(socket, unacknowledged_limit(settings_.timeout));
   }
   if (kept_alive_.contains(peer))
@@ -349,7 +351,12 @@ void Network::keep_spare_for(const Link& link) {
   if (!is_long(link.round_trip()) || is_spare_link(link.peer()) || is_view_link(link.peer()))
     return;
   const PeerId spare = spare_link_to(peer_at(link.peer()));
-  if (links_.contains(spare) || has_descriptor(kept_for_callers())) link_to_flush(spare);
+  // In a large cluster the path may be long only for a crowd's dials. Word of that takes a while.
+  const bool is_early =
+      core_.membership().is_large() && os::now() < link.attached_at() + (settings_.timeout / 2);
+  const bool may_dial = !is_early && !core_.membership().is_congested(peers().address(spare)) &&
+                        has_descriptor(kept_for_callers());
+  if (links_.contains(spare) || may_dial) link_to_flush(spare);
 }
 
 void Network::end_rests() {

@@ -311,6 +311,10 @@ void Detector::on_reset(PeerId link, Cause cause) {
 // if the usual connection alone may have stalled: TCP says so, or any pause or cut should be over.
 bool Detector::needs_probe_link(const Record& record) const {
   const PeerId node = record.party.node;
+  if (roster_.membership().is_congested(peers_.address(node))) return false;
+  // A crowd may be waiting for the same node, and word of its congestion takes a few ticks.
+  const bool is_early = overdue(record) <= kAskAfter && record.node.absent_since == kNever;
+  if (is_early && roster_.membership().is_large()) return false;
   if (node == kSelf || (is_swamped() && !peers_.is_exchanging(node))) return false;
   if (parties_ > kMostDialedTwice && record.node.dialed > record.node.connected_at[kUsualLink])
     return false;

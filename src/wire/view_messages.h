@@ -20,6 +20,7 @@ struct MemberRecord {
   static constexpr std::uint8_t kGone = 8;
   // The sender has it down. Only a node that has never heard from the member takes that over.
   static constexpr std::uint8_t kDown = 16;
+  static constexpr std::uint8_t kCongested = 32;  // See Membership::note_slow_connection().
 
   std::uint64_t incarnation = 0;  // Zero: somebody expects a node here, and none has been heard.
   std::uint32_t counter = 0;      // Only the member itself raises it.

@@ -143,10 +143,11 @@ def test_a_node_says_nothing_more_to_one_that_replays_an_answer(start_testbed):
     sender.push(sender.put(b"first"), destination.node).wait()
     recorded = bytes(testbed.wires[1][0].streams[0])
     testbed.wires[1][0].tamper = lambda chunk, at: recorded[at : at + len(chunk)]
+    earlier = len(testbed.wires[0][1].streams)  # On a busy machine, a probe link is among them.
     testbed.relays.break_connections()
     with pytest.raises(plasmid.NodeUnreachable):
         sender.push(sender.put(b"confidential"), destination.node).wait()
-    assert max(map(len, testbed.wires[0][1].streams[1:])) == HELLO_BYTES
+    assert max(map(len, testbed.wires[0][1].streams[earlier:])) == HELLO_BYTES
 
 
 @pytest.mark.parametrize("start", [b"", b"PLSM", b"PLSM\1\0\0\0", b"GET / HTTP/1.1\r\n"])

@@ -168,6 +168,22 @@ TEST_F(Members, AllHearOfASilentOwnerAndOfItsReturn) {
   EXPECT_FALSE(is_marked());
 }
 
+TEST_F(Members, ACrowdOfSlowConnectionsMarksANodeAsCongestedForAWhile) {
+  start(20);
+  const auto connect = [&](int count) {
+    while (count-- > 0) cluster_[0].note_slow_connection();
+    cluster_.run(kT);
+    return cluster_[19].is_congested(Cluster::address(0));
+  };
+  EXPECT_FALSE(connect(30));
+  EXPECT_FALSE(connect(30));
+  EXPECT_TRUE(connect(60));
+  EXPECT_FALSE(cluster_[19].is_congested(Cluster::address(1)));
+  EXPECT_TRUE(cluster_[0].is_congested(Cluster::address(1)));
+  cluster_.run(2 * kT);
+  EXPECT_FALSE(connect(0));
+}
+
 TEST_F(Members, ANodeIsOverloadedOnlyWhileItsTimersAreLate) {
   start(20);
   EXPECT_FALSE(cluster_[0].is_overloaded());

@@ -16,6 +16,7 @@ class SlowDial : public testing::Test, private Greeter::Host {
     std::array<int, 2> ends{};
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data());
     far_ = os::Fd(ends[1]);
+    stuck_ = ends[0];
     while (send(ends[0], filler_.data(), filler_.size(), 0) > 0) continue;
     listen(listener_.get(), SOMAXCONN);
     peer_.port = os::bound_port(listener_.get());
@@ -44,7 +45,18 @@ class SlowDial : public testing::Test, private Greeter::Host {
   }
 
   void pass(Ticks ticks) {
-    while (ticks-- > 0) greeter_.tick([] { return true; });
+    while (ticks-- > 0) greeter_.tick([this] { return ++hedges_ > 0; });
+  }
+
+  // Further dials to the same peer that never open by themselves.
+  void dial_more(int count) {
+    for (int i = 0; i < count; ++i)
+      greeter_.dial({peer_, static_cast<wire::Purpose>(64 + i)}, os::Fd(dup(stuck_)));
+  }
+
+  void dispatch() {
+    poller_.wait(os::now() + kTimeout);
+    poller_.dispatch();
   }
 
   os::Fd accept_hedge() {
@@ -55,6 +67,7 @@ class SlowDial : public testing::Test, private Greeter::Host {
 
   std::optional<Cause> failure_;
   int answers_ = 0;
+  int hedges_ = 0;
 
  private:
   void on_answered(const Greeter::Endpoint& /*peer*/, Time /*asked*/) override { ++answers_; }
@@ -66,6 +79,7 @@ class SlowDial : public testing::Test, private Greeter::Host {
   Buffer filler_ = Buffer(4 * kKiB);
   Address peer_ = node(2);
   os::Fd far_;
+  int stuck_ = -1;
   os::Fd listener_ = os::bind_tcp({node(2).ip, 0}, kTimeout);
   os::Poller poller_;
   Greeter greeter_{settings_, keyring_, poller_, *this};
@@ -94,6 +108,14 @@ TEST_F(SlowDial, KeepsAHedgeForARoundTripOfOverTwoTicks) {
   ASSERT_TRUE(hedge);
   pass(2);
   EXPECT_FALSE(os::has_hung_up(hedge.get()));
+}
+
+TEST_F(SlowDial, HedgesOnlyAFewOfManyDialsUntilOneOfThoseOpens) {
+  dial_more(59);
+  pass(2);
+  EXPECT_EQ(hedges_, 16);
+  for (int round = 0; round < 60 && hedges_ < 60; ++round) dispatch();
+  EXPECT_EQ(hedges_, 60);
 }
 
 }  // namespace
