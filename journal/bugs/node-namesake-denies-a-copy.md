@@ -1,14 +1,17 @@
-# Until it is found out, a namesake denies the copies of the node whose name it took
+# Until it was found out, a namesake denied the copies of the node whose name it took
 
-Status: open.
+Status: fixed.
 
 **How it showed.** A test started [a namesake that nobody can dial](node-namesake-of-a-reachable-node.md) ten times, as a supervisor would, while a third node read the rightful node's new objects.
 In 2 of 6 runs a get raised `ObjectLost` ("it no longer has a copy"). Nothing was lost.
 
-**Cause.** Not traced. Probably the namesake's dial replaces the reader's connection to that name, and it then answers for objects that it never had. It takes about three ticks to find it out.
+**Cause.** The check itself. The namesake sent its `DialBack` on a usual link, which replaced the reader's connection to that name. The reader's next grant went to the namesake.
 
-**Why it is open.** It needs a misconfigured node, which then stops with a clear error. A node that doubts its name could decline to answer for an owner that it does not know. That was not built.
+**Fix.** The check uses a spare link, which carries no grants. A node that has never been dialed, and whose view has a living rival at its name, also holds back its other dials for up to `T/2`.
+A node that has merely restarted is dialed within a round trip, since its first observer sees the new incarnation.
 
-**Test.** `test_a_namesake_that_keeps_restarting_fails_no_get`, expected to fail in some runs.
+**What is left.** A namesake that a hidden neighbour dials, or that is in no cluster, can still replace a connection until it is found out.
 
-**Cost.** None.
+**Test.** `test_a_namesake_that_keeps_restarting_fails_no_get`.
+
+**Cost.** A node that nobody can dial waits a few ticks after a restart, until its earlier life is suspect.

@@ -19,9 +19,8 @@ The second took a restarted node's earlier life for such a claim, which cost it 
 The dial's answer also made owners ask the holder to report again, on the link that still led to the namesake, so they forgot its cached copies. That answer no longer counts as news of a restart.
 An independent attempt could not make a rightful node stop, in 120 quick restarts and ten of a namesake. It did show that being dialed is no proof: a neighbour behind the same NAT dials the hidden node.
 So a node also asks while another incarnation keeps claiming its name in the view, and then believes only peers that it has dialed itself. If each of the two can dial a peer that reaches the other, the younger asks first, and stops.
-That neighbour's dial also declared the rightful incarnation gone, which ended its owners. A dial now proves that only if the same node had reached that incarnation before, or has it down.
+That neighbour's dial also declared the rightful incarnation gone, which ended its owners. A dial now proves that only if the same node had reached that incarnation before. To have it down [was not enough](node-namesake-buried-a-paused-node.md).
 
 **Test.** `test_a_node_whose_name_leads_members_to_another_stops`, in either order of starting, and `test_such_a_node_stops_even_if_it_was_told_of_no_members`.
 
 **Cost.** A node that nobody can dial costs its peers one dial every three ticks.
-A node that is killed before any observer has reached it, and restarts at once, may never have that life declared gone. Its jobs then last until `--orphan-time`. That happened in 5 of 48 runs of a test, until loopback, which has no NAT, was exempted.

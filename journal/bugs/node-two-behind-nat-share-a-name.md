@@ -17,3 +17,4 @@ A node that reaches its members [is found out in another way](node-namesake-of-a
 **Test.** `test_a_node_whose_route_gives_it_anothers_name_gives_no_false_owner_died`, for gets and frees, and `test_a_node_that_a_member_can_reach_knows_the_refs_of_its_earlier_life`. The fix has had no independent attempt to break it.
 
 **Cost.** A node that restarts while no member can reach it raises `NodeUnreachable` after a timeout for the refs of its earlier life, where it raised `OwnerDied` at once, and a free of one raises too.
+The promise check met that in `partitions`, with seed 5402. So a node has no doubt if all the members that it was told of are on its own subnet, unless that is a bridge's.

@@ -117,10 +117,12 @@ class Node final : private IoThreads::Host,
       log::info("drained", "all that could outlive this node is saved on others");
     } else {
       const bool is_late = departure.outcome() == Departure::Outcome::kOutOfTime;
-      log::warn("undrained",
-                is_late ? "--drain-time is over, and objects here may be lost or short of copies"
-                        : "too few other nodes stay, so objects here are lost or short of copies",
-                {{"objects", std::to_string(departure.left())}});
+      log::warn(
+          "undrained",
+          is_late ? "--drain-time is over, and objects here may be lost or short of copies"
+                  : "too few other nodes stay, so objects here are lost or short of copies",
+          {{"objects", std::to_string(departure.left())},
+           {"of_silent_owners", std::to_string(core_.transfer().drain().of_silent_owners())}});
     }
     threads_.stop();
   }

@@ -25,6 +25,13 @@ bool has(const Locals& locals, const Address& address) {
   return std::ranges::any_of(locals, [&](const auto& each) { return each.host.ip == address.ip; });
 }
 
+bool is_on_subnet(const Address& address, const os::LocalAddress& local) {
+  for (std::size_t i = 0; i < address.ip.size(); ++i) {
+    if (((address.ip[i] ^ local.host.ip[i]) & local.netmask.ip[i]) != 0) return false;
+  }
+  return address.is_ipv4() == local.host.is_ipv4();
+}
+
 // Keeps those that pass the test, unless none does.
 template <class Test>
 void prefer(Locals& locals, Test test) {
@@ -95,9 +102,15 @@ Result<Member> the_only(const std::vector<Member>& found, std::string_view optio
 
 }  // namespace
 
+// No NAT lies within a subnet, so a name cannot repeat in a cluster that is all on this node's.
 bool may_be_shared(const Member& self, std::span<const Member> members) {
+  const Locals locals = os::local_addresses();
+  const auto own = std::ranges::find_if(locals, [&](const os::LocalAddress& local) {
+    return local.host.ip == self.address->ip && local.is_outward && !local.is_bridge;
+  });
   const auto is_elsewhere = [&](const Member& each) {
-    return !each.address || (each.address != self.address && !each.address->is_loopback());
+    return !each.address || (each.address != self.address && !each.address->is_loopback() &&
+                             (own == locals.end() || !is_on_subnet(*each.address, *own)));
   };
   return !self.address->is_loopback() && std::ranges::any_of(members, is_elsewhere);
 }

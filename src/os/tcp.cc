@@ -213,7 +213,8 @@ std::vector<LocalAddress> local_addresses() {
     if (host.ip[0] == 0xfe && (host.ip[1] & 0xc0) == 0x80) continue;
     const bool is_link_local = host.is_ipv4() && host.ip[12] == 169 && host.ip[13] == 254;
     locals.push_back({each->ifa_name, host, (each->ifa_flags & IFF_LOOPBACK) == 0 && !is_link_local,
-                      (each->ifa_flags & kCarrier) != 0, is_bridge(each->ifa_name)});
+                      (each->ifa_flags & kCarrier) != 0, is_bridge(each->ifa_name),
+                      address_of(*each->ifa_netmask, 0)});
   }
   return locals;
 }

@@ -36,6 +36,7 @@ struct LocalAddress {
   bool is_outward;  // Neither on the loopback interface nor link-local, as are those that repeat.
   bool has_carrier;
   bool is_bridge;
+  Address netmask;
 };
 
 // Those of the interfaces that are up. IPv6's link-local ones are left out: an Address has no zone.

@@ -59,8 +59,9 @@ void Directory::note_role(std::uint64_t number, Record& record, HolderIndex hold
   record.damaged = false;
   if (location.role() == Role::kKept) return;
   for (Location& other : record.locations) {
-    const bool may_give_way = other.role() == Role::kKept && (holders_.is_closed(other.holder()) ||
-                                                              holders_.is_shunned(other.holder()));
+    const bool may_give_way =
+        other.role() == Role::kKept && (holders_.is_closed(other.holder()) ||
+                                        (holders_.is_shunned(other.holder()) && !other.is_home()));
     if (may_give_way && record.is_saved()) other.step_down(true);
   }
   location.set(record.is_saved() || !holders_.may_count_on(location) ? Role::kSpare : Role::kKept);
@@ -72,8 +73,11 @@ void Directory::name_witnesses(const wire::In<wire::Leaving>& leaving) {
   const HolderIndex holder = holders_.index_of(leaving.route.node);
   holders_.shun(holder);  // The view may hear of its drain only after the new primary has reported.
   Demotions answer;
-  for (const std::uint64_t number : leaving.items)
-    answer.add(holder, number, records_.find(number));
+  for (const std::uint64_t number : leaving.items) {
+    Record* record = records_.find(number);
+    if (Location* own = record == nullptr ? nullptr : record->find(holder)) own->set_home(false);
+    answer.add(holder, number, record);
+  }
   answer.send(holders_, outbox_);
 }
 

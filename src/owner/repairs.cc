@@ -178,6 +178,9 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
     if (!holders_.is_listed(placement.to)) location.set_home(false);
+  } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kCrowded &&
+             task.insists && !location.has_refused_promotion()) {
+    location.set(Role::kCached);  // Its holder has not been asked on the task's present terms.
   } else if (placement.keep == wire::Keep::kIfItFits &&
              (failure.cause == Cause::kFull || failure.cause == Cause::kCrowded)) {
     Planner(holders_, record, task).on_no_fit(location, failure.cause == Cause::kCrowded);

@@ -25,6 +25,7 @@ class Drain {
   // No worker can cancel this one, or make it start again.
   void start_for_good();
   // Every other member is draining or gone.
+  std::uint64_t of_silent_owners() const { return handovers_.of_silent_owners(); }
   bool is_last_node() const { return handovers_.takers() == 0; }
   // All that stands in the way is that the cluster has fewer members than objects have copies.
   bool lacks_only_nodes() const {

@@ -166,6 +166,15 @@ std::uint64_t Handovers::short_of_nodes() const {
   return count;
 }
 
+std::uint64_t Handovers::of_silent_owners() const {
+  std::uint64_t count = 0;
+  for (const auto& [owner, line] : lines_) {
+    if (!line.is_share && !is_excused(line) && detector_.overdue(*line.watch) >= kAskAfter)
+      count += line.waiting.size() + line.open.size();
+  }
+  return count;
+}
+
 // The owner's node has been silent for a timeout and refuses connections, which a firewall may do
 // too. So only cached copies whose home is that node are excused: if it lives, so do the primaries.
 bool Handovers::is_excused(const Line& line) const {

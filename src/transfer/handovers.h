@@ -56,6 +56,8 @@ class Handovers {
   std::uint64_t unconfirmed() const;
   // Those of them that every other member has taken, and that still have too few primaries.
   std::uint64_t short_of_nodes() const;
+  // Those of them that only a worker can move, and that worker is silent.
+  std::uint64_t of_silent_owners() const;
   std::size_t takers() const { return takers_.count(); }
   // Grows with each handover that succeeds.
   std::uint64_t successes() const { return successes_; }

@@ -48,11 +48,11 @@ std::optional<PeerId> Takers::best(const Tried& tried) {
         std::ranges::count(tried.refused, node) > 0) {
       return false;
     }
-    const bool shares_rack =
-        entry.rack != wire::Rack{} && std::ranges::any_of(tried.counted, [&](PeerId holder) {
-          const wire::RosterEntry* other = ring.find(peers_.address(holder));
-          return other != nullptr && other->rack == entry.rack;
-        });
+    const bool shares_rack = std::ranges::any_of(tried.counted, [&](PeerId holder) {
+      const wire::RosterEntry* other = ring.find(peers_.address(holder));
+      if (other == nullptr || other->rack == wire::Rack{}) return false;
+      return other->rack == entry.rack || entry.rack == wire::Rack{};  // Not yet heard of.
+    });
     const membership::Member* member = roster_.view().find(entry.address);
     const bool is_old = member == nullptr || member->restarted_at < context_.now - kLatelyRestarted;
     const bool is_poor = is_last_resort(node);

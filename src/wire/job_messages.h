@@ -45,6 +45,8 @@ struct RecordFrees {
   Route share;
   Tag tag;
   std::uint64_t is_for_recorder;  // Zero: the node need only drop its copies.
+  // Not zero: the steward does not answer, so the node is to tell the members. It then sends Freed.
+  std::uint64_t is_to_relay = 0;
 };
 
 struct Recorded {

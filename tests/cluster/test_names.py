@@ -219,6 +219,15 @@ def test_a_node_that_a_member_can_reach_knows_the_refs_of_its_earlier_life(machi
     store.free(ref)
 
 
+def test_so_does_one_that_none_can_reach_if_all_are_on_its_subnet(machines):
+    options = ["--listen=10.99.0.2:7000", "--timeout=1s", "--join=10.99.0.1:7000"]
+    ref = machines.start(1, *options).put(b"GATTACA")
+    machines.process.kill()
+    machines.process.wait()
+    with pytest.raises(plasmid.OwnerDied, match="restarted"):
+        machines.start(1, *options).get(ref)
+
+
 def start_rightful(machines, *options: str) -> plasmid.Store:
     machines.ip(0, f"address add {SHARED}/32 dev eth0")
     return machines.start(0, f"--listen={SHARED}:7000", "--timeout=2s", *options)

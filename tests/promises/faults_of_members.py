@@ -1,5 +1,6 @@
 """Machines that come and go: joins, SIGTERM, rolling restarts, lost power and removals."""
 
+import re
 import threading
 import time
 
@@ -40,7 +41,15 @@ class FaultsOfMembers(FaultsWithWitnesses):
             host.caller.store.close()
         node.await_exit(earliest, deadline)
         times = [start, start, now(), now()]
-        self.events.write(kind="drain", host=host.number, t=times, workers_left=earliest)
+        said = host.log.read_text().rpartition("event=draining")[2]
+        awaited_owners = bool(re.search(r" objects=(\d+) of_silent_owners=\1\b", said))
+        self.events.write(
+            kind="drain",
+            host=host.number,
+            t=times,
+            workers_left=earliest,
+            awaited_owners=awaited_owners,
+        )
 
     def terminate_rack(self, rng):
         for number in self._rack(rng):

@@ -66,5 +66,8 @@ class MemberRules(Verdict):
                 and self.enough_nodes(span, drain.host)
                 and not touching(hindrances, start - self.T, end)
             ):
-                finished = end < start + GRACE * self.T
+                # Only its owner can move a worker's object (8c), and its machine may be back.
+                dark = [(e.t[0], e.t[3]) for e in h.events["cut"] if e.dark]
+                is_excused = drain.awaited_owners and touching(dark, end - self.T, end)
+                finished = end < start + GRACE * self.T or bool(is_excused)
                 self.expect("sigterm_drains", finished, text, stall=self.T, window=(start, end))

@@ -192,6 +192,18 @@ void FreeCall::start() {
   if (awaited_.size() == 1) tell_members();
 }
 
+// All callers choose the same recorder, which is the first that has confirmed.
+void FreeCall::go_round_steward() {
+  if (relayed_at_) return age_ > *relayed_at_ + kReportWithin ? tell_members() : void();
+  auto others = recorders_ | std::views::drop(1);
+  const auto relay = std::ranges::find_if(others, [this](PeerId node) {
+    return (age_ == 0 || !awaited_.contains(node)) && !cluster_.is_suspect(node);
+  });
+  if (relay == others.end() || (age_ > 0 && witnesses_ == 0)) return tell_members();
+  relayed_at_ = age_;
+  cluster_.peers.send(*relay, wire::RecordFrees{share_, number_, 1, 1}, runs_);
+}
+
 // With no witness yet, those that are down are asked too, to tell their death from a cut.
 void FreeCall::tell_members() {
   tells_members_ = true;
@@ -209,8 +221,8 @@ void FreeCall::ask(PeerId node) {
 }
 
 void FreeCall::on_answer(PeerId /*from*/, const wire::Freed& freed) {
-  are_holders_told_ = freed.route.owner == share_.owner;
-  if (!are_holders_told_ && !tells_members_) tell_members();
+  are_holders_told_ = are_holders_told_ || freed.route.owner == share_.owner;
+  if (!are_holders_told_ && !tells_members_) go_round_steward();
   review();
 }
 
@@ -223,9 +235,11 @@ void FreeCall::review() {
   if (share != nullptr && share->has_ended) return finish({});
   const Address& steward = cluster_.peers.address(recorders_.front());
   const bool is_late = age_ >= kAskAfter || jobs_.has_refused(steward, asked_at_);
-  if (is_late && !tells_members_ && (!are_holders_told_ || witnesses_ == 0)) tell_members();
+  if (is_late && !tells_members_ && !are_holders_told_) go_round_steward();
+  if (age_ >= kAskAfter && !tells_members_ && witnesses_ == 0) tell_members();
   if (!are_holders_told_ && !tells_members_) return;
-  const bool has_waited = age_ >= (are_holders_told_ ? kReportWithin : 2 * kAskAfter);
+  const Ticks wait = are_holders_told_ ? kReportWithin : relayed_at_.value_or(0) + (2 * kAskAfter);
+  const bool has_waited = age_ >= wait;
   if ((awaited_.empty() || has_waited) && is_witnessed()) {
     is_recorded_ = awaited_.empty() && witnesses_ > 0;
     return finish({});

@@ -102,7 +102,8 @@ class NumbersCall final : public Call {
   wire::AskShare ask_;
 };
 
-// The steward tells the holders. If it does not say so soon, this node tells every member.
+// The steward tells the holders. If it does not say so soon, a recorder tells every member, and
+// failing that this node does.
 class FreeCall final : public Call {
  public:
   FreeCall(Worker& worker, wire::Tag tag, const wire::In<wire::Free>& free)
@@ -117,6 +118,7 @@ class FreeCall final : public Call {
   void ask(PeerId node) override;
   void review() override;
   void on_tick() override;
+  void go_round_steward();
   void tell_members();
 
   wire::Route share_;
@@ -124,6 +126,7 @@ class FreeCall final : public Call {
   std::vector<NumberSet::Run> runs_;
   std::vector<PeerId> recorders_;
   bool are_holders_told_ = false;
+  std::optional<Ticks> relayed_at_;
   bool tells_members_ = false;
   bool is_recorded_ = false;
 };

@@ -29,6 +29,10 @@ class Cluster {
     return {node, member == nullptr || node == kSelf ? 0 : member->record.incarnation};
   }
   bool is_absent(PeerId node) const { return shares.is_absent(peers.address(node)); }
+  bool is_suspect(PeerId node) const {
+    const membership::Member* member = roster.view().find(peers.address(node));
+    return member != nullptr && member->is_suspect();
+  }
   bool is_present(const Life& life) const {
     return !is_absent(life.node) && life == life_of(life.node);
   }

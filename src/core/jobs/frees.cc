@@ -123,8 +123,35 @@ void Frees::on_roll_call(PeerId from, const Share& share) {
                       share.freed.runs(wire::kMostItems));
 }
 
+void Frees::relay(PeerId caller, const wire::In<wire::RecordFrees>& frees) {
+  auto open = std::ranges::find_if(relays_, [&](const Relay& other) {
+    return other.tag == 0 && other.share.owner == frees.share.owner;
+  });
+  if (open == relays_.end()) open = relays_.insert(relays_.end(), Relay{frees.share});
+  for (const NumberSet::Run& run : frees.items) open->freed.add(run);
+  open->callers.emplace_back(caller, frees.tag);
+}
+
+// A suspect is told but not waited for. It hears again from the steward, as after any cut.
+void Frees::send(Relay& relay) {
+  relay.tag = cluster_.next_tag();
+  const Runs runs = relay.freed.take_runs(wire::kMostItems);
+  if (!relay.freed.empty()) return;  // Its callers will tell the members themselves.
+  for (const PeerId node : cluster_.present()) {
+    cluster_.peers.send(node, wire::RecordFrees{relay.share, relay.tag, 0}, runs);
+    relay.awaited.insert(node);
+  }
+}
+
 // What was freed meanwhile waits for the tick, so that many frees share a message.
 void Frees::on_recorded(PeerId from, const wire::Recorded& recorded) {
+  for (Relay& relay : relays_) {
+    if (relay.tag != recorded.tag || relay.awaited.erase(from) == 0) continue;
+    const auto is_suspect = [this](PeerId node) { return cluster_.is_suspect(node); };
+    if (!std::ranges::all_of(relay.awaited, is_suspect)) continue;
+    for (const auto& [caller, tag] : std::exchange(relay.callers, {}))
+      cluster_.peers.send(caller, wire::Freed{relay.share, tag});
+  }
   const auto kept = kept_.find(recorded.share);
   if (kept == kept_.end()) return;
   const auto found = kept->second.others.find(cluster_.life_of(from));
@@ -134,6 +161,10 @@ void Frees::on_recorded(PeerId from, const wire::Recorded& recorded) {
 }
 
 void Frees::tick() {
+  for (Relay& relay : relays_) {
+    if (relay.age++ == 0) send(relay);
+  }
+  relays_.remove_if([](const Relay& relay) { return relay.age > kAskAfter; });
   for (const OwnerId id : std::vector(untold_.begin(), untold_.end())) tell(id);
   const Time long_ago = cluster_.context.now - (2 * cluster_.context.settings.timeout);
   for (auto next = heard_at_.begin(); next != heard_at_.end();) {

@@ -4,6 +4,7 @@
 // come and go, and always reaches the steward.
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 #include <span>
@@ -28,6 +29,10 @@ class Frees {
   // Drops, in steps, all its copies that are freed.
   void sweep(OwnerId share) { sweeps_[share] = 0; }
 
+  // Tells the members, in one message a tick for all callers. If each caller did that, a dead
+  // steward would have every node send to every other.
+  void relay(PeerId caller, const wire::In<wire::RecordFrees>& frees);
+
   // Goes ahead of this node's answer, so that the steward takes no freed object for lost.
   void on_roll_call(PeerId from, const Share& share);
   void on_recorded(PeerId from, const wire::Recorded& recorded);
@@ -36,7 +41,7 @@ class Frees {
   bool has_work() const { return !sweeps_.empty(); }
   void tick();
   bool is_told() const { return untold_.empty(); }
-  bool needs_ticks() const { return !untold_.empty() || !heard_at_.empty(); }
+  bool needs_ticks() const { return !untold_.empty() || !heard_at_.empty() || !relays_.empty(); }
 
  private:
   struct Recorder {
@@ -49,7 +54,16 @@ class Frees {
     std::map<Life, Recorder> others;
     bool is_recorder = false;
   };
+  struct Relay {
+    wire::Route share;
+    NumberSet freed{};
+    std::vector<std::pair<PeerId, wire::Tag>> callers{};
+    wire::Tag tag = 0;  // Zero until it is sent.
+    std::set<PeerId> awaited{};
+    Ticks age = 0;
+  };
 
+  void send(Relay& relay);
   void drop_copies(const Share& share, const Runs& runs);
   void choose_recorders(const Share& share, Kept& kept);
   void tell(OwnerId id);
@@ -57,6 +71,7 @@ class Frees {
   Cluster& cluster_;
   std::map<OwnerId, Kept> kept_;
   std::set<OwnerId> untold_;
+  std::list<Relay> relays_;
   // The sets that are not kept last a little, for the copies that were on their way here.
   std::map<OwnerId, Time> heard_at_;
   std::map<OwnerId, std::uint64_t> sweeps_;  // The number at which each goes on.

@@ -147,7 +147,10 @@ bool Jobs::on_answer(PeerId from, const Answer& answer) {
 bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
   follow_view();
   const wire::Cases cases{
-      [&](const wire::Describe& said) { describe(said.share, said.job); },
+      [&](const wire::Describe& said) {
+        describe(said.share, said.job);
+        if (ledger_.has_ended(said.job.id)) tell_of(said.job.id, from);
+      },
       [&](const wire::In<wire::RecordJobs>& records) {
         for (const wire::JobRecord& record : records.items) {
           ledger_.merge(record);
@@ -179,7 +182,11 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::RefPage>& page) { on_answer(from, page); },
       [&](const wire::In<wire::Seek>& seek) { seeks_.answer(from, seek); },
       [&](const wire::ForgetShare& spent) { frees_.forget(spent.share); },
-      [&](const wire::In<wire::Commit>& commit) { provisionals_.on_commit(from, commit); },
+      [&](const wire::In<wire::Commit>& commit) {
+        const Share* share = cluster_.shares.find(commit.share);
+        if (share != nullptr && share->has_ended) tell_of(*share, from);
+        provisionals_.on_commit(from, commit);
+      },
       [&](const wire::Committed& committed) {
         const auto steward = stewards_.find(committed.share);
         if (steward != stewards_.end()) steward->second->commits().on_committed(from, committed);
@@ -216,6 +223,7 @@ bool Jobs::on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees) {
   Steward* steward = steward_for(share);
   if (steward != nullptr) steward->on_freed(added);
   if (frees.is_for_recorder != 0 || steward != nullptr) frees_.keep(share);
+  if (frees.is_to_relay != 0) frees_.relay(from, frees);
   if (share.has_ended) tell_of(share, from);
   cluster_.peers.send(from, wire::Recorded{frees.tag, share.id});
   return true;

@@ -221,9 +221,7 @@ void Reports::flush() {
 // A free may have overtaken these copies. The steward would say so, but its heir only after a
 // timeout. Copies that came later were not fetched before that free, so the oldest are enough.
 void Reports::ask_recorders(const Share& share, Feed& feed) {
-  const membership::Member* steward =
-      cluster_.roster.view().find(cluster_.peers.address(feed.to.node));
-  if (steward == nullptr || !steward->is_suspect() || feed.sent.empty()) return;
+  if (feed.sent.empty() || !cluster_.is_suspect(feed.to.node)) return;
   if (std::exchange(feed.has_asked_recorders, true)) return;
   std::vector<ObjectId> ids;
   for (const auto* numbers : {&feed.sent, &feed.changes}) {

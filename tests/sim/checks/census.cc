@@ -3,14 +3,29 @@
 #include "sim/engine/describe.h"
 
 namespace plasmid::sim {
+namespace {
 
-void Census::take(NodeId node, const Store& store) {
+// A node can be so starved of CPU that it finishes no handshake, and its owners are then silent
+// without any outage. A single answer, however late, is no silence.
+bool is_starved_into_silence(const Presence& holder, const Run& run, const Outages& outages) {
+  const Owner& owner = holder.object.owner;
+  const auto answer = owner.last_answered.find(holder.node);
+  const Time heard = answer == owner.last_answered.end() ? holder.stays[0].begin : answer->second;
+  return holder.node != owner.node &&
+         heard <= run.now() - run.scenario.orphan_time + run.scenario.tick() &&
+         outages.last_backlog(owner.node) >= run.now() - run.scenario.timeout;
+}
+
+}  // namespace
+
+void Census::take(NodeId node, const Store& store, const Shares& shares) {
   for (Presence* presence : catalog_.presences_on(node)) {
     const Copy* copy = store.find(presence->object.ref.id);
     const bool whole = copy != nullptr && copy->is_whole();
     presence->whole_until = whole ? kNever : std::min(presence->whole_until, run_.now());
     const bool visible = whole && copy->is_visible();
     if (visible && (copy->is_recorded() || copy->was_pushed())) presence->was_declined = false;
+    if (visible) presence->is_provisional = shares.is_provisional(copy->id);
     if (visible == presence->is_visible()) continue;
     if (!visible) {
       on_vanished(*presence);
@@ -49,11 +64,16 @@ void Census::on_vanished(Presence& presence) {
       outages_.longest_break(object.path_to_owner(presence.node), run_.now() - slack);
   const JobRecord* job = object.owner.job;
   const bool is_orphan = job == nullptr
-                             ? silence >= run_.scenario.orphan_time - slack
+                             ? silence >= run_.scenario.orphan_time - slack ||
+                                   is_starved_into_silence(presence, run_, outages_)
                              : job->creator != nullptr &&
                                    outages_.may_have_orphaned({presence.node, job->creator->node});
   // A node frees the objects of a put that has failed, before its worker hears of that.
   if (job != nullptr && !object.is_saved) return;
+  // Its put has returned without it. JobChecks sees to it that enough others were committed.
+  const Path to_founder{presence.node, object.owner.node};
+  if (presence.is_provisional && outages_.last_broken(to_founder, run_.now()) >= run_.now() - slack)
+    return;
   // A free that is still on its way to a cut-off owner is not what took an orphan.
   const bool is_taken_by_free = object.is_free_asked && !may_be_evicted && !is_orphan;
   if (is_taken_by_free) presence.freed_since = presence.recorded;

@@ -4,6 +4,7 @@
 
 #include "sim/truth/catalog.h"
 #include "store/store.h"
+#include "transfer/shares.h"
 #include "wire/owner_messages.h"
 
 namespace plasmid::sim {
@@ -13,7 +14,7 @@ class Census {
   Census(Run& run, const Outages& outages, Catalog& catalog)
       : run_(run), outages_(outages), catalog_(catalog) {}
 
-  void take(NodeId node, const Store& store);
+  void take(NodeId node, const Store& store, const Shares& shares);
   void on_node_died(NodeId node);
   // When the owner reads it.
   void on_report(const wire::In<wire::Report>& report);

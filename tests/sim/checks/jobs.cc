@@ -109,8 +109,9 @@ void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node,
 
 // A node that has restarted since the job's end must have asked the others.
 void JobChecks::judge_put(const Object& object, NodeId node, Time start) {
-  const std::uint64_t primaries =
-      object.count_holders([](const Presence& holder) { return holder.primary_until != Time{}; });
+  const std::uint64_t primaries = object.count_holders([](const Presence& holder) {
+    return holder.primary_until != Time{} && !holder.is_provisional;
+  });
   if (primaries < object.copies && !object.is_free_asked) {
     return run_.violate("I1 primaries", "a put returned with {} primaries of {}", primaries,
                         short_name(object.ref.id));
@@ -196,7 +197,8 @@ std::string JobChecks::unfreed() const {
     for (const Object* object : job.objects) {
       const bool must_be_gone = news_.has_spread(object->free_news, run_.now());
       for (const auto& [node, holder] : object->presences) {
-        const bool is_provisional = !object->is_saved && !holder.is_visible();
+        const bool is_provisional =
+            holder.is_provisional || (!object->is_saved && !holder.is_visible());
         if (holder.whole_until != kNever || !(must_be_gone || is_provisional)) continue;
         return fmt::format("n{} still has {}, {}", node, short_name(object->ref.id),
                            object->is_saved ? "which was freed" : "whose put failed");

@@ -186,7 +186,7 @@ void Machine::check_state() {
   if (run_.scenario.is_experiment) return;
   if (is_worth_a_look()) {
     world_.primaries.take(id_, core_.store(), core_.context().draining);
-    world_.census.take(id_, core_.store());
+    world_.census.take(id_, core_.store(), core_.transfer().roster().shares());
   }
   // An operator may look at any moment.
   if (++steps_ % 32 == 0) status::take_snapshot(core_);

@@ -53,6 +53,19 @@ class JobCases : Script {
     read_later(objects);
   }
 
+  void job_is_made_across_a_partition() {
+    for (NodeId node = 0; node < machines_.size(); ++node) {
+      if (node != putter_) faults_.separate(node, putter_, 3 * timeout_);
+    }
+    const Time healed = run_.now() + (3 * timeout_);
+    run_.advance(timeout_);
+    JobRecord& job = make_job(1);
+    run_.advance(healed - run_.now() + dice_.spread(run_.scenario.latency, tick_));
+    worker_on(putter_).save({{size_, putter_}}, {.copies = 1, .job = &job}, [](Object&) {});
+    run_.advance(timeout_);
+    if (job.objects.empty()) run_.violate("job case", "a living job took no put after a heal");
+  }
+
   void put_races_the_end() {
     JobRecord& job = make_job(dice_.between(1, 3));
     if (dice_.one_in(2)) put(job, 1);
@@ -110,6 +123,35 @@ class JobCases : Script {
     read_later(objects);
   }
 
+  // D2. A holder misses a free. All other nodes but one then leave at once, and that one is slow to
+  // take their records.
+  void recorders_leave_together() {
+    Objects objects = put(make_job(1), 4);
+    silence(home_, 8 * timeout_);
+    run_.advance(2 * timeout_);
+    worker_on(reader_).free(objects);
+    await_answers();
+    silence(spare_, timeout_ / 4);
+    for (NodeId node = 0; node < machines_.size(); ++node) {
+      if (node != home_ && node != spare_) faults_.terminate(node, {}, 3 * timeout_);
+    }
+    run_.advance(10 * timeout_);
+    require_none(objects, "drains have lost the free of");
+  }
+
+  // One holder is slow, so no commit can have begun when the put's node dies.
+  void put_dies_with_its_node() {
+    JobRecord& job = make_job(dice_.between(2, 3));
+    silence(spare_, timeout_ / 3);
+    const std::vector<Client::NewObject> wanted{{size_, home_}, {size_, putter_}, {size_, spare_}};
+    worker_on(putter_).save(wanted, {.copies = job.copies, .job = &job}, [](Object&) {});
+    run_.advance(dice_.up_to(timeout_ / 4));
+    const bool has_returned = std::ranges::any_of(job.objects, &Object::is_saved);
+    faults_.kill(putter_, dice_.among({tick_, timeout_, kForGood}));
+    run_.advance(timeout_ + tick_);
+    if (!has_returned) require_none(job.objects, "a put that died has left");
+  }
+
   // O2.
   void cache_leaves_as_the_last_copy() {
     const Objects objects = put(make_job(1), 3);
@@ -145,10 +187,7 @@ class JobCases : Script {
     require_copies(objects, "silence has ended");
     run_.advance(3 * timeout_);
     world_.news.on_ended(job, reader_, run_.now());
-    for (const Object* object : objects) {
-      if (object->count_holders(std::mem_fn(&Presence::is_visible)) > 0)
-        run_.violate("job case", "the orphan {} is still kept", short_name(object->ref.id));
-    }
+    require_none(objects, "the orphan time has not ended");
     for (Object* object : objects) object->free_news = nullptr;  // Readers hear that it is lost.
     run_.advance(timeout_ + tick_);
     worker_on(reader_).jobs().list();
@@ -309,6 +348,13 @@ class JobCases : Script {
     }
   }
 
+  void require_none(const Objects& objects, std::string_view complaint) {
+    for (const Object* object : objects) {
+      if (object->count_holders(std::mem_fn(&Presence::is_visible)) == 0) continue;
+      run_.violate("job case", "{} {}", complaint, short_name(object->ref.id));
+    }
+  }
+
   const std::vector<NodeId> roles_ = shuffled_nodes();
   const NodeId putter_ = roles_[0];  // The first steward.
   const NodeId home_ = roles_[1];
@@ -336,6 +382,8 @@ void play_job_case(const Stage& stage) {
        CASE(new_life_asks_one_that_missed_the_end)});
   if (run.scenario.orphan_time < 100 * run.scenario.timeout)
     chosen = run.dice.among({CASE(drain_to_a_near_orphan), CASE(creators_machine_vanishes)});
+  else if (run.dice.one_in(5))
+    chosen = run.dice.among({CASE(recorders_leave_together), CASE(job_is_made_across_a_partition)});
   if (!run.scenario.is_roomy()) chosen = CASE(newcomers_want_the_last_copies_room);
 #undef CASE
   run.note("CASE {}", chosen.name);

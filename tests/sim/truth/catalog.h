@@ -66,10 +66,11 @@ struct Presence {
   Time primary_until{};       // kNever while its node keeps it as a primary.
   Time primary_lost{};        // When a primary here last went other than by a handover.
   bool is_leaving = false;    // A job's primary until lately, and retained for its handover since.
-  bool is_primary = false;    // Of the current stay.
-  bool was_demoted = false;   // That is how it last ceased to be a primary.
-  bool was_damaged = false;   // By a flipped bit in this node's memory or file, or a failed read.
-  bool may_look_wrong = false;    // The bit was in memory, where only a read's check finds it.
+  bool is_provisional = false;  // It awaited its put's commit, when it was last seen.
+  bool is_primary = false;      // Of the current stay.
+  bool was_demoted = false;     // That is how it last ceased to be a primary.
+  bool was_damaged = false;     // By a flipped bit in this node's memory or file, or a failed read.
+  bool may_look_wrong = false;  // The bit was in memory, where only a read's check finds it.
   Time damaged_at = Time::min();  // When the last bit flipped.
   std::uint32_t offers = 0;       // Of it to this node. A reset has one made again.
   Time placement_offered{};       // The last time. Such an offer has a visible copy hashed.

@@ -1,0 +1,19 @@
+# A hidden namesake and its neighbour ended the jobs of a paused node
+
+Status: fixed.
+
+**How it showed.** In an independent attempt to break [the check of names](node-namesake-of-a-reachable-node.md), in network namespaces. A node was paused until it was down. Two machines behind one NAT then joined, and one had its name.
+In 2 of 4 runs the other members dropped every copy of the paused node's job and of its worker's objects. So silence destroyed data, against promise 2c.
+
+**Cause.** Any observer that had a member down could declare it gone, by reaching another incarnation at its name. The hidden neighbour did reach one.
+
+**Fix.** Only an observer that had reached the old life, or one on loopback, buries it by a dial. Any other earlier life is buried by its successor, once that has been dialed and has seen no rival for 10 ticks, and no accusation for `2 T`.
+While the name leads any observer to another machine, either that machine claims the name, or that observer accuses it.
+
+The same rule ends the jobs of a life that no observer had reached, which lasted until `--orphan-time`, or for good if the node had restarted. The successor learns of such a life from the view, or from the record of one of its jobs.
+
+**What is left.** The hidden pair would still bury the paused node if they were its only observers, or if they were cut off from all others just after joining.
+
+**Tests.** `test_a_hidden_namesake_and_its_neighbour_end_nothing_of_a_paused_nodes` and `test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts`. Both failed before. The fix has had no independent attempt to break it.
+
+**Cost.** A life that none of its present observers had reached is gone `T/2` after its node's restart instead of at once, and `2 T` after it if the new life was accused meanwhile.
