@@ -196,6 +196,46 @@ def _fragments(start: Callable, store_bytes: int) -> _Figures:
     return figures
 
 
+def _index_among_pins(cluster: plasmid.LocalCluster, store_bytes: int, order: str) -> _Figures:
+    task, reader, producer, driver = map(cluster.connect, (0, 0, 1, 2))
+    objects = _save(producer, _buffers(0.99 * store_bytes, _KIB, 200 * _KIB))
+    refs, random = list(objects) * (order != "empty"), np.random.default_rng(1)
+    shuffled = [refs[i] for i in random.permutation(len(refs))]
+    reads = refs + shuffled * (order == "shuffled")
+    for first in range(0, len(reads), 4000):
+        task.get_many(reads[first : first + 4000], verify=False)
+    pinned = shuffled[: len(refs) // 50]
+    views, data = task.get_many(pinned), random.bytes(store_bytes * 3 // 64)
+    index, probes = driver.put(data), [task.put(b"small")] * 5000
+    before = task.stats()
+    with _probing(cluster.nodes[0], probes) as waits:
+        [seconds] = _timed(lambda: views.append(reader.get(index)))
+    after = task.stats()
+    if bytes(views[-1]) != data:
+        raise BenchError("the index has the wrong bytes")
+    _read(task, objects, pinned)
+    evicted = before["store_evictable_bytes"] - after["store_evictable_bytes"]
+    return {
+        "get_ms": seconds * 1e3,
+        "evicted_over_size": evicted / len(data),
+        "moved_over_size": (after["store_moved_bytes"] - before["store_moved_bytes"]) / len(data),
+        "longest_local_get_ms": max(waits),
+    }
+
+
+def _pins(start: Callable, store_bytes: int) -> _Figures:
+    """An index comes to a store that is empty, or full of cached arguments with 2% in use.
+
+    The arguments were last read in the order in which they came, or in a random one.
+    """
+    figures = {}
+    for order in ("empty", "in_order", "shuffled"):
+        with start(3, full_timeout=5) as cluster:
+            made = _index_among_pins(cluster, store_bytes, order)
+        figures |= {f"{order}_{name}": value for name, value in made.items()}
+    return figures
+
+
 def _reads_a_second(start: Callable, store_bytes: int, waiting: int) -> float:
     """Of small objects from a full node, on which a gather of `waiting` refs has no room."""
     with start(3) as cluster, ThreadPoolExecutor(1) as background:
@@ -369,6 +409,7 @@ _CASES = {
     "pressure": _pressure,
     "spill": _spill,
     "fragments": _fragments,
+    "pins": _pins,
     "stalls": _stalls,
     "jobs": _jobs,
     "repair": _repair,
