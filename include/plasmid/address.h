@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <string>
 
 namespace plasmid {
@@ -24,6 +25,10 @@ struct Address {
   std::string to_string() const;
 
   auto operator<=>(const Address&) const = default;
+  // The default would call the library's memcmp.
+  bool operator==(const Address& other) const {
+    return port == other.port && std::memcmp(ip.data(), other.ip.data(), sizeof ip) == 0;
+  }
 };
 
 std::size_t hash_value(const Address& address);

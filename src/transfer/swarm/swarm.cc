@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace plasmid {
 namespace {
@@ -106,11 +107,18 @@ std::uint32_t Swarm::unit_of(const Member& member, std::uint32_t block) const {
   return data_units() + static_cast<std::uint32_t>(root);
 }
 
+void Swarm::prefetch_after(std::uint32_t unit) const {
+  if (members_.size() != data_units() || unit + (2 * kPrefetchAhead) >= data_units()) return;
+  __builtin_prefetch(members_[unit + (2 * kPrefetchAhead)]);
+  if (const Member* member = members_[unit + kPrefetchAhead]) prefetch_all(member->copy());
+}
+
 // Asking
 
 std::optional<Range> Swarm::choose(Source& source) {
   const std::optional<std::uint32_t> unit = source.feeds() ? choose_unit(source) : std::nullopt;
   if (!unit) return std::nullopt;
+  prefetch_after(*unit);
   const auto [member, block] = part_of(*unit);
   Range range = member->range_of(block);
   range.swarm = key();
@@ -129,7 +137,9 @@ std::optional<std::uint32_t> Swarm::choose_unit(Source& source) {
     if (is_shared() || std::ranges::none_of(source.granted(), is_root)) return std::nullopt;
   }
   const std::uint32_t next = source.run_end;
-  if (source.run_bytes > 0 && picker_.is_wanted(next) && source.has.test(next)) return next;
+  // With no neighbour to differ from, a list is cheapest to take in order.
+  const bool goes_on = source.run_bytes > 0 || (is_shared() && sources_.size() == 1 && next > 0 && next < data_units());
+  if (goes_on && picker_.is_wanted(next) && source.has.test(next)) return next;
   const auto unit = picker_.pick(source.has, tools_.context.random);
   if (!unit) ask_for_more(source);
   return unit;
@@ -193,6 +203,7 @@ void Swarm::wake_sources() {
 
 void Swarm::on_piece(Source& source, const Landed& piece) {
   Member& member = *part_of(piece.unit).member;  // Not null: leaving revokes its grants.
+  prefetch_after(piece.unit);
   if (piece.missing || !member.land(source, piece)) {
     Member* const present = part_of(piece.unit).member;
     if (present == nullptr) return;
@@ -209,8 +220,11 @@ void Swarm::on_piece(Source& source, const Landed& piece) {
     member.on_complete();
   }
   if (is_over()) return;
-  piece.unit >= data_units() && missing_roots_ == 0 ? wake_sources()
-                                                    : tools_.receiver.queue(source);
+  if (piece.unit >= data_units() && missing_roots_ == 0) {
+    wake_sources();
+  } else if (!source.is_queued()) {
+    tools_.receiver.queue(source);
+  }
   if (std::exchange(has_gap_, false)) recruit();
   drop_displaced();
 }

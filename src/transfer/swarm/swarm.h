@@ -122,7 +122,9 @@ class Swarm : public ListHook<Swarm> {
     std::optional<Range> choose() override { return swarm.choose(*this); }
     void on_granted(const Range& range) override { swarm.on_granted(*this, range); }
     void on_piece(const Landed& piece) override { swarm.on_piece(*this, piece); }
-    std::uint64_t share() const override { return swarm.share_of(*this); }
+    std::uint64_t share() const override {
+      return run_bytes > 0 ? run_share : run_share = swarm.share_of(*this);
+    }
     bool is_in_swarm() const override { return true; }
 
     bool is_whole() const { return holds == wire::Holds::kWhole || holds == wire::Holds::kSeeding; }
@@ -140,6 +142,7 @@ class Swarm : public ListHook<Swarm> {
     // Small objects are taken in runs, so that they travel and are announced together.
     std::uint32_t run_end = 0;
     std::uint64_t run_bytes = 0;
+    mutable std::uint64_t run_share = 0;  // Worked out once for each run.
   };
 
   struct Part {
@@ -155,6 +158,7 @@ class Swarm : public ListHook<Swarm> {
   std::optional<std::uint32_t> choose_unit(Source& source);
   void on_granted(Source& source, const Range& range);
   void on_piece(Source& source, const Landed& piece);
+  void prefetch_after(std::uint32_t unit) const;
   void note_landed(std::uint32_t unit);
   void want_again(std::uint32_t unit);
   void remove_member(Member& member);
