@@ -61,20 +61,23 @@ void SortedPairs::Part<Word>::erase(const Pair& pair) {
 }
 
 std::optional<SortedPairs::Pair> SortedPairs::at_least(const Pair& pair) const {
-  const auto narrow = narrow_.at_least(pair);
-  const auto wide = wide_.at_least(pair);
-  return narrow && wide ? std::min(narrow, wide) : std::max(narrow, wide);
+  const auto least = [](const std::optional<Pair>& a, const std::optional<Pair>& b) {
+    return a && b ? std::min(a, b) : std::max(a, b);
+  };
+  return least(least(narrow_.at_least(pair), wide_.at_least(pair)), latest_ >= pair ? latest_ : std::nullopt);
 }
 
 std::optional<SortedPairs::Pair> SortedPairs::below(const Pair& pair) const {
-  return std::max(narrow_.below(pair), wide_.below(pair));
+  return std::max({narrow_.below(pair), wide_.below(pair), latest_ < pair ? latest_ : std::nullopt});
 }
 
 void SortedPairs::insert(const Pair& pair) {
-  is_narrow(pair) ? narrow_.insert(pair) : wide_.insert(pair);
+  const std::optional<Pair> earlier = std::exchange(latest_, pair);
+  if (earlier) is_narrow(*earlier) ? narrow_.insert(*earlier) : wide_.insert(*earlier);
 }
 
 void SortedPairs::erase(const Pair& pair) {
+  if (latest_ == pair) return latest_.reset();
   is_narrow(pair) ? narrow_.erase(pair) : wide_.erase(pair);
 }
 

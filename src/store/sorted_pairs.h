@@ -41,6 +41,9 @@ class SortedPairs {
     std::map<Pair, Leaf> leaves_{{Pair{}, Leaf{}}};
   };
 
+  // The last to be inserted is kept apart. A hole that is being carved up, or that is growing, is
+  // erased again at once.
+  std::optional<Pair> latest_;
   Part<std::uint32_t> narrow_;
   Part<std::uint64_t> wide_;  // Those with a number that needs over 32 bits.
 };
