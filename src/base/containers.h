@@ -25,25 +25,8 @@
 namespace plasmid {
 
 // The hash is not salted, so the order of iteration is the same in every replay of a seed.
-template <class Key, class Value, class Hash = boost::hash<Key>>
-using Map = boost::unordered_flat_map<Key, Value, Hash>;
-
-// For numbers that are mostly looked up in order. Those in one span go to the same group of 15
-// slots, and so share their cache misses. The table takes the group from the hash's high bits, and
-// tells a group's slots apart by its low byte.
-template <std::uint64_t kSpan>
-struct NearHash {
-  using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost's name.
-
-  std::size_t operator()(std::uint64_t number) const {
-    constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-    return ((number / kSpan * kGoldenRatio) & ~0xffULL) | ((number * kGoldenRatio) >> 56);
-  }
-};
-
-// Keyed by an offset in the store. A span is a page.
-template <class Value>
-using OffsetMap = Map<std::uint64_t, Value, NearHash<4096>>;
+template <class Key, class Value>
+using Map = boost::unordered_flat_map<Key, Value>;
 
 template <class Key>
 using Set = boost::unordered_flat_set<Key>;
@@ -54,14 +37,14 @@ using StableMap = Map<Key, std::unique_ptr<Value>>;
 
 // Call it before inserting `more` entries. A burst that is larger than the table would otherwise
 // make it grow several times over.
-template <class Table>
-void make_room_in(Table& map, std::size_t more) {
+template <class Key, class Value>
+void make_room_in(Map<Key, Value>& map, std::size_t more) {
   if (map.size() < more && map.bucket_count() < more) map.reserve(map.size() + more);
 }
 
 // The value at `key`, or null.
-template <class Key, class Value, class Hash>
-Value* find_in(Map<Key, Value, Hash>& map, const Key& key) {
+template <class Key, class Value>
+Value* find_in(Map<Key, Value>& map, const Key& key) {
   auto found = map.find(key);
   return found == map.end() ? nullptr : &found->second;
 }
@@ -243,7 +226,7 @@ class NumberMap {
     return run != runs_.end() && run->second.size() == kRunLength;
   }
 
-  boost::container::flat_map<std::uint64_t, Map<std::uint64_t, Value, NearHash<7>>> runs_;
+  boost::container::flat_map<std::uint64_t, Map<std::uint64_t, Value>> runs_;
   std::size_t size_ = 0;
 };
 

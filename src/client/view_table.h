@@ -68,7 +68,7 @@ class ViewTable {
   void close_returned_loans();
 
   const pid_t process_ = os::this_process();
-  OffsetMap<Entry> entries_;
+  Map<std::uint64_t, Entry> entries_;
   std::size_t only_lent_ = 0;  // Entries without a view in this process.
   std::vector<std::uint64_t> removed_;
   std::vector<std::uint64_t> released_;
