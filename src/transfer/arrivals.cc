@@ -15,6 +15,7 @@ constexpr std::uint64_t kMostHashedAtOnce = 4 * kMiB;
 }  // namespace
 
 void Arrivals::Arrival::stop() {
+  withdraw();
   stop_waiting();
   Detector::Wait::unlink();
   expected.reset();
@@ -134,8 +135,7 @@ void Arrivals::interrupt(const Arrival& arrival) {
   interrupted.copy = copy;
   interrupted.since = context_.ticks;
   if (copy->is_whole()) return;
-  fetcher_.fetch(arrival.offer.ref, copy, holder_for(arrival), arrival.lane(), interrupted,
-                 arrival.since);
+  fetch(arrival, interrupted);
 }
 
 // A sender that has not offered the object again within a timeout has given up.
@@ -337,8 +337,10 @@ bool Arrivals::wait_for_owner(Arrival& arrival) {
 // A scatter does not wait for its owner, since its sender would only begin again.
 void Arrivals::start_fetch(Arrival& arrival) {
   if (arrival.offer.keep != wire::Keep::kScattered && !wait_for_owner(arrival)) return;
-  fetcher_.fetch(arrival.offer.ref, arrival.copy, holder_for(arrival), arrival.lane(), arrival,
-                 arrival.since);
+  if (arrival.offer.held == 0 || !fetcher_.add_to_run(arrival, arrival.offer.ref, arrival.copy,
+                                                      arrival.queue.peer, arrival.lane())) {
+    fetch(arrival, arrival);
+  }
 }
 
 // All of them, or each could cost a timeout of its own. Only the first does so without heap to

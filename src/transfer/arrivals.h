@@ -5,8 +5,8 @@
 // offers need not: they fail after --full-timeout, and end with their owner.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <memory>
 
@@ -64,9 +64,14 @@ class Arrivals {
  private:
   struct OfferQueue;
 
-  struct Arrival final : Fetcher::Waiter, Detector::Wait {
+  struct Arrival final : Parcel, Fetcher::Waiter, Detector::Wait {
     Arrival(OfferQueue& in, const wire::Offer& offered, Time began)
         : queue(in), offer(offered), since(began) {}
+    const Ref& ref() const override { return offer.ref; }
+    void on_arrived() override { on_fetched({}); }
+    void on_split() override {
+      copy->is_dropped() ? on_fetched({}) : queue.arrivals.fetch(*this, *this);
+    }
     void on_fetched(const Failure& failure) override;
     void on_party_failed(const Failure& failure) override { on_fetched(failure); }
     void stop();
@@ -112,7 +117,10 @@ class Arrivals {
     Arrivals& arrivals;
     PeerId peer;
     wire::QueueId id;
-    std::deque<Arrival> offers;
+    // A std::deque would allocate each by itself.
+    boost::container::deque<Arrival, void,
+                            boost::container::deque_options_t<boost::container::block_size<8>>>
+        offers;
     std::size_t started = 0;      // How many offers, from the front, have room or have failed.
     std::size_t unmonitored = 0;  // How many offers, from the back, have come since the last flush.
     std::pair<ObjectId, std::uint64_t> told{};  // The last Advancing.
@@ -163,6 +171,9 @@ class Arrivals {
   }
   bool wait_for_owner(Arrival& arrival);
   void start_fetch(Arrival& arrival);
+  void fetch(const Arrival& of, Fetcher::Waiter& waiter) {
+    fetcher_.fetch(of.offer.ref, of.copy, holder_for(of), of.lane(), waiter, of.since);
+  }
   void monitor_waiting(OfferQueue& queue, std::size_t first);
   static std::size_t first_to_give_way(const OfferQueue& queue);
   void start_again_from(OfferQueue& queue, std::size_t first);
