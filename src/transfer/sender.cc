@@ -154,7 +154,8 @@ bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
 Sender::Sent& Sender::send(Outlet& outlet, std::uint8_t stripe, Copy& copy, wire::Piece piece,
                            std::uint64_t offset, Window& window) {
   if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
-  Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
+  Sent& sent = *pool_.make(Pin(store_, copy), window, piece.length).release();
+  outlet.unacknowledged.push_back(sent);
   sent.stripe = stripe;
   sent.place = shared_queue_.on_sent(piece.length);
   last_sent_ = context_.now;
@@ -169,14 +170,14 @@ bool Sender::on_ack(PeerId link, const wire::Ack& ack) {
   Outlet* outlet = find_stable(outlets_, peer_at(link));
   if (outlet == nullptr) return false;
   std::uint64_t left = ack.pieces;
-  std::list<Sent>& all = outlet->unacknowledged;
+  auto& all = outlet->unacknowledged;
   for (auto sent = all.begin(); left > 0 && sent != all.end();) {
     if (sent->stripe != stripe_of(link)) {
       ++sent;
       continue;
     }
     note_delivery(*outlet, *sent);
-    sent = all.erase(sent);
+    sent = all.erase_and_dispose(sent, Pool<Sent>::Deleter());
     --left;
   }
   on_settled(*outlet);
@@ -225,10 +226,11 @@ void Sender::end_stripes(PeerId peer) {
   if (outlet == nullptr) return;
   disconnect_stripes(*outlet);
   outlet->skip_void_grants();
-  outlet->unacknowledged.remove_if([outlet](const Sent& sent) {
+  const auto forget_if_striped = [outlet](const Sent& sent) {
     if (sent.stripe != 0) outlet->queue_limit.forget(*sent.flight);
     return sent.stripe != 0;
-  });
+  };
+  outlet->unacknowledged.remove_and_dispose_if(forget_if_striped, Pool<Sent>::Deleter());
   on_settled(*outlet);
 }
 

@@ -6,7 +6,6 @@
 #include <bitset>
 #include <cstdint>
 #include <deque>
-#include <list>
 #include <optional>
 
 #include "store/admission.h"
@@ -137,7 +136,7 @@ class Sender final : private Server {
  private:
   // The kernel sends from the store's own pages, and on one machine the peer reads from them. So
   // they stay pinned until the peer itself acknowledges; TCP's word is not enough.
-  struct Sent {
+  struct Sent : boost::intrusive::list_base_hook<> {
     Sent(Pin pin, Window& window, std::uint64_t length)
         : copy(std::move(pin)), charge(window, length) {}
 
@@ -155,6 +154,9 @@ class Sender final : private Server {
     Outlet(Sender& sender, PeerId id)
         : peer(id),
           spilled(sender.spill_buffers_, [&sender, this] { sender.turns_.join(*this); }) {}
+    Outlet(const Outlet&) = delete;
+    Outlet& operator=(const Outlet&) = delete;
+    ~Outlet() { unacknowledged.clear_and_dispose(Pool<Sent>::Deleter()); }
 
     bool has(std::uint8_t stripe) const { return stripe == 0 || stripes.test(stripe); }
     void pop_grant();
@@ -168,7 +170,7 @@ class Sender final : private Server {
     std::size_t striped_grants = 0;          // Void if there are no `stripes`.
     std::optional<std::size_t> grant_limit;  // What the peer was last told.
     SpillBuffers::Reader spilled;
-    std::list<Sent> unacknowledged;  // On all connections, oldest first.
+    boost::intrusive::list<Sent> unacknowledged;  // Owned. On all connections, oldest first.
     QueueLimit queue_limit;
     Distance distance;
     std::uint64_t acknowledged_bytes = 0;
@@ -211,6 +213,7 @@ class Sender final : private Server {
   Time last_sent_;
   Time next_pings_ = kNever;
   RoundRobin<Outlet> turns_;
+  Pool<Sent> pool_;
   StableMap<PeerId, Outlet> outlets_;
   // Their next block waits for the end of a lull.
   std::vector<PeerId> in_lull_;
