@@ -64,11 +64,13 @@ std::optional<SortedPairs::Pair> SortedPairs::at_least(const Pair& pair) const {
   const auto least = [](const std::optional<Pair>& a, const std::optional<Pair>& b) {
     return a && b ? std::min(a, b) : std::max(a, b);
   };
-  return least(least(narrow_.at_least(pair), wide_.at_least(pair)), latest_ >= pair ? latest_ : std::nullopt);
+  return least(least(narrow_.at_least(pair), wide_.at_least(pair)),
+               latest_ >= pair ? latest_ : std::nullopt);
 }
 
 std::optional<SortedPairs::Pair> SortedPairs::below(const Pair& pair) const {
-  return std::max({narrow_.below(pair), wide_.below(pair), latest_ < pair ? latest_ : std::nullopt});
+  return std::max(
+      {narrow_.below(pair), wide_.below(pair), latest_ < pair ? latest_ : std::nullopt});
 }
 
 void SortedPairs::insert(const Pair& pair) {

@@ -9,12 +9,6 @@ namespace {
 // The most that a peer which started late, or stalled, may catch up by: about one window.
 constexpr std::int64_t kMostOwed = 2 * kMiB;
 
-// One reader in this many is served here and becomes the new relay, so that no relay is swamped in
-// turn.
-constexpr std::uint32_t kReadersForRelay = 32;
-constexpr std::size_t kMostDemands = 65536;
-constexpr std::uint64_t kLeastCost = 4 * kKiB;  // A packet is worth this much copying.
-
 // While the shared queue is full, this many of the peers that wait are pinged at a time.
 constexpr std::size_t kPingedAtOnce = 8;
 constexpr Duration kBeforeFirstPings = std::chrono::milliseconds(10);
@@ -28,38 +22,6 @@ bool can_serve(const Copy* copy, const wire::Grant& grant) {
 bool is_served_in_place(const Copy& copy) { return copy.is_visible() && copy.is_in_memory(); }
 
 }  // namespace
-
-std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy) {
-  if (!copy.was_sent()) return std::nullopt;
-  if (!demands_.contains(copy.id) && !has_room()) return std::nullopt;
-  Demand& demand = demands_[copy.id];
-  demand.last_request = context_.ticks;
-  pressure_ += std::max(copy.size, kLeastCost);
-  if (!copy.layout().is_small()) return demand.requests++ > 0 ? std::optional(kSelf) : std::nullopt;
-  const PeerId relay = demand.relay;
-  if (relay == kSelf || relay == reader || detector_.is_suspect(relay)) return std::nullopt;
-  if (pressure_ < context_.settings.swamped_bytes) return std::nullopt;
-  return ++demand.requests % kReadersForRelay == 0 ? std::nullopt : std::optional(relay);
-}
-
-bool Referrals::has_room() {
-  if (demands_.size() < demands_.max_load()) return demands_.size() < kMostDemands;
-  const std::uint64_t doubled = 2 * demands_.bucket_count() * sizeof(*demands_.begin());
-  return heap_.take(doubled, HeapBudget::Use::kOptional);
-}
-
-void Referrals::on_delivered(PeerId reader, const Copy& copy) {
-  if (idle()) return;
-  if (Demand* demand = find_in(demands_, copy.id)) demand->relay = reader;
-}
-
-void Referrals::tick() {
-  boost::unordered::erase_if(demands_, [this](const auto& entry) {
-    return context_.ticks - entry.second.last_request > kAskAfter;
-  });
-  shrink_if_sparse(demands_);
-  pressure_ = idle() ? 0 : pressure_ / 2;
-}
 
 void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duration interval) {
   constexpr Duration kShortest = std::chrono::microseconds(100);  // Keeps the ratio finite.
@@ -129,7 +91,7 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   // others.
   const bool fits = express_.is_under_ceiling(grant.length + (Budget::kSmallest / 2));
   if (!fits || !express_.has_room()) return false;
-  if (grant.length > kLeastCost && (is_held_ || shared_queue_.is_full())) return false;
+  if (grant.length > kPacketCost && (is_held_ || shared_queue_.is_full())) return false;
   Copy* copy = store_.find(grant.object);
   if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
   const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size() - outlet.striped_grants);
@@ -143,7 +105,8 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
 }
 
 bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
-  const auto relay = grant.referable != 0 ? referrals_.relay_for(reader, copy) : std::nullopt;
+  const auto relay =
+      grant.referable != 0 ? referrals_.relay_for(reader, copy, window_.size()) : std::nullopt;
   if (!relay) return false;
   // It must arrive ahead of the piece.
   peers_.send(stripe_to(reader, grant.stripe),

@@ -14,45 +14,12 @@
 #include "transfer/leads.h"
 #include "transfer/leases.h"
 #include "transfer/peers.h"
+#include "transfer/referrals.h"
 #include "transfer/shared_queue.h"
 #include "transfer/spill_buffers.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
-
-// Spares the holder of popular small objects. While the holder is swamped with requests for objects
-// that it has served before, it refers each reader to the node that it last gave that object to.
-//
-// A referral is only a hint. If the other node cannot help, the reader comes back and is not
-// referred again. The reader of a large object goes to that object's swarm instead.
-class Referrals {
- public:
-  Referrals(const Context& context, const Detector& detector, HeapBudget& heap)
-      : context_(context), detector_(detector), heap_(heap) {}
-
-  // The node to refer this reader to, or nothing if the reader should be served here. For a large
-  // object it is kSelf, which stands for that object's own swarm.
-  std::optional<PeerId> relay_for(PeerId reader, const Copy& copy);
-  void on_delivered(PeerId reader, const Copy& copy);
-
-  void tick();
-  bool idle() const { return demands_.empty(); }
-
- private:
-  struct Demand {
-    PeerId relay = kSelf;
-    std::uint32_t requests = 0;
-    Ticks last_request = 0;
-  };
-
-  bool has_room();
-
-  const Context& context_;
-  const Detector& detector_;
-  HeapBudget& heap_;
-  Map<ObjectId, Demand> demands_;  // An object that is read once has none.
-  std::uint64_t pressure_ = 0;     // The bytes asked for again. It halves at each tick.
-};
 
 // Holds a connection's unacknowledged payload to what it delivers between two probes. Probes
 // share the network's queues with that payload, and a window that suits any usual link would take

@@ -138,7 +138,8 @@ std::optional<std::uint32_t> Swarm::choose_unit(Source& source) {
   }
   const std::uint32_t next = source.run_end;
   // With no neighbour to differ from, a list is cheapest to take in order.
-  const bool goes_on = source.run_bytes > 0 || (is_shared() && sources_.size() == 1 && next > 0 && next < data_units());
+  const bool goes_on = source.run_bytes > 0 ||
+                       (is_shared() && sources_.size() == 1 && next > 0 && next < data_units());
   if (goes_on && picker_.is_wanted(next) && source.has.test(next)) return next;
   const auto unit = picker_.pick(source.has, tools_.context.random);
   if (!unit) ask_for_more(source);
