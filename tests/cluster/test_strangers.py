@@ -51,6 +51,11 @@ def read_to_end(connection: socket.socket) -> bytes:
     return heard
 
 
+def counters(store) -> dict:
+    """All but the heap, which any connection changes for a moment."""
+    return {key: value for key, value in store.stats().items() if key != "heap_bytes"}
+
+
 def say_to(node, said: bytes) -> bytes:
     with socket.create_connection(split_name(node.name)) as connection:
         with contextlib.suppress(ConnectionError):
@@ -102,13 +107,13 @@ def test_a_node_without_the_secret_learns_nothing_and_changes_nothing(start_clus
     ours, theirs = start_cluster(1), start_cluster(1, timeout=TIMEOUT)
     owner, outsider = ours.connect(), theirs.connect()
     ref = owner.put(b"confidential")
-    before = owner.stats()
+    before = counters(owner)
     for call in (outsider.get, outsider.free, outsider.locations):
         with pytest.raises(plasmid.Error, match="secret"):
             call(ref)
     with pytest.raises(plasmid.NodeUnreachable, match="secret"):
         outsider.scatter([b"planted"], [owner.node])
-    assert owner.stats() == before
+    assert counters(owner) == before
     assert owner.get(ref) == b"confidential"
 
 
@@ -125,12 +130,12 @@ def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed,
     )
     assert (b"confidential" in answered) != encrypt
     wait_until(lambda: owner.stats()["inflight_bytes"] == 0, "all is acknowledged")
-    before = owner.stats()
+    before = counters(owner)
 
     for length in (HELLO_BYTES, HELLO_BYTES + 32, len(recorded)):
         heard = say_to(testbed.nodes[0], recorded[:length])
         assert len(heard) <= ANSWER_BYTES and heard != answered[:ANSWER_BYTES]
-    assert owner.stats() == before
+    assert counters(owner) == before
     assert reader.get(owner.put(b"still linked")) == b"still linked"
     assert len(testbed.wires[1][0].streams) == 4  # The replays did not displace the real link.
 
@@ -153,10 +158,10 @@ def test_a_node_says_nothing_more_to_one_that_replays_an_answer(start_testbed):
 @pytest.mark.parametrize("start", [b"", b"PLSM", b"PLSM\1\0\0\0", b"GET / HTTP/1.1\r\n"])
 @plain_and_encrypted
 def test_garbage_gets_at_most_a_refusal(cluster, here, start):
-    before = here.stats()
+    before = counters(here)
     heard = say_to(cluster.nodes[0], start + random_bytes(64 * KIB))
     assert len(heard) <= ANSWER_BYTES and not any(heard[8:])
-    assert here.stats() == before
+    assert counters(here) == before
 
 
 @pytest.mark.parametrize("trickling", [False, True], ids=["idle", "trickling"])
