@@ -185,6 +185,7 @@ void Network::on_broken(Link& link) {
   const bool was_short_lived = os::now() - link.attached_at() < kShortLived;
   if (was_short_lived && !is_stripe(peer) && peers().address(peer) < settings_.self)
     resting_.insert(peer);
+  if (!was_short_lived) may_be_dying_.insert(peer);
   reset(peer, Cause::kReset);
 }
 
@@ -195,7 +196,9 @@ void Network::on_dial_failed(const Greeter::Endpoint& peer, Cause cause) {
   // Members start and stop at any time, so only a misfit is worth a line when nothing waits for it.
   const bool is_misfit = is_view_link(id) && !Failure{.cause = cause}.is_silence();
   if (!is_probe_link(id) || is_misfit) log_failure(peer_at(id), cause);
-  if (cause != Cause::kSilent) resting_.insert(id);
+  // A killed process closes its listener last, so the first dial is reset. The next is refused.
+  const bool tries_again = may_be_dying_.erase(id) > 0 && cause == Cause::kUnreachable;
+  if (cause != Cause::kSilent && !tries_again) resting_.insert(id);
   reset(id, cause);
 }
 

@@ -114,6 +114,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Set<PeerId> probe_links_;  // Those that are connected, and are closed when idle.
   Set<PeerId> resting_;      // The next dial to these waits for a tick.
   Set<PeerId> kept_alive_;
+  Set<PeerId> may_be_dying_;   // No dial has failed since a lasting connection broke.
   Set<PeerId> ended_moving_;   // See has_passed_large_packets().
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;
