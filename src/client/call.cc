@@ -12,8 +12,6 @@ bool has_pins(const wire::Message& reply) {
   return wire::Kinds<wire::Got, wire::Streamed>::include(reply);
 }
 
-tl::unexpected<Error> preempted() { return fail(ErrorCode::kCancelled, "it was preempted"); }
-
 }  // namespace
 
 Call::Call(Session& session) : session_(session) {}
@@ -24,7 +22,7 @@ Call::~Call() {
     return;
   }
   const std::lock_guard lock(session_.mutex_);
-  if (session_.calls_.erase(tag_) > 0 || is_preempted_) {
+  if (session_.calls_.erase(tag_) > 0 || is_scatter_) {
     if (!detached_) send_cancel();
   } else if (result_ && *result_ && !kept_pins_ && has_pins((*result_)->message())) {
     session_.unpin_all((*result_)->message());
@@ -45,12 +43,7 @@ bool Call::begin() {
     result_ = fail(session_.silence_error());
     return false;
   }
-  if (whole_ != nullptr && whole_->is_preempted_) {
-    result_ = preempted();
-    return false;
-  }
   if (tag_ == 0) tag_ = session_.next_tag_++;
-  is_preempted_ = false;
   result_.reset();
   kept_pins_ = false;
   session_.calls_.emplace(tag_, this);
@@ -86,24 +79,6 @@ void Call::settle(Result<Reply> result) {
   if (settled_) settled_->notify_all();
   for (os::Fiber* fiber : sleepers_) os::wake(*fiber);
   if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
-  if (is_scatter_ && *result_ && (*result_)->message().kind == wire::Done::kKind) on_preempted();
-}
-
-void Call::on_preempted() {
-  is_preempted_ = true;
-  boost::unordered::erase_if(session_.calls_, [this](const auto& entry) {
-    Call& part = *entry.second;
-    if (part.whole_ != this) return false;
-    part.settle(preempted());
-    part.send_cancel();
-    return true;
-  });
-}
-
-bool Call::is_preempted() const {
-  if (session_.is_inherited()) return false;
-  const std::lock_guard lock(session_.mutex_);
-  return is_preempted_;
 }
 
 void Call::ring() {

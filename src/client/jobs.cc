@@ -54,7 +54,8 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
                     .quota = options.quota,
                     .creator = options.detached ? OwnerId{} : session.owner(),
                     .creator_node = session.address(),
-                    .copies = static_cast<std::uint16_t>(copies)};
+                    .copies = static_cast<std::uint16_t>(copies),
+                    .made_at_ns = os::wall_clock_ns()};
   std::ranges::copy(label, job.label.begin());
   Deadline deadline(options.wait);
   Call call(session);

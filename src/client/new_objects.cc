@@ -166,6 +166,7 @@ std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
     if (!failure) continue;
     results[i] = fail(saving_.describe(failure, refs_[i].id));
     failed.push_back(refs_[i].id);
+    lacked_booking_ = lacked_booking_ || failure.cause == Cause::kNotBooked;
     if (failure.too_large != 0) too_large_[refs_[i].home] = failure.too_large * kGranule;
   }
   abandon(session_, failed);
@@ -227,7 +228,6 @@ void Replicator::ask_for_batch() {
   if (objects.empty()) return;
   Batch& batch = asked_.emplace_back(session_);
   batch.objects = std::move(objects);
-  if (scatter_ != nullptr) batch.call.make_part_of(*scatter_);
   const Duration age = std::min<Duration>(os::now() - deadline_.began(), std::chrono::days(1));
   const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
   batch.call.send(wire::Replicate{route_to(session_, owner), 0, saving_.copies, age_ms}, numbers);

@@ -83,6 +83,8 @@ class NewObjects {
     const auto found = too_large_.find(home);
     return found != too_large_.end() ? found->second : UINT64_MAX;
   }
+  // Whether a home has refused one for want of a booking.
+  bool lacked_booking() const { return lacked_booking_; }
 
  private:
   enum class Step : std::uint8_t { kNew, kDrafted, kSealed, kSettled };
@@ -95,6 +97,7 @@ class NewObjects {
   Saving saving_;
   Step step_ = Step::kNew;
   Map<Address, std::uint64_t> too_large_;
+  bool lacked_booking_ = false;
 };
 
 // Asks the owner of new objects to save each on `copies` nodes. An object that cannot be saved so
@@ -103,12 +106,8 @@ class NewObjects {
 class Replicator {
  public:
   Replicator(Session& session, std::span<Result<Ref>> made, const Saving& saving,
-             Deadline& deadline, const Call* scatter = nullptr)
-      : session_(session),
-        unasked_(made),
-        saving_(saving),
-        deadline_(deadline),
-        scatter_(scatter) {}
+             Deadline& deadline)
+      : session_(session), unasked_(made), saving_(saving), deadline_(deadline) {}
 
   // Gives the call that settle_oldest() would wait for, or null when all is done.
   Call* ask_for_more();
@@ -129,7 +128,6 @@ class Replicator {
   std::span<Result<Ref>> unasked_;
   const Saving& saving_;
   Deadline& deadline_;
-  const Call* scatter_;  // That the requests are part of.
   std::deque<Batch> asked_;
   std::vector<ObjectId> failed_;
   std::optional<Error> stopped_;

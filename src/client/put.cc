@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/layout.h"
 #include "client/client_state.h"
+#include "client/home_share.h"
 #include "client/new_objects.h"
 #include "client/object_writer.h"
 #include "client/scatter_order.h"
@@ -27,8 +28,8 @@ constexpr std::uint64_t kLargestReserve = 256 * kMiB;
 constexpr std::uint64_t kMostStagedAhead = 16 * kMiB;
 // A scatter whose destination has stalled must leave other scatters most of wire::kMostBacklog.
 constexpr std::size_t kMostUnsaved = 64 * kMostInBatch;
-// After so many, a call waits like any other, so that others cannot starve it.
-constexpr int kMostPreemptions = 16;
+// A booked attempt fails only if a node or the worker stalls, or a connection breaks.
+constexpr int kMostAttempts = 16;
 
 // Saves one call's buffers a batch at a time. Buffers for other nodes are staged in this node's
 // store and take no more than `reserve_` of it, so a scatter can be larger than the store.
@@ -58,7 +59,7 @@ class BatchWriter {
     patience_ = patience;
     do {
       if (!save_all()) return std::nullopt;
-    } while (start_again_if_preempted());
+    } while (start_again_with_booking());
     unclaimed_.claim(results_);
     return std::move(results_);
   }
@@ -90,7 +91,8 @@ class BatchWriter {
       if (must_pause_for(sealed_.front().objects->call())) return false;
       settle(sealed_.begin());
     }
-    if (!replicator_) replicator_.emplace(session_, results_, saving_, deadline_, &watch_);
+    if (must_start_again_) return true;
+    if (!replicator_) replicator_.emplace(session_, results_, saving_, deadline_);
     while (Call* oldest = replicator_->ask_for_more()) {
       if (must_pause_for(*oldest)) return false;
       replicator_->settle_oldest();
@@ -98,61 +100,58 @@ class BatchWriter {
     return true;
   }
 
-  // A preemption fails all that was unfinished. Of the rest, only what takes no room here is kept.
-  // A call that has had its StoreFull neither waits for that room again, nor begins a third time.
-  bool start_again_if_preempted() {
-    const auto is_cancelled = [](const Result<Ref>& result) {
-      return !result && result.error().code == ErrorCode::kCancelled;
-    };
-    if (!watch_.is_preempted() || std::ranges::none_of(results_, is_cancelled)) return false;
-    const bool was_full = stopped_ && stopped_->code == ErrorCode::kStoreFull;
-    is_final_.resize(results_.size());
+  // The call must not wait for room while it holds any, so it gives all of it back.
+  bool start_again_with_booking() {
+    if (!std::exchange(must_start_again_, false)) return false;
     std::vector<ObjectId> undone;
-    for (std::size_t index = 0; const Result<Ref>& result : results_) {
-      is_final_[index] = result ? result->home != session_.address() && saving_.copies == 1
-                                : was_full && result.error().code == ErrorCode::kStoreFull;
-      if (!is_final_[index++] && result) undone.push_back(result->id);
+    for (const Result<Ref>& result : results_) {
+      if (result) undone.push_back(result->id);
     }
     abandon(session_, undone);
-    preemptions_ = was_full ? kMostPreemptions : preemptions_ + 1;
     backlog_ = ScatterOrder(homes_);
     kept_here_ = 0;
+    full_homes_.clear();
     stopped_.reset();
-    replicator_.reset();
     send_scatter();
     return true;
   }
 
-  // Has the node watch all destinations from the start, so that several failed ones cost one
-  // timeout together, even while the store has no room. A put says how much room it will need.
-  void send_scatter() {
-    std::vector<Address> others = backlog_.homes();
-    std::erase(others, session_.address());
-    const std::uint64_t bytes_here = bytes_if_several_batches();
-    if (others.empty() && bytes_here == 0 && saving_.copies == 1) return;
-    watch_.send(wire::Scatter{0, bytes_here, preemptions_ < kMostPreemptions ? 1U : 0U}, others);
-  }
-
-  // The room for the objects that stay here. If some do, the others need room for one batch.
-  std::uint64_t bytes_if_several_batches() const {
-    if (homes_.size() == 1) return 0;
-    std::uint64_t bytes = 0;
-    std::uint64_t to_stage = 0;
-    for (std::size_t index = 0; index < homes_.size(); ++index) {
-      // Those that can never fit ask for no room.
-      const std::uint64_t more = sources_.footprint(index);
-      if (more > capacity_) continue;
-      if (homes_[index] != session_.address()) {
-        to_stage = std::max({to_stage, more, std::min(to_stage + more, largest_batch())});
-      } else if (bytes + more <= capacity_ + session_.spill_bytes()) {
-        bytes += more;
-      }
+  // A node has refused objects for want of a booking. Gives the error to report for them.
+  Error on_not_booked(const Error& error) {
+    if (watch_.is_settled()) {
+      const auto refusal = watch_.wait(deadline_);
+      return refusal ? error : refusal.error();
     }
-    if (bytes > 0) bytes += to_stage;
-    return homes_.size() > kMostInBatch || bytes > largest_batch() ? bytes : 0;
+    if (attempts_ < kMostAttempts && !stopped_) {
+      must_start_again_ = true;
+      stopped_ = error;
+    }
+    return error;
   }
 
-  std::uint64_t largest_batch() const { return std::min(kLargestBatch, reserve_ / 4); }
+  // Has the node book the call's room. It also watches all destinations from the start, so that
+  // several failed ones cost one timeout together, even while the store has no room.
+  void send_scatter() {
+    using enum wire::Scatter::Booking;
+    wire::Scatter scatter{.tag = 0,
+                          .booking = attempts_++ == 0 ? kIfLarge : kAlways,
+                          .copies = saving_.copies,
+                          .connected_at_ns = session_.connected_at_ns(),
+                          .began_at_ns = began_at_ns_,
+                          .job = saving_.job};
+    std::vector<wire::HomeShare> shares;
+    backlog_.for_each_run([&](const Address& home, std::span<const std::size_t> indexes) {
+      if (!failed_homes_.contains(home))
+        shares.push_back(share_of(session_, home, sources_, indexes, largest_batch(), scatter));
+    });
+    if (stopped_ || shares.empty()) return;
+    const bool is_local = shares.size() == 1 && shares[0].home == session_.address();
+    const bool is_one_batch =
+        homes_.size() == 1 || (homes_.size() <= kMostInBatch && shares[0].bytes <= largest_batch());
+    if (!is_local || !is_one_batch || saving_.copies > 1) watch_.send(scatter, shares);
+  }
+
+  std::uint64_t largest_batch() const { return std::min(kLargestBatch, reserve_ / 8); }
 
   // A call that is interrupted, or whose node is silent, goes on to its waits, which fail at once.
   bool may_pause() {
@@ -189,7 +188,6 @@ class BatchWriter {
     batch.indexes.reserve(likely_batch_size_);
     for (; !backlog_.empty() && refs.size() < kMostInBatch; backlog_.pop_front()) {
       const std::size_t index = backlog_.front();
-      if (!is_final_.empty() && is_final_[index]) continue;
       const std::uint64_t bytes = sources_.footprint(index);
       if (!refs.empty() && batch.bytes + bytes > largest_batch()) break;
       if (auto worth_trying = check_hopeless(homes_[index], bytes); !worth_trying) {
@@ -203,7 +201,6 @@ class BatchWriter {
     }
     likely_batch_size_ = refs.size() * 9 / 8;
     batch.objects = std::make_unique<NewObjects>(session_, std::move(refs), saving_);
-    batch.objects->call().make_part_of(watch_);
     return batch;
   }
 
@@ -267,6 +264,7 @@ class BatchWriter {
     const auto offsets = batch.objects->wait_for_room(deadline_);
     if (!offsets) return fail(offsets.error());
     if (const Failure& failure = offsets->front().failure) {
+      if (failure.cause == Cause::kNotBooked) return fail(on_not_booked(not_sent(failure)));
       give_up_on(failure.node, not_sent(failure));
       return {};
     }
@@ -335,6 +333,7 @@ class BatchWriter {
         give_up_on(homes_[index], saved[i].error());
       }
       if (!saved[i] && saved[i].error().code == ErrorCode::kStoreFull) {
+        if (batch.objects->lacked_booking()) saved[i] = fail(on_not_booked(saved[i].error()));
         const Address& home = homes_[index];
         note_full(home, std::min(sources_.footprint(index), batch.objects->too_large_for(home)),
                   saved[i].error());
@@ -377,8 +376,9 @@ class BatchWriter {
   Map<Address, std::pair<std::uint64_t, Error>> full_homes_;
   std::vector<Result<Ref>> results_;
   std::optional<Replicator> replicator_;
-  int preemptions_ = 0;
-  std::vector<bool> is_final_;  // Results that outlast the last preemption, if there was one.
+  const std::int64_t began_at_ns_ = os::wall_clock_ns();
+  int attempts_ = 0;
+  bool must_start_again_ = false;
 };
 
 // Returns nothing if the node declines. The caller then uses Allocate and Seal, which can wait for

@@ -56,11 +56,12 @@ class ScatterOrder {
     --runs_.front().first;
   }
 
-  std::vector<Address> homes() const {
-    std::vector<Address> all;
-    all.reserve(runs_.size());
-    for (const Run& run : runs_) all.push_back(home_at(run.first));
-    return all;
+  // Calls `visit` with each run's home and buffers.
+  template <class Visit>
+  void for_each_run(Visit visit) const {
+    for (const Run& run : runs_) {
+      visit(home_at(run.first), std::span(order_).subspan(run.first, run.end - run.first));
+    }
   }
 
   // Sends the homes before the first that `is_ready` to the back. False if none is ready.

@@ -26,6 +26,7 @@
 #include "os/fork.h"
 #include "os/process.h"
 #include "os/unix_socket.h"
+#include "os/wall_clock.h"
 #include "owner/directory.h"
 #include "wire/codec.h"
 #include "wire/dataset_messages.h"
@@ -49,6 +50,7 @@ class Session final : private os::ForkObserver {
   std::shared_ptr<const PeerList> peers() const;
   const Address& address() const { return greeting_.welcome.self.node; }
   uid_t node_user() const { return greeting_.user; }
+  std::int64_t connected_at_ns() const { return connected_at_ns_; }
   OwnerId owner() const { return greeting_.welcome.self.owner; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }
@@ -148,6 +150,7 @@ class Session final : private os::ForkObserver {
   StoreMemory memory_;
   SessionSocket socket_;
 
+  const std::int64_t connected_at_ns_ = os::wall_clock_ns();
   mutable std::mutex mutex_;
   wire::Inbox inbox_{wire::kLargestWorkerMessage};
   os::SendQueue outbox_;
@@ -308,10 +311,6 @@ class Call {
   void mark_unhurried() { is_unhurried_ = true; }
   // The caller has taken over the pins of this reply.
   void keep_pins() { kept_pins_ = true; }
-  // This call fails with kCancelled when the node preempts `scatter`, which must outlast it.
-  void make_part_of(const Call& scatter) { whole_ = &scatter; }
-  // For a wire::Scatter. It stays so until it is sent again.
-  bool is_preempted() const;
 
  private:
   friend class Session;
@@ -329,7 +328,6 @@ class Call {
   };
 
   bool begin();
-  void on_preempted();
   Silence resume_silence() const;
   void settle(Result<Reply> result);
   Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
@@ -349,10 +347,8 @@ class Call {
   bool is_unhurried_ = false;
   bool is_throttled_ = false;
   bool kept_pins_ = false;
-  bool is_scatter_ = false;
+  bool is_scatter_ = false;  // It outlasts its answer.
   bool may_be_dataset_put_ = false;
-  bool is_preempted_ = false;
-  const Call* whole_ = nullptr;
   std::optional<Result<Reply>> result_;
   // The Wait::ready callbacks to run when the call is settled.
   std::map<Waiter, std::function<void()>> listeners_;

@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "core/jobs/jobs.h"
 #include "core/owner_request.h"
-#include "core/preemption.h"
 #include "core/store_full.h"
 #include "wire/dataset_messages.h"
 
@@ -51,6 +50,7 @@ Core::~Core() = default;
 Time Core::deadline_of_work() const {
   if (tools_.pace.has_work()) return context_.now;
   return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
+                   transfer_.bookings().deadline(), tools_.call_bookings.deadline(),
                    jobs_->deadline(), layer_ ? layer_->deadline() : kNever});
 }
 
@@ -75,13 +75,10 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (!is_probe_link(link)) {
     if (wire::ToOwnerKinds::include(message)) return forward_to_owner(link, message);
     if (on_owner_answer(message)) return true;
+    if (wire::BookingKinds::include(message)) return on_booking_message(link, message);
   }
   if (!transfer_.on_message(link, message)) return false;
   if (message.kind == wire::AskAgain::kKind) ask_owners_again(peer);
-  if (const auto waiting = message.as<wire::Waiting>()) {
-    const auto offers = transfer_.pushes().origin_of(peer, *waiting);
-    if (offers) break_deadlock_with(tools_, peer, *offers);
-  }
   if (message.kind == wire::Stored::kKind) {
     for_each_member(find_or_make(tools_.holder_probes, peer), std::mem_fn(&HolderProbe::on_stored));
   }
@@ -91,6 +88,14 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
                     [&](HolderProbe& probe) { probe.on_pong(Time(Duration(pong->sent))); });
   }
   return true;
+}
+
+bool Core::on_booking_message(PeerId peer, const wire::Message& message) {
+  const wire::Cases cases{
+      [&](const wire::Book& book) { return transfer_.bookings().on_book(peer, book); },
+      [&](const wire::In<wire::Booked>& booked) { tools_.call_bookings.on_answer(peer, booked); },
+  };
+  return wire::BookingKinds::dispatch(message, cases);
 }
 
 // False unless the message is an owner's answer to an OwnerRequest.
@@ -188,6 +193,7 @@ void Core::on_reset(PeerId link, Cause cause) {
   transfer_.on_reset(link, cause);
   if (is_probe_link(link)) return;
   ask_owners_again(link);
+  tools_.call_bookings.on_reset(link);
   jobs_->on_reset(link, cause);
   if (layer_) layer_->on_reset(transfer_.peers().address(link), cause);
   for (auto& [id, worker] : workers_) {
@@ -277,8 +283,8 @@ void Core::flush() {
 }
 
 bool Core::needs_ticks() const {
-  return transfer_.needs_ticks() || !admission_.idle() || !spill_file_.idle() ||
-         !tools_.throttles.empty() || !tools_.guards.idle();
+  return transfer_.needs_ticks() || !admission_.idle() || !transfer_.bookings().idle() ||
+         !spill_file_.idle() || !tools_.throttles.empty() || !tools_.guards.idle();
 }
 
 void Core::tick() {
@@ -291,9 +297,7 @@ void Core::tick() {
   }
   spill_file_.tick(context_.length_of(2));
   restorer_.tick();
-  // A put that yields has until the next tick to free its room.
-  const bool has_yielded = transfer_.has_calls_waiting_for_room() && yield_to_senders(tools_);
-  if (!has_yielded) admission_.expire();
+  admission_.expire();
   for (Ticking& request : tools_.ticking) request.tick();
 }
 
@@ -301,21 +305,21 @@ void Core::tick() {
 bool Core::flush_transfers() {
   transfer_.flush_arrivals();
   spiller_.flush();
+  for (const Bookings::Refusal& refusal : transfer_.bookings().flush()) {
+    ++context_.errors.refusals_for_room;
+    transfer_.peers().send(refusal.to, refusal.answer, not_booked(tools_, refusal).message);
+  }
+  tools_.call_bookings.flush();
   const bool admitted = admission_.admit_waiting();
   const std::uint64_t releases = store_.releases();
   if (const auto shortfall = admission_.take_shortfall()) transfer_.give_way(shortfall->lacking);
-  if (const auto stall = admission_.take_stall()) on_stall(*stall);
+  // Streams hold what they have read ahead, and their callers may be waiting for a stalled call.
+  if (const auto stall = admission_.take_stall(); stall && stall->awaits_pins) {
+    for_each_member(tools_.streams, std::mem_fn(&StreamRequest::give_back));
+  }
   restorer_.flush();
   return transfer_.flush() || admitted || store_.releases() != releases ||
          store_.has_freed_spill_ranges();
-}
-
-// Asks for the room that is held by those who may themselves be waiting for the stalled call.
-void Core::on_stall(const Admission::Stall& stall) {
-  if (stall.awaits_pins) for_each_member(tools_.streams, std::mem_fn(&StreamRequest::give_back));
-  break_local_deadlock(tools_);
-  // A node that offers nothing is part of no cycle.
-  if (transfer_.pushes().queued() > 0) transfer_.tell_of_stall();
 }
 
 // A breach of the protocol is ignored: it can come only from a local owner, and harms only that
@@ -337,7 +341,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"store_moved_bytes", admission_.moved_bytes()},
           {"heap_bytes", heap_.used()},
           {"heap_limit_bytes", heap_.limit()},
-          {"waiting_for_room", admission_.waiting()},
+          {"waiting_for_room", admission_.waiting() + transfer_.bookings().waiting()},
           {"spill_limit_bytes", spill_file_.limit()},
           {"spilled_bytes", spill_file_.used()},
           {"spill_failures", spill_file_.failures()},

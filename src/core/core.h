@@ -167,7 +167,7 @@ class Core {
   void on_new_roster();
   void tick();
   bool flush_transfers();
-  void on_stall(const Admission::Stall& stall);
+  bool on_booking_message(PeerId peer, const wire::Message& message);
   bool on_owner_answer(const wire::Message& message);
   void note_incarnation(PeerId peer, const wire::Message& message);
   void send_owners(OwnerId worker, wire::Tag tag);

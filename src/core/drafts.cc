@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/long_calls.h"
+#include "core/scatter.h"
 #include "core/store_full.h"
 
 namespace plasmid {
@@ -47,17 +47,19 @@ std::vector<Reservation> Drafts::take_rooms() {
 }
 
 void Drafts::start() {
-  auto* scatter = worker_.find_request<Scatter>(scatter_);
-  if (scatter != nullptr && !scatter->add(*this)) return;
   if (needed_ > store_.capacity()) return reject_as_full(needed_);
   // The seal enforces the quota. This early check saves writing objects of which none could fit.
   const std::uint64_t least = sizes_.empty() ? 0 : std::ranges::min(sizes_);
   if (!staged_ && !store_.is_within_quota(worker_.id(), least)) {
     return reject(over_quota(worker_.tools(), worker_.id(), least));
   }
-  if (scatter != nullptr && scatter->has_just_restarted()) {
-    return admission_.queue(*this, Admission::Rank::kStaging);
-  }
+  auto* scatter = worker_.find_request<Scatter>(scatter_);
+  scatter != nullptr ? scatter->add(*this) : ask_for_extents(false);
+}
+
+void Drafts::ask_for_extents(bool is_booked) {
+  waits_for_booking_ = false;
+  if (is_booked) transfer_.bookings().charge(charge_, staying_bytes());
   if (staged_) return admission_.submit(*this, Admission::Rank::kStaging);
   admission_.submit_for_worker(*this, needed_);
 }
@@ -65,6 +67,7 @@ void Drafts::start() {
 // Staged drafts must leave as much memory obtainable as staging takes. If staging could fill the
 // store, two nodes that scatter to each other would have no room to receive. But stalled calls can
 // take all of that share, so one that is sending nothing need leave only a third for a small batch.
+// A call books room to stage one batch. Its further batches must leave all that is booked.
 std::uint64_t Drafts::wanted(const Scatter* scatter) const {
   constexpr std::uint64_t kSmallShare = 16;
   const std::uint64_t to_save = some_stay_ ? admission_.with_headroom(needed_) : needed_;
@@ -72,7 +75,9 @@ std::uint64_t Drafts::wanted(const Scatter* scatter) const {
   if (!staged_ || staged == 0) return to_save;
   const bool is_favoured =
       scatter != nullptr && !scatter->is_sending() && needed_ <= store_.capacity() / kSmallShare;
-  return std::max(to_save, (is_favoured ? staged / 3 : staged) + 2 * needed_);
+  const bool is_further = scatter != nullptr && !scatter->is_first(*this);
+  return std::max({to_save, (is_favoured ? staged / 3 : staged) + 2 * needed_,
+                   is_further ? transfer_.bookings().booked_memory() + needed_ : 0});
 }
 
 Allocated Drafts::try_allocate() {
@@ -80,9 +85,11 @@ Allocated Drafts::try_allocate() {
   set_alignment(page_size_);
   if (admission_.with_headroom(needed_ + page_size_) > admission_.obtainable_within_limit())
     set_alignment(kGranule);
-  auto* scatter = worker_.find_request<Scatter>(scatter_);
-  const std::uint64_t bytes =
-      std::max(wanted(scatter), scatter != nullptr ? scatter->wanted(needed_) : 0);
+  Bookings& bookings = transfer_.bookings();
+  if (const std::uint64_t lacking = charge_ ? 0 : bookings.overdraft(needed_)) {
+    return short_of_bytes(lacking);
+  }
+  const std::uint64_t bytes = wanted(worker_.find_request<Scatter>(scatter_));
   if (bytes > store_.obtainable()) return short_of_bytes(bytes - store_.obtainable());
   // The entries are made at the seal. A staged object also takes a place in a push.
   const std::uint64_t for_pushes = staged_ ? sizes_.size() * kBytesInPush : 0;
@@ -105,7 +112,7 @@ Allocated Drafts::try_allocate() {
   spaces_ = std::move(spaces);
   for (const Reservation& space : spaces_) worker_.note_use_of(space.extent(), true);
   if (some_stay_) largest_.emplace(store_, Layout(std::ranges::max(sizes_)).footprint());
-  if (scatter != nullptr) scatter->on_allocated(needed_ - std::min(needed_, staged_bytes_));
+  bookings.charge(charge_, staying_bytes());
   for_seal_.emplace(worker_.tools().heap.promised(),
                     for_pushes + sizes_.size() * (Store::kCopyBytes + Store::kIndexBytes));
   wire::append(outbox(), wire::Done{tag_}, offsets);
@@ -123,8 +130,7 @@ Time Drafts::since() const {
 }
 
 bool Drafts::give_up() {
-  const auto* scatter = worker_.find_request<Scatter>(scatter_);
-  reject_as_full(std::max(needed_, scatter != nullptr ? scatter->wanted(needed_) : 0));
+  reject_as_full(needed_);
   return true;
 }
 
@@ -190,7 +196,7 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
 }
 
 Request::Pending Drafts::pending() const {
-  if (AllocationRequest::is_linked())
+  if (waits_for_room())
     return {staged_ ? "scatter" : "put", {WaitReason::Kind::kRoom}, sizes_.size()};
   return {.draft_bytes = needed_};
 }

@@ -12,6 +12,8 @@
 
 namespace plasmid {
 
+class Scatter;
+
 class Drafts final : public Request,
                      public AllocationRequest,
                      public Renewal,
@@ -27,7 +29,13 @@ class Drafts final : public Request,
   Allocated try_allocate() override;
   bool give_up() override;
 
-  bool waits_for_room() const { return ListHook<AllocationRequest>::is_linked(); }
+  // A scatter's batch first waits for the call's booking, and may then be counted against it.
+  void ask_for_extents(bool is_booked);
+  bool waits_for_booking() const { return waits_for_booking_; }
+  bool waits_for_extents() const { return ListHook<AllocationRequest>::is_linked(); }
+  bool waits_for_room() const { return waits_for_booking() || waits_for_extents(); }
+  std::uint64_t staged_bytes() const { return std::min(needed_, staged_bytes_); }
+  std::uint64_t staying_bytes() const { return needed_ - staged_bytes(); }
   void refuse(const Failure& failure);
   // When the worker's call began. In a scatter, that is earlier than this request.
   Time since() const;
@@ -43,6 +51,7 @@ class Drafts final : public Request,
   std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
 
  private:
+  void on_answered() override { waits_for_booking_ = false; }
   std::uint64_t wanted(const Scatter* scatter) const;
   void set_alignment(std::uint64_t alignment);
   std::vector<Reservation> take_rooms();
@@ -55,7 +64,9 @@ class Drafts final : public Request,
   std::uint64_t staged_bytes_;
   bool staged_;
   bool some_stay_;  // As primaries of this node.
+  bool waits_for_booking_ = true;
   std::uint64_t needed_ = 0;
+  Bookings::Charge charge_;
   std::vector<Reservation> spaces_;
   std::optional<Reservation> second_room_;  // See wire::Renew.
   std::optional<ExpectedPrimary> largest_;

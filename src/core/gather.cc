@@ -69,6 +69,7 @@ void Gather::ask_for_room() {
     stage_ = Stage::kOver;
     return reject(no_room(worker_.tools(), bytes_));
   }
+  if (!is_all_here) transfer_.bookings().tenants().note_read(targets_.back().ref.id.owner, bytes_);
   stage_ = Stage::kInLine;
   is_all_here ? admission_.submit_local_read(*this, unpinned_bytes, shared_bytes)
               : admission_.submit_for_worker(*this, bytes_);

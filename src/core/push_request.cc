@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/long_calls.h"
+#include "core/scatter.h"
 
 namespace plasmid {
 namespace {

@@ -12,7 +12,7 @@
 namespace plasmid {
 namespace {
 
-constexpr std::size_t kNamed = 3;
+constexpr std::size_t kNamed = 8;
 
 using Amounts = std::vector<std::pair<std::uint64_t, OwnerId>>;
 
@@ -89,6 +89,31 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
           "hold {}.{}{} {}",
           format_size(needed), node, format_size(store.capacity()), format_size(store.idle_bytes()),
           format_size(store.pinned_bytes()), staged, holders(tools), state_of_disk(tools))};
+}
+
+Error not_booked(const WorkerTools& tools, const Bookings::Refusal& refusal) {
+  const std::string node = tools.context.settings.self.to_string();
+  const std::string share = format_size(refusal.bytes);
+  const std::string store = format_size(tools.store.capacity());
+  std::string why;
+  if (refusal.answer.answer == wire::Booked::Answer::kNeverFits) {
+    why = fmt::format(
+        "this call's {} for {} can never fit in its store of {}; spread the objects "
+        "over more nodes, or give it a larger --store.",
+        share, node, store);
+  } else if (refusal.answer.answer == wire::Booked::Answer::kDeadlocked) {
+    why = fmt::format(
+        "no room for {} on {}: the jobs that fill its {} are all waiting for more, and "
+        "this is the youngest. End it or free its objects, so that the others can "
+        "finish, and then run it again.",
+        share, node, store);
+  } else {
+    why = fmt::format(
+        "no room for {} on {} within --full-timeout; free objects or end jobs. Of "
+        "its {}, primary copies hold {}, and {} is kept for other jobs' readers.",
+        share, node, store, format_size(refusal.held), format_size(refusal.for_readers));
+  }
+  return {ErrorCode::kStoreFull, fmt::format("{}{} {}", why, holders(tools), state_of_disk(tools))};
 }
 
 Error no_heap(const WorkerTools& tools) {

@@ -9,6 +9,7 @@
 namespace plasmid {
 
 Error no_room(const WorkerTools& tools, std::uint64_t needed);
+Error not_booked(const WorkerTools& tools, const Bookings::Refusal& refusal);
 Error no_heap(const WorkerTools& tools);
 Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog);
 Error too_many_abandoned(const WorkerTools& tools, PeerId to);

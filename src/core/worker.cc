@@ -9,6 +9,7 @@
 #include "core/long_calls.h"
 #include "core/owner_request.h"
 #include "core/push_request.h"
+#include "core/scatter.h"
 #include "core/store_full.h"
 #include "core/stream.h"
 
@@ -142,7 +143,7 @@ bool Worker::on_repair_request(const wire::Message& message) {
             owner_->add_holder(to);
             return wire::is_placement(place.keep) &&
                    start_push(place.tag, place.items, to, place.keep,
-                              {place.follows_loss != 0, place.is_for_put != 0});
+                              {place.follows_loss != 0, place.is_for_put != 0, 0});
           },
           [&](const wire::In<wire::Replicate>& request) {
             return request.items.size() <= wire::kMostItems &&
@@ -193,8 +194,10 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
     return false;
   }
   if (refuse_if_draining(put.tag, std::span(&ref, 1))) return true;
-  const Pin copy =
-      tools_.admission.can_spare(ref.size) ? tools_.store.add_whole(ref, put.items) : Pin();
+  const bool is_unbooked = tools_.transfer.bookings().overdraft(Layout(ref.size).footprint()) == 0;
+  const Pin copy = is_unbooked && tools_.admission.can_spare(ref.size)
+                       ? tools_.store.add_whole(ref, put.items)
+                       : Pin();
   if (!copy) {
     wire::append(outbox(), wire::Done{put.tag});
     return true;
@@ -205,8 +208,9 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
 }
 
 bool Worker::on_scatter(const wire::In<wire::Scatter>& scatter) {
-  auto* preempted = find_request<Scatter>(scatter.tag);
-  return preempted != nullptr ? preempted->restart(scatter) : start<Scatter>(scatter.tag, scatter);
+  auto* earlier = find_request<Scatter>(scatter.tag);
+  if (earlier != nullptr) earlier->attempt(scatter);
+  return earlier != nullptr || start<Scatter>(scatter.tag, scatter);
 }
 
 bool Worker::on_renew(const wire::Renew& renew) {
@@ -224,7 +228,6 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   const wire::Tag scatter = drafts->scatter();
   requests_.erase(seal.tag);
   auto* call = find_request<Scatter>(scatter);
-  if (call != nullptr) call->on_sealed(seal.items.front().id.owner);
 
   const Address& self = tools_.context.settings.self;
   if (refuse_if_draining(seal.tag, seal.items)) return true;
@@ -242,7 +245,9 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
     transfer.roster().shares().describe_to(items.back().to, ref.id.owner);
   }
   if (call != nullptr) call->on_sending();
-  return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since, scatter);
+  return start<PushRequest>(
+      seal.tag, std::move(items), wire::Keep::kScattered, since, scatter,
+      PushOrder::Occasion{false, false, call != nullptr ? call->number() : 0});
 }
 
 bool Worker::refuse_if_draining(wire::Tag tag, std::span<const Ref> refs) {

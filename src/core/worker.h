@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "core/call_booking.h"
 #include "core/checks.h"
 #include "core/gather_replies.h"
 #include "core/guards.h"
@@ -54,14 +55,6 @@ class WorkerLinks {
   ~WorkerLinks() = default;
 };
 
-// The puts that have had only some of their room. See Scatter.
-struct HalfMetPuts {
-  std::multiset<std::uint64_t> rests{};        // The bytes that each has yet to get.
-  std::multiset<std::uint64_t> local_rests{};  // Of those that stage nothing.
-  std::uint64_t largest_batch = 0;
-};
-
-class Scatter;
 class StreamRequest;
 
 // The parts of the Core that all Workers and their requests share.
@@ -85,8 +78,7 @@ struct WorkerTools {
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
   List<Ticking> ticking{};
   List<StreamRequest> streams;
-  List<Scatter> scatters;
-  HalfMetPuts half_met_puts{};
+  CallBookings call_bookings{context, store, transfer};
   Pace pace{context.settings};
   Checks checks{context, store};
   jobs::Jobs* jobs = nullptr;

@@ -274,10 +274,8 @@ class Admission {
            store_.make_entries(1, HeapBudget::Use::kSaving);
   }
 
-  // The room that other nodes' calls must leave to puts here which have yielded to them once. This
-  // is the account for a wire::BacklogShare.
-  std::uint64_t& booked() { return booked_; }
-  std::uint64_t booked() const { return booked_; }
+  // Requests may have come to fit, for a reason that the store does not show.
+  void note_change() { changed_ = true; }
 
   // Takes a step of an unfinished attempt, if there is one.
   void begin_round();
@@ -302,9 +300,6 @@ class Admission {
     bool awaits_pins = false;  // The end of some pins might let a request in.
   };
   std::optional<Stall> take_stall() { return std::exchange(stall_, {}); }
-  // For how long the head of this line has seen no progress, if `bytes` more would be enough for
-  // it.
-  Duration stalled_for(Rank rank, std::uint64_t bytes) const;
 
   // Fails the requests that have seen no progress for a whole --full-timeout.
   void expire();

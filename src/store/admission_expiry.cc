@@ -31,16 +31,6 @@ void Admission::note_stall_if_due(Line& line) {
   stall_ = Stall{awaits_pins || (stall_ && stall_->awaits_pins)};
 }
 
-Duration Admission::stalled_for(Rank rank, std::uint64_t bytes) const {
-  const Line& line = lines_[static_cast<std::size_t>(rank)];
-  const Shortfall& shortfall = line.head.shortfall;
-  if (stalls_at(line) == kNever || line.head.is_making_room || shortfall.is_of_heap ||
-      shortfall.lacking > bytes + std::min(spiller_.spillable(), spiller_.room_on_disk())) {
-    return {};
-  }
-  return now_ - line.clock.last_progress();
-}
-
 void Admission::expire() {
   expiry_is_due_ = has_unfinished_;
   if (!expiry_is_due_) fail_expired();

@@ -26,6 +26,7 @@ void Arrivals::Arrival::on_fetched(const Failure& failure) {
   if (!failure && !copy) return;  // It only monitored another's fetch.
   outcome = failure;
   if (failure) copy = {};
+  if (failure) charge.reset();
   if (failure) image.reset();
   recheck.reset();
   queue.note_change();
@@ -91,6 +92,7 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
+  take_booked_room(arrival);
   // It will be refused, but may be the last copy, which the owner has yet to save elsewhere.
   if (context_.draining && offer.keep == wire::Keep::kPromoted) {
     handovers_.retain_until_saved(offer.ref.id);
@@ -295,10 +297,10 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   if (arrival.outcome || arrival.image) return {};
   const Ref& ref = arrival.offer.ref;
   const std::uint64_t bytes = Layout(ref.size).footprint();
+  if (const std::uint64_t lacking = overdraft(arrival)) return short_of_bytes(lacking);
   const Store::Evicts evicts = promotion_gate_.evicts_for(arrival.offer);
   const std::uint64_t wanted =
-      std::max((arrival.is_primary() ? admission_.with_headroom(bytes) : bytes) +
-                   (arrival.may_be_for_a_call() ? admission_.booked() : 0),
+      std::max(arrival.is_primary() ? admission_.with_headroom(bytes) : bytes,
                bytes + store_.spared_bytes(evicts));
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
     return short_of_bytes(wanted - store_.obtainable());
@@ -318,6 +320,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
     arrival.on_fetched({});
   } else {
     if (arrival.is_primary()) arrival.expected.emplace(store_, bytes);
+    if (arrival.is_primary()) bookings_.charge(arrival.charge, bytes);
     start_fetch(arrival);
   }
   interrupted_.erase(ref.id);

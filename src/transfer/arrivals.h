@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "store/admission.h"
+#include "transfer/bookings.h"
 #include "transfer/dialbacks.h"
 #include "transfer/fetcher.h"
 #include "transfer/handovers.h"
@@ -23,13 +24,14 @@ namespace plasmid {
 class Arrivals {
  public:
   Arrivals(const Context& context, Peers& peers, Detector& detector, Dialbacks& dialbacks,
-           Store& store, Admission& admission, Fetcher& fetcher, Leases& leases,
+           Bookings& bookings, Store& store, Admission& admission, Fetcher& fetcher, Leases& leases,
            Handovers& handovers, PromotionGate& promotion_gate, SpillBuffers& spill_buffers,
            Restorer& restorer)
       : context_(context),
         peers_(peers),
         detector_(detector),
         dialbacks_(dialbacks),
+        bookings_(bookings),
         store_(store),
         admission_(admission),
         fetcher_(fetcher),
@@ -50,10 +52,6 @@ class Arrivals {
   // Gives up the room of unfinished pushes, if that comes to `bytes`, and queues them again. For
   // zero, which means that they are merely in the way, it gives up all.
   void give_way(std::uint64_t bytes);
-  // Tells the senders of primaries that have long been waiting for room, who may be in a deadlock.
-  void tell_of_stall();
-  // Whether a primary that may belong to an unfinished put or scatter waits for room.
-  bool has_calls_waiting_for_room() const;
 
   void tick();
   bool idle() const { return interrupted_.empty() && senders_.empty(); }
@@ -93,6 +91,7 @@ class Arrivals {
     Time since;  // When its call began.
     Pin copy;
     std::optional<ExpectedPrimary> expected;  // While a primary is being fetched.
+    Bookings::Charge charge;
     std::optional<Failure> outcome;
     std::unique_ptr<Recheck> recheck;  // Of a copy that was here already.
     std::unique_ptr<ImageOrder> image;
@@ -184,7 +183,6 @@ class Arrivals {
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
   void tell_of_progress(OfferQueue& queue);
   void tell_of_wait(OfferQueue& queue);
-  void send_waiting(const OfferQueue& queue);
   void tell_of_stalled_disk(OfferQueue& queue, std::size_t first);
   void tell_of_failures(const OfferQueue& queue);
   bool settle_front(OfferQueue& queue);
@@ -199,13 +197,16 @@ class Arrivals {
 
   // In refusals.cc.
   Failure decline(const Arrival& arrival) const;
-  Failure why_no_room(const wire::Offer& offer, const Copy* copy) const;
+  void take_booked_room(Arrival& arrival);
+  std::uint64_t overdraft(const Arrival& arrival) const;
+  Failure why_no_room(const Arrival& arrival, const Copy* copy) const;
   Failure why_not_primary(const Arrival& arrival) const;
 
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
   Dialbacks& dialbacks_;
+  Bookings& bookings_;
   Store& store_;
   Admission& admission_;
   Fetcher& fetcher_;

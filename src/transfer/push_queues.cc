@@ -270,13 +270,6 @@ void PushQueues::on_waiting(PeerId peer, const wire::Waiting& waiting) {
   erase_void(*queue);
 }
 
-std::optional<PushQueues::Origin> PushQueues::origin_of(PeerId peer,
-                                                        const wire::Waiting& waiting) const {
-  Queue* queue = find_queue(peer, waiting.queue);
-  if (queue == nullptr || find_offer(*queue, waiting.offer) == nullptr) return std::nullopt;
-  return Origin{queue->key.owner, queue->key.scatter};
-}
-
 void PushQueues::give_up_turn(Queue& queue) {
   for (const Entry& entry : queue.offered) withdraw(queue, entry);
   start_over(queue, false);
@@ -461,11 +454,12 @@ void PushQueues::offer_more(Queue& queue) {
     ++to.offered;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
-    peers_.send(to.peer, wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep,
-                                     queue.id, entry.number, age_ms(*entry.order),
-                                     std::exchange(entry.was_offered, true),
-                                     entry.order->occasion.follows_loss,
-                                     entry.order->occasion.is_for_put, entry.order->is_handover});
+    peers_.send(
+        to.peer,
+        wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep, queue.id, entry.number,
+                    age_ms(*entry.order), std::exchange(entry.was_offered, true),
+                    entry.order->occasion.follows_loss, entry.order->occasion.is_for_put,
+                    entry.order->is_handover, entry.order->occasion.call});
   }
 }
 

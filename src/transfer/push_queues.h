@@ -57,6 +57,7 @@ struct PushOrder {
   struct Occasion {
     bool follows_loss;
     bool is_for_put;
+    wire::CallNumber call;  // See wire::Offer.
   };
 
   std::size_t size() const { return intake ? intake->refs.items().size() : items.size(); }
@@ -100,12 +101,6 @@ class PushQueues {
   bool on_refused(PeerId peer, const wire::Refused& refused);
   void on_full(PeerId peer, const wire::Full& full);
   void on_waiting(PeerId peer, const wire::Waiting& waiting);
-  // Whose primary is waiting. Empty if the offer has been settled.
-  struct Origin {
-    OwnerId owner;
-    wire::Tag scatter;  // Zero for a placement.
-  };
-  std::optional<Origin> origin_of(PeerId peer, const wire::Waiting& waiting) const;
   void on_failed(PeerId peer, const wire::Failed& failed);
   void on_monitor_failed(PeerId peer, const wire::MonitorFailed& failed);
   void on_needs_disk(PeerId peer, const wire::NeedsDisk& needs);

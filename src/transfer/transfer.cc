@@ -31,8 +31,10 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
                swarms_),
       pushes_(context, peers_, detector_, store_),
       monitors_(context, peers_, detector_, store_, fetcher_),
-      arrivals_(context, peers_, detector_, dialbacks_, store_, memory.admission, fetcher_, leases_,
-                handovers_, promotion_gate_, spill_buffers_, restorer_) {}
+      bookings_(context, peers_, detector_, roster_.shares(), store_, memory.spill_file,
+                memory.admission),
+      arrivals_(context, peers_, detector_, dialbacks_, bookings_, store_, memory.admission,
+                fetcher_, leases_, handovers_, promotion_gate_, spill_buffers_, restorer_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (const auto gone = message.as<wire::OwnerGone>()) {
@@ -282,6 +284,7 @@ void Transfer::on_reset(PeerId link, Cause cause) {
     return detector_.on_reset(link, cause);
   }
   arrivals_.on_reset(link);
+  bookings_.on_reset(link);
   monitors_.on_reset(link);
   uploads_.on_reset(link);
   swarms_.on_reset(link);

@@ -48,6 +48,8 @@ class Transfer {
   Leases& leases() { return leases_; }
   Handovers& handovers() { return handovers_; }
   void set_image_maker(ImageMaker& maker) { arrivals_.set_image_maker(maker); }
+  Bookings& bookings() { return bookings_; }
+  const Bookings& bookings() const { return bookings_; }
   Drain& drain() { return drain_; }
   PromotionGate& promotion_gate() { return promotion_gate_; }
   Fetcher& fetcher() { return fetcher_; }
@@ -86,8 +88,6 @@ class Transfer {
   bool flush();
   // Takes back the room of unfinished pushes, for a read that lacks so many bytes.
   void give_way(std::uint64_t bytes) { arrivals_.give_way(bytes); }
-  bool has_calls_waiting_for_room() const { return arrivals_.has_calls_waiting_for_room(); }
-  void tell_of_stall() { arrivals_.tell_of_stall(); }
   Time deadline() const;
 
   Counts counts() const;
@@ -132,6 +132,7 @@ class Transfer {
   Handovers handovers_{context_, peers_, roster_, detector_, store_, leases_, pushes_};
   Drain drain_{context_, peers_, roster_, store_, handovers_};
   Monitors monitors_;
+  Bookings bookings_;
   Arrivals arrivals_;
 };
 

@@ -44,6 +44,7 @@ std::string_view explain(Cause cause) {
     case Cause::kCrowded:
       return "it has little room to spare";
     case Cause::kFull:
+    case Cause::kNotBooked:
       return "it has no room just now";
     case Cause::kOverQuota:
       return "its owner has used up its --quota there; free some of that owner's objects. The "

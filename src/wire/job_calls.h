@@ -29,6 +29,7 @@ struct JobInfo {
   Address creator_node{};
   std::uint16_t copies = 1;
   std::uint32_t unused = 0;
+  std::int64_t made_at_ns = 0;                   // As in Book.
   std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
 
   std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }

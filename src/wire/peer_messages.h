@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "plasmid/ref.h"
+#include "wire/booking_messages.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
 #include "wire/route.h"
@@ -210,7 +211,8 @@ struct Offer {
   std::uint8_t is_repeat = 0;     // An earlier offer may have been stored, and its answer lost.
   std::uint8_t follows_loss = 0;  // As in Place.
   std::uint16_t is_for_put = 0;   // As in Place.
-  std::uint64_t is_handover = 0;  // The sender asks for its own sake, and no owner has ordered it.
+  std::uint32_t is_handover = 0;  // The sender asks for its own sake, and no owner has ordered it.
+  CallNumber call = 0;  // Of a scatter. It gets booked or spare room, or else Cause::kNotBooked.
 };
 
 // A holder to a home, if the owner is silent: "Do you still have the primaries of that owner's?"
@@ -265,7 +267,6 @@ struct Full {
 
 // "This offer of a primary is waiting for room." The sender moves the smaller placements behind it
 // that would fit to another queue, offered or not. If it is short of offers, it may take this back.
-// If it is short of room itself, it may preempt the call.
 struct Waiting {
   static constexpr std::uint32_t kKind = 51;
   std::uint64_t offer;

@@ -57,15 +57,34 @@ struct Allocate {
   std::uint64_t staged_bytes = 0;  // The room of the `staged` ones.
 };
 
-// Items: where the batches that follow will go. It lasts until Cancel, and is answered only to
-// preempt the call, by Done with no items. The worker then cancels the call's other requests, frees
-// what the call has saved on this node, and sends the Scatter again under the same tag.
+struct HomeShare {
+  Address home;
+  std::array<std::uint8_t, 6> unused{};
+  std::uint64_t bytes = 0;  // The footprints of the call's objects that go there.
+};
+
+// Items: where the batches that follow will go. It lasts until Cancel. After Cause::kNotBooked the
+// worker frees what the call has saved, and sends the Scatter again under the same tag.
+//
+// It is answered only if a node refuses its booking, by Rejected. The call then goes on to save
+// what fits, and Cause::kNotBooked is final.
 struct Scatter {
   static constexpr std::uint32_t kKind = 171;
-  using Item = Address;
+  using Item = HomeShare;
+  enum class Booking : std::uint32_t {
+    kNever,  // Each object waits for room by itself.
+    kIfLarge,
+    kAlways,
+  };
+
   Tag tag;
-  std::uint64_t bytes_here = 0;  // The room that the call needs on this node to finish, or zero.
-  std::uint64_t is_preemptible = 0;
+  Booking booking = Booking::kNever;
+  std::uint32_t copies = 1;
+  std::int64_t connected_at_ns = 0;  // This and the rest are as in Book.
+  std::int64_t began_at_ns = 0;
+  JobId job{};
+  std::uint64_t staged_bytes = 0;
+  std::uint64_t largest = 0;
 };
 
 // Under the tag of an Allocate of one draft: replaces some of its whole huge pages with new ones,

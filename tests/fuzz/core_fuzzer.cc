@@ -276,7 +276,8 @@ class Scene : ClusterScene {
       case 1:
         return forge_.any_of(wire::BlockKinds{});
       case 2:
-        return forge_.any_of(wire::PushKinds{});
+        return input_.one_in(4) ? forge_.any_of(wire::BookingKinds{})
+                                : forge_.any_of(wire::PushKinds{});
       default:
         return forge_.any_of(wire::SwarmKinds{});
     }

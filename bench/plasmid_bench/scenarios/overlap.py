@@ -112,7 +112,7 @@ class _Runner:
     def _run_job(self, copies: int, arguments: list[tuple[memoryview, str]]) -> int:
         calls, gather = self._options.calls, self._options.gather
         with self._store.job(self._label, copies=copies) as job:
-            saved = {}
+            saved: dict[plasmid.Ref, memoryview] = {}
             for call in range(calls):
                 buffers, homes = zip(*arguments[call::calls], strict=True)
                 saved |= zip(self._store.scatter(buffers, homes, job=job), buffers, strict=True)

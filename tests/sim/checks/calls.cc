@@ -34,7 +34,7 @@ Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& prim
 void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message) {
   if (const auto scatter = message.as<wire::Scatter>()) {
     destinations_.resize(scatter->items.size());
-    std::ranges::transform(scatter->items, destinations_.begin(), node_at);
+    std::ranges::transform(scatter->items, destinations_.begin(), node_at, &wire::HomeShare::home);
   } else if (const auto allocate = message.as<wire::Allocate>()) {
     Call& call = begin(Call::Kind::kAllocate, node, {worker, allocate->tag});
     if (allocate->scatter != 0) {

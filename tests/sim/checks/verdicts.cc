@@ -44,6 +44,7 @@ void Verdicts::judge_of_job(const Call& call, const Call::Item& item, const Fail
 }
 
 void Verdicts::judge_allocation(const Call& call, const Failure& failure) {
+  if (failure.cause == Cause::kNotBooked) return;  // BatchedSave judges the whole call.
   if (!failure || was_unreachable({call.node, node_at(failure.node)}, call.start)) return;
   run_.violate("2b no false error", "{} gave {}, without cause", call.name, describe(failure));
 }
@@ -110,6 +111,7 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
       if (object.owner.job != nullptr && jobs_.lacks_nodes(call, item)) return true;
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.scatter_start);
     case ErrorCode::kStoreFull:
+      if (failure.cause == Cause::kNotBooked) return call.kind == Call::Kind::kSeal;  // As above.
       if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
       if (outages_.was_short_of_heap(item.reader, call.start)) return true;
       if (waited_to_refetch(call, item)) return true;

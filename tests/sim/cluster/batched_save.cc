@@ -3,7 +3,7 @@
 namespace plasmid::sim {
 namespace {
 
-constexpr int kMostPreemptions = 16;
+constexpr int kMostAttempts = 16;
 
 }  // namespace
 
@@ -25,30 +25,34 @@ BatchedSave::BatchedSave(Client& client, std::vector<Client::NewObject> objects,
       made_(wanted_.size()) {}
 
 void BatchedSave::announce() {
-  std::vector<Address> others;
+  using enum wire::Scatter::Booking;
+  wire::Scatter scatter{.tag = tag_,
+                        .booking = attempts_++ == 0 ? kIfLarge : kAlways,
+                        .copies = static_cast<std::uint16_t>(copies_),
+                        .began_at_ns = began_.time_since_epoch().count()};
+  std::map<NodeId, std::uint64_t> totals;
   for (std::size_t index = 0; index < wanted_.size(); ++index) {
-    const Address home = address_of(wanted_[index].home);
-    if (!is_local(index) && std::ranges::count(others, home) == 0) others.push_back(home);
+    const std::uint64_t more = footprint(index);
+    totals[wanted_[index].home] += more;
+    scatter.largest = std::max(scatter.largest, more);
+    std::uint64_t& staged = scatter.staged_bytes;
+    if (!is_local(index))
+      staged = std::max({staged, more, std::min(staged + more, largest_batch_)});
   }
-  client_.replies_[tag_] = {[self = shared_from_this()](Outcomes) { self->start_again(); }};
-  wire::append(client_.outbox(),
-               wire::Scatter{tag_, bytes_here(), preemptions_ < kMostPreemptions ? 1U : 0U},
-               others);
+  std::vector<wire::HomeShare> shares;
+  shares.reserve(totals.size());
+  for (const auto& [home, bytes] : totals)
+    shares.push_back({.home = address_of(home), .bytes = bytes});
+  client_.replies_[tag_] = {[](Outcomes) {},
+                            [self = shared_from_this()] { self->is_refused_ = true; }};
+  wire::append(client_.outbox(), scatter, shares);
   advance();
 }
 
-std::uint64_t BatchedSave::bytes_here() const {
-  std::uint64_t bytes = 0;
-  std::uint64_t to_stage = 0;
-  for (std::size_t index = 0; index < wanted_.size(); ++index) {
-    const std::uint64_t more = footprint(index);
-    if (is_local(index)) {
-      bytes += more;
-    } else {
-      to_stage = std::max({to_stage, more, std::min(to_stage + more, largest_batch_)});
-    }
-  }
-  return bytes > 0 && bytes + to_stage > largest_batch_ ? bytes + to_stage : 0;
+void BatchedSave::note(const Failure& failure) {
+  if (failure.cause != Cause::kNotBooked || is_refused_ || attempts_ == kMostAttempts) return;
+  must_start_again_ = true;
+  next_ = wanted_.size();
 }
 
 void BatchedSave::advance() {
@@ -58,7 +62,6 @@ void BatchedSave::advance() {
   std::size_t end = next_;
   for (; end < wanted_.size() && (batch.empty() || bytes + footprint(end) <= largest_batch_);
        ++end) {
-    if (made_[end] != nullptr) continue;  // It has outlasted a preemption.
     batch.push_back(end);
     bytes += footprint(end);
   }
@@ -68,6 +71,7 @@ void BatchedSave::advance() {
     return allocate(std::move(batch), bytes);
   }
   if (!open_.empty()) return;
+  if (must_start_again_) return start_again();
   if (copies_ > 1 && !std::exchange(has_replicated_, true)) return replicate();
   client_.replies_.erase(tag_);
   wire::append(client_.outbox(), wire::Cancel{tag_});
@@ -97,6 +101,7 @@ void BatchedSave::allocate(std::vector<std::size_t> batch, std::uint64_t bytes) 
   await(request.tag, [=, this](Outcomes offsets) {
     is_allocating_ = false;
     if (offsets.empty()) next_ = wanted_.size();  // The rest would only wait for the same room.
+    if (!offsets.empty()) note(offsets.front().failure);
     if (!offsets.empty() && !offsets.front().failure) seal(request.tag, batch, bytes, offsets);
   });
   wire::append(client_.outbox(), request, sizes);
@@ -145,6 +150,7 @@ void BatchedSave::settle(const std::vector<std::size_t>& batch, Outcomes outcome
   Objects failed;
   for (std::size_t i = 0; i < batch.size(); ++i) {
     if (outcomes.empty() || outcomes[i].failure) {
+      if (!outcomes.empty()) note(outcomes[i].failure);
       failed.push_back(std::exchange(made_[batch[i]], nullptr));
     } else {
       made_[batch[i]]->is_saved = true;
@@ -153,22 +159,11 @@ void BatchedSave::settle(const std::vector<std::size_t>& batch, Outcomes outcome
   client_.abandon(failed);
 }
 
-// Only what takes no room on this node, and needs no more copies, is kept.
 void BatchedSave::start_again() {
-  for (const wire::Tag tag : std::exchange(open_, {})) {
-    client_.replies_.erase(tag);
-    wire::append(client_.outbox(), wire::Cancel{tag});
-  }
-  Objects undone;
-  for (std::size_t index = 0; index < made_.size(); ++index) {
-    if (made_[index] == nullptr || (made_[index]->is_saved && !is_local(index) && copies_ == 1))
-      continue;
-    undone.push_back(std::exchange(made_[index], nullptr));
-  }
-  client_.abandon(undone);
-  ++preemptions_;
-  next_ = sealed_bytes_ = 0;
-  is_allocating_ = has_replicated_ = false;
+  std::erase(made_, nullptr);
+  client_.abandon(std::exchange(made_, Objects(wanted_.size())));
+  next_ = 0;
+  must_start_again_ = false;
   announce();
 }
 

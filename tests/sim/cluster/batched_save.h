@@ -1,4 +1,4 @@
-// A put or scatter of many batches, which its node may preempt. It follows BatchWriter in
+// A put or scatter of many batches. It follows BatchWriter in
 // src/client/put.cc, but takes its objects in the order given and tries each only once.
 #pragma once
 
@@ -23,7 +23,7 @@ class BatchedSave : public std::enable_shared_from_this<BatchedSave> {
     return Layout(wanted_[index].size).footprint();
   }
   bool is_local(std::size_t index) const { return wanted_[index].home == client_.node(); }
-  std::uint64_t bytes_here() const;
+  void note(const Failure& failure);
   void advance();
   void allocate(std::vector<std::size_t> batch, std::uint64_t bytes);
   void seal(wire::Tag tag, const std::vector<std::size_t>& batch, std::uint64_t bytes,
@@ -49,7 +49,9 @@ class BatchedSave : public std::enable_shared_from_this<BatchedSave> {
   std::uint64_t sealed_bytes_ = 0;
   bool is_allocating_ = false;
   bool has_replicated_ = false;
-  int preemptions_ = 0;
+  int attempts_ = 0;
+  bool is_refused_ = false;
+  bool must_start_again_ = false;
 };
 
 }  // namespace plasmid::sim

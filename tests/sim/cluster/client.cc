@@ -79,9 +79,9 @@ void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved 
 void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved) {
   std::vector<std::uint64_t> sizes;
   for (const Ref& ref : refs) sizes.push_back(ref.size);
-  std::vector<Address> others;
+  std::vector<wire::HomeShare> others;
   for (const Ref& ref : refs) {
-    if (ref.home != address_of(node_)) others.push_back(ref.home);
+    if (ref.home != address_of(node_)) others.push_back({ref.home});
   }
   const wire::Tag scatter = others.empty() ? 0 : next_tag_++;
   if (scatter != 0) wire::append(outbox(), wire::Scatter{scatter}, others);

@@ -51,7 +51,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"busy", 10},
     {"overload", 0},
     {"datasets", 0},
-    {"rival-scatters", 0},
+    {"rival-scatters", 20},
     {"mixed-gather", 0},
     {"members", 50},
     {"scarce-heap-pushes", 0},

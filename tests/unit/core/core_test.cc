@@ -177,11 +177,11 @@ TEST_F(Breaches, AVerifyThatNamesTooManyOwnersNodesMakesTheNodeRememberNone) {
 }
 
 TEST_F(Breaches, ARequestThatNamesTooManyNodesMakesTheNodeRememberFew) {
-  std::vector<Address> homes;
+  std::vector<wire::HomeShare> homes;
   std::vector<Ref> refs;
   for (std::uint32_t i = 1; i <= 2 * wire::kMostNodes; ++i) {
-    homes.push_back(Address::from_ipv4(i, 1));
-    refs.push_back({{worker_, i}, 1, 0, node(0), homes.back()});
+    homes.push_back({Address::from_ipv4(i, 1)});
+    refs.push_back({{worker_, i}, 1, 0, node(0), homes.back().home});
   }
   ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, refs)));
   ASSERT_TRUE(hear_worker(encoded(wire::Stream{2}, refs)));

@@ -30,7 +30,7 @@ class Offering : public CoreFixture {
 
   // Each object's number is `tag` times ten, plus its index.
   std::vector<Ref> scatter(wire::Tag tag, const std::vector<std::uint64_t>& sizes) {
-    hear_worker(encoded(wire::Scatter{tag + 100}, {node(2)}));
+    hear_worker(encoded(wire::Scatter{tag + 100}, {wire::HomeShare{node(2)}}));
     hear_worker(encoded(wire::Allocate{tag, 0, 1, tag + 100}, sizes));
     replies().clear();
     std::vector<Ref> refs;

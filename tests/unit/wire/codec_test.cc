@@ -6,16 +6,22 @@
 namespace plasmid::wire {
 namespace {
 
+struct Nodes {
+  static constexpr std::uint32_t kKind = 171;
+  using Item = Address;  // Its size is no multiple of kAlignment.
+  Tag tag;
+};
+
 TEST(Codec, AMessageComesBackWithItsItemsAndIsPadded) {
-  Buffer bytes = encoded(Scatter{9}, {node(1), node(2)});
+  Buffer bytes = encoded(Nodes{9}, {node(1), node(2)});
   EXPECT_EQ(bytes.size() % kAlignment, 0);
-  const auto scatter = take<Scatter>(bytes).at(0);
-  EXPECT_EQ(scatter.tag, 9);
-  EXPECT_THAT(scatter.items, ElementsAre(node(1), node(2)));
+  const auto nodes = take<Nodes>(bytes).at(0);
+  EXPECT_EQ(nodes.tag, 9);
+  EXPECT_THAT(nodes.items, ElementsAre(node(1), node(2)));
 }
 
 TEST(Codec, AMessageIsNotTakenUntilAllOfItIsThere) {
-  const Buffer bytes = encoded(Scatter{9}, {node(1)});
+  const Buffer bytes = encoded(Nodes{9}, {node(1)});
   for (std::size_t length = 0; length < bytes.size(); ++length) {
     Bytes part = Bytes(bytes).first(length);
     EXPECT_FALSE(take_message(part));

@@ -135,7 +135,7 @@ const Table kOfWorkers{
     {106, {0, 0}},    // Recall
     {107, {8, 8}},    // Return
     {102, {8, 40}},   // Streamed
-    {171, {24, 18}},  // Scatter
+    {171, {56, 32}},  // Scatter
     {103, {96, 0}},   // Adopt
     {109, {0, 0}},    // Forking
     {170, {80, 1}},   // Put
@@ -147,10 +147,10 @@ const Table kOfWorkers{
     {191, {24, 0}},   // Presence
     {192, {32, 0}},   // Undrained
     {193, {8, 8}},    // Owners
-    {240, {184, 0}},  // MakeJob
+    {240, {192, 0}},  // MakeJob
     {241, {16, 0}},   // EndJob
     {242, {8, 0}},    // ListJobs
-    {243, {8, 192}},  // JobList
+    {243, {8, 200}},  // JobList
     {244, {32, 0}},   // ListRefs
     {245, {24, 72}},  // RefList
     {246, {32, 0}},   // AskShare
@@ -186,9 +186,9 @@ const Table kOfDatasets{
 };
 
 const Table kOfJobs{
-    {300, {208, 0}},  // Describe
-    {301, {8, 184}},  // RecordJobs
-    {302, {48, 24}},  // RecordFrees
+    {300, {216, 0}},  // Describe
+    {301, {8, 192}},  // RecordJobs
+    {302, {56, 24}},  // RecordFrees
     {303, {16, 0}},   // Recorded
     {304, {16, 0}},   // AskJob
     {305, {72, 0}},   // RollCall
@@ -203,6 +203,8 @@ const Table kOfJobs{
     {314, {16, 8}},   // Commit
     {315, {24, 0}},   // Committed
     {316, {32, 8}},   // AskCommit
+    {370, {72, 0}},   // Book
+    {371, {24, 1}},   // Booked
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

@@ -1,4 +1,4 @@
-"""Calls that each hold room and wait for another's must all finish, and leave nothing behind."""
+"""Calls that would deadlock if each took a part of its room all finish, and leave nothing."""
 
 import asyncio
 import os
@@ -10,7 +10,6 @@ import plasmid
 from plasmid.aio import connect
 from support import MIB, frozen, wait_until, wait_until_empty
 
-# A deadlock is broken after a quarter of --full-timeout.
 OPTIONS = {"store": "32MiB", "timeout": 60, "full_timeout": 6}
 
 
@@ -46,20 +45,7 @@ def test_puts_of_two_copies_give_the_right_bytes_after_a_deadlock(start_cluster,
     deadlock(start_cluster(2, **OPTIONS), put)
 
 
-@pytest.mark.parametrize(
-    "sizes",
-    [
-        (14, 1, 10),
-        pytest.param(
-            (18, 1, 7, 7),
-            marks=pytest.mark.xfail(
-                raises=plasmid.StoreFull,
-                reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
-                strict=False,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("sizes", [(14, 1, 10), (18, 1, 7, 7)])
 def test_scatters_that_keep_half_give_the_right_bytes_after_a_deadlock(start_cluster, sizes):
     def put(store, other):
         buffers = [os.urandom(size * MIB) for size in sizes]
@@ -70,7 +56,7 @@ def test_scatters_that_keep_half_give_the_right_bytes_after_a_deadlock(start_clu
     deadlock(start_cluster(2, **OPTIONS), put)
 
 
-def test_a_preempted_scatter_gives_each_object_once(start_cluster, background):
+def test_a_scatter_that_waits_for_a_draft_gives_each_object_once(start_cluster, background):
     cluster = start_cluster(2, **OPTIONS)
     store, drafter = cluster.connect(0), cluster.connect(1)
     draft = drafter.create(20 * MIB, copies=2)
@@ -100,7 +86,9 @@ def test_asyncio_puts_of_two_copies_finish_after_a_deadlock(start_cluster):
 
 
 @pytest.mark.parametrize("drafting", [0, 1])
-def test_a_put_is_preempted_for_the_copies_of_a_draft(start_cluster, background, drafting):
+def test_a_waiting_put_leaves_its_room_to_the_copies_of_a_draft(
+    start_cluster, background, drafting
+):
     cluster = start_cluster(2, **OPTIONS)
     drafter, putter = cluster.connect(drafting), cluster.connect(1 - drafting)
     draft = drafter.create(20 * MIB, copies=2)
@@ -110,8 +98,7 @@ def test_a_put_is_preempted_for_the_copies_of_a_draft(start_cluster, background,
     put.result()
 
 
-def test_a_preempted_put_does_not_wait_again_for_room_that_it_was_refused(start_cluster):
-    """Without preemption they take 2.5 times --full-timeout, and with sixteen over 30 times."""
+def test_a_put_does_not_begin_again_for_room_that_it_was_refused(start_cluster):
     cluster = start_cluster(2, store="64MiB", timeout=20, full_timeout=2)
     stores = [cluster.connect(0), cluster.connect(1)]
     for store in stores:
@@ -135,11 +122,6 @@ def test_a_put_and_a_scatter_to_its_node_both_finish(start_cluster):
         list(threads.map(work, [cluster.connect(0), cluster.connect(1)]))
 
 
-@pytest.mark.xfail(
-    raises=plasmid.StoreFull,
-    reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
-    strict=False,
-)
 def test_a_put_that_fits_finishes_beside_a_scatter_that_does_not(start_cluster, background):
     cluster = start_cluster(2, store="240MiB", timeout=6, full_timeout=2)
     sender, putter = cluster.connect(0), cluster.connect(1)
@@ -157,11 +139,6 @@ def test_a_put_that_fits_finishes_beside_a_scatter_that_does_not(start_cluster, 
         scattered.result()
 
 
-@pytest.mark.xfail(
-    raises=plasmid.StoreFull,
-    reason="journal/bugs/store-scatters-to-one-node-deadlock.md",
-    strict=False,
-)
 def test_two_scatters_that_each_fit_a_third_node_both_finish(start_cluster):
     cluster = start_cluster(3, store="64MiB", timeout=20, full_timeout=2)
     stores = [cluster.connect(0), cluster.connect(1)]
@@ -175,3 +152,21 @@ def test_two_scatters_that_each_fit_a_third_node_both_finish(start_cluster):
             wait_until(lambda: all(s.stats()["queued_pushes"] for s in stores), "both have begun")
         for call in calls:
             call.result()
+
+
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull, reason="journal/bugs/store-scatters-to-one-node-deadlock.md"
+)
+def test_two_drafts_of_two_copies_that_each_fit_both_finish(start_cluster, background):
+    cluster = start_cluster(2, store="32MiB", timeout=20, full_timeout=1)
+    here, there = cluster.connect(0), cluster.connect(1)
+
+    def has_begun() -> bool:
+        stats = there.stats()
+        return stats["store_used_bytes"] > 0 or stats["waiting_for_room"] > 0
+
+    first = here.create(20 * MIB, copies=2)
+    second = background(lambda: there.free(there.create(20 * MIB, copies=2).seal()))
+    wait_until(has_begun, "the second has begun")
+    here.free(first.seal())
+    second.result()

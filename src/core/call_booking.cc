@@ -1,0 +1,228 @@
+#include "core/call_booking.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace plasmid {
+namespace {
+
+// A call begins without a node that is slow to answer, so that a dead one delays no other. If that
+// node then has no room, the call begins again. It waits longer for a node that has answered
+// before, or if it has further copies, since a refusal of those does not start it again.
+constexpr Duration kLongestWaitForAnswer = std::chrono::milliseconds(250);
+constexpr std::size_t kMostNodesForCopies = 64;
+constexpr std::uint64_t kSlices = 128;
+
+struct CopyTaker {
+  std::int64_t left() const { return room - bytes; }
+
+  std::int64_t room = 0;
+  std::int64_t bytes = 0;
+};
+
+struct CopySource {
+  // Nodes further down the line get a slice only if it fits on no partner. False if it fits
+  // nowhere.
+  bool place_slice(std::uint64_t copies) {
+    const auto bytes = static_cast<std::int64_t>(std::min(left, slice));
+    left -= bytes;
+    bool fits = true;
+    for (std::span others(line); bytes > 0 && --copies > 0 && !others.empty();
+         others = others.subspan(1)) {
+      const auto partners = others.first(std::min(others.size(), Ring::kPartners));
+      CopyTaker** best = &*std::ranges::max_element(partners, {}, &CopyTaker::left);
+      if ((*best)->left() < bytes) best = &*std::ranges::max_element(others, {}, &CopyTaker::left);
+      fits = fits && (*best)->left() >= bytes;
+      (*best)->bytes += bytes;
+      std::swap(*best, others.front());
+    }
+    return fits;
+  }
+
+  std::uint64_t left;
+  std::uint64_t slice;
+  std::vector<CopyTaker*> line{};
+};
+
+}  // namespace
+
+CallBooking::CallBooking(CallBookings& all, Caller& caller, const wire::Book& whole,
+                         std::span<const wire::HomeShare> shares)
+    : all_(all), caller_(caller), whole_(whole) {
+  all_.waiting_.emplace(whole_.call, this);
+  parts_.try_emplace(kSelf);
+  for (const wire::HomeShare& share : shares | std::views::take(wire::kMostNodes)) {
+    parts_[all_.transfer_.peers().id_of(share.home)].bytes = std::min(share.bytes, Copy::kSizeMask);
+  }
+  adopt(plan_copies());
+  tick();
+}
+
+CallBooking::~CallBooking() {
+  all_.waiting_.erase(whole_.call);
+  send_to_all(wire::Book::Step::kEnd);
+}
+
+void CallBooking::tick() {
+  if (has_begun_) return;
+  for (auto& [peer, part] : parts_) {
+    const bool is_absent = all_.transfer_.roster().is_absent(all_.transfer_.peers().address(peer));
+    if (part.state == Part::State::kUnasked && (peer == kSelf || !is_absent)) ask(peer, part);
+  }
+}
+
+void CallBooking::ask(PeerId peer, Part& part) {
+  const Context& context = all_.context_;
+  part.state = Part::State::kAsked;
+  const bool is_patient = part.room || whole_.copies > 1;
+  part.answer_due =
+      context.now + std::min(context.length_of(1), kLongestWaitForAnswer) * (is_patient ? 4 : 1);
+  wire::Book book = whole_;
+  book.round = ++part.round;
+  book.bytes = part.bytes;
+  book.copy_bytes = part.copy_bytes;
+  // Staging is over before further copies are made, so it can use their room.
+  book.staged_bytes -= std::min(book.staged_bytes, peer == kSelf ? part.copy_bytes : UINT64_MAX);
+  send(peer, book);
+  all_.flush_at_ = std::min(all_.flush_at_, part.answer_due);
+}
+
+// This node hears at once, since the first batch takes its room as soon as the call has begun.
+void CallBooking::send(PeerId peer, const wire::Book& book) {
+  if (peer != kSelf) return all_.transfer_.peers().send(peer, book);
+  all_.transfer_.bookings().on_book(kSelf, book);
+}
+
+void CallBooking::send_to_all(wire::Book::Step step) {
+  for (const auto& [peer, part] : parts_) {
+    if (part.state == Part::State::kUnasked || part.state == Part::State::kRefused) continue;
+    send(peer, wire::Book{whole_.call, step});
+  }
+}
+
+// The owner chooses each copy's node later, and passes over those that decline. So the plan need
+// only be one way in which all the copies fit. The homes take turns to give a slice of their share
+// to the partners that have the most room left.
+CallBooking::Plan CallBooking::plan_copies() const {
+  Plan plan;
+  if (whole_.copies == 1) return plan;
+  Peers& peers = all_.transfer_.peers();
+  std::map<PeerId, CopyTaker> takers;
+  std::vector<CopySource> sources;
+  for (const auto& [home, part] : parts_) {
+    if (part.bytes == 0) continue;
+    const std::uint64_t object = std::clamp<std::uint64_t>(whole_.largest, 1, part.bytes);
+    sources.push_back({part.bytes, ((part.bytes / kSlices / object) + 1) * object});
+    const Ring& ring = all_.transfer_.roster().ring();
+    for (const Address& node : ring.line(peers.address(home), whole_.call, kMostNodesForCopies)) {
+      const auto known = parts_.find(peers.id_of(node));
+      static constexpr Part kUnknown;
+      const Part& there = known != parts_.end() ? known->second : kUnknown;
+      if (!there.takes_copies) continue;
+      CopyTaker& taker = takers[peers.id_of(node)];
+      taker.room =
+          static_cast<std::int64_t>(there.room.value_or(all_.store_.capacity()) - there.bytes);
+      sources.back().line.push_back(&taker);
+    }
+  }
+  for (std::uint64_t turn = 0; turn < kSlices; ++turn) {
+    for (CopySource& source : sources) plan.fits &= source.place_slice(whole_.copies);
+  }
+  for (const auto& [peer, taker] : takers) {
+    if (taker.bytes > 0) plan.copy_bytes[peer] = taker.bytes;
+  }
+  return plan;
+}
+
+void CallBooking::adopt(const Plan& plan) {
+  for (const PeerId peer : plan.copy_bytes | std::views::keys) parts_.try_emplace(peer);
+  for (auto& [peer, part] : parts_) {
+    const auto planned = plan.copy_bytes.find(peer);
+    const std::uint64_t bytes = planned != plan.copy_bytes.end() ? planned->second : 0;
+    if (std::exchange(part.copy_bytes, bytes) != bytes) ask(peer, part);
+  }
+}
+
+void CallBooking::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) {
+  using enum wire::Booked::Answer;
+  const auto found = parts_.find(peer);
+  if (found == parts_.end() || found->second.round != booked.round) return;
+  Part& part = found->second;
+  const bool is_first = !std::exchange(part.room, std::min(booked.room, Copy::kSizeMask));
+  if (booked.answer == kGranted || booked.answer == kWaiting) {
+    part.state = booked.answer == kGranted ? Part::State::kGranted : Part::State::kWaiting;
+    has_news_ = true;
+    is_crowded_ = is_crowded_ || (is_first && part.copy_bytes > 0 && booked.is_crowded != 0);
+  } else if (booked.answer == kRevoked) {
+    ask(peer, part);
+  } else if (booked.answer == kNeverFits && part.copy_bytes > 0) {
+    part.takes_copies = false;
+    adopt(plan_copies());
+  } else {
+    part.state = Part::State::kRefused;
+    part.takes_copies = false;
+    is_refused_ = is_refused_ || booked.answer != kNeverFits;
+    caller_.on_refused({ErrorCode::kStoreFull, {booked.items.begin(), booked.items.end()}},
+                       booked.answer == kDeadlocked);
+  }
+}
+
+void CallBooking::on_reset(PeerId peer) {
+  const auto found = parts_.find(peer);
+  if (found == parts_.end() || found->second.state == Part::State::kRefused) return;
+  found->second.state = Part::State::kUnasked;
+  found->second.room.reset();
+  if (found->second.round < 3) ask(peer, found->second);  // Later dials wait for a tick.
+}
+
+Time CallBooking::flush() {
+  const auto answers_due = [this] {
+    Time due = Time::min();
+    for (const Part& part : parts_ | std::views::values) {
+      if (part.state == Part::State::kAsked) due = std::max(due, part.answer_due);
+    }
+    return due;
+  };
+  const auto is_waiting = [](const auto& entry) {
+    return entry.second.state == Part::State::kWaiting;
+  };
+  if (!is_refused_) {
+    const Time now = all_.context_.now;
+    if (answers_due() <= now && std::exchange(has_news_, false) &&
+        (std::exchange(is_crowded_, false) || std::ranges::any_of(parts_, is_waiting))) {
+      if (const Plan plan = plan_copies(); plan.fits) adopt(plan);
+    }
+    if (const Time due = answers_due(); due > now) return due;
+    if (std::ranges::any_of(parts_, is_waiting)) return kNever;
+  }
+  has_begun_ = true;
+  all_.waiting_.erase(whole_.call);
+  send_to_all(wire::Book::Step::kBegin);
+  caller_.on_begun();
+  return kNever;
+}
+
+void CallBookings::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) {
+  const auto found = waiting_.find(booked.call);
+  if (found == waiting_.end()) return;
+  found->second->on_answer(peer, booked);
+  flush_at_ = context_.now;
+}
+
+void CallBookings::on_reset(PeerId peer) {
+  for (CallBooking* booking : waiting_ | std::views::values) {
+    booking->on_reset(peer);
+    flush_at_ = context_.now;
+  }
+}
+
+void CallBookings::flush() {
+  if (context_.now < flush_at_) return;
+  flush_at_ = kNever;
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const Time again = (next++)->second->flush();
+    flush_at_ = std::min(flush_at_, again);
+  }
+}
+
+}  // namespace plasmid

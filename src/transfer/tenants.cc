@@ -1,0 +1,95 @@
+#include "transfer/tenants.h"
+
+#include <algorithm>
+
+#include "store/admission.h"
+#include "transfer/shares.h"
+
+namespace plasmid {
+namespace {
+
+// A task's first reads, such as of an index, say little of the gather that follows them.
+constexpr std::uint64_t kReadsAsProof = 4;
+constexpr Duration kLongestPresumption = std::chrono::seconds(5);
+
+}  // namespace
+
+void ReadersRoom::add(wire::Tenant tenant, std::uint64_t bytes) {
+  Need& rival = largest_[largest_[0].tenant == tenant ? 0 : 1];
+  if (bytes > rival.bytes) rival = {tenant, bytes};
+  if (largest_[1].bytes > largest_[0].bytes) std::swap(largest_[0], largest_[1]);
+}
+
+wire::Tenant Tenants::tenant_of(OwnerId owner) const {
+  const Share* share = shares_.find(owner);
+  return wire::tenant_of(share != nullptr ? share->job.id : JobId{}, owner);
+}
+
+Tenants::Record& Tenants::record_of(wire::Tenant tenant) {
+  if (records_.size() > 2 * surveyed_records_ + 1024) survey();  // It forgets those that have left.
+  return records_[tenant];
+}
+
+void Tenants::note_save(wire::Tenant tenant, std::uint64_t share) {
+  Record& record = record_of(tenant);
+  record.last_share = share;
+  record.saved_at = context_.now;
+}
+
+void Tenants::note_read(OwnerId owner, std::uint64_t bytes) {
+  Record& record = record_of(tenant_of(owner));
+  if (record.read_at < idle_before()) record.reads = record.largest_read = 0;
+  ++record.reads;
+  record.largest_read = std::max(record.largest_read, bytes);
+  record.read_at = context_.now;
+}
+
+// A task may gather as much as its job keeps on a node. But a tenant whose need is known can finish
+// in that much room, and its end then makes room for the others.
+std::uint64_t Tenants::presumed_need(std::uint64_t share) const {
+  return std::clamp(is_any_proven_ ? 0 : share, least_need(), store_.capacity() / 4);
+}
+
+void Tenants::survey() {
+  if (context_.now <= next_survey_) return;
+  for (auto& [tenant, record] : records_) record.held = 0;
+  const std::vector<Store::Share> owners = store_.shares();
+  for (const Store::Share& of_owner : owners) {
+    if (of_owner.primary_bytes == 0) continue;
+    const Share* share = shares_.find(of_owner.owner);
+    Record& record = records_[tenant_of(of_owner.owner)];
+    record.held += of_owner.primary_bytes;
+    record.is_lasting = share != nullptr && share->job.creator == OwnerId{};
+  }
+  boost::unordered::erase_if(records_, [](const auto& entry) { return entry.second.held == 0; });
+  surveyed_records_ = records_.size();
+  next_survey_ = std::max(context_.now, Backoff::end_after(owners.size(), context_.now));
+
+  is_any_proven_ = std::ranges::any_of(records_, [this](const auto& entry) {
+    return entry.second.reads >= kReadsAsProof && entry.second.read_at >= idle_before();
+  });
+  const Time presumed_since =
+      context_.now - std::min(context_.settings.full_timeout / 8, kLongestPresumption);
+  readers_room_ = {};
+  for (const auto& [tenant, record] : records_) {
+    if (record.read_at >= idle_before()) {
+      readers_room_.add(tenant, std::clamp(record.largest_read, least_need(), most_need()));
+    }
+    if (record.saved_at >= idle_before()) {
+      const bool is_new = record.saved_at >= presumed_since;
+      readers_room_.add(tenant, presumed_need(is_new ? record.last_share : 0));
+    }
+  }
+}
+
+std::uint64_t Tenants::passed_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [tenant, record] : records_) bytes += std::min(record.passed, record.held);
+  return bytes;
+}
+
+void Tenants::forget_passes() {
+  for (auto& [tenant, record] : records_) record.passed = 0;
+}
+
+}  // namespace plasmid
