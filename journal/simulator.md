@@ -99,7 +99,6 @@ their kinds stay out of the default mix. Any change alters what a seed does, so 
 | Kind | Fails | Seeds | What happens |
 |---|---|---|---|
 | `overload` | 24 of 60 | 95c43ae2 | False `OwnerDied` and `NodeUnreachable` (3 of the 24 were members that were down without cause) |
-| `rival-scatters` | 50 of 200 | 95c43ae2 | `StoreFull` for calls that each fit: [a known issue](bugs/store-scatters-to-one-node-deadlock.md). On real nodes, two scatters of 60% of both their stores both failed, in 8 tries of 8 |
 | `far` | 27 of 1,000 | 8000000002, 8000000308, 8000000419, just before 4c48199d | Late errors, mostly of pushes. False ones only at round trips of 1.4 ticks or more. Since the view, a get that begins just as a long-paused node thaws can fail after 3 ticks |
 | `mixed-gather` | 5 of 40 | 13000000000, 13000000004, just after 332dfa92 | Silent nodes' objects fill a gather's window until the verdict. Those of a restarted node then need their own round trips. The seeds' window is 6 reads, and a real one 262,144 |
 | `datasets` | 3 of 600 before the view, 1 of 1,000 after | 11000000417, just before 4c48199d | An open is late with `ObjectLost` behind overlapping cuts. Before the view, one gave `ObjectLost` though a slow holder had answered, and one master copy was read twice after a loader was cancelled. None was traced to its cause, or fixed |
