@@ -137,10 +137,11 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
   Patience patience(greeting.socket.get());
   // Only the first message is read. Others may follow at once, and those are the session's.
   Buffer first(sizeof(wire::Prefix));
+  os::Fd page;
   for (std::size_t filled = 0; filled < first.size();) {
     pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
     poll(&readable, 1, os::milliseconds_until(std::min(patience.wake_at(), deadline.wake_at())));
-    os::Fd& next = greeting.store_lock ? greeting.store_file : greeting.store_lock;
+    os::Fd& next = filled == 0 ? greeting.store_lock : filled == 1 ? greeting.store_file : page;
     const ssize_t count =
         os::receive_with_fd(readable.fd, MutableBytes(first).subspan(filled), next);
     if (count > 0) {
@@ -159,6 +160,9 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     if (auto ended = deadline.check()) return fail(gave_up(*ended, socket_path));
     if (patience.has_run_out(os::now())) return unreachable(socket_path, explain(Cause::kSilent));
   }
+  greeting.size = first.size();
+  auto hatches = os::Mapping::map(page.get(), Hatch::kBoth, os::Mapping::Access::kWrite);
+  if (page && hatches) greeting.hatches = std::move(*hatches);
   return take_greeting(first, socket_path, greeting).map([&] { return std::move(greeting); });
 }
 

@@ -4,10 +4,12 @@
 #include <memory>
 #include <string>
 
+#include "base/hatch.h"
 #include "base/time.h"
 #include "client/deadline.h"
 #include "client/peer_list.h"
 #include "os/fd.h"
+#include "os/mapping.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -17,6 +19,8 @@ struct Greeting {
   os::Fd socket;
   os::Fd store_lock;  // These two are as in os/store_file.h.
   os::Fd store_file;
+  os::Mapping hatches{};   // Empty if either side could not spare the page.
+  std::uint64_t size = 0;  // The bytes that have been read from the socket.
   wire::Welcome welcome{};
   std::string node;
   std::shared_ptr<const PeerList> peers;
@@ -33,6 +37,8 @@ class SessionSocket {
 
   int fd() const { return fd_.get(); }
   bool is_readable() const;
+  // From the node. It is open only while a caller spins.
+  Hatch& hatch() { return hatch_; }
 
   // Sleeps until the socket is broken or ready for what is watched, or until the alarm.
   void sleep_as_thread() const;
@@ -47,6 +53,7 @@ class SessionSocket {
 
  private:
   os::Fd fd_;
+  Hatch hatch_;
   os::Fd epoll_;
   os::Fd timer_;
   os::Fd wake_;

@@ -49,6 +49,10 @@ Session::Session(Greeting greeting, os::Mapping mapping, os::Mapping lock_page,
               {std::move(greeting_.store_lock), std::move(lock_page)}, greeting_.welcome.file_size),
       socket_(std::move(socket)),
       directory_(greeting_.welcome.self, timeout(), outbox_.buffer()) {
+  if (const MutableBytes page = greeting_.hatches.bytes(); !page.empty()) {
+    socket_.hatch() = {Hatch::kToWorker.of(page), greeting_.size};
+    outbox_.set_hatch({Hatch::kToNode.of(page), 0});
+  }
   const std::lock_guard lock(mutex_);
   thread_ = os::thread_without_signals([this] { serve(); });
   thread_id_ = thread_.get_id();
@@ -341,6 +345,7 @@ void Session::read_for(const Call& call, std::span<const Call* const> others,
     if (!lock) lock.lock();
     session->reader_ = nullptr;
     session->reader_sleeps_ = false;
+    if (session->socket_.hatch().is_open()) session->release_soon();  // The thread then closes it.
     session->hung_up_ ? session->changed_.notify_all() : session->watch();
   };
   const std::unique_ptr<Session, decltype(leave)> reading(this, leave);
@@ -359,11 +364,14 @@ void Session::read_for(const Call& call, std::span<const Call* const> others,
     lock.lock();
   };
   const auto look = [&] {
+    socket_.hatch().open();
     watch();
-    const bool has_news = call.result_ || os::now() >= until;
+    const bool has_news = socket_.hatch().is_full() || call.result_ || os::now() >= until;
     return (has_news || socket_.is_readable()) && is_over();
   };
-  for (bool over = spinner.spin(deadline.began(), look, give_way); !over; over = is_over()) {
+  bool over = spinner.spin(deadline.began(), look, give_way);
+  if (socket_.hatch().is_open()) over = is_over();  // Which closes it.
+  for (; !over; over = is_over()) {
     watch();
     reader_sleeps_ = true;
     lock.unlock();
@@ -429,11 +437,17 @@ void Session::free_pages_as_views_end(std::unique_lock<std::mutex>& lock, bool n
 }
 
 bool Session::read() {
+  const auto handle = std::bind_front(&Session::on_message, this);
+  if (const Bytes passed = socket_.hatch().close(); !passed.empty()) {
+    ++reads_;
+    return inbox_.receive_copy(passed, handle);
+  }
   const MutableBytes room = inbox_.room();
   const ssize_t count = recv(socket_.fd(), room.data(), room.size(), 0);
   if (count <= 0) return count < 0 && os::would_block();
   ++reads_;
-  return inbox_.receive(count, std::bind_front(&Session::on_message, this));
+  socket_.hatch().note_on_socket(count);
+  return inbox_.receive(count, handle);
 }
 
 std::shared_ptr<const PeerList> Session::peers() const {

@@ -197,6 +197,7 @@ class Node final : private IoThreads::Host,
     const Time now = os::now();
     core_.set_time(now);
     poller.dispatch();
+    workers_.read_hatches();
     network_.begin_round(now);
     reloader_.on_time(now);
     flush();

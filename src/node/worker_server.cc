@@ -90,7 +90,7 @@ void WorkerServer::accept(os::Fd socket) {
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
 }
 
-bool WorkerServer::welcome(Connection& connection, const os::Fd& for_mapping) {
+bool WorkerServer::welcome(Connection& connection, os::Fd for_mapping) {
   const Settings& settings = core_.context().settings;
   Buffer& buffer = outbox(connection.id);
   const wire::Welcome message{wire::kProtocolVersion,
@@ -101,10 +101,22 @@ bool WorkerServer::welcome(Connection& connection, const os::Fd& for_mapping) {
                               settings.spill_bytes,
                               core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U};
   wire::append(buffer, message, names_);
-  for (const int file : {connection.store_file.get(), for_mapping.get()}) {
-    if (os::send_with_fd(connection.socket.get(), Bytes(buffer).first(1), file) != 1) return false;
-    buffer.erase(buffer.begin());
+  std::uint64_t sent = 0;
+  const auto send = [&](const os::Fd& file) {
+    const Bytes byte = Bytes(buffer).subspan(sent++, 1);
+    return os::send_with_fd(connection.socket.get(), byte, file.get()) == 1;
+  };
+  if (!send(connection.store_file) || !send(std::exchange(for_mapping, {}))) return false;
+  // Without this page the worker is only slower.
+  const os::Fd page = os::make_page_for_hatches();
+  auto hatches = os::Mapping::map(page.get(), Hatch::kBoth, os::Mapping::Access::kWrite);
+  if (page && hatches) {
+    if (!send(page)) return false;
+    connection.hatches = std::move(*hatches);
+    connection.hatch = {Hatch::kToNode.of(connection.hatches.bytes()), 0};
+    connection.outbox.set_hatch({Hatch::kToWorker.of(connection.hatches.bytes()), sent});
   }
+  buffer.erase(buffer.begin(), buffer.begin() + static_cast<std::ptrdiff_t>(sent));
   return true;
 }
 
@@ -128,6 +140,7 @@ bool WorkerServer::Connection::has_room_for_replies() {
 }
 
 bool WorkerServer::Connection::read(std::size_t most_unread) {
+  if (!read_hatch()) return false;
   for (int i = 0; i < kMostReadsAtOnce; ++i) {
     const MutableBytes room = inbox.room();
     const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
@@ -136,15 +149,39 @@ bool WorkerServer::Connection::read(std::size_t most_unread) {
     // time would make expired leases look fresh.
     server.core_.set_time(os::now());
     note_traffic(count, 0);
-    if (!inbox.receive(count, std::bind_front(&Connection::on_message, this))) {
-      log::warn("worker_dropped", "it broke the protocol",
-                {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
+    hatch.note_on_socket(count);
+    if (!note_received(inbox.receive(count, std::bind_front(&Connection::on_message, this)))) {
       return false;
     }
-    if (const auto large = inbox.outgrown_by()) hold_or_skip(*large);
     if (count < std::ssize(room) || outbox.size() >= most_unread) break;
   }
   return true;
+}
+
+bool WorkerServer::Connection::read_hatch() {
+  ListHook<WithOpenHatch>::unlink();
+  const Bytes passed = hatch.close();
+  if (passed.empty()) return true;
+  server.core_.set_time(os::now());  // As after any read.
+  return note_received(inbox.receive_copy(passed, std::bind_front(&Connection::on_message, this)));
+}
+
+bool WorkerServer::Connection::note_received(bool is_understood) {
+  if (!is_understood) {
+    log::warn("worker_dropped", "it broke the protocol",
+              {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
+  } else if (const auto large = inbox.outgrown_by()) {
+    hold_or_skip(*large);
+  }
+  return is_understood;
+}
+
+void WorkerServer::read_hatches() {
+  for (const Connection& connection : with_open_hatch_) connection.hatch.expect();
+  const bool is_over = core_.context().now >= last_call_ + kLongestLinger;
+  for_each_member(with_open_hatch_, [&](Connection& connection) {
+    if ((is_over || connection.hatch.is_full()) && !connection.read_hatch()) close(connection);
+  });
 }
 
 // More bytes than the socket could hold prove that the worker has run.
@@ -284,16 +321,25 @@ void WorkerServer::note_call() {
 }
 
 bool WorkerServer::linger() {
-  return spinner_.spin(last_call_, [this] { return poller_.wait(os::now()); }, sched_yield);
+  const auto look = [this] {
+    return poller_.wait(os::now()) ||
+           std::ranges::any_of(with_open_hatch_, &Hatch::is_full, &Connection::hatch);
+  };
+  return has_lingered_ = spinner_.spin(last_call_, look, sched_yield);
 }
 
 bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
   if (now >= look_at_ended_at_) remove_unmapped_workers(now);
   recycler_.renew_some();
+  const bool expects_calls = std::exchange(has_lingered_, false);
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);
     const std::size_t unsent = connection.outbox.size();
+    if (expects_calls && unsent < kAlwaysUnread) {
+      connection.hatch.open();
+      enlist(with_open_hatch_, connection);
+    }
     if (connection.outbox.send(connection.socket.get())) {
       connection.note_traffic(0, unsent - connection.outbox.size());
       if (connection.lacks_names) send_names(connection);

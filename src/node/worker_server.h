@@ -56,6 +56,7 @@ class WorkerServer final : public WorkerLinks {
   // Writes. True if a worker has gone or room has come free, which gives the Core more to do.
   bool flush(Time now);
   Time deadline() const {
+    if (!with_open_hatch_.empty()) return {};  // Nothing would wake the node.
     return std::min({listener_.deadline(), recycler_.deadline(), look_at_ended_at_});
   }
 
@@ -64,11 +65,14 @@ class WorkerServer final : public WorkerLinks {
 
   // In a run of calls, polls for a moment after the last. True if it has found something.
   bool linger();
+  // Closes them once the run is over.
+  void read_hatches();
 
  private:
   static constexpr Duration kLongestLinger = std::chrono::microseconds(250);
 
   struct Connection;
+  struct WithOpenHatch;
 
   // A worker that has ended with views, which a child that it forked may still be reading.
   struct Ended {
@@ -87,12 +91,14 @@ class WorkerServer final : public WorkerLinks {
     os::PolledFd process;
   };
 
-  struct Connection final : os::Poller::Handler, ListHook<Connection> {
+  struct Connection final : os::Poller::Handler, ListHook<Connection>, ListHook<WithOpenHatch> {
     Connection(WorkerServer& of, OwnerId worker) : server(of), id(worker) {}
     void on_ready(bool readable, bool writable) override;
     bool has_room_for_replies();
-    // Both return false if the connection must be closed. Reading stops at so many unread replies.
+    // These return false if the connection must be closed. Reading stops at so many unread replies.
     bool read(std::size_t most_unread);
+    bool read_hatch();
+    bool note_received(bool is_understood);
     void hold_or_skip(const wire::Inbox::Begun& large);
     bool on_message(const wire::Message& message);
     void note_traffic(std::size_t received, std::size_t sent);
@@ -109,6 +115,8 @@ class WorkerServer final : public WorkerLinks {
     std::optional<wire::BacklogShare> for_message;  // The heap of one that the inbox is holding.
     std::optional<wire::BacklogShare>
         for_kernel;  // Its socket and files, which malloc does not see.
+    os::Mapping hatches;
+    Hatch hatch;  // From the worker.
     os::SendQueue outbox;
     // How many more bytes can pass even if the worker has not run since askers were set aside.
     std::size_t buffered_in = 0;
@@ -116,7 +124,7 @@ class WorkerServer final : public WorkerLinks {
   };
 
   void accept(os::Fd socket);
-  bool welcome(Connection& connection, const os::Fd& for_mapping);
+  bool welcome(Connection& connection, os::Fd for_mapping);
   void send_names(Connection& connection);
   void note_fork(Connection& connection);
   void note_call();
@@ -138,6 +146,8 @@ class WorkerServer final : public WorkerLinks {
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;
+  List<Connection, WithOpenHatch> with_open_hatch_;
+  bool has_lingered_ = false;  // Before this round, so it is likely to after it.
   std::uint64_t accepted_ = 0;
   std::vector<Ended> ended_;
   std::size_t forked_ = 0;  // The connections whose worker has forked with views.

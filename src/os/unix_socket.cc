@@ -1,8 +1,10 @@
 #include "os/unix_socket.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <grp.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
@@ -202,11 +204,24 @@ std::size_t most_buffered_bytes(int socket) {
   return 2 * static_cast<std::size_t>(limit);
 }
 
+Fd make_page_for_hatches() {
+  Fd file(memfd_create("plasmid-hatches", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  const bool is_made =
+      file && fallocate(file.get(), 0, 0, Hatch::kBoth.length) == 0 &&
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) == 0;
+  return is_made ? std::move(file) : Fd();
+}
+
 bool SendQueue::send(int socket) {
   if (size() == 0) return true;
-  const ssize_t count = ::send(socket, &buffer_[sent_], size(), MSG_NOSIGNAL);
-  if (count < 0) return would_block();
-  sent_ += count;
+  if (hatch_.pass(Bytes(buffer_).subspan(sent_))) {
+    sent_ = buffer_.size();
+  } else {
+    const ssize_t count = ::send(socket, &buffer_[sent_], size(), MSG_NOSIGNAL);
+    if (count < 0) return would_block();
+    hatch_.note_on_socket(count);
+    sent_ += count;
+  }
   // Unsent bytes are moved to the front only once they are the smaller part, which keeps the
   // copying linear.
   if (sent_ < size()) return true;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/hatch.h"
 #include "base/time.h"
 #include "os/fd.h"
 
@@ -57,9 +58,14 @@ std::size_t most_buffered_bytes(int socket);
 ssize_t send_with_fd(int socket, Bytes bytes, int fd);
 ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd);
 
-// Bytes that wait for a socket to take them.
+// For Hatch::kBoth. Neither side can shrink it under the other.
+Fd make_page_for_hatches();
+
+// Bytes that wait for a socket to take them, or for the hatch beside it.
 class SendQueue {
  public:
+  void set_hatch(const Hatch& hatch) { hatch_ = hatch; }
+
   Buffer& buffer() { return buffer_; }
   std::size_t size() const { return buffer_.size() - sent_; }
 
@@ -69,6 +75,7 @@ class SendQueue {
  private:
   Buffer buffer_;
   std::size_t sent_ = 0;
+  Hatch hatch_;
 };
 
 }  // namespace plasmid::os

@@ -241,6 +241,19 @@ class Inbox {
     return true;
   }
 
+  // The same for bytes that are somewhere else.
+  template <class Handle>
+  bool receive_copy(Bytes bytes, Handle handle) {
+    while (!bytes.empty()) {
+      const MutableBytes place = room();
+      const std::size_t count = std::min(bytes.size(), place.size());
+      copy_bytes(bytes.first(count), place);
+      if (!receive(count, handle)) return false;
+      bytes = bytes.subspan(count);
+    }
+    return true;
+  }
+
  private:
   static constexpr std::size_t kUsualSize = 16384;
   static constexpr std::size_t kLargestKept = 16 * kUsualSize;
