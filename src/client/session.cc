@@ -338,51 +338,6 @@ void Session::exchange() {
     socket_.wake_thread_by(std::min(directory_.deadline(), listeners_ticker_.deadline()));
 }
 
-void Session::read_for(const Call& call, std::span<const Call* const> others,
-                       std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until) {
-  // The caller's callbacks may throw, and its thread may be cancelled while it sleeps.
-  const auto leave = [&lock](Session* session) {
-    if (!lock) lock.lock();
-    session->reader_ = nullptr;
-    session->reader_sleeps_ = false;
-    if (session->socket_.hatch().is_open()) session->release_soon();  // The thread then closes it.
-    session->hung_up_ ? session->changed_.notify_all() : session->watch();
-  };
-  const std::unique_ptr<Session, decltype(leave)> reading(this, leave);
-  reader_ = &call;
-  os::Spinner& spinner = call.is_local_ ? local_spinner_ : spinner_;
-  const auto is_over = [&] {
-    exchange();
-    return call.result_ || !connected_ || os::now() >= until ||
-           std::ranges::any_of(others,
-                               [](const Call* other) { return other->result_.has_value(); });
-  };
-  const auto give_way = [&] {
-    lock.unlock();
-    deadline.before_spinning();
-    sched_yield();
-    lock.lock();
-  };
-  const auto look = [&] {
-    socket_.hatch().open();
-    watch();
-    const bool has_news = socket_.hatch().is_full() || call.result_ || os::now() >= until;
-    return (has_news || socket_.is_readable()) && is_over();
-  };
-  bool over = spinner.spin(deadline.began(), look, give_way);
-  if (socket_.hatch().is_open()) over = is_over();  // Which closes it.
-  for (; !over; over = is_over()) {
-    watch();
-    reader_sleeps_ = true;
-    lock.unlock();
-    deadline.before_sleeping();
-    socket_.sleep_as_caller(until);
-    lock.lock();
-    reader_sleeps_ = false;
-  }
-  if (call.result_) spinner.note_wait(os::now() - deadline.began());
-}
-
 // The session's own thread.
 void Session::serve() {
   std::unique_lock lock(mutex_);
