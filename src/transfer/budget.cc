@@ -16,6 +16,10 @@ constexpr Duration kSlack = milliseconds(8);
 // A sender's window is shorter than a receiver's. Otherwise readers would run out of grants, and
 // their windows would decide their shares of the sender's link, instead of its round robin.
 constexpr Duration kSendingSlack = milliseconds(3);
+// On a fast link, its pieces queue in the switch behind those of its readers' swarms.
+constexpr Duration kFastSendingSlack = milliseconds(5);
+// Several sources need little slack, since the others keep the link full while one is busy.
+constexpr Duration kSwarmSlack = milliseconds(1);
 // A peer that takes longer than this to answer is busy.
 constexpr Duration kPrompt = milliseconds(3);
 // Slack is queueing, in the switch and in the sockets, and a lone read waits behind it. So for
@@ -32,11 +36,12 @@ constexpr Duration kLeastPatience = milliseconds(20);
 
 Duration short_slack(double rate) { return rate > kFastLink ? kSendingSlack : kShortSlack; }
 
-// No window takes more, so that a few stalled peers cannot use up the ceiling. Beyond 25 Gbit/s a
-// quarter would last less than two milliseconds, and threads would wait for each other's grants.
-std::uint64_t largest_window(const Budget& budget, double rate) {
+// No window takes more, so that a few stalled peers cannot use up the ceiling. On the fastest links
+// a quarter would not cover the slack, and threads would wait for each other's grants.
+std::uint64_t largest_window(const Budget& budget, Direction direction, double rate) {
   constexpr double kFastestLinks = 3.5e9;
-  return budget.half() / (rate > kFastestLinks ? 2 : 4);
+  const bool needs_more = rate > (direction == Direction::kSending ? kFastLink : kFastestLinks);
+  return budget.half() / (needs_more ? 2 : 4);
 }
 
 }  // namespace
@@ -45,7 +50,8 @@ std::uint64_t Window::size() const {
   if (budget_.last_lone_read_ > context_.now - kShortFor) {
     return size_with(short_slack(budget_.link_rate_));
   }
-  return size_with(direction_ == Direction::kSending ? kSendingSlack : kSlack);
+  if (direction_ == Direction::kReceiving) return size_with(kSlack);
+  return size_with(budget_.link_rate_ > kFastLink ? kFastSendingSlack : kSendingSlack);
 }
 
 // The rate times the round trip and the slack. `least_latency_` is that of the nearest peer ever
@@ -55,7 +61,8 @@ std::uint64_t Window::size_with(Duration slack) const {
       kSmallestWindow + (bytes_per_second_ * in_seconds(slack + 2 * least_latency_));
   const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * in_seconds(slack));
   const auto usual = static_cast<std::uint64_t>(std::max(for_near, for_far));
-  return std::min({usual, largest_window(budget_, bytes_per_second_), limit_.value_or(usual)});
+  return std::min(
+      {usual, largest_window(budget_, direction_, bytes_per_second_), limit_.value_or(usual)});
 }
 
 // A window may exceed its size in order to hold kFewestPieces, but a sender's by only a quarter.
@@ -67,7 +74,7 @@ bool Window::has_room() const {
     return false;
   if (bytes_ < size()) return true;
   if (direction_ == Direction::kSending && bytes_ >= size() * 5 / 4) return false;
-  return count_ < kFewestPieces && bytes_ < largest_window(budget_, bytes_per_second_);
+  return count_ < kFewestPieces && bytes_ < largest_window(budget_, direction_, bytes_per_second_);
 }
 
 // A piece larger than the whole ceiling goes alone. That takes an object of over 28 GiB.
@@ -80,9 +87,17 @@ bool Window::is_under_ceiling(std::uint64_t length) const {
 // matters only when peers are slow to answer: asking hundreds at once then adds to their load.
 std::uint64_t Window::cost_of_exchange() const { return usual_latency_ > kPrompt ? 64 * kKiB : 0; }
 
-// Several sources need little slack, since the others keep the link full while one is busy.
+// A swarm's members queue for the same sources, so each one's rate follows its share. A share that
+// followed that rate in turn would leave one member far behind, so it follows the link's best.
+std::uint64_t Window::size_in_swarm() const {
+  const double rate = std::max(bytes_per_second_, budget_.link_rate_);
+  const auto for_link =
+      kSmallestWindow + static_cast<std::uint64_t>(rate * in_seconds(kSwarmSlack));
+  return std::max(size_with(kShortSlack), std::min(for_link, size()));
+}
+
 std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {
-  const std::uint64_t bytes = peers > 1 ? size_with(short_slack(bytes_per_second_)) : size();
+  const std::uint64_t bytes = peers > 1 ? size_in_swarm() : size();
   return std::max(kFewestPieces, bytes / cost_of(length));
 }
 

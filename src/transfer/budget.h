@@ -99,6 +99,7 @@ class Window {
   friend class Charge;
 
   std::uint64_t size_with(Duration slack) const;
+  std::uint64_t size_in_swarm() const;
   void leave(Charge& charge);
   void measure(std::uint64_t bytes, Duration latency, Duration distance);
   Time late_deadline() const;

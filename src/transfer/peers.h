@@ -226,6 +226,7 @@ class Peers {
   }
 
   void send_held(PeerId link) {
+    if (is_stripe(link)) send_held(peer_at(link));  // The usual link may carry nothing else.
     const auto held = held_.find(link);
     if (held == held_.end()) return;
     extend(links_.outbox(link), held->second);
