@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kReviewEvery = std::chrono::milliseconds(5);
 // Bytes a second, in and out together. Below this, slow system calls show only a crowded machine.
 constexpr double kLeastRateForHelpers = 0.4e9;
+// A link that carries this may be far faster still, and there is no time to find out step by step.
+constexpr double kRateForAllHelpers = 4e9;
 // Of its time, for moving bytes. The rest goes on decisions, which no helper can share.
 constexpr double kShareOfThread = 0.5;
 constexpr Duration kHelpersStay = std::chrono::seconds(1);
@@ -81,6 +83,7 @@ void IoThreads::note_moved(Socket& socket, std::uint64_t bytes, Duration took) {
 std::size_t IoThreads::threads_needed(Duration elapsed) const {
   const double rate = static_cast<double>(bytes_) / in_seconds(elapsed);
   if (rate < kLeastRateForHelpers || carrying_.size() <= 1) return 1;
+  if (rate >= kRateForAllHelpers) return full_size_;
   const double cores = in_seconds(moving_) / in_seconds(elapsed);
   return std::min(full_size_, 1 + static_cast<std::size_t>(cores / kShareOfThread));
 }

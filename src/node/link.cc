@@ -1,5 +1,8 @@
 #include "node/link.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "os/process.h"
 #include "os/tcp.h"
 
@@ -32,6 +35,12 @@ void Link::attach(os::PolledFd socket, Connection opened) {
   descriptor_ = socket_.fd.get();
   socket_.fd.hand_to(*this);
   connection_ = std::move(opened);
+  if (is_stripe(peer_)) {
+    writer().use_long_frames();
+    // No message waits behind a stripe's payload, so its socket may take whole frames.
+    const int unsent = kMostWrittenAtOnce;
+    setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent, sizeof unsent);
+  }
   measure_round_trip();
   unanswered_dial_ = connection_->handshake().is_dialer();
   if (!unanswered_dial_) read();  // The dialer's first frame may have come with its Proof.

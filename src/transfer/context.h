@@ -43,9 +43,9 @@ struct Settings {
   std::size_t first_grants = wire::kMostGrants;
   std::size_t grants_from_all = 1 << 21;
   // A peer that delivers so many bytes within this time gets two stripes, and one more for each
-  // further multiple of that rate, which is 1.7 Gbit/s. See Routes.
+  // further multiple of that rate, which is 2.7 Gbit/s. See Routes.
   std::uint64_t stripe_sample_bytes = 8 << 20;
-  Duration stripe_sample_time = std::chrono::milliseconds(40);
+  Duration stripe_sample_time = std::chrono::milliseconds(25);
   // Repeated reads in about a tick, beyond which Referrals start.
   std::uint64_t swamped_bytes = 4 << 20;
   std::uint64_t shared_swarm_bytes = 1 << 20;      // The smallest list that gets a swarm.

@@ -7,7 +7,7 @@ namespace {
 
 // Grants go to a stripe in runs, each of which costs a round of decisions at both ends. A run is at
 // least a frame, and longer if the peer owes enough to give every stripe one.
-constexpr std::uint64_t kShortestRun = 256 * kKiB;
+constexpr std::uint64_t kShortestRun = wire::kLongFrame;
 constexpr std::uint64_t kRunsOwed = wire::kMostStripes + 3;
 // Longer than a retransmission takes, or than a holder waits for a core.
 constexpr Duration kLongestPatience = std::chrono::seconds(1);

@@ -9,7 +9,6 @@
 namespace plasmid::wire {
 namespace {
 
-constexpr std::uint64_t kUsualPayload = 256 * kKiB;
 constexpr std::size_t kKeptBuffer = 2 * kKiB;  // A node may have a thousand links.
 
 bool is_sound(const FrameHeader& header) {
@@ -144,7 +143,7 @@ void FrameWriter::start_frame() {
 std::uint32_t FrameWriter::move_pieces_to_frame() {
   std::uint32_t count = 0;
   std::uint64_t bytes = 0;
-  for (; !pieces_.empty() && count < kMostPiecesInFrame && bytes < kUsualPayload; ++count) {
+  for (; !pieces_.empty() && count < kMostPiecesInFrame && bytes < enough_payload_; ++count) {
     const auto [piece, offset] = pieces_.front();
     pieces_.pop_front();
     extend(head_, bytes_of(piece));

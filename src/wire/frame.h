@@ -25,6 +25,10 @@ namespace plasmid::wire {
 
 inline constexpr std::size_t kLeadSize = 128;
 inline constexpr std::size_t kMostPiecesInFrame = 256;
+// A frame takes no more pieces once it has this many bytes. Each frame costs a wakeup at both ends,
+// but a message waits behind a whole one.
+inline constexpr std::uint64_t kUsualFrame = 256 << 10;
+inline constexpr std::uint64_t kLongFrame = 700 << 10;
 inline constexpr std::size_t kMostMessageBytesInFrame = 131072;
 
 // Answers a Grant: the oldest unanswered one, unless it overtakes some.
@@ -127,6 +131,9 @@ class FrameWriter {
   Buffer& messages() { return messages_; }
   void add_piece(Piece piece, std::uint64_t offset) { pieces_.push_back({piece, offset}); }
 
+  // For a link that carries no urgent message.
+  void use_long_frames() { enough_payload_ = kLongFrame; }
+
   // The memory that waiting messages and pieces take.
   std::size_t backlog() const { return messages_.size() + (pieces_.size() * sizeof(Queued)); }
 
@@ -145,6 +152,7 @@ class FrameWriter {
   std::uint32_t move_pieces_to_frame();
   std::uint32_t move_messages_to_frame();
 
+  std::uint64_t enough_payload_ = kUsualFrame;
   Buffer messages_;
   std::size_t messages_framed_ = 0;
   std::deque<Queued> pieces_;
