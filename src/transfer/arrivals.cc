@@ -482,6 +482,11 @@ Failure Arrivals::make_visible(Arrival& arrival) {
     }
     return refusal;
   }
+  Shares& shares = leases_.shares();
+  const bool is_provisional =
+      (arrival.offer.keep == wire::Keep::kScattered || arrival.offer.is_for_put != 0) &&
+      (!arrival.copy->is_visible() || shares.is_provisional(ref.id));
+  if (!is_provisional) shares.commit(ref.id);
   if (arrival.offer.keep == wire::Keep::kVouch) return {};
   // publish() does not report a primary. The owner has recorded a scattered object already, but
   // must be told of a placed one. So it must of a repeat, since it may have heard by now that the
@@ -494,6 +499,7 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   leases_.publish(arrival.copy, ref.owner_node,
                   arrival.is_primary() ? context_.settings.self : ref.home);
   if (arrival.is_primary()) store_.make_primary(arrival.copy);
+  if (is_provisional) shares.await_commit(ref.id);
   return {};
 }
 

@@ -383,7 +383,8 @@ void play_job_case(const Stage& stage) {
   if (run.scenario.orphan_time < 100 * run.scenario.timeout)
     chosen = run.dice.among({CASE(drain_to_a_near_orphan), CASE(creators_machine_vanishes)});
   else if (run.dice.one_in(5))
-    chosen = run.dice.among({CASE(recorders_leave_together), CASE(job_is_made_across_a_partition)});
+    chosen = run.dice.among({CASE(recorders_leave_together), CASE(put_dies_with_its_node),
+                             CASE(job_is_made_across_a_partition)});
   if (!run.scenario.is_roomy()) chosen = CASE(newcomers_want_the_last_copies_room);
 #undef CASE
   run.note("CASE {}", chosen.name);
