@@ -59,6 +59,7 @@ Views::Table& Views::table_for(std::uint64_t offset) {
 }
 
 std::uint64_t Views::add(Pin copy) {
+  copy->host().count_read();
   const auto [offset, length] = copy->storage().extent;
   Viewed& viewed = table_for(offset)[offset];
   viewed.copy = std::move(copy);

@@ -43,14 +43,14 @@ struct Storage {
 // Transfers and leases record their progress through the methods.
 class Copy : public ListHook<Copy> {
  public:
-  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 46) - 1;  // More than any store.
+  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 44) - 1;  // More than any store.
 
   ObjectId id;
   std::uint64_t checksum = 0;
   Storage own;  // Empty if it was adopted.
   std::uint32_t pins = 0;
   std::uint32_t adopters = 0;
-  std::uint64_t size : 46 = 0;
+  std::uint64_t size : 44 = 0;
   bool primary : 1 = false;   // Never evicted.
   bool retained : 1 = false;  // No primary, but not evicted until that is known to be safe.
   bool staged : 1 = false;    // Only passing through, on its way to its home.
@@ -116,6 +116,9 @@ class Copy : public ListHook<Copy> {
     recorded_ = false;
     declined_ = true;
   }
+  // How many views of it workers have been given, up to two.
+  unsigned reads() const { return reads_; }
+  void count_read() { reads_ = reads_ == 0 ? 1 : 2; }
   bool was_pushed() const { return was_pushed_; }
   void mark_pushed() { was_pushed_ = true; }
   // Whether any peer has been sent a block of it.
@@ -178,6 +181,7 @@ class Copy : public ListHook<Copy> {
   }
 
   Stage stage_ : 2 = Stage::kArriving;
+  std::uint8_t reads_ : 2 = 0;
   bool recorded_ : 1 = false;
   bool declined_ : 1 = false;
   bool was_pushed_ : 1 = false;

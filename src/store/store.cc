@@ -24,11 +24,12 @@ Pin Store::pin(const ObjectId& id) {
 
 // A copy that is spared counts as just used, so readers too evict the other cache first.
 void Store::evict_coldest(Evicts evicts) {
-  Copy& oldest = *cache_.oldest();
+  Copy& oldest = *cache_.next();
   if (evicts == Evicts::kNoneInDoubt && !oldest.must_be_kept() && is_in_doubt(oldest.id.owner)) {
     oldest.unlink();
-    return cache_.add(oldest);
+    return cache_.add_last(oldest);
   }
+  cache_.on_evicted(oldest);
   const Pin coldest(*this, oldest, Pin::NoUse{});
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
 }

@@ -27,6 +27,7 @@
 #include "plasmid/job.h"
 #include "store/allocator.h"
 #include "store/copy.h"
+#include "store/eviction_order.h"
 #include "store/heap_budget.h"
 #include "store/pager.h"
 #include "store/tombstones.h"
@@ -449,7 +450,7 @@ class Store {
   Map<OwnerId, JobId> job_of_;
   Map<JobId, JobAccount> jobs_;
   // Each unpinned copy that has storage of its own is in one of these.
-  LruList cache_;
+  EvictionOrder cache_{capacity()};
   LruList idle_;
   LruList on_disk_;
   // Maps each copy that fetch_anew() made to the unreadable copy that it replaces. The new copy

@@ -405,9 +405,40 @@ def _whole(start: Callable, store_bytes: int) -> _Figures:
     }
 
 
+def _eviction(start: Callable, store_bytes: int) -> _Figures:
+    """The bytes that one node receives for tasks that share an index, and for Zipf's law."""
+    figures, random = {}, np.random.default_rng(1)
+    for traffic in ("index", "zipf_0.8", "zipf_1.1", "shifting_zipf_1.1"):
+        with start(12) as cluster:
+            owner, reader = cluster.connect(1), cluster.connect(0)
+            buffers = _buffers(8 * store_bytes, _KIB, 200 * _KIB, seed=1)
+            objects = _save(owner, buffers, cluster.names[2:])
+            refs = list(objects)
+            if traffic == "index":
+                index = owner.put(bytes(store_bytes // 4))
+                for first in range(0, len(refs), 5):
+                    if first % (len(refs) // 8) < 20:  # Four tasks use it, and then many do not.
+                        reader.get(index).release()
+                    _read(reader, objects, refs[first : first + 5])
+                received = reader.stats()["received_bytes"] - sum(ref.size for ref in refs)
+                figures["index_crossings"] = received / index.size
+                continue
+            odds = np.arange(1, len(refs) + 1) ** -float(traffic[-3:])
+            ranks = random.choice(len(refs), (4, len(refs)), p=odds / odds.sum())
+            if traffic.startswith("shifting"):  # Each quarter of the run has new favourites.
+                ranks += np.arange(4)[:, None] * (len(refs) // 4)
+            wanted = [refs[rank % len(refs)] for rank in ranks.flat]
+            for first in range(0, len(wanted), 5):
+                _read(reader, objects, wanted[first : first + 5])
+            received = reader.stats()["received_bytes"]
+            figures[f"{traffic}_percent_moved"] = 100 * received / sum(r.size for r in wanted)
+    return figures
+
+
 _CASES = {
     "pressure": _pressure,
     "spill": _spill,
+    "eviction": _eviction,
     "fragments": _fragments,
     "pins": _pins,
     "stalls": _stalls,
