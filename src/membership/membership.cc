@@ -9,6 +9,7 @@ namespace {
 // A node is behind for this long after a late tick, and counts no silence at first.
 constexpr Ticks kBehindFor = kTicksPerTimeout;
 constexpr Ticks kCatchUp = 2;
+constexpr Ticks kStarvedFor = 8;
 // Overload brings accusations and refutations, which must not add to it.
 constexpr int kSlowerIfBehind = 4;
 // From the last late timer, however long --timeout is.
@@ -211,7 +212,11 @@ bool Membership::is_congested(const Address& peer) const {
 }
 
 void Membership::tick(Duration lateness) {
-  if (lateness > tick_length(options_.timeout) / 2) fall_behind();
+  if (starved_for_ > 0) --starved_for_;
+  if (lateness > tick_length(options_.timeout) / 2) {
+    if (is_behind() && is_large()) starved_for_ = kStarvedFor;
+    fall_behind();
+  }
   note_lateness(lateness);
   if (silent_owner_for_ > 0) --silent_owner_for_;
   const bool counts = behind_for_ + kCatchUp <= kBehindFor;

@@ -86,6 +86,10 @@ class Membership {
   // That is so now, and its observers have nothing against it.
   bool has_living_rival() const;
   bool is_behind() const { return behind_for_ > 0; }
+  // A node of a large cluster is *starved* while its ticks keep coming late. Its peers may then be
+  // as short of CPU as it is, so three of its ticks in four do not count against a slow answer or
+  // dial.
+  bool discounts_tick() const { return starved_for_ > 0 && ticks_ % 4 != 0; }
   // To be called in each round with a deadline that this node sleeps for, to see how late it wakes.
   void note_timer(Time due) {
     if (due > std::exchange(last_round_, now_) && due <= now_) note_lateness(now_ - due);
@@ -120,7 +124,8 @@ class Membership {
   Observer observer_;
   Ticker ticker_;
   Ticks ticks_ = 0;
-  Ticks behind_for_ = 0;  // Counts down from the last tick that came late.
+  Ticks behind_for_ = 0;   // Counts down from the last tick that came late.
+  Ticks starved_for_ = 0;  // The same, if that was not the first.
   Time last_round_;
   Duration mean_lateness_{};
   Time overloaded_until_ = Time::min();

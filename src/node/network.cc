@@ -377,7 +377,7 @@ Time Network::deadline() const {
 void Network::begin_round(Time now) {
   dials_in_round_ = 0;
   listener_.on_time(now);
-  if (ticker_.take_tick(now)) {
+  if (ticker_.take_tick(now) && !core_.membership().discounts_tick()) {
     greeter_.tick([this] { return has_descriptor(kept_for_callers()); });
     report_starved_dials(now);
   }

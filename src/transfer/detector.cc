@@ -253,7 +253,8 @@ void Detector::on_far_dial_opened(PeerId link) {
 }
 
 // A handshake starts a new wait only if it makes or mends a connection that pings rely on. One that
-// merely adds a link shows no more than how long the path is.
+// merely adds a link shows no more than how long the path is. Nor does a node that has refused
+// dials for half a timeout gain by answering slowly as it starts.
 void Detector::on_handshake(PeerId link, Time asked) {
   if (is_view_link(link)) return;
   Node& node = node_at(peer_at(link));
@@ -261,8 +262,11 @@ void Detector::on_handshake(PeerId link, Time asked) {
   if (!is_probe_link(link)) node.handshake_way = took;
   const Time lately = context_.now - context_.settings.timeout;
   const bool only_adds = is_probe_link(link) && std::ranges::max(node.unconnected_since) < lately;
-  note_answer(node, only_adds ? context_.now : asked);
-  if (only_adds && is_late(asked))
+  const Ticks since_refusal = context_.ticks - context_.tick_at(node.refused);
+  const bool was_long_dead = most_overdue(node) >= since_refusal + (kTicksPerTimeout / 2);
+  const bool renews = !only_adds && !was_long_dead;
+  note_answer(node, renews ? asked : context_.now);
+  if (!renews && is_late(asked))
     allow_for_distance(node, std::clamp<Ticks>(took, 1, kMostForDistance));
 }
 
@@ -417,6 +421,7 @@ std::vector<PeerId> Detector::tick() {
       if (owner) node_at(node).owners.erase(*owner);
       return;
     }
+    if (discount_tick(record)) return;
     if (rations && record.due <= context_.ticks) look_at_path(record.node);
     if (!owner && is_suspect(node)) suspects_.push_back(node);
     look_for_stall(record, stalled);

@@ -284,6 +284,7 @@ class Detector {
   void count_failed_dial(Record& record) const;
   void look_at_path(Node& node);
   void keep_alive(Record& record, bool is_wanted);
+  bool discount_tick(Record& record) const;
   bool put_off_probe(Record& record) const;
   void probe_longest_presumed();
 

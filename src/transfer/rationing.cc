@@ -78,6 +78,16 @@ void Detector::keep_alive(Record& record, bool is_wanted) {
     keep_alive(record.party.node, is_wanted);
 }
 
+// A lack of CPU does not stop a kernel from answering, so a refusal or a lost packet still counts.
+bool Detector::discount_tick(Record& record) const {
+  const PeerId node = record.party.node;
+  const bool may_be_starved = roster_.membership().discounts_tick() && overdue(record) > kBriefly &&
+                              end_of_patience(record) >= context_.ticks && !is_unreachable(node) &&
+                              !peers_.links().is_unacknowledged(node);
+  if (may_be_starved) ++record.due;
+  return may_be_starved;
+}
+
 // True if no probe is to be sent. Silence is not counted meanwhile.
 bool Detector::put_off_probe(Record& record) const {
   if (!presumes_alive(record) && !is_covered(record)) return false;

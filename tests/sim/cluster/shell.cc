@@ -193,6 +193,7 @@ void Shell::tick() {
   for (const PeerId peer : std::exchange(resting_, {})) {
     if (links_.contains(peer)) link_to_flush(peer);
   }
+  if (core_.membership().discounts_tick()) return;
   for (const auto& stranger : strangers_) ++stranger->age;
   strangers_.remove_if([](const auto& stranger) { return stranger->age > kTicksPerTimeout; });
   std::vector<PeerId> late;

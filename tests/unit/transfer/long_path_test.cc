@@ -282,6 +282,16 @@ TEST_F(FirstDial, SlowProbeLinksGiveTheTimeOfALongPathAndNoMore) {
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
+TEST_F(FirstDial, ADeadNodeThatRestartsAndFreezesAtOnceGetsNoNewTimeout) {
+  for (Ticks tick = 0; tick < 13; ++tick, pass(1)) {
+    core_.on_dial(peer(1));
+    reset(1, Cause::kRefused);
+  }
+  pass_until_answer(0);
+  pass(kTicksPerTimeout - 13 - kRoundTrip);
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
 TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
   for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
     pass_until_answer(kRoundTrip);

@@ -1,0 +1,59 @@
+// A node that keeps waiting for a core is slow to take others' slowness for death.
+#include "membership/membership.h"
+#include "unit/support.h"
+
+namespace plasmid {
+namespace {
+
+using membership::Membership;
+
+class Starving : public testing::Test, private membership::ViewLinks {
+ protected:
+  explicit Starving(int members = Membership::kLargeCluster) {
+    std::vector<Address> all(members);
+    std::ranges::generate(all, [next = 0]() mutable { return node(next++); });
+    membership_.expect(all);
+    membership_.flush();
+  }
+
+  // Each tick comes that many ticks after the last.
+  int discounted_of(int ticks, Ticks apart) {
+    int discounted = 0;
+    for (; ticks > 0; --ticks) {
+      now_ += ticks_length(kTimeout, apart);
+      membership_.flush();
+      if (membership_.discounts_tick()) ++discounted;
+    }
+    return discounted;
+  }
+
+ private:
+  Buffer& outbox(const membership::ViewLink& /*link*/) override { return sent_; }
+  void close(const membership::ViewLink& /*link*/) override {}
+
+  Buffer sent_;
+  Time now_{std::chrono::hours(1)};
+  Membership membership_{{.self = node(0), .incarnation = 1, .timeout = kTimeout}, now_, *this};
+};
+
+TEST_F(Starving, OnePauseDiscountsNothing) {
+  EXPECT_EQ(discounted_of(1, 9), 0);
+  EXPECT_EQ(discounted_of(20, 1), 0);
+}
+
+TEST_F(Starving, EveryFourthTickCountsWhileTheyKeepComingLateAndAllSoonAfter) {
+  discounted_of(1, 2);
+  EXPECT_EQ(discounted_of(40, 2), 30);
+  discounted_of(8, 1);
+  EXPECT_EQ(discounted_of(20, 1), 0);
+}
+
+class StarvingFew : public Starving {
+ protected:
+  StarvingFew() : Starving(Membership::kLargeCluster - 1) {}
+};
+
+TEST_F(StarvingFew, EveryTickCounts) { EXPECT_EQ(discounted_of(40, 2), 0); }
+
+}  // namespace
+}  // namespace plasmid
