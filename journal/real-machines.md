@@ -97,6 +97,8 @@ On one machine, 600 nodes share 32 cores, so a slow or failed run cannot be told
 
 That takes 600 cores. We use 100 machines with six nodes each, so that a tenth is ten whole machines. Ten small machines first show that the build starts there and that a victim can cut itself off.
 
+The first runs showed [a congested node](congestion.md), which one machine can only imitate. So a second set of machines is to show whether the fix holds where the fault was found.
+
 ## Wrong guesses
 - **That a straggler's place on the rings starves it.** Giving prompt neighbours a larger share was meant to cure that, and did not.
 - **That the regression came of stragglers' requests queueing behind their own uploads.** That guess may still explain why the last three tasks send at the cap and end up to 2.4 s after the median, but we have not tested it.

@@ -51,6 +51,7 @@ ABOVE_SLURMSTEPD = """
 until [ $(cat /proc/$$/oom_score_adj) -gt $(cat /proc/$PPID/oom_score_adj) ]; do sleep 0.02; done
 exec "$@"
 """
+FIRST_SCORE = Path("/proc/self/oom_score_adj").read_text()
 
 
 @pytest.fixture
@@ -121,6 +122,8 @@ def test_tasks_that_overrun_their_memory_are_killed_and_the_node_is_not(
     if not (cgroup / "memory.limit_in_bytes").exists():
         pytest.skip("Slurm needs systemd to enforce limits with cgroups of version 2")
     (cgroup / "memory.limit_in_bytes").write_text("-1")
+    # Another test's node may have raised this score, and slurmstepd would inherit it.
+    Path("/proc/self/oom_score_adj").write_text(FIRST_SCORE)
     (home / "above").write_text(ABOVE_SLURMSTEPD)
     (home / "overrun").write_text(OVERRUN.format(launcher=launcher))
     changes = {"--nodes=4": "--nodes=1", "--ntasks=64": "--ntasks=1", "--mem=200G": memory}
