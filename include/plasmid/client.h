@@ -450,6 +450,9 @@ class Client {
   // name works on any node until it is freed, for as long as one copy exists.
   [[nodiscard]] Result<std::string> put_dataset(const std::string& path,
                                                 const DatasetOptions& options = {});
+  // Saves all of them, each as a dataset of its own, or none.
+  [[nodiscard]] Result<std::vector<std::string>> put_datasets(std::span<const std::string> paths,
+                                                              const DatasetOptions& options = {});
   // Removes a dataset that was put from every node. Freeing twice is not an error.
   [[nodiscard]] Result<> free_dataset(std::string_view name, const Wait& wait = {});
   // The datasets of all the members that answer.

@@ -69,12 +69,14 @@ void free_if_interrupted(Client& client, std::span<const Result<Ref>> made) {
   throw nb::python_error();
 }
 
-void free_dataset_if_interrupted(Client& client, std::string_view name) {
+void free_datasets_if_interrupted(Client& client, std::span<const std::string> names) {
   if (!has_handler_raised()) return;
   {
     const Unlocked unlocked;
     // The node carries on with a free that its caller has stopped waiting for.
-    std::ignore = client.free_dataset(name, {.timeout = kCleanupTime});
+    for (const std::string& name : names) {
+      std::ignore = client.free_dataset(name, {.timeout = kCleanupTime});
+    }
   }
   throw nb::python_error();
 }

@@ -80,7 +80,7 @@ auto blocking(Timeout timeout, Call call, bool may_be_quick = false) {
 // A caller that gets KeyboardInterrupt never sees the refs of the objects that its call did make,
 // so it could never free them. If a signal handler raises, this frees them and raises that.
 void free_if_interrupted(Client& client, std::span<const Result<Ref>> made);
-void free_dataset_if_interrupted(Client& client, std::string_view name);
+void free_datasets_if_interrupted(Client& client, std::span<const std::string> names);
 
 // For when an exception that has no `results` is on its way to the caller.
 void free_unseen(Client& client, std::span<const Result<Ref>> made);

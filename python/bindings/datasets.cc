@@ -120,18 +120,19 @@ PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeou
       timeout, [&](const Wait& wait) { return client.open_dataset(source, wait, verify); })))};
 }
 
-std::string put(nb::handle store, const std::filesystem::path& path, std::int64_t copies,
-                const nb::bytes& label, Timeout timeout) {
+std::vector<std::string> put(nb::handle store, const std::vector<std::filesystem::path>& paths,
+                             std::int64_t copies, const nb::bytes& label, Timeout timeout) {
   Client& client = client_of(store);
   DatasetOptions options{
       .copies = std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
       .label = from_bytes(label)};
-  Result<std::string> name = blocking(timeout, [&](const Wait& wait) {
+  const std::vector<std::string> texts(paths.begin(), paths.end());
+  auto names = blocking(timeout, [&](const Wait& wait) {
     options.wait = wait;
-    return client.put_dataset(path, options);
+    return client.put_datasets(texts, options);
   });
-  if (name) free_dataset_if_interrupted(client, *name);
-  return unwrap(std::move(name));
+  if (names) free_datasets_if_interrupted(client, *names);
+  return unwrap(std::move(names));
 }
 
 void free(nb::handle store, std::string_view name, Timeout timeout) {
@@ -225,7 +226,7 @@ void bind_datasets(nb::module_& module) {
   bind_cover(module);
   const auto timeout = "timeout"_a = nb::none();
   module.def("open_dataset", &open, "store"_a, "source"_a, timeout, "verify"_a = true);
-  module.def("put_dataset", &put, "store"_a, "path"_a, "copies"_a, "label"_a, timeout);
+  module.def("put_datasets", &put, "store"_a, "paths"_a, "copies"_a, "label"_a, timeout);
   module.def("free_dataset", &free, "store"_a, "name"_a, timeout);
   module.def("list_datasets", &list, "store"_a, timeout);
   module.def(

@@ -473,9 +473,13 @@ class Store:
 def open_dataset(
     store: Store, source: str | PathLike, timeout: float | None = None, verify: bool = True
 ) -> Dataset: ...
-def put_dataset(
-    store: Store, path: str | PathLike, copies: int, label: bytes, timeout: float | None = None
-) -> str: ...
+def put_datasets(
+    store: Store,
+    paths: Sequence[str | PathLike],
+    copies: int,
+    label: bytes,
+    timeout: float | None = None,
+) -> list[str]: ...
 def free_dataset(store: Store, name: str, timeout: float | None = None) -> None: ...
 def list_datasets(store: Store, timeout: float | None = None) -> list[tuple[Any, ...]]: ...
 def make_cover(

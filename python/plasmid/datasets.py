@@ -133,15 +133,14 @@ def put(
     The dataset lasts until it is freed, or its last copy is lost. Links are followed. `label` is
     for listings, which otherwise show the path.
     """
-    return _native.put_dataset(store, os.fspath(path), copies, os.fsencode(label), timeout)
+    return _native.put_datasets(store, [os.fspath(path)], copies, os.fsencode(label), timeout)[0]
 
 
 def free(store: Store, name: str, timeout: float | None = None) -> None:
     """Removes every copy of a dataset that was put. Whoever has it open keeps its files.
 
-    Raises NodeUnreachable if no other node answers, even if all have stopped, and StoreFull if
-    one has missed the free and others lack the heap to remember that. This node goes on telling
-    them.
+    Raises NodeUnreachable if no other node answers, even if all have stopped. This node goes on
+    telling them.
     """
     _native.free_dataset(store, name, timeout)
 

@@ -16,7 +16,6 @@
 #include "client/session.h"
 #include "plasmid/scope.h"
 #include "wire/backlog.h"
-#include "wire/dataset_messages.h"
 
 namespace plasmid {
 namespace {
@@ -331,7 +330,6 @@ Result<> Client::drain(const DrainOptions& options) {
                                               ? send_drain(session, wire::Drain::kStart, deadline)
                                               : start_unless_objects_would_die(session, deadline);
   if (!started) return fail(started.error());
-  Call datasets(session);
   std::uint64_t gains = started->gains;
   for (Time last_gain = os::now();;) {
     const Result<wire::Undrained> remaining = send_drain(session, wire::Drain::kPoll, deadline);
@@ -340,21 +338,17 @@ Result<> Client::drain(const DrainOptions& options) {
       return fail(ErrorCode::kCancelled,
                   fmt::format("the drain of {} was cancelled", session.node()));
     }
-    datasets.send(wire::DrainDatasets{0, remaining->objects == 0 ? 1U : 0U});
-    const Result<wire::Undrained> unconfirmed = datasets.wait_for<wire::Undrained>(deadline);
-    if (!unconfirmed) return fail(unconfirmed.error());
-    if (remaining->objects + unconfirmed->objects == 0) {
+    if (remaining->objects == 0) {
       const Result<wire::Undrained> end = send_drain(session, wire::Drain::kFinish, deadline);
       if (!end) return fail(end.error());
       if (end->objects == 0 && end->stops == started->stops) return {};
     }
-    const std::uint64_t all_gains = remaining->gains + unconfirmed->gains;
-    if (std::exchange(gains, all_gains) != all_gains) last_gain = os::now();
+    if (std::exchange(gains, remaining->gains) != remaining->gains) last_gain = os::now();
     if (os::now() - last_gain > options.patience) {
       return fail(ErrorCode::kTimeout,
                   fmt::format("{} objects or datasets have not left {}: their owner is silent, or "
                               "too few other members are up and have room",
-                              remaining->objects + unconfirmed->objects, session.node()));
+                              remaining->objects, session.node()));
     }
     if (auto paused = pause(session, deadline); !paused) return paused;
   }

@@ -1,5 +1,5 @@
 // A worker's calls on datasets. Only a worker ever reads a master copy, with its own permissions.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <map>
 
@@ -12,6 +12,7 @@
 #include "os/dataset_home.h"
 #include "os/process.h"
 #include "wire/dataset_messages.h"
+#include "wire/dataset_names.h"
 
 namespace plasmid {
 
@@ -38,9 +39,9 @@ Result<wire::DatasetKey> parse_name(std::string_view name) {
 // One call's requests for a dataset, and its loads.
 class Opener {
  public:
-  Opener(std::shared_ptr<Session> session, std::string_view source, const Wait& wait,
+  Opener(std::shared_ptr<Session> session, std::string_view source, Deadline& deadline,
          bool verify = true)
-      : session_(std::move(session)), source_(source), deadline_(wait), verify_(verify) {}
+      : session_(std::move(session)), source_(source), deadline_(deadline), verify_(verify) {}
 
   Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }
 
@@ -62,17 +63,18 @@ class Opener {
     return without_copy(std::string(kKeptChanging));
   }
 
-  Result<wire::DatasetKey> put(std::uint8_t copies, const std::string& label) {
+  // Makes the first copy, and fills in the id of `ref`.
+  Result<Opened> put(Ref& ref, const Saving& saving, Unclaimed& unclaimed) {
     for (int load = 0; load < kMostLoads; ++load) {
       Result<SourceTree> tree = scan(Purpose::kPut);
       if (!tree) return fail(tree.error());
       if (tree->is_torn()) continue;
-      if (!label.empty()) tree->set_label(label);
-      auto key = os::unpredictable<wire::DatasetKey>();
-      key.copies = copies;
-      const Result<Opened> opened = ask(key, &*tree);
-      if (!opened) return fail(opened.error());
-      if (*opened) return key;
+      if (!saving.label.empty()) tree->set_label(saving.label);
+      const Result<> named = name_in_job(*session_, std::span(&ref, 1), saving, deadline_);
+      if (!named) return fail(about(source_, named.error()));
+      unclaimed.add(std::span(&ref, 1));
+      Result<Opened> sealed = ask(wire::name_of(ref.id, ref.owner_node), &*tree);
+      if (!sealed || *sealed) return sealed;
     }
     return refuse(source_, kKeptChanging);
   }
@@ -116,12 +118,15 @@ class Opener {
     if (tree != nullptr && !shape.is_sound()) {
       return fail(ErrorCode::kStoreFull, source_ + " is larger than any store");
     }
-    const bool is_put = tree != nullptr && !key.is_path();
     call.send(wire::OpenDataset{0, key, shape.unpacked_bytes, verify_ ? 1U : 0U}, shape.parts);
     while (true) {
       const Result<wire::Message> reply = call.wait(deadline_);
-      if (!reply) {
-        return fail(about(source_, is_put ? withdraw(call, key, reply.error()) : reply.error()));
+      if (!reply) return fail(about(source_, reply.error()));
+      if (const auto sealed = reply->as<wire::Done>(); sealed && sealed->items.size() == 1) {
+        const Failure& failure = sealed->items.front().failure;
+        if (!failure) return dataset;
+        const ObjectId id = wire::named_by(key).id();
+        return fail(about(source_, wire::about_dataset(describe(failure, id), id)));
       }
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
         dataset->root = std::string(opened->items.begin(), opened->items.end());
@@ -135,17 +140,6 @@ class Opener {
       if (!is_sound) return fail(blame_node_if_gone(is_sound.error()));
       if (!*is_sound) return nullptr;
     }
-  }
-
-  // The node's success may be on its way. A node that has died cannot take that back.
-  Error withdraw(Call& call, const wire::DatasetKey& key, Error error) const {
-    const bool is_node_lost = error.code == ErrorCode::kNodeUnreachable &&
-                              (!call.is_settled() || !session_->check_usable());
-    call.send(wire::WithdrawPut{});
-    if (key.copies > 1 && is_node_lost) {
-      error.message += fmt::format("; if `plasmid ls` shows {}, free it", key.to_string());
-    }
-    return error;
   }
 
   // A node's files go when it ends, which this process may notice before its socket closes.
@@ -192,7 +186,7 @@ class Opener {
 
   std::shared_ptr<Session> session_;
   std::string source_;
-  Deadline deadline_;
+  Deadline& deadline_;
   bool verify_;
 };
 
@@ -211,7 +205,8 @@ void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
 
 Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait, bool verify) {
-  Opener opener(state_->session, source, wait, verify);
+  Deadline deadline(wait);
+  Opener opener(state_->session, source, deadline, verify);
   if (const auto key = wire::DatasetKey::parse(source)) {
     return opener.open_name(*key).map([](Opened opened) { return Dataset(std::move(opened)); });
   }
@@ -223,6 +218,12 @@ Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait
 }
 
 Result<std::string> Client::put_dataset(const std::string& path, const DatasetOptions& options) {
+  return put_datasets(std::span(&path, 1), options).map([](auto names) { return names.front(); });
+}
+
+// The further copies of all are made and committed together, once each has its first.
+Result<std::vector<std::string>> Client::put_datasets(std::span<const std::string> paths,
+                                                      const DatasetOptions& options) {
   if (auto possible = check_copies(*state_->session, options.copies); !possible) {
     return fail(possible.error());
   }
@@ -230,9 +231,32 @@ Result<std::string> Client::put_dataset(const std::string& path, const DatasetOp
     return fail(ErrorCode::kInvalidArgument,
                 fmt::format("a label has at most {} bytes", wire::kLongestLabel));
   }
-  return Opener(state_->session, path, options.wait)
-      .put(static_cast<std::uint8_t>(options.copies), options.label)
-      .map(&wire::DatasetKey::to_string);
+  Session& session = *state_->session;
+  const Saving saving{wire::kDatasetJob, options.copies, options.label};
+  Deadline deadline(options.wait);
+  Unclaimed unclaimed(session);
+  std::vector<Result<Ref>> made;
+  std::vector<ObjectId> ids;
+  std::vector<std::string> names;
+  for (const std::string& path : paths) {
+    Ref& ref = *made.emplace_back(Ref());
+    const auto sealed = Opener(state_->session, path, deadline).put(ref, saving, unclaimed);
+    if (!sealed) return fail(sealed.error());
+    ids.push_back(ref.id);
+    names.push_back(wire::name_of(ref.id, ref.owner_node).to_string());
+  }
+  make_copies(session, made, saving, deadline);
+  unclaimed.claim(made);
+  for (std::size_t i = 0; i < made.size(); ++i) {
+    if (made[i]) continue;
+    Error error = about(paths[i], wire::about_dataset(made[i].error(), ids[i]));
+    // The node's success may have been on its way, and a node that has died cannot take it back.
+    if (options.copies > 1 && !session.check_usable()) {
+      error.message += fmt::format("; if `plasmid ls` shows {}, free it", fmt::join(names, " or "));
+    }
+    return fail(error);
+  }
+  return names;
 }
 
 Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
@@ -241,7 +265,16 @@ Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
   Deadline deadline(wait);
   Call call(*state_->session);
   call.send(wire::FreeDataset{0, *key});
-  return call.wait_for<wire::Done>(deadline, 0).map([](auto /*nothing*/) {});
+  const auto done = call.wait_for_whole<wire::Done>(deadline);
+  if (!done) return fail(done.error());
+  if (done->items.empty()) {
+    return fail(ErrorCode::kStoreFull, "the node has no memory left for more frees at once");
+  }
+  if (!done->items.front().failure) return {};
+  return fail(ErrorCode::kNodeUnreachable,
+              fmt::format("no other node answers {}, which will go on telling them; if it has only "
+                          "just started, check its --peers or --join",
+                          state_->session->node()));
 }
 
 Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {

@@ -186,10 +186,6 @@ void Session::close() {
   free_unclaimed();
   if (std::this_thread::get_id() != thread_id_) finish_detached_frees(lock);
   if (!ended_) {
-    // The node would finish a put that fails here, if views keep the connection open.
-    for (const auto& [tag, call] : calls_) {
-      if (call->may_be_dataset_put_) wire::append(outbox(), wire::WithdrawPut{tag});
-    }
     wire::append(outbox(), wire::Close{});
     end(closed_error());
     send();

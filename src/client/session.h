@@ -230,8 +230,6 @@ class Call {
     if (!begin()) return;
     request.tag = tag_;
     is_scatter_ = std::is_same_v<M, wire::Scatter>;
-    may_be_dataset_put_ =
-        std::is_same_v<M, wire::OpenDataset> || std::is_same_v<M, wire::DatasetProgress>;
     Buffer& outbox = session_.outbox();
     const std::size_t start = outbox.size();
     wire::append(outbox, request, items...);
@@ -348,7 +346,6 @@ class Call {
   bool is_throttled_ = false;
   bool kept_pins_ = false;
   bool is_scatter_ = false;  // It outlasts its answer.
-  bool may_be_dataset_put_ = false;
   std::optional<Result<Reply>> result_;
   // The Wait::ready callbacks to run when the call is settled.
   std::map<Waiter, std::function<void()>> listeners_;

@@ -60,11 +60,6 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (is_stripe(link)) return transfer_.on_stripe_message(link, message);
   const PeerId peer = peer_at(link);
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
-    if (wire::Kinds<wire::KeepDataset, wire::AskToVouch>::include(message) &&
-        !transfer_.dialbacks().may_hold_for(peer)) {
-      transfer_.dialbacks().hold(peer, message);
-      return true;
-    }
     return layer_->on_peer_message(transfer_.peers().address(peer), message);
   }
   // Owners would ask again on the usual link, which may yet prove to lead to a namesake.
@@ -235,7 +230,6 @@ void Core::remove_steward(OwnerId share) {
 Layer::Seat Core::attach(Layer& layer) {
   layer_ = &layer;
   const OwnerId id = add_worker();
-  transfer_.handovers().leave_to_datasets(id);
   links_.inboxes.emplace(id, &for_layer_);
   return {id, for_layer_};
 }

@@ -56,8 +56,6 @@ class Layer {
   virtual void on_worker_removed(OwnerId worker) = 0;
   virtual void on_reset(const Address& peer, Cause cause) = 0;
   virtual void on_new_roster() = 0;
-  // For the drain that SIGTERM begins. Returns how many copies are yet to be confirmed elsewhere.
-  virtual std::uint64_t poll_drain(bool is_all_else_gone) = 0;
 
   // True if it may have given the Core more to do.
   virtual bool flush() = 0;
@@ -139,7 +137,7 @@ class Core {
 
   // Gives the layer a worker of its own. The Core is not used once the layer has been destroyed.
   Layer::Seat attach(Layer& layer);
-  // Shows other nodes a whole copy of an object that the layer's worker owns.
+  // Shows other nodes a whole copy of a dataset's image.
   void publish(const Pin& copy);
   // Whether the worker is a part of the node, rather than a process.
   bool is_built_in(OwnerId worker) const { return links_.inboxes.contains(worker); }

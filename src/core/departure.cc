@@ -24,13 +24,9 @@ void Departure::flush() {
   poll_at_ = now + wire::Drain::kBetweenPolls;
   Drain& drain = core_.transfer().drain();
   left_ = drain.take_step(wire::Drain::kPoll).objects;
-  Layer* layer = core_.tools().layer;
-  const std::uint64_t datasets =
-      layer == nullptr ? 0 : layer->poll_drain(left_ == 0 && !has_workers());
-  left_ += datasets;
 
   const bool is_last = drain.is_last_node();
-  const bool is_hopeless = is_last || (left_ > 0 && datasets == 0 && drain.lacks_only_nodes());
+  const bool is_hopeless = is_last || (left_ > 0 && drain.lacks_only_nodes());
   hopeless_since_ = is_hopeless ? std::min(hopeless_since_, now) : kNever;
   const bool is_alone = core_.membership().view().members().size() <= 1;
   const bool gives_up = is_hopeless && (is_alone || now - hopeless_since_ >= kWaitForNewMembers);

@@ -6,6 +6,19 @@
 #include "transfer/shares.h"
 
 namespace plasmid {
+namespace {
+
+// A member that runs but cannot be talked to, and why.
+Failure find_misfit(Transfer& transfer) {
+  for (const Address& node : transfer.roster().nodes()) {
+    const Failure why =
+        transfer.detector().blame(ErrorCode::kNodeUnreachable, transfer.peers().id_of(node));
+    if (!why.is_silence()) return why;
+  }
+  return {};
+}
+
+}  // namespace
 
 OwnerRequest::OwnerRequest(Worker& worker, wire::Tag tag, const wire::Route& route)
     : Request(worker, tag),
@@ -77,6 +90,8 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
   for (const Failure& failure : failures | std::views::take(objects_.size())) {
     if (!failure) worker_.open_puts().end({route_.owner, objects_[outcomes.size()]});
     outcomes.push_back({0, share != nullptr && share->has_ended ? ended : failure});
+    if (failure.cause != Cause::kTooFewNodes || !wire::has_images(route_.owner) || !share) continue;
+    if (const Failure misfit = find_misfit(transfer_)) outcomes.back().failure = misfit;
   }
   reply<wire::Done>(outcomes);
 }

@@ -304,6 +304,7 @@ void Worker::pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& sh
                                  part);
   });
   const wire::In<wire::Replicate> request{{share.route(), tag, copies_of(share.id)}, numbers};
+  handling_ = {wire::Replicate::kKind, {}};  // The worker's own message may be long gone.
   start<ReplicateRequest>(tag, request, copies);
 }
 

@@ -12,10 +12,10 @@ constexpr std::size_t kSliceGrowth = 4;
 
 }  // namespace
 
-Census::Census(Site& site, const Key& key, const Need& need, bool is_direct)
-    : site_(site), key_(key), need_(need) {
-  if (!is_direct) delegates_ = recorders_of_free(key, site.keepers());
-  if (is_direct || std::ranges::count(delegates_, site.self()) > 0) {
+Census::Census(Site& site, const Key& key)
+    : site_(site), key_(key), delegates_(ranked(key, site.keepers())) {
+  delegates_.resize(std::min(delegates_.size(), kDelegates));
+  if (std::ranges::count(delegates_, site.self()) > 0) {
     make_direct();
   } else {
     ask_delegates();
@@ -24,7 +24,6 @@ Census::Census(Site& site, const Key& key, const Need& need, bool is_direct)
 
 void Census::make_direct() {
   if (std::exchange(is_direct_, true)) return;
-  has_gaps_ = site_.has_unknown_members();
   has_more_holders_ = is_over_ = false;
   const std::vector<Address> all = site_.whom_to_ask();
   delegates_.clear();
@@ -52,16 +51,14 @@ void Census::poll_slice() {
   }
 }
 
-void Census::poll(const Address& node) const {
-  site_.send(node, wire::DatasetPoll{key_, need_, site_.next_serial()});
-}
+void Census::poll(const Address& node) const { site_.send(node, wire::DatasetPoll{key_}); }
 
 // A member that answers can poll the rest much sooner than slices would.
 void Census::on_status(const Address& from, bool is_whole) {
   has_seen_copy_ = has_seen_copy_ || is_whole;
   if (awaited_.erase(from) == 0 || from == site_.self()) return;
   has_answer_ = true;
-  const bool needs_delegate = !unpolled_.empty() && delegates_.size() <= kRecordersOfFree;
+  const bool needs_delegate = !unpolled_.empty() && delegates_.size() <= kDelegates;
   if (needs_delegate && std::ranges::count(delegates_, from) == 0) delegates_.push_back(from);
 }
 
@@ -73,7 +70,6 @@ void Census::on_leads(const wire::In<wire::DatasetLeads>& leads) {
   const bool differs = leads.members != digest_of(all);
   if (differs && all.size() <= kFirstSlice * kSliceGrowth) return make_direct();
   has_more_holders_ = leads.has_more_holders != 0;
-  has_gaps_ = site_.has_unknown_members() || leads.is_older != 0 || has_more_holders_ || differs;
   std::vector<Address> nodes(leads.items.begin(), leads.items.end());
   std::ranges::copy_if(all, std::back_inserter(nodes),
                        [&](const Address& node) { return differs && !site_.is_member(node); });
@@ -85,7 +81,6 @@ void Census::on_beat() {
   ask_delegates();
   for (const Address& node : awaited_) poll(node);
   if (slice_ == 0 && site_.beats() - began_ >= kAnswerWithin) {
-    has_gaps_ = site_.has_unknown_members();
     poll_in_slices(ranked(key_, site_.whom_to_ask()));
   } else if (!unpolled_.empty()) {
     const bool seems_cut_off = !has_answer_ && !site_.core().membership().is_behind();
@@ -95,23 +90,15 @@ void Census::on_beat() {
 }
 
 // To miss a copy of a path costs only a read of its master copy.
-bool Census::end_if_due(bool is_for_put) {
-  if (is_over_) return false;
-  if (!is_direct_ && has_seen_copy_ && (slice_ == 0 || !unpolled_.empty())) {
-    return is_over_ = has_gaps_ = true;
-  }
-  if (key_.is_path() && !unpolled_.empty()) {
-    unpolled_.clear();
-    has_gaps_ = true;
-  }
-  if (slice_ == 0 || !unpolled_.empty()) return false;
-  const auto is_spared = [&](const Address& node) { return is_for_put && site_.is_absent(node); };
-  is_over_ = std::ranges::all_of(awaited_, is_spared) || site_.beats() - began_ >= kCensusLasts;
+void Census::end_if_due() {
+  is_over_ = is_over_ || (!is_direct_ && has_seen_copy_ && (slice_ == 0 || !unpolled_.empty()));
+  if (key_.is_path()) unpolled_.clear();
+  if (is_over_ || slice_ == 0 || !unpolled_.empty()) return;
+  is_over_ = awaited_.empty() || site_.beats() - began_ >= kCensusLasts;
   if (is_over_ && std::exchange(has_more_holders_, false) && !has_seen_copy_) {
     is_over_ = false;
     poll_in_slices(ranked(key_, site_.whom_to_ask()));
   }
-  return is_over_;
 }
 
 }  // namespace plasmid::datasets

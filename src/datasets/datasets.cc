@@ -4,7 +4,8 @@
 
 #include <ranges>
 
-#include "wire/repair_messages.h"
+#include "core/store_full.h"
+#include "transfer/shares.h"
 
 namespace plasmid::datasets {
 namespace {
@@ -18,11 +19,16 @@ Datasets::Datasets(Core& core, FileHost& files)
     : site_(core),
       images_(site_, core.attach(*this), files, [this](const Key& key) { changed_.insert(key); }) {
   core.admission().set_reclaimer(*this);
+  core.transfer().set_image_maker(*this);
 }
 
 Dataset& Datasets::dataset_for(const Key& key) {
   changed_.insert(key);
-  return datasets_.try_emplace(key, site_, images_, ledger_, key).first->second;
+  std::unique_ptr<Dataset>& dataset = datasets_[key];
+  if (!dataset && key.is_path())
+    dataset = std::make_unique<PathDataset>(site_, images_, ledger_, key);
+  if (!dataset) dataset = std::make_unique<NamedDataset>(site_, images_, ledger_, key);
+  return *dataset;
 }
 
 Dataset* Datasets::find_dataset(const Key& key) {
@@ -46,99 +52,52 @@ bool Datasets::on_peer_message(const Address& from, const wire::Message& message
       wire::Cases{
           [&](const wire::In<Status>& status) { return on_status(from, status); },
           [&](const wire::DatasetPoll& poll) { on_poll(from, poll); },
-          [&](const wire::AskIfFreed& request) { answer_if_freed(from, request.key); },
           [&](const wire::In<Advice>& advice) {
-            Dataset* dataset = find_dataset(advice.key);
-            if (dataset != nullptr && advice.is_declined != 0) ask_if_freed(advice.key);
-            return dataset == nullptr || dataset->on_advice(from, advice);
+            auto* path = find_as<PathDataset>(advice.key);
+            return path == nullptr || path->on_advice(from, advice);
           },
-          [&](const wire::KeepDataset& keep) { on_keep(from, keep); },
-          [&](const wire::DeclineDataset& decline) {
-            if (Keeper* keeper = find_keeper(decline.key)) keeper->on_decline(from, decline.room);
-          },
-          [&](const wire::AskForLeads& question) {
-            if (!answer_if_freed(from, question.key)) inquests_.on_ask(from, question);
-          },
+          [&](const wire::AskForLeads& question) { inquests_.on_ask(from, question); },
           [&](const wire::In<wire::DatasetLeads>& leads) {
             if (Keeper* keeper = find_keeper(leads.key)) keeper->on_leads(leads);
+            if (auto* named = find_as<NamedDataset>(leads.key)) named->on_leads(leads);
           },
-          [&](const wire::In<wire::ReleaseDataset>& hint) {
-            if (Dataset* dataset = find_dataset(hint.key)) dataset->on_release(hint);
-          },
-          [&](const wire::AskToVouch& request) { on_ask_to_vouch(from, request); },
-          [&](const wire::Vouch& answer) {
-            if (Dataset* dataset = find_dataset(answer.key)) dataset->on_vouch(from, answer);
-          },
-          [&](const wire::ForgetDataset& request) { on_forget(from, request); },
-          [&](const wire::DatasetForgotten& answer) { on_forgotten(from, answer); },
-          [&](const wire::FreeSettled& settled) { unpin(settled.key); },
           [&](const wire::ListDatasets& request) { listings_.send_page(from, request); },
           [&](const wire::In<wire::DatasetCopy>& copy) { listings_.on_copy(from, copy); },
           [&](const wire::In<wire::DatasetList>& end) { listings_.on_end_of_page(from, end); },
       });
 }
 
-bool Datasets::answer_if_freed(const Address& from, const Key& key) {
-  if (!tombstones_.contains(key)) return false;
-  site_.send(from, Status{.key = key, .stage = Status::Stage::kFreed});
-  return true;
-}
-
 bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
   const Key& key = status.key;
   inquests_.on_status(from, status);
-  if (status.stage == Status::Stage::kFreed) {
-    if (key.is_path()) return false;
-    forget(key);
-    return true;
-  }
-  if (answer_if_freed(from, key)) return true;
   Dataset* dataset = find_dataset(key);
-  if (dataset != nullptr) dataset->on_heard(from, status);
-  if (status.role == Role::kProvisional && status.asks != Status::Asks::kNothing &&
-      (dataset == nullptr || !dataset->is_putting())) {
-    site_.send(from, wire::ReleaseDataset{key});  // The put is over, or was an earlier life's.
-    return true;
-  }
-  if (status.asks == Status::Asks::kNothing && !keepers_.contains(key)) return true;
-  if (!keepers_.contains(key) && !loans_.has(key) && !Keeper::take_heap(site_, from, status)) {
-    if (from == site_.self()) loans_.ask(key);
-    site_.send(from, Advice{.key = key, .is_declined = 1});
-    return true;
-  }
+  if (dataset != nullptr && !dataset->on_status(from, status)) return false;
+  if (!key.is_path() || (status.asks == Asks::kNothing && !keepers_.contains(key))) return true;
   changed_.insert(key);
   return keepers_.try_emplace(key, site_, key).first->second.on_status(from, status);
 }
 
 void Datasets::on_poll(const Address& from, const wire::DatasetPoll& poll) {
-  if (answer_if_freed(from, poll.key)) return;
-  const Room room = poll.key.is_path() ? Room::kAmple : room_for_primary(poll.key, poll.need);
-  if (const auto found = datasets_.find(poll.key); found != datasets_.end()) {
-    // The store drops a copy that a peer has found damaged, and tells this layer nothing.
-    if (found->second.is_damaged()) changed_.insert(poll.key);
-    return found->second.send_status(from, room, poll.number);
-  }
-  site_.send(from, Status{.key = poll.key,
-                          .is_draining = site_.is_draining(),
-                          .room = room,
-                          .rack = site_.settings().rack});
+  const auto found = datasets_.find(poll.key);
+  if (found == datasets_.end()) return site_.send(from, Status{.key = poll.key});
+  // Nothing tells this layer when a peer has found a path's copy damaged.
+  if (found->second->is_damaged()) changed_.insert(poll.key);
+  found->second->send_status(from);
 }
 
-void Datasets::on_keep(const Address& from, const wire::KeepDataset& keep) {
-  if (keep.key.is_path() || answer_if_freed(from, keep.key)) return;
-  if (site_.is_draining()) return site_.send(from, wire::DeclineDataset{keep.key});
-  const Room room = room_for_primary(keep.key, keep.need);
-  if (room > std::min(keep.worst_room, Room::kBusy)) {
-    return site_.send(from, wire::DeclineDataset{keep.key, room});
+void Datasets::take(ImageOrder& order) {
+  const Ref& ref = order.offer.ref;
+  const Key key = wire::name_of(ref.id, ref.owner_node);
+  if (key.is_path() || ref.id.number > wire::kLastImageNumber) {
+    return order.answer({ErrorCode::kInvalidArgument, Cause::kWrongRef, site_.self()});
   }
-  dataset_for(keep.key).on_keep(from, keep);
+  dynamic_cast<NamedDataset&>(dataset_for(key)).add_order(order);
 }
 
-void Datasets::on_ask_to_vouch(const Address& from, const wire::AskToVouch& request) {
-  if (answer_if_freed(from, request.key)) return;
-  Dataset* dataset = find_dataset(request.key);
-  if (dataset != nullptr) return dataset->on_ask_to_vouch(from, request.question);
-  site_.send(from, wire::Vouch{request.key, request.question, 0});
+void Datasets::on_ended(const ImageOrder& order) {
+  const Ref& ref = order.offer.ref;
+  auto* named = find_as<NamedDataset>(wire::name_of(ref.id, ref.owner_node));
+  if (order.is_interrupted) named->linger(order);
 }
 
 void Datasets::tell_of_broken(const BrokenLinks& links, const Key& key) {
@@ -154,14 +113,13 @@ void Datasets::tell_the_rest_of_broken_links() {
     if (!awaited_.contains(key) && keeper.on_broken(links)) schedule_.add(key, site_.beats());
   }
   for (auto& [key, dataset] : datasets_) {
-    if (!awaited_.contains(key) && dataset.on_broken(links)) schedule_.add(key, site_.beats());
+    if (!awaited_.contains(key) && dataset->on_broken(links)) schedule_.add(key, site_.beats());
   }
 }
 
 // A broken link says nothing about the node: two nodes that dial each other at once break one. So
 // what it may have lost is sent again, though only once in a beat, since a dial can fail at once.
-// After a further reset, keys repeat their messages by themselves, but frees and listings would
-// not.
+// After a further reset, keys repeat their messages by themselves, but listings would not.
 void Datasets::on_reset(const Address& peer, Cause cause) {
   const bool is_refused = cause == Cause::kRefused;
   if (is_refused) site_.on_refused(peer);
@@ -172,16 +130,6 @@ void Datasets::on_reset(const Address& peer, Cause cause) {
   broken_[peer] = is_refused;
   const BrokenLinks link{{peer, is_refused}};
   for (const Key& key : awaited_) tell_of_broken(link, key);
-  tell_frees_and_listings_of_reset(peer, is_refused);
-}
-
-void Datasets::tell_frees_and_listings_of_reset(const Address& peer, bool is_refused) {
-  for (Free& free : std::views::values(frees_)) {
-    if (is_refused && free.awaited.erase(peer) > 0 && site_.is_member(peer)) {
-      free.refusing.insert(peer);
-    }
-    if (free.awaited.contains(peer)) tell_of_free(free.key, {peer});
-  }
   listings_.on_reset(peer, is_refused);
 }
 
@@ -193,9 +141,7 @@ bool Datasets::on_worker_message(OwnerId worker, const wire::Message& message) {
       wire::Cases{
           [&](const wire::In<wire::OpenDataset>& open) { return on_open(worker, open); },
           [&](const wire::DatasetProgress& progress) { return on_progress(worker, progress); },
-          [&](const wire::WithdrawPut& put) { on_withdraw({worker, put.tag}); },
-          [&](const wire::DrainDatasets& request) { on_drain(worker, request); },
-          [&](const wire::FreeDataset& free) { return on_free({worker, free.tag}, free.key); },
+          [&](const wire::FreeDataset& free) { return on_free(worker, free); },
           [&](const wire::ListDatasets& list) { return listings_.on_request({worker, list.tag}); },
       });
 }
@@ -218,9 +164,9 @@ bool Datasets::on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open) 
 
 bool Datasets::must_wait_its_turn(const Use& use) {
   const auto found = datasets_.find(use.key);
-  if (found == datasets_.end() || !found->second.is_whole() || use.is_put()) return false;
+  if (found == datasets_.end() || !found->second->is_whole() || use.is_put()) return false;
   const auto turn =
-      turns_.try_emplace({use.worker, use.tag}, site_.core().admission(), found->second).first;
+      turns_.try_emplace({use.worker, use.tag}, site_.core().admission(), *found->second).first;
   if (!turn->second.has_come()) return true;
   turns_.erase(turn);
   return false;
@@ -232,7 +178,7 @@ void Datasets::end_turns() {
     const auto turn = next++;
     Use& use = uses_.at(turn->first);
     const auto found = datasets_.find(use.key);
-    if (!turn->second.has_come() && found != datasets_.end() && found->second.is_whole()) continue;
+    if (!turn->second.has_come() && found != datasets_.end() && found->second->is_whole()) continue;
     turns_.erase(turn);
     wait_for_dataset(use);
   }
@@ -244,7 +190,7 @@ bool Datasets::on_progress(OwnerId worker, const wire::DatasetProgress& progress
   read_bytes_ += progress.read_bytes;
   Use& use = found->second;
   if (const auto since = std::exchange(use.stalled_since, std::nullopt)) {
-    if (Dataset* dataset = find_dataset(use.key)) dataset->on_loader_back(site_.beats() - *since);
+    if (auto* path = find_as<PathDataset>(use.key)) path->on_loader_back(site_.beats() - *since);
   }
   if (use.is_loading) {
     dataset_for(use.key).on_progress(use, progress.has_finished != 0);
@@ -256,7 +202,6 @@ bool Datasets::on_progress(OwnerId worker, const wire::DatasetProgress& progress
 
 void Datasets::wait_for_dataset(Use& use) {
   std::optional<Error> objection = use.is_put() ? objection_to_put(use) : std::nullopt;
-  if (tombstones_.contains(use.key)) objection = freed_error();
   if (objection) return site_.reject(use.worker, use.tag, *objection);
   // Not when it is answered: by then the gate that it has just passed may have closed.
   use.let_in_at = site_.core().admission().closings();
@@ -264,11 +209,12 @@ void Datasets::wait_for_dataset(Use& use) {
 }
 
 std::optional<Error> Datasets::objection_to_put(const Use& use) const {
-  if (site_.is_draining()) {
-    return not_sent({ErrorCode::kNodeUnreachable, Cause::kDraining, site_.self()});
+  const auto found = datasets_.find(use.key);
+  if (found != datasets_.end() && !found->second->is_gone()) {
+    return Error{ErrorCode::kInvalidArgument, "a put needs a new name"};
   }
   const Need need = need_of(use.shape);
-  if (is_within_quota(need)) return {};
+  if (site_.is_draining() || ledger_.is_within(site_.settings().quota_bytes, need)) return {};
   return Error{ErrorCode::kStoreFull,
                fmt::format("no room for {} on {}: datasets keep {} there, of a --quota of {}; free "
                            "some of them",
@@ -277,44 +223,26 @@ std::optional<Error> Datasets::objection_to_put(const Use& use) const {
                            format_size(site_.settings().quota_bytes))};
 }
 
-void Datasets::on_withdraw(const RequestId& id) {
-  const auto use = uses_.find(id);
-  if (use == uses_.end() || !use->second.is_put()) return;
-  if (use->second.image) free_everywhere(use->second.key);
-  end_use(use);
-}
-
-void Datasets::on_drain(OwnerId worker, const wire::DrainDatasets& request) {
-  if (!site_.is_draining()) {
-    return site_.reject(worker, request.tag,
-                        {ErrorCode::kCancelled,
-                         fmt::format("the drain of {} was cancelled", site_.self().to_string())});
-  }
-  const Drains::Verdict verdict =
-      drains_.poll({worker, request.tag}, request.is_all_else_gone != 0);
-  if (verdict.has_begun_a_pass) schedule_all_datasets();
-  site_.reply(worker, wire::Undrained{request.tag, verdict.unconfirmed, site_.drain_gains()});
-}
-
-std::uint64_t Datasets::poll_drain(bool is_all_else_gone) {
-  const Drains::Verdict verdict = drains_.poll({}, is_all_else_gone);
-  if (verdict.has_begun_a_pass) schedule_all_datasets();
-  return verdict.unconfirmed;
+// It is the free of a job's object.
+bool Datasets::on_free(OwnerId worker, const wire::FreeDataset& free) {
+  if (free.key.is_path()) return false;
+  const wire::Named named = wire::named_by(free.key);
+  const Share& share = site_.core().transfer().roster().shares().learn(named.share);
+  Buffer request;
+  wire::append(request, wire::Free{share.route(), free.tag}, std::array{named.number});
+  Bytes bytes = request;
+  return site_.core().on_worker_message(worker, *wire::take_message(bytes));
 }
 
 void Datasets::on_cancel(OwnerId worker, wire::Tag tag) {
   if (const auto use = uses_.find({worker, tag}); use != uses_.end()) end_use(use);
-  frees_.erase({worker, tag});
   listings_.end({worker, tag});
-  drains_.end({worker, tag});
 }
 
 void Datasets::on_worker_removed(OwnerId worker) {
   auto use = uses_.lower_bound({worker, 0});
   while (use != uses_.end() && use->first.first == worker) end_use(use++);
-  std::erase_if(frees_, [&](const auto& free) { return free.first.first == worker; });
   listings_.end_all_of(worker);
-  drains_.end_all_of(worker);
 }
 
 void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
@@ -328,26 +256,21 @@ void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
   if (dataset != nullptr) dataset->touch();
 }
 
-// Nobody has the name of a put that did not succeed, so nobody else could free it.
-void Datasets::end_put_if_failed(const Key& key, Dataset& dataset) {
-  if (!dataset.has_put_failed()) return;
-  dataset.end_put() ? free_everywhere(key) : dataset.drop(freed_error());
-}
-
 // Memory.
 
-bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts /*evicts*/) {
-  const std::uint64_t available = images_.returning_bytes() + ledger_.totals().evictable_bytes;
+bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) {
+  const std::uint64_t available = images_.returning_bytes() + ledger_.evictable_bytes(evicts);
   if (available == 0 || available < least) return false;
+  if (bytes > bytes_to_reclaim_) reclaim_evicts_ = evicts;
   bytes_to_reclaim_ = std::max(bytes_to_reclaim_, bytes);
   return true;
 }
 
-void Datasets::doubt_after_a_loss() {
-  const std::uint64_t round = site_.core().transfer().promotion_gate().round();
-  if (std::exchange(round_, round) == round) return;
-  for (auto& [key, dataset] : datasets_) {
-    if (dataset.doubt()) schedule_.add(key, site_.beats());
+// Offers, handovers and frees change the copies of puts.
+void Datasets::follow_store() {
+  for (const ObjectId& id : site_.core().store().take_changed_images()) {
+    const Share* share = site_.core().transfer().roster().shares().find(id.owner);
+    if (share != nullptr) changed_.insert(wire::name_of(id, share->owner_node));
   }
 }
 
@@ -355,9 +278,9 @@ void Datasets::doubt_after_a_loss() {
 void Datasets::evict() {
   const std::uint64_t wanted = std::exchange(bytes_to_reclaim_, 0);
   for (std::size_t left = kKeysInSlice; left > 0 && images_.returning_bytes() < wanted; --left) {
-    const std::optional<Key> oldest = ledger_.least_recently_used();
+    const std::optional<Key> oldest = ledger_.least_recently_used(reclaim_evicts_);
     if (!oldest) break;
-    dataset_for(*oldest).drop({});
+    dataset_for(*oldest).evict();
   }
 }
 
@@ -366,31 +289,21 @@ void Datasets::evict() {
 bool Datasets::flush() {
   const bool is_beat_due = site_.now() >= next_beat_;
   if (is_beat_due) beat();
-  if (std::exchange(was_draining_, site_.is_draining()) != was_draining_) {
-    if (!was_draining_) drains_.end_all();
-    schedule_all_datasets();
-  }
-  std::ignore = site_.core().store().take_changed_images();
-  doubt_after_a_loss();
+  follow_store();
   if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();
   end_turns();
-  while (const std::optional<Key> key = loans_.grant(site_.beats())) {
-    changed_.insert(*key);
-    if (Dataset* dataset = find_dataset(*key)) dataset->become_own_keeper();
-  }
   if (site_.now() >= rest_ends_) {
     changed_.merge(std::exchange(resting_, {}));
     rest_ends_ = kNever;
   }
   const bool has_changes = !changed_.empty();
   for (const Key& key : std::exchange(changed_, {})) advance(key);
-  finish_frees();
   listings_.flush();
   const bool has_spoken = images_.flush();
+  follow_store();
   const bool is_busy = !awaited_.empty() || !schedule_.is_empty() || !broken_.empty() ||
-                       !frees_.empty() || listings_.is_waiting() || !tombstones_.empty() ||
-                       images_.is_removing() || !inquests_.idle();
+                       listings_.is_waiting() || images_.is_removing() || !inquests_.idle();
   if (is_busy && next_beat_ == kNever) next_beat_ = site_.now() + site_.beat_length();
   return is_beat_due || has_changes || has_spoken || !changed_.empty();
 }
@@ -402,22 +315,17 @@ Time Datasets::deadline() const {
 
 void Datasets::advance(const Key& key) {
   bool is_awaited = false;
-  bool is_accounted_for = true;
   Beats next = kNoBeat;
   if (const auto found = datasets_.find(key); found != datasets_.end()) {
-    Dataset& dataset = found->second;
-    end_put_if_failed(key, dataset);
+    Dataset& dataset = *found->second;
     dataset.advance();
-    if (dataset.has_put_failed()) changed_.insert(key);
     if (dataset.is_gone()) {
       datasets_.erase(found);
     } else {
-      is_awaited = dataset.is_awaited();
-      is_accounted_for = dataset.is_accounted_for();
+      is_awaited = dataset.is_wanted();
       next = dataset.next_beat();
     }
   }
-  if (loans_.end_if_due(key, is_accounted_for, site_.beats())) keepers_.erase(key);
   const auto found = keepers_.find(key);
   if (found != keepers_.end() && site_.now() < found->second.rests_until()) {
     resting_.insert(key);
@@ -449,19 +357,8 @@ void Datasets::beat() {
   asked_again_.clear();
   next_beat_ = kNever;
   if (!broken_.empty()) tell_the_rest_of_broken_links();
-  for (const Address& peer : std::exchange(reset_again_, {})) {
-    tell_frees_and_listings_of_reset(peer, false);
-  }
+  for (const Address& peer : std::exchange(reset_again_, {})) listings_.on_reset(peer, false);
   for (const Key& key : awaited_) visit(key);
-  for (const Free& free : std::views::values(frees_)) tell_of_free(free.key, free.refusing);
-  for (const Key& key : site_.census_turns().begin_beat(site_.members().size())) visit(key);
-  expire_tombstones();
-}
-
-void Datasets::schedule_all_datasets() {
-  for (const Key& key : std::views::keys(datasets_)) {
-    if (!key.is_path()) schedule_.add(key, site_.beats());
-  }
 }
 
 void Datasets::visit_slice() {
@@ -476,9 +373,8 @@ void Datasets::visit_slice() {
 
 void Datasets::visit(const Key& key) {
   changed_.insert(key);
-  if (const auto found = datasets_.find(key); found != datasets_.end()) found->second.on_beat();
+  if (const auto found = datasets_.find(key); found != datasets_.end()) found->second->on_beat();
   if (const auto found = keepers_.find(key); found != keepers_.end()) found->second.on_beat();
-  repeat_free(key);
 }
 
 }  // namespace plasmid::datasets

@@ -24,10 +24,11 @@ std::vector<Layer::Wait> Datasets::waits() const {
   std::vector<Wait> waits;
   for (const Key& key : awaited_ | std::views::take(kMostSampled)) {
     const auto found = datasets_.find(key);
-    const WaitReason reason = found == datasets_.end() ? WaitReason() : found->second.wait_reason();
+    const WaitReason reason =
+        found == datasets_.end() ? WaitReason() : found->second->wait_reason();
     if (!reason) continue;
     std::size_t examined = 0;
-    for (const Use& use : found->second.waiters()) {
+    for (const Use& use : found->second->waiters()) {
       if (examined++ == kMostSampled) break;
       waits.push_back(
           {use.worker, use.is_put() ? "put_dataset" : "open_dataset", use.asked_at, reason});

@@ -1,7 +1,7 @@
-// The images that a node has failed to fetch while it looks for one dataset.
+// The images that a node has failed to fetch while it looks for a path's dataset.
 //
-// A source that has failed is barred, so that the others get their turn. Once all are barred, that
-// *lap* is over and all are tried again, since the fault may have been the network's or a pause.
+// A source that has failed is barred, so that the others get their turn. Once all are barred, the
+// master copy is read.
 #pragma once
 
 #include <algorithm>

@@ -28,15 +28,18 @@ Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
   }
 }
 
+Store::Evicts Image::evicts() const {
+  return is_kept_ && ordered_at_ ? Store::Evicts::kNoneInDoubt : Store::Evicts::kAnyCache;
+}
+
 Allocated Image::try_allocate() {
   Store& store = images_.store();
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
   const Admission& admission = images_.site_.core().admission();
   // Only a free can help. A lack of more than the whole store makes Admission evict nothing.
   if (is_kept_ && !images_.can_keep(needed)) return short_of_bytes(store.capacity() + 1);
-  auto evicts = Store::Evicts::kAnyCache;
+  const Store::Evicts evicts = this->evicts();
   if (is_kept_ && ordered_at_) {
-    evicts = Store::Evicts::kNoneInDoubt;
     images_.site_.core().transfer().promotion_gate().before_taking_room(needed, *ordered_at_,
                                                                         kPage);
   }
@@ -88,14 +91,29 @@ bool Image::can_fetch(const Ref& source) const {
   return is_writable() && images_.store().find(source.id) == nullptr;
 }
 
+// A worker can put any id in the store's table, by asking for a ref that it has made up.
+Pin Image::adopt_room() {
+  Store& store = images_.store();
+  if (Copy* forged = store.find(ref_.id)) store.drop(*forged, ErrorCode::kCancelled);
+  return store.adopt(ref_, room_);
+}
+
+void Image::begin_arrival(const Ref& source) {
+  ref_ = source;
+  fetched_ = adopt_room();
+  fetched_->begin_arrival();
+  enter(Stage::kFetching);
+}
+
+void Image::end_arrival_if_over() {
+  if (fetched_->is_whole() || fetched_->is_dropped()) on_got({});
+}
+
 // The Get finds a copy that has its room already, and so only fills it.
 void Image::fetch(const Ref& source) {
-  ref_ = source;
-  fetched_ = images_.store().adopt(source, room_);
-  fetched_->begin_arrival();
+  begin_arrival(source);
   fetch_tag_ = images_.next_tag_++;
   images_.fetches_.emplace(fetch_tag_, this);
-  enter(Stage::kFetching);
   wire::append(images_.said_, wire::Get{fetch_tag_}, std::span(&source, 1));
 }
 
@@ -115,7 +133,6 @@ void Image::on_got(const Failure& failure) {
 }
 
 void Image::install(bool is_loaded) {
-  filled_ = images_.site_.next_serial();
   enter(Stage::kInstalling);
   images_.files_.install(room_->own.extent, is_loaded, [=, this](Result<Contents> contents) {
     if (is_retired_) return;
@@ -128,9 +145,14 @@ void Image::install(bool is_loaded) {
   });
 }
 
-// A worker can put any id in the store's table, by asking for a ref that it has made up.
+// A put's image stays hidden until a seal, an offer or a reader shows it.
 void Image::publish(std::uint64_t checksum) {
   const Address& self = images_.site_.self();
+  if (!key_.is_path()) {
+    ref_ = {wire::named_by(key_).id(), shape_.image_size(), checksum, {}, self};
+    own_ = fetched_ ? std::exchange(fetched_, {}) : adopt_room();
+    return enter(Stage::kWhole);
+  }
   ref_ = {{images_.owner()}, shape_.image_size(), checksum, self, self};
   do {
     ref_.id.number = images_.directory_.reserve(1);
@@ -183,21 +205,23 @@ bool Image::is_damaged() const {
          (own_->is_dropped() || (fetched_ && fetched_->dropped == ErrorCode::kObjectCorrupt));
 }
 
-void Image::set_primary(bool is_primary) {
-  if (own_->is_dropped()) return;
-  is_primary ? images_.store().make_primary(own_) : images_.store().make_cache(own_->id);
-}
-
 void Image::set_kept(bool is_kept) {
   if (std::exchange(is_kept_, is_kept)) images_.kept_bytes_ -= room_bytes();
   if (is_kept) images_.kept_bytes_ += room_bytes();
 }
 
-// An adopted copy that is not a primary leaves the store when the last peer has finished reading
-// it.
+// A path's copy leaves the store when the last peer has finished reading it. A put's leaves at
+// once, so that nobody counts on it.
 void Image::withdraw() {
-  if (own_) images_.directory_.abandon(std::span(&ref_.id.number, 1), images_.site_.now());
-  if (fetched_ && !fetched_->is_dropped()) images_.store().make_cache(fetched_->id);
+  if (key_.is_path()) {
+    if (own_) images_.directory_.abandon(std::span(&ref_.id.number, 1), images_.site_.now());
+    if (fetched_ && !fetched_->is_dropped()) images_.store().make_cache(fetched_->id);
+  } else if (copy() && !copy()->is_dropped()) {
+    Leases& leases = images_.site_.core().transfer().leases();
+    if (has_failed_check_) leases.drop_as_corrupt(*own_);
+    images_.store().drop(*copy(), ErrorCode::kObjectLost);
+    if (copy()->is_visible()) leases.shares().note_change(ref_.id);
+  }
   own_ = fetched_ = {};
   set_kept(false);
 }
@@ -211,7 +235,7 @@ void Image::retire() {
   is_retired_ = true;
   set_returning(true);
   AllocationRequest::unlink();
-  if (stage_ == Stage::kFetching) stop_fetching();
+  if (stage_ == Stage::kFetching && key_.is_path()) stop_fetching();
   withdraw();
 }
 
@@ -224,7 +248,6 @@ Images::Images(Site& site, Layer::Seat seat, FileHost& files,
       directory_({seat.worker, site.self()}, site.settings().timeout, said_) {}
 
 std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_kept,
-
                                     std::optional<Time> ordered_at) {
   return {new Image(*this, key, std::move(shape), is_kept, ordered_at), [this](Image* image) {
             retired_.emplace_back(image);

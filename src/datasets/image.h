@@ -2,8 +2,9 @@
 // pages, and the objects under whose ids its bytes arrive and are served.
 //
 // The room belongs to no object, so it outlasts the node that the bytes came from. A fetch lands in
-// it under the source's id, and stays in that swarm afterwards. The whole image then gets a second
-// id that this node owns, which is the one that this node offers to others.
+// it under the source's id, and stays in that swarm afterwards. A put's image has that id on every
+// node. A path's has no lasting owner, so once it is whole it gets a second id that this node owns,
+// which is the one that this node offers to others.
 #pragma once
 
 #include <functional>
@@ -67,8 +68,7 @@ class Image final : private AllocationRequest {
     kFailed,
   };
 
-  // It waits for room. One that was `ordered_at` some time, for a repair or a
-  // drain, evicts no copy that is in doubt for as long as it is kept.
+  // One that was `ordered_at` some time evicts no copy that is in doubt, for as long as it is kept.
   Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
         std::optional<Time> ordered_at);
 
@@ -80,15 +80,19 @@ class Image final : private AllocationRequest {
   const std::string& parts_directory() const { return parts_directory_; }
   // While it is whole, this node's own object. While it is being fetched, the source's.
   const Ref& ref() const { return ref_; }
-  // Whether it had all its bytes before `serial`.
-  bool was_filled_before(Serial serial) const { return filled_ != 0 && filled_ < serial; }
+  // The store's copy of that object, if it has one yet.
+  const Pin& copy() const { return own_ ? own_ : fetched_; }
   std::uint64_t room_bytes() const { return room_ ? room_->own.extent.length : 0; }
 
   // An earlier fetch may still be sending blocks out of the room, or have its id in the store.
   bool is_writable() const { return stage_ == Stage::kEmpty && room_->adopters == 0; }
   bool can_fetch(const Ref& source) const;
+  // A path's image is fetched as a worker would.
   void fetch(const Ref& source);
   void stop_fetching();
+  // A put's copy() is filled by the caller.
+  void begin_arrival(const Ref& source);
+  void end_arrival_if_over();
   std::uint64_t arrived_bytes() const { return fetched_ ? fetched_->arrived_bytes() : 0; }
   // After a fetch has failed, the image is empty again.
   Failure take_fetch_failure() { return std::exchange(fetch_failure_, {}); }
@@ -102,8 +106,6 @@ class Image final : private AllocationRequest {
   bool is_damaged() const;
   // Takes the image's ids out of service. The files stay for the workers that are using them.
   void withdraw();
-  // Only for the store's accounts: an image is pinned for as long as it lasts.
-  void set_primary(bool is_primary);
   // Whether its room is a primary's, whole or not, or a last copy's. Such room can be neither
   // evicted nor spilled.
   void set_kept(bool is_kept);
@@ -113,7 +115,9 @@ class Image final : private AllocationRequest {
 
   Allocated try_allocate() override;
   bool give_up() override;
+  Store::Evicts evicts() const override;
   void take_room(Reservation space);
+  Pin adopt_room();
   void set_returning(bool is_returning);
   void enter(Stage stage);
   void fail_with(Error error);
@@ -134,7 +138,6 @@ class Image final : private AllocationRequest {
   Contents contents_;
   Ref ref_;
   wire::Tag fetch_tag_ = 0;
-  Serial filled_ = 0;
   Pin room_;  // A copy that is in no table. The two below are adopted from it.
   Pin fetched_;
   Pin own_;
@@ -149,6 +152,8 @@ class Image final : private AllocationRequest {
   bool is_returning_ = false;  // Its room counts among Images::returning_bytes().
 };
 
+using Stage = Image::Stage;
+
 // Makes images, removes them once nobody needs them, and is the worker that owns their objects.
 class Images {
  public:
@@ -157,8 +162,8 @@ class Images {
 
   // The image is removed, in the background, when the last pointer to it has gone.
   std::shared_ptr<Image> make(const Key& key, wire::Shape shape, bool is_kept,
-
-                              std::optional<Time> ordered_at = std::nullopt);
+                              std::optional<Time> ordered_at);
+  void note_change(const Key& key) const { on_change_(key); }
 
   OwnerId owner() const { return directory_.id(); }
   bool flush();

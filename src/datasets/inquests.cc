@@ -3,7 +3,7 @@
 namespace plasmid::datasets {
 namespace {
 
-// In a beat. A lone reader needs two to prove a loss, and a crowd must not cost one each.
+// In a beat. A crowd must not cost one each.
 constexpr std::size_t kMostInquestsOfKey = 4;
 constexpr std::size_t kCachedLeads = 4;
 
@@ -17,10 +17,7 @@ void Inquests::on_ask(const Address& from, const wire::AskForLeads& question) {
     inquest = {site_.beats(), inquest.repeats + 1, digest_of(all), {all.begin(), all.end()}};
     for (const Address& node : all) site_.send(node, wire::DatasetPoll{question.key});
   }
-  wire::DatasetLeads& leads = inquest.askers[from];
-  if (leads.number != question.number) {
-    leads = {question.key, question.number, inquest.members, !begins};
-  }
+  inquest.askers[from] = {question.key, question.number, inquest.members};
   if (inquest.awaited.empty()) answer(inquest);
 }
 
@@ -29,7 +26,7 @@ void Inquests::on_status(const Address& from, const Status& status) {
   if (found == inquests_.end()) return;
   Inquest& inquest = found->second;
   if (inquest.awaited.erase(from) == 0) return;
-  const bool is_cached = status.role == Role::kCache;
+  const bool is_cached = status.is_kept == 0;
   if (!is_cached || status.stage >= Status::Stage::kLoading) {
     if (is_cached && inquest.holders.size() >= kCachedLeads) {
       inquest.has_more_holders = true;

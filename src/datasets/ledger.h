@@ -1,6 +1,7 @@
 // Running totals over all of a node's datasets, so that no question about room has to walk them.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -25,10 +26,14 @@ class Ledger {
 
   struct Entry {
     Amounts amounts;
-    Time last_use;  // Only if it is evictable.
+    // These two only if it is evictable.
+    Time last_use;
+    OwnerId share{};
 
     bool operator==(const Entry&) const = default;
   };
+
+  explicit Ledger(const Store& store) : store_(store) {}
 
   void replace(const Key& key, const Entry& old, const Entry& latest) {
     if (old == latest) return;
@@ -37,19 +42,52 @@ class Ledger {
           &Amounts::bytes, &Amounts::evictable_bytes, &Amounts::cached_puts}) {
       totals_.*field += latest.amounts.*field - old.amounts.*field;
     }
-    if (old.amounts.evictable_bytes > 0) evictable_.erase({old.last_use, key});
-    if (latest.amounts.evictable_bytes > 0) evictable_.emplace(latest.last_use, key);
+    if (old.amounts.evictable_bytes > 0) {
+      Cache& cache = caches_.at(old.share);
+      cache.by_age.erase({old.last_use, key});
+      if ((cache.bytes -= old.amounts.evictable_bytes) == 0) caches_.erase(old.share);
+    }
+    if (latest.amounts.evictable_bytes > 0) {
+      Cache& cache = caches_[latest.share];
+      cache.by_age.emplace(latest.last_use, key);
+      cache.bytes += latest.amounts.evictable_bytes;
+    }
   }
 
   const Amounts& totals() const { return totals_; }
+  bool is_within(std::uint64_t quota, const Need& need) const {
+    return quota == 0 || need.quota <= quota - std::min(quota, totals_.quota_bytes);
+  }
 
-  std::optional<Key> least_recently_used() const {
-    return evictable_.empty() ? std::nullopt : std::optional(evictable_.begin()->second);
+  std::uint64_t evictable_bytes(Store::Evicts evicts) const {
+    std::uint64_t bytes = 0;
+    for (const auto& [share, cache] : caches_) bytes += may_evict(share, evicts) ? cache.bytes : 0;
+    return bytes;
+  }
+
+  std::optional<Key> least_recently_used(Store::Evicts evicts) const {
+    const std::pair<Time, Key>* oldest = nullptr;
+    for (const auto& [share, cache] : caches_) {
+      const auto& first = *cache.by_age.begin();
+      if (may_evict(share, evicts) && (oldest == nullptr || first < *oldest)) oldest = &first;
+    }
+    return oldest == nullptr ? std::nullopt : std::optional(oldest->second);
   }
 
  private:
+  // The evictable copies of one share, or of all paths.
+  struct Cache {
+    std::set<std::pair<Time, Key>> by_age;
+    std::uint64_t bytes = 0;
+  };
+
+  bool may_evict(OwnerId share, Store::Evicts evicts) const {
+    return evicts == Store::Evicts::kAnyCache || !store_.is_in_doubt(share);
+  }
+
+  const Store& store_;
   Amounts totals_;
-  std::set<std::pair<Time, Key>> evictable_;
+  std::map<OwnerId, Cache> caches_;
 };
 
 }  // namespace plasmid::datasets

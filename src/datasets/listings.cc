@@ -70,7 +70,7 @@ std::size_t Dataset::send_copy(const Address& to, wire::Tag tag) const {
   const Duration idle = is_in_use() ? Duration() : site_.now() - last_use_;
   site_.send(to,
              wire::DatasetCopy{tag, key_, contents.file_bytes, idle.count(), contents.user,
-                               site_.self(), is_primary_},
+                               site_.self(), is_primary()},
              contents.label);
   return sizeof(wire::DatasetCopy) + contents.label.size();
 }
@@ -81,7 +81,7 @@ void Listings::send_page(const Address& to, const wire::ListDatasets& request) {
       take_heap(std::clamp<std::uint64_t>(request.most_bytes, 1, kLargestPage));
   auto next = request.has_after != 0 ? datasets_.upper_bound(request.after) : datasets_.begin();
   for (std::uint64_t sent = 0; next != datasets_.end() && sent < most; ++next) {
-    if (next->second.is_whole()) sent += next->second.send_copy(to, request.tag);
+    if (next->second->is_visible()) sent += next->second->send_copy(to, request.tag);
   }
   site_.send(to, wire::DatasetList{request.tag, next != datasets_.end() ? 1U : 0U});
 }

@@ -13,7 +13,7 @@ namespace plasmid::datasets {
 
 class Listings {
  public:
-  Listings(Site& site, const std::map<Key, Dataset>& datasets) : site_(site), datasets_(datasets) {}
+  Listings(Site& site, const ByKey& datasets) : site_(site), datasets_(datasets) {}
 
   // Begins a listing, or its next part. False if a part is under way.
   bool on_request(const RequestId& id);
@@ -52,7 +52,7 @@ class Listings {
   void ask(wire::Tag number, const Part& part, const Address& member) const;
 
   Site& site_;
-  const std::map<Key, Dataset>& datasets_;
+  const ByKey& datasets_;
   std::map<wire::Tag, Part> parts_;  // By number, which is the order in which members answer them.
   std::map<RequestId, Cursors> between_parts_;
   std::map<Address, Time> left_out_;  // When each last was, if it has not answered since.

@@ -23,21 +23,14 @@ class Schedule {
     by_beat_.emplace(due = beat, key);
   }
 
-  void remove(const Key& key) {
-    const Beats* due = find_in(by_key_, key);
-    if (due == nullptr) return;
-    by_beat_.erase({*due, key});
-    by_key_.erase(key);
-    shrink_if_sparse(by_key_);
-  }
-
   bool is_empty() const { return by_beat_.empty(); }
   bool has_due(Beats now) const { return !is_empty() && by_beat_.begin()->first <= now; }
 
   // The key that has been due for longest. REQUIRES: !is_empty()
   Key take() {
-    const Key key = by_beat_.begin()->second;
-    remove(key);
+    const Key key = by_beat_.extract(by_beat_.begin()).value().second;
+    by_key_.erase(key);
+    shrink_if_sparse(by_key_);
     return key;
   }
 

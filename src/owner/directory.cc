@@ -78,7 +78,11 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
             repairs_.on_link_lost(lost.route.node);
           },
           [&](const wire::Restarted& restarted) { on_restarted(restarted.route); },
-          [&](const wire::In<wire::Roster>& roster) { holders_.on_roster(roster); },
+          [&](const wire::In<wire::Roster>& roster) {
+            const std::size_t racks = holders_.racks_to_spread_over();
+            holders_.on_roster(roster);
+            if (holders_.racks_to_spread_over() > racks) repairs_.apply_news();
+          },
           [&](const wire::In<wire::Placed>& placed) {
             apply_news();
             return repairs_.on_placed(placed);

@@ -66,6 +66,7 @@ class Directory {
   std::size_t objects() const { return records_.size(); }
 
   // The rest is for the steward of a job's share, and mostly in holdings.cc.
+  void keep_spread() { holders_.keep_spread(); }
   const Records& records() const { return records_; }
   std::uint64_t bytes() const { return bytes_; }
   bool has(std::uint64_t number) const { return records_.find(number) != nullptr; }

@@ -37,14 +37,19 @@ void Holders::on_roster(const wire::In<wire::Roster>& roster) {
   for (const HolderIndex index : roster_) holders_[index].listed = false;
   const std::vector<HolderIndex> before = std::exchange(roster_, {});
   ring_ = Ring(roster.items);
+  Set<wire::Rack> open_racks;
   for (const wire::RosterEntry& entry : roster.items) {
     const HolderIndex index = roster_.emplace_back(index_of(entry.address));
     holders_[index].listed = true;
     if (roster.first_partner != first_partner_) holders_[index].partner = roster.first_partner;
     if (entry.is_unheard == 0) on_rack(index, entry.rack);
     set_health(index, entry.health);
+    if (keeps_spread_ && entry.health == wire::Health::kUp && entry.is_unheard == 0) {
+      open_racks.insert(entry.rack);
+    }
   }
   on_rack(kOwnNode, roster.rack);
+  open_racks_ = have_racks() ? open_racks.size() : 0;
   first_partner_ = roster.first_partner;
   // A node that is no longer a member may be gone, or only taken out of --peers.
   for (const HolderIndex index : before) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "owner/holders.h"
 
@@ -26,9 +27,21 @@ class LiveCopies {
   // There are too many primaries, or too few and something to make another from.
   bool need_work() const {
     const bool saved = record_.is_saved();
+    if (saved && could_spread()) return true;
     return best([&](const Location& at) {
              return saved ? at.may_be_surplus() : at.role() != Role::kAbsent;
            }) != nullptr;
+  }
+
+  // The primaries are in fewer racks than they could be. See Holders::keep_spread().
+  bool could_spread() const {
+    const std::size_t most = std::min<std::size_t>(record_.copies, holders_.racks_to_spread_over());
+    if (most < 2) return false;
+    std::set<std::optional<wire::Rack>> used;
+    for (const Location& at : record_.locations) {
+      if (at.role() == Role::kKept) used.insert(holders_.rack(at.holder()));
+    }
+    return used.size() < most;
   }
 
   bool have_primary() const {

@@ -33,7 +33,9 @@ std::optional<Planner::Plan> Planner::plan_urgent() {
     return promotion_of(*last);
   }
   // Which primary gives way depends on their racks, and a last copy is promoted wherever it is.
-  if (copies_.best(&Location::may_be_surplus) == nullptr) return std::nullopt;
+  if (copies_.best(&Location::may_be_surplus) == nullptr) {
+    return record_.is_saved() && copies_.could_spread() ? plan_in_new_rack() : std::nullopt;
+  }
   if (record_.copies > 1 && holders_.have_racks() && !learn_racks_of_primaries()) {
     return AwaitRacks{};
   }

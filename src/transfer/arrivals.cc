@@ -128,6 +128,7 @@ void Arrivals::on_reset(PeerId peer) {
 }
 
 void Arrivals::interrupt(const Arrival& arrival) {
+  if (arrival.image) arrival.image->is_interrupted = true;
   const Pin& copy = arrival.copy;
   if (!copy || copy->is_dropped() || copy->is_visible()) return;
   // A small object that its sender has yet to deliver has nothing to lose, nor to gain meanwhile.
@@ -418,7 +419,6 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
 // up for it. So it is hashed again first, even if it is a primary. False if there is more to hash.
 bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   if (!arrival.is_primary() || !arrival.copy || !arrival.copy->is_visible()) return true;
-  if (arrival.image && arrival.image->is_fresh) return true;
   if (arrival.offer.keep == wire::Keep::kPromoted && !arrival.copy->must_be_kept()) {
     promotion_gate_.on_promoting();
   }

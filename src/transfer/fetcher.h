@@ -107,7 +107,11 @@ class Fetcher {
   Time deadline() const;
 
   std::size_t fetches() const { return fetches_.size() + runs_.parcels(); }
-  // REQUIRES: `waiter` is waiting.
+  // These two REQUIRE that `waiter` is waiting.
+  static bool is_searching(const Waiter& waiter) {
+    const Fetch& fetch = *waiter.fetch_;
+    return fetch.search() != nullptr && fetch.recovery->healthy_since == kNever;
+  }
   WaitReason wait_reason(const Waiter& waiter) const;
 
  private:

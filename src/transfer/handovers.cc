@@ -38,10 +38,11 @@ Handovers::Line* Handovers::line_of(OwnerId owner) {
 }
 
 // A primary or a retained copy is hidden from workers while it is fetched anew, after its disk has
-// failed. No drain waits for an owner on this node, whose objects end with the node.
+// failed. No drain waits for an owner on this node, whose objects end with the node, nor for a
+// path's dataset.
 bool Handovers::takes_part(const Line& line, const Copy& copy) const {
   if (!is_draining_) return copy.retained;
-  const bool stays = line.node() == kSelf || copy.host().id.owner == dataset_rooms_;
+  const bool stays = line.node() == kSelf || copy.is_in_dataset();
   if (stays && !line.is_share) return false;
   return copy.is_visible() || copy.primary || copy.retained;
 }

@@ -37,9 +37,6 @@ class Handovers {
         takers_(context, peers, roster),
         vouches_(context, detector, shares_, takers_, pushes) {}
 
-  // The copies that lie in this owner's rooms are datasets, which have handovers of their own.
-  void leave_to_datasets(OwnerId rooms) { dataset_rooms_ = rooms; }
-
   void on_witnesses(const wire::In<wire::Witnesses>& witnesses);
   void on_demote(const wire::In<wire::Demote>& demote);
   // For a copy that may be the last, and cannot be promoted here. It is let go as if demoted.
@@ -144,7 +141,6 @@ class Handovers {
   Shares& shares_;
   Takers takers_;
   Vouches vouches_;
-  std::optional<OwnerId> dataset_rooms_;
 
   std::map<OwnerId, Line> lines_;
   std::pair<OwnerId, Nodes> witnesses_;  // For that owner's next Demote.

@@ -7,9 +7,27 @@
 
 #include "base/containers.h"
 #include "base/time.h"
+#include "transfer/fetcher.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
+
+// Keeps what the Fetcher says of an image, for the maker's next flush.
+struct ImageWaiter final : Fetcher::Waiter {
+  void on_fetched(const Failure& failure) override {
+    verdict = failure;
+    wake();
+  }
+  void on_holder(PeerId holder) override {
+    new_holder = holder;
+    wake();
+  }
+
+  std::function<void()> wake;
+  Failure verdict;
+  PeerId new_holder = kSelf;
+  bool has_room = false;
+};
 
 struct ImageOrder;
 
@@ -25,7 +43,7 @@ class ImageMaker {
 
 // The image is not evicted while an order that was met lasts.
 struct ImageOrder : ListHook<ImageOrder> {
-  // Without a failure, the store has a visible copy.
+  // Without a failure, the store has a whole copy.
   using Answer = std::function<void(const Failure&)>;
 
   enum class Stage : std::uint8_t { kNew, kAccepted, kMet };
@@ -45,7 +63,8 @@ struct ImageOrder : ListHook<ImageOrder> {
   const Time since;
   const Answer answer;
   Stage stage = Stage::kNew;
-  bool is_fresh = false;  // Every byte was fetched, and so hashed, after the offer came.
+  ImageWaiter waiter;
+  bool is_interrupted = false;  // By a reset, after which the offer is usually made again.
 };
 
 }  // namespace plasmid

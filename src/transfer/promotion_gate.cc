@@ -116,7 +116,7 @@ void PromotionGate::on_home_checked(PeerId home, const wire::HomeChecked& checke
   if (found->second.empty()) on_checked({{checked.owner}, round_});
 }
 
-// The homes and the keepers of datasets get a moment more.
+// The homes get a moment more.
 void PromotionGate::end_wait_if_answered() {
   if (awaited_.empty()) wait_ends_at_ = context_.now + promotion_grace(context_.settings.timeout);
 }
@@ -148,7 +148,10 @@ void PromotionGate::tick() {
   std::erase_if(awaited_, [this](const auto& entry) {
     const auto& [owner, watch] = entry;
     if (!store_.is_in_doubt(owner)) return true;
-    const Ticks patience = detector_.is_unreachable(watch.node()) ? kBriefly : Detector::kPatience;
+    // A node that the view has down has been silent for its observers' patience already.
+    const bool is_away =
+        detector_.is_unreachable(watch.node()) || detector_.is_absent(watch.node());
+    const Ticks patience = is_away ? kBriefly : Detector::kPatience;
     const bool has_failed = detector_.overdue(watch) >= patience;
     if (!has_failed && age_ < kLongestWait) return false;
     pass_over(owner, has_failed ? std::optional(watch.node()) : std::nullopt);

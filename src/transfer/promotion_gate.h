@@ -1,13 +1,10 @@
-// Keeps the copies that owners and keepers place here from evicting a cached copy that a loss may
+// Keeps the copies that owners and stewards place here from evicting a cached copy that a loss may
 // have made the last. docs/durability.md has the rule.
 //
 // Only an owner can tell which copies those are, and it may not have heard of the loss. So before
 // the first such eviction after a loss, this node puts all its cache in doubt, and asks the owners.
 // That is a round. Only an answer ends a doubt: the owner's, or else those of all the homes of its
 // objects. The wait for answers does end, and a new copy must then do with the other room.
-//
-// A round does not wait for the keepers of datasets. Its beginning puts each cached dataset in
-// doubt too: see Dataset::doubt().
 #pragma once
 
 #include <cstdint>

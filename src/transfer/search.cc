@@ -234,6 +234,7 @@ Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
 
 // One copy in reach is enough, even if this node can reach no steward that knows of it.
 void Search::seek_without_steward(Time since) {
+  if (wire::is_image(ref_)) return;  // Its readers share a census.
   const Context& context = tools_.context;
   if (round_at_ < std::max(since, last_denial_) &&
       tools_.detector.has_timed_out(owner_.node, since)) {

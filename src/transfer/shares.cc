@@ -17,7 +17,19 @@ Share& Shares::learn(const wire::Route& route) {
     return *known;
   }
   changed_.push_back(route.owner);
-  return find_or_make(shares_, route.owner, route.owner, resolve(route.node));
+  const Address founder = resolve(route.node);
+  if (wire::is_stand_in(founder)) of_unknown_founders_.push_back(route.owner);
+  return find_or_make(shares_, route.owner, route.owner, founder);
+}
+
+std::optional<OwnerId> Shares::take_made_up() {
+  constexpr std::size_t kMost = 128;
+  while (of_unknown_founders_.size() > kMost) {
+    const Share* share = find(of_unknown_founders_.front());
+    of_unknown_founders_.pop_front();
+    if (share != nullptr && wire::is_stand_in(share->owner_node)) return share->id;
+  }
+  return std::nullopt;
 }
 
 Address Shares::resolve(const Address& node) const {
@@ -59,7 +71,7 @@ PeerId Shares::steward_of(OwnerId id) {
     share.steward = is_absent(share.owner_node) ? recorders_of(share.owner_node).front()
                                                 : peers_.id_of(share.owner_node);
   }
-  return share.steward;
+  return share.steward == share.unreached ? kSelf : share.steward;
 }
 
 // The others are ranked by rendezvous hashing, so a change of one member moves only its own shares.

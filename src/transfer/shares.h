@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -43,6 +44,7 @@ struct Share {
   Set<std::uint64_t> provisional;  // Copies of puts that may yet fail. See core/jobs/commits.h.
   std::optional<std::uint64_t> check_round;  // The PromotionGate's, until it is sent.
   int idle_rounds = 0;
+  PeerId unreached = kSelf;  // A silent steward, in whose place this node acts.
 
   // As of a version of the roster.
   PeerId steward{};
@@ -70,6 +72,9 @@ class Shares {
   }
   Share& learn(const wire::Route& route);
   void forget(OwnerId id) { shares_.erase(id); }
+  // Every mistyped name of a dataset is a new share. Once there are many that no node has told of,
+  // this gives the oldest, to be forgotten.
+  std::optional<OwnerId> take_made_up();
 
   // As far as this node knows. The end of a job frees all its objects.
   bool is_freed(const ObjectId& id) const {
@@ -88,6 +93,9 @@ class Shares {
   // The view says nothing of a node that is no member, so its last dial does.
   bool is_absent(const Address& node) const;
   void set_unreachable(PeerId stranger, bool is_unreachable);
+  void set_unreached(Share& share, PeerId steward) {
+    if (std::exchange(share.unreached, steward) != steward) ++stranger_changes_;
+  }
   std::uint64_t version() const { return roster_.version() + stranger_changes_; }
 
   bool is_provisional(const ObjectId& id) const {
@@ -142,6 +150,7 @@ class Shares {
   const Roster& roster_;
   StableMap<OwnerId, Share> shares_;
   std::vector<OwnerId> changed_;
+  std::deque<OwnerId> of_unknown_founders_;
   std::vector<ObjectId> sought_;
   std::shared_ptr<SeekRound> round_;
   Set<Address> unreachable_;

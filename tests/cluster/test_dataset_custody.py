@@ -123,18 +123,17 @@ def test_a_put_whose_node_dies_in_its_last_round_trip_leaves_nothing(
     start_testbed, background, directory
 ):
     testbed = start_testbed(2, encrypt=False)
-    keep_dataset = struct.pack("<II", 223, 40)
+    commit_of_one = struct.pack("<II", 314, 24)
 
     def hold_the_last_answer(chunk: bytes, _offset: int) -> bytes:
-        _, found, rest = chunk.partition(keep_dataset)
-        if found and rest[32:40] == bytes(8):  # It is not provisional.
+        if commit_of_one in chunk:
             testbed.wires[1][0].open.clear()
         return chunk
 
     testbed.wires[0][1].tamper = hold_the_last_answer
     other = testbed.connect(1)
     putting = background(datasets.put, testbed.connect(0), directory, copies=2)
-    wait_until(lambda: not testbed.wires[1][0].open.is_set(), "the copy is made final")
+    wait_until(lambda: not testbed.wires[1][0].open.is_set(), "the copy is committed")
     time.sleep(TIMEOUT / 10)
     testbed.nodes[0].kill()
     with pytest.raises(plasmid.NodeUnreachable):

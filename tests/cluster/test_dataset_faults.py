@@ -162,14 +162,14 @@ def test_a_put_fails_and_leaves_nothing_with_too_few_nodes(start_cluster, direct
 def test_draining_and_restarting_every_node_in_turn_loses_nothing(start_cluster, directory):
     cluster = start_cluster(4, timeout="10m")
     names = [datasets.put(cluster.connect(0), directory, copies=copies) for copies in (1, 3)]
+    late = []
     for index, node in enumerate(cluster.nodes):
         store = cluster.connect(index)
         store.drain()
-        with pytest.raises(plasmid.NodeUnreachable, match="drain"):
-            datasets.put(store, directory)
+        late.append(datasets.put(store, directory))
         assert read_dataset(store, directory) == TREE
         node.restart()
-    assert [read_dataset(cluster.connect(3), name) for name in names] == [TREE] * 2
+    assert [read_dataset(cluster.connect(3), name) for name in names + late] == [TREE] * 6
     store = cluster.connect(0)
     for name, copies in zip(names, (1, 3), strict=True):
         assert len(primaries_of(store, name)) >= copies

@@ -361,7 +361,6 @@ def test_a_repair_that_must_evict_is_made_though_the_owner_of_the_cache_is_silen
         wait_until(lambda: primary_bytes(reader) >= 36 * MIB, "the repair is made")
 
 
-@pytest.mark.xfail(reason="journal/bugs/owners-gate-doubles-a-silent-nodes-cost.md", strict=False)
 def test_a_silent_node_costs_a_put_one_timeout_though_the_next_must_evict(start_cluster):
     timeout = 2
     cluster = start_cluster(3, store="64MiB", timeout=timeout)

@@ -49,12 +49,6 @@ def test_destinations_get_equal_shares_though_they_have_stripes():
     simulate(7000001368)
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-own-clock-gives-false-errors.md", run=False)
-def test_calls_on_datasets_give_no_false_error():
-    command = [ROOT / "build/release/simulate", "--kind", "datasets", "--seeds", "5000"]
-    subprocess.run(command, check=True)
-
-
 @is_open("owners-many-holders-hide-a-partial-cut")
 def test_a_cut_from_one_of_many_holders_is_noticed_in_time():
     run_disabled_unit_test("Guarding.DISABLED_EachOfManyHoldersIsPingedInTime")

@@ -34,7 +34,7 @@ def test_a_put_that_succeeds_before_it_has_noticed_a_signal_leaves_nothing(here,
     before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
     steps = [
         functools.partial(_thread.interrupt_main, signal.SIGUSR1),
-        functools.partial(plasmid._native.put_dataset, here, path, 1, b""),
+        functools.partial(plasmid._native.put_datasets, here, [path], 1, b""),
     ]
     try:
         with pytest.raises(KeyboardInterrupt):

@@ -1,12 +1,23 @@
 """SIGTERM drains a node before it exits, and SIGINT stops it at once."""
 
+import os
+import random
 import signal
 
 import pytest
 
 import plasmid
 from load import load, mixed_buffers, primary_bytes, reading
-from support import MIB, PATIENCE_SECONDS, cache_on, frozen, random_bytes, wait_until
+from support import (
+    MIB,
+    PATIENCE_SECONDS,
+    cache_on,
+    frozen,
+    random_bytes,
+    read_dataset,
+    wait_until,
+    write_tree,
+)
 
 
 def terminate(*nodes):
@@ -87,6 +98,46 @@ def test_a_rolling_restart_loses_no_dataset(start_cluster, command, scratch, cop
         node.restart()
     got = command("get", "--socket", socket, name.strip(), "-o", scratch / "copy")
     assert (scratch / "copy").read_bytes() == data, got.stderr
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_rolling_restart_under_load_moves_a_datasets_byte_few_times(
+    start_cluster, scratch, copies
+):
+    cluster, size = start_cluster(8, drain_time="1h"), MIB // 4
+
+    def put(store, data):
+        path = write_tree(scratch / "tree", tree := {"calls": data})
+        saved[plasmid.datasets.put(store, path, copies=copies)] = tree
+
+    def put_and_read_small_ones(store):
+        put(store, os.urandom(100))
+        name = random.choice([name for name, tree in saved.items() if len(tree["calls"]) < size])
+        assert read_dataset(store, name) == saved[name]
+
+    def moved(index):
+        with cluster.connect(index) as store:
+            return store.stats()["received_bytes"]
+
+    saved, received = {}, 0
+    for index in range(8):
+        with cluster.connect(index) as store:
+            for _ in range(24):
+                put(store, os.urandom(size))
+    for index, node in enumerate(cluster.nodes):
+        received += moved(index)
+        with (
+            cluster.connect((index + 1) % 8) as other,
+            load(lambda s=other: put_and_read_small_ones(s)),
+        ):
+            terminate(node)
+            node.restart()
+    for index in range(8):
+        received += moved(index)
+    first_copies = 8 * 24 * size
+    assert received - (copies - 1) * first_copies <= 2.5 * copies * first_copies
+    reader = cluster.connect(0)
+    assert {name: read_dataset(reader, name) for name in saved} == saved
 
 
 def test_a_cached_dataset_that_has_become_the_last_is_handed_on(start_cluster, command, scratch):

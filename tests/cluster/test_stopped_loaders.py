@@ -7,8 +7,6 @@ import subprocess
 import sys
 import time
 
-import pytest
-
 from faults import TIMEOUT
 from plasmid import datasets
 from support import (
@@ -95,7 +93,6 @@ r.run(sys.argv[1:])"""
     assert runner.returncode == 125 and datasets.ls(cluster.connect(1)) == []
 
 
-@pytest.mark.xfail(reason="journal/bugs/commands-dead-node-leaves-earlier-outputs.md", strict=False)
 def test_a_node_that_dies_for_good_between_two_outputs_leaves_neither(start_cluster, scratch):
     cluster = start_cluster(2, store="8MiB", timeout="10m", full_timeout="10m")
     here, there = cluster.connect(0), cluster.connect(1)

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "cluster_scene.h"
+#include "core/jobs/jobs.h"
 #include "datasets/datasets.h"
 #include "fake_node.h"
 
@@ -107,6 +108,7 @@ struct Machine {
     Key key;
     bool is_answered = false;
     bool is_loading = false;
+    bool is_sealed = false;
     std::optional<Extent> held{};
   };
 
@@ -251,6 +253,12 @@ class Scene : ClusterScene {
       fill(image_at(load->items).of(machine.memory), filling_of(open.key));
       return;
     }
+    const auto done = message.as<wire::Done>();
+    if (done && !done->items.front().failure && !std::exchange(open.is_sealed, true)) {
+      auto [share, number] = wire::named_by(open.key);
+      share.node = machine.node.address();
+      return machine.say(wire::Replicate{share, done->tag, open.key.copies}, std::array{number});
+    }
     open.is_answered = true;
     if (const auto opened = message.as<wire::DatasetOpened>()) open.held = image_at(opened->items);
     check(
@@ -281,7 +289,9 @@ class Scene : ClusterScene {
   }
 
   void put(Machine& machine) {
-    const Key& key = puts_.emplace_back(key_of(1 + input_.below(3), puts_.size() + 1));
+    const auto copies = static_cast<std::uint8_t>(1 + input_.below(3));
+    const ObjectId id = machine.node.core().tools().jobs->reserve({wire::kDatasetJob}, copies, 1);
+    const Key& key = puts_.emplace_back(wire::name_of(id, machine.node.address()));
     open(machine, key, shape_of(key));
   }
 
@@ -292,7 +302,6 @@ class Scene : ClusterScene {
     const auto open =
         machine.opens.extract(std::next(machine.opens.begin(), input_.below(machine.opens.size())));
     if (!has_forged_) check_bytes(machine, open.mapped());
-    if (input_.one_in(4)) machine.say(wire::WithdrawPut{open.key()});
     machine.say(wire::Cancel{open.key()});
   }
 
@@ -300,11 +309,7 @@ class Scene : ClusterScene {
   void list(Machine& machine) { machine.say(wire::ListDatasets{machine.next_tag++}); }
 
   void drain(Machine& machine) {
-    constexpr wire::Tag kDrainsTag = 1 << 20;
-    if (input_.one_in(2)) {
-      machine.say(wire::Drain{machine.next_tag++, wire::Drain::Step{input_.below(2)}});
-    }
-    machine.say(wire::DrainDatasets{kDrainsTag, input_.below(2)});
+    machine.say(wire::Drain{machine.next_tag++, wire::Drain::Step{input_.below(4)}});
   }
 
   void run(Machine& /*machine*/) {

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from plasmid import Store
-from plasmid._native import format_size, parse_duration, put_dataset
+from plasmid._native import format_size, parse_duration, put_datasets
 from plasmid.errors import Error
 
 # A short job shows nothing, and a log gets fewer lines than a terminal.
@@ -74,13 +74,14 @@ def progress(label: str, total: int | None, done: Callable[[], int]) -> Iterator
         reporter.join(TERMINAL_SECONDS)  # It may be waiting for a node that does not answer.
 
 
-def put_into(saved: list[str], store: Store, path: str, copies: int, label: str) -> None:
-    """Puts a dataset, and adds its name to `saved`.
+def put_into(saved: list[str], store: Store, paths: list[str], copies: int, label: str) -> None:
+    """Puts all these datasets or none, and adds their names to `saved`.
 
-    No line of Python runs between the put's return and its entry there, so no signal's exception
+    No line of Python runs between the put's return and their entry there, so no signal's exception
     can come between them.
     """
-    saved.extend(itertools.starmap(put_dataset, [(store, path, copies, os.fsencode(label))]))
+    put = itertools.starmap(put_datasets, [(store, paths, copies, os.fsencode(label))])
+    saved.extend(itertools.chain.from_iterable(put))
 
 
 def _report(

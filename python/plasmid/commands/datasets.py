@@ -57,7 +57,7 @@ def put(argv: list[str]) -> int:
                 if path == "-":
                     path, label = _spool_input(store, cleanup), label or "standard input"
                 with _progress("Reading", store, "dataset_read_bytes"):
-                    put_into(saved, store, path, args.copies or _default_copies(store), label)
+                    put_into(saved, store, [path], args.copies or _default_copies(store), label)
                 write_all(output, f"{saved[0]}\n".encode())
         except BaseException:
             for name in saved:

@@ -21,7 +21,7 @@ from plasmid.commands.supervise import exit_as, run_undoably, supervise
 from plasmid.janitor import janitor
 
 OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
-RESTART_SECONDS = 20  # For which a node is awaited, if it has died between two outputs.
+RESTART_SECONDS = 20  # For which a node is awaited, if it has died before the names were written.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
 
@@ -259,8 +259,7 @@ def _save_outputs(args: argparse.Namespace) -> int:
         with plasmid.connect(args.socket) as store:
             try:
                 try:
-                    for _, path in args.output:
-                        put_into(saved, store, path, args.copies, "")
+                    put_into(saved, store, [path for _, path in args.output], args.copies, "")
                     _write_names(args, saved)
                 finally:  # The one KeyboardInterrupt may come even here, but no later.
                     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())

@@ -72,12 +72,13 @@ void Call::tick() {
 }
 
 // Members that are only down may be on the other side of a cut.
-bool Call::is_witnessed() const {
-  return witnesses_ > 0 ||
-         std::ranges::all_of(cluster_.roster.nodes(), [this](const Address& node) {
+bool Call::is_witnessed(bool is_strict) const {
+  if (witnesses_ == 0 && is_strict && context_.has_unknown_peers) return false;
+  return witnesses_ > 0 || std::ranges::all_of(cluster_.roster.nodes(), [&](const Address& node) {
            const membership::Member* member = cluster_.roster.view().find(node);
            return node == context_.settings.self || member == nullptr ||
-                  member->state() == membership::State::kGone || jobs_.has_refused(node, asked_at_);
+                  member->state() == membership::State::kGone ||
+                  (!is_strict && jobs_.has_refused(node, asked_at_));
          });
 }
 
@@ -104,8 +105,8 @@ void Call::fail_as_ended() {
 std::optional<Error> MakeCall::objection() const {
   const bool is_own = job_.creator == OwnerId{} ||
                       (job_.creator == worker_.id() && job_.creator_node == context_.settings.self);
-  if (is_own && job_.id > kStandingJob && job_.copies >= 1 && job_.copies <= wire::kMostCopies &&
-      !jobs_.ledger().record_of(job_.id)) {
+  if (is_own && wire::is_made_by_worker(job_.id) && job_.copies >= 1 &&
+      job_.copies <= wire::kMostCopies && !jobs_.ledger().record_of(job_.id)) {
     return std::nullopt;
   }
   return Error{ErrorCode::kInvalidArgument, "a job needs a new id, and 1 to 255 copies"};
@@ -126,7 +127,7 @@ void MakeCall::review() {
 }
 
 std::optional<Error> EndCall::objection() const {
-  if (job_ > kStandingJob) return std::nullopt;
+  if (wire::is_made_by_worker(job_)) return std::nullopt;
   return Error{ErrorCode::kInvalidArgument,
                "the job of detached objects never ends; free its refs instead"};
 }
@@ -240,7 +241,7 @@ void FreeCall::review() {
   if (!are_holders_told_ && !tells_members_) return;
   const Ticks wait = are_holders_told_ ? kReportWithin : relayed_at_.value_or(0) + (2 * kAskAfter);
   const bool has_waited = age_ >= wait;
-  if ((awaited_.empty() || has_waited) && is_witnessed()) {
+  if ((awaited_.empty() || has_waited) && is_witnessed(wire::has_images(share_.owner))) {
     is_recorded_ = awaited_.empty() && witnesses_ > 0;
     return finish({});
   }

@@ -40,8 +40,9 @@ class Call : public Request {
   // down that do. False if there is nobody left to ask.
   bool asks_the_down(JobId job);
   bool is_over() const { return awaited_.empty() || age_ >= kGiveUpAfter; }
-  // Another node has confirmed, or there is none that could.
-  bool is_witnessed() const;
+  // Another node has confirmed, or there is none that could. If it `is_strict`, a member that
+  // refuses dials may be behind a firewall, and a host that DNS lacks may be a member.
+  bool is_witnessed(bool is_strict) const;
   void finish(const Failure& failure);
   void finish();
   void fail(const Error& error);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/core.h"
+#include "wire/dataset_names.h"
 
 namespace plasmid::jobs {
 namespace {
@@ -23,8 +24,11 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
 
 ObjectId Jobs::reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count) {
   const auto [entry, is_new] = own_.try_emplace({job.id, copies});
-  if (is_new) {
-    entry->second = OwnerId{(random_.below(std::uint64_t{1} << 56) << 8) | copies};
+  const bool has_images = job.id == wire::kDatasetJob;
+  if (is_new ||
+      (has_images && directory_of(entry->second).has_reserved(wire::kLastImageNumber - count))) {
+    entry->second = OwnerId{(has_images ? wire::kImageShareBit : 0) |
+                            (random_.below(wire::kImageShareBit >> 8) << 8) | copies};
     const wire::Route route{entry->second, cluster_.context.settings.self};
     describe(route, job);
     appoint(cluster_.shares.learn(route), true);
@@ -272,7 +276,7 @@ void Jobs::on_reset(PeerId node, Cause cause) {
   cluster_.shares.on_reset();
   if (cluster_.shares.all().empty() && calls_.empty()) return;
   if (cause != Cause::kReset) cluster_.shares.set_unreachable(node, true);
-  if (cluster_.life_of(node).incarnation == 0) reports_.on_stranger_reset(node);
+  reports_.on_reset(node, cause);
   if (cause != Cause::kRefused) return;
   refused_at_[cluster_.peers.address(node)] = cluster_.context.now;
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->excuse(node);
@@ -379,6 +383,9 @@ void Jobs::tick() {
 void Jobs::flush() {
   apply_ends();
   for (const OwnerId id : std::exchange(resigning_, {})) resign(id);
+  while (const auto made_up = cluster_.shares.take_made_up()) {
+    if (!cluster_.store.holds_any_of(*made_up)) forget(*made_up);
+  }
   take_changes();
   if (frees_.has_work() && !std::exchange(has_swept_, true)) frees_.flush();
   reports_.flush();
@@ -461,12 +468,15 @@ void Jobs::on_round() {
   for (const auto& [id, share] : cluster_.shares.all()) {
     if (is_forgotten_after_round(*share)) forgotten.push_back(id);
   }
-  for (const OwnerId id : forgotten) {
-    frees_.forget(id);
-    reports_.forget(id);
-    cluster_.store.forget_job_of(id);
-    cluster_.shares.forget(id);
-  }
+  for (const OwnerId id : forgotten) forget(id);
+}
+
+void Jobs::forget(OwnerId id) {
+  resign(id);
+  frees_.forget(id);
+  reports_.forget(id);
+  cluster_.store.forget_job_of(id);
+  cluster_.shares.forget(id);
 }
 
 }  // namespace plasmid::jobs

@@ -70,6 +70,7 @@ class Jobs {
   Steward* steward_for(Share& share);
   Steward& appoint(Share& share, bool is_founder, wire::NumberRange window = {});
   void resign(OwnerId id);
+  void forget(OwnerId id);
   void follow_view();
   void take_changes();
   void apply_ends();

@@ -9,10 +9,12 @@ using std::chrono::seconds;
 
 Ledger::Ledger(Cluster& cluster) : cluster_(cluster) {
   std::ranges::copy(std::string_view("detached"), standing_.label.begin());
+  std::ranges::copy(std::string_view("datasets"), datasets_.label.begin());
 }
 
 const wire::JobInfo* Ledger::living(JobId id) const {
   if (id == kStandingJob) return &standing_;
+  if (id == wire::kDatasetJob) return &datasets_;
   const auto found = jobs_.find(id);
   if (found == jobs_.end() || found->second.ended_at != kNever) return nullptr;
   return is_orphaned(found->second.job) ? nullptr : &found->second.job;
@@ -31,7 +33,9 @@ bool Ledger::has_ended(JobId id) const {
   return found != jobs_.end() && found->second.ended_at != kNever;
 }
 
-bool Ledger::is_confirmed(JobId id) const { return id == kStandingJob || confirmed_.contains(id); }
+bool Ledger::is_confirmed(JobId id) const {
+  return !wire::is_made_by_worker(id) || confirmed_.contains(id);
+}
 
 void Ledger::confirm(JobId id) {
   if (jobs_.contains(id)) confirmed_.insert(id);
@@ -62,7 +66,7 @@ bool Ledger::has_lost_creator(const wire::JobInfo& job) const {
 // An end keeps its age as it is retold, so that all nodes forget it at about the same time.
 void Ledger::merge(const wire::JobRecord& record) {
   const JobId id = record.job.id;
-  if (id <= kStandingJob) return;
+  if (!wire::is_made_by_worker(id)) return;
   const bool is_over = record.has_ended != 0 || has_lost_creator(record.job);
   if (jobs_.empty()) choose_neighbours();
   const auto [found, is_new] = jobs_.try_emplace(id, Entry{record.job});

@@ -68,6 +68,7 @@ class Ledger {
 
   Cluster& cluster_;
   wire::JobInfo standing_{kStandingJob};
+  wire::JobInfo datasets_{wire::kDatasetJob};
   std::map<JobId, Entry> jobs_;
   std::set<std::pair<OwnerId, JobId>> made_here_;  // The living jobs of this node's workers.
   std::set<JobId> confirmed_;

@@ -165,12 +165,14 @@ void Reports::on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted) 
   Held* held = find_in(held_, noted.share);
   Feed* feed = held == nullptr ? nullptr : held->feed_to(from);
   if (feed == nullptr || feed->tag != noted.tag) return;
+  Share& share = *cluster_.shares.find(noted.share);
+  feed->unanswered_for = 0;
+  if (from == share.unreached) cluster_.shares.set_unreached(share, kSelf);
   cluster_.tools.transfer.drop_freed(noted.share, noted.items);
   if (noted.is_steward == 0) {
     std::erase_if(held->feeds, [&](const Feed& other) { return other.to.node == from; });
     return;
   }
-  Share& share = *cluster_.shares.find(noted.share);
   for (const std::uint64_t number : std::exchange(feed->sent, {})) {
     if (!share.damaged.contains(number) || !share.changes.empty()) continue;
     if (std::ranges::count(feed->changes, number) == 0) share.damaged.erase(number);
@@ -201,14 +203,9 @@ void Reports::forget(OwnerId id) {
 void Reports::on_new_view() {
   for (auto& [id, held] : held_) {
     std::erase_if(held.feeds, [this](const Feed& feed) { return !cluster_.is_present(feed.to); });
+    Share& share = *cluster_.shares.find(id);
+    if (held.feed_to(share.unreached) == nullptr) cluster_.shares.set_unreached(share, kSelf);
     if (held.has_had_copies && feed_to_steward(id, held).must_speak) send(id);
-  }
-}
-
-// No view tells of its restart, or of its death.
-void Reports::on_stranger_reset(PeerId node) {
-  for (auto& [id, held] : held_) {
-    if (held.feed_to(node) != nullptr && cluster_.store.holds_any_of(id)) check_in(id);
   }
 }
 
@@ -233,6 +230,29 @@ void Reports::ask_recorders(const Share& share, Feed& feed) {
   }
 }
 
+// A steward cannot repair a dataset whose holders it does not reach, and the view may have it up.
+// So a holder acts in its place, which is safe. Only a few may, since each calls the roll.
+bool Reports::may_act_for(PeerId node, const Share& share) const {
+  return wire::has_images(share.id) && node == share.steward &&
+         (cluster_.store.primary_bytes_of(share.id) > 0 ||
+          std::ranges::count(cluster_.shares.recorders_of(share.owner_node), kSelf) > 0);
+}
+
+// No view tells of a stranger's restart, or of its death.
+void Reports::on_reset(PeerId node, Cause cause) {
+  const bool is_stranger = cluster_.life_of(node).incarnation == 0;
+  for (auto& [id, held] : held_) {
+    if (!is_stranger && !wire::has_images(id)) continue;
+    if (held.feed_to(node) == nullptr || !cluster_.store.holds_any_of(id)) continue;
+    Share& share = *cluster_.shares.find(id);
+    const bool may_act = may_act_for(node, share);
+    if (may_act) held.feed_to(node)->must_speak = true;  // An answer ends the acting.
+    if (may_act && cause == Cause::kRefused) cluster_.shares.set_unreached(share, node);
+    if (may_act || is_stranger) check_in(id);
+    if (may_act) send(id);
+  }
+}
+
 void Reports::tick() {
   const bool is_time = ++ticks_ % kReportWithin == 0;
   for (const OwnerId id : std::vector(busy_.begin(), busy_.end())) {
@@ -240,6 +260,10 @@ void Reports::tick() {
     bool must_send = is_time || held.feed_to(cluster_.shares.steward_of(id)) == nullptr;
     for (Feed& feed : held.feeds) {
       ask_recorders(*cluster_.shares.find(id), feed);
+      if (feed.tag != 0 && ++feed.unanswered_for % kTicksPerTimeout == 0) {
+        Share& share = *cluster_.shares.find(id);
+        if (may_act_for(feed.to.node, share)) cluster_.shares.set_unreached(share, feed.to.node);
+      }
       if (feed.tag == 0 || !cluster_.must_repeat(feed.to.node, feed.sent_at)) continue;
       for (const std::uint64_t number : std::exchange(feed.sent, {})) add_change(feed, number);
       feed.tag = feed.answered_call = 0;

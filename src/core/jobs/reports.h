@@ -28,7 +28,7 @@ class Reports {
   void forget(OwnerId id);
 
   void on_new_view();
-  void on_stranger_reset(PeerId node);
+  void on_reset(PeerId node, Cause cause);
   void flush();
   Time deadline() const { return due_; }
   void tick();
@@ -54,6 +54,7 @@ class Reports {
     // The open message.
     wire::Tag tag = 0;
     Time sent_at{};
+    Ticks unanswered_for = 0;
     std::vector<std::uint64_t> sent{};
   };
   struct Held {
@@ -66,6 +67,7 @@ class Reports {
 
   Feed& feed_to_steward(OwnerId id, Held& held);
   static void add_change(Feed& feed, std::uint64_t number);
+  bool may_act_for(PeerId node, const Share& share) const;
   void list_some(OwnerId id, Feed& feed);
   void ask_recorders(const Share& share, Feed& feed);
   void send(OwnerId id);

@@ -41,6 +41,8 @@ class Roll {
   // Those that have reported, though the view does not count them as members.
   std::vector<PeerId> strangers() const;
 
+  // It is still asked, but no repair waits for it.
+  void excuse(PeerId node) { silent_.insert(node); }
   void on_new_view();
   void tick();
   void recount_if_heap_is_back();

@@ -14,12 +14,6 @@ void deliver_all(Buffer& messages, Handle handle) {
   }
 }
 
-MayGrow growth_from(HeapBudget& heap) {
-  return [&heap](std::uint64_t bytes, bool is_optional) {
-    return heap.take(bytes, is_optional ? HeapBudget::Use::kOptional : HeapBudget::Use::kReading);
-  };
-}
-
 }  // namespace
 
 Steward::Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRange window)
@@ -28,8 +22,24 @@ Steward::Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRa
       is_founder_(is_founder),
       window_(window),
       directory_({share.id, cluster.context.settings.self}, cluster.context.settings.timeout, said_,
-                 growth_from(cluster.tools.heap)),
-      roll_(cluster, share.route(), is_founder, window) {}
+                 [this](std::uint64_t bytes, bool is_optional) {
+                   using Use = HeapBudget::Use;
+                   return take_heap(bytes, is_optional ? Use::kOptional : Use::kReading);
+                 }),
+      roll_(cluster, share.route(), is_founder, window) {
+  if (wire::has_images(share.id)) directory_.keep_spread();
+  if (share.unreached != kSelf) roll_.excuse(share.unreached);
+}
+
+// The records of a few hundred datasets are kept even with no heap, since without them a last
+// cached copy could be evicted.
+bool Steward::take_heap(std::uint64_t bytes, HeapBudget::Use use) {
+  constexpr std::uint64_t kMostOverdraft = 16 * kKiB;
+  if (cluster_.tools.heap.take(bytes, use)) return true;
+  if (!wire::has_images(share_.id) || overdraft_ + bytes > kMostOverdraft) return false;
+  overdraft_ += bytes;
+  return true;
+}
 
 // False if some are left out. A whole directory leaves the heap that this node's readers need.
 bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
@@ -40,7 +50,7 @@ bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
   const auto is_new = [this](const wire::Holding& held) { return !directory_.has(held.number); };
   const std::uint64_t bytes = std::ranges::count_if(holdings, is_new) * 2 * sizeof(Record);
   const auto use = window_.is_all() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
-  if (bytes == 0 || cluster_.tools.heap.take(bytes, use)) return outside == 0;
+  if (bytes == 0 || take_heap(bytes, use)) return outside == 0;
   std::erase_if(holdings, is_new);
   must_pass_again_ = !is_founder_;
   return false;

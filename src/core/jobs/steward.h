@@ -50,6 +50,7 @@ class Steward {
 
  private:
   bool is_held() const { return !is_founder_ && roll_.is_counting(); }
+  bool take_heap(std::uint64_t bytes, HeapBudget::Use use);
   bool keep_what_fits(std::vector<wire::Holding>& holdings);
   bool on_message(const wire::Message& message);
   void on_lookup(const wire::In<wire::Lookup>& lookup);
@@ -70,6 +71,7 @@ class Steward {
   std::deque<NumberSet::Run> unapplied_;  // Frees that the directory has yet to hear of.
   std::set<Address> hinted_;              // The holders that have been sent a Demote lately.
   Time hint_again_at_ = kNever;
+  std::uint64_t overdraft_ = 0;
   int empty_rounds_ = 0;
   bool is_passing_ = !window_.is_all();
   bool must_pass_again_ = false;

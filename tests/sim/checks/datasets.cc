@@ -3,11 +3,20 @@
 #include <ranges>
 
 #include "sim/engine/describe.h"
+#include "wire/dataset_names.h"
+#include "wire/job_calls.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid::sim {
 
 using Holder = DatasetRecord::Holder;
+
+bool is_about_images(const wire::Message& request) {
+  if (const auto ask = request.as<wire::AskShare>()) return ask->job == wire::kDatasetJob;
+  if (!wire::Kinds<wire::Free, wire::Replicate>::include(request)) return false;
+  const auto route = load<wire::Route>(request.body);
+  return route.kind == RefKind::kOfJob && wire::has_images(route.owner);
+}
 
 DatasetRecord& DatasetChecks::add(std::uint64_t size, std::uint8_t copies) {
   wire::DatasetKey key{copies};
@@ -40,8 +49,8 @@ void DatasetChecks::on_request(NodeId node, OwnerId worker, const wire::Message&
   } else if (const auto free = message.as<wire::FreeDataset>()) {
     begin(Call::Kind::kFree, free->tag, at(free->key));
     at(free->key).is_free_asked = true;
-  } else if (const auto withdrawal = message.as<wire::WithdrawPut>()) {
-    end(calls_.at({worker, withdrawal->tag}).dataset, node);
+  } else if (const auto undo = message.as<wire::Free>(); undo && is_about_images(message)) {
+    end(at(wire::name_of({undo->route.owner, undo->items.front()}, undo->route.node)), node);
   } else if (const auto cancel = message.as<wire::Cancel>()) {
     calls_.erase({worker, cancel->tag});
   }
@@ -67,10 +76,17 @@ void DatasetChecks::on_reply(OwnerId worker, const wire::Message& message) {
     call.is_loading = true;
     return;
   }
+  ErrorCode code{};
+  if (const auto rejected = message.as<wire::Rejected>()) code = ErrorCode(rejected->code);
+  if (const auto done = message.as<wire::Done>()) {
+    code = done->items.empty() ? ErrorCode::kStoreFull : done->items.front().failure.code;
+  }
+  const bool has_failed = code != ErrorCode{};
+  const bool needs_copies = call.kind == Call::Kind::kPut && call.dataset.key.copies > 1;
+  if (!has_failed && needs_copies && !std::exchange(call.is_sealed, true)) return;
   call.is_answered = true;
-  const auto rejected = message.as<wire::Rejected>();
-  if (rejected || call.kind == Call::Kind::kFree) judge_time(call);
-  rejected ? judge_failure(call, static_cast<ErrorCode>(rejected->code)) : judge_success(call);
+  if (has_failed || call.kind == Call::Kind::kFree) judge_time(call);
+  has_failed ? judge_failure(call, code) : judge_success(call);
 }
 
 // A put whose worker ends before its node has answered gives no name to anybody.

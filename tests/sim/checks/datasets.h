@@ -11,6 +11,9 @@
 
 namespace plasmid::sim {
 
+// Whether a request about a job's objects is a step of a dataset's put.
+bool is_about_images(const wire::Message& request);
+
 class DatasetChecks {
  public:
   DatasetChecks(Run& run, const Outages& outages, const Primaries& primaries)
@@ -45,6 +48,7 @@ class DatasetChecks {
     OwnerId worker;
     Time start;
     bool is_loading = false;  // Or has loaded.
+    bool is_sealed = false;
     bool is_answered = false;
   };
 

@@ -103,6 +103,7 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
       }
       return;
     case Arrival::Kind::kOwnersAnswer:
+      if (!catalog_.has_owner(arrival.owner)) return;
       catalog_.owner(arrival.owner).last_answered[end.node] = run_.now();
       return;
     case Arrival::Kind::kPiece:

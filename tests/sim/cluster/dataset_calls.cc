@@ -1,6 +1,7 @@
 #include "sim/cluster/dataset_calls.h"
 
 #include "sim/cluster/client.h"
+#include "wire/dataset_names.h"
 
 namespace plasmid::sim {
 
@@ -10,6 +11,28 @@ void DatasetCalls::ask(DatasetRecord& dataset, bool can_load) {
   opens_.emplace(tag, Open{dataset, can_load && !dataset.key.is_path()});
   wire::append(client_.outbox(), wire::OpenDataset{tag, dataset.key, 0, world_.run.dice.below(2)},
                std::span(&size, can_load ? 1 : 0));
+}
+
+void DatasetCalls::put(DatasetRecord& dataset) {
+  const wire::Tag tag = expect([this, &dataset](const wire::Message& reply) {
+    const auto numbers = reply.as<wire::ShareNumbers>();
+    if (!numbers) return;
+    dataset.key = wire::name_of({numbers->share, numbers->first}, address_of(client_.node()));
+    ask(dataset, true);
+  });
+  wire::append(client_.outbox(), wire::AskShare{tag, wire::kDatasetJob, dataset.key.copies, 1});
+}
+
+// For a message about the put's object.
+template <class M, class... Fields>
+void DatasetCalls::send_about(const Open& put, Fields... fields) {
+  auto [share, number] = wire::named_by(put.dataset.key);
+  share.node = address_of(client_.node());
+  wire::append(client_.outbox(), M{share, fields...}, std::array{number});
+}
+
+void DatasetCalls::withdraw(const Open& put) {
+  send_about<wire::Free>(put, expect([](auto&) {}));
 }
 
 wire::Tag DatasetCalls::expect(Handler handle) {
@@ -38,14 +61,14 @@ bool DatasetCalls::close_any() {
   const auto closed =
       opens_.extract(std::next(opens_.begin(), world_.run.dice.below(opens_.size())));
   if (closed.mapped().is_open) check_bytes(closed.mapped(), "10e in use");
-  if (closed.mapped().is_put) wire::append(client_.outbox(), wire::WithdrawPut{closed.key()});
+  if (closed.mapped().is_put) withdraw(closed.mapped());
   wire::append(client_.outbox(), wire::Cancel{closed.key()});
   return true;
 }
 
 void DatasetCalls::withdraw_puts() {
   for (const auto& [tag, open] : opens_) {
-    if (open.is_put) wire::append(client_.outbox(), wire::WithdrawPut{tag});
+    if (open.is_put) withdraw(open);
   }
 }
 
@@ -79,13 +102,19 @@ void DatasetCalls::on_open_reply(wire::Tag tag, Open& open, const wire::Message&
     return;
   }
   const auto opened = message.as<wire::DatasetOpened>();
-  if (opened && !open.is_put) {
+  if (opened) {
     open.directory.assign(opened->items.begin(), opened->items.end());
     open.is_open = true;
     return check_bytes(open, "1a right bytes");
   }
-  if (opened) open.dataset.is_named = true;
-  if (!opened && open.is_put) wire::append(client_.outbox(), wire::WithdrawPut{tag});
+  const auto done = message.as<wire::Done>();
+  const bool is_saved = done && !done->items.front().failure;
+  const std::uint32_t copies = open.dataset.key.copies;
+  if (is_saved && copies > 1 && !std::exchange(open.is_sealed, true)) {
+    return send_about<wire::Replicate>(open, tag, copies);
+  }
+  if (is_saved) open.dataset.is_named = true;
+  if (!is_saved && open.is_put) withdraw(open);
   wire::append(client_.outbox(), wire::Cancel{tag});
   opens_.erase(tag);
 }
@@ -119,7 +148,7 @@ void DatasetCalls::send_drain(wire::Drain::Step step,
 void DatasetCalls::drain(std::uint64_t ticks) {
   if (drain_) return;
   const Time now = world_.run.now();
-  drain_ = {client_.next_tag_++, now, now + world_.run.scenario.tick() * ticks, 0};
+  drain_ = {now, now + world_.run.scenario.tick() * ticks, 0};
   send_drain(wire::Drain::kStart, [this](const wire::Undrained& started) {
     drain_->stops = started.stops;
     poll_drain();
@@ -128,10 +157,7 @@ void DatasetCalls::drain(std::uint64_t ticks) {
 
 void DatasetCalls::poll_drain() {
   drain_->next_poll = kNever;
-  const auto end = [this] {
-    wire::append(client_.outbox(), wire::Cancel{drain_->tag});
-    drain_.reset();
-  };
+  const auto end = [this] { drain_.reset(); };
   const auto go_on = [this, end] {
     if (world_.run.now() >= drain_->gives_up) return end();
     drain_->next_poll = world_.run.now() + world_.run.scenario.tick() / 2;
@@ -143,12 +169,7 @@ void DatasetCalls::poll_drain() {
   };
   send_drain(wire::Drain::kPoll, [=, this](const wire::Undrained& rest) {
     if (rest.stops != drain_->stops) return end();
-    others_[drain_->tag] = [=, this](const wire::Message& reply) {
-      const auto unconfirmed = reply.as<wire::Undrained>();
-      if (!unconfirmed || rest.objects + unconfirmed->objects > 0) return go_on();
-      send_drain(wire::Drain::kFinish, on_finish);
-    };
-    wire::append(client_.outbox(), wire::DrainDatasets{drain_->tag, rest.objects == 0 ? 1U : 0U});
+    rest.objects > 0 ? go_on() : send_drain(wire::Drain::kFinish, on_finish);
   });
 }
 

@@ -16,7 +16,7 @@ class DatasetCalls {
   DatasetCalls(Client& client, World& world, const Files& files)
       : client_(client), world_(world), files_(files) {}
 
-  void put(DatasetRecord& dataset) { ask(dataset, true); }
+  void put(DatasetRecord& dataset);
   void open(DatasetRecord& dataset) { ask(dataset, dataset.key.is_path()); }
   void free(const DatasetRecord& dataset);
   void list(std::function<void(const wire::DatasetCopy&)> on_copy);
@@ -38,6 +38,7 @@ class DatasetCalls {
     bool is_put;
     std::string directory{};  // That it is loading, or has open.
     bool is_open = false;
+    bool is_sealed = false;
     Time loaded_at = kNever;
     Time next_report = kNever;
   };
@@ -45,6 +46,9 @@ class DatasetCalls {
   using Handler = std::function<void(const wire::Message&)>;
 
   void ask(DatasetRecord& dataset, bool can_load);
+  template <class M, class... Fields>
+  void send_about(const Open& put, Fields... fields);
+  void withdraw(const Open& put);
   void on_open_reply(wire::Tag tag, Open& open, const wire::Message& message);
   void check_bytes(const Open& open, std::string_view rule);
   // For one reply.
@@ -59,7 +63,6 @@ class DatasetCalls {
   std::map<wire::Tag, Handler> others_;
 
   struct Drain {
-    wire::Tag tag;
     Time began;
     Time gives_up;
     std::uint64_t stops;

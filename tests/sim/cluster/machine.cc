@@ -74,7 +74,7 @@ Machine::Machine(World& world, NodeId id)
       core_(settings_for(id, world.run), memory_->first(file_size(world.run.scenario)), shell_,
             *this, &drive_, world.run.scenario.heap_bytes > 0 ? &heap_ : nullptr) {
   core_.store().allow_paging({*memory_, first_alias(file_size(run_.scenario))});
-  if (run_.scenario.kind == Kind::kDatasets) datasets_.emplace(core_, files_);
+  if (run_.scenario.has_datasets()) datasets_.emplace(core_, files_);
   core_.checks().use(hashing_, 1);
   drive_.on_failed_read = [this] {
     for (Presence* presence : world_.catalog.presences_on(id_)) {
@@ -206,7 +206,9 @@ void Machine::read_from(Client& client) {
     if (run_.prints_trace() && !wire::FromOwnerKinds::include(*message)) {
       run_.note("n{} < {} {}", id_, short_name(client.id()), describe(*message));
     }
-    if (!run_.scenario.is_experiment) world_.calls.on_request(id_, client.id(), *message);
+    if (!run_.scenario.is_experiment && !is_about_images(*message)) {
+      world_.calls.on_request(id_, client.id(), *message);
+    }
     if (datasets_) world_.datasets.on_request(id_, client.id(), *message);
     if (message->kind == wire::Close::kKind) on_owner_ended(client, false);
     const std::size_t replied = replies_[client.id()].size();

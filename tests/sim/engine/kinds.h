@@ -25,9 +25,10 @@ enum class Kind : std::uint8_t {
   kMembers,      // Upheavals come first, and the views must recover.
   kScarceHeapPushes,
   kTimedPushes,
-  kJobs,      // All objects are in jobs, and nodes leave, are removed, or never return.
-  kJobCases,  // The same, after one of the hard cases of journal/jobs.md.
-  kDetached,  // Ordinary calls and faults, with detached objects among the workers' own.
+  kJobs,          // All objects are in jobs, and nodes leave, are removed, or never return.
+  kJobCases,      // The same, after one of the hard cases of journal/jobs.md.
+  kDetached,      // Ordinary calls and faults, with detached objects among the workers' own.
+  kDatasetWaves,  // Datasets, on nodes that leave, are removed, or never return.
 };
 
 struct KindOfSeed {
@@ -50,7 +51,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"far", 0},
     {"busy", 10},
     {"overload", 0},
-    {"datasets", 0},
+    {"datasets", 10},
     {"rival-scatters", 20},
     {"mixed-gather", 0},
     {"members", 50},
@@ -59,6 +60,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"jobs", 0},
     {"job-cases", 0},
     {"detached", 0},
+    {"dataset-waves", 0},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

@@ -196,6 +196,8 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
       return draw_job_case(scenario, dice, roll);
     case Kind::kOverload:
       return draw_overload(scenario, dice);
+    case Kind::kDatasetWaves:
+      return draw_jobs(scenario, dice, 99);
     case Kind::kDatasets:
       return draw_datasets(scenario, dice);
   }
@@ -230,7 +232,7 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   if (is_scripted_for_room(scenario.kind)) return scenario;
   scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;
   if (scenario.is_thrifty) scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});
-  if (!scenario.is_roomy() && seed % 5 == 0 && scenario.kind != Kind::kDatasets)
+  if (!scenario.is_roomy() && seed % 5 == 0 && !scenario.has_datasets())
     scenario.quota_bytes = scenario.store_bytes / 2;
   return scenario;
 }

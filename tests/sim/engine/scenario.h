@@ -36,7 +36,10 @@ struct Scenario {
 
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
   bool is_roomy() const { return store_bytes == kRoomyStore && heap_bytes == 0; }
-  bool is_of_jobs() const { return kind == Kind::kJobs || kind == Kind::kJobCases; }
+  bool has_datasets() const { return kind == Kind::kDatasets || kind == Kind::kDatasetWaves; }
+  bool is_of_jobs() const {
+    return kind == Kind::kJobs || kind == Kind::kJobCases || kind == Kind::kDatasetWaves;
+  }
   bool has_finite_cores() const { return cores > 0; }
   // Whether a push must report a lost object in time. After overlapping faults it is sometimes
   // late, so the random faults of the default mix do not ask for that. See journal/simulator.md.

@@ -63,8 +63,15 @@ void DatasetWorkload::open_everywhere(DatasetRecord& dataset) {
   }
 }
 
+Client& DatasetWorkload::any_new_worker() {
+  while (true) {
+    if (const auto& machine = dice_.any_of(machines_)) return machine->add_client();
+  }
+}
+
 void DatasetWorkload::close_all() {
   for (const auto& machine : machines_) {
+    if (!machine) continue;
     for (const auto& client : machine->clients()) {
       if (!client->is_usable() && !client->is_dead())
         client->die();  // Its datasets outlast close().
@@ -82,7 +89,9 @@ void DatasetWorkload::await_answers(Duration patience) {
 
 std::string DatasetWorkload::unrepaired() {
   const auto primaries = std::make_shared<std::map<wire::DatasetKey, std::uint64_t>>();
-  Client& lister = machines_[0]->add_client();
+  Client& lister = (*std::ranges::find_if(machines_, [](const auto& at) {
+                     return at != nullptr;
+                   }))->add_client();
   lister.datasets().list(
       [primaries](const wire::DatasetCopy& copy) { (*primaries)[copy.key] += copy.is_primary; });
   run_.advance(run_.scenario.timeout);
@@ -111,12 +120,12 @@ void DatasetWorkload::wind_down(Duration patience) {
   }
   for (DatasetRecord& dataset : world_.datasets.records()) {
     if (!dataset.is_live() && !dataset.key.is_path()) continue;
-    dice_.any_of(machines_)->add_client().datasets().open(dataset);
+    any_new_worker().datasets().open(dataset);
     await_answers(patience);
     close_all();
   }
   for (const DatasetRecord& dataset : world_.datasets.records()) {
-    if (!dataset.key.is_path()) dice_.any_of(machines_)->add_client().datasets().free(dataset);
+    if (!dataset.key.is_path()) any_new_worker().datasets().free(dataset);
   }
   await_answers(patience);
   run_.advance(3 * timeout + run_.scenario.tick());

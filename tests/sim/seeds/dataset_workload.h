@@ -19,6 +19,7 @@ class DatasetWorkload {
   // Null if no put has given a name yet.
   DatasetRecord* any_named();
   void open_everywhere(DatasetRecord& dataset);
+  Client& any_new_worker();
   void close_all();
   void await_answers(Duration patience);
   // A live dataset that has a copy and too few primaries, by a listing. Empty if there is none.

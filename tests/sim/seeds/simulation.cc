@@ -23,7 +23,7 @@ class Simulation {
       machines_.push_back(std::make_unique<Machine>(world_, node));
     }
     workload_.on_involved = [this](NodeId node) { faults_.aim_at(node); };
-    if (scenario_.kind == Kind::kDatasets) datasets_.emplace(world_, machines_, workload_);
+    if (scenario_.has_datasets()) datasets_.emplace(world_, machines_, workload_);
   }
 
   Outcome play() {

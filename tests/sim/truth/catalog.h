@@ -111,6 +111,7 @@ class Catalog {
 
   Owner& add_owner(OwnerId id, NodeId node) { return owners_[id] = {node}; }
   Owner& owner(OwnerId id) { return owners_.at(id); }
+  bool has_owner(OwnerId id) const { return owners_.contains(id); }  // False for that of images.
   // The first is the standing job.
   std::deque<JobRecord>& jobs() { return jobs_; }
   void add_share(OwnerId id, NodeId node, JobRecord& job, std::uint64_t copies) {

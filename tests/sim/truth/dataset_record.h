@@ -25,7 +25,7 @@ struct DatasetRecord {
   }
 
   std::string name;
-  wire::DatasetKey key;
+  wire::DatasetKey key;  // That of a put changes once, when its node has given it a number.
   Content content;
   bool is_named = false;
   Time saved = kNever;         // When its put's node reported success.

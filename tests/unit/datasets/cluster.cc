@@ -1,11 +1,10 @@
 #include "unit/datasets/cluster.h"
 
+#include "core/jobs/jobs.h"
 #include "wire/repair_messages.h"
 
 namespace plasmid::datasets {
 namespace {
-
-constexpr int kOnlooker = 9999;
 
 int number_of(const Address& address) { return address.port - node(0).port; }
 
@@ -67,43 +66,76 @@ TestNode::TestNode(Cluster& cluster, const Settings& settings, std::uint64_t sto
 }
 
 wire::Tag TestNode::load(const Key& key, std::uint64_t size) {
-  say(wire::OpenDataset{next_tag_, key}, Items<wire::OpenDataset>{size});
+  if (!key.is_path()) {
+    const Address& self = core_.context().settings.self;
+    const ObjectId id = core_.tools().jobs->reserve({wire::kDatasetJob}, key.copies, 1);
+    cluster_.names_[key] = wire::name_of(id, self);
+    puts_[next_tag_] = {{id.owner, self, RefKind::kOfJob}, id.number};
+  }
+  say(wire::OpenDataset{next_tag_, cluster_.name_for(key)}, Items<wire::OpenDataset>{size});
   return next_tag_++;
 }
 
 wire::Tag TestNode::open(const Key& key) {
-  say(wire::OpenDataset{next_tag_, key});
+  say(wire::OpenDataset{next_tag_, cluster_.name_for(key)});
   return next_tag_++;
+}
+
+wire::Tag TestNode::free(const Key& key) {
+  say(wire::FreeDataset{next_tag_, cluster_.name_for(key)});
+  return next_tag_++;
+}
+
+void TestNode::withdraw(wire::Tag put) {
+  say(wire::Free{puts_.at(put).share, next_tag_++}, Items<wire::Free>{puts_.at(put).number});
+}
+
+// A put goes on as the client's does.
+void TestNode::on_outcome(wire::Tag tag, ErrorCode code) {
+  const auto put = puts_.find(tag);
+  if (put != puts_.end() && code != ErrorCode{}) withdraw(tag);
+  if (put != puts_.end() && code == ErrorCode{}) {
+    const auto& [share, number] = put->second;
+    if (copies_of(share.owner) > 1 && sealed_.insert(tag).second) {
+      return say(wire::Replicate{share, tag, copies_of(share.owner)},
+                 Items<wire::Replicate>{number});
+    }
+  }
+  outcomes_[tag] = code;
 }
 
 std::optional<ErrorCode> TestNode::outcome(wire::Tag tag) const {
   return outcomes_.contains(tag) ? std::optional(outcomes_.at(tag)) : std::nullopt;
 }
 
-bool TestNode::poll_drain(bool is_all_else_gone) {
-  if (drain_tag_ == 0) drain_tag_ = next_tag_++;
-  replies_.clear();
-  say(wire::DrainDatasets{drain_tag_, is_all_else_gone ? 1U : 0U});
-  const auto answers = take<wire::Undrained>(replies_);
-  if (!answers.empty()) drain_gains_ = answers.back().gains;
-  const bool is_done = is_all_else_gone && !answers.empty() && answers.back().objects == 0;
-  if (is_done) drain_tag_ = 0;
-  return is_done;
+bool TestNode::poll_drain(bool may_finish) {
+  const auto is_none_left = [this](wire::Drain::Step step) {
+    say(wire::Drain{next_tag_++, step});
+    read_replies();
+    drain_gains_ = undrained_.value().gains;
+    return undrained_.value().objects == 0;
+  };
+  return core_.context().draining && is_none_left(wire::Drain::kPoll) && may_finish &&
+         is_none_left(wire::Drain::kFinish);
 }
 
-Status TestNode::status(const Key& key) {
-  layer_.on_peer_message(node(kOnlooker), first_in(encoded(wire::DatasetPoll{key})));
-  return take<Status>(unsorted_.at(link_to(kOnlooker, false))).back();
+const Copy* TestNode::copy_of(const Key& key) {
+  const Copy* copy = core_.store().find(wire::named_by(cluster_.name_for(key)).id());
+  return copy != nullptr && copy->is_visible() ? copy : nullptr;
 }
 
-bool TestNode::has_primary(const Key& key) {
-  const Status said = status(key);
-  return said.stage == Status::Stage::kWhole && said.role == Role::kPrimary;
-}
+bool TestNode::has_primary(const Key& key) { return has_copy(key) && copy_of(key)->primary; }
 
 PeerId TestNode::link_to(int number, bool is_for_probes) {
   const PeerId peer = core_.transfer().peers().id_of(node(number));
   return is_for_probes ? probe_link_to(peer) : peer;
+}
+
+PeerId TestNode::far_end_of(PeerId link, TestNode& peer) const {
+  const PeerId self = peer.link_to(number_at(kSelf), false);
+  if (is_view_link(link)) return is_caller_link(link) ? view_link_to(self) : caller_link_from(self);
+  if (is_stripe_out(link)) return stripe_from(self, stripe_of(link));
+  return is_stripe(link) ? stripe_to(self, stripe_of(link)) : link_with(purpose_of(link), self);
 }
 
 int TestNode::number_at(PeerId link) const {
@@ -137,6 +169,21 @@ void TestNode::sort_messages(PeerId link) {
     const Bytes start = rest;
     const wire::Message message = wire::take_message(rest).value();
     const Bytes bytes = start.first(start.size() - rest.size());
+    if (!is_view_link(link))
+      cluster_.pairs.insert(std::minmax({number_at(kSelf), number_at(link)}));
+    if (getenv("DS_TRACE") && !is_view_link(link)) {
+      printf("%.3f %d>%d k%u",
+             (cluster_.now().time_since_epoch().count() - 3600000000000LL) * 1e-9L + 0.0 == 0
+                 ? 0.0
+                 : double(cluster_.now().time_since_epoch().count() - 3600000000000LL) * 1e-9,
+             number_at(kSelf), number_at(link), message.kind);
+      if (auto o = message.as<wire::Offer>())
+        printf(" keep%d n%lu sz%lu", int(o->keep), o->ref.id.number, o->ref.size);
+      if (auto r = message.as<wire::Refused>())
+        printf(" code%d cause%d", int(r->failure.code), int(r->failure.cause));
+      puts("");
+    }  // TRACE
+    if (message.kind == wire::Offer::kKind) ++cluster_.offers;
     if (cluster_.should_hold && wire::DatasetPeerKinds::include(message)) {
       Letter letter{number_at(kSelf), number_at(link), {bytes.begin(), bytes.end()}};
       if (cluster_.should_hold(letter)) {
@@ -151,8 +198,10 @@ void TestNode::sort_messages(PeerId link) {
 bool TestNode::send(PeerId link) {
   TestNode* to = cluster_.find(number_at(link));
   if (to != nullptr && to->is_paused) return false;
+  if (cluster_.is_stalled && cluster_.is_stalled(number_at(kSelf), number_at(link))) return false;
   bool any = false;
   while (channels_.contains(link)) {
+    if (to != nullptr && to->spread_resets()) continue;
     wire::FrameWriter& writer = channel(link).writer();
     const auto unsent = writer.unsent();
     if (unsent.empty()) break;
@@ -165,7 +214,7 @@ bool TestNode::send(PeerId link) {
     Buffer bytes(next.begin(), next.end());
     if (unsent.head.empty() && to->has_bad_network_card) bytes.front() ^= std::byte{1};
     writer.mark_sent(bytes.size());
-    to->receive(to->link_to(number_at(kSelf), is_probe_link(link)), bytes);
+    to->receive(far_end_of(link, *to), bytes);
     any = true;
   }
   return any;
@@ -180,7 +229,9 @@ void TestNode::receive(PeerId link, Bytes bytes) {
     std::copy_n(bytes.data(), count, read.places().front().data());
     bytes = bytes.subspan(count);
     read.mark_filled(count);
-    ASSERT_TRUE(channel(link).report(read));
+    if (channel(link).report(read)) continue;
+    EXPECT_TRUE(is_view_link(link));  // The view ends a link to a life that it knows to be over.
+    return disconnect(link);
   }
 }
 
@@ -190,9 +241,13 @@ bool TestNode::read_replies() {
     if (const auto order = message->as<wire::LoadDataset>()) loaders_.push_back(order->tag);
     if (const auto opened = message->as<wire::DatasetOpened>()) outcomes_[opened->tag] = {};
     if (const auto part = message->as<wire::DatasetList>()) wire::append(parts_, *part);
-    if (const auto done = message->as<wire::Done>()) outcomes_[done->tag] = ErrorCode{};
+    if (const auto done = message->as<wire::Done>()) {
+      on_outcome(done->tag,
+                 done->items.empty() ? ErrorCode::kStoreFull : done->items[0].failure.code);
+    }
+    if (const auto undrained = message->as<wire::Undrained>()) undrained_ = *undrained;
     if (const auto rejected = message->as<wire::Rejected>()) {
-      outcomes_[rejected->tag] = static_cast<ErrorCode>(rejected->code);
+      on_outcome(rejected->tag, static_cast<ErrorCode>(rejected->code));
     }
   }
   if (are_loaders_slow || loaders_.empty()) return false;
@@ -200,17 +255,21 @@ bool TestNode::read_replies() {
   return true;
 }
 
+bool TestNode::spread_resets() {
+  const std::vector<PeerId> links = std::exchange(hung_up_, {});
+  for (const PeerId link : links) {
+    TestNode* peer = cluster_.find(number_at(link));
+    if (peer != nullptr) peer->on_reset(far_end_of(link, *peer), Cause::kReset);
+  }
+  return !links.empty();
+}
+
 bool TestNode::run(Time now) {
   core_.set_time(now);
   core_.flush();
   bool any = files_.finish_jobs();
   any = read_replies() || any;
-  for (const PeerId link : std::exchange(hung_up_, {})) {
-    TestNode* peer = cluster_.find(number_at(link));
-    if (peer == nullptr) continue;
-    peer->on_reset(peer->link_to(number_at(kSelf), is_probe_link(link)), Cause::kReset);
-    any = true;
-  }
+  any = spread_resets() || any;
   for (const PeerId link : std::views::keys(unsorted_)) sort_messages(link);
   const auto all = std::views::keys(channels_);
   for (const PeerId link : std::vector(all.begin(), all.end())) any = send(link) || any;
@@ -231,8 +290,10 @@ void Cluster::kill(int number) {
   if (!std::exchange(nodes_.at(number), nullptr)) return;
   for (const auto& other : nodes_) {
     if (!other) continue;
-    for (const bool is_for_probes : {false, true}) {
-      other->on_reset(other->link_to(number, is_for_probes), Cause::kReset);
+    const PeerId peer = other->link_to(number, false);
+    for (const PeerId link :
+         {peer, probe_link_to(peer), view_link_to(peer), caller_link_from(peer)}) {
+      if (other->channels_.contains(link)) other->on_reset(link, Cause::kReset);
     }
   }
 }
@@ -247,7 +308,7 @@ void Cluster::restart(int number, bool has_dns) {
                     .orphan_time = 1000 * kTimeout,
                     .has_unknown_peers = !has_dns,
                     .quota_bytes = options_.quota_bytes,
-                    .has_fixed_roster = true};
+                    .has_fixed_roster = !options_.keeps_view};
   if (options_.racks > 0) settings.rack = static_cast<wire::Rack>(1 + (number % options_.racks));
   for (int member = 0; has_dns && member < size() + options_.silent_members; ++member) {
     settings.roster.push_back(node(member));

@@ -1,5 +1,7 @@
 // Several real nodes with datasets, on a simulated clock. A test can hold back any message about
-// datasets and deliver it later in any order, and can pause, kill and restart nodes.
+// datasets and deliver it later in any order, stall links, and pause, kill and restart nodes.
+//
+// A put's name is its node's to give. Tests use keys of their own, which the cluster translates.
 #pragma once
 
 #include <functional>
@@ -58,6 +60,9 @@ class TestNode final : private Links, private WorkerLinks {
   // These give the request's tag. A path's key makes an open, and any other a put.
   wire::Tag load(const Key& key, std::uint64_t size);
   wire::Tag open(const Key& key);
+  wire::Tag free(const Key& key);
+  // As a put does that raises.
+  void withdraw(wire::Tag put);
   // Empty while the request waits, and ErrorCode{} for a success.
   std::optional<ErrorCode> outcome(wire::Tag tag) const;
   // The requests that have been told to load. They finish at once unless `are_loaders_slow`.
@@ -75,14 +80,15 @@ class TestNode final : private Links, private WorkerLinks {
     say(wire::Drain{next_tag_++, is_draining ? wire::Drain::kStart : wire::Drain::kStop});
   }
   // As a drain's call does. True once it has succeeded.
-  bool poll_drain(bool is_all_else_gone = true);
+  bool poll_drain(bool may_finish = true);
   std::uint64_t drain_gains() const { return drain_gains_; }
   // Keeps the rest of the store from datasets, as views would.
   void fill() {
     filling_ = core_.store().pin_or_add(ref_of(1, core_.store().obtainable() * 9 / 10));
   }
 
-  Status status(const Key& key);
+  const Copy* copy_of(const Key& key);
+  bool has_copy(const Key& key) { return copy_of(key) != nullptr; }
   bool has_primary(const Key& key);
   Layer::Usage usage() const { return layer_.usage(); }
   FakeFiles& files() { return files_; }
@@ -90,7 +96,6 @@ class TestNode final : private Links, private WorkerLinks {
 
   bool is_paused = false;
   bool are_loaders_slow = false;
-  bool has_dead_links = false;        // So its TCP says. The test holds back the messages itself.
   bool has_bad_network_card = false;  // It damages all the payload that it receives.
 
  private:
@@ -100,16 +105,18 @@ class TestNode final : private Links, private WorkerLinks {
   Buffer& outbox(OwnerId /*worker*/) override { return replies_; }
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId link) override;
-  bool is_unacknowledged(PeerId /*link*/) const override { return has_dead_links; }
 
   bool run(Time now);
+  bool spread_resets();
   bool read_replies();
+  void on_outcome(wire::Tag tag, ErrorCode code);
   void sort_messages(PeerId link);
   bool send(PeerId link);
   void receive(PeerId link, Bytes bytes);
   void on_reset(PeerId link, Cause cause);
   Channel& channel(PeerId link);
   PeerId link_to(int number, bool is_for_probes);
+  PeerId far_end_of(PeerId link, TestNode& peer) const;
   int number_at(PeerId link) const;
 
   Cluster& cluster_;
@@ -125,7 +132,9 @@ class TestNode final : private Links, private WorkerLinks {
   OwnerId worker_ = core_.add_worker();
   Pin filling_;
   wire::Tag next_tag_ = 1;
-  wire::Tag drain_tag_ = 0;
+  std::map<wire::Tag, wire::Named> puts_;
+  std::set<wire::Tag> sealed_;
+  std::optional<wire::Undrained> undrained_;
   std::uint64_t drain_gains_ = 0;
   std::map<wire::Tag, ErrorCode> outcomes_;
   std::vector<wire::Tag> loaders_;
@@ -143,6 +152,7 @@ class Cluster {
     int silent_members = 0;        // In --peers, beyond the real nodes.
     int racks = 0;                 // The nodes take turns at them.
     HeapCounter* gauge = nullptr;  // Of node 0.
+    bool keeps_view = true;
   };
 
   explicit Cluster(int nodes) : Cluster(nodes, {}) {}
@@ -171,6 +181,13 @@ class Cluster {
   // Without `has_dns`, the node finds none of the hosts in its --peers.
   void restart(int number, bool has_dns = true);
 
+  std::size_t offers = 0;               // That have been sent.
+  std::set<std::pair<int, int>> pairs;  // That have spoken of anything but the view.
+
+  Key name_for(const Key& key) const { return names_.contains(key) ? names_.at(key) : key; }
+
+  // While this is true, all that one node sends to another waits, as in a partition.
+  std::function<bool(int from, int to)> is_stalled;
   // From now on, the messages about datasets for which this is true go to `held`.
   std::function<bool(const Letter&)> should_hold;
   std::vector<Letter> held;
@@ -185,6 +202,7 @@ class Cluster {
 
   Options options_;
   Time now_{std::chrono::hours(1)};
+  std::map<Key, Key> names_;
   std::uint64_t lives_ = 0;
   std::vector<std::unique_ptr<TestNode>> nodes_;
 };

@@ -28,6 +28,18 @@ TEST(DatasetDrains, SaveALastCopyThatWasReadWhileTheyWaitedForObjects) {
   EXPECT_TRUE(cluster[2].has_primary(key_of(1)));
 }
 
+TEST(DatasetDrains, PassOnAPutThatComesMeanwhile) {
+  for (std::uint8_t copies = 1; copies <= 2; ++copies) {
+    Cluster cluster(3);
+    cluster[0].set_draining(true);
+    ASSERT_EQ(cluster.put(0, key_of(copies)), kSuccess);
+    cluster.kill(0);
+    EXPECT_EQ(cluster.primaries(key_of(copies)), copies);
+    cluster.pass(3 * kTimeout);
+    EXPECT_EQ(cluster.read(2, key_of(copies)), kSuccess);
+  }
+}
+
 TEST(DatasetDrains, LeaveABusyNodeAQuarterOfItsStoreWhileOthersHaveRoom) {
   Cluster cluster(4, {.store_bytes = 4 * kMiB});
   ASSERT_EQ(cluster.put(1, key_of(1, 99), 2800 * kKiB), kSuccess);
@@ -55,74 +67,32 @@ TEST(DatasetDrains, GainNothingFromATargetThatFetchesAndFailsAgainAndAgain) {
   ASSERT_EQ(cluster.put(0, key_of(1), 20 * kMiB), kSuccess);
   cluster[1].files().can_install = false;
   ASSERT_FALSE(cluster.drain(0, 4 * kTimeout));
-  const std::uint64_t gains = cluster[0].drain_gains();
+  std::uint64_t gains = cluster[0].drain_gains();
   ASSERT_GT(gains, 0);
-  ASSERT_FALSE(cluster.pass_until(2 * kTimeout, [&] { return cluster[0].poll_drain(); }));
-  EXPECT_EQ(cluster[0].drain_gains(), gains);
+  Time last_gain = cluster.now();
+  EXPECT_TRUE(cluster.pass_until(6 * kTimeout, [&] {
+    EXPECT_FALSE(cluster[0].poll_drain());
+    if (std::exchange(gains, cluster[0].drain_gains()) != cluster[0].drain_gains())
+      last_gain = cluster.now();
+    return cluster.now() - last_gain >= 2 * kTimeout;
+  }));
 }
 
-// Node 0 has begun a drain whose censuses will take several timeouts.
-class LongDatasetDrains : public testing::Test {
- protected:
-  static constexpr std::uint32_t kCount = 700;
-
-  LongDatasetDrains() {
-    for (std::uint32_t number = 0; number < kCount; ++number)
-      cluster_[0].load(key_of(1, number), 1);
-    cluster_.settle();
-    EXPECT_FALSE(cluster_.drain(0, Cluster::kBeat));
-  }
-
-  Cluster cluster_{2, {.store_bytes = 8 * kMiB, .silent_members = 1000}};
-};
-
-TEST_F(LongDatasetDrains, HoldUpNoRepair) {
-  const Key other = key_of(2, kCount);
-  bool is_polled = false;
-  cluster_.should_hold = [&](const Letter& letter) {
-    const auto poll = first_in(letter.bytes).as<wire::DatasetPoll>();
-    is_polled = is_polled || (poll && poll->key == other && letter.to >= cluster_.size());
-    return false;
-  };
-  const Status alone{.key = other,
-                     .image = {.size = kPage},
-                     .stage = Status::Stage::kWhole,
-                     .asks = Status::Asks::kCount,
-                     .role = Role::kPrimary};
-  cluster_.deliver({1, 0, encoded(alone, Items<Status>{kPage})});
-  EXPECT_TRUE(cluster_.pass_until(3 * Cluster::kBeat, [&] { return is_polled; }));
-}
-
-TEST_F(LongDatasetDrains, ThatWereCancelledHoldUpNoLaterOne) {
-  cluster_[0].set_draining(false);
-  cluster_[0].core().set_roster({node(0), node(1)});
-  cluster_.pass(kTimeout);
-  EXPECT_TRUE(cluster_.drain(0, kTimeout));
-}
-
-// The other node of its rack is full, and the keeper does not hear that the drain is over.
+// The other node of its rack is full.
 TEST(DatasetRacks, ANodeWhoseDrainWasCancelledKeepsItsRacksOnlyPrimary) {
-  for (std::uint32_t number = 0; number < 8; ++number) {
-    const Key key = key_of(2, number);
+  for (int quarters = 0; quarters < 8; ++quarters) {
+    const Key key = key_of(2);
     Cluster cluster(4, {.racks = 2});
     cluster[2].fill();
     ASSERT_EQ(cluster.put(0, key, 256 * kKiB), kSuccess);
     cluster.pass(kTimeout);
-    cluster.should_hold = [](const Letter& letter) { return letter.is<wire::KeepDataset>(); };
-    cluster.drain(0, Cluster::kBeat);
-    std::vector<Letter> orders = std::exchange(cluster.held, {});
-    cluster.should_hold = [](const Letter& letter) {
-      return letter.from == 0 && !letter.is<wire::AskToVouch>();
-    };
+    for (const int number : {1, 3}) cluster[number].files().is_stalled = true;
+    cluster.drain(0, Cluster::kBeat * quarters / 4);
     cluster[0].set_draining(false);
-    for (const Letter& order : orders) {
-      if (order.from != 0) cluster.deliver(order);
-    }
-    cluster.pass(2 * Cluster::kBeat);
-    cluster.release();
+    for (const int number : {1, 3}) cluster[number].files().is_stalled = false;
     cluster.pass(3 * kTimeout);
-    EXPECT_TRUE(cluster[0].has_primary(key)) << number;
-    EXPECT_EQ(cluster.primaries(key), 2) << number;
+    EXPECT_TRUE(cluster[0].has_primary(key)) << quarters;
+    EXPECT_EQ(cluster.primaries(key), 2) << quarters;
   }
 }
 

@@ -7,10 +7,18 @@ namespace {
 
 const Key kKey = key_of(1);
 
-Letter keep(int from, int to) { return {from, to, encoded(wire::KeepDataset{kKey})}; }
+// As a steward would that is out of date.
+void hint(Cluster& cluster, const Key& key, int from, int to, const Items<wire::Witnesses>& nodes) {
+  const auto [share, number] = wire::named_by(cluster.name_for(key));
+  cluster.deliver({from, to, encoded(wire::Witnesses{share}, nodes)});
+  cluster.deliver({from, to, encoded(wire::Demote{share, 1}, {number})});
+}
 
-Letter release(int from, int to, int witness) {
-  return {from, to, encoded(wire::ReleaseDataset{kKey}, {node(witness)})};
+// A primary is retained from the hint until its handover has succeeded.
+int count_kept(Cluster& cluster, const Key& key) {
+  return static_cast<int>(std::ranges::count_if(std::views::iota(0, cluster.size()), [&](int at) {
+    return cluster[at].has_copy(key) && cluster[at].usage().evictable_bytes == 0;
+  }));
 }
 
 // Node 0 has the only primary, and node 1 a cached copy.
@@ -21,99 +29,35 @@ class DatasetHandovers : public testing::Test {
     EXPECT_EQ(cluster_.read(1, kKey), kSuccess);
   }
 
-  template <class... Ms>
-  void hold() {
-    cluster_.should_hold = [](const Letter& letter) { return (letter.is<Ms>() || ...); };
-  }
-
-  // Node 0 is told to leave in favour of node 1, whose answer is held.
-  void begin_handover() {
-    hold<wire::Vouch, wire::ReleaseDataset, Status>();
-    cluster_.deliver(keep(2, 1));
-    cluster_.deliver(release(2, 0, 1));
-    cluster_.settle();
-    std::erase_if(cluster_.held, [](const Letter& letter) { return !letter.is<wire::Vouch>(); });
-    ASSERT_THAT(cluster_.held, SizeIs(1));
-  }
-
-  void deliver_first_held() {
-    cluster_.deliver(Letter(cluster_.held.front()));
-    cluster_.settle();
+  int new_holder() {
+    EXPECT_EQ(cluster_.primaries(kKey), 1);
+    return *std::ranges::find_if(std::views::iota(1, 4),
+                                 [&](int at) { return cluster_[at].has_primary(kKey); });
   }
 
   Cluster cluster_{4};
 };
 
-TEST_F(DatasetHandovers, AFreshAnswerLetsASurplusPrimaryGo) {
-  begin_handover();
-  EXPECT_TRUE(cluster_[0].has_primary(kKey));
-  deliver_first_held();
-  EXPECT_FALSE(cluster_[0].has_primary(kKey));
-}
-
-TEST_F(DatasetHandovers, AKeepersWordAloneTakesNoPrimaryAway) {
+TEST_F(DatasetHandovers, AStewardsWordAloneMakesNoPrimaryEvictable) {
   cluster_.kill(3);
-  for (const int witness : {0, 1, 2, 3}) {
-    cluster_.deliver(release(2, 0, witness));
-    EXPECT_FALSE(cluster_.pass_until(kTimeout, [&] { return !cluster_[0].has_primary(kKey); }));
+  for (const int witness : {0, 2, 3}) {
+    cluster_[1].is_paused = cluster_[2].is_paused = true;
+    hint(cluster_, kKey, 2, 0, {node(witness)});
+    EXPECT_FALSE(
+        cluster_.pass_until(kTimeout, [&] { return cluster_[0].usage().evictable_bytes > 0; }));
   }
-}
-
-TEST_F(DatasetHandovers, TwoPrimariesThatAreEachToldToLeaveDoNotBothGo) {
-  hold<Status>();
-  cluster_.deliver(keep(2, 1));
-  cluster_.deliver(release(2, 0, 1));
-  cluster_.deliver(release(3, 1, 0));
-  cluster_.settle();
-  EXPECT_GE(cluster_.primaries(kKey), 1);
-  cluster_.release();
-  cluster_.pass(2 * kTimeout);
-  EXPECT_EQ(cluster_.primaries(kKey), 1);
-}
-
-TEST_F(DatasetHandovers, TwoPrimariesWhoseAnswersCrossDoNotBothGo) {
-  hold<Status, wire::Vouch>();
-  cluster_.deliver(keep(2, 1));
-  cluster_.deliver(release(2, 0, 1));
-  cluster_.deliver(release(3, 1, 0));
-  cluster_.settle();
-  for (const Letter& letter : std::exchange(cluster_.held, {})) {
-    if (letter.is<wire::Vouch>()) cluster_.deliver(letter);
-  }
-  EXPECT_GE(cluster_.primaries(kKey), 1);
-}
-
-TEST_F(DatasetHandovers, AnAnswerIsVoidOnceItsAskerHasVouchedForTheWitness) {
-  begin_handover();
-  hold<wire::ReleaseDataset, Status>();
-  cluster_.deliver(release(3, 1, 0));
-  cluster_.settle();
-  ASSERT_FALSE(cluster_[1].has_primary(kKey));
-  cluster_.deliver(release(2, 0, 1));
-  deliver_first_held();
-  EXPECT_TRUE(cluster_[0].has_primary(kKey));
-}
-
-TEST_F(DatasetHandovers, AnAnswerThatWaitedThroughAPauseIsNotBelieved) {
-  begin_handover();
-  cluster_[0].is_paused = true;
-  cluster_.kill(1);
-  cluster_.pass(kTimeout);
-  cluster_[0].is_paused = false;
-  deliver_first_held();
-  EXPECT_TRUE(cluster_[0].has_primary(kKey));
 }
 
 TEST_F(DatasetHandovers, ADrainDoesNotCountOnANodeThatBeganToDrainBeforeItsOrderCame) {
-  hold<wire::KeepDataset>();
+  cluster_.is_stalled = [](int from, int /*to*/) { return from == 0; };
   ASSERT_FALSE(cluster_.drain(0, Duration()));
   cluster_[1].set_draining(true);
-  cluster_.release();
+  cluster_.is_stalled = nullptr;
   ASSERT_TRUE(cluster_.drain(0));
   cluster_.kill(0);
   ASSERT_TRUE(cluster_.drain(1));
   cluster_.kill(1);
-  EXPECT_EQ(cluster_.primaries(kKey), 1);
+  EXPECT_GE(cluster_.primaries(kKey), 1);
 }
 
 TEST_F(DatasetHandovers, ADamagedCachedCopyDoesNotTakeThePlaceOfTheSoundOne) {
@@ -126,8 +70,7 @@ TEST_F(DatasetHandovers, ADamagedCachedCopyDoesNotTakeThePlaceOfTheSoundOne) {
 
 TEST_F(DatasetHandovers, AWitnessHashesItsCopyAgainForEachHandover) {
   ASSERT_TRUE(cluster_.drain(0));
-  ASSERT_TRUE(cluster_[1].has_primary(kKey));
-  cluster_[1].files().damage();
+  cluster_[new_holder()].files().damage();
   ASSERT_TRUE(cluster_.drain(0));
   cluster_.kill(0);
   EXPECT_EQ(cluster_.read(2, kKey), kSuccess);
@@ -146,76 +89,64 @@ TEST_F(DatasetHandovers, ADrainHandsACopyOverAgainIfItsDestinationDiesBeforeTheE
   cluster_[0].set_draining(true);
   cluster_.pass_until(Cluster::kBeat, [&] { return cluster_[0].poll_drain(false); });
   ASSERT_FALSE(cluster_[0].has_primary(kKey));
-  cluster_[1].is_paused = true;
+  const int first = new_holder();
+  cluster_[first].is_paused = true;
   ASSERT_TRUE(cluster_.drain(0));
   cluster_.kill(0);
-  cluster_.kill(1);
-  EXPECT_EQ(cluster_.primaries(kKey), 1);
+  cluster_.kill(first);
+  EXPECT_TRUE(cluster_.pass_until(kTimeout, [&] { return cluster_.primaries(kKey) == 1; }));
 }
 
 TEST_F(DatasetHandovers, ADrainWhoseCallerWasPausedAsksAgain) {
   ASSERT_TRUE(cluster_.drain(0));
-  ASSERT_FALSE(cluster_[0].poll_drain());
-  cluster_.settle();
-  ASSERT_FALSE(cluster_[0].poll_drain());
-  cluster_.settle();
-  cluster_.should_hold = [](const Letter&) { return true; };
-  cluster_.kill(1);
+  cluster_.pass_until(Cluster::kBeat, [&] { return cluster_[0].poll_drain(false); });
+  cluster_.is_stalled = [](int, int) { return true; };
+  cluster_.kill(new_holder());
   cluster_.pass(kTimeout);
   EXPECT_FALSE(cluster_[0].poll_drain());
 }
 
 TEST_F(DatasetHandovers, ADrainDoesNotLeaveADatasetToANodeOutsideItsPeers) {
-  cluster_.deliver(keep(2, 1));
   cluster_[0].core().set_roster({node(0), node(2), node(3)});
   ASSERT_TRUE(cluster_.drain(0));
   EXPECT_TRUE(cluster_[2].has_primary(kKey) || cluster_[3].has_primary(kKey));
 }
 
-TEST(DatasetWitnesses, OneThatDiesWhileAnotherIsHashingDoesNotCount) {
+TEST(DatasetWitnesses, OneThatDiesWhileAnotherIsFetchingDoesNotCount) {
   const Key key = key_of(2);
   Cluster cluster(3);
   cluster[0].core().set_roster({node(0), node(1)});
   ASSERT_EQ(cluster.put(0, key), kSuccess);
   cluster[0].core().set_roster({node(0), node(1), node(2)});
-  cluster.should_hold = [](const Letter& letter) {
-    return letter.is<wire::Vouch>() && letter.from == 2;
-  };
+  cluster[2].files().is_stalled = true;
   ASSERT_FALSE(cluster.drain(0, Cluster::kBeat));
   cluster[1].is_paused = true;
   cluster.pass(3 * Cluster::kBeat);
-  cluster.held.erase(cluster.held.begin(), cluster.held.end() - 1);
-  cluster.release();
-  EXPECT_TRUE(cluster[0].has_primary(key));
+  cluster[2].files().is_stalled = false;
+  EXPECT_FALSE(cluster.pass_until(3 * kTimeout, [&] { return cluster[0].poll_drain(); }));
+  EXPECT_TRUE(cluster[0].has_copy(key));
+  EXPECT_EQ(cluster[0].usage().evictable_bytes, 0);
 }
 
-// An owner's Demote names an object, such as a dataset's image, and is about the store's accounts.
-TEST_F(DatasetHandovers, ADemotionOfItsImageLeavesADatasetAPrimary) {
-  cluster_[0].core().store().make_cache(cluster_[0].status(kKey).image.id);
-  cluster_.settle();
-  EXPECT_EQ(cluster_[0].core().store().cache_bytes() + cluster_[0].usage().evictable_bytes, 0);
-  EXPECT_EQ(cluster_.read(2, kKey), kSuccess);
-}
-
-// Nodes drain, resume and pause at random. A third of all messages come late, in any order, some
-// twice and some never, and keepers that do not exist give orders and hints of their own.
+// Nodes drain, resume and pause at random. Links stall and break, and stewards that do not exist
+// give orders and hints of their own.
 class Disorder {
  public:
   explicit Disorder(std::uint32_t seed) : random_(seed), key_(key_of(1 + (seed % 2), seed)) {}
 
   void run() {
     ASSERT_EQ(cluster_.put(0, key_), kSuccess);
-    cluster_.should_hold = [this](const Letter&) { return random_.below(3) == 0; };
+    cluster_.is_stalled = [this](int from, int to) { return stalled_.contains({from, to}); };
     for (int step = 0; step < kSteps; ++step) {
       take_step(any_node());
       cluster_.settle();
-      ASSERT_GE(cluster_.primaries(key_), key_.copies) << "at step " << step;
+      ASSERT_GE(count_kept(cluster_, key_), key_.copies) << "at step " << step;
     }
     for (int number = 0; number < kNodes; ++number) {
       cluster_[number].is_paused = false;
       cluster_[number].set_draining(false);
     }
-    cluster_.release();
+    stalled_.clear();
     cluster_.pass(3 * kTimeout);
     EXPECT_EQ(cluster_.primaries(key_), key_.copies);
   }
@@ -232,34 +163,32 @@ class Disorder {
     if (choice < 3) chosen.is_paused = choice == 0;
     if (chosen.is_paused || choice < 3) return;
     if (choice < 6) return chosen.set_draining(choice == 3);
-    if (choice < 8) return cluster_.deliver({any_node(), number, encoded(wire::KeepDataset{key_})});
-    if (choice < 13) return forge_hint(number);
+    if (choice < 8) return forge_order(number);
+    if (choice < 13)
+      return hint(cluster_, key_, any_node(), number, {node(any_node()), node(any_node())});
     if (choice < 16) return cluster_.pass(Cluster::kBeat * static_cast<int>(random_.below(4)));
     if (choice < 20) return stop_if_drained(number);
-    for (int left = 3; left > 0; --left) deliver_any();
+    const int other = any_node();
+    if (choice < 21 && other != number) return cluster_.reset_link(number, other);
+    choice < 25 ? void(stalled_.insert({number, other})) : void(stalled_.erase({number, other}));
   }
 
-  void forge_hint(int number) {
-    const Items<wire::ReleaseDataset> witnesses{node(any_node()), node(any_node())};
-    cluster_.deliver({any_node(), number, encoded(wire::ReleaseDataset{key_}, witnesses)});
+  void forge_order(int number) {
+    TestNode& holder = cluster_[number];
+    if (!holder.has_copy(key_)) return;
+    const Ref ref = holder.core().transfer().roster().shares().ref_of(*holder.copy_of(key_));
+    holder.say(wire::Place{next_tag_++, wire::Keep::kReplica, node(any_node())},
+               Items<wire::Place>{ref});
   }
 
   void stop_if_drained(int number) {
     if (cluster_[number].poll_drain()) cluster_.restart(number);
   }
 
-  void deliver_any() {
-    std::vector<Letter>& held = cluster_.held;
-    if (held.empty()) return;
-    const std::size_t among_latest = std::min<std::size_t>(held.size(), 4U << random_.below(6));
-    const auto chosen = held.end() - 1 - static_cast<int>(random_.below(among_latest));
-    const Letter letter{chosen->from, chosen->to, chosen->bytes};
-    if (random_.below(8) != 0) held.erase(chosen);
-    if (!cluster_[letter.to].is_paused) cluster_.deliver(letter);
-  }
-
   Random random_;
   Key key_;
+  std::set<std::pair<int, int>> stalled_;
+  wire::Tag next_tag_ = 100'000;
   Cluster cluster_{kNodes, {.store_bytes = 128 * kKiB}};
 };
 

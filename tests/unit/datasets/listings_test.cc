@@ -83,7 +83,7 @@ TEST_F(DatasetListing, WaitsOutAShortPauseOfAMemberThatWasLeftOutLongAgo) {
 TEST_F(DatasetListing, AsksAgainAfterTwoResetsInOneBeat) {
   cluster_.should_hold = [](const Letter& letter) { return letter.to == 1; };
   cluster_[0].say(wire::ListDatasets{1000});
-  cluster_[0].say(wire::FreeDataset{1001, key_of(1, 0)});
+  const wire::Tag free = cluster_[0].free(key_of(1, 0));
   for (int resets = 0; resets < 2; ++resets) {
     cluster_.settle();
     cluster_.reset_link(0, 1);
@@ -93,7 +93,7 @@ TEST_F(DatasetListing, AsksAgainAfterTwoResetsInOneBeat) {
   cluster_.pass(2 * Cluster::kBeat);
   while (read_parts()) continue;
   EXPECT_THAT(listed_[1000], SizeIs(kDatasets - 1));
-  EXPECT_EQ(cluster_[0].outcome(1001), kSuccess);
+  EXPECT_EQ(cluster_[0].outcome(free), kSuccess);
 }
 
 // Node 1's link carries 500 copies in a beat.

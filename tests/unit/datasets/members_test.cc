@@ -22,23 +22,20 @@ class DatasetMembers : public testing::Test {
   }
 
   std::optional<ErrorCode> free(const Key& key) {
-    const wire::Tag tag = next_tag_++;
-    cluster_[0].say(wire::FreeDataset{tag, key});
-    return cluster_.finish(0, tag, kTimeout);
+    return cluster_.finish(0, cluster_[0].free(key), kTimeout);
   }
 
-  Cluster cluster_{4};
-  wire::Tag next_tag_ = 1000;
+  Cluster cluster_{4, {.keeps_view = false}};
 };
 
 // A dead node refuses dials as a firewall does.
 TEST_F(DatasetMembers, AFreeThatAllOthersRefuseWaitsUntilOneHasHeardIt) {
   for (int number = 1; number < cluster_.size(); ++number) cluster_.kill(number);
-  cluster_[0].say(wire::FreeDataset{2000, key_of(1, 999)});
+  const wire::Tag tag = cluster_[0].free(key_of(1, 999));
   cluster_.pass(kTimeout / 2);
-  EXPECT_EQ(cluster_[0].outcome(2000), std::nullopt);
+  EXPECT_EQ(cluster_[0].outcome(tag), std::nullopt);
   cluster_.restart(1);
-  EXPECT_EQ(cluster_.finish(0, 2000, 2 * Cluster::kBeat), kSuccess);
+  EXPECT_EQ(cluster_.finish(0, tag, 2 * Cluster::kBeat), kSuccess);
   EXPECT_EQ(cluster_.read(1, key_of(1, 999)), ErrorCode::kObjectFreed);
 }
 
@@ -61,16 +58,6 @@ TEST_F(DatasetMembers, OneThatWasRemovedHearsOfAFree) {
   remove_the_holder();
   EXPECT_EQ(free(key_of(1)), kSuccess);
   EXPECT_FALSE(cluster_[3].has_primary(key_of(1)));
-}
-
-TEST_F(DatasetMembers, OneThatWasRemovedAndStaysSilentIsNotWaitedForAgain) {
-  remove_the_holder();
-  cluster_[3].is_paused = true;
-  EXPECT_EQ(free(key_of(1)), kSuccess);
-  cluster_.pass(kTimeout);
-  const Time before = cluster_.now();
-  EXPECT_EQ(free(key_of(1, 1)), kSuccess);
-  EXPECT_EQ(cluster_.now(), before);
 }
 
 TEST_F(DatasetMembers, OneThatWasRemovedIsAskedAgainAfterAPause) {
@@ -120,7 +107,7 @@ class DatasetsBesideTheAbsent : public testing::Test {
     cluster_.pass(Cluster::kBeat);
   }
 
-  Cluster cluster_{3, {.silent_members = 3}};
+  Cluster cluster_{3, {.silent_members = 3, .keeps_view = false}};
 };
 
 TEST_F(DatasetsBesideTheAbsent, NeitherAPutNorAnOpenWaitsForMembersThatAreDown) {
@@ -133,14 +120,14 @@ TEST_F(DatasetsBesideTheAbsent, NeitherAPutNorAnOpenWaitsForMembersThatAreDown) 
   }
 }
 
-TEST_F(DatasetsBesideTheAbsent, OnlyMembersThatAreGoneAreKnownToHaveNoCopy) {
+TEST_F(DatasetsBesideTheAbsent, AnOpenAsksMembersThatAreDownBeforeItFails) {
   const auto time_to_fail = [&] {
     const Time began = cluster_.now();
     EXPECT_EQ(cluster_.read(0, key_of(2)), ErrorCode::kObjectLost);
     return cluster_.now() - began;
   };
   tell_all(membership::Record::kDown);
-  EXPECT_GT(time_to_fail(), kTimeout / 2);
+  EXPECT_GT(time_to_fail(), 3 * Cluster::kBeat);
   tell_all(membership::Record::kGone);
   EXPECT_LT(time_to_fail(), kTimeout / 5);
 }

@@ -12,16 +12,16 @@ bool is_empty(Cluster& cluster, std::initializer_list<int> nodes) {
   });
 }
 
-// Node 0 puts three copies. Node 1 has made its own, and node 2 has not heard its order.
+// Node 0 puts three copies. One other node has made its own, and the third has not heard its offer.
 class UnfinishedPuts : public testing::Test {
  protected:
   UnfinishedPuts() {
-    cluster_.should_hold = [](const Letter& letter) {
-      return letter.to == 2 && letter.is<wire::KeepDataset>();
+    cluster_.is_stalled = [this](int from, int to) {
+      return from == 0 && cluster_[3 - to].has_copy(key_) && !cluster_[to].has_copy(key_);
     };
-    cluster_.settle();
-    EXPECT_EQ(cluster_[1].usage().count, 1);
-    cluster_.should_hold = nullptr;
+    EXPECT_TRUE(
+        cluster_.pass_until(kTimeout / 4, [this] { return cluster_.primaries(key_) == 2; }));
+    cluster_.is_stalled = nullptr;
   }
 
   const Key key_ = key_of(3);
@@ -31,13 +31,11 @@ class UnfinishedPuts : public testing::Test {
 
 TEST_F(UnfinishedPuts, LeaveNothingIfTheirNodeDies) {
   cluster_.kill(0);
-  cluster_.release();
   EXPECT_TRUE(cluster_.pass_until(kTimeout, [&] { return is_empty(cluster_, {1, 2}); }));
 }
 
 TEST_F(UnfinishedPuts, LeaveNothingIfTheirNodeRestarts) {
   cluster_.restart(0);
-  cluster_.release();
   EXPECT_TRUE(cluster_.pass_until(kTimeout, [&] { return is_empty(cluster_, {0, 1, 2}); }));
 }
 
@@ -50,6 +48,7 @@ TEST_F(UnfinishedPuts, GoOnAfterALongPauseOfTheirNode) {
 }
 
 TEST_F(UnfinishedPuts, RepeatAnOrderThatWasMissed) {
+  cluster_.reset_link(0, 2);
   EXPECT_EQ(cluster_.finish(0, put_), kSuccess);
 }
 
@@ -63,8 +62,7 @@ TEST_F(UnfinishedPuts, AreFinalEverywhereOnceTheCallerHasTheName) {
 }
 
 TEST_F(UnfinishedPuts, DoNotSucceedBetweenTheirWithdrawalAndTheirCancel) {
-  cluster_[0].say(wire::WithdrawPut{put_});
-  cluster_.release();
+  cluster_[0].withdraw(put_);
   cluster_.finish(0, put_);
   EXPECT_TRUE(is_empty(cluster_, {0, 1, 2}));
 }
@@ -72,9 +70,9 @@ TEST_F(UnfinishedPuts, DoNotSucceedBetweenTheirWithdrawalAndTheirCancel) {
 TEST(DatasetPuts, OneThatIsWithdrawnAfterItsAnswerLeavesNothing) {
   Cluster cluster(2);
   const wire::Tag put = cluster[0].load(key_of(2), kPutSize);
-  cluster.settle();
+  cluster.pass(Cluster::kBeat);
   ASSERT_EQ(cluster[0].outcome(put), kSuccess);
-  cluster[0].say(wire::WithdrawPut{put});
+  cluster[0].withdraw(put);
   cluster.finish(0, put);
   EXPECT_TRUE(is_empty(cluster, {0, 1}));
 }
@@ -114,7 +112,7 @@ void split_store(Cluster& cluster, int number) {
   ASSERT_EQ(cluster.put(number, large, 480 * kKiB), kSuccess);
   ASSERT_EQ(cluster.put(number, key_of(1, 2000 + number), 40 * kKiB), kSuccess);
   cluster[number].open(key_of(1, 2000 + number));
-  cluster[number].say(wire::FreeDataset{9999, large});
+  cluster[number].free(large);
   cluster.settle();
 }
 
@@ -131,27 +129,24 @@ TEST(DatasetPuts, TheOneNodeWithARangeIsFound) {
   for (std::uint32_t number = 0; number < 3; ++number) {
     const wire::Tag put = cluster[0].load(key_of(2, number), 600 * kKiB);
     ASSERT_EQ(cluster.finish(0, put, Cluster::kFullTimeout), kSuccess);
-    cluster[0].say(wire::FreeDataset{9999, key_of(2, number)});
+    cluster[0].free(key_of(2, number));
     cluster.pass(kTimeout);
   }
 }
 
-TEST(DatasetDrains, PassOverATargetThatFillsAfterItHasAnswered) {
-  Cluster cluster(3);
-  ASSERT_EQ(cluster.put(0, key_of(1), kPutSize), kSuccess);
-  cluster.should_hold = [](const Letter& letter) { return letter.is<wire::KeepDataset>(); };
-  ASSERT_FALSE(cluster.drain(0, Cluster::kBeat));
-  cluster[cluster.held.at(0).to].fill();
-  cluster.release();
-  EXPECT_TRUE(cluster.drain(0, kTimeout));
+TEST(DatasetDrains, PassOverATargetThatIsFull) {
+  for (const int full : {1, 2}) {
+    Cluster cluster(3);
+    ASSERT_EQ(cluster.put(0, key_of(1), kPutSize), kSuccess);
+    cluster[full].fill();
+    EXPECT_TRUE(cluster.drain(0, kTimeout));
+  }
 }
 
 TEST(DatasetDrains, OrderNoMoreOfANodeThanItHasRoomFor) {
   Cluster cluster(3);
   for (std::uint32_t number = 1; cluster[0].usage().count < 4; ++number) {
-    const Key key = key_of(1, number);
-    if (first_ranked(key, {node(1), node(2)}) != node(1)) continue;
-    ASSERT_EQ(cluster.put(0, key, kPutSize), kSuccess);
+    ASSERT_EQ(cluster.put(0, key_of(1, number), kPutSize), kSuccess);
   }
   ASSERT_EQ(cluster.put(1, key_of(1), 7 * kPutSize / 2), kSuccess);
   EXPECT_TRUE(cluster.drain(0, kTimeout / 4));

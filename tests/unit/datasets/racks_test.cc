@@ -59,13 +59,9 @@ TEST_F(SharedRack, OneThatWasDrainedGetsItsPrimariesThoughMostOfItIsDead) {
 TEST_F(SharedRack, WithMoreCopiesThanRacksNothingIsMovedOrSought) {
   put_all(3);
   cluster_.pass(3 * kTimeout);
-  std::size_t letters = 0;
-  cluster_.should_hold = [&](const Letter& letter) {
-    letters += letter.is<wire::KeepDataset>() || letter.is<wire::DatasetPoll>() ? 1 : 0;
-    return false;
-  };
+  const std::size_t before = cluster_.offers;
   cluster_.pass(3 * kTimeout);
-  EXPECT_EQ(letters, 0);
+  EXPECT_EQ(cluster_.offers, before);
 }
 
 }  // namespace

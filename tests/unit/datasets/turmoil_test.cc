@@ -5,9 +5,9 @@
 namespace plasmid::datasets {
 namespace {
 
-// A quarter of all messages come late, in any order, some twice and some never. Nodes pause, drain
-// and hash slowly, from before the put begins. Fewer than `copies` crash or have their copy
-// damaged.
+// A quarter of all messages about datasets come late, in any order, some twice and some never.
+// Links stall, and nodes pause, drain and hash slowly, from before the put begins. Fewer than
+// `copies` crash or have their copy damaged.
 class Turmoil {
  public:
   explicit Turmoil(std::uint32_t seed)
@@ -15,13 +15,14 @@ class Turmoil {
 
   void run() {
     cluster_.should_hold = [this](const Letter&) { return random_.below(4) == 0; };
+    cluster_.is_stalled = [this](int from, int to) { return stalled_.contains({from, to}); };
     put_ = cluster_[0].load(key_, kSize);
     for (int step = 0; step < kSteps; ++step) {
       take_step(static_cast<int>(random_.below(kNodes)));
       cluster_.settle();
       if (!outcome_ && (outcome_ = cluster_[0].outcome(put_))) cluster_[0].say(wire::Cancel{put_});
       if (outcome_ != kSuccess) continue;
-      ASSERT_GE(cluster_.primaries(key_), key_.copies - losses_) << "at step " << step;
+      ASSERT_GE(count_kept(), key_.copies - losses_) << "at step " << step;
     }
     calm_down();
     if (!outcome_) outcome_ = cluster_.finish(0, put_);
@@ -51,6 +52,15 @@ class Turmoil {
     if (choice < 27) return cluster_.pass(kTimeout);
     if (choice < 42) return stop_if_drained(number);
     for (int left = 3; left > 0; --left) deliver_any();
+    const std::pair link(number, static_cast<int>(random_.below(kNodes)));
+    choice < 47 ? void(stalled_.insert(link)) : void(stalled_.erase(link));
+  }
+
+  // A primary is retained while it is being handed over.
+  std::ptrdiff_t count_kept() {
+    return std::ranges::count_if(std::views::iota(0, kNodes), [this](int number) {
+      return cluster_[number].has_copy(key_) && cluster_[number].copy_of(key_)->must_be_kept();
+    });
   }
 
   void open(int number) {
@@ -90,6 +100,7 @@ class Turmoil {
       cluster_[number].is_paused = cluster_[number].files().is_stalled = false;
       cluster_[number].set_draining(false);
     }
+    stalled_.clear();
     cluster_.release();
     cluster_.pass(3 * kTimeout);
   }
@@ -101,7 +112,7 @@ class Turmoil {
       restart(number);
     }
     EXPECT_EQ(cluster_.read(1, key_), kSuccess);
-    cluster_[2].say(wire::FreeDataset{9999, key_});
+    cluster_[2].free(key_);
   }
 
   bool is_empty() {
@@ -116,6 +127,7 @@ class Turmoil {
   wire::Tag put_ = 0;
   std::optional<ErrorCode> outcome_;
   std::multimap<int, wire::Tag> opens_;
+  std::set<std::pair<int, int>> stalled_;
   int losses_ = 0;
 };
 

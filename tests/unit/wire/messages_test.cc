@@ -161,13 +161,9 @@ const Table kOfWorkers{
 const Table kOfDatasets{
     {215, {24, 0}},   // AskForLeads
     {216, {40, 18}},  // DatasetLeads
-    {218, {24, 0}},   // DatasetForgotten
-    {219, {16, 0}},   // FreeSettled
-    {220, {192, 8}},  // DatasetStatus
-    {221, {40, 0}},   // DatasetPoll
-    {222, {112, 8}},  // DatasetAdvice
-    {223, {40, 0}},   // KeepDataset
-    {224, {24, 0}},   // ForgetDataset
+    {220, {168, 8}},  // DatasetStatus
+    {221, {16, 0}},   // DatasetPoll
+    {222, {104, 8}},  // DatasetAdvice
     {225, {32, 0}},   // ListDatasets
     {226, {64, 1}},   // DatasetCopy
     {227, {16, 1}},   // DatasetList
@@ -176,13 +172,6 @@ const Table kOfDatasets{
     {230, {24, 0}},   // DatasetProgress
     {231, {16, 1}},   // DatasetOpened
     {232, {24, 0}},   // FreeDataset
-    {233, {16, 0}},   // AskIfFreed
-    {234, {24, 0}},   // DeclineDataset
-    {235, {24, 18}},  // ReleaseDataset
-    {236, {40, 0}},   // AskToVouch
-    {237, {48, 0}},   // Vouch
-    {238, {8, 0}},    // WithdrawPut
-    {239, {16, 0}},   // DrainDatasets
 };
 
 const Table kOfJobs{

@@ -1,0 +1,76 @@
+// A dataset that was put. Its image is an object of the datasets' job, under one id on all nodes.
+// Stewards, handovers, drains and frees act on that object as on any other, and the store's copy
+// says whether it is a primary. This class only gives the object its files.
+//
+// A name gives the id alone. The Fetcher finds a holder as for any job's object, and that holder is
+// polled for the size, the checksum and the shape.
+#pragma once
+
+#include "datasets/census.h"
+#include "datasets/dataset.h"
+
+namespace plasmid::datasets {
+
+class NamedDataset final : public Dataset {
+ public:
+  using Dataset::Dataset;
+
+  void add_order(ImageOrder& order);
+  // After a reset, what has landed waits a while for the same offer.
+  void linger(const ImageOrder& interrupted);
+  void on_leads(const wire::In<wire::DatasetLeads>& leads) {
+    if (census_) census_->on_leads(leads);
+  }
+
+  bool on_status(const Address& from, const wire::In<Status>& status) override;
+  bool on_broken(const BrokenLinks& links) override;
+  void on_beat() override;
+  Beats next_beat() const override { return is_visible() ? kNoBeat : site_.beats() + 1; }
+  void advance() override;
+  void send_status(const Address& to) const override;
+  bool is_wanted() const override { return !waiters_.empty() || !orders_.empty(); }
+
+ private:
+  std::optional<Need> need_as_primary() const override;
+  OwnerId share() const override { return named_.share.owner; }
+
+  Transfer& transfer() const { return site_.core().transfer(); }
+  Shares& shares() const { return transfer().roster().shares(); }
+  const Use* put() const;
+  bool is_freed() const;
+  Failure failure_here(ErrorCode code, Cause cause) const { return {code, cause, site_.self()}; }
+
+  void drop_if_unfit();
+  void load(Use& put);
+  void seal(Use& put);
+  void obtain();
+  void prepare_image();
+  void take_verdicts();
+  Ref ref() const;
+  void follow(ImageWaiter& waiter, Time since, const Address* pusher);
+  void poll_holder();
+  bool is_searching() const;
+
+  // These are in orders.cc.
+  void judge_orders();
+  Failure why_no_room(wire::Keep terms) const;
+  bool is_worth_waiting_for(const Need& need) const;
+  bool has_waited_too_long(const ImageOrder& order) const;
+  void meet_orders();
+  static void refuse(ImageOrder& order, const Failure& why);
+  void refuse_all(const Failure& why);
+
+  const wire::Named named_ = wire::named_by(key_);
+  std::optional<Source> source_;
+  List<ImageOrder> orders_;
+  Beats asked_for_room_at_ = 0;
+  std::optional<Address> holder_;  // The one that the Fetcher relies on.
+  Beats polled_at_ = 0;
+  bool is_polling_ = false;
+  Beats searched_for_ = 0;
+  std::optional<Census> census_;
+  ImageWaiter lingering_;
+  Time lingers_until_ = Time::min();
+};
+
+}  // namespace plasmid::datasets
