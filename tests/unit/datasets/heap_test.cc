@@ -89,8 +89,8 @@ TEST_F(MissedFree, OutlastsItsNodesRestartOnFullHeaps) {
 TEST_F(MissedFree, RecordsThatFillAHeapFailNoFreeThatAllHearInTime) {
   reading_ = {400 * kKiB, 0};
   ASSERT_EQ(primaries_after(2000), 0);
-  EXPECT_EQ(cluster_[0].outcome(free(0, key_of(2, 0))), kSuccess);
-  EXPECT_EQ(cluster_[1].outcome(free(1, key_of(2, 1))), kSuccess);
+  EXPECT_EQ(cluster_.finish(0, free(0, key_of(2, 0)), Cluster::kBeat), kSuccess);
+  EXPECT_EQ(cluster_.finish(1, free(1, key_of(2, 1)), Cluster::kBeat), kSuccess);
 
   cluster_[3].is_paused = true;
   const wire::Tag tag = free(1, key_of(2, 2));
