@@ -187,24 +187,6 @@ void Arrivals::tell_of_failures(const OfferQueue& queue) {
   }
 }
 
-// A drain gives up when nothing moves, and the draining node may have no part in the transfer.
-void Arrivals::tell_of_progress(OfferQueue& queue) {
-  if (queue.offers.empty()) return;
-  const Arrival& front = queue.offers.front();
-  const ObjectId& id = front.offer.ref.id;
-  const Pin copy = front.image ? store_.pin(id) : front.copy;
-  if (!wire::is_placement(front.offer.keep) || !copy) return;
-  const std::uint64_t hashed = front.recheck ? front.recheck->checked_blocks() : 0;
-  const std::pair progress{id, copy->arrived_bytes() + hashed * copy->layout().block_size()};
-  if (std::exchange(queue.told, progress) == progress) return;
-  if (front.offer.is_handover != 0) {
-    return peers_.send(queue.peer, wire::Advanced{{id.owner}, id.number, progress.second});
-  }
-  peers_.send(
-      queue.peer,
-      wire::Advancing{{id.owner}, id.number, progress.second, is_over_quota(*copy) ? 1U : 0U});
-}
-
 void Arrivals::wake_all() {
   resume_at_ = kNever;
   any_awaits_dial_ = false;
