@@ -166,27 +166,6 @@ bool Arrivals::answers_promptly(PeerId peer) const {
          !detector_.is_backed_up(peer);
 }
 
-// A last copy in memory must not wait behind these for its promotion, since it can be evicted.
-// Spilled cache keeps its place, for the sake of its pin.
-void Arrivals::tell_of_stalled_disk(OfferQueue& queue, std::size_t first) {
-  if (!spill_buffers_.has_stalled()) return;
-  for (Arrival& arrival : queue.offers | std::views::drop(first)) {
-    const Pin& copy = arrival.copy;
-    if (!wire::is_placement(arrival.offer.keep) || !copy || !copy->storage().is_spilled()) continue;
-    if (!copy->host().must_be_kept() || std::exchange(arrival.needs_disk, true)) continue;
-    peers_.send(queue.peer, wire::NeedsDisk{arrival.offer.number, queue.id});
-  }
-}
-
-// Their turn to be refused may never come.
-void Arrivals::tell_of_failures(const OfferQueue& queue) {
-  if (!queue.waits_for_room() || queue.id != wire::QueueId::kPushes) return;
-  for (const Arrival& arrival : queue.offers | std::views::drop(queue.started + 1)) {
-    if (!arrival.outcome || arrival.outcome->code == ErrorCode::kCancelled) continue;
-    peers_.send(queue.peer, wire::Failed{arrival.offer.number, *arrival.outcome});
-  }
-}
-
 void Arrivals::wake_all() {
   resume_at_ = kNever;
   any_awaits_dial_ = false;
