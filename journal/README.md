@@ -32,12 +32,12 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | Moving bytes | [Six neighbours on rings](rings.md) · [Shared swarms](shared-swarms.md) · [A swarm's CPU cost](swarm-cost.md) · [Window sizes](windows.md) · [Threads](io-threads.md) · [One check for all readers](verifying.md) · [Several connections](connections.md) · [One check for all readers](verifying.md) |
 | Small objects | [One small call](small-calls.md) · [Millions of objects](small-objects.md) · [Six removals](removals.md) |
 | Memory | [Writing to the store](store-memory.md) · [Admission](admission.md) · [Bookings](bookings.md) · [Eviction](eviction.md) · [Spilling](spilling.md) · [A fixed heap](heap.md) · [Fragmentation](fragmentation.md) · [The OOM killer](oom-killer.md) |
-| Failures | [One failure detector](failure-detector.md) · [One view of the cluster](membership.md) · [A congested node](congestion.md) · [Copies, repair and drain](durability.md) · [Eight partners](placement.md) · [Jobs](jobs.md) · [Reading through a wave](reading-through-a-wave.md) · [Handovers and SIGTERM](drains.md) |
+| Failures | [One failure detector](failure-detector.md) · [One view of the cluster](membership.md) · [A congested node](congestion.md) · [Copies, repair and drain](durability.md) · [Eight partners](placement.md) · [Jobs](jobs.md) · [One durability protocol](one-durability-protocol.md) · [Reading through a wave](reading-through-a-wave.md) · [Handovers and SIGTERM](drains.md) |
 | Using it | [Python values](python-values.md) · [Scopes](scopes.md) · [Tasks and handles](tasks.md) · [One completion queue](completion-queue.md) · [Dask](dask.md) · [Datasets](datasets.md) · [Covering master copies](covers.md) · [Master copies](master-copies.md) · [The wheel](wheels.md) · [Watching a cluster](operations.md) · [Encryption](encryption.md) · [Joining](joining.md) |
 | Measuring | [The benchmark](benchmark-harness.md) · [Real machines](real-machines.md) |
 | Testing | [The simulator](simulator.md) · [The fault test](fault-test.md) · [Fuzzing](fuzzing.md) · [Cluster tests](cluster-tests.md) · [Build time](build-time.md) |
 
-The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [what is only suspected](runs/leads-1.1.md), [the promises of jobs and members](runs/promises-of-2.0.md), [jobs in the simulator](runs/jobs-in-the-simulator.md), [the plan for building jobs](runs/jobs-build-plan.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
+The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [what is only suspected](runs/leads-1.1.md), [the promises of jobs and members](runs/promises-of-2.0.md), [jobs in the simulator](runs/jobs-in-the-simulator.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
 
 ## Terms
 The **main job** broadcasts an index while it scatters and gathers small arguments. A **cold** run includes the index, and a **warm** one does not. The **wire limit** is the time that the busiest link needs for its bytes,

@@ -1,6 +1,6 @@
 # A dataset is one object mapped over real files, and has no owner
 
-2027-01-04, revisited on 2027-01-05. **Stands.** It replaced [bundles](#the-first-design-bundles).
+2027-01-04, revisited on 2027-01-05. **Stands,** except that [a put is now a job's object](one-durability-protocol.md), and only a path has a keeper. It replaced [bundles](#the-first-design-bundles).
 
 ## The problem
 Aligners open an index by name, check its size, and map it. An object is a range of one large file, and no path leads to a range. The lab also runs job after job against the same index, which lives on a shared filesystem.

@@ -107,9 +107,9 @@ If the member exits first, the call is void. This assumes that the steward's vie
 A reader needs that hint. When a rack falls silent, the home and the steward may both be in it, and an heir appears only after a timeout.
 An heir cannot know an object's first home, so `refs(job)` would give refs that differ from the put's. Refs must therefore compare and hash by id, size and checksum alone.
 
-A **dataset's put** is an object of the standing job, whose bytes are its image. Its name keeps its form of 16 bytes: `copies`, and then the share's id, a number of 4 bytes, and the tag of the owner's address.
+A **dataset's put** is [an object of a built-in job](one-durability-protocol.md), whose bytes are its image. Its name keeps its form of 16 bytes: `copies`, and then the share's id, a number of 4 bytes, and the tag of the owner's address.
 Those 15 bytes pass through a fixed permutation that mixes every bit, such as a Feistel network. So a mistyped digit names a share that does not exist, and not the next dataset.
-The tag gives the ranking, and the steward gives the size, checksum and holders. An old name parses, and gives `ObjectLost`. A dataset from a path stays cache, with its keeper.
+The tag gives the ranking, and the steward gives the holders, and a holder gives the size and checksum. An old name parses, and gives `ObjectLost`. A dataset from a path stays cache, with its keeper.
 
 A **worker's object** is in a share whose ranking is that worker alone. It uses R1, R2 and H1 to H3 unchanged, and its `Demote` carries `copies`, which must be fixed when the number is issued.
 That steward has issued every number and has no heir, so for it an absent record is a free, and it needs no recorders. Its readers keep their leases, for promise 3b.

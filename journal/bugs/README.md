@@ -15,14 +15,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
 - [`create` raises StoreFull where a put fits, if under a page is to spare and the room is in two pieces](client-tight-draft-gets-no-compaction.md)
-- [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
-- [A dataset's call can fail falsely on a slow link or behind overlapping cuts](datasets-own-clock-gives-false-errors.md)
 - [A node that guards over 128 holders hears late of a cut that only it has](owners-many-holders-hide-a-partial-cut.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [At the spill limit, a dataset's primary can split the room to read a spilled object back](datasets-primary-splits-the-headroom.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
-- [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
@@ -50,6 +47,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
+- [A dataset's call can fail falsely on a slow link or behind overlapping cuts](datasets-own-clock-gives-false-errors.md)
 - [A dataset's put that `close()` failed went on, and stayed for good](datasets-closed-put-stayed.md)
 - [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
 - [Links through a busy directory that changed places made a dataset of two versions](datasets-busy-directory-mixed-versions.md)
@@ -139,6 +137,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 
 ## Commands and Snakemake
+- [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [A Snakemake rule that runs `find`, `tar` or `cp -r` on a directory sees no files, and succeeds](snakemake-directory-is-a-link.md)
@@ -193,6 +192,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run` reported success for a command whose inputs had been cleaned away](tools-run-after-cleaning.md)
 
 ## Copies, repair and drains
+- [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
 - [A drain took a brief refusal for an owner's death](owners-brief-refusal-excused-an-owner.md)
 - [A moment of refused dials made `locations` leave out a holder](owners-brief-refusal-hid-a-holder.md)
 - [A drain that was cancelled went on, and succeeded over objects that would die](owners-cancelled-drain-went-on.md)

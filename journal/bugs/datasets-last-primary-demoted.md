@@ -8,7 +8,7 @@ Reproducer: `datasets_two_keepers_demote_both_primaries`, `datasets_two_drains_l
 **Cause.** A holder obeyed any order to demote. The keeper went by statuses that had waited in a socket, counted a node as a primary as soon as it had sent the order, and never had a promoted copy hashed. Even a careful keeper's order can arrive late.
 
 **Fix.** The keeper only suggests a handover. The holder stops vouching for others, and lets go when `copies` other nodes answer its own fresh question, each after hashing its copy.
-[The design](../../docs/datasets.md#giving-up-a-primary) has the rules, and the argument that no order of messages defeats them. A copy is also hashed when it is promoted.
+[The design](../../docs/durability.md#giving-up-a-primary) has the rules, and the argument that no order of messages defeats them. A copy is also hashed when it is promoted.
 
 An owner's `Demote` that arrives late on an old connection cannot cost a dataset: it changes only the store's account of an image, which stays pinned.
 

@@ -6,9 +6,8 @@ Status: open.
 
 **Why it cannot be fixed.** A caller talks only to its own node. To the other holders, a node that died just before its answer looks exactly like one that died just after. In the second case they must keep the dataset, so they keep it in both.
 A further exchange only moves the moment. The window was once the whole time of copying, and is now one round trip. The error gives the dataset's name, so that it can be freed.
-`plasmid run --copies` has [a longer window of this kind](commands-dead-node-leaves-earlier-outputs.md).
 
-A put into a job has the same fault, for longer: its copies count from their arrival, since [the commit](../jobs.md) that would narrow it to the last round trip is not built. That case has no test of its own.
+A put into a job with several copies shares [that commit](../jobs.md), and so has the same window.
 
 **Test.** `test_a_put_whose_node_dies_in_its_last_round_trip_leaves_nothing`, which is expected to fail.
 
