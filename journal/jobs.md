@@ -26,7 +26,8 @@ So all shares of a dead node have one heir, and a restarted node takes its own b
 
 ### Rules
 **Puts**
-- **P1.** The founder records an object before its first copy is sent. A put returns once `copies` nodes have said that theirs is a primary.
+- **P1.** The founder records an object before its first copy is sent. With several copies, those that a put sends are *provisional*: no heir hears of them, and a holder drops them once the founder has restarted, or is absent and has been silent for `0.8 T`.
+  The put returns once `copies` nodes have said that theirs is a primary, and have confirmed the commit. A read, a vouch or a repair commits a copy too. A holder that the put went on without asks the founder every `T/2`.
 - **P2.** A put that raises, or whose worker ends, is freed by its node.
 - **P3.** A draining node passes a put's copies on to others.
 
@@ -46,20 +47,20 @@ So all shares of a dead node have one heir, and a restarted node takes its own b
 - **H3.** A node that is not draining ends its own handover when it is asked to vouch. All answers to that handover are then void.
 
 **Frees and ends**
-- **F1.** Every free is added to the freed set, and returns once the recorders in the caller's view have confirmed it, one of them on another node if one runs. Unless the steward says within a few ticks that it has told all holders, the caller's node tells every member itself.
-- **F2.** A copy is dropped if its number is in a freed set that its holder or its steward has. Nothing else drops a primary but a job's end, damage, and J4.
+- **F1.** Every free is added to the freed set, and returns once the recorders in the caller's view have confirmed it, one of them on another node if one runs. Unless the steward says within a few ticks that it has told all holders, a recorder tells every member, once a tick for all callers. Failing that, the caller's node does. A holder whose steward is suspect asks the recorders about the copies that it has yet to report.
+- **F2.** A copy is dropped if its number is in a freed set that its holder or its steward has. Nothing else drops a primary but a job's end, damage, P1 and J4.
 - **F3.** A node that keeps a freed set tells it to each new life among the recorders in its view, and sets merge by union.
-- **J1.** A node takes a put only into a job that it knows as living. Unless it heard of the job from its maker, it first asks the members, once, and raises unless one knows it as living and none as ended.
+- **J1.** A node takes a put only into a job that it knows as living. Unless it heard of the job from its maker, it first asks the members, those that are down too if no other knows, and raises unless one knows it as living and none as ended.
 - **J2.** Making and ending a job tell every member. `end_job` returns when each has confirmed or has been silent for `T`. Each node also retells all its records to five neighbours, which reaches the rest.
 - **J3.** A job that is not detached also ends on proof that its creator's connection has ended.
-- **J4.** A node drops its copies of a job that is not detached, and refuses puts, once its view has had the creator's node down for `--orphan-time`. A node that has just started takes over the others' count.
+- **J4.** A node drops its copies of a job that is not detached, and refuses puts, once its view has had the creator's node down for `--orphan-time`, with no message from it. A node that has just started takes over the others' count.
 
 **Drains and reads**
 - **D1.** A draining node takes no primary and vouches for none. It waits for no steward: it orders the missing copies and chooses its witnesses itself.
 - **D2.** A drain is over when every copy has been vouched for, cached ones too, and its freed sets and jobs have been confirmed by the nodes that take its place.
 - **L1.** A reader asks the ref's home, its second holder and the steward. Any whole copy serves, with no lease.
 - **L2.** A steward that knows of no free and no copy calls the roll, once for all waiting readers. Its answer is final only when a whole call has passed with no report of that object, and no member has come, or has left without answering. It names the members that are silent or down, which the reader tries for itself.
-- **L3.** A reader's node that hears nothing from the steward for `T/5` asks every member itself. Only those that have a copy answer.
+- **L3.** A reader's node that hears nothing from the steward for `T/5` asks every member itself. Only those that have a copy, or know of its free, answer. Once the steward has timed out, all must, and the search ends when they have.
 
 No clock bears on I1 to I4, but for J4, which counts as a crash of that holder.
 An end, or the freed set of an empty share, is forgotten after `--orphan-time`, whoever is still down. A holder that was away for longer brings its objects back, where they are listed and can be ended again. That is a leak, and never a loss.
@@ -76,7 +77,7 @@ So all `copies` witnesses have their primaries, or have crashed. The argument or
 The knowledge only grows, so it merges in any order. By F3 it reaches the first node in the ranking, which is the steward. By S2 each copy is reported there, even one that lands later, and by F2 it is dropped.
 F1 puts the knowledge on four nodes if so many are in reach, and D2 keeps a rolling restart from wearing that down while four others are up. Until the news reaches it, a node may still serve its copy, as [promise 10d](../docs/guarantees.md#10-datasets) allows for datasets.
 
-**I3. A put that raises while its node lives leaves nothing.** That follows from P2 and I2.
+**I3. A put that raises while its node lives leaves nothing.** That follows from P2 and I2. By P1, so does one with several copies whose node dies before the commit.
 
 **I4. At rest, an object that has any copy has exactly `copies` primaries,** given nodes with room. By S1, S3 and S4 the one steward's directory is then the truth, and R1 and R2 act on any difference.
 
@@ -91,7 +92,7 @@ If the member exits first, the call is void. This assumes that the steward's vie
 | A node returns after its heir took over | It is first in the ranking, so it is the steward again. Its old directory can only give bad hints, and S3 has every holder that it counted on correct it. It learns the frees by F3 |
 | A job ends across a partition | One side drops its copies. The other goes on reading and putting until the heal, and then drops them all. No silence ends a job, so a side that is cut off from the creator cannot end it for the other |
 | A put races its job's end | After `end_job` has returned, only a node that was silent has not heard. A node that has heard of the end refuses the seal, and the put raises. Otherwise it returns, and the end frees its object. Either way nothing stays |
-| A put raises | I3. If its node dies before the return, the object may stay. It is whole, is listed by `refs(job)`, and ends with the job |
+| A put raises | I3. If its node dies in the commit's round trip, or it has one copy, the object may stay. It is whole, is listed by `refs(job)`, and ends with the job |
 | Drains move a copy between two questions | The old holder's report voids the call for that object (L2) |
 | An heir is short of memory | It repairs in windows (S5), clears no doubt, and names all the share's holders to a reader. Frees go to every member. `refs(job)` raises, and `jobs()` leaves that share out of its totals |
 | The steward and all recorders crash | Holders report to the next, which adopts everything. Frees that a holder had missed are lost, which is a leak |
@@ -121,7 +122,7 @@ That steward has issued every number and has no heir, so for it an absent record
 | Only the steward searches | L3 | In the simulator 2.5% of the seeds gave a false `ObjectLost`. A reader that is cut off from a steward which all others reach never gets an heir |
 | Subscribers that are told of everything for ever, with a rule for piles of changes | Feeds that end, and begin again with a census | One path serves a new heir, a restart, a return and a pile |
 | A draining owner hands its shares to an heir | It stays their steward until it is gone | Its late puts need its directory, and the drain needs no steward |
-| Provisional copies, and a commit | P1 and P2 | A commit costs two messages for each destination of a scatter. Without it, a put whose *node* dies may leave whole objects, which are listed and end with the job. No protocol closed that gap altogether |
+| Provisional copies are not served and do not vouch, and every put commits | They are ordinary primaries with a mark, and a put with one copy has no commit | A mark needs no new state in the store, in drains or in repairs, and whoever has a ref proves that the put returned. One copy is whole as soon as it is stored, and a commit would cost the main job two messages for each pair of nodes |
 | Each holder times the creator's silence, and orders carry its age | J4 reads the view | The view is common to all that can reach each other, so a handover cannot bring a copy to a node with an older clock. A creator that is stopped, on a node that runs, keeps its job |
 | Gossip of the view carries ends | J2's neighbours | The view's records have a fixed size, and its links must stay light |
 | Each holder is told a share's number of copies | It is the last byte of the id | A holder needs it to let go, and no steward's word can now lower it |
@@ -205,8 +206,8 @@ A second review went after L3 and the rules that no model covers. It could not b
 
 | | Rule | Counter-example | How it was settled |
 |---|---|---|---|
-| O11 | F1 | B has fetched from A and not yet reported. The steward drops A's copy, says that it knows all holders, and dies. B is healthy and serves the freed object until an heir has its report, which is over `T` | Not closed. B serves it until an heir has its report, as promise 10d allows a node that missed a free. A member remembers a free for `2 T`, for copies that are on their way |
-| O12 | F1 | With the steward dead, 1,000 nodes that each free one of its objects in a tick send a million messages in that tick | Not closed. It happens only between a steward's death and its being found down, and each node's frees of one share go in batches of 4,096 |
+| O11 | F1 | B has fetched from A and not yet reported. The steward drops A's copy, says that it knows all holders, and dies. B is healthy and serves the freed object until an heir has its report, which is over `T` | B asks the recorders about its unreported copies once the steward is suspect (F1). A member also remembers a free for `2 T`, for copies that are on their way |
+| O12 | F1 | With the steward dead, 1,000 nodes that each free one of its objects in a tick send a million messages in that tick | One recorder relays for all callers (F1), which takes about 7,000 messages by our count. A caller that has no word from it in four ticks still tells the members itself |
 | O13 | J1, J2 | B confirms an end and restarts, so a node that was never silent has not heard. It asks, one that missed the end answers first, and the put returns after `end_job` has | J1. The simulator showed it in 2 of 300 scripted seeds while any record of a job's life was believed |
 | O14 | J3, J4 | A creator's machine vanishes, so there is no proof. J4 drops copies but ends nothing: every member lists the job for ever, and a put into it returns and is then dropped | As proposed (J4). The simulator then showed that each restart began the count anew |
 | O15 | forgetting | Only the steward can know that a share is empty, and not while a holder is cut off. And a recorder that has forgotten is taught again by F3, with a new clock, so under churn nothing is ever forgotten | Ends carry their age. A steward that has found its share empty for `--orphan-time` tells the members to forget its frees. A new steward begins that count anew |

@@ -6,10 +6,6 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Still open
 - [A short cut just after a node's quick restart fails calls to it](transfer-short-cut-just-after-a-restart.md)
-- [A job's freed object gives `ObjectLost` while its steward cannot answer](jobs-freed-object-is-called-lost.md)
-- [`ObjectLost` for a job's object is late if its steward changes during the get](jobs-new-steward-makes-an-error-late.md)
-- [Until it is found out, a namesake denies the copies of the node whose name it took](node-namesake-denies-a-copy.md)
-- [When most nodes drain at once, a drain can run for ten times its patience](owners-many-drains-outlast-their-patience.md)
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
@@ -258,6 +254,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [The objects of a node that had left could not be freed, and blocked every drain](owner-that-left-blocked-drains.md)
 - [Each idle owner probed each of its holders](owner-each-idle-one-probed-each-holder.md)
 - [A get of a job's object raised `ObjectLost` just after its node's long cut had healed](jobs-false-loss-just-after-a-heal.md)
+- [A put raised `JobEnded` for a living job, just after its node's long cut had healed](jobs-unknown-just-after-a-heal.md)
+- [When most nodes drain at once, a drain can run for ten times its patience](owners-many-drains-outlast-their-patience.md)
+- [`ObjectLost` for a job's object was late in the later slices of a gather](jobs-new-steward-makes-an-error-late.md)
+- [A job's freed object gave `ObjectLost` while its steward could not answer](jobs-freed-object-is-called-lost.md)
 - [An owner whose answers were very late lost its copies as orphans](owners-late-answers-counted-as-silence.md)
 
 ## Pushes and scatters
@@ -541,6 +541,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A list of peers with commas, `tcp://` or a repeated line was misread](node-misread-its-peers.md)
 - [With a wildcard `--listen`, all nodes could take one name](node-wildcard-shared-a-name.md)
 - [A machine that nobody could dial took the name of a working node](node-namesake-of-a-reachable-node.md)
+- [A hidden namesake and its neighbour ended the jobs of a paused node](node-namesake-buried-a-paused-node.md)
+- [Until it was found out, a namesake denied the copies of the node whose name it took](node-namesake-denies-a-copy.md)
 - [Two machines that nobody could dial took each other's objects for their own dead ones](node-two-behind-nat-share-a-name.md)
 - [A node under `ulimit -v` or `-d` aborted with `bad_alloc`](node-address-space.md)
 - [A node stopped serving when its log was not read](node-blocked-log.md)

@@ -18,7 +18,7 @@ def check_promises(profiles: str, seed: int) -> None:
     subprocess.run([*check, "--profile", profiles, "--seed", str(seed)], check=True)
 
 
-@pytest.mark.xfail(reason="journal/bugs/jobs-new-steward-makes-an-error-late.md", run=False)
+@pytest.mark.soak
 def test_a_get_of_a_jobs_lost_object_fails_in_time():
     simulate("jobs", 3000)
 
@@ -27,12 +27,12 @@ def test_a_get_just_after_a_heal_finds_a_jobs_moved_object():
     subprocess.run([ROOT / "build/release/simulate", "--seed", "18000004007"], check=True)
 
 
-@pytest.mark.xfail(reason="journal/bugs/jobs-freed-object-is-called-lost.md", run=False)
+@pytest.mark.soak
 def test_a_freed_object_is_not_called_lost_while_its_steward_is_choked():
     check_promises("choked", 5303)
 
 
-@pytest.mark.xfail(reason="journal/bugs/owners-many-drains-outlast-their-patience.md", run=False)
+@pytest.mark.soak
 def test_drains_of_most_nodes_end_in_time():
     check_promises("drains,churn", 5303)
 
