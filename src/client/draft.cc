@@ -89,10 +89,13 @@ Result<std::optional<std::uint64_t>> Draft::State::ask_for_second_room(const Wai
   if (shared.length == 0) return offset;  // The program has had no page of its first.
   if (shared.length < 8 * wire::Renew::kMostBytes) return std::nullopt;
   Deadline deadline(wait);
-  object->call().send(wire::Renew{0, shared});
-  return object->call().wait_for<wire::Done>(deadline, 1).map([](auto outcomes) {
-    return outcomes.front().failure ? std::nullopt : std::optional(outcomes.front().value);
-  });
+  while (true) {
+    object->call().send(wire::Renew{0, shared});
+    const auto outcomes = object->call().wait_for<wire::Done>(deadline, 1);
+    if (!outcomes) return fail(outcomes.error());
+    const auto [room, failure] = outcomes->front();
+    if (failure.code != ErrorCode::kTimeout) return failure ? std::nullopt : std::optional(room);
+  }
 }
 
 Result<> Draft::State::copy_scratch_in() const {

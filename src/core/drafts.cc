@@ -154,11 +154,18 @@ bool Drafts::renew(Extent pages) {
   return true;
 }
 
-// It evicts nothing, and passes no call that waits.
+// It passes no call that waits. It may evict the coldest half of the cache, for which the first room
+// is soon free.
 void Drafts::give_second_room() {
   const std::uint64_t bytes = Layout(sizes_.front()).footprint();
-  const bool is_spare = admission_.idle() && admission_.with_headroom(bytes) <= store_.obtainable();
-  auto room = is_spare ? store_.reserve_if_free(sizes_.front()) : std::nullopt;
+  if (!admission_.idle() ||
+      admission_.with_headroom(bytes) > store_.obtainable() - (store_.cache_bytes() / 2)) {
+    return on_renewed(false);
+  }
+  auto room = store_.reserve(sizes_.front(), kGranule, Store::Evicts::kNoneInDoubt);
+  if (!room && store_.has_more_to_evict()) {
+    return wire::append(outbox(), wire::Done{tag_}, std::array{wire::Outcome{0, {ErrorCode::kTimeout}}});
+  }
   if (!room) return on_renewed(false);
   const Extent extent = second_room_.emplace(std::move(*room)).extent();
   worker_.note_use_of(extent, true);

@@ -189,7 +189,7 @@ class Node final : private IoThreads::Host,
   Time deadline() override {
     if (has_more_to_do_) return {};
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(),
-                     reloader_.deadline(), name_check_.deadline(), trim_at_,
+                     reloader_.deadline(), name_check_.deadline(), trim_at_, core_.store().pager().has_work() ? page_at_ : kNever,
                      departure_ ? departure_->deadline() : kNever});
   }
 
@@ -200,6 +200,10 @@ class Node final : private IoThreads::Host,
     workers_.read_hatches();
     network_.begin_round(now);
     reloader_.on_time(now);
+    if (Pager& pager = core_.store().pager(); pager.has_work() && now >= page_at_) {
+      pager.step();
+      page_at_ = os::now() + Compactor::kPause;
+    }
     flush();
     trim_heap_if_idle(now);
   }
@@ -239,6 +243,7 @@ class Node final : private IoThreads::Host,
   const OomGuard oom_guard_;
   bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
+  Time page_at_;
   std::uint64_t work_done_ = 0;
   os::Poller poller_;
   IoThreads threads_;

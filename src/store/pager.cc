@@ -11,7 +11,9 @@ namespace {
 constexpr std::size_t kMostMappings = 56'000;
 // Of all paged objects. A worker may read them all, and has mappings of its own.
 constexpr std::size_t kMostExtents = 24'576;
-constexpr std::size_t kMostExtentsOfOne = 4096;  // The node pauses for a few microseconds each.
+constexpr std::size_t kExtentsInStep = 512;
+constexpr std::uint64_t kUnmappedInStep = 64 * kMiB;
+constexpr int kMostStepsUnclaimed = 500;  // Its call has then been cancelled, or is outranked.
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void Pager::open(const Space& space) {
 }
 
 std::size_t Pager::spare_mappings() const {
-  return kMostMappings - std::min(kMostMappings, mappings());
+  return kMostMappings - std::min(kMostMappings, mappings() + retired_extents_);
 }
 
 // Empty if `most` extents are too few.
@@ -62,31 +64,87 @@ std::vector<Extent> Pager::choose(std::uint64_t length, std::size_t most) const 
 
 std::optional<Extent> Pager::allocate(std::uint64_t length, bool is_large) {
   if (!aliases_) return std::nullopt;
+  if (prepared_ && prepared_->alias.length == length) {
+    const Prepared room = *prepared_;
+    if (room.mapped < length) return std::nullopt;
+    prepared_.reset();
+    may_prepare_ = false;
+    return room.alias;
+  }
   const std::size_t limit = is_large ? kMostExtents : kMostExtents / 3;
   const std::vector<Extent> extents =
-      choose(length, std::min({kMostExtentsOfOne, spare_mappings(),
-                               (limit - std::min(limit, table_.size())) / 2}));
+      choose(length, std::min(spare_mappings(), (limit - std::min(limit, table_.size())) / 2));
   if (extents.empty()) return std::nullopt;
-  const auto place =
-      aliases_->allocate(round_up(length, page()), length >= kHugePage ? kHugePage : page());
-  if (!place) return std::nullopt;
-  const Extent alias{space_.first_alias + place->offset, length};
-  if (space_.mapper != nullptr && !space_.mapper->map(alias, extents)) {
-    aliases_->release(*place);
+  const std::uint64_t alignment = length >= kHugePage ? kHugePage : page();
+  std::optional<Extent> place;
+  while (!(place = aliases_->allocate(round_up(length, page()), alignment))) {
+    if (retired_.empty()) return std::nullopt;
+    unmap_some();
+  }
+  Prepared room{{space_.first_alias + place->offset, length}};
+  for (const Extent extent : extents) holes_.take(extent);
+  table_.add(room.alias.offset, extents);
+  ++other_mappings_;
+  if (space_.mapper == nullptr) return room.alias;
+  if (extents.size() > kExtentsInStep && may_prepare_ && !prepared_ && !is_refused_) {
+    prepared_ = room;
     return std::nullopt;
   }
-  for (const Extent extent : extents) holes_.take(extent);
-  table_.add(alias.offset, extents);
-  ++other_mappings_;
-  return alias;
+  is_refused_ = !map_more(room, extents.size());
+  if (!is_refused_) return room.alias;
+  release(room.alias);
+  return std::nullopt;
 }
 
+bool Pager::map_more(Prepared& room, std::size_t most) {
+  Extent part{room.alias.offset + room.mapped, room.alias.length - room.mapped};
+  const Extents rest = table_.in_file(part);
+  const std::span extents(rest.data(), std::min(rest.size(), most));
+  part.length = 0;
+  for (const Extent extent : extents) part.length += extent.length;
+  room.mapped += part.length;
+  return space_.mapper->map(part, extents);
+}
+
+// Nothing reads or writes through a retired alias, so its pages can have new objects at once.
 void Pager::release(Extent alias) {
-  if (space_.mapper != nullptr) space_.mapper->unmap(alias);
-  for (const Extent extent : table_.in_file(alias)) holes_.release(extent);
+  const Extents extents = table_.in_file(alias);
+  for (const Extent extent : extents) holes_.release(extent);
   table_.remove(alias);
   --other_mappings_;
-  aliases_->release({alias.offset - space_.first_alias, round_up(alias.length, page())});
+  retired_extents_ += extents.size();
+  retired_.push_front({alias.offset, round_up(alias.length, page())});
+  if (alias.length <= kUnmappedInStep) {
+    retired_extents_ -= extents.size();
+    unmap_some();
+  }
+}
+
+void Pager::unmap_some() {
+  Extent& rest = retired_.front();
+  const Extent part{rest.offset, std::min(rest.length, kUnmappedInStep)};
+  if (space_.mapper != nullptr) space_.mapper->unmap(part);
+  if (aliases_) aliases_->release({part.offset - space_.first_alias, part.length});
+  rest = {part.end(), rest.length - part.length};
+  if (rest.length == 0) retired_.pop_front();
+  if (retired_.empty()) retired_extents_ = 0;
+}
+
+bool Pager::abandon() {
+  if (prepared_) release(prepared_->alias);
+  return std::exchange(prepared_, {}).has_value();
+}
+
+void Pager::step() {
+  may_prepare_ = true;
+  if (prepared_ && ++prepared_->steps > kMostStepsUnclaimed) abandon();
+  if (prepared_ && prepared_->mapped < prepared_->alias.length) {
+    if (map_more(*prepared_, kExtentsInStep)) return;
+    abandon();
+    is_refused_ = true;
+  } else if (!retired_.empty()) {
+    unmap_some();
+  }
 }
 
 }  // namespace plasmid

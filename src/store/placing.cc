@@ -5,7 +5,7 @@
 namespace plasmid {
 namespace {
 
-constexpr std::size_t kMostEvictedAtOnce = 16384;
+constexpr std::size_t kMostEvictedAtOnce = 4096;
 // Objects of this share of the store are too few to use up the Pager's mappings.
 constexpr std::uint64_t kShareToPageAtOnce = 256;
 // So much of a store may lie free in small holes before it is worth mapping or joining them.
@@ -33,21 +33,17 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
     if (!extent && (is_last_try || (!layout.is_small() && free >= page_at))) {
       extent = pager_.allocate(bytes, is_large);
       page_at = free + (bytes / 32);
+      evicted += bytes / kMiB;  // A search takes time too.
     }
     if (extent && is_large) are_holes_joined_ = false;
     if (extent) return hold(*extent);
+    has_more_to_evict_ = pager_.prepared_bytes() == bytes;
+    if (has_more_to_evict_ || (is_last_try && !is_large && pager_.abandon())) continue;
     if (is_last_try) break;
     evict_coldest(evicts);
-    has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
+    has_more_to_evict_ = ++evicted >= kMostEvictedAtOnce;
   }
   return std::nullopt;
-}
-
-std::optional<Reservation> Store::reserve_if_free(std::uint64_t size) {
-  const std::uint64_t bytes = Layout(size).footprint();
-  std::optional<Extent> extent = allocator_.allocate(bytes);
-  if (!extent) extent = pager_.allocate(bytes, bytes >= capacity() / kShareToPageAtOnce);
-  return extent ? std::optional(hold(*extent)) : std::nullopt;
 }
 
 Reservation Store::hold(Extent extent) {

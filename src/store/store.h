@@ -178,19 +178,23 @@ class Store {
   // Reserves an extent for an object of `size`, evicting cache if it must. It may be an alias.
   std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule,
                                      Evicts evicts = Evicts::kAnyCache);
-  // The same, but it evicts nothing.
-  std::optional<Reservation> reserve_if_free(std::uint64_t size);
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
   bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0,
                     Evicts evicts = Evicts::kAnyCache);
   // Whether a few more copies are sure to get their entries without evicting.
   bool has_ample_heap() const { return heap_ == nullptr || heap_->is_ample(); }
-  // Takes heap for work that can be done without, so it evicts nothing.
   bool take_spare_heap(std::uint64_t bytes) {
     return heap_ == nullptr || heap_->take(bytes, HeapBudget::Use::kSaving);
   }
-  // Whether the last reserve() or make_entries() stopped evicting only to keep the node's pause
+  // Takes heap to watch an object for its loss, on a node that has so many `fetches`. It evicts
+  // nothing. The first few are in the part of --heap that is for what cannot be refused.
+  bool take_heap_to_monitor(std::size_t fetches) {
+    const std::uint64_t bytes = HeapBudget::kFetchBytes + HeapBudget::kSearchBytes;
+    return heap_ == nullptr || fetches < std::max(256 * kKiB, heap_->limit() / 64) / bytes ||
+           heap_->take(bytes, HeapBudget::Use::kSaving);
+  }
+  // Whether the last reserve() or make_entries() stopped only to keep the node's pause
   // short.
   bool has_more_to_evict() const { return has_more_to_evict_; }
   // Counts the reservation in staged_bytes() until it is released, or until the copy that is made
@@ -330,7 +334,7 @@ class Store {
   bool has_freed_spill_ranges() const { return !freed_spill_ranges_.empty(); }
 
   std::uint64_t capacity() const { return allocator_.capacity(); }
-  std::uint64_t used() const { return allocator_.used(); }
+  std::uint64_t used() const { return allocator_.used() - pager_.prepared_bytes(); }
   std::uint64_t cache_bytes() const { return cache_bytes_; }
   std::uint64_t idle_bytes() const { return idle_bytes_; }  // Could be spilled or moved.
   std::uint64_t pinned_bytes() const { return used() - idle_bytes() - cache_bytes(); }

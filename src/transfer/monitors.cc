@@ -64,7 +64,7 @@ void Monitors::start(Object& object) {
   const Copy* here = store_.find(ref.id);
   if (here != nullptr && here->is_whole()) return;
   if (!wait_for_owner(object)) return;
-  if (!store_.take_spare_heap(HeapBudget::kFetchBytes + HeapBudget::kSearchBytes)) return;
+  if (!store_.take_heap_to_monitor(fetcher_.fetches())) return;
   const Address holder = object.request.held != 0 ? peers_.address(object.sender) : ref.home;
   fetcher_.monitor_push(ref, holder, object, object.since);
   fetcher_.poll_now(ref.id);  // The call has already had some of its time.

@@ -91,7 +91,7 @@ struct Scatter {
 // which hold zeros. Answered by Done with one item, which fails if there are no pages to be had.
 //
 // More than kMostBytes must be all those pages, and asks for a second room instead. That fails
-// unless one is free at once. The worker copies the draft to the item's value, and seals it there.
+// unless one is free or cold cache, and with kTimeout if the worker should ask again. The worker copies the draft to the item's value, and seals it there.
 struct Renew {
   static constexpr std::uint32_t kKind = 137;
   static constexpr std::uint64_t kMostBytes = 4 * kHugePage;

@@ -31,14 +31,14 @@ class Paging : public testing::Test, private AliasMapper {
 
   Extents extents_of(Extent room) { return store_.pager().table().in_file(room); }
 
-  bool map(Extent /*alias*/, std::span<const Extent> /*extents*/) override {
-    mapped_ += can_map_ ? 1 : 0;
+  bool map(Extent alias, std::span<const Extent> /*extents*/) override {
+    mapped_ += can_map_ ? round_up(alias.length, kPage) : 0;
     return can_map_;
   }
-  void unmap(Extent /*alias*/) override { --mapped_; }
+  void unmap(Extent alias) override { mapped_ -= alias.length; }
 
   bool can_map_ = true;
-  int mapped_ = 0;
+  std::uint64_t mapped_ = 0;
   Buffer memory_ = Buffer(3 * kCapacity);
   Store store_{MutableBytes(memory_).first(kCapacity)};
 };
@@ -90,6 +90,48 @@ TEST_F(Paging, ARefusedMappingTakesNothing) {
   EXPECT_EQ(store_.obtainable(), obtainable);
   can_map_ = true;
   EXPECT_TRUE(store_.reserve(kCapacity / 2));
+}
+
+class PagingInSteps : public Paging {
+ protected:
+  PagingInSteps() {
+    for (std::uint64_t number = 0; number < kCapacity / kPage; ++number) {
+      if (Pin copy = add(number, kPage); number % 2 == 0) pins_.push_back(copy);
+    }
+  }
+
+  std::vector<Pin> pins_;
+};
+
+TEST_F(PagingInSteps, ARoomOfManyExtentsIsGivenOnlyOnceAllAreMapped) {
+  for (int steps = 0; steps < 10; ++steps, store_.pager().step()) {
+    if (const auto room = store_.reserve(6 * kMiB)) {
+      EXPECT_GT(steps, 2);
+      EXPECT_EQ(mapped_, round_up(room->extent().length, kPage));
+      return;
+    }
+    ASSERT_TRUE(store_.has_more_to_evict());
+    ASSERT_EQ(store_.obtainable(), kCapacity / 2);
+  }
+  FAIL();
+}
+
+TEST_F(PagingInSteps, ACallForTwoSuchRoomsGetsBoth) {
+  for (int steps = 0; steps < 10; ++steps, store_.pager().step()) {
+    if (const auto first = store_.reserve(3 * kMiB); first && store_.reserve(3 * kMiB)) return;
+  }
+  FAIL();
+}
+
+TEST_F(PagingInSteps, ARoomThatNobodyClaimsKeepsNothingOutAndComesBack) {
+  ASSERT_FALSE(store_.reserve(6 * kMiB));
+  for (std::uint64_t number = 0; number < kCapacity / kPage; number += 2)
+    pins_.push_back(add(kCapacity + number, kPage));
+  pins_.resize(pins_.size() / 2);
+  ASSERT_FALSE(store_.reserve(6 * kMiB));
+  for (int steps = 0; steps < 1000; ++steps) store_.pager().step();
+  EXPECT_FALSE(store_.pager().has_work());
+  EXPECT_EQ(store_.pager().mappings(), 0);
 }
 
 }  // namespace
