@@ -14,8 +14,6 @@ from plasmid.errors import ClusterError
 HOST = "127.0.0.1"
 MIB = 1 << 20
 DEFAULT_INFLIGHT_BYTES = 64 * MIB
-_LEAST_HEAP_BYTES = 8 * MIB
-_AMPLE_HEAP_BYTES = 4096 * MIB  # A node takes no more by default.
 _FIRST_PORT = 10_000
 _USUAL_FIRST_EPHEMERAL_PORT = 32_768
 _PORTS_IN_A_BLOCK = 50
@@ -33,14 +31,11 @@ def native_binary() -> str:
 def sizes_that_fit(nodes: int, largest_store: int) -> dict[str, int]:
     """Options with which the stores of `nodes` nodes take up to a quarter of the free memory.
 
-    That is what the machine, this process's cgroups and /dev/shm all have left. Their heaps take
-    up to another quarter.
+    That is what the machine, this process's cgroups and /dev/shm all have left.
     """
     share = min(free_memory(), shutil.disk_usage("/dev/shm").free) // 4 // nodes
     store = max(MIB, min(largest_store, share // MIB * MIB))
-    sizes = {"store": store, "inflight": min(store, DEFAULT_INFLIGHT_BYTES)}
-    heap = max(_LEAST_HEAP_BYTES, free_memory() // 4 // nodes // MIB * MIB)
-    return sizes | {"heap": heap} if heap < _AMPLE_HEAP_BYTES else sizes
+    return {"store": store, "inflight": min(store, DEFAULT_INFLIGHT_BYTES)}
 
 
 def claim_ports(

@@ -162,7 +162,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
   add_size(app, "--inflight", options.inflight_bytes,
            "The most bytes in transfer at once (default: 64MiB, if memory allows)");
   add_parsed(app, "--heap", options.heap_bytes, parse_limit,
-             "Memory for records, 170 bytes an object (default: what is free, up to 4GiB or an "
+             "Memory to commit for records, 170 bytes an object (default: what is free, up to 4GiB or an "
              "eighth of the store)")
       ->type_name("SIZE");
   app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")

@@ -1,11 +1,18 @@
 #include "node/counted_heap.h"
 
+#include <malloc.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <cstdlib>
+#include <cstring>
 
 #include "os/process.h"
 
 namespace plasmid {
 namespace {
+
+constexpr std::uint64_t kMargin = 2 * kMiB;  // For what grows without asking.
 
 HeapTally first_threads_tally;
 HeapTally exempt_tally;
@@ -20,7 +27,35 @@ CountedHeap::Exemption::~Exemption() {
   shared_tally.allocated += exempt_tally.allocated.exchange(0) - exempt_tally.freed.exchange(0);
 }
 
-CountedHeap::CountedHeap(std::uint64_t size) : size_(size) { own_tally = &first_threads_tally; }
+CountedHeap::CountedHeap(std::uint64_t size, bool commits) : size_(size) {
+  if (commits) {
+    mallopt(M_MMAP_MAX, 0);
+    mallopt(M_TRIM_THRESHOLD, -1);
+    if (void* all = std::malloc(size)) {
+      explicit_bzero(all, size);
+      std::free(all);
+      found_ = size;
+      committed_end_ = sbrk(0);
+    }
+  }
+  own_tally = &first_threads_tally;
+}
+
+// Other nodes may be growing into the same memory, so each takes only a part of what it sees.
+bool CountedHeap::can_grow_to(std::uint64_t bytes) {
+  if (bytes <= found_ || os::now() < short_until_) return bytes <= found_;
+  const auto look = [this, bytes] {
+    const std::uint64_t all = used() + os::free_memory().value_or(size_);
+    const std::uint64_t most = std::max((all - std::min(all, kMargin)) / 16 * 15, kSmallest);
+    found_ = most < bytes ? most : bytes + std::min((most - bytes) / 8, 8 * kMiB);
+    return most >= bytes;
+  };
+  if (look()) return true;
+  trim();
+  if (look()) return true;
+  short_until_ = os::now() + std::chrono::milliseconds(20);
+  return false;
+}
 
 // At worst, nothing that was freed since the last trim has been used again.
 std::uint64_t CountedHeap::used() {
@@ -31,9 +66,12 @@ std::uint64_t CountedHeap::used() {
   return used;
 }
 
+// A committed heap stays so, unless its gaps have made it outgrow its size.
 void CountedHeap::trim() {
   freed_before_trim_ = first_threads_tally.freed + shared_tally.freed;
+  if (sbrk(0) == committed_end_) return;
   os::trim_heap();
+  found_ = kSmallest;
 }
 
 }  // namespace plasmid

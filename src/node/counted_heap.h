@@ -1,4 +1,9 @@
 // The node's heap, as its program's malloc counts it: see cli/malloc.cc.
+//
+// A neighbour can leave memory that the kernel gets back by killing nobody but the node: files in
+// tmpfs, or inodes that are yet to be written. So a --heap that was given is committed at the start,
+// as the store is. The default is only a ceiling, far above what most nodes need. It is taken as it
+// is needed, after a look at whether the memory is still there.
 #pragma once
 
 #include <atomic>
@@ -37,12 +42,13 @@ class CountedHeap final : public HeapCounter {
   }
 
   // REQUIRES: a process has one, which its first thread makes.
-  explicit CountedHeap(std::uint64_t size);
+  CountedHeap(std::uint64_t size, bool commits);
 
   // It also gives freed memory back to the system, before that could take the heap past its size.
   std::uint64_t used() override;
   // The rest of the size is for what cannot be refused, such as the holes that frees leave.
   std::uint64_t limit() const override { return size_ - (size_ / 16); }
+  bool can_grow_to(std::uint64_t bytes) override;
   void trim();
 
  private:
@@ -50,6 +56,9 @@ class CountedHeap final : public HeapCounter {
   static inline constinit thread_local HeapTally* own_tally = nullptr;
 
   std::uint64_t size_;
+  std::uint64_t found_ = kSmallest;  // The memory that the heap is known to have.
+  Time short_until_;
+  const void* committed_end_ = nullptr;
   std::uint64_t freed_before_trim_ = 0;
 };
 

@@ -66,11 +66,27 @@ void DatasetFiles::run(Work work, Done<T> done) {
 }
 
 // The image's room pays for the heap that its manifest takes, but only while the work lasts.
+// Between jobs that memory is the store's again, so that no neighbour can take it.
 template <class T, class Work>
 void DatasetFiles::run_on(Extent room, Work work, Done<T> done) {
   const auto exempt_work = [=, this]() -> Result<T> {
-    const CountedHeap::Exemption exemption;
-    return work(by_offset_.at(room.offset));
+    Placed& image = by_offset_.at(room.offset);
+    if (const Extent slack = std::exchange(image.slack, {}); slack.length > 0) {
+      const std::lock_guard changing(store_.owed->changing);
+      image.debt->set(image.debt->bytes() + slack.length);
+      give_up_pages(store_, slack);
+    }
+    Result<T> result = [&] {
+      const CountedHeap::Exemption exemption;
+      return work(image);
+    }();
+    const std::uint64_t unpacked = image.shape.unpacked_bytes;
+    if (const std::uint64_t owed = image.debt->bytes(); result && owed >= kMiB && owed < unpacked) {
+      const std::lock_guard changing(store_.owed->changing);
+      image.slack = whole_pages({room.end() - unpacked, owed}, kPage);
+      std::ignore = store_.commit(image.slack, image.debt.get());
+    }
+    return result;
   };
   run(exempt_work, std::move(done));
 }

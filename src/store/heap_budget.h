@@ -16,6 +16,8 @@ class HeapCounter {
  public:
   virtual std::uint64_t used() = 0;
   virtual std::uint64_t limit() const = 0;
+  // False if the system no longer has the memory.
+  virtual bool can_grow_to(std::uint64_t /*bytes*/) { return true; }
 
  protected:
   ~HeapCounter() = default;

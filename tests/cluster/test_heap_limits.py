@@ -36,9 +36,9 @@ def confine(cgroup):  # noqa: F811
     """Starts a cluster. Its first node has `spare` bytes for the rows that are its heap."""
     with contextlib.ExitStack() as stack:
 
-        def start(spare: int, store: int = 16 * MIB, nodes: int = 1, full_timeout: float = 0.5):
+        def start(spare: int, store: int = 16 * MIB, nodes: int = 1, **more):
             limit = next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max")
-            options = {"store": store, "inflight": MIB, "full_timeout": full_timeout}
+            options = {"store": store, "inflight": MIB, "full_timeout": 0.5, **more}
             cluster = stack.enter_context(plasmid.LocalCluster(nodes, **options))
             limit.write_text(str(store + store // 256 + 17 * MIB + spare))
             restart_under(cluster.nodes[0], *inside(cgroup))
@@ -114,10 +114,21 @@ def test_readers_of_detached_objects_do_not_make_a_full_node_grow(confine):
     wait_until(lambda: growth() < 8 * len(refs), "the node keeps nothing of its readers")
 
 
+@pytest.mark.parametrize("heap", [None, 24 * MIB])
+def test_a_node_outlives_files_in_memory_that_a_job_has_left(confine, cgroup, heap):  # noqa: F811
+    cluster = confine(16 * MIB, heap=heap)
+    store = cluster.connect()
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        size = 4 * MIB if heap else 18 * MIB
+        run(*inside(cgroup), "fallocate", "-l", str(size), file.name)
+        refs = fill(store)
+        assert store.get(refs[0]) == b"x" and len(refs) >= (100_000 if heap else 30_000)
+
+
 def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):  # noqa: F811
-    store = confine(170 * 100_000).connect()
+    store = confine(170 * 100_000, heap=8 * MIB + 170 * 100_000).connect()
     touch = f"for name in range(20_000): open('{scratch}/%d' % name, 'w').close()"
-    run(*inside(cgroup), sys.executable, "-c", touch)
+    run("choom", "-n", "1000", "--", *inside(cgroup), sys.executable, "-S", "-c", touch)
     for _ in range(20):
         store.put_many([b"x"] * 5000)
 

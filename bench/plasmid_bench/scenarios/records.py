@@ -69,7 +69,7 @@ def run(options: Namespace) -> dict[str, object]:
     store_bytes = count * _SIZE + _MIB
     heap = 8 * _MIB + 170 * count + 1310 * _READERS * _IN_A_CALL  # As in docs/memory.md.
     limit = store_bytes + store_bytes // 256 + _INFLIGHT + 8 * _MIB + heap
-    sizes = {"store": store_bytes, "heap": heap, "inflight": _INFLIGHT, "full_timeout": 5}
+    sizes = {"store": store_bytes, "inflight": _INFLIGHT, "full_timeout": 5}
     with _cgroup(limit) as group, plasmid.LocalCluster(2, **sizes) as cluster:
         node = cluster.nodes[0]
         node.command[:0] = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(group / "cgroup.procs")]
