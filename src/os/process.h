@@ -143,7 +143,7 @@ class Spinner {
       if (look()) return true;
     }
     credit_ -= std::min(credit_, kCredit);
-    return false;
+    return look();  // Another thread may have taken the news while this one gave way.
   }
 
  private:
