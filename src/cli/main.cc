@@ -161,9 +161,10 @@ void add_options(CLI::App& app, NodeOptions& options) {
            "Shared memory for objects (default: half of what is free, up to 64GiB)");
   add_size(app, "--inflight", options.inflight_bytes,
            "The most bytes in transfer at once (default: 64MiB, if memory allows)");
-  add_parsed(app, "--heap", options.heap_bytes, parse_limit,
-             "Memory to commit for records, 170 bytes an object (default: what is free, up to 4GiB or an "
-             "eighth of the store)")
+  add_parsed(
+      app, "--heap", options.heap_bytes, parse_limit,
+      "Memory to commit for records, 170 bytes an object (default: what is free, up to 4GiB or an "
+      "eighth of the store)")
       ->type_name("SIZE");
   app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")
       ->type_name("DIR");

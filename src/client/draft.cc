@@ -14,6 +14,7 @@
 #include "client/client_state.h"
 #include "client/new_objects.h"
 #include "client/object_writer.h"
+#include "os/process.h"
 
 namespace plasmid {
 
@@ -87,7 +88,7 @@ Result<std::uint64_t> Draft::State::end_writing(const Wait& wait) {
 // The node replaces the draft's own pages afterwards.
 Result<std::optional<std::uint64_t>> Draft::State::ask_for_second_room(const Wait& wait) const {
   if (shared.length == 0) return offset;  // The program has had no page of its first.
-  if (shared.length < 8 * wire::Renew::kMostBytes) return std::nullopt;
+  if (shared.length < 8 * wire::Renew::kSlice) return std::nullopt;
   Deadline deadline(wait);
   while (true) {
     object->call().send(wire::Renew{0, shared});
@@ -107,12 +108,14 @@ Result<> Draft::State::copy_scratch_in() const {
   });
 }
 
-// A slice at a time and in the same room, so that the seal neither waits for room nor doubles the
-// draft's memory. The caller's timeout is for waits, and does not bound the copying.
+// A few slices at a time and in the same room, so that the seal neither waits for room nor doubles
+// the draft's memory. The caller's timeout is for waits, and does not bound the copying.
 Result<> Draft::State::move_to_new_pages(const Wait& wait) const {
   if (shared.length == 0) return {};
-  const auto kept =
-      os::Mapping::unlimited_scratch(std::min(shared.length, wire::Renew::kMostBytes));
+  constexpr std::uint64_t kSlice = wire::Renew::kSlice;
+  const std::uint64_t threads = std::clamp<std::uint64_t>(
+      std::min(shared.length / (16 * kSlice), os::usable_cores() - 1), 1, wire::Renew::kMostSlices);
+  const auto kept = os::Mapping::unlimited_scratch(std::min(shared.length, threads * kSlice));
   if (!kept) return fail(kept.error());
   StoreMemory& memory = session->memory();
   const Wait untimed{.interrupted = wait.interrupted, .before_waiting = wait.before_waiting};
@@ -121,9 +124,19 @@ Result<> Draft::State::move_to_new_pages(const Wait& wait) const {
     if (copying.check()) return fail(gave_up(ErrorCode::kCancelled, session->node()));
     const MutableBytes bytes =
         kept->bytes().first(std::min(kept->bytes().size(), shared.end() - at));
-    Result<> moved = memory.read(at, bytes)
+    const auto for_each_slice = [&](auto copy) {
+      std::vector<Result<>> results(round_up(bytes.size(), kSlice) / kSlice);
+      os::for_each_in_parallel(results.size(), results.size() - 1, [&](std::size_t index) {
+        const MutableBytes rest = bytes.subspan(index * kSlice);
+        results[index] =
+            (memory.*copy)(at + (index * kSlice), rest.first(std::min(rest.size(), kSlice)));
+      });
+      return *std::ranges::min_element(results, {},
+                                       [](const Result<>& each) { return each.has_value(); });
+    };
+    Result<> moved = for_each_slice(&StoreMemory::read)
                          .and_then([&] { return renew({at, bytes.size()}, wait); })
-                         .and_then([&] { return memory.write(at, bytes); });
+                         .and_then([&] { return for_each_slice(&StoreMemory::write_pages); });
     if (!moved) return moved;
   }
   return {};

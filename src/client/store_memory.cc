@@ -13,6 +13,7 @@ namespace plasmid {
 namespace {
 
 constexpr std::uint64_t kMostResident = 8 * kMiB;
+constexpr std::size_t kMostHashers = 8;
 
 // A dying node's socket can close a moment before its lock goes.
 bool has_node_ended(int file, std::uint64_t size, bool expected) {
@@ -91,6 +92,12 @@ Result<> StoreMemory::write(std::uint64_t offset, Bytes bytes) {
   return {};
 }
 
+Result<> StoreMemory::write_pages(std::uint64_t offset, Bytes bytes) {
+  return map_for_writing({offset, bytes.size()}).and_then([&](const os::Mapping& pages) {
+    return while_writable([&] { pages.write(0, bytes); });
+  });
+}
+
 Result<> StoreMemory::write_to_file(std::uint64_t offset, Bytes bytes) {
   if (offset + bytes.size() > os::file_size_limit()) return write_through_mapping(offset, bytes);
   while (!bytes.empty()) {
@@ -160,14 +167,18 @@ Result<std::uint64_t> StoreMemory::hash_draft(std::uint64_t offset, std::uint64_
     const std::shared_lock lock(writing_);
     const Result<Bytes> stored = writable_ ? bytes_at({offset, size}) : not_writable();
     if (!stored) return fail(stored.error());
-    Extent resident;
-    for (std::uint32_t index = 0; index < sums.size(); ++index) {
-      const Extent block = layout.extent(index);
-      sums[index] = checksum_of(block.of(*stored));
-      resident.length += block.length;
-      if (resident.length < kMostResident && index + 1 < sums.size()) continue;
-      os::drop_resident(std::exchange(resident, {resident.end(), 0}).of(*stored));
-    }
+    const std::size_t in_part = (kMostResident / std::max(layout.block_size(), kPage)) + 1;
+    const std::size_t parts = round_up(sums.size(), in_part) / in_part;
+    const std::size_t helpers = std::min({parts / 16, os::usable_cores() - 1, kMostHashers - 1});
+    os::for_each_in_parallel(parts, helpers, [&](std::size_t part) {
+      Extent resident{part * in_part * layout.block_size(), 0};
+      for (std::size_t i = part * in_part; i < std::min((part + 1) * in_part, sums.size()); ++i) {
+        const Extent block = layout.extent(static_cast<std::uint32_t>(i));
+        sums[i] = checksum_of(block.of(*stored));
+        resident.length += block.length;
+      }
+      os::drop_resident(resident.of(*stored));
+    });
   }
   if (layout.is_small()) return sums.front();
   const Bytes list = std::as_bytes(std::span(sums));

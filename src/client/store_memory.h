@@ -40,6 +40,8 @@ class StoreMemory {
   Extent huge_pages_of(Extent room) const;
 
   Result<> write(std::uint64_t offset, Bytes bytes);
+  // The same for whole pages. Unlike system calls, several threads can do this at once.
+  Result<> write_pages(std::uint64_t offset, Bytes bytes);
   // For room that is being written.
   Result<> read(std::uint64_t offset, MutableBytes bytes);
 

@@ -54,6 +54,10 @@ void Drafts::start() {
     return reject(over_quota(worker_.tools(), worker_.id(), least));
   }
   auto* scatter = worker_.find_request<Scatter>(scatter_);
+  // Its Scatter was refused, so nothing would watch the call's destinations while this waited.
+  if (scatter == nullptr && scatter_ != 0 &&
+      worker_.tools().heap.has_refused_since(context_.now - context_.settings.timeout))
+    return reject(no_heap(worker_.tools()));
   scatter != nullptr ? scatter->add(*this) : ask_for_extents(false);
 }
 
@@ -139,13 +143,13 @@ bool Drafts::renew(Extent pages) {
   const AliasTable& aliases = store_.pager().table();
   const Extent own = aliases.huge_pages_of(spaces_.front().extent());
   const Extent mapped = aliases.huge_pages_of({spaces_.front().extent().offset, sizes_.front()});
-  if (pages.length > wire::Renew::kMostBytes && pages.offset == mapped.offset &&
+  if (pages.length > wire::Renew::kSlice && pages.offset == mapped.offset &&
       pages.length == mapped.length) {
     give_second_room();
     return true;
   }
-  if (pages.length == 0 || pages.length > wire::Renew::kMostBytes || pages.offset < own.offset ||
-      pages.offset >= own.end() || pages.end() > own.end() ||
+  if (pages.length == 0 || pages.length > wire::Renew::kMostSlices * wire::Renew::kSlice ||
+      pages.offset < own.offset || pages.offset >= own.end() || pages.end() > own.end() ||
       whole_huge_pages(pages).length != pages.length) {
     return false;
   }
@@ -154,8 +158,8 @@ bool Drafts::renew(Extent pages) {
   return true;
 }
 
-// It passes no call that waits. It may evict the coldest half of the cache, for which the first room
-// is soon free.
+// It passes no call that waits. It may evict the coldest half of the cache, for which the first
+// room is soon free.
 void Drafts::give_second_room() {
   const std::uint64_t bytes = Layout(sizes_.front()).footprint();
   if (!admission_.idle() ||
@@ -164,7 +168,8 @@ void Drafts::give_second_room() {
   }
   auto room = store_.reserve(sizes_.front(), kGranule, Store::Evicts::kNoneInDoubt);
   if (!room && store_.has_more_to_evict()) {
-    return wire::append(outbox(), wire::Done{tag_}, std::array{wire::Outcome{0, {ErrorCode::kTimeout}}});
+    return wire::append(outbox(), wire::Done{tag_},
+                        std::array{wire::Outcome{0, {ErrorCode::kTimeout}}});
   }
   if (!room) return on_renewed(false);
   const Extent extent = second_room_.emplace(std::move(*room)).extent();

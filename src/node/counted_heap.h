@@ -1,9 +1,9 @@
 // The node's heap, as its program's malloc counts it: see cli/malloc.cc.
 //
 // A neighbour can leave memory that the kernel gets back by killing nobody but the node: files in
-// tmpfs, or inodes that are yet to be written. So a --heap that was given is committed at the start,
-// as the store is. The default is only a ceiling, far above what most nodes need. It is taken as it
-// is needed, after a look at whether the memory is still there.
+// tmpfs, or inodes that are yet to be written. So a --heap that was given is committed at the
+// start, as the store is. The default is only a ceiling, far above what most nodes need. It is
+// taken as it is needed, after a look at whether the memory is still there.
 #pragma once
 
 #include <atomic>

@@ -40,7 +40,7 @@ class DatasetFiles final : public datasets::FileHost {
   struct Placed {
     wire::Shape shape;
     std::unique_ptr<os::Debt> debt;  // What its room has given up, and its files have not taken.
-    Extent slack;  // What the room has taken back, since the files needed less.
+    Extent slack;                    // What the room has taken back, since the files needed less.
     std::vector<Extent> pages;       // Of each part, in the store.
     std::vector<ino_t> inodes;       // Of the file that is mapped there.
     // The paths below lead through its descriptor.

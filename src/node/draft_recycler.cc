@@ -7,7 +7,7 @@
 namespace plasmid {
 namespace {
 
-constexpr std::uint64_t kSlice = wire::Renew::kMostBytes;
+constexpr std::uint64_t kSlice = wire::Renew::kSlice;
 constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
 constexpr Duration kReviewAfter = std::chrono::milliseconds(200);
 constexpr Duration kLookAgainAfter = std::chrono::milliseconds(2);
@@ -25,6 +25,17 @@ std::int64_t free_memory() {
 Time end_of_rest(Time began) {
   const Time ended = os::now();
   return ended + std::min(ended - began, kLongestRest);
+}
+
+// On a thread each.
+bool for_all_slices(Extent pages, const std::function<bool(Extent)>& act) {
+  const std::size_t slices = round_up(pages.length, kSlice) / kSlice;
+  std::atomic<bool> have_succeeded = true;
+  os::for_each_in_parallel(slices, slices - 1, [&](std::size_t index) {
+    const std::uint64_t from = pages.offset + (index * kSlice);
+    if (!act({from, std::min(kSlice, pages.end() - from)})) have_succeeded = false;
+  });
+  return have_succeeded;
 }
 
 }  // namespace
@@ -46,10 +57,13 @@ DraftRecycler::Replaced DraftRecycler::replace(Extent pages) {
   if (!steady && before < kReserve + length) return Replaced::kNotTried;
   const std::int64_t floor =
       floors_.try_emplace(pages.offset, std::min(kReserve, before - kNoise)).first->second;
-  if (!store_.remove_pages(pages)) return Replaced::kNo;
+  if (!for_all_slices(pages, [this](Extent slice) { return store_.remove_pages(slice); }))
+    return Replaced::kNo;
   const std::int64_t needed =
       length + std::max(floor, -static_cast<std::int64_t>(store_.owed->bytes.load()));
-  if ((before < needed && spare_memory() < needed) || !store_.commit(pages)) return Replaced::kNo;
+  if ((before < needed && spare_memory() < needed) ||
+      !for_all_slices(pages, [this](Extent slice) { return store_.commit(slice); }))
+    return Replaced::kNo;
   floors_.erase(pages.offset);
   if (before - length < unused_heap()) {
     const std::int64_t after = spare_memory();

@@ -189,7 +189,8 @@ class Node final : private IoThreads::Host,
   Time deadline() override {
     if (has_more_to_do_) return {};
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(),
-                     reloader_.deadline(), name_check_.deadline(), trim_at_, core_.store().pager().has_work() ? page_at_ : kNever,
+                     reloader_.deadline(), name_check_.deadline(), trim_at_,
+                     core_.store().pager().has_work() ? page_at_ : kNever,
                      departure_ ? departure_->deadline() : kNever});
   }
 

@@ -11,8 +11,10 @@ bool HeapBudget::fits(std::uint64_t total, Use use) const {
   const std::array<std::uint64_t, 5> left_by{all / 2, all / 4, by_saving, by_saving / 2, 0};
   const std::uint64_t left = left_by[static_cast<std::size_t>(use)];
   // If the system is short, the uses give way in the same order.
-  const std::uint64_t later_uses = static_cast<std::size_t>(Use::kCalls) - static_cast<std::size_t>(use);
-  return total + promised_ + left <= all && counter_->can_grow_to(total + promised_ + (later_uses * kMiB));
+  const std::uint64_t later_uses =
+      static_cast<std::size_t>(Use::kCalls) - static_cast<std::size_t>(use);
+  return total + promised_ + left <= all &&
+         counter_->can_grow_to(total + promised_ + (later_uses * kMiB));
 }
 
 bool HeapBudget::take(std::uint64_t bytes, Use use) {

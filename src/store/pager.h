@@ -84,7 +84,7 @@ class Pager {
   std::optional<Prepared> prepared_;
   // A call with a second such object would give back its first while it waited, and so never end.
   bool may_prepare_ = true;
-  bool is_refused_ = false;  // The last mapping was. To prepare another would pass for progress.
+  bool is_refused_ = false;     // The last mapping was. To prepare another would pass for progress.
   std::deque<Extent> retired_;  // The parts of released aliases that are still mapped.
   std::size_t retired_extents_ = 0;
   std::size_t other_mappings_ = 0;  // Also one for the gap after each alias.

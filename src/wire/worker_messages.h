@@ -90,11 +90,13 @@ struct Scatter {
 // Under the tag of an Allocate of one draft: replaces some of its whole huge pages with new ones,
 // which hold zeros. Answered by Done with one item, which fails if there are no pages to be had.
 //
-// More than kMostBytes must be all those pages, and asks for a second room instead. That fails
-// unless one is free or cold cache, and with kTimeout if the worker should ask again. The worker copies the draft to the item's value, and seals it there.
+// It may name up to kMostSlices slices. To name all those pages, if they are over one slice, asks
+// for a second room instead. That fails unless one is free or cold cache, and with kTimeout if the
+// worker should ask again. The worker copies the draft to the item's value, and seals it there.
 struct Renew {
   static constexpr std::uint32_t kKind = 137;
-  static constexpr std::uint64_t kMostBytes = 4 * kHugePage;
+  static constexpr std::uint64_t kSlice = 4 * kHugePage;  // What one thread replaces.
+  static constexpr std::uint64_t kMostSlices = 8;
   Tag tag;
   Extent pages;
 };

@@ -125,8 +125,14 @@ def test_a_node_outlives_files_in_memory_that_a_job_has_left(confine, cgroup, he
         assert store.get(refs[0]) == b"x" and len(refs) >= (100_000 if heap else 30_000)
 
 
-def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):  # noqa: F811
-    store = confine(170 * 100_000, heap=8 * MIB + 170 * 100_000).connect()
+UNCOMMITTED = pytest.mark.xfail(
+    reason="journal/bugs/store-cached-inodes-count-as-used.md", strict=False
+)
+
+
+@pytest.mark.parametrize("heap", [8 * MIB + 170 * 100_000, pytest.param(None, marks=UNCOMMITTED)])
+def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch, heap):  # noqa: F811
+    store = confine(170 * 100_000, heap=heap).connect()
     touch = f"for name in range(20_000): open('{scratch}/%d' % name, 'w').close()"
     run("choom", "-n", "1000", "--", *inside(cgroup), sys.executable, "-S", "-c", touch)
     for _ in range(20):
@@ -368,7 +374,7 @@ def test_an_open_of_many_files_fails_no_detached_put(confine, deep_files):
         opens.result()
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-dataset-put-fails-detached-puts.md", run=False)
+@pytest.mark.soak
 def test_a_put_of_many_files_fails_no_detached_put(confine, scratch):
     for number in range(80_000):
         if number % 1000 == 0:
