@@ -22,4 +22,19 @@ Work still asks before it begins, with an estimate, which stands in for the coun
 
 A count is not resident memory, since glibc keeps freed pages. So the node also counts the bytes freed since its last `malloc_trim`, assumes that none was used again, and trims before those and the live bytes could pass `--heap`.
 
-What it costs: a node no longer yields to its neighbours. If they fill a shared cgroup, the kernel [kills one of them](oom-killer.md). Several nodes under one limit each need a `--heap`.
+A `--heap` that is given is committed at the start, as the store is, and such a node reads nothing from the kernel about its heap.
+The default is a ceiling of gigabytes, which cannot be committed. So that node looks at its cgroup whenever the heap is about to pass what it has last been found to have. No timer is involved.
+Seals of drafts still compare readings of the free memory, since nothing else tells whether a device holds the old pages.
+
+`plasmid bench records` puts a node in a cgroup of the documented size, fills it with objects of 64 bytes, reads them all with four workers, and frees every second one. The peak is the kernel's. These are single runs.
+
+| Objects | Heap for each | Store | The cgroup's limit | Its peak |
+|---|---|---|---|---|
+| 107,000 primaries and 107,000 cached | 129 bytes | 14 MiB | 89 MiB | 52 MiB |
+| 5 million primaries | 125 bytes | 306 MiB | 1,138 MiB | 948 MiB |
+
+The fixed reserve also pays for watching the first 150 or more objects of pushes that wait for heap. Without that, 9 of 6,302 seeds of `scarce-heap-pushes` gave a late error. With it 1 of 9,000 did, from a scatter that went on after its first message had been refused.
+
+## Wrong guesses
+- **That a fixed size is enough** (67a6cc11). A neighbour that overruns is killed in the node's place. But one that has ended can leave files in tmpfs or unwritten inodes, and a test of the latter lost its node once. Memory that is not committed is not the node's.
+- **That 170 bytes an object holds cached copies too.** Cache gives way with a quarter of the heap left, so without the documented room for the gets themselves, the first row held only 142,000.
