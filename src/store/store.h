@@ -184,9 +184,6 @@ class Store {
                     Evicts evicts = Evicts::kAnyCache);
   // Whether a few more copies are sure to get their entries without evicting.
   bool has_ample_heap() const { return heap_ == nullptr || heap_->is_ample(); }
-  bool take_spare_heap(std::uint64_t bytes) {
-    return heap_ == nullptr || heap_->take(bytes, HeapBudget::Use::kSaving);
-  }
   // Takes heap to watch an object for its loss, on a node that has so many `fetches`. It evicts
   // nothing. The first few are in the part of --heap that is for what cannot be refused.
   bool take_heap_to_monitor(std::size_t fetches) {

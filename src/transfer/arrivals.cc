@@ -318,8 +318,7 @@ void Arrivals::monitor_waiting(OfferQueue& queue, std::size_t first) {
     const Ref& ref = arrival.offer.ref;
     const Copy* here = store_.find(ref.id);
     if (here != nullptr && here->is_whole()) continue;
-    const std::uint64_t bytes = HeapBudget::kFetchBytes + HeapBudget::kSearchBytes;
-    if (i > queue.started && !store_.take_spare_heap(bytes)) return;
+    if (i > queue.started && !store_.take_heap_to_monitor(fetcher_.fetches())) return;
     if (wait_for_owner(arrival)) {
       fetcher_.monitor_push(ref, holder_for(arrival), arrival, arrival.since);
     }
