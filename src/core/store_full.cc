@@ -23,7 +23,11 @@ std::string name_of(const WorkerTools& tools, OwnerId owner) {
   }
   const Address& node =
       tools.transfer.peers().address(tools.transfer.leases().node_of(owner).value_or(kSelf));
-  return fmt::format("owner {:x} on {}", static_cast<std::uint64_t>(owner), node.to_string());
+  if (!tools.transfer.roster().is_absent(node)) return "owners on " + node.to_string();
+  return fmt::format(
+      "owners on {0} (which is down, so only its return or `plasmid remove {0}` lets them be "
+      "freed)",
+      node.to_string());
 }
 
 // Names the few that have the most.

@@ -185,7 +185,7 @@ def test_store_full_says_who_holds_the_memory(start_cluster):
     view = store.get(cluster.connect(2).put(bytes(30 * MIB)))
     with pytest.raises(plasmid.StoreFull) as caught:
         store.put(bytes(20 * MIB))
-    caught.match(rf"primary copies: 20\S* MiB of owner \w+ on {cluster.names[1]}")
+    caught.match(rf"primary copies: 20\S* MiB of owners on {cluster.names[1]}")
     caught.match(rf"views: 30\S* MiB of process {os.getpid()}")
     view.release()
 

@@ -141,3 +141,24 @@ def test_parts_are_freed_one_by_one_unless_they_are_kept(here, driver, submit):
     expected = {first.keep(), third.result()}
     del first, second
     wait_until(lambda: set(here.refs(driver.job)) == expected, "the others are freed")
+
+
+def test_a_killed_driver_leaves_nothing_though_its_tasks_run_on(cluster, here, start_worker):
+    script = """
+        from concurrent.futures import ThreadPoolExecutor
+        from task_programs import count
+        store, pool = plasmid.connect(sys.argv[1]), ThreadPoolExecutor(4)
+        driver = plasmid.Driver(store, store.job("doomed"))
+        while True:
+            handles = [driver.submit(pool.submit, count, 50_000) for _ in range(20)]
+            print(handles[0].keep())
+    """
+    process = start_worker(script, cluster.nodes[0].socket)
+    kept = plasmid.Ref.parse(process.stdout.readline().strip())
+    [job] = here.jobs()
+    with pytest.raises((plasmid.JobEnded, plasmid.ObjectFreed)):
+        while True:
+            count(50_000, job=job), here.get(kept)
+            process.kill()
+    wait_until_empty(*map(cluster.connect, range(3)))
+    assert here.jobs() == []
