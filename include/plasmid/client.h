@@ -125,6 +125,11 @@ struct GetOptions {
   bool verify = true;
 };
 
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::optional<std::uint64_t> length{};  // The default is the rest of the object.
+};
+
 // A sealed object, read in place. It stays valid for as long as the View lives, even after the
 // object is freed, the Client is closed or the node dies. So does a forked child's copy of the
 // View.
@@ -392,6 +397,11 @@ class Client {
 
   // Fetches the object to this node unless it is here, and pins it for as long as the View lives.
   [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
+  // Moves and checks only the blocks that cover the range, so the object need not fit in this
+  // node's store. The blocks go with the View. A range past the object's end gives
+  // kInvalidArgument.
+  [[nodiscard]] Result<View> get_range(const Ref& ref, const ByteRange& range,
+                                       const GetOptions& options = {});
   // Gets all the objects at once, so they must fit in the store together.
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});

@@ -129,10 +129,14 @@ class Store {
 
   nb::object scope() { return to_scope(*client_); }
 
-  nb::object get(nb::handle object, Timeout timeout, bool verify) {
+  nb::object get(nb::handle object, Timeout timeout, bool verify, std::int64_t offset,
+                 std::optional<std::int64_t> length) {
     const Ref& ref = to_ref(object);
+    const ByteRange range = to_range(offset, length);
     const auto get = [&](const Wait& wait) {
-      return client_->get(ref, {.wait = wait, .verify = verify});
+      const GetOptions options{.wait = wait, .verify = verify};
+      if (offset == 0 && !length) return client_->get(ref, options);
+      return client_->get_range(ref, range, options);
     };
     return to_memoryview(unwrap(blocking(timeout, get, true)));
   }
@@ -300,9 +304,11 @@ void bind_writing(nb::class_<Store>& store) {
 void bind_reading(nb::class_<Store>& store) {
   store
       .def("get", &Store::get, "ref"_a, timeout_argument(), nb::kw_only(), "verify"_a = true,
+           "offset"_a = 0, "length"_a = nb::none(),
            "Returns a read-only memoryview of the object, fetching it to this node if need be.\n\n"
            "The object stays pinned until the view is released or collected. Its bytes are\n"
-           "checked first. With verify=False, a copy that was already here is not.")
+           "checked first. With verify=False, a copy that was already here is not.\n"
+           "With `offset` or `length`, only the blocks of that range are moved and checked.")
       .def("get_many", &Store::get_many, "refs"_a, timeout_argument(), nb::kw_only(),
            "verify"_a = true,
            "Gets all the objects at once, and returns their views in order.\n\n"
@@ -371,6 +377,11 @@ nb::list to_dicts(const std::vector<Owned>& all) {
   nb::list owners;
   for (const Owned& owned : all) owners.append(to_dict(owned));
   return owners;
+}
+
+ByteRange to_range(std::int64_t offset, std::optional<std::int64_t> length) {
+  if (offset >= 0 && length.value_or(0) >= 0) return {static_cast<std::uint64_t>(offset), length};
+  raise({ErrorCode::kInvalidArgument, "offset and length count bytes, and cannot be negative"});
 }
 
 bool is_closed(nb::handle store) { return nb::cast<const Store&>(store).is_closed(); }

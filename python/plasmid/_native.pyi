@@ -4,7 +4,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import IO, Any, Self, TypeVar, final, overload
+
 from typing_extensions import Buffer
+
 from plasmid.jobs import Job
 
 _T = TypeVar("_T")
@@ -247,6 +249,7 @@ class Queue:
         self, size: int, *, copies: int = 1, detached: bool = False, job: Job | None = None
     ) -> int: ...
     def seal(self, draft: Draft) -> int: ...
+    def get_range(self, ref: Ref, offset: int, length: int | None, verify: bool) -> int: ...
     def adopt(self, ref: Ref, *, job: Job | None = None) -> int: ...
     def job(self, label: str, copies: int | None, quota: int, detached: bool) -> int: ...
     def push(self, refs: Ref | Iterable[Ref], node: str) -> int: ...
@@ -402,11 +405,20 @@ class Store:
         Views that were already handed out stay valid. Freeing twice is not an error.
         """
 
-    def get(self, ref: Ref, timeout: float | None = None, *, verify: bool = True) -> memoryview:
+    def get(
+        self,
+        ref: Ref,
+        timeout: float | None = None,
+        *,
+        verify: bool = True,
+        offset: int = 0,
+        length: int | None = None,
+    ) -> memoryview:
         """Returns a read-only memoryview of the object, fetching it to this node if need be.
 
         The object stays pinned until the view is released or collected. Its bytes are
         checked first. With verify=False, a copy that was already here is not.
+        With `offset` or `length`, only the blocks of that range are moved and checked.
         """
 
     def get_many(

@@ -18,6 +18,7 @@ from plasmid import Draft, Job, Push, Ref, Scope, Store, datasets, values
 from plasmid._native import Dataset, Queue
 from plasmid.errors import Error, NodeUnreachable
 from plasmid.jobs import label_text, quota_bytes
+from plasmid.values.columns import read as read_columns
 from plasmid.waiting import Listener, copy_of, for_each_of, time_limit
 
 if TYPE_CHECKING:
@@ -84,9 +85,17 @@ class AsyncStore:
         self.store.close()
 
     async def get(
-        self, ref: Ref, timeout: float | None = None, *, verify: bool = True
+        self,
+        ref: Ref,
+        timeout: float | None = None,
+        *,
+        verify: bool = True,
+        offset: int = 0,
+        length: int | None = None,
     ) -> memoryview:
-        """Returns a read-only view of the object, fetching it to this node if need be."""
+        """Returns a read-only view of the object or of a range, fetching that if need be."""
+        if offset != 0 or length is not None:
+            return await self._ask(timeout, Queue.get_range, ref, offset, length, verify)
         try:
             return (await self.get_many([ref], timeout, verify=verify))[0]
         except Error as error:
@@ -110,10 +119,26 @@ class AsyncStore:
 
     # values.loads says what `writable` gains, why it is off and when to turn it on.
     async def get_value(
-        self, ref: Ref, timeout: float | None = None, *, writable: bool = False, verify: bool = True
+        self,
+        ref: Ref,
+        timeout: float | None = None,
+        *,
+        writable: bool = False,
+        verify: bool = True,
+        columns: Iterable[str] | None = None,
     ) -> Any:
         """Returns what put_value was given. WARNING: this unpickles, as Store.get_value does."""
-        return values.loads(await self.get(ref, timeout, verify=verify), writable=writable)
+        if columns is None or not isinstance(ref, Ref):
+            return values.loads(await self.get(ref, timeout, verify=verify), writable=writable)
+        get = partial(self.get, ref, verify=verify)
+        reading = read_columns(ref.size, columns, writable=writable)
+        async with time_limit(timeout, self.store):
+            try:
+                ranges = next(reading)
+                while True:
+                    ranges = reading.send([await get(offset=a, length=n) for a, n in ranges])
+            except StopIteration as end:
+                return end.value
 
     async def get_values(
         self,

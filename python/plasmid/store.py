@@ -1,5 +1,6 @@
 """The calls of a Store that are written in Python. The rest are in python/bindings/store.cc."""
 
+import time
 from collections.abc import Iterable
 from typing import Any
 
@@ -7,6 +8,7 @@ from plasmid import _native, values
 from plasmid._native import Ref
 from plasmid.errors import InvalidArgument
 from plasmid.jobs import Job, label_text, quota_bytes
+from plasmid.values.columns import read as read_columns
 
 
 class Store(_native.Store):
@@ -73,16 +75,38 @@ class Store(_native.Store):
 
     # values.loads says what `writable` gains, why it is off and when to turn it on.
     def get_value(
-        self, ref: Ref, timeout: float | None = None, *, writable: bool = False, verify: bool = True
+        self,
+        ref: Ref,
+        timeout: float | None = None,
+        *,
+        writable: bool = False,
+        verify: bool = True,
+        columns: Iterable[str] | None = None,
     ) -> Any:
         """Returns what put_value was given. NumPy and Arrow data stay in the store, pinned.
 
         They are read-only, unless `writable`: then pages are shared until they are written, and
         nobody else sees what is written.
 
+        `columns` names some of a table's. Of Arrow and Polars tables, only those are fetched.
+
         WARNING: this unpickles, so it runs whatever code the object's maker chose.
         """
-        return values.loads(self.get(ref, timeout, verify=verify), writable=writable)
+        if columns is None or not isinstance(ref, Ref):
+            return values.loads(self.get(ref, timeout, verify=verify), writable=writable)
+        began = time.monotonic()
+
+        def get(offset: int, length: int) -> memoryview:
+            left = timeout and timeout - min(max(timeout, 0), time.monotonic() - began)
+            return self.get(ref, left, verify=verify, offset=offset, length=length)
+
+        reading = read_columns(ref.size, columns, writable=writable)
+        try:
+            ranges = next(reading)
+            while True:
+                ranges = reading.send([get(*each) for each in ranges])
+        except StopIteration as end:
+            return end.value
 
     def get_values(
         self,

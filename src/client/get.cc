@@ -145,11 +145,12 @@ View::View(View&&) noexcept = default;
 View& View::operator=(View&&) noexcept = default;
 View::~View() = default;
 
-Bytes View::bytes() const { return state_->stored.first(state_->size); }
+Bytes View::bytes() const { return state_->stored.subspan(state_->start, state_->size); }
 
 View View::clone() const {
   const State& view = *state_;
   auto twin = std::make_unique<State>(view.session, view.offset, view.stored, view.size);
+  twin->start = view.start;
   view.session->memory().share_view(view.offset);
   return View(std::move(twin));
 }
@@ -158,8 +159,8 @@ Result<MutableBytes> View::copy_on_write() {
   State& view = *state_;
   if (view.writable.size() == view.size) return view.writable;
   if (view.session->check_usable() && os::Mapping::can_spare_one()) {
-    Result<MutableBytes> mapped =
-        view.session->memory().map_copy_on_write({view.offset, view.size}, view.own_pages);
+    Result<MutableBytes> mapped = view.session->memory().map_copy_on_write(
+        {view.offset + view.start, view.size}, view.own_pages);
     if (mapped) return view.writable = *mapped;
     if (mapped.error().code != ErrorCode::kNodeUnreachable) return mapped;
   }

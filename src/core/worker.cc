@@ -10,6 +10,7 @@
 #include "core/owner_request.h"
 #include "core/push_request.h"
 #include "core/scatter.h"
+#include "core/range_read.h"
 #include "core/store_full.h"
 #include "core/stream.h"
 
@@ -39,7 +40,7 @@ bool Worker::on_message(const wire::Message& message) {
 // Only new work is refused. A free, a seal or a repair gives memory back, or saves what is here.
 bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes) {
   using Refusable = wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get,
-                                wire::Stream, wire::Push, wire::Adopt>;
+                                wire::GetRange, wire::Stream, wire::Push, wire::Adopt>;
   if (!Refusable::include(request) || tools_.heap.take(bytes, HeapBudget::Use::kCalls)) return true;
   refuse_for_heap(tag);
   return false;
@@ -92,6 +93,7 @@ bool Worker::on_request(const wire::Message& message) {
             return start<Verify>(verify.tag, verify.items);
           },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get); },
+          [&](const wire::In<wire::GetRange>& get) { return on_get_range(get); },
           [&](const wire::Check& check) {
             const Pin* viewed = views_.find(check.offset);
             return viewed != nullptr && start<Check>(check.tag, check, *viewed);
@@ -306,6 +308,12 @@ void Worker::pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& sh
   const wire::In<wire::Replicate> request{{share.route(), tag, copies_of(share.id)}, numbers};
   handling_ = {wire::Replicate::kKind, {}};  // The worker's own message may be long gone.
   start<ReplicateRequest>(tag, request, copies);
+}
+
+bool Worker::on_get_range(const wire::In<wire::GetRange>& get) {
+  if (get.items.size() != 1 || !get.blocks.is_within(Layout(get.items.front().size))) return false;
+  if (RangeRead::suits(tools_.store, get.items.front())) return start<RangeRead>(get.tag, get);
+  return start<Gather>(get.tag, wire::In<wire::Get>{{get.tag, get.verify}, get.items});
 }
 
 bool Worker::on_adopt(const wire::Adopt& adopt) {

@@ -22,6 +22,7 @@
 #include "core/views.h"
 #include "owner/directory.h"
 #include "store/store.h"
+#include "transfer/sum_lists.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -81,6 +82,7 @@ struct WorkerTools {
   CallBookings call_bookings{context, store, transfer};
   Pace pace{context.settings};
   Checks checks{context, store};
+  SumLists sum_lists{};
   jobs::Jobs* jobs = nullptr;
   Guards guards{context, transfer.peers(), transfer.detector()};
 };
@@ -162,6 +164,7 @@ class Worker {
   bool on_renew(const wire::Renew& renew);
   bool on_seal(const wire::In<wire::Seal>& seal);
   void pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share);
+  bool on_get_range(const wire::In<wire::GetRange>& get);
   bool on_adopt(const wire::Adopt& adopt);
   void refuse_for_heap(wire::Tag tag);
   bool on_free(const wire::In<wire::Free>& free);

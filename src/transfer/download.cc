@@ -127,14 +127,18 @@ void Download::audit(std::uint32_t block) {
   want_again(*damaged);
 }
 
-void Download::on_refused(const Want& by, wire::Holds holds, Time asked) {
-  if (holds == wire::Holds::kDelayed) return report({Setback::Kind::kDelayed});
+Download::Setback Download::Setback::of(const Want& want, wire::Holds holds, const Address& holder,
+                                        Time asked) {
+  if (holds == wire::Holds::kDelayed) return {Kind::kDelayed};
   const bool is_useless =
-      by.is_faulty() || holds == wire::Holds::kUnreadable || holds == wire::Holds::kOtherSize;
+      want.is_faulty() || holds == wire::Holds::kUnreadable || holds == wire::Holds::kOtherSize;
   // A holder that has just sent a bad block has dropped its copy for that reason.
-  if (by.mismatches > 0 && holds != wire::Holds::kFreed) holds = wire::Holds::kDamaged;
-  report({is_useless ? Setback::Kind::kUseless : Setback::Kind::kDenied,
-          denial_of(holds, tools_.peers.address(by.peer())), asked});
+  if (want.mismatches > 0 && holds != wire::Holds::kFreed) holds = wire::Holds::kDamaged;
+  return {is_useless ? Kind::kUseless : Kind::kDenied, denial_of(holds, holder), asked};
+}
+
+void Download::on_refused(const Want& by, wire::Holds holds, Time asked) {
+  report(Setback::of(by, holds, tools_.peers.address(by.peer()), asked));
 }
 
 void Download::report(const Setback& setback) {

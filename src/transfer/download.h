@@ -37,6 +37,9 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
       kDelayed,   // Its disk has stalled.
       kUseless,   // It cannot give the right bytes, though it may go on claiming to.
     };
+    // Of a holder that gave this answer to a want's grant.
+    static Setback of(const Want& want, wire::Holds holds, const Address& holder, Time asked);
+
     Kind kind;
     Failure why{};
     Time asked{};

@@ -70,9 +70,22 @@ void Fetcher::monitor_push(const Ref& ref, const Address& pusher, Waiter& waiter
   if (!fetch.holder) rely_on(fetch, fetch.pusher);
 }
 
+void Fetcher::follow(const Ref& ref, Waiter& waiter, Time since) {
+  monitor(ref, waiter, since);
+  waiter.fetch_->is_followed = true;
+  if (waiter.fetch_->holder) waiter.on_turned_to(waiter.fetch_->holder->node());
+}
+
+void Fetcher::tell_followers(Fetch& fetch) {
+  if (!fetch.is_followed) return;
+  for (Waiter& waiter : fetch.waiters)
+    waiter.on_turned_to(fetch.holder ? fetch.holder->node() : kSelf);
+}
+
 void Fetcher::start(Fetch& fetch) {
   fetch.ListHook<Starting>::unlink();
   if (!fetch.holder) return;
+  tell_followers(fetch);
   if (fetch.download && fetch.holder->node() != kSelf) {
     fetch.download->take_from(fetch.holder->node());
   }
@@ -97,10 +110,14 @@ void Fetcher::on_download_changed(Download& download) {
   if (download.is_complete()) return end(fetch, {});
   const std::optional<Download::Setback> setback = download.take_setback();
   if (!setback || !fetch.holder) return;
-  const PeerId holder = fetch.holder->node();
-  if (setback->kind == Download::Setback::Kind::kReleased) return download.take_from(holder);
-  if (setback->kind == Download::Setback::Kind::kDelayed) return on_delay(fetch);
-  on_denial(fetch, holder, *setback);
+  if (setback->kind != Download::Setback::Kind::kReleased) return on_setback(fetch, *setback);
+  download.take_from(fetch.holder->node());
+}
+
+void Fetcher::on_setback(Fetch& fetch, const Download::Setback& setback) {
+  if (!fetch.holder) return;
+  if (setback.kind == Download::Setback::Kind::kDelayed) return on_delay(fetch);
+  on_denial(fetch, fetch.holder->node(), setback);
 }
 
 // If only readers that wait for room are left, the copy's room is given back.

@@ -38,6 +38,8 @@ class Fetcher {
     virtual void on_fetched(const Failure& failure) = 0;
     // Only for a dataset's image: the fetch has turned to this holder. It must not call back.
     virtual void on_holder(PeerId /*holder*/) {}
+    // See follow(). It is kSelf while the fetch has none. This call must not use the Fetcher.
+    virtual void on_turned_to(PeerId /*holder*/) {}
     void stop_waiting();
 
    protected:
@@ -81,6 +83,12 @@ class Fetcher {
   void monitor(const Ref& ref, Waiter& waiter, Time since);
   // The same for a push, whose object is to come from `pusher`.
   void monitor_push(const Ref& ref, const Address& pusher, Waiter& waiter, Time since);
+  // The same for a reader that takes some blocks by itself. It is told each holder that the fetch
+  // relies on, and reports its setbacks with that holder.
+  void follow(const Ref& ref, Waiter& waiter, Time since);
+  void report(const Waiter& waiter, const Download::Setback& setback) {
+    on_setback(*waiter.fetch_, setback);
+  }
   // Asks the holder whether it still has the object, ahead of the next poll.
   void poll_now(const ObjectId& id);
   // Starts the fetches and runs that were asked for since the last call. Those from one holder may
@@ -162,6 +170,7 @@ class Fetcher {
     // The node that is pushing the object. Every search asks it, since the owner may not know of
     // its copy.
     PeerId pusher = kSelf;
+    bool is_followed = false;
     List<Waiter> waiters;
     std::optional<Detector::Watch> holder;
     Ticks polled_at = 0;
@@ -193,6 +202,8 @@ class Fetcher {
   void start(Fetch& fetch);
   void end(Fetch& fetch, const Failure& failure);
   void on_download_changed(Download& download);
+  void on_setback(Fetch& fetch, const Download::Setback& setback);
+  static void tell_followers(Fetch& fetch);
   void on_deserted(Fetch& fetch);
 
   bool is_healthy(PeerId peer) const;

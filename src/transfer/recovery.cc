@@ -56,6 +56,7 @@ void Fetcher::ask(Fetch& fetch, PeerId peer, bool is_unsure) {
 void Fetcher::lose_holder(Fetch& fetch) {
   fetch.holder.reset();
   if (fetch.download) fetch.download->let_holder_go();
+  tell_followers(fetch);
 }
 
 void Fetcher::on_slow(PeerId peer) {
@@ -101,7 +102,7 @@ void Fetcher::forget_claim(Fetch& fetch, PeerId peer, const Receiver::Yield& yie
   if (yield.sound_bytes >= block || (swarm != nullptr && swarm->is_fed())) {
     fetch.recovery->resets = {};
   }
-  const bool was_owed = fetch.download && !yield.is_held_back;
+  const bool was_owed = (fetch.download || fetch.is_followed) && !yield.is_held_back;
   if (!was_owed || !fetch.recovery->resets.count(context_.ticks, yield.stalled_for)) return;
   on_denial(fetch, peer,
             {Download::Setback::Kind::kUseless, detector_.blame(ErrorCode::kObjectLost, peer),
@@ -164,8 +165,8 @@ void Fetcher::on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setb
 void Fetcher::on_delay(Fetch& fetch) {
   const PeerId holder = fetch.holder->node();
   if (recover(fetch) == nullptr) return;
-  fetch.holder.reset();
-  fetch.download->pause();
+  lose_holder(fetch);
+  if (fetch.download) fetch.download->pause();
   fetch.recovery->delayed.push_back(holder);
   fetch.recovery->retry_at = context_.now + context_.length_of(kBriefly);
 }

@@ -69,6 +69,8 @@ class SpillBuffers {
   // The slots are the last Settings::spill_buffer_bytes of `memory`.
   SpillBuffers(const Context& context, Bytes memory, Store& store, SpillFile& file, Leases& leases);
 
+  Bytes bytes_at(Extent block) const { return block.of(memory_); }
+
   void flush();
   bool is_flushed() const { return !changed_ || waiting_.empty(); }
   void tick();

@@ -54,6 +54,7 @@ class Transfer {
   PromotionGate& promotion_gate() { return promotion_gate_; }
   Fetcher& fetcher() { return fetcher_; }
   Questions& questions() { return questions_; }
+  SpillBuffers& spill_buffers() { return spill_buffers_; }
   PushQueues& pushes() { return pushes_; }
   const Peers& peers() const { return peers_; }
   const Detector& detector() const { return detector_; }

@@ -5,7 +5,7 @@
 #include <array>
 #include <cstdint>
 
-#include "base/layout.h"
+#include "base/block_range.h"
 #include "plasmid/ref.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
@@ -135,6 +135,16 @@ struct Get {
   Tag verify = 0;
   std::uint32_t will_adopt = 0;     // Its one object waits for the room that a new primary needs.
   std::uint32_t marks_checked = 0;  // See Got.
+};
+
+// Items: one ref. Answered by Got, whose view is of the whole object unless it says kOnlyBlocks. If
+// the Got has no item, the worker sends a Get instead.
+struct GetRange {
+  static constexpr std::uint32_t kKind = 80;
+  using Item = Ref;
+  Tag tag;
+  Tag verify = 0;
+  BlockRange blocks;
 };
 
 // Asks the node to vouch for this worker's view at `offset`. Answered by Done with one item, whose
@@ -285,7 +295,10 @@ struct Done {
 struct Got {
   static constexpr std::uint32_t kKind = 78;
   static constexpr std::uint64_t kChecked = 1;
-  static std::uint64_t offset_in(const Outcome& outcome) { return outcome.value & ~kChecked; }
+  // These two answer a GetRange: see BlockRange::room().
+  static constexpr std::uint64_t kOnlyBlocks = 2;
+  static constexpr std::uint64_t kWithList = 4;
+  static std::uint64_t offset_in(const Outcome& outcome) { return outcome.value & ~(kGranule - 1); }
   using Item = Outcome;
   Tag tag;
 };
@@ -355,7 +368,7 @@ struct Overview {
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds = Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync,
                            AskPresence, Close, Audit, Locate, Free, Stream, Next, NextFailures,
-                           Widen, Return, Adopt, Throttle, Verify, Check, Renew>;
+                           Widen, Return, Adopt, Throttle, Verify, Check, Renew, GetRange>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners>;

@@ -175,20 +175,32 @@ def _is_object(data: memoryview) -> bool:
 
 def sections_of(data: memoryview) -> list[memoryview]:
     """What join_sections was given: for a value, the pickle and then its buffers."""
-    try:
-        magic, count = _HEADER.unpack_from(data)
-        lengths = struct.unpack_from(f"<{count}Q", data, _HEADER.size) if magic == _MAGIC else ()
-    except struct.error:
-        lengths = ()
-    sections = []
-    end = _HEADER.size + 8 * len(lengths)
-    for length in lengths:
+    return [data[start : start + length] for start, length in places_of(data, len(data))]
+
+
+def header_bytes(head: memoryview, size: int) -> int:
+    """How much places_of() needs of an object of `size` bytes that begins with `head`."""
+    magic, count = _HEADER.unpack_from(head) if len(head) >= _HEADER.size else (None, 0)
+    if magic != _MAGIC or not 0 < 8 * count <= size - _HEADER.size:
+        raise _not_a_value(size)
+    return _HEADER.size + 8 * count
+
+
+def places_of(head: memoryview, size: int) -> list[tuple[int, int]]:
+    """The offset and the length of each of that object's sections."""
+    end = header_bytes(head, size)
+    places = []
+    for length in struct.unpack_from(f"<{(end - _HEADER.size) // 8}Q", head, _HEADER.size):
         start = end + -end % _ALIGNMENT
         end = start + length
-        sections.append(data[start:end])
-    if not sections or end != len(data):
-        raise InvalidArgument(
-            f"these {len(data)} bytes are not a Python value: read them with get(), "
-            "or write them with put_value()"
-        )
-    return sections
+        places.append((start, length))
+    if end != size:
+        raise _not_a_value(size)
+    return places
+
+
+def _not_a_value(size: int) -> InvalidArgument:
+    return InvalidArgument(
+        f"these {size} bytes are not a Python value: read them with get(), "
+        "or write them with put_value()"
+    )

@@ -49,8 +49,9 @@ struct Call {
   std::uint64_t footprint = 0;  // Of all that it needs at once.
   std::uint64_t backlog = 0;    // Of a push.
   std::uint64_t copies = 1;
-  bool is_stream = false;        // A get whose objects are admitted and answered a few at a time.
-  bool must_be_refused = false;  // A Put that came while its node was draining.
+  bool is_stream = false;  // A get whose objects are admitted and answered a few at a time.
+  bool is_of_range = false;
+  bool must_be_refused = false;        // A Put that came while its node was draining.
   std::vector<NodeId> destinations{};  // Of the scatter that an allocation is for.
   Time scatter_start = start;          // For a seal, which is the last step of one.
   Time verify_start = start;           // For a get that repeats another.

@@ -60,6 +60,10 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
     Call& call = begin(Call::Kind::kGet, node, {worker, get->tag});
     if (get->verify != 0) call.verify_start = verified_.at({worker, get->verify});
     on_get(call, get->items);
+  } else if (const auto range = message.as<wire::GetRange>()) {
+    Call& call = begin(Call::Kind::kGet, node, {worker, range->tag});
+    call.is_of_range = true;
+    on_get(call, range->items);
   } else if (const auto stream = message.as<wire::Stream>()) {
     Call& call = begin(Call::Kind::kGet, node, {worker, stream->tag});
     call.is_stream = true;
@@ -177,7 +181,8 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
 void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes) {
   if (call.kind == Call::Kind::kAllocate)
     return verdicts_.judge_allocation(call, outcomes[0].failure);
-  if (call.kind == Call::Kind::kSeal && outcomes.empty()) return;  // A Put that was declined.
+  const bool may_be_declined = call.kind == Call::Kind::kSeal || call.is_of_range;
+  if (may_be_declined && outcomes.empty()) return;
   const bool frees_of_job =
       call.kind == Call::Kind::kFree && call.items[0].object.owner.job != nullptr;
   if (frees_of_job && !outcomes[0].failure) news_.on_freed(call);

@@ -50,6 +50,8 @@ class Client final : public Process {
   void get(const std::vector<Object*>& objects, bool verify = true);
   // Does not verify, and says how many of the objects failed.
   void get_then(const std::vector<Object*>& objects, std::function<void(std::size_t)> on_done);
+  // Some blocks, if the object is large.
+  void get_range(Object& object);
   void stream(const std::vector<Object*>& objects);
   // Whatever it has a view of, if anything.
   void adopt(const OnSaved& on_saved);

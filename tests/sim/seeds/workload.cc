@@ -44,6 +44,9 @@ Workload::Workload(World& world, Machines& machines)
                 if (dice_.one_in(3)) client.throttle(to);
               });
   add_reading(2, [this](Client& /*client*/, const Objects& all) { read_everywhere(all); });
+  add_reading(6, [](Client& client, const Objects& all) {
+    client.get_range(*std::ranges::max(all, {}, [](const Object* each) { return each->ref.size; }));
+  });
   add_reading(2, [this](Client& client, const Objects& all) { free(client, all); });
   add_reading(1, [](Client& client, const Objects& all) { client.locate(of_first_owner(all)); });
   add(4, [this](Client& client) { save(client, false); });

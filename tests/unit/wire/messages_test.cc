@@ -128,6 +128,7 @@ const Table kOfWorkers{
     {76, {16, 20}},   // Holders
     {77, {8, 40}},    // Stats
     {78, {8, 32}},    // Got
+    {80, {24, 72}},   // GetRange
     {100, {16, 72}},  // Stream
     {101, {8, 0}},    // Next
     {104, {8, 0}},    // NextFailures
