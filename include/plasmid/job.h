@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <string>
 
 namespace plasmid {
@@ -25,6 +27,10 @@ struct Job {
   // What it had saved when Client::jobs() listed it. Copies are not counted.
   std::uint64_t objects = 0;
   std::uint64_t bytes = 0;
+  // What it had cost by then, on the nodes that were up: the bytes of its objects that were sent
+  // between nodes, and for how long calls about them had waited, by the reasons of `plasmid top`.
+  std::uint64_t moved_bytes = 0;
+  std::map<std::string, std::chrono::nanoseconds> waited{};
 };
 
 }  // namespace plasmid

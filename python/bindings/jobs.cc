@@ -49,10 +49,13 @@ void end_job(nb::handle store, nb::handle object, Timeout timeout) {
 // A C++ program's label need not be UTF-8.
 nb::tuple fields_of(const Job& job) {
   const nb::bytes label(job.label.data(), job.label.size());
+  nb::dict waited;
+  for (const auto& [reason, time] : job.waited)
+    waited[reason.c_str()] = std::chrono::duration<double>(time).count();
   return nb::make_tuple(static_cast<std::uint64_t>(job.id),
                         label.attr("decode")("utf-8", "backslashreplace"), job.copies,
                         job.quota != 0 ? std::optional(job.quota) : std::nullopt, job.detached,
-                        job.objects, job.bytes);
+                        job.objects, job.bytes, job.moved_bytes, waited);
 }
 
 nb::list fields_of_each(const std::vector<Job>& jobs) {

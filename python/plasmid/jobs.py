@@ -17,7 +17,8 @@ class Job:
     """
 
     __module__ = "plasmid"
-    _FIELDS = ("_job_id", "label", "copies", "quota", "detached", "objects", "bytes")
+    _COUNTS = ("objects", "bytes", "moved_bytes", "waited")
+    _FIELDS = ("_job_id", "label", "copies", "quota", "detached", *_COUNTS)
 
     _job_id: int
     label: str
@@ -32,6 +33,10 @@ class Job:
     """How many it had when Store.jobs listed it."""
     bytes: int
     """Their size, without their further copies."""
+    moved_bytes: int
+    """The bytes of its objects that had been sent between nodes by then."""
+    waited: dict[str, float]
+    """The seconds for which calls about its objects had waited, by reason."""
     _store: "Store | None"
 
     def __init__(self, *fields: object, _store: "Store | None" = None) -> None:

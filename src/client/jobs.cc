@@ -23,13 +23,19 @@ Result<> check_job_label(std::string_view label) {
 }
 
 Job to_job(const wire::JobTotal& total) {
+  std::map<std::string, Duration> waited;
+  for (std::size_t i = 0; i < wire::kReasons.size(); ++i) {
+    if (total.usage.waited_ns[i] > 0) waited.emplace(wire::kReasons[i], total.usage.waited_ns[i]);
+  }
   return {.id = total.job.id,
           .label = std::string(total.job.label_text()),
           .copies = total.job.copies,
           .quota = total.job.quota,
           .detached = total.job.creator == OwnerId{},
           .objects = total.objects,
-          .bytes = total.bytes};
+          .bytes = total.bytes,
+          .moved_bytes = total.usage.sent_bytes,
+          .waited = std::move(waited)};
 }
 
 }  // namespace

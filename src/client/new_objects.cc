@@ -131,7 +131,8 @@ void NewObjects::ask_for_room(std::uint64_t page_size, wire::Tag scatter) {
     sizes.push_back(ref.size);
     if (ref.home != session_.address()) staged_bytes += Layout(ref.size).footprint();
   }
-  call_.send(wire::Allocate{0, page_size, count_staged(), scatter, staged_bytes}, sizes);
+  call_.send(wire::Allocate{0, page_size, count_staged(), scatter, staged_bytes, saving_.job},
+             sizes);
   step_ = Step::kDrafted;
 }
 

@@ -273,6 +273,7 @@ void Core::flush() {
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (flush_transfers() || !answered_.empty() || !jobs_->is_flushed() ||
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
+  tools_.meters.end_round();
   ticker_.run_if(needs_ticks(), now);
 }
 

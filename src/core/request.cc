@@ -27,6 +27,7 @@ void Request::reject_as_full(std::uint64_t needed) {
 Buffer& Request::outbox() { return worker_.outbox(); }
 
 void Request::mark_answered() {
+  meter_.reset();
   on_answered();
   worker_.on_answered(tag_);
 }

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <string>
 
+#include "core/wait_meter.h"
 #include "transfer/transfer.h"
 #include "wire/backlog.h"
 #include "wire/worker_messages.h"
@@ -43,6 +44,10 @@ class Request {
 
   // Counts the request in one of its worker's backlogs, for as long as the request lasts.
   void charge(std::uint64_t& account, std::uint64_t bytes) { share_.emplace(account, bytes); }
+
+  void meter(WaitMeters& all, const wire::Message& message) {
+    meter_ = WaitMeter::start(all, *this, message);
+  }
 
   // The reason to reject the request instead of starting it, if there is one.
   virtual std::optional<Error> objection() const { return std::nullopt; }
@@ -87,6 +92,7 @@ class Request {
 
  private:
   std::optional<wire::BacklogShare> share_;
+  std::unique_ptr<WaitMeter> meter_;
 };
 
 // A request that acts once on all the events of a round, rather than on each.

@@ -9,8 +9,8 @@
 #include "core/long_calls.h"
 #include "core/owner_request.h"
 #include "core/push_request.h"
-#include "core/scatter.h"
 #include "core/range_read.h"
+#include "core/scatter.h"
 #include "core/store_full.h"
 #include "core/stream.h"
 
@@ -70,6 +70,7 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
     return true;
   }
   request.charge(backlog, bytes);
+  request.meter(tools_.meters, handling_);
   request.start();
   return true;
 }
@@ -126,12 +127,7 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::AskPresence& ask) { on_ask_presence(ask); },
           [&](const wire::Close&) { end_owner(); },
           [&](const wire::Audit& request) { transfer.audit(request); },
-          [&](const wire::In<wire::Locate>& locate) {
-            if (locate.items.size() > wire::kMostItems) return false;
-            return locate.route.kind == RefKind::kOfJob
-                       ? start<jobs::LocateCall>(locate.tag, locate)
-                       : start<LocateRequest>(locate.tag, locate);
-          },
+          [&](const wire::In<wire::Locate>& locate) { return on_locate(locate); },
           [&](const wire::In<wire::Free>& free) { return on_free(free); },
       });
 }
@@ -314,6 +310,12 @@ bool Worker::on_get_range(const wire::In<wire::GetRange>& get) {
   if (get.items.size() != 1 || !get.blocks.is_within(Layout(get.items.front().size))) return false;
   if (RangeRead::suits(tools_.store, get.items.front())) return start<RangeRead>(get.tag, get);
   return start<Gather>(get.tag, wire::In<wire::Get>{{get.tag, get.verify}, get.items});
+}
+
+bool Worker::on_locate(const wire::In<wire::Locate>& locate) {
+  if (locate.items.size() > wire::kMostItems) return false;
+  return locate.route.kind == RefKind::kOfJob ? start<jobs::LocateCall>(locate.tag, locate)
+                                              : start<LocateRequest>(locate.tag, locate);
 }
 
 bool Worker::on_adopt(const wire::Adopt& adopt) {

@@ -83,6 +83,7 @@ struct WorkerTools {
   Pace pace{context.settings};
   Checks checks{context, store};
   SumLists sum_lists{};
+  WaitMeters meters{context, transfer.roster().shares()};
   jobs::Jobs* jobs = nullptr;
   Guards guards{context, transfer.peers(), transfer.detector()};
 };
@@ -165,6 +166,7 @@ class Worker {
   bool on_seal(const wire::In<wire::Seal>& seal);
   void pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share);
   bool on_get_range(const wire::In<wire::GetRange>& get);
+  bool on_locate(const wire::In<wire::Locate>& locate);
   bool on_adopt(const wire::Adopt& adopt);
   void refuse_for_heap(wire::Tag tag);
   bool on_free(const wire::In<wire::Free>& free);

@@ -321,7 +321,6 @@ class Store {
   void move(Copy& copy, std::uint64_t to);
   void note_holes_are_joined() { are_holes_joined_ = true; }
   Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
-  // REQUIRES: it is arriving.
   MutableBytes room_of(const Copy& copy) { return copy.storage().extent.of(memory_); }
 
   // Since the last call: the copies evicted, for their owners to be told, and the ranges of the

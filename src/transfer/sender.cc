@@ -126,6 +126,7 @@ Sender::Sent& Sender::send(Outlet& outlet, std::uint8_t stripe, Copy& copy, wire
   copy.mark_sent();
   peers_.send_piece(stripe_to(outlet.peer, stripe), piece, offset);
   sent_bytes_ += piece.length;
+  leases_.shares().count_sent(copy.id.owner, piece.length);
   return sent;
 }
 

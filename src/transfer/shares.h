@@ -14,6 +14,7 @@
 
 #include "base/number_set.h"
 #include "store/copy.h"
+#include "transfer/job_usages.h"
 #include "transfer/roster.h"
 #include "wire/job_calls.h"
 
@@ -75,6 +76,11 @@ class Shares {
   // Every mistyped name of a dataset is a new share. Once there are many that no node has told of,
   // this gives the oldest, to be forgotten.
   std::optional<OwnerId> take_made_up();
+
+  JobUsages& usages() { return usages_; }
+  void count_sent(OwnerId owner, std::uint64_t bytes) {
+    if (const Share* share = find(owner)) usages_.of(share->job.id).sent_bytes += bytes;
+  }
 
   // As far as this node knows. The end of a job frees all its objects.
   bool is_freed(const ObjectId& id) const {
@@ -149,6 +155,7 @@ class Shares {
   Peers& peers_;
   const Roster& roster_;
   StableMap<OwnerId, Share> shares_;
+  JobUsages usages_;
   std::vector<OwnerId> changed_;
   std::deque<OwnerId> of_unknown_founders_;
   std::vector<ObjectId> sought_;

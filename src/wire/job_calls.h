@@ -61,10 +61,25 @@ struct ListJobs {
   Tag tag;
 };
 
+// By WaitReason::Kind, from the first that is a reason.
+inline constexpr std::array<std::string_view, 8> kReasons{"budget",      "link", "relays", "disk",
+                                                          "destination", "room", "holder", "owner"};
+
+struct Usage {
+  std::uint64_t sent_bytes = 0;
+  std::array<std::uint64_t, kReasons.size()> waited_ns{};
+
+  void operator+=(const Usage& more) {
+    sent_bytes += more.sent_bytes;
+    for (std::size_t i = 0; i < waited_ns.size(); ++i) waited_ns[i] += more.waited_ns[i];
+  }
+};
+
 struct JobTotal {
   JobInfo job;
   std::uint64_t objects = 0;
   std::uint64_t bytes = 0;
+  Usage usage{};
 };
 
 // Answers ListJobs. Items: the cluster's living jobs.

@@ -137,6 +137,18 @@ struct ShareTotals {
   Tag tag;
 };
 
+struct JobUsage {
+  JobId job;
+  Usage usage;
+};
+
+// Goes with the ShareTotals of all jobs.
+struct Usages {
+  static constexpr std::uint32_t kKind = 81;
+  using Item = JobUsage;
+  Tag tag;
+};
+
 // Answered by RefPage, but only by a steward that knows all the share's objects.
 struct AskRefs {
   static constexpr std::uint32_t kKind = 310;
@@ -194,7 +206,7 @@ struct AskCommit {
 };
 
 using JobPeerKinds = Kinds<Describe, RecordJobs, RecordFrees, Recorded, AskJob, RollCall, Holdings,
-                           HoldingsNoted, AskShares, ShareTotals, AskRefs, RefPage, ForgetShare,
-                           Seek, Commit, Committed, AskCommit>;
+                           HoldingsNoted, AskShares, ShareTotals, Usages, AskRefs, RefPage,
+                           ForgetShare, Seek, Commit, Committed, AskCommit>;
 
 }  // namespace plasmid::wire

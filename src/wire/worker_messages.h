@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/block_range.h"
+#include "plasmid/job.h"
 #include "plasmid/ref.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
@@ -55,6 +56,7 @@ struct Allocate {
   std::uint64_t staged = 0;  // How many of them are only passing through, to homes elsewhere.
   Tag scatter = 0;           // That they are part of. Done may then blame one of its nodes instead.
   std::uint64_t staged_bytes = 0;  // The room of the `staged` ones.
+  JobId job{};                     // Whose usage the wait counts in.
 };
 
 struct HomeShare {

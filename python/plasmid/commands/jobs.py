@@ -7,8 +7,8 @@ from plasmid import InvalidArgument, Job
 from plasmid._native import format_size
 from plasmid.commands.common import node_parser, utf8
 
-_KEYS = ("id", "label", "copies", "quota", "detached", "objects", "bytes")
-_ROW = "{:16}  {:>10}  {:>10}  {:>6}  {:>10}  {:8}  {}"
+_KEYS = ("id", "label", "copies", "quota", "detached", "objects", "bytes", "moved_bytes", "waited")
+_ROW = "{:16}  {:>10}  {:>10}  {:>10}  {:>6}  {:>10}  {:8}  {}"
 
 
 def jobs(argv: list[str]) -> int:
@@ -44,10 +44,13 @@ def _named(name: str, living: list[Job]) -> Job:
 
 
 def _print_table(living: list[Job]) -> None:
-    print(_ROW.format("JOB", "OBJECTS", "SIZE", "COPIES", "QUOTA", "DETACHED", "LABEL"))
+    print(_ROW.format("JOB", "OBJECTS", "SIZE", "MOVED", "COPIES", "QUOTA", "DETACHED", "LABEL"))
     for job in living:
-        size = format_size(job.bytes)
+        sizes = map(format_size, (job.bytes, job.moved_bytes))
         quota = format_size(job.quota) if job.quota else "-"
         detached = "yes" if job.detached else "no"
         label = job.label if job.label.isprintable() else repr(job.label)
-        print(_ROW.format(job.id, f"{job.objects:,}", size, job.copies, quota, detached, label))
+        print(_ROW.format(job.id, f"{job.objects:,}", *sizes, job.copies, quota, detached, label))
+        longest = sorted(job.waited.items(), key=lambda wait: -wait[1])
+        if waits := [f"{seconds:,.2f} s for {why}" for why, seconds in longest if seconds >= 0.005]:
+            print(f"{'':16}  waited {', '.join(waits)}")

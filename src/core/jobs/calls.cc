@@ -296,6 +296,10 @@ void ListJobsCall::on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>&
   }
 }
 
+void ListJobsCall::on_answer(PeerId from, const wire::In<wire::Usages>& usages) {
+  for (const auto& [job, usage] : usages.items) usages_[{job, from}] = usage;
+}
+
 void ListJobsCall::on_tick() {
   for (const auto& [id, total] : totals_) {
     if (total.is_counted != 0) continue;
@@ -316,6 +320,9 @@ void ListJobsCall::review() {
     if (job == by_job.end()) continue;
     job->second.objects += total.objects;
     job->second.bytes += total.bytes;
+  }
+  for (const auto& [whose, usage] : usages_) {
+    if (const auto job = by_job.find(whose.first); job != by_job.end()) job->second.usage += usage;
   }
   if (by_job.at(kStandingJob).objects == 0) by_job.erase(kStandingJob);
   const auto list = std::views::values(by_job);

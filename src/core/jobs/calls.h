@@ -24,6 +24,7 @@ class Call : public Request {
   virtual void on_answer(PeerId /*from*/, const wire::Freed& /*freed*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Located>& /*located*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& /*totals*/) {}
+  virtual void on_answer(PeerId /*from*/, const wire::In<wire::Usages>& /*usages*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& /*page*/) {}
   // It is not waited for any longer.
   void excuse(PeerId node);
@@ -164,6 +165,7 @@ class ListJobsCall final : public Call {
   void start() override { canvass(cluster_.present()); }
   using Call::on_answer;
   void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
+  void on_answer(PeerId from, const wire::In<wire::Usages>& usages) override;
 
  private:
   void ask(PeerId node) override;
@@ -171,6 +173,7 @@ class ListJobsCall final : public Call {
   void on_tick() override;
 
   std::map<OwnerId, wire::ShareTotal> totals_;
+  std::map<std::pair<JobId, PeerId>, wire::Usage> usages_;  // A node may answer twice.
 };
 
 class ListRefsCall final : public Call {

@@ -179,6 +179,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::HoldingsNoted>& noted) { reports_.on_noted(from, noted); },
       [&](const wire::AskShares& ask) { on_ask_shares(from, ask); },
       [&](const wire::In<wire::ShareTotals>& totals) { on_answer(from, totals); },
+      [&](const wire::In<wire::Usages>& usages) { on_answer(from, usages); },
       [&](const wire::AskRefs& ask) {
         Steward* steward = steward_for(cluster_.shares.learn(ask.share));
         if (steward != nullptr) steward->on_ask_refs(from, ask);
@@ -267,7 +268,16 @@ void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
   }
   for_each_part(totals, wire::kMostShareTotals,
                 [&](auto part) { cluster_.peers.send(from, wire::ShareTotals{ask.tag}, part); });
+  const std::vector<wire::JobUsage> usages =
+      ask.job == JobId{} ? list_usages() : std::vector<wire::JobUsage>();
+  for_each_part(usages, wire::kMostShareTotals,
+                [&](auto part) { cluster_.peers.send(from, wire::Usages{ask.tag}, part); });
   cluster_.peers.send(from, wire::Recorded{ask.tag});
+}
+
+std::vector<wire::JobUsage> Jobs::list_usages() {
+  return cluster_.shares.usages().list(
+      [this](JobId job) { return ledger_.living(job) != nullptr; });
 }
 
 // A node that is not running has no copy to drop, and knows of no job.
@@ -381,6 +391,7 @@ void Jobs::tick() {
 }
 
 void Jobs::flush() {
+  if (cluster_.shares.usages().is_crowded()) list_usages();
   apply_ends();
   for (const OwnerId id : std::exchange(resigning_, {})) resign(id);
   while (const auto made_up = cluster_.shares.take_made_up()) {

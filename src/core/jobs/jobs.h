@@ -63,6 +63,7 @@ class Jobs {
   bool on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees);
   bool on_roll_call(PeerId from, const wire::RollCall& call);
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
+  std::vector<wire::JobUsage> list_usages();
   void on_ask_shares(PeerId from, const wire::AskShares& ask);
   void on_demote(const wire::In<wire::Demote>& demote);
   void tell_of(JobId job, PeerId node);

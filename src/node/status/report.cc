@@ -17,9 +17,7 @@ constexpr std::size_t kMostListed = 16;
 constexpr std::size_t kMostWorkers = 256;  // Enough to give a name to each owner.
 constexpr std::size_t kMostRequestsOfWorker = 64;
 
-// By WaitReason::Kind, from the first that is a reason.
-constexpr std::array<std::string_view, 8> kReasons{"budget",      "link", "relays", "disk",
-                                                   "destination", "room", "holder", "owner"};
+using wire::kReasons;
 static_assert(kReasons.size() == static_cast<std::size_t>(WaitReason::Kind::kOwner));
 
 template <class T, class Measure>

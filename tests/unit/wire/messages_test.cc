@@ -114,7 +114,7 @@ const Table kOfOwners{
 
 const Table kOfWorkers{
     {64, {80, 1}},    // Welcome
-    {65, {40, 8}},    // Allocate
+    {65, {48, 8}},    // Allocate
     {66, {8, 72}},    // Seal
     {67, {24, 72}},   // Get
     {68, {0, 8}},     // Release
@@ -151,7 +151,7 @@ const Table kOfWorkers{
     {240, {192, 0}},  // MakeJob
     {241, {16, 0}},   // EndJob
     {242, {8, 0}},    // ListJobs
-    {243, {8, 200}},  // JobList
+    {243, {8, 272}},  // JobList
     {244, {32, 0}},   // ListRefs
     {245, {24, 72}},  // RefList
     {246, {32, 0}},   // AskShare
@@ -186,6 +186,7 @@ const Table kOfJobs{
     {307, {24, 8}},   // HoldingsNoted
     {308, {16, 0}},   // AskShares
     {309, {8, 64}},   // ShareTotals
+    {81, {8, 80}},    // Usages
     {310, {48, 0}},   // AskRefs
     {311, {32, 72}},  // RefPage
     {312, {8, 0}},    // ForgetShare
