@@ -39,5 +39,5 @@ Three interleaved runs, on three cores of a busy machine:
 - [Hundreds of gathers that fail together](bugs/client-a-million-errors-take-time.md) were still late. That time is the node's.
 
 ## Wrong guesses
-- A new thread for each pickling would be cheap enough, so no pool at all would be left. It took `put_value` of a small value from 101 to 153 µs up to 742 to 904 µs (commit THREADCOMMIT). With threads that linger for 50 ms, it takes 127 to 140 µs.
+- A new thread for each pickling would be cheap enough, so no pool at all would be left. It took `put_value` of a small value from 101 to 153 µs up to 742 to 904 µs (commit 5d854008). With threads that linger for 50 ms, it takes 127 to 140 µs.
 - The code would shrink. The Python did, by about 450 lines, but the C++ grew by about 900.
