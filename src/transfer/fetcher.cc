@@ -259,12 +259,13 @@ void Fetcher::tick() {
 void Fetcher::on_referral(PeerId peer, const wire::Referral& referral) {
   Fetch* fetch = find_or_split(referral.object);
   if (!is_downloading(referral.object) || !fetch->download->take_referral()) return;
-  if (fetch->recovery || fetch->holder->node() != peer) return;
+  if (!fetch->holder || fetch->holder->node() != peer) return;
+  if (fetch->recovery && !fetch->recovery->barred.empty()) return;
+  // A swamped holder stalls, which starts searches. It has now answered, and needs this most.
+  fetch->recovery.reset();
   fetch->download->go_alone();
   const PeerId relay = peers_.id_of(referral.relay);
-  if (!Layout(fetch->ref.size).is_small() || !is_healthy(relay)) {
-    return fetch->download->take_from(peer);
-  }
+  if (!Layout(fetch->ref.size).is_small() || !is_healthy(relay)) return rely_on(*fetch, peer);
   recovery_of(*fetch).referrer.emplace(detector_, Party{peer});
   rely_on(*fetch, relay);
 }
