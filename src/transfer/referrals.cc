@@ -3,7 +3,9 @@
 namespace plasmid {
 namespace {
 
-constexpr std::uint32_t kReadersForRelay = 32;  // So that no relay is swamped in turn.
+// One reader in this many is served here and becomes the new relay, so that no relay is swamped in
+// turn. A reader that was only referred may not have the object yet.
+constexpr std::uint32_t kReadersForRelay = 64;
 constexpr std::size_t kMostDemands = 65536;
 
 }  // namespace
@@ -20,9 +22,7 @@ std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy, std:
   if (demand->relay == kSelf) demand->relay = reader;
   const PeerId relay = demand->relay;
   if (!is_swamped || relay == reader || detector_.is_suspect(relay)) return std::nullopt;
-  if (demand->requests % kReadersForRelay == 0) demand->next_relay = reader;
-  if (++demand->requests % kReadersForRelay == 0) demand->relay = demand->next_relay;
-  return relay;
+  return ++demand->requests % kReadersForRelay == 0 ? std::nullopt : std::optional(relay);
 }
 
 Referrals::Demand* Referrals::note_request(const ObjectId& id) {

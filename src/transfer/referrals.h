@@ -33,7 +33,6 @@ class Referrals {
  private:
   struct Demand {
     PeerId relay = kSelf;
-    PeerId next_relay = kSelf;  // The first that was referred to `relay`.
     std::uint32_t requests = 0;
     Ticks last_request = 0;
   };
