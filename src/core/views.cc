@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "core/worker.h"
+#include "store/warming.h"
 
 namespace plasmid {
 namespace {
@@ -72,7 +73,15 @@ std::uint64_t Views::add(Pin copy) {
 }
 
 bool Views::release(std::span<const std::uint64_t> offsets) {
-  for (const std::uint64_t offset : offsets) {
+  const auto warm = [&table = tables_.back()](std::span<const std::uint64_t> next) {
+    for (const std::uint64_t offset : next.first(std::min(next.size(), kWarmedAtOnce))) {
+      const Viewed* viewed = find_in(table, offset);
+      if (viewed != nullptr && viewed->copy) prefetch_all(*viewed->copy);
+    }
+  };
+  for (std::size_t index = 0; index < offsets.size(); ++index) {
+    if (index % kWarmedAtOnce == 0) warm(offsets.subspan(index));
+    const std::uint64_t offset = offsets[index];
     Table& table = table_for(offset);
     const auto found = table.find(offset);
     if (found == table.end()) return false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/warming.h"
 #include "transfer/shares.h"
 
 namespace plasmid {
@@ -15,6 +16,12 @@ constexpr std::size_t kMostOrphaned = 65'536;
 
 // Whether the owner must record it. A pushed copy needs no record to stay, or to learn of its free.
 bool is_kept(const Copy& copy) { return copy.primary || (copy.retained && !copy.was_pushed()); }
+
+void warm(const Store& store, OwnerId owner, std::span<const wire::Reported> changes,
+          std::size_t index) {
+  warm_copies(store, index, changes.size(),
+              [&](std::size_t at) { return ObjectId{owner, changes[at].number}; });
+}
 
 }  // namespace
 
@@ -184,7 +191,8 @@ void Leases::start_round(Lease& lease) {
   const std::size_t count = std::min(lease.changes.size(), wire::kMostItems);
   const auto changes = std::span(lease.changes).last(count);
   bool has_pushed = false;
-  for (auto& [number, change] : changes) {
+  for (std::size_t index = 0; auto& [number, change] : changes) {
+    warm(store_, lease.owner, changes, index++);
     const Copy* copy = store_.find({lease.owner, number});
     has_pushed = has_pushed || (copy != nullptr && copy->was_pushed());
     const bool damaged = change == wire::Change::kDamaged || change == wire::Change::kReplaced;
@@ -273,7 +281,8 @@ void Leases::wake_waiters(Lease& lease) {
 }
 
 void Leases::finish_round(Lease& lease, bool renews) {
-  for (const auto& [number, change] : lease.round->changes) {
+  for (std::size_t index = 0; const auto& [number, change] : lease.round->changes) {
+    warm(store_, lease.owner, lease.round->changes, index++);
     if (!wire::is_sound(change) && change != wire::Change::kGone) lease.damaged.erase(number);
     const bool held = wire::is_sound(change) || change == wire::Change::kUnreadable;
     Copy* copy = held ? store_.find({lease.owner, number}) : nullptr;
