@@ -5,16 +5,14 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A short cut just after a node's quick restart fails calls to it](transfer-short-cut-just-after-a-restart.md)
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
-- [`create` raises StoreFull where a put fits, if under a page is to spare and the room is in two pieces](client-tight-draft-gets-no-compaction.md)
 - [A node that guards over 128 holders hears late of a cut that only it has](owners-many-holders-hide-a-partial-cut.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
-- [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
-- [At the spill limit, a dataset's primary can split the room to read a spilled object back](datasets-primary-splits-the-headroom.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
@@ -23,7 +21,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
 - [With stripes, a destination that TCP disfavours can briefly fall behind the others](pushes-stripes-skew-shares.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
-- [In a tight cgroup, a few detached puts raise `StoreFull` while a dataset of many files is put](store-dataset-put-fails-detached-puts.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
@@ -43,6 +40,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
+- [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A dataset's call can fail falsely on a slow link or behind overlapping cuts](datasets-own-clock-gives-false-errors.md)
 - [A dataset's put that `close()` failed went on, and stayed for good](datasets-closed-put-stayed.md)
 - [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
@@ -99,6 +97,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A short pause of one rack left both primaries of a dataset in the other for good](datasets-primaries-stayed-in-one-rack.md)
 - [Primaries of datasets took the room that readers need, so gets raised `StoreFull` for good](datasets-primaries-took-the-readers-room.md)
 - [Stopping a node just after its drain failed opens of its datasets with `ObjectLost`](datasets-primary-moved-past-a-census.md)
+- [At the spill limit, a dataset's primary can split the room to read a spilled object back](datasets-primary-splits-the-headroom.md)
 - [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
 - [After a holder's crash, a reader's cached datasets filled its store for good](datasets-promoted-copies-filled-a-reader.md)
 - [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)
@@ -297,8 +296,8 @@ with which an independent review first showed the bug. The README's [known issue
 ## Memory
 - [The kernel killed the node when a job in its cgroup overran](node-killed-for-a-neighbour.md)
 - [Nodes ran their cgroup out of memory as they started](node-start-overran-its-cgroup.md)
-- [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)
+- [In a tight cgroup, a few detached puts raise `StoreFull` while a dataset of many files is put](store-dataset-put-fails-detached-puts.md)
 - [A dataset's removal took memory that workers, or a dataset that was loading, already had](store-removal-took-memory-that-was-gone.md)
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [An adoption raised StoreFull at once where a put would have waited](store-adoption-did-not-wait.md)
@@ -436,6 +435,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather whose objects had all failed waited for heap](transfer-failed-gather-waited-for-heap.md)
 
 ## The client and Python
+- [A call sleeps for 50 ms though its reply has come](client-spin-misses-its-reply.md)
 - [A slice stored its whole table, and some arrays were copied for each reader](client-slices-and-foreign-arrays.md)
 - [A dropped connection that owned nothing was never closed](client-dropped-connections.md)
 - [An array that outlived its draft wrote into the next object](client-array-outlived-its-draft.md)
@@ -512,6 +512,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A slowly read stream raised an error only after the views that it already had](client-stream-error-waits-behind-views.md)
 - [A stream that began while its node was paused could fail for ever](client-stream-on-a-clogged-connection-never-recovered.md)
 - [A program that used `asyncio` calls could crash or hang at its exit](client-thread-started-across-the-exit.md)
+- [`create` raises StoreFull where a put fits, if under a page is to spare and the room is in two pieces](client-tight-draft-gets-no-compaction.md)
 - [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
 - [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)
 - [`get_value` gave other bytes for a class that rebuilds itself from a buffer's exporter](client-value-was-rebuilt-from-the-whole-object.md)

@@ -1,5 +1,5 @@
 # Under cgroup version 1, cached inodes count against a node's heap
-Status: fixed.
+Status: open.
 Reproducer: none; an independent review of the heap's budget found it.
 
 **How it showed.** Another process in the node's cgroup made 90,000 files on a disk and ended. The node then raised `StoreFull` after 55,000 objects, with a limit that should hold 400,000. Nothing is lost.
@@ -15,4 +15,4 @@ Now that [the node is the OOM killer's last choice](../oom-killer.md), subtracti
 
 **Cost.** None.
 
-**Later fix.** [The heap has a fixed size](../heap.md), so nothing that a neighbour caches after the start counts. The test passes under version 1. Inodes that are cached before the start still lower the default size.
+**Later fix, in part.** A node that is given `--heap` [commits it at its start](../heap.md), and the test then passes under version 1. Without `--heap` the bug stays. To ignore the cgroup there was built, and the test once lost its node, presumably to inodes that were not yet written.

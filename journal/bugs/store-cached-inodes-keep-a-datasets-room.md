@@ -17,4 +17,4 @@ No fix was built. One idea is to wait only if the heap has grown since the datas
 
 **Test.** `test_a_freed_dataset_gives_its_room_back_beside_cached_inodes`. It showed the bug in 21 of 24 runs.
 
-**Later fix.** [The heap has a fixed size](../heap.md) and cannot borrow a dataset's memory, so a removal waits for nothing. If a neighbour has taken that memory, the kernel kills [the neighbour](../oom-killer.md).
+**Later fix.** [The heap has a fixed size](../heap.md) and cannot borrow a dataset's memory, so a removal waits for nothing. What the files need less than their room gave up is committed to the store again at once, so no neighbour can take it either.
