@@ -25,8 +25,11 @@ Only the last of each pair was built.
 | A worker is killed | 2.67 | 4.18 |
 | A machine is killed | 16.9 | 19.0 |
 
-That is 0.54 of Ray's time, and the goal is 0.5. The science alone takes 6.8 s of CPU in one process, or 1.1 s on six workers. The rest has not been profiled.
+That is 0.54 of Ray's time, and the goal is 0.5. The science alone takes 6.8 s of CPU in one process, or 1.1 s on six workers.
 Every run gave the right calls and left nothing in the stores.
+
+Three later pairs of runs took 2.05, 1.90 and 1.96 s, against 3.58, 3.64 and 3.43 s: 0.55. In one timed run of 2.10 s, the processes together spent 7.4 s on science, 2.0 s saving results with their second copies, and 1.1 s reading arguments.
+Pickling 2,499 values was 0.4 s of the saving. So the goal needs about a third less time in the store, or saving that overlaps the next task. Saving each part of 170 KB by itself, to spare the copy into a batch, was slower: 2.32, 2.31 and 2.52 s.
 
 On two busy cores, a task with one small argument and two copies of its result takes 0.6 ms. Saving 100,000 small parts takes 1.4 s, and reading them 0.7 s. Looking for refs in a list of a million numbers takes 0.3 s.
 
