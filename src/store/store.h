@@ -10,8 +10,7 @@
 //     any other that is visible   cache        cache                    gone
 //     the rest                    gone
 //
-// The memory of a cache copy can be taken at once, least recently used first. That of an idle copy
-// can be had only by spilling it.
+// A cache copy's memory can be taken at once. That of an idle copy can be had only by spilling it.
 #pragma once
 
 #include <algorithm>
