@@ -1,6 +1,6 @@
 # The main job also runs on separate machines, started by any launcher
 
-2027-01-04, revisited on 2027-01-05. **Stands.**
+2027-01-04, revisited on 2027-01-05 and 2027-01-08. **Stands.**
 
 **The job has never run on 600 machines.** The most is 256 virtual machines, where one run took 1.37 times the [wire limit](README.md#terms) and showed [a flaw in the swarm](#dead-ends-at-the-source). With that fixed, three full runs on 254 machines took 1.12, 1.11 and 1.12.
 
@@ -90,7 +90,7 @@ On 30 machines the fix changes nothing, as expected: 1.15, 1.17 and 1.16 at e5de
 ### What is not known
 **Extrapolated, not measured:** on 600 machines we expect about 1.15 times the wire limit. That rests on three full runs on 254 machines at 200 Mbit/s, a fiftieth of the lab's rate.
 
-We have never run 3 GB to 500 real nodes, 2 million arguments of the real sizes, or the default `--timeout` while 600 machines all dial each other for the first time.
+We have never run 3 GB to 500 real nodes, or the default `--timeout` while 600 machines all dial each other for the first time.
 
 ## The question for version 2
 On one machine, 600 nodes share 32 cores, so a slow or failed run cannot be told from a starved one. With a core for each node, do 600 nodes finish the lab's 2 million arguments with no false error? And what does a wave of a tenth of the machines cost them?
@@ -98,6 +98,38 @@ On one machine, 600 nodes share 32 cores, so a slow or failed run cannot be told
 That takes 600 cores. We use 100 machines with six nodes each, so that a tenth is ten whole machines. Ten small machines first show that the build starts there and that a victim can cut itself off.
 
 The first runs showed [a congested node](congestion.md), which one machine can only imitate. So a second set of machines is to show whether the fix holds where the fault was found.
+
+### The answer
+**The job finished with no error in all 11 runs. A wave failed no task in five of six runs after the fix, and failed 4 of 450 tasks in the sixth.** No byte was wrong in any run.
+
+The machines were virtual, with 6 cores each, and their traffic went through tunnels that use those cores. On the second set, the host stole 21% of the median machine's time, and 61% of the worst one's. So a node had less than a core.
+On the first set, bare TCP took 9.0 s on the median machine, and 10.3 s on the last, to send 1.5 GB from each to all others. A machine sends as much in arguments of the lab's sizes, in two steps, with the index on top.
+
+| The job: 500 tasks, 2 million arguments | Seconds at 4c9226b7 | Seconds at 8907509f, on other machines |
+|---|---|---|
+| `crumbs` | 8.9, 12.6, 8.8 | 9.7, 7.7, 7.1 |
+| The lab's sizes (75 GB) and a 300 MB index | 29.5 | |
+| The same, encrypted | 30.8 | 22.8, 24.2, 24.7 |
+
+The slowest producer sets the time. At 8907509f the median one ended after 17 s, and the last gather came 0.01 s after the last scatter. Nodes and workers used about two fifths of the machines' busy time when encrypted, and a quarter otherwise.
+
+The waves are `plasmid bench wave --scale 0.33 --arguments 4000`, with arguments of the lab's sizes. Ten machines go, and 450 tasks survive.
+
+| Commit | Wave | Wait in seconds, and the calm run's | Later reads, likewise | Tasks that failed |
+|---|---|---|---|---|
+| 4c9226b7 | Silent | 91.8, 25.4 | 7.6, 13.3 | **438** |
+| | With notice | 16.7, 97.8 | 5.5, 13.5 | 0, but **297 in the calm run** |
+| 8907509f | Silent | 10.3, 15.4 | 5.5, 6.5 | 0 |
+| | | 9.7, 9.6 | 5.4, 6.5 | 0 |
+| | | 7.8, 10.7 | 4.3, 5.7 | 0 |
+| | With notice | 16.0, 13.5 | 7.3, 6.6 | 0 |
+| | | 23.4, 11.5 | 8.7, 6.4 | **4**, for 11 objects |
+| | | 13.0, 9.1 | 4.6, 6.5 | 0 |
+
+- A silent wave cost nothing that these runs can show. Its ratios are under 1 probably because a tenth of the readers go too.
+- A wave with notice took 1.19, 2.03 and 1.44 times as long as a calm run, so it misses the goal of 1.3. A draining machine sends all that it holds while it also serves its readers.
+- **The four failures are not traced.** The first was `ObjectLost` about a living holder that was no victim: "the connection to it keeps breaking". The benchmark did not say which reader saw it, and the other errors were not kept.
+- Much else changed between the two commits, and so did the machines. These runs alone do not show which change ended the collapse.
 
 ## Wrong guesses
 - **That a straggler's place on the rings starves it.** Giving prompt neighbours a larger share was meant to cure that, and did not.

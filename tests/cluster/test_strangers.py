@@ -235,7 +235,7 @@ def message(kind: int, *words: int) -> bytes:
 
 
 def allocate(tag: int, page_size: int = 0) -> bytes:
-    return message(ALLOCATE, tag, page_size, 0, 0, 0, MIB)
+    return message(ALLOCATE, tag, page_size, 0, 0, 0, 0, MIB)
 
 
 def raw_worker(node) -> socket.socket:

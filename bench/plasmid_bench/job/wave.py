@@ -20,6 +20,7 @@ from plasmid_bench.workers import Worker, answers, ask_all, sleep_until, start_t
 
 STRIKE_SECONDS = 0.5
 _LARGEST_BATCH = 4000
+_ERRORS_SHOWN = 10
 
 
 @dataclass(frozen=True)
@@ -121,7 +122,7 @@ class Task:
             if isinstance(result, memoryview) and not noise.matches(result, position, size):
                 raise BenchError("an object is not what was put")
         errors = [result for result, *_ in held if not isinstance(result, memoryview)]
-        return len(errors), repr(errors[0]) if errors else ""
+        return len(errors), f"on {self._store.node}, {errors[0]!r}" if errors else ""
 
     def _get(self, refs: list[plasmid.Ref], moment: float) -> tuple[list, float]:
         sleep_until(moment)
@@ -179,8 +180,9 @@ def figures_of(
     waits: Sequence[float], late_waits: Sequence[float], errors: Sequence[tuple[int, str]]
 ) -> dict[str, float]:
     """Each argument has an entry for every surviving task."""
-    if failed := [first for count, first in errors if count]:
-        progress(f"  the first error: {failed[0]}")
+    failed = [first for count, first in errors if count]
+    for first in failed[:_ERRORS_SHOWN]:
+        progress(f"  a task failed {first}")
     return {
         "wait_seconds": max(waits),
         "wait_p50_seconds": float(np.median(waits)),
