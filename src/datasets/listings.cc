@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "transfer/shares.h"
+
 namespace plasmid::datasets {
 namespace {
 
@@ -79,9 +81,13 @@ std::size_t Dataset::send_copy(const Address& to, wire::Tag tag) const {
 void Listings::send_page(const Address& to, const wire::ListDatasets& request) {
   const std::uint64_t most =
       take_heap(std::clamp<std::uint64_t>(request.most_bytes, 1, kLargestPage));
+  const Shares& shares = site_.core().transfer().roster().shares();
   auto next = request.has_after != 0 ? datasets_.upper_bound(request.after) : datasets_.begin();
   for (std::uint64_t sent = 0; next != datasets_.end() && sent < most; ++next) {
-    if (next->second->is_visible()) sent += next->second->send_copy(to, request.tag);
+    const auto& [key, dataset] = *next;
+    // Its put may succeed without it, and it is then dropped though the dataset lives.
+    if (!key.is_path() && shares.is_provisional(wire::named_by(key).id())) continue;
+    if (dataset->is_visible()) sent += dataset->send_copy(to, request.tag);
   }
   site_.send(to, wire::DatasetList{request.tag, next != datasets_.end() ? 1U : 0U});
 }

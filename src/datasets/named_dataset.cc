@@ -34,6 +34,7 @@ void NamedDataset::advance() {
       shares().learn(named_.share);
       site_.core().publish(image_->copy());
     }
+    if (!waiters_.empty()) shares().commit(named_.id());  // Only a put that is over gives a name.
     serve_waiters();
     meet_orders();
   } else if (is_wanted()) {

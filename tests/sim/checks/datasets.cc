@@ -217,11 +217,13 @@ void DatasetChecks::judge_drained(NodeId node, Time began) {
   for (const DatasetRecord& dataset : records_) {
     const auto here = dataset.holders.find(node);
     if (!dataset.is_live() || here == dataset.holders.end()) continue;
-    if (here->second.since > began || here->second.images == 0 || dataset.saved > began) continue;
+    if (here->second.images == 0) continue;
+    // One that was read or put during the drain needs only to have been somewhere else too.
+    const bool is_late = here->second.since > began || dataset.saved > began;
     const auto counts = [&](NodeId other, const Holder& at) {
       return other != node && at.until >= began;
     };
-    if (dataset.count_holders(counts) >= dataset.key.copies) continue;
+    if (dataset.count_holders(counts) >= (is_late ? 1U : dataset.key.copies)) continue;
     run_.violate("10d drained", "n{} is said to be drained, and {} lacks copies", node,
                  dataset.name);
   }

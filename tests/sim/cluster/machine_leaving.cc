@@ -6,7 +6,10 @@ namespace plasmid::sim {
 void Machine::terminate(Duration notice, std::function<void()> on_exit) {
   check(!run_.scenario.has_finite_cores(), "only whole rounds flush a departure");
   workers_leave_ = run_.now() + notice;
-  on_exit_ = std::move(on_exit);
+  on_exit_ = [this, began = run_.now(), then = std::move(on_exit)] {
+    if (has_drained()) world_.datasets.judge_drained(id_, began);
+    then();
+  };
   core_.set_time(run_.now());
   departure_.emplace(core_, run_.scenario.grace());
   world_.primaries.take(id_, core_.store(), true);

@@ -39,6 +39,17 @@ TEST_F(UnfinishedPuts, LeaveNothingIfTheirNodeRestarts) {
   EXPECT_TRUE(cluster_.pass_until(kTimeout, [&] { return is_empty(cluster_, {0, 1, 2}); }));
 }
 
+TEST_F(UnfinishedPuts, HaveOnlyTheirFirstCopyListed) {
+  cluster_[0].is_paused = true;
+  cluster_[1].say(wire::ListDatasets{1000});
+  std::vector<Kept<wire::DatasetList>> parts;
+  ASSERT_TRUE(cluster_.pass_until(kTimeout, [&] {
+    parts = cluster_[1].take_parts();
+    return !parts.empty();
+  }));
+  EXPECT_THAT(parts.front().items, IsEmpty());
+}
+
 TEST_F(UnfinishedPuts, GoOnAfterALongPauseOfTheirNode) {
   cluster_[0].is_paused = true;
   cluster_.pass(3 * kTimeout);
