@@ -77,8 +77,12 @@ std::vector<PeerId> OwnerPulse::askers() const {
 
 void OwnerPulse::tick() {
   const Ticks now = tools_.context.ticks;
-  if (is_late_by(kBriefly)) tools_.transfer.roster().membership().note_silent_owner();
-  if (is_late_by(1)) {
+  membership::Membership& membership = tools_.transfer.roster().membership();
+  // A node that waits long for a core may not yet have sent the ping, or read the pong.
+  const bool may_be_own_delay = membership.is_behind() && membership.is_large() &&
+                                tools_.context.tick_at(pinged_at_) + kAskAfter > now;
+  if (is_late_by(kBriefly) && !may_be_own_delay) membership.note_silent_owner();
+  if (is_late_by(1) && !may_be_own_delay) {
     silent_at_ = tools_.context.now;
     for (const auto& [link, sent] : std::exchange(untold_, {})) {
       tools_.transfer.peers().send(link, wire::OwnerSilent{sent, id_});

@@ -57,9 +57,12 @@ Detector::Record& Detector::start_probing(const Party& party, Time since) {
     watched_.push_back(record);
     ++parties_;
     record.is_buried = party.owner && roster_.has_ended(party.node, *party.owner);
-    const bool is_behind = since <= context_.now - context_.length_of(1);
-    if (is_behind || node.absent_since != kNever) probe_now(party);
+    if (node.absent_since != kNever) probe_now(party);
   }
+  // A call that has already had some of its time cannot spare the ticks before a first ping.
+  const bool is_unasked = !record.is_pinged() && record.answered_at == Time::min();
+  if (is_unasked && since <= context_.now - context_.length_of(1) && !is_rationing())
+    probe_now(party);
   return record;
 }
 
@@ -117,10 +120,13 @@ bool Detector::is_prompt(PeerId node) const {
          known->prompt_proof > context_.now - context_.length_of(kProbeAfter + 1);
 }
 
-// A proof is a round trip old when it comes, and the next one takes another.
+// A proof is a round trip old when it comes, and the next one takes another. The probe link must
+// have had its chance, or a block that is only slow would be cut off again and again.
 bool Detector::has_gone_quiet(PeerId node) const {
   const Node* known = find_node(node);
-  return known != nullptr && overdue(known->record) > kAskAfter + (2 * known->round_trip);
+  if (known == nullptr || roster_.membership().is_congested(peers_.address(node))) return false;
+  const Ticks for_probe_link = roster_.membership().is_large() ? kBriefly : 0;
+  return overdue(known->record) > kAskAfter + for_probe_link + (2 * known->round_trip);
 }
 
 bool Detector::is_unreachable(PeerId node) const {
