@@ -152,6 +152,17 @@ bool Spiller::make_room(std::uint64_t bytes) {
   return (!entries_.empty() || file_.is_erasing()) && !failed_;  // Erasing makes room in the file.
 }
 
+// A put may take the headroom while the disk has room. What is in the way is then written at once,
+// and not only when a reader needs it, since others may fill the disk meanwhile.
+void Spiller::flush() {
+  release(store_.take_freed_spill_ranges());
+  const std::uint64_t staying =
+      store_.idle_bytes() - std::min(store_.idle_bytes(), store_.staged_bytes());
+  const std::uint64_t left = store_.capacity() - staying;
+  if (largest() <= left || !entries_.empty() || failed_ || now_ < clear_headroom_at_) return;
+  if (!make_room(largest() - left)) clear_headroom_at_ = now_ + kRestAfterFailure;
+}
+
 // A request may lack only the room that is kept because the disk has failed, and no spill will show
 // that it has recovered. So as many zeros are written as the disk would later have to take. Fewer
 // might fit on a disk that is nearly full.

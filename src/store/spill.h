@@ -150,8 +150,8 @@ class Spiller {
   }
   bool is_failing() const { return failed_; }
 
-  // Gives back the ranges of objects that have gone.
-  void flush() { release(store_.take_freed_spill_ranges()); }
+  // Gives back the ranges of objects that have gone, and spills what has taken the headroom.
+  void flush();
 
  private:
   struct Entry {
@@ -178,6 +178,7 @@ class Spiller {
   std::map<std::uint64_t, std::uint64_t> lengths_;  // How many objects in the file have each.
   bool failed_ = false;  // Whether the last write failed. A trial counts only as a whole.
   Time rested_at_ = Time::min();
+  Time clear_headroom_at_ = Time::min();
 };
 
 enum class Restored : std::uint8_t { kIntact, kDamaged, kUnreadable };
