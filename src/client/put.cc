@@ -148,7 +148,9 @@ class BatchWriter {
     const bool is_local = shares.size() == 1 && shares[0].home == session_.address();
     const bool is_one_batch =
         homes_.size() == 1 || (homes_.size() <= kMostInBatch && shares[0].bytes <= largest_batch());
-    if (!is_local || !is_one_batch || saving_.copies > 1) watch_.send(scatter, shares);
+    // Even a job's single puts take part, so that jobs which fill a store with them are found out.
+    const bool is_of_job = saving_.is_in_job() && saving_.job != kStandingJob;
+    if (!is_local || !is_one_batch || saving_.copies > 1 || is_of_job) watch_.send(scatter, shares);
   }
 
   std::uint64_t largest_batch() const { return std::min(kLargestBatch, reserve_ / 8); }

@@ -10,7 +10,7 @@ namespace {
 // node then has no room, the call begins again. It waits longer for a node that has answered
 // before, or if it has further copies, since a refusal of those does not start it again.
 constexpr Duration kLongestWaitForAnswer = std::chrono::milliseconds(250);
-constexpr std::size_t kMostNodesForCopies = 64;
+constexpr std::size_t kMostFurtherNodes = 64;
 constexpr std::uint64_t kSlices = 128;
 
 struct CopyTaker {
@@ -48,7 +48,10 @@ struct CopySource {
 
 CallBooking::CallBooking(CallBookings& all, Caller& caller, const wire::Book& whole,
                          std::span<const wire::HomeShare> shares)
-    : all_(all), caller_(caller), whole_(whole) {
+    : all_(all),
+      caller_(caller),
+      whole_(whole),
+      tell_at_(all.context_.now + all.context_.settings.full_timeout / 64) {
   all_.waiting_.emplace(whole_.call, this);
   parts_.try_emplace(kSelf);
   for (const wire::HomeShare& share : shares | std::views::take(wire::kMostNodes)) {
@@ -65,9 +68,25 @@ CallBooking::~CallBooking() {
 
 void CallBooking::tick() {
   if (has_begun_) return;
+  tell_of_long_wait();
   for (auto& [peer, part] : parts_) {
     const bool is_absent = all_.transfer_.roster().is_absent(all_.transfer_.peers().address(peer));
     if (part.state == Part::State::kUnasked && (peer == kSelf || !is_absent)) ask(peer, part);
+  }
+}
+
+// Jobs may each wait at a different node for room that the others hold. So a call that has waited
+// for a while asks further nodes for no bytes, which shows them that its tenant is stuck.
+void CallBooking::tell_of_long_wait() {
+  const Context& context = all_.context_;
+  if (context.now < tell_at_) return;
+  tell_at_ = kNever;
+  const auto first_of_tenant = std::ranges::find(
+      all_.waiting_, whole_.tenant, [](const auto& entry) { return entry.second->whole_.tenant; });
+  if (first_of_tenant->second != this) return;
+  const Ring& ring = all_.transfer_.roster().ring();
+  for (const Address& node : ring.line(context.settings.self, 0, kMostFurtherNodes)) {
+    parts_.try_emplace(all_.transfer_.peers().id_of(node));
   }
 }
 
@@ -114,7 +133,7 @@ CallBooking::Plan CallBooking::plan_copies() const {
     const std::uint64_t object = std::clamp<std::uint64_t>(whole_.largest, 1, part.bytes);
     sources.push_back({part.bytes, ((part.bytes / kSlices / object) + 1) * object});
     const Ring& ring = all_.transfer_.roster().ring();
-    for (const Address& node : ring.line(peers.address(home), whole_.call, kMostNodesForCopies)) {
+    for (const Address& node : ring.line(peers.address(home), whole_.call, kMostFurtherNodes)) {
       const auto known = parts_.find(peers.id_of(node));
       static constexpr Part kUnknown;
       const Part& there = known != parts_.end() ? known->second : kUnknown;

@@ -59,6 +59,7 @@ class CallBooking {
 
   Plan plan_copies() const;
   void adopt(const Plan& plan);
+  void tell_of_long_wait();
   void ask(PeerId peer, Part& part);
   void send(PeerId peer, const wire::Book& book);
   void send_to_all(wire::Book::Step step);
@@ -70,6 +71,7 @@ class CallBooking {
   CallBookings& all_;
   Caller& caller_;
   wire::Book whole_;
+  Time tell_at_;
   std::map<PeerId, Part> parts_;
   bool has_news_ = false;    // Of the nodes' room, since the last plan.
   bool is_crowded_ = false;  // The plan has copies where it turns out that they crowd readers.

@@ -211,7 +211,8 @@ void Bookings::serve_line() {
   for (Booking* booking : line_ | std::views::values) {
     measure(*booking, booked_ + granted_, readers);
     const bool waits = booking->state == State::kWaiting;
-    if (booking->lacking == 0 && !(waits && is_behind_head && is_closed())) {
+    const bool is_held_back = waits && is_behind_head && is_closed();
+    if (booking->total() == 0 || (booking->lacking == 0 && !is_held_back)) {
       granted_ += booking->total();
       expect_readers(*booking);
       if (waits) deserving.push_back(booking);

@@ -209,9 +209,10 @@ def test_a_long_scatter_waits_one_timeout_for_all_its_failed_nodes(start_testbed
 
 
 def test_a_long_scatter_waits_one_timeout_for_its_own_node(start_testbed, background):
-    testbed = start_testbed(2, full_timeout="60s")
+    testbed = start_testbed(3, full_timeout="60s")
     sender, observer, hoarder = testbed.connect(0), testbed.connect(0), testbed.connect(1)
-    hoarder.put(bytes(60 * MIB))
+    # Behind a primary, the call would wait for its booking and send no batch.
+    _view = hoarder.get(testbed.connect(2).put(bytes(60 * MIB)))
     call = background(sender.scatter, [bytes(4 * MIB)] * 4, [hoarder.node] * 4)
     wait_until(lambda: observer.stats()["queued_pushes"] >= 3, "several batches wait for room")
     testbed.strike(0, "frozen")

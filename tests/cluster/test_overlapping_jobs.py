@@ -112,3 +112,26 @@ def test_a_large_scatter_is_not_starved_by_small_ones_that_overlap(start_cluster
         is_done.set()
     for loop in loops:
         loop.result()
+
+
+@pytest.mark.parametrize("way", ["single puts", "scatters to different nodes"])
+def test_the_youngest_fails_however_the_jobs_ask_for_more(start_cluster, background, way):
+    cluster = start_cluster(NODES, store=STORE, timeout=20, full_timeout=PATIENCE_SECONDS + 8)
+    older, younger, data = cluster.connect(0), cluster.connect(0), bytes(3 * MIB)
+    jobs = {store: store.job("cohort", copies=1) for store in (older, younger)}
+    for store, job in jobs.items():
+        homes = cluster.names[:1] if way == "single puts" else cluster.names[1:3]
+        for _ in range(32):
+            store.scatter([bytes(MIB * 7 // 32)] * len(homes), homes, job=job)
+
+    def go_on(store, home: str) -> None:
+        with jobs[store] as job:
+            if way == "single puts":
+                store.put(data, job=job, timeout=PATIENCE_SECONDS)
+            else:
+                store.scatter([data], [home], job=job, timeout=PATIENCE_SECONDS)
+
+    first = background(go_on, older, cluster.names[1])
+    with pytest.raises(plasmid.StoreFull, match="youngest"):
+        go_on(younger, cluster.names[2])
+    first.result()

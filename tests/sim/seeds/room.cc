@@ -16,8 +16,10 @@ class Rivals : Script {
     const bool is_pair = machines_.size() == 2;
     const auto running = std::make_shared<std::uint64_t>(is_pair ? 2 : dice_.between(2, 5));
     const Duration spread = dice_.spread(std::chrono::microseconds(10), tick_);
+    std::vector<Client*> rivals;
     for (std::uint64_t i = 0; i < *running; ++i) {
       Client& rival = worker_on(is_pair ? static_cast<NodeId>(i) : any_node());
+      rivals.push_back(&rival);
       const std::uint64_t copies = (scatters_ ? dice_.one_in(3) : is_pair) ? 2 : 1;
       const auto on_done = [&run = run_, &rival, running](const Objects& saved,
                                                           std::size_t failed) {
@@ -33,12 +35,21 @@ class Rivals : Script {
                    rival.save_in_batches(objects, copies, on_done);
                  });
     }
+    if (scatters_ && dice_.one_in(2)) stall(rivals, spread);
     if (run_.advance_until([&] { return *running == 0; }, 20 * run_.scenario.full_timeout)) return;
     run_.violate("9a all finish", "{} calls never end", *running);
   }
 
  private:
   NodeId any_node() { return static_cast<NodeId>(dice_.below(machines_.size())); }
+
+  // Too short for any error, but long enough for calls to begin without all their answers.
+  void stall(const std::vector<Client*>& rivals, Duration spread) {
+    run_.advance(dice_.up_to(2 * spread));
+    const Duration length = dice_.up_to(timeout_ * 2 / 5);
+    dice_.one_in(4) ? faults_.pause(*rivals[dice_.below(rivals.size())], length)
+                    : silence(any_node(), length);
+  }
 
   // From 40% to 70% of each store that it goes to, with its second copies.
   std::vector<Client::NewObject> draw_call(NodeId from, std::uint64_t copies) {
