@@ -205,6 +205,10 @@ Result<> check_options(const Session& session, const PutOptions& options) {
   return check_copies(session, options.copies == 0 ? 0 : Saving::of(options).copies);
 }
 
+Replicator::~Replicator() {
+  if (!session_.is_inherited()) abandon(session_, failed_);
+}
+
 Call* Replicator::ask_for_more() {
   while (saving_.copies > 1 && !unasked_.empty() && asked_.size() < kMostBatchesAsked)
     ask_for_batch();
@@ -266,6 +270,14 @@ void make_copies(Session& session, std::span<Result<Ref>> made, const Saving& sa
                  Deadline& deadline) {
   Replicator replicator(session, made, saving, deadline);
   while (replicator.ask_for_more() != nullptr) replicator.settle_oldest();
+}
+
+void abandon_saved(Session& session, std::span<const Result<Ref>> results) {
+  std::vector<ObjectId> saved;
+  for (const Result<Ref>& result : results) {
+    if (result) saved.push_back(result->id);
+  }
+  abandon(session, saved);
 }
 
 void abandon(Session& session, std::span<const ObjectId> objects) {

@@ -33,6 +33,7 @@ Result<> name_in_job(Session& session, std::span<Ref> refs, const Saving& saving
 
 // Frees objects that this session has made, and does not wait.
 void abandon(Session& session, std::span<const ObjectId> objects);
+void abandon_saved(Session& session, std::span<const Result<Ref>> results);
 
 // The objects that one put has sealed in a job, and whose refs its caller does not have yet. They
 // would outlast the session, so they are freed if that is closed or this is destroyed.
@@ -108,6 +109,9 @@ class Replicator {
   Replicator(Session& session, std::span<Result<Ref>> made, const Saving& saving,
              Deadline& deadline)
       : session_(session), unasked_(made), saving_(saving), deadline_(deadline) {}
+  Replicator(const Replicator&) = delete;
+  Replicator& operator=(const Replicator&) = delete;
+  ~Replicator();
 
   // Gives the call that settle_oldest() would wait for, or null when all is done.
   Call* ask_for_more();

@@ -91,9 +91,21 @@ class BatchWriter {
       if (must_pause_for(sealed_.front().objects->call())) return false;
       settle(sealed_.begin());
     }
-    if (must_start_again_) return true;
+    return must_start_again_ || make_further_copies();
+  }
+
+  // False to pause.
+  bool make_further_copies() {
     if (!replicator_) replicator_.emplace(session_, results_, saving_, deadline_);
     while (Call* oldest = replicator_->ask_for_more()) {
+      const std::array calls{oldest, &watch_};
+      if (!watch_.is_settled()) {
+        if (may_pause() && !Call::wait_or_listen(calls, *patience_, deadline_)) return false;
+        oldest->wait_unless(calls, deadline_);
+      }
+      must_start_again_ =
+          attempts_ < kMostAttempts && watch_.is_settled() && watch_.wait(deadline_);
+      if (must_start_again_) break;
       if (must_pause_for(*oldest)) return false;
       replicator_->settle_oldest();
     }
@@ -103,11 +115,8 @@ class BatchWriter {
   // The call must not wait for room while it holds any, so it gives all of it back.
   bool start_again_with_booking() {
     if (!std::exchange(must_start_again_, false)) return false;
-    std::vector<ObjectId> undone;
-    for (const Result<Ref>& result : results_) {
-      if (result) undone.push_back(result->id);
-    }
-    abandon(session_, undone);
+    replicator_.reset();
+    abandon_saved(session_, results_);
     backlog_ = ScatterOrder(homes_);
     kept_here_ = 0;
     full_homes_.clear();

@@ -8,7 +8,7 @@ namespace {
 
 // A call begins without a node that is slow to answer, so that a dead one delays no other. If that
 // node then has no room, the call begins again. It waits longer for a node that has answered
-// before, or if it has further copies, since a refusal of those does not start it again.
+// before, or if it has further copies, which make a new beginning dearer.
 constexpr Duration kLongestWaitForAnswer = std::chrono::milliseconds(250);
 constexpr std::size_t kMostFurtherNodes = 64;
 constexpr std::uint64_t kSlices = 128;
@@ -62,16 +62,26 @@ CallBooking::CallBooking(CallBookings& all, Caller& caller, const wire::Book& wh
 }
 
 CallBooking::~CallBooking() {
+  all_.copying_.erase(whole_.call);
   all_.waiting_.erase(whole_.call);
   send_to_all(wire::Book::Step::kEnd);
 }
 
+void CallBooking::lapse() {
+  send_to_all(wire::Book::Step::kEnd);
+  for (Part& part : parts_ | std::views::values) part.state = Part::State::kUnasked;
+}
+
+// Once the call has begun, only further copies are booked again. Other objects are simply refused.
 void CallBooking::tick() {
-  if (has_begun_) return;
-  tell_of_long_wait();
+  if (!has_begun_) tell_of_long_wait();
   for (auto& [peer, part] : parts_) {
-    const bool is_absent = all_.transfer_.roster().is_absent(all_.transfer_.peers().address(peer));
-    if (part.state == Part::State::kUnasked && (peer == kSelf || !is_absent)) ask(peer, part);
+    if (part.state != Part::State::kUnasked || (has_begun_ && part.copy_bytes == 0)) continue;
+    const Address& node = all_.transfer_.peers().address(peer);
+    if (peer != kSelf && all_.transfer_.roster().is_absent(node)) continue;
+    if (has_begun_) part.bytes = 0;
+    ask(peer, part);
+    if (has_begun_) send(peer, wire::Book{whole_.call, wire::Book::Step::kBegin});
   }
 }
 
@@ -191,7 +201,8 @@ void CallBooking::on_reset(PeerId peer) {
   if (found == parts_.end() || found->second.state == Part::State::kRefused) return;
   found->second.state = Part::State::kUnasked;
   found->second.room.reset();
-  if (found->second.round < 3) ask(peer, found->second);  // Later dials wait for a tick.
+  if (found->second.round < 3 && !has_begun_)
+    ask(peer, found->second);  // Later dials wait for a tick.
 }
 
 Time CallBooking::flush() {
@@ -215,6 +226,7 @@ Time CallBooking::flush() {
     if (std::ranges::any_of(parts_, is_waiting)) return kNever;
   }
   has_begun_ = true;
+  if (whole_.copies > 1) all_.copying_.emplace(whole_.call, this);
   all_.waiting_.erase(whole_.call);
   send_to_all(wire::Book::Step::kBegin);
   caller_.on_begun();
@@ -222,6 +234,10 @@ Time CallBooking::flush() {
 }
 
 void CallBookings::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) {
+  const auto begun = copying_.find(booked.call);
+  if (begun != copying_.end() && booked.answer == wire::Booked::Answer::kBeganTooSoon) {
+    return begun->second->caller_.on_lost();
+  }
   const auto found = waiting_.find(booked.call);
   if (found == waiting_.end()) return;
   found->second->on_answer(peer, booked);
@@ -229,6 +245,7 @@ void CallBookings::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) 
 }
 
 void CallBookings::on_reset(PeerId peer) {
+  for (CallBooking* booking : copying_ | std::views::values) booking->on_reset(peer);
   for (CallBooking* booking : waiting_ | std::views::values) {
     booking->on_reset(peer);
     flush_at_ = context_.now;

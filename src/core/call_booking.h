@@ -21,6 +21,8 @@ class CallBooking {
     virtual void on_begun() = 0;
     // The call begins all the same, to save what fits, unless it is the victim of a deadlock.
     virtual void on_refused(const Error& error, bool is_victim) = 0;
+    // The call has begun, and its further copies turn out to have no room booked.
+    virtual void on_lost() = 0;
 
    protected:
     ~Caller() = default;
@@ -34,7 +36,9 @@ class CallBooking {
   ~CallBooking();
 
   bool has_begun() const { return has_begun_; }
-  // Asks again where a reset has ended the booking.
+  // Gives back what is left. REQUIRES: has_begun()
+  void lapse();
+  // Asks again where that or a reset has ended the booking.
   void tick();
 
  private:
@@ -98,6 +102,7 @@ class CallBookings {
   const Store& store_;
   Transfer& transfer_;
   std::map<wire::CallNumber, CallBooking*> waiting_;  // Those that have not begun.
+  std::map<wire::CallNumber, CallBooking*> copying_;  // Those that have, and make further copies.
   wire::CallNumber last_number_ = 0;
   Time flush_at_ = kNever;
 };

@@ -58,6 +58,8 @@ void Drafts::start() {
   if (scatter == nullptr && scatter_ != 0 &&
       worker_.tools().heap.has_refused_since(context_.now - context_.settings.timeout))
     return reject(no_heap(worker_.tools()));
+  // Its Scatter found no heap, and without that nothing would watch its destinations.
+  if (scatter == nullptr && scatter_ != 0) return reject(no_heap(worker_.tools()));
   scatter != nullptr ? scatter->add(*this) : ask_for_extents(false);
 }
 

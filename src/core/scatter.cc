@@ -28,6 +28,7 @@ void Scatter::start() {
 
 void Scatter::attempt(const wire::In<wire::Scatter>& scatter) {
   booking_.reset();
+  is_answered_ = false;
   if (scatter.booking == wire::Scatter::Booking::kNever) return;
   WorkerTools& tools = worker_.tools();
   number_ = tools.call_bookings.next_number();
@@ -53,8 +54,7 @@ void Scatter::attempt(const wire::In<wire::Scatter>& scatter) {
 }
 
 void Scatter::tick() {
-  lapse_if_idle();
-  if (booking_) booking_->tick();
+  if (booking_) has_lapsed() ? booking_->lapse() : booking_->tick();
   const std::size_t known = failed_.size();
   watchlist_.take_failed_nodes(failed_);
   for (const PeerId peer : std::span(failed_).subspan(known)) {
@@ -66,13 +66,13 @@ void Scatter::tick() {
   });
 }
 
-// A stopped worker must not keep its booking until others fail. If it goes on, it does so without.
-void Scatter::lapse_if_idle() {
+// A stopped worker must not keep its booking until others fail.
+bool Scatter::has_lapsed() {
   if (waits_for_booking() || is_sending() || worker_.backlog(wire::Replicate::kKind) > 0 ||
       std::ranges::any_of(drafts_, &Drafts::waits_for_room)) {
     active_at_ = context_.now;
   }
-  if (context_.now - active_at_ >= context_.settings.full_timeout / 4) booking_.reset();
+  return context_.now - active_at_ > context_.settings.full_timeout / 4;
 }
 
 void Scatter::add(Drafts& drafts) {
@@ -101,9 +101,13 @@ void Scatter::admit(Drafts& drafts) {
 
 void Scatter::on_refused(const Error& error, bool is_victim) {
   if (is_victim) deadlock_ = error;
-  if (std::exchange(was_refused_, true)) return;
+  if (std::exchange(is_answered_, true)) return;
   wire::append(outbox(), wire::Rejected{tag_, static_cast<std::uint64_t>(error.code)},
                error.message);
+}
+
+void Scatter::on_lost() {
+  if (!std::exchange(is_answered_, true)) wire::append(outbox(), wire::Done{tag_});
 }
 
 void Scatter::on_sent() {

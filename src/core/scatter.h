@@ -37,10 +37,11 @@ class Scatter final : public Request,
   void flush() override;
   void on_begun() override;
   void on_refused(const Error& error, bool is_victim) override;
+  void on_lost() override;
   bool waits_for_booking() const { return booking_ && !booking_->has_begun(); }
   void admit(Drafts& drafts);
   void refuse(Drafts& drafts);
-  void lapse_if_idle();
+  bool has_lapsed();
 
   Watchlist watchlist_{transfer_, context_.now};
   std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
@@ -48,7 +49,7 @@ class Scatter final : public Request,
   wire::CallNumber number_ = 0;
   wire::Tenant tenant_{};
   std::optional<CallBooking> booking_;
-  bool was_refused_ = false;
+  bool is_answered_ = false;  // In this attempt.
   std::optional<Error> deadlock_;
   std::size_t sending_ = 0;  // Batches.
   Time active_at_;           // When it last had a batch under way.

@@ -160,6 +160,7 @@ void Spiller::flush() {
       store_.idle_bytes() - std::min(store_.idle_bytes(), store_.staged_bytes());
   const std::uint64_t left = store_.capacity() - staying;
   if (largest() <= left || !entries_.empty() || failed_ || now_ < clear_headroom_at_) return;
+  if (file_.room() < 2 * store_.capacity()) return;  // Near its limit, later puts need the file.
   if (!make_room(largest() - left)) clear_headroom_at_ = now_ + kRestAfterFailure;
 }
 

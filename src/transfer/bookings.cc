@@ -80,7 +80,10 @@ void Bookings::ask(PeerId peer, const wire::Book& book) {
 void Bookings::begin(Booking& booking) {
   if (booking.state == State::kBegun) return;
   if (booking.state == State::kWaiting && context_.now >= rest_until_) serve_line();
-  if (booking.state == State::kWaiting) return erase(booking);
+  if (booking.state == State::kWaiting && booking.total() > spare_for(booking.asked.tenant)) {
+    answer(booking, BookingAnswer::kBeganTooSoon);
+    return erase(booking);
+  }
   line_.erase(place_of(booking));
   booking.state = State::kBegun;
   booking.has_passed = head_ && *head_ < place_of(booking);
@@ -253,8 +256,14 @@ void Bookings::tell_the_waiting() {
 void Bookings::measure(Booking& booking, std::uint64_t ahead, const ReadersRoom& readers) {
   const wire::Book& asked = booking.asked;
   std::uint64_t for_readers = booking.share() > 0 ? readers.for_others_than(asked.tenant) : 0;
-  // Tasks may hold an index while they gather. Views come and go, so they revoke no grant.
-  if (for_readers > 0 && booking.state == State::kWaiting) for_readers += viewed();
+  // Readers that have not come by now must not make the call fail.
+  const Duration half = context_.settings.full_timeout / 2;
+  const auto has_read = [&](const auto& entry) {
+    return entry.second.read_at >= context_.now - half;
+  };
+  if (context_.now >= booking.since + half && std::ranges::none_of(tenants_.all(), has_read)) {
+    for_readers = 0;
+  }
   for_readers = std::min(for_readers,
                          std::max(tenants_.least_need(), kMostLeftForEachByte * booking.share()));
   booking.for_readers = for_readers;

@@ -10,6 +10,7 @@ namespace {
 
 // A task's first reads, such as of an index, say little of the gather that follows them.
 constexpr std::uint64_t kReadsAsProof = 4;
+constexpr std::uint64_t kStoreOverLargeShare = 16;
 constexpr Duration kLongestPresumption = std::chrono::seconds(5);
 
 }  // namespace
@@ -45,8 +46,10 @@ void Tenants::note_read(OwnerId owner, std::uint64_t bytes) {
 }
 
 // A task may gather as much as its job keeps on a node. But a tenant whose need is known can finish
-// in that much room, and its end then makes room for the others.
+// in that much room, and its end then makes room for the others. A small share is more likely one
+// producer's part of a job, which may fill a node that has no readers at all.
 std::uint64_t Tenants::presumed_need(std::uint64_t share) const {
+  if (share < store_.capacity() / kStoreOverLargeShare) return 0;
   return std::clamp(is_any_proven_ ? 0 : share, least_need(), store_.capacity() / 4);
 }
 
@@ -54,10 +57,12 @@ void Tenants::survey() {
   if (context_.now <= next_survey_) return;
   for (auto& [tenant, record] : records_) record.held = 0;
   const std::vector<Store::Share> owners = store_.shares();
+  Set<wire::Tenant> jobs;
   for (const Store::Share& of_owner : owners) {
     if (of_owner.primary_bytes == 0) continue;
     const Share* share = shares_.find(of_owner.owner);
     Record& record = records_[tenant_of(of_owner.owner)];
+    if (share != nullptr && share->job.id != kStandingJob) jobs.insert(tenant_of(of_owner.owner));
     record.held += of_owner.primary_bytes;
     record.is_lasting = share != nullptr && share->job.creator == OwnerId{};
   }
@@ -73,11 +78,12 @@ void Tenants::survey() {
   readers_room_ = {};
   for (const auto& [tenant, record] : records_) {
     if (record.read_at >= idle_before()) {
-      readers_room_.add(tenant, std::clamp(record.largest_read, least_need(), most_need()));
+      readers_room_.add(tenant, std::min(record.largest_read, most_need()));
     }
-    if (record.saved_at >= idle_before()) {
-      const bool is_new = record.saved_at >= presumed_since;
-      readers_room_.add(tenant, presumed_need(is_new ? record.last_share : 0));
+    if (record.saved_at >= presumed_since)
+      readers_room_.add(tenant, presumed_need(record.last_share));
+    if (jobs.contains(tenant) && std::max(record.saved_at, record.read_at) >= idle_before()) {
+      readers_room_.add(tenant, least_need());
     }
   }
 }

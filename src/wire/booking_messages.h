@@ -55,6 +55,7 @@ struct Booked {
     kNeverFits,
     kTimedOut,
     kDeadlocked,
+    kBeganTooSoon,  // The call has begun without an answer, and there is no room.
   };
 
   CallNumber call;

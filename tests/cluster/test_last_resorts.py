@@ -211,11 +211,21 @@ def test_a_large_spilled_object_can_be_read_after_others_have_filled_the_disk(
     read_the_first_from_a_full_disk(start_cluster, scratch, [30] + [1] * 80)
 
 
+def test_a_spilled_object_can_be_read_after_a_large_put_and_a_full_disk(start_cluster, scratch):
+    read_the_first_from_a_full_disk(start_cluster, scratch, [40, 40])
+
+
 @pytest.mark.xfail(
     raises=plasmid.StoreFull, reason="journal/bugs/store-disk-fills-behind-a-large-put.md"
 )
-def test_a_spilled_object_can_be_read_after_a_large_put_and_a_full_disk(start_cluster, scratch):
-    read_the_first_from_a_full_disk(start_cluster, scratch, [40, 40])
+def test_a_spilled_object_can_be_read_if_the_disk_fills_before_a_large_put(start_cluster, scratch):
+    cluster = start_cluster(1, store="64MiB", timeout=20, full_timeout=2, spill_dir=scratch)
+    store, pid = cluster.connect(), cluster.nodes[0].pid
+    first, second = store.put(bytes(40 * MIB)), store.create(40 * MIB)
+    most = resource.prlimit(pid, resource.RLIMIT_FSIZE)[1]
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (store.stats()["spilled_bytes"] + 32 * MIB, most))
+    second.seal()
+    store.get(first).release()
 
 
 def test_a_gather_counts_the_pages_of_an_adopted_object_once(start_cluster):

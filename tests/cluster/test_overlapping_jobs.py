@@ -135,3 +135,11 @@ def test_the_youngest_fails_however_the_jobs_ask_for_more(start_cluster, backgro
     with pytest.raises(plasmid.StoreFull, match="youngest"):
         go_on(younger, cluster.names[2])
     first.result()
+
+
+def test_many_producers_fill_a_node_that_has_no_readers_without_waiting(start_cluster):
+    cluster = start_cluster(2, store=STORE, timeout=20, full_timeout="10m")
+    producers = [cluster.connect(0) for _ in range(33)]
+    for store in producers:
+        store.scatter([bytes(SIZE)] * 31, [cluster.names[1]] * 31, timeout=PATIENCE_SECONDS)
+    assert cluster.connect(1).stats()["store_primary_bytes"] > 0.99 * STORE

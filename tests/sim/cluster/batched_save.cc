@@ -43,7 +43,7 @@ void BatchedSave::announce() {
   shares.reserve(totals.size());
   for (const auto& [home, bytes] : totals)
     shares.push_back({.home = address_of(home), .bytes = bytes});
-  client_.replies_[tag_] = {[](Outcomes) {},
+  client_.replies_[tag_] = {[self = shared_from_this()](Outcomes) { self->start_again(); },
                             [self = shared_from_this()] { self->is_refused_ = true; }};
   wire::append(client_.outbox(), scatter, shares);
   advance();
@@ -160,10 +160,14 @@ void BatchedSave::settle(const std::vector<std::size_t>& batch, Outcomes outcome
 }
 
 void BatchedSave::start_again() {
+  for (const wire::Tag tag : std::exchange(open_, {})) {
+    client_.replies_.erase(tag);
+    wire::append(client_.outbox(), wire::Cancel{tag});
+  }
   std::erase(made_, nullptr);
   client_.abandon(std::exchange(made_, Objects(wanted_.size())));
-  next_ = 0;
-  must_start_again_ = false;
+  next_ = sealed_bytes_ = 0;
+  must_start_again_ = is_allocating_ = has_replicated_ = false;
   announce();
 }
 
