@@ -330,7 +330,6 @@ std::optional<SpillBuffers::Block> Sender::locate(Outlet& outlet, const Copy* co
   const wire::Grant& grant = outlet.grants.front();
   if (!can_serve(copy, grant)) return SpillBuffers::Block{};
   if (copy->is_in_memory()) return SpillBuffers::Block{copy->extent_of(grant.block).offset};
-  if (const auto kept = spill_buffers_.find_kept(grant)) return kept;
   return spill_buffers_.has_stalled() ? SpillBuffers::Block{} : outlet.spilled.find(outlet.grants);
 }
 

@@ -10,7 +10,6 @@ namespace {
 constexpr std::uint64_t kSlots = 16;
 constexpr std::size_t kSlotsForPeer = 3;  // So that a few stalled peers cannot hold them all.
 constexpr std::size_t kMostInBatch = 512;
-constexpr Ticks kKeptFor = 4;
 
 }  // namespace
 
@@ -91,7 +90,7 @@ std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(const std::deque<wire::
       job.add({in_file + layout.extent_of_sum(block).offset, {at - kSumBytes, kSumBytes}});
     }
     job.add({in_file + part.offset, {at, part.length}});
-    batch->items.push_back({Pin(store_, *copy), block, true, at, copy->id});
+    batch->items.push_back({Pin(store_, *copy), block, true, at});
   }
   file_.read(job.take(), [this](bool succeeded) { on_read(succeeded); });
   return batch;
@@ -123,39 +122,15 @@ bool SpillBuffers::is_intact(const Item& item) const {
   return checksum_of(memory_.subspan(at, layout.extent(item.block).length)) == expected;
 }
 
-std::optional<SpillBuffers::Block> SpillBuffers::find_kept(const wire::Grant& grant) {
-  for (const std::shared_ptr<Batch>& batch : kept_) {
-    if (!batch->is_read) continue;
-    for (const Item& item : batch->items) {
-      if (!item.offset || item.object != grant.object || item.block != grant.block) continue;
-      batch->was_used = true;
-      return Block{item.offset, batch};
-    }
-  }
-  return std::nullopt;
-}
-
-// If kept blocks go to waste, the next stall takes twice as long to declare as the last one lasted.
-// So a disk that is merely slow gets its reads through, whatever its readers ask for next.
-void SpillBuffers::age_kept(Duration tick) {
-  std::erase_if(kept_, [&](const std::shared_ptr<Batch>& batch) {
-    if (!batch->is_read || (!batch->was_used && ++batch->idle_for <= kKeptFor)) return false;
-    if (!batch->was_used) patience_ = 2 * (last_stall_ + tick);
-    return true;
-  });
-}
-
+// A stall wastes the reads that were under way. So each takes twice as long to declare as the last
+// one lasted, and a disk that is merely slow gets its reads through.
 void SpillBuffers::tick() {
   const Duration busy = file_.busy_for();
   const Duration tick = context_.length_of(1);
-  age_kept(tick);
+  if (stalled_for_ && !is_in_same_stall()) patience_ = 2 * (*stalled_for_ + tick);
   if (busy >= tick) slow_at_ = context_.now;
   if (context_.now - slow_at_ > context_.settings.timeout) patience_ = {};
   stalled_for_ = busy >= std::max(tick, patience_) ? std::optional(busy) : std::nullopt;
-  last_stall_ = stalled_for_.value_or(last_stall_);
-  for (const std::shared_ptr<Batch>& batch : reading_) {
-    if (stalled_for_ && std::ranges::count(kept_, batch) == 0) kept_.push_back(batch);
-  }
   changed_ = changed_ || has_stalled() || file_.is_stuck();
 }
 

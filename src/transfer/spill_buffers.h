@@ -3,8 +3,7 @@
 // then sent like any other block.
 //
 // A grant that waits for the disk holds up the peer's later grants, and its credit. So while the
-// disk has stalled, such grants are given back, and the peer asks again later. The blocks that were
-// being read for them are kept until then.
+// disk has stalled, such grants are given back, and the peer asks again later.
 #pragma once
 
 #include <cstdint>
@@ -75,11 +74,8 @@ class SpillBuffers {
   void flush();
   bool is_flushed() const { return !changed_ || waiting_.empty(); }
   void tick();
-  bool idle() const { return kept_.empty(); }
   // Until the disk answers, or is taken to have failed.
   bool has_stalled() const { return is_in_same_stall() && !file_.is_stuck(); }
-  // The block, if it was read for this grant before that was given back.
-  std::optional<Block> find_kept(const wire::Grant& grant);
 
  private:
   struct Item {
@@ -87,7 +83,6 @@ class SpillBuffers {
     std::uint32_t block = 0;
     bool included = false;
     std::optional<std::uint64_t> offset{};  // Of the block. Its checksum is just before it.
-    ObjectId object{};
   };
 
   // One slot, with an item for each of a run of grants.
@@ -102,14 +97,11 @@ class SpillBuffers {
     std::vector<Item> items;
     bool is_read = false;
     bool has_failed = false;
-    bool was_used = false;  // Since it was kept.
-    Ticks idle_for = 0;
   };
 
   std::shared_ptr<Batch> begin(const std::deque<wire::Grant>& grants, std::size_t most,
                                Reader::Reads reads);
   void on_read(bool succeeded);
-  void age_kept(Duration tick);
   bool is_intact(const Item& item) const;
   bool is_in_same_stall() const { return stalled_for_ && file_.busy_for() >= *stalled_for_; }
 
@@ -123,10 +115,8 @@ class SpillBuffers {
   List<Reader> waiting_;
   bool changed_ = false;
   std::deque<std::shared_ptr<Batch>> reading_;
-  std::vector<std::shared_ptr<Batch>> kept_;
   std::optional<Duration> stalled_for_;  // The disk's job at the last tick, if that was a stall.
   Duration patience_{};                  // Before the next stall, if the disk has lately been slow.
-  Duration last_stall_{};
   Time slow_at_;
 };
 

@@ -373,8 +373,8 @@ bool Transfer::needs_reset(PeerId suspect) const {
 }
 
 bool Transfer::needs_ticks() const {
-  return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !spill_buffers_.idle() ||
-         !drain_.idle() || !dialbacks_.idle() || !misled_.empty();
+  return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !drain_.idle() ||
+         !dialbacks_.idle() || !misled_.empty();
 }
 
 void Transfer::flush_arrivals() {
