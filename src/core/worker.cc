@@ -364,12 +364,7 @@ void Worker::on_cancel(wire::Tag tag) {
 
 void Worker::on_ask_presence(const wire::AskPresence& ask) {
   const Copy* copy = tools_.store.find(ask.object);
-  // No free reaches a declined copy, so it counts as evicted once the owner's word has run out.
-  // A pushed one learns of a free from its repeated reports.
-  const bool is_stale = copy != nullptr && copy->is_declined() && !copy->must_be_kept() &&
-                        !copy->was_pushed() &&
-                        !tools_.transfer.leases().was_fresh(*copy, tools_.context.now);
-  if (copy == nullptr || is_stale) return wire::append(outbox(), wire::Presence{ask.tag});
+  if (copy == nullptr) return wire::append(outbox(), wire::Presence{ask.tag});
   wire::append(outbox(),
                wire::Presence{ask.tag, copy->arrived_bytes(), copy->is_visible() ? 1U : 0U});
 }

@@ -109,7 +109,7 @@ void Directory::on_probed(const wire::Probed& probed, Time now) {
 
 bool Directory::on_request(const wire::Message& message, Time now) {
   const wire::Cases handle{
-      [&](const wire::In<wire::Report>& report) { on_report(report, now); },
+      [&](const wire::In<wire::Report>& report) { on_report(report); },
       [&](const wire::Dropped& dropped) { drops_.on_dropped(dropped); },
       [&](const wire::In<wire::Locate>& locate) {
         answer(locate, [](std::uint64_t /*number*/, bool is_known) { return !is_known; });
@@ -136,26 +136,18 @@ bool Directory::on_request(const wire::Message& message, Time now) {
   });
 }
 
-void Directory::on_report(const wire::In<wire::Report>& report, Time now) {
+void Directory::on_report(const wire::In<wire::Report>& report) {
   const HolderIndex reporter = holders_.index_of(report.route.node);
   if (report.has_dropped_all != 0) {
     holders_.on_emptied(reporter);
     apply_news();
   }
   Drops::Numbers freed;
-  Drops::Numbers declined;
-  bool declines_last = false;
   for (const auto& [number, change] : report.items) {
     const bool held = change != wire::Change::kGone && change != wire::Change::kDamaged;
     Record* record = records_.find(number);
     if (record == nullptr) {
       if (held) freed.push_back(number);
-      continue;
-    }
-    if (change == wire::Change::kHeld && declines(*record, reporter, now)) {
-      declined.push_back(number);
-      declines_last = declines_last || !has_copy_at_hand(*record);
-      if (report.has_pushed != 0 || declines_last) unrecorded_.insert(reporter);
       continue;
     }
     if (!held) {
@@ -166,10 +158,6 @@ void Directory::on_report(const wire::In<wire::Report>& report, Time now) {
       record->find_or_add(reporter).note_copy();
     }
     const bool is_unreadable = change == wire::Change::kUnreadable;
-    if (change == wire::Change::kDamaged ||
-        (is_unreadable && !record->find(reporter)->is_unreadable())) {
-      recall_the_declined();
-    }
     if (held) record->find(reporter)->set_unreadable(is_unreadable);
     if (change == wire::Change::kDamaged && record->kept() == 0) record->damaged = true;
     doubt_if_down(*record);
@@ -177,11 +165,7 @@ void Directory::on_report(const wire::In<wire::Report>& report, Time now) {
     repairs_.look_at(number, *record);
   }
   const bool renews = drops_.collect_unacknowledged(report.route.node, freed);
-  freed.insert(freed.end(), declined.begin(), declined.end());
-  wire::append(outbox_,
-               wire::Confirm{report.route, report.round, renews ? 1U : 0U,
-                             static_cast<std::uint16_t>(declined.size()), declines_last},
-               freed);
+  wire::append(outbox_, wire::Confirm{report.route, report.round, renews ? 1U : 0U}, freed);
 }
 
 bool Directory::has_copy_at_hand(const Record& record) const {
@@ -218,7 +202,7 @@ bool Directory::vacate_location(Record& record, Time now) {
   return true;
 }
 
-// A declined copy lasts while it is pinned, and after a loss it may be the last.
+// A declined copy may be the last after a loss.
 void Directory::recall_the_declined() {
   for (const HolderIndex holder : std::exchange(declined_, {})) {
     wire::append(outbox_, wire::Drop{holders_.route_to(holder), 0}, {});

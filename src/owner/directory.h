@@ -97,7 +97,7 @@ class Directory {
   bool on_request(const wire::Message& message, Time now);
   void on_restarted(const wire::Route& holder);
   void on_probed(const wire::Probed& probed, Time now);
-  void on_report(const wire::In<wire::Report>& report, Time now);
+  void on_report(const wire::In<wire::Report>& report);
   void doubt_if_down(Record& record) const;
   bool has_copy_at_hand(const Record& record) const;
   bool declines(Record& record, HolderIndex holder, Time now);
@@ -118,7 +118,7 @@ class Directory {
   Duration timeout_;
   Buffer& outbox_;
   MayGrow may_grow_;
-  Set<HolderIndex> declined_;  // The holders that were told to evict a copy.
+  Set<HolderIndex> declined_;  // The holders that have a copy which is not recorded.
   // Those that may keep copies for which there was no room in the records. Searches are told.
   std::set<HolderIndex> unrecorded_;
   Set<HolderIndex> reporters_;  // Of on_holdings().

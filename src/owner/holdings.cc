@@ -31,6 +31,11 @@ bool Directory::on_holdings(const Address& holder, std::span<const wire::Holding
       is_all_recorded = false;
       continue;
     }
+    const Location* known = record->find(reporter);
+    if (change == wire::Change::kDamaged ||
+        (change == wire::Change::kUnreadable && known != nullptr && !known->is_unreadable())) {
+      recall_the_declined();
+    }
     is_held ? note_role(number, *record, reporter, change) : record->forget(reporter);
     if (change == wire::Change::kDamaged && record->kept() == 0) record->damaged = true;
     doubt_if_down(*record);

@@ -101,7 +101,7 @@ class Location {
   std::uint32_t packed_ = 0;
 };
 
-// One object's locations, in eight bytes. Those hold up to two, or else the address of a vector. An
+// One object's locations, in 16 bytes. Those hold up to four, or else the address of a vector. An
 // address is even, so it never looks like a first Location that is in use.
 class Locations {
  public:
@@ -116,7 +116,8 @@ class Locations {
   ~Locations() { delete many(); }
 
   std::size_t size() const {
-    return many() != nullptr ? many()->size() : is_in_use(0) + is_in_use(1);
+    return many() != nullptr ? many()->size()
+                             : is_in_use(0) + is_in_use(1) + is_in_use(2) + is_in_use(3);
   }
   bool empty() const { return size() == 0; }
   bool is_wide() const { return many() != nullptr; }
@@ -145,7 +146,7 @@ class Locations {
     auto all = std::make_unique<Many>();
     all->reserve(kWide);
     all->assign(begin(), end());
-    few_ = std::bit_cast<Few>(all.release());
+    few_ = std::bit_cast<Few>(Pointers{all.release()});
   }
 
   void erase(Location* location) {
@@ -157,21 +158,23 @@ class Locations {
   void shrink() {
     if (many() == nullptr || size() > few_.size()) return;
     const std::unique_ptr<Many> all(many());
-    few_ = {Location(), Location()};
+    few_ = none();
     std::ranges::copy(*all, few_.begin());
   }
 
  private:
   static constexpr std::size_t kWide = 6;  // They fit in the least that malloc gives.
 
-  using Few = std::array<Location, 2>;
+  using Few = std::array<Location, 4>;
   using Many = std::vector<Location>;
+  using Pointers = std::array<Many*, 2>;
   static_assert(std::endian::native == std::endian::little);
 
   std::size_t is_in_use(std::size_t index) const { return few_[index].packed_ & Location::kInUse; }
-  Many* many() const { return is_in_use(0) != 0 ? nullptr : std::bit_cast<Many*>(few_); }
+  Many* many() const { return is_in_use(0) != 0 ? nullptr : std::bit_cast<Pointers>(few_)[0]; }
+  static Few none() { return {Location(), Location(), Location(), Location()}; }
 
-  Few few_{Location(), Location()};
+  Few few_ = none();
 };
 
 // One object. There may be millions, so it is packed.
@@ -216,7 +219,7 @@ struct Record {
 };
 
 // With a Copy, it must fit the size that docs/memory.md gives for an object.
-static_assert(sizeof(Record) <= 24);
+static_assert(sizeof(Record) <= 32);
 
 using Records = DenseMap<Record>;
 

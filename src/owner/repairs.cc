@@ -56,12 +56,13 @@ void Repairs::advance(std::uint64_t number) {
   std::visit(carry_out, planner.plan_another_primary());
 }
 
-// A repair that finds no heap leaves its object short of copies. So the object takes the room for
-// its repairs with its second primary, when a refusal only fails its put.
+// A repair that finds no heap leaves its object short of copies. A record has room for two repairs
+// of two copies. An object with more takes that room with its second primary, when a refusal only
+// fails its put.
 bool Repairs::make_room_in(Record& record) const {
   if (!may_grow_) return true;
   Locations& locations = record.locations;
-  if (record.copies > 1 && locations.size() == 1 && !locations.is_wide() &&
+  if (record.copies > 2 && locations.size() == 1 && !locations.is_wide() &&
       locations.front().is_home()) {
     if (!may_grow_(Locations::kWideBytes, false)) return false;
     locations.widen();

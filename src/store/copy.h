@@ -105,17 +105,7 @@ class Copy : public ListHook<Copy> {
   void mark_live_at(Time time) { live_at_ = std::max(live_at_, time); }
   // Whether the owner knows of this copy, and so will say when the object is freed.
   bool is_recorded() const { return recorded_; }
-  void set_recorded(bool recorded) {
-    recorded_ = recorded;
-    declined_ = false;
-  }
-  // Its owner will not record it. No free would reach it, so it is evicted as soon as it can be,
-  // unless it was pushed.
-  bool is_declined() const { return declined_; }
-  void mark_declined() {
-    recorded_ = false;
-    declined_ = true;
-  }
+  void set_recorded(bool recorded) { recorded_ = recorded; }
   // How many views of it workers have been given, up to two.
   unsigned reads() const { return reads_; }
   void count_read() { reads_ = reads_ == 0 ? 1 : 2; }
@@ -183,7 +173,6 @@ class Copy : public ListHook<Copy> {
   Stage stage_ : 2 = Stage::kArriving;
   std::uint8_t reads_ : 2 = 0;
   bool recorded_ : 1 = false;
-  bool declined_ : 1 = false;
   bool was_pushed_ : 1 = false;
   bool was_sent_ : 1 = false;
   bool unreadable_ : 1 = false;

@@ -179,8 +179,6 @@ void Store::let_go(const ObjectId& id) {
   note_change(*copy);
 }
 
-void Store::decline(Copy& copy) { Pin(*this, copy, Pin::NoUse{})->mark_declined(); }
-
 void Store::drop(Copy& copy, ErrorCode why) {
   if (copy.is_dropped()) return;
   if (why == ErrorCode::kObjectFreed && copy.is_whole()) tombstones_.add(copy.id);
@@ -293,7 +291,6 @@ Pin Store::add_replacement(const Copy& old, const Pin& source) {
   Pin replacement = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
   replacement->mark_live_at(old.live_at());
   replacement->set_recorded(old.is_recorded());
-  if (old.is_declined()) replacement->mark_declined();
   if (old.was_pushed()) replacement->mark_pushed();
   replacement->retained = old.retained;
   if (old.primary) make_primary(replacement);
@@ -370,8 +367,7 @@ void Store::remove_if_useless(Copy& copy) {
   if (copy.staged) return;
   if (!copy.is_visible()) return remove_from_table(copy, ErrorCode::kCancelled);
   // A cache copy with no extent of its own is in no LRU list, so nothing else would ever evict it.
-  const bool is_unwanted = copy.is_declined() && !copy.was_pushed();
-  if (!copy.must_be_kept() && (!copy.own.has_room() || is_unwanted)) evict(copy);
+  if (!copy.must_be_kept() && !copy.own.has_room()) evict(copy);
 }
 
 void Store::add_to_lru(Copy& copy) {

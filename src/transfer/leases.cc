@@ -14,9 +14,6 @@ namespace {
 // Nearly all such owners have died with their machines, and are never heard of again.
 constexpr std::size_t kMostOrphaned = 65'536;
 
-// Whether the owner must record it. A pushed copy needs no record to stay, or to learn of its free.
-bool is_kept(const Copy& copy) { return copy.primary || (copy.retained && !copy.was_pushed()); }
-
 void warm(const Store& store, OwnerId owner, std::span<const wire::Reported> changes,
           std::size_t index) {
   warm_copies(store, index, changes.size(),
@@ -104,7 +101,7 @@ void Leases::publish(const Pin& copy, const Address& owner_node, const Address& 
     shares().commit(copy->id);
     return copy->mark_visible();
   }
-  if (copy->is_visible() && !copy->is_declined()) return;
+  if (copy->is_visible()) return;
   copy->set_recorded(copy->primary && !copy->is_visible());
   copy->mark_visible();
   Lease& lease = lease_of(copy->id.owner, owner_node);
@@ -190,16 +187,14 @@ void Leases::start_round(Lease& lease) {
   if (lease.round) return;
   const std::size_t count = std::min(lease.changes.size(), wire::kMostItems);
   const auto changes = std::span(lease.changes).last(count);
-  bool has_pushed = false;
   for (std::size_t index = 0; auto& [number, change] : changes) {
     warm(store_, lease.owner, changes, index++);
     const Copy* copy = store_.find({lease.owner, number});
-    has_pushed = has_pushed || (copy != nullptr && copy->was_pushed());
     const bool damaged = change == wire::Change::kDamaged || change == wire::Change::kReplaced;
     if (copy != nullptr && (copy->is_unreadable() || store_.is_fetched_anew(*copy))) {
       change = wire::Change::kUnreadable;
     } else if (copy != nullptr && copy->is_visible()) {
-      const auto held = is_kept(*copy) ? wire::Change::kKept : wire::Change::kHeld;
+      const auto held = copy->primary || copy->retained ? wire::Change::kKept : wire::Change::kHeld;
       change = damaged ? wire::Change::kReplaced : held;
     } else {
       change = damaged ? wire::Change::kDamaged : wire::Change::kGone;
@@ -210,8 +205,7 @@ void Leases::start_round(Lease& lease) {
               wire::Report{{lease.owner},
                            lease.round->number,
                            context_.settings.incarnation,
-                           lease.has_dropped_all ? 1U : 0U,
-                           has_pushed ? 1U : 0U},
+                           lease.has_dropped_all ? 1U : 0U},
               changes);
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
@@ -222,56 +216,16 @@ void Leases::on_answer(OwnerId owner) {
   if (Lease* lease = find_stable(leases_, owner)) lease->answered_at = context_.ticks;
 }
 
-void Leases::on_confirm(const wire::Confirm& confirm, std::span<const std::uint64_t> declined) {
+void Leases::on_confirm(const wire::Confirm& confirm) {
   on_answer(confirm.route.owner);
   Lease* lease = find_stable(leases_, confirm.route.owner);
   if (lease == nullptr || !lease->round || lease->round->number != confirm.round) return;
   const Time asked = lease->round->sent;
   detector_.on_proof({lease->node, lease->owner}, asked);
   finish_round(*lease, confirm.renews != 0);
-  for (const std::uint64_t number : declined) {
-    on_declined(*lease, number, asked, confirm.may_be_last != 0);
-  }
   report_forgotten(*lease);
   wake_waiters(*lease);
   if (!lease->changes.empty() && !lease->ListHook<Unreported>::is_linked()) start_round(*lease);
-}
-
-// A copy that has become a primary since it was reported cannot be evicted, so it is reported
-// again.
-void Leases::on_declined(Lease& lease, std::uint64_t number, Time asked, bool may_be_last) {
-  Copy* copy = store_.find({lease.owner, number});
-  if (copy == nullptr || !copy->is_visible()) return;
-  copy->mark_live_at(asked);
-  if (is_kept(*copy)) {
-    copy->set_recorded(false);
-    return add_change(lease, {number, wire::Change::kKept});
-  }
-  if (may_be_last) copy->mark_pushed();
-  if (copy->was_pushed()) {
-    lease.declined_pushes.push_back(number);
-    // Early enough that the owner's word does not run out in between.
-    const Time due = asked + context_.length_of(kGiveUpAfter / 2);
-    lease.report_pushes_at = std::min(lease.report_pushes_at, due);
-    check_by(lease, std::max(due, context_.now));
-  }
-  store_.decline(*copy);
-}
-
-void Leases::report_declined_pushes(Lease& lease) {
-  if (lease.report_pushes_at > context_.now) return check_by(lease, lease.report_pushes_at);
-  lease.report_pushes_at = kNever;
-  std::vector<std::uint64_t> numbers = std::exchange(lease.declined_pushes, {});
-  std::ranges::sort(numbers);  // Each read has had its copy declined again.
-  numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
-  std::vector<wire::Reported> again;
-  for (const std::uint64_t number : numbers) {
-    const Copy* copy = store_.find({lease.owner, number});
-    if (copy != nullptr && copy->is_declined()) again.push_back({number, wire::Change::kHeld});
-  }
-  // Rounds take changes from the back, so those that are still waiting for a turn go first.
-  lease.changes.insert(lease.changes.begin(), again.begin(), again.end());
-  lease.distinct_changes = lease.changes.size();
 }
 
 void Leases::wake_waiters(Lease& lease) {
@@ -371,7 +325,6 @@ void Leases::check(Lease& lease) {
                          lease.changes.empty() && !lease.round && !lease.has_dropped_all;
   const bool is_orphan = silence >= orphan_time || roster_.has_ended(lease.node, lease.owner);
   if (lease.has_ended || is_unused || is_orphan) return end(lease);
-  report_declined_pushes(lease);
   start_round(lease);
   const Duration left = std::max(orphan_time - silence, context_.length_of(1));
   check_by(lease, context_.now + std::min(orphan_time / 4, left));

@@ -7,11 +7,6 @@
 // the copy came from is. That is why a cached copy stops being served within one timeout of a free
 // or of its owner's death, even if no message gets through.
 //
-// An owner that is short of memory may decline to record a cached copy. The readers that wait for
-// that copy get it, and it is then evicted. A pushed copy stays, since its readers have yet to
-// come, and so does one that may be the last. Those are reported again and again instead, until the
-// owner records them or says that they are freed.
-//
 // Copies are destroyed only on proof that their owner or its node has ended, or once no answer of
 // that owner's has arrived for the whole --orphan-time.
 #pragma once
@@ -83,7 +78,7 @@ class Leases {
   std::uint32_t age_for_peer(const Copy& copy, bool is_for_swarm);
 
   // REQUIRES: the freed objects that it lists have been dropped.
-  void on_confirm(const wire::Confirm& confirm, std::span<const std::uint64_t> declined);
+  void on_confirm(const wire::Confirm& confirm);
   // The Detector dates a proof by its question. Here an answer counts from its arrival, since an
   // owner whose answers are very late is no orphan.
   void on_answer(OwnerId owner);
@@ -129,8 +124,6 @@ class Leases {
     std::optional<Detector::Watch> watch;  // From a report until an answer.
     Ticks answered_at = 0;
     Set<std::uint64_t> damaged;  // Among the changes that the owner has not confirmed.
-    std::vector<std::uint64_t> declined_pushes;
-    Time report_pushes_at = kNever;
     // From this number on, copies have yet to be reported again, and no renewal covers them.
     std::optional<std::uint64_t> forgotten_from;
     Time check_at = kNever;
@@ -148,8 +141,6 @@ class Leases {
   void report_forgotten(Lease& lease);
   static void abandon_round(Lease& lease);
   void finish_round(Lease& lease, bool renews);
-  void on_declined(Lease& lease, std::uint64_t number, Time asked, bool may_be_last);
-  void report_declined_pushes(Lease& lease);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);
   void end(Lease& lease);

@@ -248,10 +248,8 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
                                wire::HoldersChecked, wire::AskAgain>;
   const wire::Cases cases{
       [&](const wire::In<wire::Confirm>& confirm) {
-        if (confirm.declined > confirm.items.size()) return false;
-        const auto freed = confirm.items.first(confirm.items.size() - confirm.declined);
-        drop_freed(confirm.route.owner, freed);
-        leases_.on_confirm(confirm, confirm.items.last(confirm.declined));
+        drop_freed(confirm.route.owner, confirm.items);
+        leases_.on_confirm(confirm);
         return true;
       },
       [&](const wire::In<wire::Drop>& drop) {

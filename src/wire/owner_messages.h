@@ -12,7 +12,7 @@
 namespace plasmid::wire {
 
 enum class Change : std::uint64_t {
-  kHeld,  // As cache, which the owner may decline to record.
+  kHeld,  // As cache, which a steward may decline to record.
   kGone,
   kDamaged,
   kReplaced,    // Damaged, and since fetched again. It is held, but perhaps no longer as a primary.
@@ -36,21 +36,17 @@ struct Report {
   Route route;
   std::uint64_t round;
   std::uint64_t incarnation = 0;      // The holder's.
-  std::uint32_t has_dropped_all = 0;  // Not zero: it once gave this owner up as silent for good.
-  std::uint32_t has_pushed = 0;       // Not zero: some of them were pushed, and stay if declined.
+  std::uint64_t has_dropped_all = 0;  // Not zero: it once gave this owner up as silent for good.
 };
 
 // Items: freed objects that the node may still hold. They travel with the renewal, so that no
-// reset can deliver one without the other. Then come the `declined` objects: they are live, but the
-// owner has no memory to record these copies, so the node must evict them.
+// reset can deliver one without the other.
 struct Confirm {
   static constexpr std::uint32_t kKind = 33;
   using Item = std::uint64_t;
   Route route;
   std::uint64_t round;
-  std::uint32_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
-  std::uint16_t declined = 0;
-  std::uint16_t may_be_last = 0;  // Not zero: the node keeps the declined, as if they were pushed.
+  std::uint64_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
 };
 
 // Items: freed objects. Sent until answered by Dropped. With no items: "You have missed more frees

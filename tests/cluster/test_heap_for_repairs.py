@@ -37,7 +37,6 @@ def test_a_node_that_holds_all_it_can_record_lets_their_other_holder_drain(confi
     cluster.connect(1).drain(timeout=20, patience=2)
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-third-locations-exceed-the-promised-size.md")
 def test_the_promised_size_holds_detached_objects_with_two_copies(confine):  # noqa: F811
     count = 300_000
     store = confine(170 * count, store=64 * MIB, nodes=2).connect()

@@ -61,11 +61,6 @@ def run_disabled_unit_test(name: str) -> None:
     assert ended.returncode == 0, ended.stdout
 
 
-@is_open("store-declined-pushes-keep-their-holder-busy")
-def test_a_holder_of_declined_pushed_copies_is_idle():
-    run_disabled_unit_test("Declined.DISABLED_TheHolderOfAPushedCopyIsIdle")
-
-
 @is_open("pushes-behind-thousands-miss-a-loss")
 def test_a_push_behind_thousands_of_others_hears_of_a_loss():
     run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")

@@ -24,7 +24,6 @@ void Census::take(NodeId node, const Store& store, const Shares& shares) {
     const bool whole = copy != nullptr && copy->is_whole();
     presence->whole_until = whole ? kNever : std::min(presence->whole_until, run_.now());
     const bool visible = whole && copy->is_visible();
-    if (visible && (copy->is_recorded() || copy->was_pushed())) presence->was_declined = false;
     if (visible) presence->is_provisional = shares.is_provisional(copy->id);
     if (visible == presence->is_visible()) continue;
     if (!visible) {
@@ -56,8 +55,7 @@ void Census::check_bytes(const Presence& presence, Bytes stored) {
 void Census::on_vanished(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.back().end = run_.now();
-  const bool may_be_evicted =
-      !presence.is_primary && (!run_.scenario.is_roomy() || presence.was_declined);
+  const bool may_be_evicted = !presence.is_primary && !run_.scenario.is_roomy();
   // An owner that is back may take a timeout to be heard from.
   const Duration slack = run_.scenario.timeout;
   const Duration silence =
@@ -101,16 +99,6 @@ void Census::on_report(const wire::In<wire::Report>& report) {
     Presence& presence = catalog_.presence(object, node_at(report.route.node));
     const bool held = wire::is_sound(change) && presence.is_visible();
     presence.recorded = held ? std::min(presence.recorded, run_.now()) : kNever;
-  }
-}
-
-void Census::on_confirm(const wire::In<wire::Confirm>& confirm) {
-  if (run_.scenario.is_experiment) return;
-  for (const std::uint64_t number : confirm.items.last(confirm.declined)) {
-    Object& object = catalog_.at({confirm.route.owner, number});
-    Presence& presence = catalog_.presence(object, node_at(confirm.route.node));
-    presence.recorded = kNever;
-    presence.was_declined = true;
   }
 }
 

@@ -18,7 +18,6 @@ class Census {
   void on_node_died(NodeId node);
   // When the owner reads it.
   void on_report(const wire::In<wire::Report>& report);
-  void on_confirm(const wire::In<wire::Confirm>& confirm);
 
  private:
   void on_appeared(Presence& presence);

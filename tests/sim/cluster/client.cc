@@ -375,7 +375,6 @@ void Client::on_owner_message(const wire::Message& message) {
   }
   Bytes answers = Bytes(to_node).subspan(said);
   while (const auto answer = wire::take_message(answers)) {
-    if (const auto confirm = answer->as<wire::Confirm>()) world_.census.on_confirm(*confirm);
   }
 }
 

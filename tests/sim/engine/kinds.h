@@ -55,7 +55,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"rival-scatters", 20},
     {"mixed-gather", 0},
     {"members", 50},
-    {"scarce-heap-pushes", 0},
+    {"scarce-heap-pushes", 10},
     {"timed-pushes", 0},
     {"jobs", 0},
     {"job-cases", 0},

@@ -62,7 +62,6 @@ struct Presence {
   Time recorded = kNever;     // Since when the owner has known of it.
   Time freed_since = kNever;  // The same, of a copy that only a free has taken since.
   Time last_block{};          // When any of it last landed.
-  bool was_declined = false;  // The owner has told its node to evict it, and not recorded it since.
   Time primary_until{};       // kNever while its node keeps it as a primary.
   Time primary_lost{};        // When a primary here last went other than by a handover.
   bool is_leaving = false;    // A job's primary until lately, and retained for its handover since.

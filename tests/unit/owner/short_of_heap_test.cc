@@ -1,6 +1,7 @@
 #include "owner/directory.h"
 #include "unit/owner/rosters.h"
 #include "unit/support.h"
+#include "wire/job_messages.h"
 
 namespace plasmid {
 namespace {
@@ -18,8 +19,10 @@ TEST(OwnerShortOfHeap, PutsOffARepairThatWouldMakeARecordGrow) {
   Ref ref{.size = 8, .home = node(0)};
   directory.issue(ref);
   hear(encoded(wire::Roster{}, lined_up({node(0), node(1), node(2)})));
-  hear(encoded(wire::Report{{kOwner, node(1)}, 1}, {{ref.id.number, wire::Change::kHeld}}));
-  hear(encoded(wire::Probed{.route = {kOwner, node(1)}, .is_alive = 0, .has_timed_out = 1}));
+  for (const int dead : {1, 3, 4}) {
+    hear(encoded(wire::Report{{kOwner, node(dead)}, 1}, {{ref.id.number, wire::Change::kHeld}}));
+    hear(encoded(wire::Probed{.route = {kOwner, node(dead)}, .is_alive = 0, .has_timed_out = 1}));
+  }
   hear(encoded(wire::Replicate{{kOwner, node(0)}, 1, 2}, {ref.id.number}));
   EXPECT_THAT(take<wire::Place>(outbox), IsEmpty());
   has_heap = true;
@@ -27,6 +30,22 @@ TEST(OwnerShortOfHeap, PutsOffARepairThatWouldMakeARecordGrow) {
     directory.on_time(now += tick_length(kTimeout));
   }
   EXPECT_EQ(take<wire::Place>(outbox).at(0).to, node(2));
+}
+
+TEST(OwnerShortOfHeap, AsksForTheCopiesThatItHasDeclinedOnceOneIsDamaged) {
+  Buffer outbox;
+  Directory directory({kOwner, node(0)}, kTimeout, outbox, [](auto...) { return false; });
+  const auto report = [&](int holder, wire::Change change) {
+    const wire::Holding holding{1, 8, 0, change};
+    return directory.on_holdings(node(holder), {&holding, 1}, false, 1, {});
+  };
+  report(1, wire::Change::kKept);
+  for (const int holder : {2, 3, 4}) report(holder, wire::Change::kHeld);
+  ASSERT_FALSE(report(5, wire::Change::kHeld));
+  outbox.clear();
+  report(1, wire::Change::kDamaged);
+  EXPECT_EQ(take<wire::Drop>(outbox).at(0).route.node, node(5));
+  EXPECT_TRUE(report(5, wire::Change::kHeld));
 }
 
 // Each question can make the node read its cgroup's files.

@@ -313,21 +313,6 @@ TEST_F(Handover, ADrainThatIsPolledSlowlyStartsAgainAndThenHasMoreTime) {
   EXPECT_TRUE(is_drained());
 }
 
-TEST_F(Handover, ADeclinedCopyThatIsTheLastOutlastsItsPinUntilItIsSavedElsewhere) {
-  store_.make_cache({kOwner, 1});
-  Pin view = store_.pin({kOwner, 1});
-  store_.decline(*view);
-  drain(wire::Drain::kStart);
-  demote();
-  refuse_all();
-  view = {};
-  pass(kTicksPerTimeout);
-  demote();
-  ASSERT_EQ(store_.objects(), 1);
-  vouch_for_all();
-  EXPECT_EQ(store_.objects(), 0);
-}
-
 TEST_F(Handover, WhatACancelledDrainHasMovedBecomesCacheOnceItIsConfirmed) {
   drain_until_roll_call();
   drain(wire::Drain::kStop);

@@ -147,13 +147,6 @@ TEST_F(Gated, AnOwnerIsAskedOnlyAfterItHasBeenToldOfEveryCopy) {
   EXPECT_FALSE(take<wire::CheckHolders>(sent_to(1)).empty());
 }
 
-TEST_F(Gated, ACopyThatMayBeTheLastStaysThoughItsOwnerHasNoHeapToRecordIt) {
-  pass(1);
-  const std::uint64_t round = take<wire::Report>(sent_to(1)).at(0).round;
-  hear(1, encoded(wire::Confirm{{kOwner}, round, 1, 1, 1}, {8}));
-  EXPECT_TRUE(is_cache_here());
-}
-
 TEST_F(Gated, TheOwnersAreAskedThoughAllCacheIsPinned) {
   const Pin view = store_.pin({kOwner, 8});
   hear(2, encoded(wire::Offer{.ref = ref_of(9, 2 * kLarge),
