@@ -102,7 +102,7 @@ their kinds stay out of the default mix. Any change alters what a seed does, so 
 | `far` | 27 of 1,000 | 8000000002, 8000000308, 8000000419, just before 4c48199d | Late errors, mostly of pushes. False ones only at round trips of 1.4 ticks or more. Since the view, a get that begins just as a long-paused node thaws can fail after 3 ticks |
 | `mixed-gather` | 5 of 40 | 13000000000, 13000000004, just after 332dfa92 | Silent nodes' objects fill a gather's window until the verdict. Those of a restarted node then need their own round trips. The seeds' window is 6 reads, and a real one 262,144 |
 | `datasets` | 3 of 600 before the view, 1 of 1,000 after | 11000000417, just before 4c48199d | An open is late with `ObjectLost` behind overlapping cuts. Before the view, one gave `ObjectLost` though a slow holder had answered, and one master copy was read twice after a loader was cancelled. None was traced to its cause, or fixed |
-| `scarce-heap-pushes` | 1 of 3,000 | just before b4adcbee | A push is late to fail. Its destination had no heap for most of the wait |
+| `scarce-heap-pushes` | 1 of 3,000 | just before b4adcbee | A push is late to fail. Its destination had no heap for most of the wait. [Since fixed](heap.md): 12,000 seeds pass |
 | `timed-pushes` | 1 of 29,200 mixed seeds | 17894 at b4adcbee | A cut delays a push's offer, and the destination counts its owner's silence from then: `1.18 T` in all |
 
 The last row is why the ordinary seeds do not time a push's lost objects. They never had, and with that check one run of `make test` in five would fail.

@@ -59,7 +59,16 @@ A draft of over 64 MiB is now copied into a *second room* in the store, as a put
 | A store of twice the size | 92, 93 | 90, 91 | 0.97, 0.99 |
 | A store that just holds it | 88, 90 | 957, 1,325 | 10.9, 14.7 |
 
-The second room evicts nothing and passes no call that waits, so **in a store without a free hole of the draft's size, the goal of 2 is missed.** Until the first room is back, a second or so for 3 GB, other calls find that much less room.
+The second room passes no call that waits. Until the first room is back, a second or so for 3 GB, other calls find that much less room.
+
+The second room first had to be one free hole. It may now be [paged](fragmentation.md), and may evict the colder half of the cache. Without one, up to eight threads replace the pages, where one did.
+These are three runs each on ten cores of a busy machine, in ms. **In a store whose other room is all primaries or pinned, the goal of 2 is still missed.**
+
+| The store | Put | Seal before | Seal now |
+|---|---|---|---|
+| Full of cache, 1.5 GB | 50 to 57 | 1,064 to 1,366 | 52 to 54 |
+| The same with 2% pinned | 77 to 81 | `StoreFull` | 206 to 265 |
+| No room, 3 GB | 71 to 87 | 2,476 to 2,791 | 731 to 1,146 |
 
 ## What `dense` waited for next
 Warm, the producers' node has to send 3 GB. `plasmid bench job --profile dense --mode warm --scale 0.01 --arguments 500` took 2.0 times the wire limit, and did so with `--threads 4`, with `--inflight 256MiB`, and with no cap on connections too.

@@ -21,12 +21,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
 - [With stripes, a destination that TCP disfavours can briefly fall behind the others](pushes-stripes-skew-shares.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
-- [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [A gather can raise `StoreFull` for an object whose first read from disk failed](store-read-loses-its-room-after-a-disk-error.md)
 - [A call that has saved a part on another node can deadlock with a second call there, and raise StoreFull](store-scatters-to-one-node-deadlock.md)
-- [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if a dead node restarts and freezes at once](transfer-holder-freezes-as-it-restarts.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
@@ -298,6 +296,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Nodes ran their cgroup out of memory as they started](node-start-overran-its-cgroup.md)
 - [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)
 - [In a tight cgroup, a few detached puts raise `StoreFull` while a dataset of many files is put](store-dataset-put-fails-detached-puts.md)
+- [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A dataset's removal took memory that workers, or a dataset that was loading, already had](store-removal-took-memory-that-was-gone.md)
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [An adoption raised StoreFull at once where a put would have waited](store-adoption-did-not-wait.md)
@@ -377,6 +376,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A stopped put of many objects made others fail that fit](store-stopped-put-failed-others.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
 - [Detached objects that could not be repaired got their node killed](store-stuck-repairs-got-their-node-killed.md)
+- [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
 - [Two nodes with no spill directory that scattered over half of their room to each other at once raised StoreFull](store-two-large-scatters-deadlock.md)
 - [A worker that read no replies got its node killed](store-unread-replies-got-their-node-killed.md)
 - [The pause after a fruitless survey failed calls that compaction could have met](store-vain-survey-refuses-calls-that-fit.md)

@@ -1,6 +1,6 @@
 # A node that holds declined pushed copies is never idle
 
-Status: open.
+Status: fixed.
 
 **How it showed.** An independent tester of earlier fixes found it. With 1.5 million such copies, their holder used 24% of a core at the default `--timeout`, and 82% at 1 s, for as long as they lived. Promise Q2 says that idle nodes send nothing.
 
@@ -15,3 +15,5 @@ Three unit tests that rely on those reports failed. That trades processor time f
 **Test.** `test_a_holder_of_declined_pushed_copies_is_idle` is expected to fail. It runs a unit test.
 
 **Cost.** None.
+
+**Later fix.** Only a steward declines copies, and jobs' objects have no leases: their frees are told to every node. The holder of 200,000 declined copies used 0.4% of a core at a timeout of 1 s, as did an idle node. Only unit tests still reached the repeated reports, so those are deleted. `test_their_holder_is_idle` shows it with real nodes.
