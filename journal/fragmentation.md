@@ -42,7 +42,7 @@ The get that waited 640 ms now waits 5 ms, since nothing moves.
 What it costs:
 - For 1 GB in 3,700 extents, a reader's first view takes 19 ms, and its first reading 95 ms where the second takes 40.
 - A paged draft is private memory, but for its huge pages. Among pins, 1.5 GB took 670 ms to fill instead of 110.
-- Promise 9c was exact with nothing pinned. Now each extent that cannot move can waste two pages.
+- Each extent that cannot move can waste two pages, which [breaks promise 9c](bugs/store-paged-objects-waste-the-ends-of-pages.md) for the last few percent of a store.
 - A 30 GB index among 128,000 evenly scattered pins would need about 8,000 extents, by calculation. A second one beside it would be near the limit.
 
 **The compactor could not go.** Half a store of 1 KB survivors leaves few whole pages, and 9c promises that room. But it now moves only objects of up to 8 MiB, each at a stroke. So no object is ever on its way, nobody waits for one, and the survey, the index by region and the datasets' mover are gone.

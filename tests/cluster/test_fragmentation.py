@@ -64,3 +64,12 @@ def test_a_gather_moves_its_own_cached_part_out_of_the_way(roomy):
     store.get(small).release()
     store.free(ballast)
     assert store.get_many([small, large]) == [pattern(1, MIB), pattern(2, 50 * MIB)]
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-paged-objects-waste-the-ends-of-pages.md")
+def test_all_that_a_paged_object_leaves_can_go_to_one_object(start_cluster):
+    store = start_cluster(1, store="16MiB", full_timeout=0.5).connect()
+    store.free(store.put_many([bytes(40_000)] * 400)[::2])
+    wait_until(lambda: store.stats()["objects"] == 200, "there are holes")
+    store.put(bytes(5 * MIB))
+    store.put(bytes(room_left(store)))
