@@ -164,7 +164,7 @@ The owner's node knows, and now says so. One rule replaces four of the five: a s
 Of 1,000 `far` seeds, 29 failed before, two with false errors. Now 25 do, all with late ones.
 
 ### What was not replaced
-- **Sweeps, monitors and forecasts.** We had expected the view to replace them. But they also find lost objects and cuts between two nodes, which no view shows. They were not taken out to try.
+- **Sweeps, monitors and forecasts.** We had expected the view to replace them. But they also find lost objects and cuts between two nodes, which no view shows. The next two sections take up this list.
 - **Probe links and spares,** since only they get a ping past payload or a cut to one particular peer. Under overload few are dialed.
 - **`overload` seeds:** about a third still give false errors. In the five that were traced, the node that was blamed answered nothing for about `T` or longer. Their cores are so slow that heartbeats alone take most of them.
 - **`far` seeds:** most of the late errors are pushes. In those that were traced, the offer waited for a dial, so [its destination began to count too late](bugs/pushes-delayed-offer-restarts-the-timeout.md). An offer would have to carry the sender's clock, to be set against that of its pings.
@@ -172,6 +172,56 @@ Of 1,000 `far` seeds, 29 failed before, two with false errors. Now 25 do, all wi
 
 Three guesses were wrong. One was that a saturated machine makes timers tens of milliseconds late: with short rounds, the simulator's were late by under 16 ms. Another was that a reset is rare enough to send all reports at once, but crossed dials reset links all through a cold start.
 The third was that TCP shows every cut. It shows none before a connection exists, which made that error `1.15 T`, so a failed dial now counts as a probe.
+
+## Revisited: a long call's verdict is a lookup
+Seven mechanisms kept a long call's windows from each costing a timeout: a sweep of homes for streams, a sweep of owners for gathers, a stream's rotating monitors, a gather's watch on every node, its memory of 256 verdicts,
+a list of suspects, and a push's forecasts. Each covered other cases, and three open bugs lay between them.
+
+The view alone cannot replace them. Which nodes an object depends on is known only to its owner, and a cut between two nodes is in no view. Three things do (00785b30):
+
+| Change | Replaces | Evidence |
+|---|---|---|
+| One `Lookout` asks the home and then the owner, and notes the set of holders. The object is lost when the detector has failed them all | Both sweeps and their batching, the rotating monitors, the watch on every node, the remembered verdicts | `mixed-gather`: 4 of 80 seeds failed, and now 0 of 200. Three bugs are closed |
+| A queued push has one object monitored for each of its parties | Forecasts, and their message | Alone, 3 of 300 `long-call` seeds were late: a party that failed early was forgotten before the next batch |
+| A silent party's record outlasts its watches, for `T` | The list of suspects | With monitors that begin after half a tick, 0 of 500 are |
+
+The code shrank less than we had hoped, by about 220 lines.
+
+| Kept | Why |
+|---|---|
+| A push's monitors | Only the destination knows whom it can reach. To send it all the refs for a lookout would only move [the bound of 8,192 calls](bugs/pushes-behind-thousands-miss-a-loss.md) |
+| Probe links | They also carry a search's questions past payload, and show a proxy that stalls one connection. Merely never dialing one beside a dial of the usual link gave false errors in 6 of 1,000 `far` seeds, so that rule holds only above 16 parties |
+| Spares | By reasoning. After a short cut on a long path, the view is as slow to reconnect as the call, so it too has the node down |
+| An owner's `HolderProbe` | It is only a wait on the detector's record, with the answer that the owner needs |
+
+## Revisited: a starved node discounts its ticks
+Rationing left false errors in 41 of 100 `overload` seeds. In their traces one round of a node's loop took up to a timeout. Dials were given up after 8 ticks and made again, so handshakes took the cores and never finished.
+Each remedy was tried alone on the same 100 seeds, for a node that had had one late tick within `T`:
+
+| Remedy | False errors | Other failures |
+|---|--:|--:|
+| None | 41 | 0 |
+| No heartbeat while one is unanswered, on any node | 44 | 0 |
+| A quarter of the heartbeats | 43 | 0 |
+| No accusations | 38 | 1 |
+| No gossip about silent owners | 39 | 0 |
+| An accepted dial waits `3 T`, on any node | 28 | 1 |
+| Count an eighth of the silence | 23 | 10 |
+| Gossip that the node is behind, and have others count an eighth of its silence | 24 | 14 |
+| Presume every party alive for `5 T` | 2 | 16 |
+| The patient dial, and an eighth of the silence | 3 | 13 |
+| **Count a quarter of both, for 8 ticks after a second late tick, unless TCP speaks against the peer** (8907509f) | **4** | **2** |
+
+The other failures are late errors, and clusters that never came to rest. The cost is that [a starved node reports a frozen peer late](bugs/transfer-overload-hides-a-partial-cut.md).
+We had blamed the heartbeats, which by their number take most of such a core. Thinning them changed nothing.
+
+The storm's ratio of 0.78 was its script's: it offered more load before the pause than after. With the same load throughout, 260 real nodes on two cores did 18.9 gathers a second before a pause of 4 s,
+21.9 in the next 20 s, and 18.7 after that, with no error. That is one run.
+
+Some 32,000 further seeds found one more fault. In a large cluster the probe link [had been put off by 4 ticks](congestion.md), to the very tick at which a quiet link is reset if its budget is needed.
+A slow block was then cut off for ever, at seeds 25778, 36834 and 37214. The reset now waits 2 ticks more (3a00b349). Two `busy` seeds, 9000001650 and 9000003489, still give false errors: the owner's node is starved, and the reader's is not.
+
+About 2.5% of `far` seeds still fail, as before. Most have a round trip of 3 or 4 ticks, so an offer's way there and back leaves less than the 16 that 2b needs.
 
 ## Wrong guesses
 The largest was that the old design needed only one more rule. [Its own wrong guesses](runs/failure-handling.md) are with its runs.

@@ -7,12 +7,10 @@ with which an independent review first showed the bug. The README's [known issue
 ## Still open
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
-- [A short cut just after a node's quick restart fails calls to it](transfer-short-cut-just-after-a-restart.md)
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
-- [A node that guards over 128 holders hears late of a cut that only it has](owners-many-holders-hide-a-partial-cut.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
@@ -27,15 +25,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather can raise `StoreFull` for an object whose first read from disk failed](store-read-loses-its-room-after-a-disk-error.md)
 - [A call that has saved a part on another node can deadlock with a second call there, and raise StoreFull](store-scatters-to-one-node-deadlock.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
-- [An error is late if a dead node restarts and freezes at once](transfer-holder-freezes-as-it-restarts.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
-- [A gather's error can be late if an owner dies before a later slice has begun](transfer-later-slice-meets-a-second-failure.md)
-- [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
 - [On a link that loses a third of its large packets, a get can raise `ObjectLost` though bytes arrive](transfer-lossy-get-counts-as-a-stall.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
-- [A stream's error is late if an object is freed before its turn, and its owner then dies](transfer-stream-misses-a-free-before-a-failure.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
@@ -390,6 +384,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [An error waited for a dead node that had only been chosen to get a copy](transfer-awaited-a-node-that-never-had-a-copy.md)
 - [Broken connections failed a transfer that was only waiting for room](transfer-breaks-failed-a-waiting-transfer.md)
 - [One refused connection was taken for a node's death](transfer-brief-refusal.md)
+- [A short cut just after a node's quick restart fails calls to it](transfer-short-cut-just-after-a-restart.md)
+- [A node that guards over 128 holders hears late of a cut that only it has](owners-many-holders-hide-a-partial-cut.md)
+- [An error is late if a dead node restarts and freezes at once](transfer-holder-freezes-as-it-restarts.md)
+- [A gather's error can be late if an owner dies before a later slice has begun](transfer-later-slice-meets-a-second-failure.md)
+- [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
+- [A stream's error is late if an object is freed before its turn, and its owner then dies](transfer-stream-misses-a-free-before-a-failure.md)
 - [Peers that were only short of CPU shrank a reader's window to one block](transfer-busy-peers-shrank-the-window.md)
 - [A crowd of readers filled its source's link with needless answers](transfer-crowd-swamped-its-source.md)
 - [An error waited for an answer that was queued behind payload](transfer-error-waited-behind-payload.md)

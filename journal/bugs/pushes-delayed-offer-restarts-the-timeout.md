@@ -6,7 +6,9 @@ Status: open.
 
 **Cause.** A cut delays the offer, and the destination counts the owner's silence only from when the offer comes.
 
-**Why it is open.** The destination now fails a node 3 ticks after [the view](../membership.md) has it down. But it still gives the call 18 ticks, and an offer's age leaves out its time on the way.
+**Fix, in part.** The destination pings the owner of an old call at once, and waits 16 ticks instead of 18. It had counted a call's age in its own ticks, and an idle node has none.
+
+**Why it is open.** The destination cannot probe before the offer comes, and 2b needs those 16 ticks. So the error is still late if TCP or a dial takes over 3 ticks to recover from the cut, or over 1 if the offer left before the cut and so carries no age.
 
 **Test.** `test_a_push_whose_offer_was_delayed_fails_in_time` runs seeds of the kind `timed-pushes`. It is expected to fail, and is too long to run with the suite. The ordinary seeds [leave this check out](../simulator.md).
 

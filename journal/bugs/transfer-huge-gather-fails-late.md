@@ -11,6 +11,7 @@ Status: open.
 
 **Fix.** The first two are mended. While a home is silent, an `OwnerSweep` fetches the owners' lists in bulk for the objects that have no read yet. Those that only silent nodes hold fail together at the deadline, if their list is no older than a search's would be. And a settled read gives up its place at once.
 With 2 million objects on a frozen holder and a timeout of 10 s, on a very busy machine, the node had all its verdicts after 1.03 timeouts instead of 1.72, and the call raised after 1.29 instead of 2.08. The third cost remains, so the entry stays open.
+A `Lookout` has since replaced the sweep. With it, a million objects on a frozen holder failed after 1.03 timeouts of 10 s, in one run.
 
 **Test.** `LostInBulk.*` for what is mended. `test_a_gather_of_very_many_lost_objects_fails_in_time` is expected to fail.
 

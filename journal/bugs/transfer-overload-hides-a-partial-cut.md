@@ -9,9 +9,11 @@ A get waits for a paused holder, whose kernel has acknowledged the grant. The tw
 The same holds for a proxy that swallows bytes, for a holder that loses its copy while a fetch waits for its turn, and for a frozen owner that nobody has used for `T`.
 The party gets one of the two rationed pings of a tick after half a timeout at the soonest, or when the overload ends. Clusters of under 16 nodes never ration.
 
-**Why it is open.** To be in time, each pair of nodes needs a packet about every 6 ticks. Those probes are what gave false errors under overload, and 2b comes first.
-TCP keepalives could send such packets without waking either process. They were not tried.
+**Fix, in part.** The link to a party that is presumed alive gets TCP keepalives after 4 ticks, which wake neither process. One that goes unanswered ends the presumption. All eight gets now end within `0.88 T`.
 
-**Test.** `test_an_overloaded_node_notices_a_partial_cut_in_time`, which is expected to fail.
+**Why it is open.** The kernel counts whole seconds, so with `T` under 5 s the keepalive is too late. The other three cases need a ping, and those pings are what gave false errors under overload.
+A starved node also [gives a frozen party up to four times as long](../failure-detector.md#revisited-a-starved-node-discounts-its-ticks), since a starved peer looks the same. In all these, 2b comes first.
 
-**Cost.** None.
+**Test.** `test_an_overloaded_node_notices_a_partial_cut_in_time`, and the same with a short timeout, which is expected to fail.
+
+**Cost.** A keepalive every 2 s for each idle link that an overloaded node waits on.

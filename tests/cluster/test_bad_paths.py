@@ -81,7 +81,6 @@ def test_a_long_stream_hears_in_time_that_a_home_which_answers_has_lost_an_objec
             assert time.monotonic() < give_up_at
 
 
-@pytest.mark.xfail(reason="journal/bugs/transfer-long-stream-behind-many-searches.md", strict=False)
 def test_a_long_stream_hears_in_time_of_a_loss_behind_many_objects_that_have_a_second_holder(
     start_testbed,
 ):

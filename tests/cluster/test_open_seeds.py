@@ -33,7 +33,6 @@ def test_a_gather_that_fits_outlasts_an_error_of_the_disk():
     simulate(295719)
 
 
-@is_open("transfer-stream-misses-a-free-before-a-failure")
 def test_a_stream_hears_in_time_of_a_free_before_its_owners_death():
     simulate(567653)
 
@@ -49,9 +48,14 @@ def test_destinations_get_equal_shares_though_they_have_stripes():
     simulate(7000001368)
 
 
-@is_open("owners-many-holders-hide-a-partial-cut")
+def run_experiment(name: str, *options: str) -> None:
+    command = [ROOT / "build/release/simulate", "--experiment", name, *options]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert ended.returncode == 0, ended.stdout
+
+
 def test_a_cut_from_one_of_many_holders_is_noticed_in_time():
-    run_disabled_unit_test("Guarding.DISABLED_EachOfManyHoldersIsPingedInTime")
+    run_experiment("cut-from-a-holder")
 
 
 def run_disabled_unit_test(name: str) -> None:
@@ -66,32 +70,19 @@ def test_a_push_behind_thousands_of_others_hears_of_a_loss():
     run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")
 
 
-@is_open("transfer-later-slice-meets-a-second-failure")
-def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
-    run_disabled_unit_test("Heap.DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile")
-
-
 @pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md", run=False)
 def test_a_short_cut_on_a_slow_and_full_link_gives_no_error():
     check = [sys.executable, ROOT / "tests/promises/check.py"]
     subprocess.run([*check, "--profile", "slow", "--seed", "2830"], check=True)
 
 
-def run_faults(seed: int) -> None:
-    command = [sys.executable, "-m", "plasmid", "bench", "faults", "--seed", str(seed)]
-    subprocess.run(command, check=True)
+def test_an_overloaded_node_notices_a_partial_cut_in_time():
+    run_experiment("cut-under-load")
 
 
 @is_open("transfer-overload-hides-a-partial-cut")
-def test_an_overloaded_node_notices_a_partial_cut_in_time():
-    command = [ROOT / "build/release/simulate", "--experiment", "cut-under-load"]
-    ended = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert ended.returncode == 0, ended.stdout
-
-
-@pytest.mark.xfail(reason="journal/bugs/transfer-holder-freezes-as-it-restarts.md", run=False)
-def test_an_error_is_in_time_though_a_holder_freezes_as_it_restarts():
-    run_faults(3)
+def test_an_overloaded_node_notices_a_partial_cut_within_a_short_timeout():
+    run_experiment("cut-under-load", "--timeout", "2")
 
 
 def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():

@@ -35,8 +35,3 @@ def test_a_freed_object_is_not_called_lost_while_its_steward_is_choked():
 @pytest.mark.soak
 def test_drains_of_most_nodes_end_in_time():
     check_promises("drains,churn", 5303)
-
-
-@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-just-after-a-restart.md", run=False)
-def test_a_short_cut_just_after_a_restart_fails_no_call():
-    check_promises("churn", 5304)
