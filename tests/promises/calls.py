@@ -186,6 +186,21 @@ class Caller:
             result["holders"] = [host_of(name) for name in self.store.locations(item[1])]
         return result.get("holders", [])
 
+    def locations_many(self, items):
+        """Is recorded, once it has ended, as a call of `locations` for each object."""
+        facts = {"op": "locations", "who": self.who, "host": self.host, "start": now()}
+        try:
+            found = self.each(lambda: self.store.locations_many(ref for _, ref in items), facts)
+        except Exception as error:
+            found, facts["end"] = [self.name(error, facts)] * len(items), now()
+        for (uid, _), names in zip(items, found, strict=True):
+            error = facts["error"] = names if isinstance(names, str) else None
+            holders = None if error else [host_of(name) for name in names]
+            number = f"{self.who}#{next(self._numbers)}"
+            self.lines.write(
+                id=number, objs=[uid], out=[error], holders=holders, among=len(items), **facts
+            )
+
     def contains(self, items, **purpose):
         """Asks in the order given. Gives up quickly, since the node may be frozen."""
         with self.call("contains", [uid for uid, _ in items], timeout=0.2, **purpose) as result:

@@ -384,7 +384,8 @@ class History:
                         thing.free_returned = min(thing.free_returned, call.end)
                 elif call.op in READS or call.op == "push":
                     thing.touched.append((call.host if call.to is None else call.to, call))
-                    if call.end and call.op != "push" and isinstance(call.out[place], int):
+                    is_cached = call.op != "push" and call.offset is None  # A range is not.
+                    if call.end and is_cached and isinstance(call.out[place], int):
                         known = (
                             call.end + self.T / 2
                         )  # By then its node has reported the copy, if it could.

@@ -42,6 +42,7 @@ DATASETS = ["put_datasets", "open_datasets", "open_datasets", "open_path", "list
 JOBS = ["run_job", "produce_in_job", "keep_in_job", "list_jobs", "watch_members"]
 ONLY_JOBS = [*JOBS, "read_only", "read_only", "read_async", "hold", "audit", "tidy"]
 AMONG_JOBS = [*ONLY_JOBS, "produce", "keep"]
+RANGES = ["produce_slab", "read_range", "read_range", "locate_many", "produce", "keep", "tidy"]
 
 CRASHES = {"kill_node": 3, "freeze_node": 3, "kill_worker": 2, "freeze_worker": 3, "drain": 2}
 CUTS = {"cut_host": 3, "cut_pair": 4, "cut_some": 2, "split": 1}
@@ -193,6 +194,14 @@ PROFILES = {
     "forks": {
         "traffic": ["produce", "produce_large", "read", "hold", "fork", "tidy"],
         "faults": {"kill_worker": 4, "kill_node": 2, "freeze_worker": 1, "drain": 1},
+    },
+    "ranges": {"traffic": RANGES, "faults": ALL, "racks": 3, "flips": 4},
+    "paged": {
+        "traffic": [*RANGES, "riddle", "produce_large", "read", "fork"],
+        "faults": {**CRASHES, "cut_pair": 2, "resets": 1},
+        "store": 32 * MIB,
+        "spill": True,
+        "fault_gap": 1.0,
     },
     "jobs": {"traffic": ONLY_JOBS, "faults": {**ALL, "lose_power": 2}, "racks": 3, "flips": 4},
     "heirs": {

@@ -69,8 +69,7 @@ class JobRules(Verdict):
         h, job = self.h, self.h.jobs[call.job]
         if call.error == JOB_ENDED:
             return self.put_into_job(call)
-        pairs = itertools.permutations(h.hosts, 2)
-        if call.error == "NodeUnreachable" and any(h.seems_dead(call, b, a=a) for a, b in pairs):
+        if call.error == "NodeUnreachable" and self.may_miss_a_member(call):
             return None  # It raises rather than give a list that may be incomplete.
         self.usual_error(call, call.error, "job_call_cause")
         if call.error or not self.calm(call):
@@ -97,6 +96,13 @@ class JobRules(Verdict):
                     self.expect("gone_after_free", not listed, text, call, note=not promised)
         text = f"{job.label} lists {len(unknown)} objects that no put gave, of {in_doubt} in doubt"
         self.expect("failed_put_leaves_nothing", len(unknown) <= in_doubt, text, call, tag="job")
+
+    def may_miss_a_member(self, call) -> bool:
+        """Was one silent for another? One that all know to be dead is no excuse."""
+        return any(
+            self.h.seems_dead(call, b, a=a) and not self.is_known_dead(call, b, 1.5 * self.T)
+            for a, b in itertools.permutations(self.h.hosts, 2)
+        )
 
     def may_have_left_objects(self, put, call) -> bool:
         """A put that gave no ref, if it is recent or its node or worker ended during it."""

@@ -26,12 +26,13 @@ class ReadingRules(Verdict):
                     # Only a bit that flips after the read has checked it is beyond any store. A
                     # read that opts out of the check may also see earlier damage on its own node.
                     since = 0 if call.verify is False else call.start
-                    excused = out != thing.crc and h.damaged(
+                    crc = thing.crc if call.offset is None else call.crc
+                    excused = out != crc and h.damaged(
                         thing, call.host, since, call.checked or call.end
                     )
                     self.expect(
                         "right_bytes",
-                        out == thing.crc or excused,
+                        out == crc or excused,
                         lambda thing=thing: f"wrong bytes for {self.describe(thing)}",
                         call,
                     )
@@ -140,6 +141,8 @@ class ReadingRules(Verdict):
         return reader not in reached
 
     def may_have_died_out(self, thing, when) -> bool:
+        if self.sure_holders(Record(start=when, end=when + self.T), thing):
+            return False
         stops = [
             life for host in self.h.hosts for life in self.h.stops(host, thing.put.start, when)
         ]
@@ -329,7 +332,7 @@ class ReadingRules(Verdict):
             return f"locations named {call.holders} for {self.describe(thing)}"
 
         since_put = Record(start=thing.put.start, end=call.end)
-        answering = h.hosts if thing.job else [owner]  # Any node may be an heir.
+        answering = h.hosts if self.may_ask_an_heir(call, thing) else [owner]
         if thing.copies > 1:
             failed = [
                 host
@@ -363,6 +366,13 @@ class ReadingRules(Verdict):
                     call,
                 )
         self.copies_repaired(call, thing, text)
+
+    def may_ask_an_heir(self, call, thing) -> bool:
+        h, founder, since = self.h, thing.put.host, thing.put.start - 2 * self.T
+        away = h.trouble(call.host, founder) + h.spans("removal", MAYBE, founder)
+        return bool(
+            thing.job and (touching(away, since, call.end) or h.draining(founder, since, call.end))
+        )
 
     def copies_repaired(self, call, thing, text):
         named, owner = set(call.holders), thing.put.host

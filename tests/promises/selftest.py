@@ -145,6 +145,7 @@ def free_dataset(s, bad):
 # Each case writes the true record if `bad` is false, and otherwise the doctored one.
 CASES = [
     ("right_bytes", lambda s, bad: s.call("get", 2, 20, 20.1, 7 + bad)),
+    ("right_bytes", lambda s, bad: s.call("get", 2, 20, 20.1, 8 - bad, offset=0, crc=8)),
     (
         "right_bytes",
         lambda s, bad: (

@@ -15,10 +15,10 @@ from pathlib import Path
 
 import plasmid
 from calls import now
-from traffic_of_jobs import TrafficOfJobs
+from traffic_of_ranges import TrafficOfRanges
 
 
-class Worker(TrafficOfJobs):
+class Worker(TrafficOfRanges):
     def repeat(self, step):
         while not self.stopping.is_set():
             step()
