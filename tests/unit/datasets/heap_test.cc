@@ -86,6 +86,30 @@ TEST_F(MissedFree, OutlastsItsNodesRestartOnFullHeaps) {
   EXPECT_EQ(primaries_after(2000), 0);
 }
 
+// A recorder keeps a bit for each dataset of the share.
+TEST_F(MissedFree, ThousandsOnAFullHeapAllHoldAndTakeLittle) {
+  constexpr std::uint32_t kCount = 2000;
+  Cluster cluster(4, {.store_bytes = 16 * kMiB, .gauge = gauge()});
+  for (std::uint32_t number = 0; number < kCount; ++number) cluster[3].load(key_of(1, number), 1);
+  cluster.settle();
+  reading_ = {400 * kKiB, 0};
+  cluster.is_stalled = [](int /*from*/, int to) { return to == 3; };
+  for (std::uint32_t number = 1; number < kCount; number += 2) {
+    ASSERT_EQ(cluster.finish(1, cluster[1].free(key_of(1, number))), kSuccess);
+  }
+  const OwnerId share = wire::named_by(cluster.name_for(key_of(1))).share.owner;
+  EXPECT_LE(cluster[0].core().transfer().roster().shares().find(share)->freed.runs().size(),
+            (kCount / NumberSet::kWordBits) + 1);
+  cluster.restart(1);
+  cluster.restart(2);
+  cluster.reset_link(0, 3);
+  cluster.is_stalled = nullptr;
+  cluster.pass(3 * kTimeout);
+  for (std::uint32_t number = 0; number < kCount; ++number) {
+    ASSERT_EQ(cluster.primaries(key_of(1, number)), 1 - (number % 2)) << number;
+  }
+}
+
 TEST_F(MissedFree, RecordsThatFillAHeapFailNoFreeThatAllHearInTime) {
   reading_ = {400 * kKiB, 0};
   ASSERT_EQ(primaries_after(2000), 0);

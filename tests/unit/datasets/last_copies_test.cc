@@ -97,6 +97,14 @@ TEST(LastCachedCopies, AreRetainedByAsManyReadersAsThereShouldBePrimaries) {
   }
 }
 
+TEST(LastCachedCopies, AreRetainedByNoReaderOnceThereIsAPrimary) {
+  Readers readers(key_of(1));
+  readers.cluster.restart(Readers::kCount);
+  EXPECT_TRUE(
+      readers.cluster.pass_until(3 * kTimeout, [&] { return readers.retaining().empty(); }));
+  EXPECT_EQ(readers.cluster.primaries(key_of(1)), 1);
+}
+
 // The limits are those for the promotion of a last copy.
 void expect_another_to_retain_within(Duration limit,
                                      const std::function<void(Cluster&, int)>& lose) {
