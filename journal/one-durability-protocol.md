@@ -35,6 +35,7 @@ None of the rivals was built.
 | Failing seeds of the kind `datasets` | about 1 in 1,000 | 0 of 8,000 |
 | Moves of a byte in a rolling restart of eight nodes by SIGTERM under load, with one copy and with two | not measured | 1.87 and 1.53 |
 
+The new kind `dataset-waves` adds SIGTERM, removals and nodes that never return. No dataset broke a promise in 3,000 seeds, though four seeds gave false or late errors for other jobs' objects.
 The last row is one run of `test_a_rolling_restart_under_load_moves_a_datasets_byte_few_times`, which allows 2.5.
 
 ## Where images still differ
@@ -52,6 +53,7 @@ The datasets' tests showed five things that they promise and stewards did not do
 - If no node can take a lost primary, every reader retains its cached copy. Before, only `copies` of them did.
 - A reader may evict a cached dataset that is in doubt, as it may an object. Before, it waited.
 - A put whose targets all receive damaged bytes raises `ObjectCorrupt`, as an object's does, and no longer `NodeUnreachable`.
+- A drain counts it as progress whenever a failing target's fetch is seen further on than before. That ends, but a test saw one such gain after ten timeouts, where the old limit of two fetches allowed none.
 - A node that is no recorder forgets a free after `2 T`, and then asks the steward.
 
 ## The gate stays
@@ -62,4 +64,5 @@ Handovers keep a *primary* from being given up. The gate keeps a repair from evi
 ## Wrong guesses
 - **That a mistyped name is harmless once it names nothing.** Each is a new share, with a steward. Frees of 150,000 such names killed a node for its heap. A node now keeps only the latest 128 shares whose founder nobody knows.
 - **That a fetched image could be shown as cache, and promoted afterwards.** If the put's node then died, an heir would adopt that copy, though the put had raised.
+- **That a provisional copy could be listed like any other.** The promise check saw a put succeed without a holder that was cut off just before the commit. That holder had been listed, dropped its copy, and raised `ObjectLost`. Listings now leave such copies out, and an open commits one.
 - **That moves would be the hard part,** since a store has one copy for an id. Paging removed moves altogether.
