@@ -17,6 +17,11 @@
 
 namespace plasmid::python {
 
+struct CallManner {
+  CompletionQueue::Work work = CompletionQueue::Work::kLight;
+  bool outlasts_connection = false;  // What it makes does, so close() must undo it.
+};
+
 namespace nb = nanobind;
 
 // The GIL guards it. No call in it ever takes the GIL.
@@ -24,10 +29,7 @@ class Queue {
  public:
   using Number = CompletionQueue::Ticket;
 
-  struct Manner {
-    CompletionQueue::Work work = CompletionQueue::Work::kLight;
-    bool outlasts_connection = false;  // What it makes does, so close() must undo it.
-  };
+  using Manner = CallManner;
 
   explicit Queue(nb::object store);
   Queue(const Queue&) = delete;

@@ -237,7 +237,8 @@ void Directory::answer(const wire::In<wire::Locate>& locate, const IsFreed& is_f
                                     holders_.may_be_back_soon(location.holder());
       const bool is_credible = location.role() == Role::kKept || may_be_back_soon ||
                                (location.has_copy() && !holders_.is_down(location.holder()));
-      if (is_credible) found.push_back({index, holders_.address(location.holder())});
+      const wire::Whereabouts place{index, holders_.address(location.holder())};
+      if (is_credible && !place.is_freed()) found.push_back(place);  // No node has that address.
     }
     if (found.size() > wire::kMostItems) {
       found.resize(index == 0 ? wire::kMostItems : before);

@@ -398,7 +398,6 @@ class Admission {
   std::optional<Stall> stall_;
   bool shortfall_is_due_ = false;  // The workers' line has opened, and its head is yet to be tried.
   std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
-  std::uint64_t booked_ = 0;
 
   std::size_t met_in_round_ = 0;  // Objects.
   std::uint16_t closings_ = 0;

@@ -45,8 +45,8 @@ void Parcel::on_refused(const Want& by, wire::Holds holds, Time asked) {
 
 void Parcel::on_released() { run_->table_.split_(*this); }
 
-Run& Run::Table::make(Detector& detector, const Party& holder, Lane lane) {
-  Pool<Run>::Pointer made = pool_.make(*this, detector, holder, lane);
+Run& Run::Table::make(Detector& detector, const Party& party, Lane lane) {
+  Pool<Run>::Pointer made = pool_.make(*this, detector, party, lane);
   Run& run = *made;
   run.self_ = std::move(made);
   unindexed_.push_back(run);

@@ -78,7 +78,7 @@ class Run final : public Want,
         : tools_(tools), split_(std::move(split)) {}
 
     // The run lasts until the flush() after its last parcel has left.
-    Run& make(Detector& detector, const Party& holder, Lane lane);
+    Run& make(Detector& detector, const Party& party, Lane lane);
     // The parcel that is filling the store's copy of this object, if any.
     Parcel* find(const ObjectId& id);
     std::size_t parcels() const { return parcels_; }
