@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <system_error>
 
 #include "base/units.h"
@@ -18,6 +19,8 @@ constexpr double kLeastRateForHelpers = 0.4e9;
 constexpr double kRateForAllHelpers = 4e9;
 // Of its time, for moving bytes. The rest goes on decisions, which no helper can share.
 constexpr double kShareOfThread = 0.5;
+// Of a core. On a crowded machine bytes take longer, and more threads would only delay small reads.
+constexpr double kBusyThread = 0.75;
 constexpr Duration kHelpersStay = std::chrono::seconds(1);
 constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link, between two reviews.
 
@@ -80,19 +83,22 @@ void IoThreads::note_moved(Socket& socket, std::uint64_t bytes, Duration took) {
 }
 
 // One thread at a time reads a link, so a single busy link has no use for helpers.
-std::size_t IoThreads::threads_needed(Duration elapsed) const {
-  const double rate = static_cast<double>(bytes_) / in_seconds(elapsed);
+std::size_t IoThreads::measure_need(Duration elapsed) {
+  const double seconds = in_seconds(elapsed);
+  const double rate = static_cast<double>(std::exchange(bytes_, 0)) / seconds;
+  const double steady_rate = std::min(rate, std::exchange(last_rate_, rate));
+  const double moving = in_seconds(std::exchange(moving_, {})) / seconds;
+  const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  const double cores = (cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds)) / seconds;
   if (rate < kLeastRateForHelpers || carrying_.size() <= 1) return 1;
-  if (rate >= kRateForAllHelpers) return full_size_;
-  const double cores = in_seconds(moving_) / in_seconds(elapsed);
-  return std::min(full_size_, 1 + static_cast<std::size_t>(cores / kShareOfThread));
+  if (steady_rate >= kRateForAllHelpers) return full_size_;
+  const double filled = std::min(moving / kShareOfThread, cores / kBusyThread);
+  return std::min(full_size_, 1 + static_cast<std::size_t>(filled));
 }
 
 void IoThreads::review(Time now) {
   const Duration elapsed = now - std::exchange(reviewed_at_, now);
-  const std::size_t needed = is_size_fixed_ ? full_size_ : threads_needed(elapsed);
-  bytes_ = 0;
-  moving_ = {};
+  const std::size_t needed = is_size_fixed_ ? full_size_ : measure_need(elapsed);
   if (2 * needed > size()) helpers_needed_until_ = now + kHelpersStay;
   const std::size_t wanted = now < helpers_needed_until_ ? std::max(needed, size()) : needed;
   while (size() < wanted && start_helper()) {

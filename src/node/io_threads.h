@@ -145,7 +145,8 @@ class IoThreads {
 
   void run_once(os::Poller& poller, Time latest);
   void review(Time now);
-  std::size_t threads_needed(Duration elapsed) const;
+  // The threads that the traffic since the last review calls for.
+  std::size_t measure_need(Duration elapsed);
   void deal_sockets();
   void move(Socket& socket, std::size_t thread);
   bool start_helper();
@@ -163,6 +164,8 @@ class IoThreads {
   std::uint64_t bytes_ = 0;
   Duration moving_{};  // The time that those took, on all threads.
   Time reviewed_at_;
+  double last_rate_ = 0;
+  double cpu_seconds_ = 0;  // Of the process, at the last review.
   Time helpers_needed_until_;
 };
 
