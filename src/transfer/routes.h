@@ -47,7 +47,8 @@ class Routes {
   void pop(std::uint8_t stripe, const wire::Piece& piece);
   void acknowledge();
 
-  std::size_t connections() const { return std::max<std::size_t>(stripes_.size(), 1); }
+  // Those that share the open grants. Slow pushes leave the stripes unused. REQUIRES: !empty()
+  std::size_t connections() const { return oldest().stripe == 0 ? 1 : stripes_.size(); }
   bool has_stripes() const { return !stripes_.empty(); }
   bool lacks_stripes() const { return stripes_.size() < wanted_; }
   void dial_stripes();

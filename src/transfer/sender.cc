@@ -335,7 +335,8 @@ std::optional<SpillBuffers::Block> Sender::locate(Outlet& outlet, const Copy* co
 
 Step Sender::send_next(Outlet& outlet) {
   const auto& sent = outlet.unacknowledged;
-  const std::size_t on_each = sent.size() / std::max<std::size_t>(outlet.stripes.count(), 1);
+  const bool is_striped = !sent.empty() && sent.front().stripe != 0;
+  const std::size_t on_each = sent.size() / (is_striped ? outlet.stripes.count() : 1);
   // Express pieces alone hold back no other, or a run of them could do so for ever.
   const bool stalled = !outlet.queue_limit.is_unused() &&
                        must_wait(sent.front().charge, on_each, outlet.has_delivered);
