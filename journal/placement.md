@@ -29,16 +29,26 @@ The odds are computed, for two copies and no racks. The wide placement took turn
 
 **We chose eight.** The wide placement saves 0.6 s of a repair, which matters little when silence takes 8 s to notice, and it makes every double failure fatal.
 
-**The goal of 6 links is usually missed, by 5% to 20%.** All eight senders fill their links while they copy, but some or all owners begin half a second after the kill.
-We blamed the failure detector, which believed a refusal only at its next tick. Believing it at once changed no total, and the delay was no longer with a longer tick. Its cause is not known.
+**With 200 MB lost it is now 6.24, 6.27 and 6.36 links, against 4.18 just before 6cb6edee.** All eight senders always filled their links, but the owners began half a second after the kill.
+We blamed the failure detector, which believed a refusal only at its next tick. Believing it at once changed nothing. The cause was a race: a killed process closes its listener after its connections, so the first
+new dial was accepted and then reset, and the next had to rest. That one is now repeated at once. The rest of the gap to eight is the packets' headers and the senders' unequal shares.
 
 A rolling drain of 30 nodes now moves each byte 1.6 times.
 
-## Repairs do not yet yield to readers
-A sender shares its link equally among its peers, and a repair has seven. So a read of 8 MB from a sender takes 1,057 ms during a repair, and 318 ms after it. A read of 1 KB takes 13 ms, and 0.1 ms.
+## Repairs yield to readers
+A sender shares its link equally among its peers, and a repair has seven. So repairs now have a lane of their own. These are from `plasmid bench repair --reader`, on a busy machine.
 
-We tried a lane for repairs, whose grants cost 32 times their bytes in the sender's round robin. The large read then took 481 ms in one run, and 948 ms in the other.
-Probably that reader's node was also a destination: one peer's grants are answered in order, so its read paid for its repair. The next step is to charge nothing while a peer has a read waiting. None of this was committed.
+| | A read of 8 MB from the busiest sender, which takes 318 ms alone | The repair, in links |
+|---|---|---|
+| No yielding | 1,057 ms | |
+| A repair's grants cost 32 times their bytes in the sender's round robin. Not committed | 481 and 948 ms | |
+| The same, but not while that peer has a read waiting, since its grants are answered in order | 510 and 612 ms | 5.3 and 5.9 |
+| **Also, a node that is reading gives its repairs a quarter of the read's window** | 489 to 629 ms in eight runs, with a median of 515 | 5.3 to 6.3 |
+
+The last step is within the noise here. We kept it for a reader whose node receives from several senders at once. The shares alone would give about 400 ms, and the rest was not traced. A read of 1 KB still takes 10 to 27 ms.
+A put's copies, a job's drain and a draining sender do not yield, since a call or a deadline waits for them.
+
+A ninth run, at low priority on an overloaded machine, had not seen the repair end after two minutes. We stopped it without finding out whether the repair or the benchmark's count was at fault, and it did not recur.
 
 ## An idle node
 An owner now gets racks and states with its roster, takes a node that the view has down for dead, and does not probe it until the view has it back. An idle owner sends nothing.

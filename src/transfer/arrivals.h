@@ -84,7 +84,12 @@ class Arrivals {
       return copy &&
              (copy->dropped == ErrorCode::kObjectCorrupt || copy->dropped == ErrorCode::kOwnerDied);
     }
-    Lane lane() const { return is_primary() ? Lane::kPrimaries : Lane::kPushes; }
+    Lane lane() const {
+      const bool is_repair =
+          wire::is_placement(offer.keep) && offer.is_for_put == 0 && offer.is_handover == 0;
+      if (is_repair) return Lane::kRepairs;
+      return is_primary() ? Lane::kPrimaries : Lane::kPushes;
+    }
 
     OfferQueue& queue;
     wire::Offer offer;

@@ -31,6 +31,7 @@ Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Bud
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving)} {}
 
 void Receiver::queue(Want& want) {
@@ -200,6 +201,11 @@ void Receiver::flush() {
     window.set_limit(congestion_.limit());
     window.expire();
   }
+  // Lanes share the link as their windows do, so repairs get a fifth of it beside a read.
+  if (read_at_ > context_.now - kShortestStall) {
+    const std::uint64_t quarter = std::max<std::uint64_t>(window(read_lane_).size() / 4, 1);
+    windows_[static_cast<std::size_t>(Lane::kRepairs)].set_limit(quarter);
+  }
   // A lane that the ceiling stops goes first next time, so that the others cannot starve it. If it
   // did grant something, it goes last.
   for (std::size_t i = 0; i < kLanes; ++i) {
@@ -279,6 +285,10 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
   ++want.granted_count_;
   inlet.has_delivered = false;
   if (want.lane_ == Lane::kLoneReads) window.note_lone_read();
+  if (want.lane_ == Lane::kSmallReads || want.lane_ == Lane::kLargeReads) {
+    read_at_ = context_.now;
+    read_lane_ = want.lane_;
+  }
   inlet.granted.send(std::move(granted));
   want.on_granted(range);
 }

@@ -62,7 +62,7 @@ class Receiver {
   std::uint64_t received_bytes() const { return received_bytes_; }
 
  private:
-  static constexpr std::size_t kLanes = 5;
+  static constexpr std::size_t kLanes = 6;
 
   struct Inlet;
   struct Owing;
@@ -113,6 +113,8 @@ class Receiver {
   std::array<Window, kLanes> windows_;
   std::array<RoundRobin<Queue>, kLanes> turns_;
   std::size_t first_lane_ = 0;
+  Time read_at_ = Time::min();  // The latest grant for a read that may fill the link, and its lane.
+  Lane read_lane_ = Lane::kLargeReads;
   Pool<Granted> pool_;
   StableMap<PeerId, Inlet> inlets_;
   List<Inlet> to_acknowledge_;

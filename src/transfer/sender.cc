@@ -9,6 +9,10 @@ namespace {
 // The most that a peer which started late, or stalled, may catch up by: about one window.
 constexpr std::int64_t kMostOwed = 2 * kMiB;
 
+// A repair's bytes count so many times in the round robin. Its seven or so destinations then take a
+// fifth of the link from one reader, and all of it if there is none.
+constexpr std::uint64_t kCostOfRepair = 32;
+
 // While the shared queue is full, this many of the peers that wait are pinged at a time.
 constexpr std::size_t kPingedAtOnce = 8;
 constexpr Duration kBeforeFirstPings = std::chrono::milliseconds(10);
@@ -34,6 +38,7 @@ void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duratio
 void Sender::Outlet::pop_grant() {
   do {
     if (grants.front().stripe != 0) --striped_grants;
+    if (grants.front().yields != 0) --yielding_grants;
     grants.pop_front();
     spilled.advance();
   } while (!grants.empty() && !has(grants.front().stripe));
@@ -51,6 +56,10 @@ bool Sender::on_grant(PeerId link, const wire::Grant& grant, bool is_destination
   if (outlet.grants.size() - void_grants == wire::kMostGrants) return false;
   share_out_grants(outlet);
   if (grant.express != 0 && link == peer && send_express(outlet, grant)) return true;
+  const bool ends_yielding =
+      grant.yields == 0 && outlet.yielding_grants > 0 && outlet.only_yields();
+  if (ends_yielding) outlet.credit = std::max<std::int64_t>(outlet.credit, 0);
+  if (grant.yields != 0) ++outlet.yielding_grants;
   outlet.grants.push_back(grant);
   if (link != peer) ++outlet.striped_grants;
   if (is_destination) leads_.join(peer);
@@ -367,6 +376,7 @@ Step Sender::send_next(Outlet& outlet) {
   is_held_ = shared_queue_.is_full();
   if (is_held_ || !window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
 
+  const std::uint64_t cost = outlet.only_yields() && !context_.draining ? kCostOfRepair : 1;
   outlet.has_delivered = false;
   outlet.pop_grant();
   const wire::Piece piece{grant.length,
@@ -374,7 +384,7 @@ Step Sender::send_next(Outlet& outlet) {
   Sent& block = send(outlet, grant.stripe, *copy, piece, *bytes->offset, window_);
   block.buffer = std::move(bytes->hold);
   block.flight = outlet.queue_limit.on_sent(piece.length);
-  return {Step::Kind::kMoved, grant.length};
+  return {Step::Kind::kMoved, cost * grant.length};
 }
 
 }  // namespace plasmid

@@ -126,6 +126,8 @@ class Sender final : private Server {
     ~Outlet() { unacknowledged.clear_and_dispose(Pool<Sent>::Deleter()); }
 
     bool has(std::uint8_t stripe) const { return stripe == 0 || stripes.test(stripe); }
+    // Grants are answered in order, so a repair that is ahead of a read must not be slowed.
+    bool only_yields() const { return yielding_grants == grants.size(); }
     void pop_grant();
     void skip_void_grants();
 
@@ -134,6 +136,7 @@ class Sender final : private Server {
     // Those of stripes that have ended are void. They keep their places, by which `spilled` reads
     // ahead, but none is ever first.
     std::deque<wire::Grant> grants;
+    std::size_t yielding_grants = 0;
     std::size_t striped_grants = 0;          // Void if there are no `stripes`.
     std::optional<std::size_t> grant_limit;  // What the peer was last told.
     SpillBuffers::Reader spilled;

@@ -12,11 +12,18 @@ namespace plasmid {
 
 // A class of traffic. Each lane has a window of its own, so that none waits behind another. A lone
 // read belongs to a get of at most kLargestLoneRead in all, and its grant is express.
-enum class Lane : std::uint8_t { kLoneReads, kSmallReads, kLargeReads, kPushes, kPrimaries };
+enum class Lane : std::uint8_t {
+  kLoneReads,
+  kSmallReads,
+  kLargeReads,
+  kPushes,
+  kPrimaries,
+  kRepairs
+};
 inline constexpr std::uint64_t kLargestLoneRead = 64 * kKiB;
 
 // Its objects come in the order in which they were offered.
-inline bool is_offered(Lane lane) { return lane == Lane::kPushes || lane == Lane::kPrimaries; }
+inline bool is_offered(Lane lane) { return lane >= Lane::kPushes; }
 
 struct Range {
   ObjectId object;
@@ -46,8 +53,9 @@ struct Granted : ListHook<Granted>, wire::Grant {
       : wire::Grant{.object = range.object,
                     .block = range.block,
                     .length = static_cast<std::uint32_t>(range.place.length),
-                    .express = static_cast<std::uint16_t>(in == Lane::kLoneReads),
+                    .express = static_cast<std::uint8_t>(in == Lane::kLoneReads),
                     .referable = static_cast<std::uint8_t>(range.is_referable),
+                    .yields = static_cast<std::uint8_t>(in == Lane::kRepairs),
                     .unit = range.unit,
                     .swarm = range.swarm},
         want(&for_want),

@@ -92,9 +92,10 @@ struct Grant {
   ObjectId object;
   std::uint32_t block;
   std::uint32_t length;
-  std::uint16_t express = 0;   // It is all that a reader waits for, so it need not wait its turn.
+  std::uint8_t express = 0;    // It is all that a reader waits for, so it need not wait its turn.
   std::uint8_t referable = 0;  // A Referral will do.
   std::uint8_t stripe = 0;     // That it travels on, as will its piece. Zero is the usual link.
+  std::uint8_t yields = 0;     // It is for a repair, which no call waits for.
   std::uint32_t unit = 0;      // The block's number in the swarm, if there is one.
   SwarmKey swarm{};
 };
