@@ -85,6 +85,7 @@ class Membership {
   Time rival_seen_at() const { return rival_seen_at_; }
   // That is so now, and its observers have nothing against it.
   bool has_living_rival() const;
+  bool has_list() const { return !listed_.empty(); }
   bool is_behind() const { return behind_for_ > 0; }
   // A node of a large cluster is *starved* while its ticks keep coming late. Its peers may then be
   // as short of CPU as it is, so three of its ticks in four do not count against a slow answer or

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "transfer/shares.h"
+
 namespace plasmid {
 namespace {
 

@@ -5,7 +5,7 @@ import pytest
 import plasmid
 from benchmarks import bench, needs_root
 from faults import NODE_FAULTS, raises_in_time
-from support import MIB, frozen, pattern
+from support import MIB, frozen, pattern, wait_until
 
 BUFFERS = [b"", pattern(1, 1000), pattern(2, 3 * MIB)]
 
@@ -56,3 +56,22 @@ def test_no_surviving_task_fails_in_a_small_wave(variant):
     figures = bench(f"wave --variant {variant} {small}")[variant]["worst"]
     assert figures["surviving_tasks"] == 5
     assert (figures["unread_objects"], figures["calm_unread_objects"]) == (0, 0)
+
+
+def test_a_wave_loses_only_the_objects_whose_every_copy_it_took(start_testbed):
+    testbed = start_testbed(10, "killed")
+    maker = testbed.connect(0)
+    wait_until(lambda: len(maker.nodes()) == 10, "all have joined")
+    buffers = [pattern(seed, 1000) for seed in range(400)]
+    homes = [node.name for node in testbed.nodes] * 40
+    refs = maker.scatter(buffers, homes, job=maker.job("wave", detached=True))
+    dead = set(maker.locations(refs[0]))  # The steward, and one of its partners.
+    reader = testbed.connect(next(i for i, home in enumerate(homes) if home not in dead))
+    doomed = [set(holders) <= dead for holders in maker.locations_many(refs)]
+    for strike in "freeze", "kill":  # No repair must fit between the two deaths.
+        for name in dead:
+            getattr(testbed.nodes[homes.index(name)], strike)()
+    with raises_in_time(plasmid.ObjectLost, testbed) as raised:
+        reader.get_many(refs)
+    for result, buffer, is_doomed in zip(raised.value.results, buffers, doomed, strict=True):
+        assert isinstance(result, plasmid.ObjectLost) if is_doomed else result == buffer

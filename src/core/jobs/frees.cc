@@ -73,7 +73,8 @@ void Frees::forget(OwnerId share) {
 
 void Frees::choose_recorders(const Share& share, Kept& kept) {
   std::vector<PeerId> nodes = cluster_.shares.recorders_of(share.owner_node);
-  kept.is_recorder = std::erase(nodes, kSelf) > 0;
+  // If most nodes are draining, the others are too few to take this one's place.
+  kept.is_recorder = std::erase(nodes, kSelf) > 0 || nodes.size() < Shares::kRecorders;
   std::erase_if(kept.others, [&](const auto& entry) {
     return !cluster_.is_present(entry.first) || std::ranges::count(nodes, entry.first.node) == 0;
   });

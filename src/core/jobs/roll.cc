@@ -10,10 +10,17 @@ Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::Nu
   on_new_view();
 }
 
-// The node through which the others joined knows of none after a restart, until they dial it.
+// The node through which the others joined knows of none after a restart, until they dial it. The
+// first to do so may have restarted with it, and know of no others either.
 bool Roll::knows_members() const {
-  if (is_founder_ || cluster_.roster.nodes().size() > 1) return true;
+  constexpr Duration kUntilDialed = std::chrono::milliseconds(2500);
+  if (is_founder_) return true;
   const Settings& settings = cluster_.context.settings;
+  if (cluster_.roster.nodes().size() > 1) {
+    const Duration wait = std::min(settings.timeout / 4, kUntilDialed);
+    return cluster_.roster.membership().has_list() ||
+           cluster_.started_at < cluster_.context.now - wait;
+  }
   return cluster_.started_at < cluster_.context.now - settings.timeout &&
          std::ranges::count(settings.seeds, settings.self) == std::ssize(settings.seeds);
 }

@@ -123,15 +123,15 @@ class JobCases : Script {
     read_later(objects);
   }
 
-  // D2. A holder misses a free. All other nodes but one then leave at once, and that one is slow to
-  // take their records.
+  // D2. A holder misses a free. All other nodes but one then leave at once, while that one
+  // restarts. Through a mere pause or cut, its kernel would still get their records.
   void recorders_leave_together() {
     Objects objects = put(make_job(1), 4);
     silence(home_, 8 * timeout_);
     run_.advance(2 * timeout_);
     worker_on(reader_).free(objects);
     await_answers();
-    silence(spare_, timeout_ / 4);
+    faults_.kill(spare_, timeout_ / 4);
     for (NodeId node = 0; node < machines_.size(); ++node) {
       if (node != home_ && node != spare_) faults_.terminate(node, {}, 3 * timeout_);
     }
