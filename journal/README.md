@@ -29,7 +29,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | Subject | Decisions |
 |---|---|
 | The shape | [Ownership](ownership.md) · [Receiver-driven grants](grants.md) · [The push scheduler](push-scheduler.md) · [The transport](transport.md) |
-| Moving bytes | [Six neighbours on rings](rings.md) · [Shared swarms](shared-swarms.md) · [A swarm's CPU cost](swarm-cost.md) · [Window sizes](windows.md) · [Threads](io-threads.md) · [One check for all readers](verifying.md) · [Several connections](connections.md) · [One check for all readers](verifying.md) |
+| Moving bytes | [Six neighbours on rings](rings.md) · [Shared swarms](shared-swarms.md) · [A swarm's CPU cost](swarm-cost.md) · [Window sizes](windows.md) · [Threads](io-threads.md) · [One check for all readers](verifying.md) · [Several connections](connections.md) · [The main job on fast links](fast-links.md) |
 | Small objects | [One small call](small-calls.md) · [Millions of objects](small-objects.md) · [Six removals](removals.md) |
 | Memory | [Writing to the store](store-memory.md) · [Admission](admission.md) · [Bookings](bookings.md) · [Eviction](eviction.md) · [Spilling](spilling.md) · [A fixed heap](heap.md) · [Fragmentation](fragmentation.md) · [The OOM killer](oom-killer.md) |
 | Failures | [One failure detector](failure-detector.md) · [One view of the cluster](membership.md) · [A congested node](congestion.md) · [Copies, repair and drain](durability.md) · [Eight partners](placement.md) · [Jobs](jobs.md) · [One durability protocol](one-durability-protocol.md) · [Reading through a wave](reading-through-a-wave.md) · [Handovers and SIGTERM](drains.md) |

@@ -1,6 +1,7 @@
 # A reader dials more connections to a fast holder, and depends on none of them
 
 2027-01-08, built in af8df152. **Stands.** It fills a cloud's link between two nodes. The goals at 100 Gbit/s and beyond are missed.
+[Later work](fast-links.md) raised the threshold to 2.7 Gbit/s, and gave stripes longer frames.
 
 ## The problem
 A pair of nodes had one connection. Clouds cap a connection at about 5 Gbit/s, so 3 GB took 5.1 times the [wire limit](README.md#terms) on a link of 25.
@@ -75,7 +76,7 @@ What bounds the rest:
 
 What it costs:
 - Above 28 Gbit/s a window may take half of its direction's budget, so two peers that stall at that rate can fill it, where it took four.
-- A stalled stripe holds up its pair for 150 to 200 ms.
+- A stalled stripe holds up its pair for a second, or a fifth of `--timeout` if that is less.
 - On too few cores, stripes only add work. Two encrypting nodes that shared three busy cores moved 11 Gbit/s with them and 13 without, at 0.78 and 0.61 CPU s/GB (OpenSSL 3.5, one run each).
 
 These checks also ran on three busy cores, with stripes switched off and on in one build:
@@ -105,5 +106,6 @@ The likely cause, which is not shown, is that a job's peak now depends on the st
 A review found that stricter for leaks. It no longer bounds what a node that is never idle holds.
 
 ## Bytes that may have been sent twice
-On a crowded machine, `test_every_payload_byte_goes_straight_between_store_and_socket` once saw 422,400 more bytes leave the sender than land. It did not recur in 90 runs, and **it is not traced or fixed**.
-A sender that waits for a core looks like a stalled stripe, and the grants of closed stripes are repeated.
+On a crowded machine, `test_every_payload_byte_goes_straight_between_store_and_socket` once saw 422,400 more bytes leave the sender than land. It did not recur in 90 runs, so the cause is inferred.
+A sender that waited 150 ms for a core looked like a stalled stripe, and stripes that had become slow were closed with pieces under way. Both repeat grants. Since e273568e a stripe may be silent for a second,
+and a slow one delivers what it owes before it closes.

@@ -58,6 +58,20 @@ would take 512 KiB for each connection, or 300 MiB with 600 peers. A connection 
 
 The machines differ, and plain transfers were also 30% faster on the idle one. So **these runs show no gain from batches alone,** though a throwaway patch had gained half. The newer OpenSSL matters far more.
 
+## Threads that waited for each other
+With several threads, a tenth of an encrypted pair's time was in `futex`. OpenSSL 3.5 allocated a buffer for each record, though we had cleared `SSL_MODE_RELEASE_BUFFERS` for the batch, and a node has one heap with one lock.
+Each thread now keeps one such buffer. A connection's own lock is taken for a record instead of a batch, and is not held during `send`.
+
+| `plasmid bench links --cases pair --encrypt`, OpenSSL 3.5, ten cores of a busy Zen 5 | Gbit/s | CPU s/GB |
+|---|---|--:|
+| A lock for each batch | 51 | 1.02 |
+| **A lock for each record** | 56, 49 | 1.02 |
+| **and a buffer for each thread** | 75, 64 | 0.88 |
+| and OpenSSL reads exactly one record at a time, so that it moves no remainder (as in the second row too) | 66, 69 | 0.90 |
+| That, with batches of 112 or 240 KiB instead of 192 | 67, 65 and 66, 71 | 0.92 and 0.88 |
+
+[Bare encrypted streams](fast-links.md#what-bounds-the-rest) would also miss the goal for `rack` on the benchmark's machine.
+
 ## The default
 Version 1 left encryption off because of its cost, and [patients' data then travelled in clear text](bugs/node-clear-text-by-default.md) beside Dask's TLS. None of the rejected options was built.
 

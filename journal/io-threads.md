@@ -1,6 +1,6 @@
 # Extra threads own whole links, and start only on fast links
 
-2027-01-04, revisited on 2027-01-05. **Stands.** Three earlier designs were built and removed.
+2027-01-04, revisited on 2027-01-05. **Stands,** but since 2027-01-08 [their number follows their work](#how-many). Three earlier designs were built and removed.
 
 ## The problem
 A node was held to one core. On `rack`, its one thread used about as much CPU time as the job took, and reading from four fast peers went no faster than from one.
@@ -63,6 +63,11 @@ What it costs:
 
 Slower links did not change. In three rounds interleaved with c6586bb, `wide` on 600 nodes took 1.19, 1.15 and 1.09 times its limit, against 1.16, 1.14 and 1.13. Its nodes used a fifth more
 CPU time, because they [no longer sleep](swarm-cost.md). `rack` at 10 Gbit/s took 1.08, 1.07 and 1.06, against 1.07 each time.
+
+## How many
+A rate alone was the wrong test. Encryption and small pieces fill a core far below it, and a second rule, for a full core, gave six threads to every node of `rack`, and to nodes that were busy only with decisions.
+Now a node adds a thread for each half core that it spends outside the lock, moving bytes, provided that it also uses three quarters of a core for each. Above 4 GB/s it starts all at once, and below 0.4 GB/s none.
+[The figures](fast-links.md) are with those of the main job.
 
 ## Wrong guesses
 - **That one busy thread was what limited `rack`.** At 25 Gbit/s neither design gained anything that we could show. The 18 nodes copy 23 to 24 GB/s between them, which we take for the machine's memory bandwidth, without proof.

@@ -91,14 +91,14 @@ What it costs:
 - On 30 separate machines at 200 Mbit/s, `larkspur --scale 0.2` took 1.17, 1.17 and 1.24 times the limit at d6b3120, interleaved with 1.32 and 1.26 for c6586bb. With 8 ms at both ends it took 1.14 to 1.15,
   but on other machines, where c6586bb also did better (1.18 to 1.21).
 - The first small get after a quiet time finds the longer queues.
-- Since 2027-01-08, a swarm has 3 ms of slack above 12 Gbit/s, and a window may take a quarter of `--inflight` above 28 Gbit/s. [The gains](connections.md#what-each-change-gained) were about 27% and 5 to 16%.
-- Below that rate no window exceeds an eighth of `--inflight`, so the default carries at most 16 Gbit/s over a round trip of 4 ms.
+- Since 2027-01-08, a reader's window may take a quarter of `--inflight` above 28 Gbit/s, which [gained](connections.md#what-each-change-gained) 5 to 16%. A sender's may above 12 Gbit/s, where it has 5 ms of slack, and [a swarm's shares follow the link's best rate](fast-links.md).
+- Below those rates no window exceeds an eighth of `--inflight`, so the default carries at most 16 Gbit/s over a round trip of 4 ms.
 - The delaying relay terminates TCP, so the kernel's slow start on a long path is untested.
 
 ## Wrong guesses
 - **That the last 15% on a long link was the window,** or the sleeps, the socket's buffer or the relay. We changed two of them for no gain. The clue was that 600 MB ran at 0.93 Gbit/s and 200 MB at 0.81.
 - **That small gets waited in the link's queue.** They waited in the nodes.
 - **That short slack suits all traffic.** On a busy Xeon, one sender to four readers on loopback fell from 63 Gbit/s to 48 and 36, in noisy runs, and no longer started a second thread.
-- **That more blocks in flight cannot hurt a swarm.** Many more make it slower, and we do not know why.
+- **That more blocks in flight cannot hurt a swarm.** Many more make it slower, probably because [a member falls behind](fast-links.md#the-problem).
 - **That a node could [sleep](swarm-cost.md) after a short round.** Payload was left unread, and longer waits lengthened the sleeps, so a gather from 100 nodes took 20 times its wire limit.
 - **That senders could have 8 ms too.** It broke fairness, as above.

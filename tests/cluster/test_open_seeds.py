@@ -46,6 +46,7 @@ def test_a_push_whose_offer_was_delayed_fails_in_time():
 @is_open("pushes-stripes-skew-shares")
 def test_destinations_get_equal_shares_though_they_have_stripes():
     simulate(7000001368)
+    simulate(7000002030)
 
 
 def run_experiment(name: str, *options: str) -> None:
