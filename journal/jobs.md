@@ -140,6 +140,8 @@ These are from one busy machine, with three cores for all nodes. `plasmid bench 
 | The founder's growth for an object with one copy, buffers included: in a job, and detached as before | 80 and 80 bytes; 80 and 50 |
 | The same with two copies | 166 and 164 bytes; 167 and 166 |
 
+With the commit, a put of 1 KB with two copies takes 0.169 ms in a job and 0.157 ms for a worker, on loopback. For 50,000 objects in one call it is 181 and 150 ms. The commit was not measured apart from the rest of that difference.
+
 The record is the same struct in both, so the single 50 is not its size. A scatter into a job sends no report, since the founder has recorded the homes.
 The warm `crumbs` job on 60 nodes and ten shared cores took 1.22 and 1.22 s in a job with one copy, and 1.06 and 1.23 s with workers as owners, in alternating medians of three. That is 1.15 and 0.99, so the goal of 1.05 is not settled by these runs.
 
@@ -267,7 +269,10 @@ The table is for 1,000 nodes in 25 racks, 64 GB on each, 5 Gbit/s for a connecti
 A repair or a drain takes its new holder from the partners of the copy that stays, or the sets would grow with each failure. Where partners are full or down, any node will do.
 
 **No placement survives a random tenth at once without notice.** Two copies then lose 1% of the objects, and three 0.1%. Only notice helps, or labels that match how machines really fail.
-These figures are computed. The speed of repair has yet to be raced on real links.
+The table's figures are computed, and [the race](placement.md) has measured ones.
+
+We also froze, and in another run killed, a random 8 of 80 nodes that had 16,000 objects with two copies. The other 72 then read 300 random objects and three lost ones each. Only the objects whose two holders had gone failed, of which there were 55 and 181.
+Every reader had its answers after `0.85 T` to `0.92 T`, with `T` at 4 s and two cores for all. A larger cluster was not tried.
 
 ## Wrong guesses
 - **That faster repair makes random placement as safe.** Copying takes `1/S` of the time with `S` partners, but `S` times as many deaths are fatal, so those cancel. The time to notice a death does not shrink, and counts `S` times.

@@ -5,6 +5,7 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [When most nodes drain at once, a drain can run for five times its patience](owners-many-drains-outlast-their-patience.md)
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
@@ -246,8 +247,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [The objects of a node that had left could not be freed, and blocked every drain](owner-that-left-blocked-drains.md)
 - [Each idle owner probed each of its holders](owner-each-idle-one-probed-each-holder.md)
 - [A get of a job's object raised `ObjectLost` just after its node's long cut had healed](jobs-false-loss-just-after-a-heal.md)
+- [A restarted seed called an object lost, and drains left a free on one node](jobs-young-heir-and-lone-recorder.md)
 - [A put raised `JobEnded` for a living job, just after its node's long cut had healed](jobs-unknown-just-after-a-heal.md)
-- [When most nodes drain at once, a drain can run for ten times its patience](owners-many-drains-outlast-their-patience.md)
 - [`ObjectLost` for a job's object was late in the later slices of a gather](jobs-new-steward-makes-an-error-late.md)
 - [A job's freed object gave `ObjectLost` while its steward could not answer](jobs-freed-object-is-called-lost.md)
 - [An owner whose answers were very late lost its copies as orphans](owners-late-answers-counted-as-silence.md)

@@ -35,3 +35,8 @@ def test_a_freed_object_is_not_called_lost_while_its_steward_is_choked():
 @pytest.mark.soak
 def test_drains_of_most_nodes_end_in_time():
     check_promises("drains,churn", 5303)
+
+
+@pytest.mark.xfail(reason="journal/bugs/owners-many-drains-outlast-their-patience.md", run=False)
+def test_drains_of_all_nodes_but_one_end_in_time():
+    check_promises("drains", 5503)
