@@ -126,7 +126,12 @@ class Opener {
         const Failure& failure = sealed->items.front().failure;
         if (!failure) return dataset;
         const ObjectId id = wire::named_by(key).id();
-        return fail(about(source_, wire::about_dataset(describe(failure, id), id)));
+        Error error = about(source_, wire::about_dataset(describe(failure, id), id));
+        // A draining node has tried to pass it on, and may stop before it can take that back.
+        if (failure.code == ErrorCode::kNodeUnreachable) {
+          error.message += fmt::format("; if `plasmid ls` shows {}, free it", key.to_string());
+        }
+        return fail(error);
       }
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
         dataset->root = std::string(opened->items.begin(), opened->items.end());
