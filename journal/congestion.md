@@ -33,6 +33,8 @@ Each cell gives the calls that succeeded, of 1,000, in each run. The runs used a
 | Those, and the probe link waits 4 ticks on a new connection | 1,000, 979 | 1,000, 901, 993, 995, and errors went on to the end |
 | **Those, and the probe link always waits 4 ticks** | **1,000, 1,000** | **928, 991, 995, 997, 881** |
 
+At b893280c, the benchmark itself completed all 1,000 calls in three runs of three.
+
 With objects of 40 KB and a link of 4 Mbit/s, payload alone makes a queue of several seconds, and `--timeout 600s` completes 438 calls. The old code completed 6 to 28 in four runs, with 244 to 908 errors.
 The last row completed 164, 225, 240 and 246, with 154, 66, 0 and 0 errors. If the queue is limited only in bytes, and so can hold 40 s of small packets, it still collapsed in one run of two.
 
