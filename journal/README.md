@@ -30,7 +30,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 |---|---|
 | The shape | [Ownership](ownership.md) · [Receiver-driven grants](grants.md) · [The push scheduler](push-scheduler.md) · [The transport](transport.md) |
 | Moving bytes | [Six neighbours on rings](rings.md) · [Shared swarms](shared-swarms.md) · [A swarm's CPU cost](swarm-cost.md) · [Window sizes](windows.md) · [Threads](io-threads.md) · [One check for all readers](verifying.md) · [Several connections](connections.md) · [The main job on fast links](fast-links.md) |
-| Small objects | [One small call](small-calls.md) · [Millions of objects](small-objects.md) · [Six removals](removals.md) |
+| Small objects | [One small call](small-calls.md) · [Millions of objects](small-objects.md) · [Runs of objects](runs-of-objects.md) · [Six removals](removals.md) |
 | Memory | [Writing to the store](store-memory.md) · [Admission](admission.md) · [Bookings](bookings.md) · [Eviction](eviction.md) · [Spilling](spilling.md) · [A fixed heap](heap.md) · [Fragmentation](fragmentation.md) · [The OOM killer](oom-killer.md) |
 | Failures | [One failure detector](failure-detector.md) · [One view of the cluster](membership.md) · [A congested node](congestion.md) · [Copies, repair and drain](durability.md) · [Eight partners](placement.md) · [Jobs](jobs.md) · [One durability protocol](one-durability-protocol.md) · [Reading through a wave](reading-through-a-wave.md) · [Handovers and SIGTERM](drains.md) |
 | Using it | [Python values](python-values.md) · [Scopes](scopes.md) · [Tasks and handles](tasks.md) · [Ranges, locations and a job's waits](ranges.md) · [One completion queue](completion-queue.md) · [Dask](dask.md) · [Datasets](datasets.md) · [Covering master copies](covers.md) · [Master copies](master-copies.md) · [The wheel](wheels.md) · [Watching a cluster](operations.md) · [Encryption](encryption.md) · [Joining](joining.md) |

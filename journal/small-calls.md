@@ -1,6 +1,6 @@
 # A small call is one round trip to the node, and the caller reads its own reply
 
-2027-01-04, revisited twice on 2027-01-05. **Stands.** Two faster designs in shared memory were built, and then [removed](removals.md).
+2027-01-04, revisited twice on 2027-01-05. **Stands.** Two faster designs in shared memory were built, and then [removed](removals.md). One of them, [the hatch](#the-hatch-comes-back), came back on 2027-01-08.
 
 ## The problem
 A put of 1 KB was two round trips, and the library's thread handed each reply to the caller: six wakeups. It took 45 µs on an idle machine, and 290 to 360 µs on a busy one.
@@ -66,7 +66,21 @@ At 41f7ff7, `plasmid bench calls --runs 3 --threads --workers --against ray` gav
 | remote `get_many` of 20,000 | 40 ms | 9.3 s | 230 | 100 |
 
 The costs: a tight loop of single puts is about five times slower than with allotments, and `put_many` is the remedy. A call after a pause still pays 90 to 170 µs to wake the node.
-One node answers 100,000 to 270,000 single gets a second, however many workers ask, and a crowd of spinning workers keeps its cores busy.
+Over the socket, one node answers 100,000 to 270,000 single gets a second, however many workers ask, and a crowd of spinning workers keeps its cores busy.
+
+## The hatch comes back
+The target now has a worker on every core, and its goal is three times as many single gets through one node. A bare Unix socket answers 372,000 requests a second, which leaves nothing for the work.
+So the hatch was restored in 0570832b, in a page of its own. A worker that cannot map the page uses the socket alone. Unlike an allotment it weakens no promise, since the node still answers every call.
+
+| 8 workers, objects of 1 KB, on ten cores | e183981d | 0570832b |
+|---|--:|--:|
+| Local gets a second | 106,000 | 338,000 |
+| The node's CPU for each, µs | 9.3 | 2.6 |
+| Puts a second | 209,000 | 682,000 |
+| Remote gets a second | 40,000 | 36,000 |
+
+These are medians of three, and were not interleaved. [Interleaved runs](runs-of-objects.md#against-version-11) of local gets agree. A remote get is bound by its three packets, and gains nothing.
+A lone get still sends a `Verify` and its `Cancel`. They cost no system call, so one message in their place was not built.
 
 ## Wrong guesses
 - **That spinning from a connection's first call is harmless.** With a retry at every sixteenth call, the workers of `wide` with eight jobs used 36 CPU seconds instead of 24.
