@@ -38,7 +38,7 @@ Only the last was built. The others were rejected by reasoning.
 | A quarter of the store | 7 and 5 | Slows the case that already worked |
 | A sixteenth | 8 and 6 | Stands still if a task gathers its job's whole share, as in the main job. Several workers of one job could not fill 95% |
 | The largest share | 8 and 5 | Safe, but jobs that mostly compute get 5/8 of their throughput, and the goal is 0.7 |
-| **The largest recent gather, at least 4%. The share, until some job has read four times** | 8 and 6, or 5 if gathers are large | |
+| **The largest recent gather, and at least 4% for a `Job`. A large share itself, until some job has read four times** | 8 and 6, or 5 if gathers are large | |
 
 These counts are arithmetic. One read is no proof, since a task fetches its index before it gathers its arguments.
 
@@ -57,10 +57,29 @@ Megabytes read a second in `plasmid bench overlap`, on three cores of a busy mac
 | 2 | 10% | 438 | 494 |
 | 2 | 15% | 2, and 6 of 8 failed | 410, and none failed |
 
+At cd344ca9, for 150 s on two cores, one run each, no job raised `StoreFull`:
+
+| Copies | Jobs finished at 10% and 15% | MB/s at 10% | MB/s at 15% | Ratio (the goal is 0.7) | Slowest job |
+|--:|---|--:|--:|--:|--:|
+| 1 | 735 and 399 | 523 | 419 | 0.80 | 5.0 s |
+| 2 | 1,148 and 675 | 410 | 361 | 0.88 | 3.3 s |
+
+A job's share counts all its copies. Jobs that only wait for their tasks, and never for a core, would get at most 6/8.
+
+The main job is no slower. These are the seconds of warm runs on a quiet machine of 32 cores, in three interleaved rounds, each the median of three or five runs:
+
+| Profile | Before (6cb6edee) | With bookings (37c93b2f) |
+|---|---|---|
+| `demo` | 0.19, 0.20, 0.18 | 0.21, 0.20, 0.18 |
+| `crumbs` on 120 nodes | 1.04, 0.99, 0.94 | 1.04, 0.94, 0.95 |
+| `cohort` on 24 nodes | 0.93, 0.89, 0.84 | 0.96, 0.84, 0.84 |
+
 ## What it costs
 - A scatter that waits for one node keeps its grants on the others, so a younger call that needs that room waits too. Before, its objects took that room.
 - A silent destination delays a large scatter's other destinations by a tick or 250 ms, and by four times that with further copies.
-- A single `put` books nothing. So jobs that fill a store with single puts still wait for the whole `--full-timeout`, and can take their readers' room.
+- A node cannot tell one job's workers from several jobs unless they use `Job`. Two producers that each save over a sixteenth of a store, and together nearly fill it, can wait 5 s for readers that never come. Several `Job`s can wait half of `--full-timeout` for the last 4%.
+- Nothing is kept for views that tasks hold while they gather more.
+- A single `put` outside a `Job` books nothing. So workers that fill a store with single puts still wait for the whole `--full-timeout`, and can take their readers' room.
 - [Drafts with several copies](bugs/store-scatters-to-one-node-deadlock.md) can still deadlock.
 - The code is longer than what it replaced.
 
@@ -69,3 +88,5 @@ Megabytes read a second in `plasmid bench overlap`, on three cores of a busy mac
 - **That each home's copies could be planned in one go.** The last home cannot use itself, so three nodes got 1.08 times their share and one 0.75, and one job could not fill 95%. The homes now take turns.
 - **That milliseconds would tell which job is younger.** Three jobs made in a row had the same age.
 - **That only bookings would pass a booking.** Six workers that kept making drafts starved a large scatter, which admission's gate had protected before.
+- **That every worker could count as a job.** In the `dense` profile, 32 producers fill a store that has little to spare, and their last scatters failed with `StoreFull`. The three profiles above had not shown it. Small shares of workers' own objects now get room only for reads that have been seen. Pinned cache is no longer added to that, since it counted a held gather twice.
+- **That a longer wait for answers would do for further copies.** With a pause or a cut in `rival-scatters`, 3 seeds of 4,000 had two calls begin without each other's node, and deadlock. Such a call now begins again too.

@@ -6,8 +6,8 @@ Status: open.
 
 **Cause.** The second object must be spilled to read the first, and the file has not reserved its blocks.
 
-**Fix.** None. To refuse the second put would fail it on every healthy disk. The put could wait until it has been written itself, which makes every such put as slow as the disk and fails it after its seal. Or the file could reserve the blocks beforehand, which a copy-on-write file system does not honour. Neither was built.
+**Fix.** A part. Such a put is now written to disk straight after its seal, so only a disk that fills before or during that write does harm. That is done only while the file has twice the store to spare: near its limit, the early write let 18 small puts succeed where 40 had. To refuse the second put would fail it on every healthy disk. The put could wait until it has been written itself, which makes every such put as slow as the disk and fails it after its seal. Or the file could reserve the blocks beforehand, which a copy-on-write file system does not honour. Neither was built.
 
-**Test.** `test_a_spilled_object_can_be_read_after_a_large_put_and_a_full_disk` is expected to fail.
+**Test.** `test_a_spilled_object_can_be_read_after_a_large_put_and_a_full_disk` passes. `test_a_spilled_object_can_be_read_if_the_disk_fills_before_a_large_put` is expected to fail.
 
-**Cost.** None. Give `--spill-dir` a disk of its own, or a `--spill-limit` that the disk can keep.
+**Cost.** Such a put is written even if it is freed soon. Give `--spill-dir` a disk of its own, or a `--spill-limit` that the disk can keep.

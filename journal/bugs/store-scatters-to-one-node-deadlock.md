@@ -8,9 +8,7 @@ Status: open.
 
 **Fix.** Calls now [book their whole share](../bookings.md) before they save anything. That has fixed it for puts and scatters: the three tests that were expected to fail pass, and so does the simulator's kind `rival-scatters`.
 
-**What stays open.** Further copies that have no booking still wait for room while the first copy holds its own:
-- A draft takes its own node's room at `create`, and needs a second node's only at its seal. Two drafts of over half a store, with `copies=2` on two nodes, can never both be sealed. To book at `create` would hold other nodes' room for as long as the program writes. That was not built.
-- By the code, two puts with `copies=2` that each begin without the other's node, because the two are cut off from each other, can do the same after the cut.
+**What stays open.** Further copies that have no booking still wait for room while the first copy holds its own. A draft takes its own node's room at `create`, and needs a second node's only at its seal. Two drafts of over half a store, with `copies=2` on two nodes, can never both be sealed. To book at `create` would hold other nodes' room for as long as the program writes. That was not built.
 
 **Test.** `test_two_drafts_of_two_copies_that_each_fit_both_finish` is expected to fail.
 

@@ -6,6 +6,10 @@ Status: open.
 
 **Cause.** A peer's grants are answered in order. They are [given back while the disk has stalled](transfer-hung-disk-holds-up-memory.md), but that wastes the reads under way. So after one stall the sender waits twice as long before it declares the next, until the disk has been quick for `T`.
 
-**What was tried.** Only that fix was built. With less patience, a disk that is merely slow would get no read through, and its objects could not be read at all. Letting pieces from memory overtake is not enough, since the waiting grants keep the reader's credit. What is left to try is to keep the blocks that were read for grants that were given back.
+**What was tried.** With less patience, a disk that is merely slow would get no read through, and its objects could not be read at all. Letting pieces from memory overtake is not enough, since the waiting grants keep the reader's credit.
+
+Commit 43185829 kept the blocks that were read for grants that were given back, and doubled the patience only if those went to waste. The test below then passed, but a disk that is merely slow got worse.
+With `T` = 1 s and a disk of 3.3 MB/s, a spilled object of 6 MB took 4.5 s instead of 2.1 s, and the worst get from memory took 0.47 s against 0.45 s, in one run each. Presumably every job now stalled, and cost its reader a retry. So it was removed.
+What is left to try is a lane of its own for spilled blocks, with its own credit.
 
 **Test.** `test_a_disk_that_hangs_again_delays_no_object_that_is_in_memory`, expected to fail.
