@@ -38,3 +38,4 @@ The fixed reserve also pays for watching the first 150 or more objects of pushes
 ## Wrong guesses
 - **That a fixed size is enough** (67a6cc11). A neighbour that overruns is killed in the node's place. But one that has ended can leave files in tmpfs or unwritten inodes, and a test of the latter lost its node once. Memory that is not committed is not the node's.
 - **That 170 bytes an object holds cached copies too.** Cache gives way with a quarter of the heap left, so without the documented room for the gets themselves, the first row held only 142,000.
+- **That nobody raises a running node's limit.** An older reproducer does, and 179 of its 200 gathers were refused. So a default heap takes a new size when its look finds a new limit.

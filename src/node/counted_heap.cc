@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "os/address_space.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -16,6 +17,12 @@ constexpr std::uint64_t kMargin = 2 * kMiB;  // For what grows without asking.
 
 HeapTally first_threads_tally;
 HeapTally exempt_tally;
+
+std::uint64_t lowest_group_limit() {
+  std::uint64_t lowest = UINT64_MAX;
+  for (const os::MemoryLimit& group : os::memory_limits()) lowest = std::min(lowest, group.limit);
+  return lowest;
+}
 
 }  // namespace
 
@@ -27,7 +34,8 @@ CountedHeap::Exemption::~Exemption() {
   shared_tally.allocated += exempt_tally.allocated.exchange(0) - exempt_tally.freed.exchange(0);
 }
 
-CountedHeap::CountedHeap(std::uint64_t size, bool commits) : size_(size) {
+CountedHeap::CountedHeap(std::uint64_t size, std::uint64_t beside, bool commits)
+    : size_(size), beside_(beside), group_limit_(lowest_group_limit()) {
   if (commits) {
     mallopt(M_MMAP_MAX, 0);
     mallopt(M_TRIM_THRESHOLD, -1);
@@ -44,6 +52,11 @@ CountedHeap::CountedHeap(std::uint64_t size, bool commits) : size_(size) {
 // Other nodes may be growing into the same memory, so each takes only a part of what it sees.
 bool CountedHeap::can_grow_to(std::uint64_t bytes) {
   if (bytes <= found_ || os::now() < short_until_) return bytes <= found_;
+  if (const std::uint64_t limit = lowest_group_limit();
+      limit != UINT64_MAX && std::exchange(group_limit_, limit) != limit &&
+      !os::address_space_left()) {
+    size_ = std::clamp(limit - std::min(limit, beside_), kSmallest, std::max(size_, 4 * kGiB));
+  }
   const auto look = [this, bytes] {
     const std::uint64_t all = used() + os::free_memory().value_or(size_);
     const std::uint64_t most = std::max((all - std::min(all, kMargin)) / 16 * 15, kSmallest);

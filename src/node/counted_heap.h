@@ -3,7 +3,8 @@
 // A neighbour can leave memory that the kernel gets back by killing nobody but the node: files in
 // tmpfs, or inodes that are yet to be written. So a --heap that was given is committed at the
 // start, as the store is. The default is only a ceiling, far above what most nodes need. It is
-// taken as it is needed, after a look at whether the memory is still there.
+// taken as it is needed, after a look at whether the memory is still there. It follows a change of
+// the cgroup's limit.
 #pragma once
 
 #include <atomic>
@@ -42,7 +43,7 @@ class CountedHeap final : public HeapCounter {
   }
 
   // REQUIRES: a process has one, which its first thread makes.
-  CountedHeap(std::uint64_t size, bool commits);
+  CountedHeap(std::uint64_t size, std::uint64_t beside, bool commits);
 
   // It also gives freed memory back to the system, before that could take the heap past its size.
   std::uint64_t used() override;
@@ -56,6 +57,8 @@ class CountedHeap final : public HeapCounter {
   static inline constinit thread_local HeapTally* own_tally = nullptr;
 
   std::uint64_t size_;
+  std::uint64_t beside_;  // The rest of the node's memory.
+  std::uint64_t group_limit_;
   std::uint64_t found_ = kSmallest;  // The memory that the heap is known to have.
   Time short_until_;
   const void* committed_end_ = nullptr;

@@ -81,7 +81,7 @@ class Node final : private IoThreads::Host,
         dataset_files_(poller_, resources.store, os::find_group(options.group),
                        resources.are_datasets_immutable),
         mapper_(resources.store),
-        heap_(resources.heap_bytes, options.heap_bytes != 0),
+        heap_(resources.heap_bytes, resources.bytes_beside_heap, options.heap_bytes != 0),
         core_(resources.settings, resources.store.bytes().first(resources.store.size), network_,
               workers_, disk_.get(), &heap_),
         datasets_(core_, dataset_files_) {

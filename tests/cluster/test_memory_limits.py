@@ -231,3 +231,11 @@ def test_freeing_every_second_object_stays_within_the_formula(start_cluster):
     wait_until(lambda: store.stats()["objects"] == count // 2, "they are gone")
     allowed = 4 * MIB + 170 * count
     wait_until(lambda: process_status(pid, "RssAnon") * KIB < allowed, "the heap is trimmed")
+
+
+@measures_memory
+def test_a_default_heap_follows_a_limit_that_is_raised(tight, cgroup):
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(256 * MIB))
+    store = tight.connect(0)
+    for _ in range(60):
+        store.put_many([b"x"] * 5000)
