@@ -39,7 +39,9 @@ void Call::canvass(std::span<const PeerId> nodes) {
 }
 
 bool Call::asks_the_down(JobId job) {
-  if (jobs_.ledger().record_of(job) || std::exchange(awaits_the_down_, true)) return false;
+  if (jobs_.ledger().record_of(job)) return false;
+  if (cluster_.is_young()) return true;
+  if (std::exchange(awaits_the_down_, true)) return false;
   for (const Address& node : cluster_.roster.nodes()) {
     const membership::Member* member = cluster_.roster.view().find(node);
     if (member != nullptr && member->state() == membership::State::kGone) continue;
@@ -267,7 +269,7 @@ void LocateCall::on_tick() {
     return answer(numbers_.size(), known);
   }
   ask(cluster_.shares.steward_of(share.id));
-  if (age_ < 2 * kAskAfter || age_ % kAskAfter != 0) return;
+  if (age_ < kAskAfter || age_ % kBriefly != 0) return;
   std::vector<ObjectId> objects;
   objects.reserve(numbers_.size());
   for (const std::uint64_t number : numbers_) objects.push_back({share.id, number});

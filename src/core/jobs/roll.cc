@@ -13,14 +13,9 @@ Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::Nu
 // The node through which the others joined knows of none after a restart, until they dial it. The
 // first to do so may have restarted with it, and know of no others either.
 bool Roll::knows_members() const {
-  constexpr Duration kUntilDialed = std::chrono::milliseconds(2500);
   if (is_founder_) return true;
+  if (cluster_.roster.nodes().size() > 1) return !cluster_.is_young();
   const Settings& settings = cluster_.context.settings;
-  if (cluster_.roster.nodes().size() > 1) {
-    const Duration wait = std::min(settings.timeout / 4, kUntilDialed);
-    return cluster_.roster.membership().has_list() ||
-           cluster_.started_at < cluster_.context.now - wait;
-  }
   return cluster_.started_at < cluster_.context.now - settings.timeout &&
          std::ranges::count(settings.seeds, settings.self) == std::ssize(settings.seeds);
 }

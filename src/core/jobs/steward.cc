@@ -175,7 +175,12 @@ bool Steward::on_message(const wire::Message& message) {
     const auto is_freed = [this](std::uint64_t number, bool /*is_known*/ = false) {
       return share_.is_freed(number);
     };
-    if ((!is_held() && window_.is_all()) || std::ranges::all_of(locate->items, is_freed)) {
+    // A member that has not been counted may have the copies, and the caller then asks them all.
+    const bool knows =
+        roll_.is_complete() || std::ranges::all_of(locate->items, [&](std::uint64_t number) {
+          return is_freed(number) || directory_.has_copy_at_hand(number);
+        });
+    if ((knows && !is_held() && window_.is_all()) || std::ranges::all_of(locate->items, is_freed)) {
       directory_.answer(*locate, is_freed);
     }
     return true;

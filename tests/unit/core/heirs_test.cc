@@ -77,6 +77,14 @@ TEST_F(Heirs, AReportFromANodeThatNoCallHasAskedVoidsTheCall) {
   EXPECT_TRUE(look_up(5).is_complete);
 }
 
+TEST_F(Heirs, NoEmptyListOfHoldersIsGivenWhileAMemberIsUncounted) {
+  look_up(5);
+  answer_roll_calls(1, {});
+  pass(2 * kAskAfter);
+  hear(9, encoded(wire::Locate{share_, 1}, {5}));
+  EXPECT_THAT(take<wire::Located>(sent_to(9)), IsEmpty());
+}
+
 TEST_F(Heirs, ARecorderTellsAReaderThatSeeksAFreedObject) {
   hear(2, encoded(wire::RecordFrees{share_, 1, 1}, {{0, 1, 1 << 5}}));
   hear(9, encoded(wire::Seek{0}, {{share_.owner, 4}, {share_.owner, 5}}));
