@@ -5,6 +5,8 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [A home that is cut off during a job's scatter drops its copy](jobs-cut-off-home-drops-its-copy.md)
+- [An heir can take the primary from a job object's healthy home](jobs-heir-demotes-a-home.md)
 - [When most nodes drain at once, a drain can run for five times its patience](owners-many-drains-outlast-their-patience.md)
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)

@@ -40,3 +40,13 @@ def test_drains_of_most_nodes_end_in_time():
 @pytest.mark.xfail(reason="journal/bugs/owners-many-drains-outlast-their-patience.md", run=False)
 def test_drains_of_all_nodes_but_one_end_in_time():
     check_promises("drains", 5503)
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-heir-demotes-a-home.md", run=False)
+def test_a_healthy_home_keeps_its_primary_under_an_heir():
+    check_promises("churn", 5508)
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-cut-off-home-drops-its-copy.md", run=False)
+def test_a_home_that_is_cut_off_during_a_scatter_keeps_its_copy():
+    check_promises("jobs", 5508)
