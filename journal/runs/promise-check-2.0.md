@@ -1,5 +1,7 @@
 # The promise check for version 2.0
 
+**[The runs after paging, bookings and datasets as jobs' objects](#after-the-redesigns) ended with `FAIL`.** They found an empty `locations`, a failed put that left its dataset, two long drains, and an evicted home. None showed a wrong byte, lost data or a crash.
+
 **[Three full passes with jobs](#with-jobs) each ended with `FAIL`.** The last, at 79633119, had one violation: a freed object was called lost. The earlier two also had late and false errors, and long drains. None showed a wrong byte, lost data or a crash.
 
 **[The last full pass before jobs](#all-24-profiles-encrypted-at-2ea92e6a), at 2ea92e6a and encrypted, ended with `NOISY`: no violation, but 25 false errors and 2 late ones in storms of resets, while hosts stalled.**
@@ -9,6 +11,72 @@ There were no wrong bytes, lost data, false errors or crashes. The machine was s
 A review of the changed tests and a run of the earlier reproducers found two regressions, both in datasets and both fixed.
 
 An independent review ran [the check](../../docs/testing.md#the-promise-check). The timeout `T` is 2 s, and 3.5 s in `slow`. Before the last pass only `secure` encrypted, though that is now the default between machines.
+
+## After the redesigns
+An independent review ran all 32 profiles, but in parts, and on three commits. **No whole pass ran on one commit, and none ran on the fixes that followed b893280c.**
+Two profiles are new: `ranges` has gets of ranges and `locations_many`, and `paged` adds small stores that are riddled with pins. No figure says how many objects it really paged.
+
+Each row is one command on 10 cores, and took two to three minutes. The two *starved* rows ran at low priority beside builds, at a load of 100 to 230. "f2397295+" also had the change of cbd71cd1.
+
+| Commit | Seed | Profiles | Faults | Calls | Stalled | Violations | Noisy |
+|---|---|---|--:|--:|---|---|--:|
+| 77c31ee8 | 5501 | `jobs`, `rolling`, `handovers`, `mixed`, `bulk`, `cramped` | 416 | 247,964 | 0-4% | | |
+| 77c31ee8 | 5501 | Starved: `datasets`, `scarce`, `dataset_drains`, `churn` | 163 | 136,370 | 41-68% | 26 `no_hang` | 148 |
+| 77c31ee8 | 5502 | Starved: `ranges`, `paged`, `heirs` | 65 | 146,985 | 50-64% | 16 `copies_in_time`, 1 `no_hang` | 101 |
+| 77c31ee8 | 5503 | `waves`, `notices`, `joins`, `drains`, `choked`, `crashes`, `partitions`, `masses` | 243 | 386,473 | 9-41% | 2 `no_hang`, 1 `gone_after_free` | 1 |
+| 77c31ee8 | 5504 | `ranges`, `paged`, `scarce`, `churn`, `dataset_drains`, `datasets` | 258 | 251,780 | 5-28% | | |
+| 77c31ee8 | 5505 | `swarm`, `slow`, `starve`, `shares`, `detached`, `forks`, `secure`, `resets`, `flapping`, `heirs` | 320 | 303,790 | 7-59% | | 36 |
+| f2397295+ | 5506 | `resets`, `secure`, `drains`, `datasets`, `paged` | 211 | 300,614 | 8-31% | 1 `failed_put_leaves_nothing` | |
+| f2397295+ | 5507 | `calm`, `busy`, `jobs`, `waves`, `rolling`, `ranges` | 171 | 357,016 | 9-27% | 1 `copies_made`, 4 `gone_after_free` | 11 |
+| b893280c | 5508 | `jobs`, `heirs`, `notices`, `dataset_drains`, `churn`, `scarce`, `handovers` | 438 | 325,446 | 6-55% | 1 `kept` | 24 |
+| b893280c | 5509 | `mixed`, `crashes`, `paged`, `rolling`, `bulk`, `swarm`, `cramped` | 275 | 274,881 | 0-7% | | |
+
+| Run | What was seen | At fault |
+|---|---|---|
+| `jobs` 5507 | `locations` gave an empty list for a living object with three copies. Its founder had died, and the caller's node had been deaf for `0.29 T` | The product. 1b6d0b01 is meant to fix it |
+| `secure` 5506 | A draining node passed on a dataset with one copy, was cut off, raised, and was killed. The dataset stayed, and the error had no name | The product (10d). The error now has the name, and [the leak is open](../bugs/datasets-put-whose-node-dies-at-its-end.md) |
+| `drains` 5503 | With 7 of 8 nodes draining, two drains succeeded after 20.6 and 21.4 s, against a limit of 20 s | Probably the product. [Not traced](../bugs/owners-many-drains-outlast-their-patience.md) |
+| `churn` 5508 | After its founder had left, a detached object's healthy home no longer had it. Two others did | The product (2a). An heir cannot know the home, and presumably demoted it |
+| `jobs` 5508, as noisy | Two scatters into jobs gave refs while their homes were cut off. A get on each home then raised `ObjectLost` | The product (6a): the chosen node was passed over. The stalls hid this, so noisy findings need reading too |
+| `waves` 5503 and 5507 | Freed objects gave `ObjectLost` after 8, and 5, of 9 nodes had died within 3 s | Probably the check. A free lasts only while one of its four recorders does (11h). The record does not name them, so the rule stays |
+| Starved, 5501 | Drains and puts took up to 37 s. In three separate clusters they ended within the same few seconds, with stalls over 90% of each | Starvation. The 17 of 5502 were not traced |
+
+The noisy findings of 5505 are in `resets` and `secure`, and most are false errors in storms of resets. With 5506 and half as many runs at once, those profiles had none.
+
+### The relaxed rules, reviewed
+The three narrowed rules gave no new violation on nine kept records, and judged the runs from 5506 on.
+
+| Rule | Verdict |
+|---|---|
+| An object that may have been lost before its job's end | Too wide, since any deaths anywhere excused it. Now no sure holder may have survived |
+| A silent holder may be left out of `locations` | Too wide. Another node's view now counts only if the caller may have asked an heir |
+| `refs` may raise `NodeUnreachable` | Too wide. A node that all have long known to be dead is no longer an excuse |
+| A put that races its job's end may raise `ObjectFreed` | Harmless, and seen 7 times, though the manual then named only `JobEnded` |
+| A draining node may refuse a scatter that names it | Right, by 8b |
+| `sigterm_drains` excuses the objects of silent workers | Right: 8d covers only jobs' objects. It trusts the node's own log |
+
+### The tests that changed since 095eb1ec
+The review read the changes to the simulator's checks, and to most tests of promises. It judged the deleted tests of moving, preemption and keepers by their names or not at all.
+
+| Finding | Outcome |
+|---|---|
+| 9c had lost its promise for a store with no pins. Random puts and frees in 64 MiB met `StoreFull` on 6 of 6 seeds, with up to 1.7 MB to spare. At 095eb1ec they never did | The promise is back, as a known issue |
+| The simulator excuses a demoted home once an heir may have acted, and a dropped copy that was never committed | These are the two cases of 5508. Promises 2a and 6a have no such exceptions |
+| 3e lets the youngest job fail sooner | By design |
+| `GainNothingFromATarget...` would pass if a drain gained for ever, with gaps of `2 T` | A strict version fails, with one gain after `10 T`. The weaker test stays |
+| `LastCachedCopies` no longer bounds how many readers retain a copy | Documented, and a test shows that retaining ends |
+| No test was left of a late free on a full heap | One was added |
+| A cluster test ran a unit test that no longer existed | Reported |
+
+### The reproducers
+Of the 125 for earlier bugs, 110 were sound. Four ran at f2397295+, and the rest at 77c31ee8. The one of an incast first failed in its set-up on two shared cores.
+
+| Scripts | Why not sound |
+|---|---|
+| 1 | **A regression.** 178 of 200 gathers raised `StoreFull`, against none at 095eb1ec, since the heap kept the size that it had before the cgroup's limit was raised. 9899b556 is meant to fix that. A get is still refused at once by a full heap |
+| 2 | They need a put that cannot fit between pins, and it now fits |
+| 5 | They use `.path`. All are sound with the copy's own path |
+| 7 | As before: the deleted plugin (4), SIGTERM's wait for workers, `owned_here`, and where second copies go |
 
 ## With jobs
 The check now has six more profiles and twelve more rules, for [the promises of jobs and members](promises-of-2.0.md). Five runs at a time had 10 cores, on a machine whose other cores were overloaded.
@@ -39,7 +107,7 @@ With seed 5304, the command for the first ten profiles was interrupted after all
 With 5303, `rolling`, `waves` and `heirs` passed under the first rules too. `calm`, `flapping`, `resets` and `churn` stalled for 11% to 30% of the time, and the others for under 10%.
 The links are capped, so no run opened several connections for a pair.
 
-**These rules for jobs were changed after they had fired.** A second review checked the first. The others have had none.
+**These rules for jobs were changed after they had fired.** A second review checked the first. The others were [reviewed later](#the-relaxed-rules-reviewed).
 
 | Rule | Change | Why |
 |---|---|---|
