@@ -14,11 +14,12 @@ constexpr Ticks kShortPatience = 2;
 }  // namespace
 
 // A call has as much time as its promise allows, even if a search has had the party probed early.
+// But an idle node does not tick, so only the clock shows the age of a push that has just come.
 Ticks Detector::expiry(const Record& record, Time since) const {
   if (is_gone(record, since)) return 0;
-  const Ticks began = context_.tick_at(since);
-  return std::min(std::max(began + kProbeAfter + kPatience, end_of_patience(record)),
-                  expiry_if_absent(record, since));
+  const bool is_old = since <= context_.now - context_.settings.timeout;
+  const Ticks least = context_.tick_at(since) + (is_old ? 0 : kProbeAfter) + kPatience;
+  return std::min(std::max(least, end_of_patience(record)), expiry_if_absent(record, since));
 }
 
 // An owner shares its node's reprieve, since its pong may be in the same queue. Handshakes that

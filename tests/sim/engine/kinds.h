@@ -53,7 +53,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"overload", 0},
     {"datasets", 10},
     {"rival-scatters", 20},
-    {"mixed-gather", 0},
+    {"mixed-gather", 200},
     {"members", 50},
     {"scarce-heap-pushes", 10},
     {"timed-pushes", 0},

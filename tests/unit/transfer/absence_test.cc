@@ -56,6 +56,12 @@ TEST_F(Absence, APushToANodeThatIsDownFailsAsSoon) {
             ErrorCode::kNodeUnreachable);
 }
 
+TEST_F(Absence, ACallThatComesLateToAnIdleNodeWaitsOnlyForItsProbe) {
+  call_.failure = transfer_.detector().wait(call_, {peer(1)}, now_ - (kTimeout / 2));
+  EXPECT_THAT(take<wire::NodePing>(sent_to(1)), SizeIs(1));
+  EXPECT_EQ(ticks_until_failure(), Detector::kPatience);
+}
+
 TEST_F(Absence, OneAnswerOutranksTheView) {
   gossip(5, 1, Record::kDown);
   begin({peer(1)});
