@@ -30,6 +30,7 @@ Each row is one command on 10 cores, and took two to three minutes. The two *sta
 | f2397295+ | 5507 | `calm`, `busy`, `jobs`, `waves`, `rolling`, `ranges` | 171 | 357,016 | 9-27% | 1 `copies_made`, 4 `gone_after_free` | 11 |
 | b893280c | 5508 | `jobs`, `heirs`, `notices`, `dataset_drains`, `churn`, `scarce`, `handovers` | 438 | 325,446 | 6-55% | 1 `kept` | 24 |
 | b893280c | 5509 | `mixed`, `crashes`, `paged`, `rolling`, `bulk`, `swarm`, `cramped` | 275 | 274,881 | 0-7% | | |
+| b893280c | 5510 | `ranges`, `joins`, `datasets`, `partitions`, `drains` | 205 | 232,646 | 0% | | |
 
 | Run | What was seen | At fault |
 |---|---|---|
@@ -61,12 +62,12 @@ The review read the changes to the simulator's checks, and to most tests of prom
 | Finding | Outcome |
 |---|---|
 | 9c had lost its promise for a store with no pins. Random puts and frees in 64 MiB met `StoreFull` on 6 of 6 seeds, with up to 1.7 MB to spare. At 095eb1ec they never did | The promise is back, as a known issue |
-| The simulator excuses a demoted home once an heir may have acted, and a dropped copy that was never committed | These are the two cases of 5508. Promises 2a and 6a have no such exceptions |
+| The simulator excuses a demoted home once an heir may have acted, and a dropped copy that was never committed | These are the two cases of 5508. Promises 2a and 6a have no such exceptions, so both are now known issues |
 | 3e lets the youngest job fail sooner | By design |
 | `GainNothingFromATarget...` would pass if a drain gained for ever, with gaps of `2 T` | A strict version fails, with one gain after `10 T`. The weaker test stays |
 | `LastCachedCopies` no longer bounds how many readers retain a copy | Documented, and a test shows that retaining ends |
 | No test was left of a late free on a full heap | One was added |
-| A cluster test ran a unit test that no longer existed | Reported |
+| A cluster test ran a unit test that no longer existed | Removed |
 
 ### The reproducers
 Of the 125 for earlier bugs, 110 were sound. Four ran at f2397295+, and the rest at 77c31ee8. The one of an incast first failed in its set-up on two shared cores.
