@@ -1,6 +1,6 @@
 # The promise check for version 2.0
 
-**[The runs after paging, bookings and datasets as jobs' objects](#after-the-redesigns) ended with `FAIL`.** They found an empty `locations`, a failed put that left its dataset, two long drains, and an evicted home. None showed a wrong byte, lost data or a crash.
+**[The runs after paging, bookings and datasets as jobs' objects](#after-the-redesigns) ended with `FAIL`.** They found an empty `locations`, a failed put that left its dataset, two long drains, an evicted home, and two false `ObjectLost`. None showed a wrong byte, lost data or a crash.
 
 **[Three full passes with jobs](#with-jobs) each ended with `FAIL`.** The last, at 79633119, had one violation: a freed object was called lost. The earlier two also had late and false errors, and long drains. None showed a wrong byte, lost data or a crash.
 
@@ -13,7 +13,7 @@ A review of the changed tests and a run of the earlier reproducers found two reg
 An independent review ran [the check](../../docs/testing.md#the-promise-check). The timeout `T` is 2 s, and 3.5 s in `slow`. Before the last pass only `secure` encrypted, though that is now the default between machines.
 
 ## After the redesigns
-An independent review ran all 32 profiles, but in parts, and on three commits. **No whole pass ran on one commit, and none ran on the fixes that followed b893280c.**
+An independent review ran all 32 profiles, but in parts, and on four commits. **No whole pass ran on one commit.**
 Two profiles are new: `ranges` has gets of ranges and `locations_many`, and `paged` adds small stores that are riddled with pins. No figure says how many objects it really paged.
 
 Each row is one command on 10 cores, and took two to three minutes. The two *starved* rows ran at low priority beside builds, at a load of 100 to 230. "f2397295+" also had the change of cbd71cd1.
@@ -31,9 +31,11 @@ Each row is one command on 10 cores, and took two to three minutes. The two *sta
 | b893280c | 5508 | `jobs`, `heirs`, `notices`, `dataset_drains`, `churn`, `scarce`, `handovers` | 438 | 325,446 | 6-55% | 1 `kept` | 24 |
 | b893280c | 5509 | `mixed`, `crashes`, `paged`, `rolling`, `bulk`, `swarm`, `cramped` | 275 | 274,881 | 0-7% | | |
 | b893280c | 5510 | `ranges`, `joins`, `datasets`, `partitions`, `drains` | 205 | 232,646 | 0% | | |
+| a0710d8a | 5511 | `jobs`, `ranges`, `paged`, `datasets`, `mixed`, `dataset_drains` | 243 | 268,355 | 8% in `jobs` | 2 `lost_cause` | 1 |
 
 | Run | What was seen | At fault |
 |---|---|---|
+| `jobs` 5511 | Two reads raised `ObjectLost` within `0.27 T`, in a split that hid the founder. The home was on the reader's side, though the reader's packets were being damaged. Both objects were read later | Probably the product (7a). Not traced, and open |
 | `jobs` 5507 | `locations` gave an empty list for a living object with three copies. Its founder had died, and the caller's node had been deaf for `0.29 T` | The product. 1b6d0b01 is meant to fix it |
 | `secure` 5506 | A draining node passed on a dataset with one copy, was cut off, raised, and was killed. The dataset stayed, and the error had no name | The product (10d). The error now has the name, and [the leak is open](../bugs/datasets-put-whose-node-dies-at-its-end.md) |
 | `drains` 5503 | With 7 of 8 nodes draining, two drains succeeded after 20.6 and 21.4 s, against a limit of 20 s | Probably the product. [Not traced](../bugs/owners-many-drains-outlast-their-patience.md) |
@@ -74,7 +76,7 @@ Of the 125 for earlier bugs, 110 were sound. Four ran at f2397295+, and the rest
 
 | Scripts | Why not sound |
 |---|---|
-| 1 | **A regression.** 178 of 200 gathers raised `StoreFull`, against none at 095eb1ec, since the heap kept the size that it had before the cgroup's limit was raised. 9899b556 is meant to fix that. A get is still refused at once by a full heap |
+| 1 | **A regression.** 178 of 200 gathers raised `StoreFull`, against none at 095eb1ec, since the heap kept the size that it had before the cgroup's limit was raised. 9899b556 fixed that, and the script is sound at a0710d8a. A get is still refused at once by a full heap |
 | 2 | They need a put that cannot fit between pins, and it now fits |
 | 5 | They use `.path`. All are sound with the copy's own path |
 | 7 | As before: the deleted plugin (4), SIGTERM's wait for workers, `owned_here`, and where second copies go |
