@@ -395,8 +395,8 @@ def test_spilled_results_fill_half_the_store_and_then_go_to_disk(start_dask):
 def test_a_store_whose_room_is_in_pieces_is_not_waited_for(start_dask, node):
     bed = start_dask(0, 1, store="32MiB", full_timeout="10m")
     store = bed.stores[node]
-    refs = [store.put(bytes(MIB)) for _ in range(28)]
-    views = store.get_many(refs[::4])
+    refs = store.put_many([bytes(1024)] * (28 * 1024))
+    views = store.get_many(refs[::4])  # No hole between them holds a page.
     store.free(refs)
     assert bed.on("w1", total, bed.on("w0", block, 1)).result(PATIENCE_SECONDS) == total(block(1))
     assert bed.bytes_moved_by_dask() == SIZE and views

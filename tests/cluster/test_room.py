@@ -172,9 +172,10 @@ def test_no_room_is_kept_for_a_spilled_object_that_has_been_freed(start_cluster,
 def test_a_large_put_succeeds_once_a_failed_disk_has_recovered(start_cluster, scratch):
     cluster = start_cluster(1, store="8MiB", full_timeout=4, spill_dir=scratch)
     store, pid = cluster.connect(0), cluster.nodes[0].pid
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (4 * MIB, limits[1]))  # Only `first` can spill.
     first = store.put(bytes(3 * MIB))
     last = store.put(bytes(6 * MIB))
-    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
     with pytest.raises(plasmid.StoreFull):
         store.put(bytes(6 * MIB))
