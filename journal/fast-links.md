@@ -1,6 +1,6 @@
 # On fast links, a swarm's shares follow the link's best rate, and threads follow their work
 
-2027-01-08, built in 0650864b, eba07a76 and a6308853. **Stands.** Most goals are still missed, chiefly for want of cores on the benchmark's one machine.
+2027-01-08, built in 0650864b, eba07a76 and a6308853. **Stands.** `dense` meets its goals without encryption. Most others are missed, chiefly for want of cores on the benchmark's one machine.
 
 ## The problem
 With [stripes](connections.md), `dense` still took 1.45 to 1.65 times its [wire limit](README.md#terms) cold, and `rack` warm had gone from 1.41 to 1.52.
@@ -63,7 +63,23 @@ The last row shows only how often a member fell behind. In race 2 the share foll
 - A node has [an I/O thread](io-threads.md) for each half core that it spends in socket calls, as long as each is three quarters busy.
 - Hashing threads give way.
 
-What it costs: above 12 Gbit/s, stalled destinations can hold twice as much of a sender's budget. `plasmid bench queue --rate 20Gbit` gave four destinations 93 to 105% of the mean, no push out of order,
+These are alternating runs on 32 idle cores of a Zen 3 EPYC, with every byte compared. The last five rows are single runs. Encryption used OpenSSL 3.5.
+
+| Over the wire limit | e183981d | a6308853 | Goal |
+|---|---|---|---|
+| `dense` cold | 4.77, 4.87, and a run that our script cut off at 30 s | 1.18, 1.17, 1.17 | 1.2 |
+| `dense` warm | 5.99, 5.69, 5.95 | 1.18, 1.20, 1.20 | 1.35 |
+| `rack` cold | 1.27, 1.30, 1.25 | 1.11, 1.10, 1.11 | 1.06 |
+| `rack` warm | 1.44, 1.54, 1.32 | 1.25, 1.28, 1.25 | 1.15 |
+| `dense` and `rack` cold, encrypted | | 2.06 and 1.80 | 1.15 for `rack` |
+| 3 GB at 25 Gbit/s, and 5 for a connection | | 1.05 | 1.15 |
+| 3 GB to three nodes at 100 Gbit/s | | 2.14 | 1.4 |
+| An uncapped pair, as a share of six bare streams | | 0.70 | 0.8 |
+| The same, encrypted | | 0.64 | 0.8 |
+
+`rack` cold takes 79 CPU s, where it took 54. A small get beside it had a p99 of 5.0 ms, and a small job took 3.2 times its time alone, against [about 2 before](windows.md).
+
+What else it costs: above 12 Gbit/s, stalled destinations can hold twice as much of a sender's budget. `plasmid bench queue --rate 20Gbit` gave four destinations 93 to 105% of the mean, no push out of order,
 and the same time beside a frozen destination as alone (one run). Memory under incast was not measured again.
 
 ## What bounds the rest

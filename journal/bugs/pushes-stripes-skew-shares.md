@@ -6,9 +6,9 @@ Status: open.
 That was one of 4,000 seeds of the kind `unfair-tcp`, in which TCP gives some destinations up to 32 times less of their turns. None of them failed before [stripes](../connections.md).
 
 **Cause.** Only partly known. In the six seeds that we traced, the laggard had many small pieces in flight, or was waiting for its own grants, while `Leads` let the others go on. Seed 7000002030 shows the second kind:
-its pieces were overdue, so it granted only four at a time. All seven failing seeds had stripes, as two thirds of all seeds do, but slow pushes hardly use them.
+its pieces were overdue, so it granted only four at a time. The seven failing seeds that we looked at had stripes, as two thirds of all seeds do, but slow pushes hardly use them.
 
-**What was tried.** Three changes took the rate from about one seed in 1,000 to four in 15,000. Unused stripes also multiplied the overdue pieces that a destination was allowed. Without that (a6308853) those four seeds pass, but at least three others fail.
+**What was tried.** Three changes took the rate from about one seed in 1,000 to four in 15,000. Unused stripes also multiplied the overdue pieces that a destination was allowed. Without that (a6308853) those four seeds pass, but four others fail, so that gained nothing.
 
 **Why it is open.** The seeds' links carry about 0.1 to 1.5 Gbit/s, at which only the simulator opens stripes. On real nodes at 20 Gbit/s, four destinations got 93 to 105% of the mean.
 
