@@ -107,6 +107,15 @@ their kinds stay out of the default mix. Any change alters what a seed does, so 
 
 The last row is why the ordinary seeds do not time a push's lost objects. They never had, and with that check one run of `make test` in five would fail.
 
+These seeds failed in later runs. Their commits were not recorded, so they may do something else now.
+
+| Kind | Seeds | What happens |
+|---|---|---|
+| `busy` | 9000001650, 9000003489 | A false `OwnerDied` when [only the owner's node is starved](failure-detector.md). Open |
+| `dataset-waves` | 20000000671, 20000001237 | A false `ObjectLost`. Both passed after [two fixes](bugs/jobs-young-heir-and-lone-recorder.md), though other changes came between the runs |
+| `dataset-waves` | 20000000207, 20000001999 | They failed, and no cause is recorded |
+| 1,000 nodes | 10999 | It did not finish in the time given, so it has no verdict |
+
 ### The view
 Every seed checks that *gone* is final and never wrong, and that views agree in the end. The `members` seeds also require that all know of a death within `T`, and that *down* has a cause. About 1,600 runs of them found nothing, and they catch three planted bugs within 31 seeds.
 

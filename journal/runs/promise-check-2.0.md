@@ -35,7 +35,7 @@ Each row is one command on 10 cores, and took two to three minutes. The two *sta
 
 | Run | What was seen | At fault |
 |---|---|---|
-| `jobs` 5511 | Two reads raised `ObjectLost` within `0.27 T`, in a split that hid the founder. The home was on the reader's side, though the reader's packets were being damaged. Both objects were read later | Probably the product (7a). Not traced, and open |
+| `jobs` 5511 | Two reads raised `ObjectLost` within `0.27 T`, in a split that hid the founder. The home was on the reader's side, but had no copy. Both objects were read later | The product (6a), [as with 5508](../bugs/jobs-cut-off-home-drops-its-copy.md). [The trace](#the-two-losses-of-seed-5511) is below |
 | `jobs` 5507 | `locations` gave an empty list for a living object with three copies. Its founder had died, and the caller's node had been deaf for `0.29 T` | The product. 1b6d0b01 is meant to fix it |
 | `secure` 5506 | A draining node passed on a dataset with one copy, was cut off, raised, and was killed. The dataset stayed, and the error had no name | The product (10d). The error now has the name, and [the leak is open](../bugs/datasets-put-whose-node-dies-at-its-end.md) |
 | `drains` 5503 | With 7 of 8 nodes draining, two drains succeeded after 20.6 and 21.4 s, against a limit of 20 s | Probably the product. [Not traced](../bugs/owners-many-drains-outlast-their-patience.md) |
@@ -45,6 +45,22 @@ Each row is one command on 10 cores, and took two to three minutes. The two *sta
 | Starved, 5501 | Drains and puts took up to 37 s. In three separate clusters they ended within the same few seconds, with stalls over 90% of each | Starvation. The 17 of 5502 were not traced |
 
 The noisy findings of 5505 are in `resets` and `secure`, and most are false errors in storms of resets. With 5506 and half as many runs at once, those profiles had none.
+
+### The two losses of seed 5511
+Both objects came from one scatter into a job with two copies, from node 1, with node 3 as their home.
+
+| Seconds | The record |
+|---|---|
+| 21.15 | The scatter begins. Its other objects hold it up, and seven of the ten fail in the end |
+| 24.08 | A split parts nodes 0, 3 and 5 from 1, 2 and 4 |
+| 25.70 | The scatter gives both refs, `0.81 T` into the split. For the one that was located, the founder names nodes 2 and 4, and not the home |
+| 25.72 | `contains` on the home is false for both |
+| 26.20 to 26.25 | Nodes 2 and 4 read both |
+| 26.41 and 26.44 | The reads on node 0 raise `ObjectLost` |
+| 26.78 | The split has healed. Node 0 reads both at 28.05 |
+
+So the reads were right, since no copy was known on their side. The scatter was wrong to succeed without the home. The record does not show whether the home had dropped its copies, by [rule P1](../jobs.md#rules), or never had them.
+We first suspected the search, and the damage to the reader's packets. Neither is needed to explain it.
 
 ### The relaxed rules, reviewed
 The three narrowed rules gave no new violation on nine kept records, and judged the runs from 5506 on.
@@ -59,7 +75,7 @@ The three narrowed rules gave no new violation on nine kept records, and judged 
 | `sigterm_drains` excuses the objects of silent workers | Right: 8d covers only jobs' objects. It trusts the node's own log |
 
 ### The tests that changed since 095eb1ec
-The review read the changes to the simulator's checks, and to most tests of promises. It judged the deleted tests of moving, preemption and keepers by their names or not at all.
+The review read the changes to the simulator's checks, and to most tests of promises. Of the deleted tests of moving, preemption and keepers it read some twenty. It judged the rest, and their successors, by their names.
 
 | Finding | Outcome |
 |---|---|
@@ -70,6 +86,8 @@ The review read the changes to the simulator's checks, and to most tests of prom
 | `LastCachedCopies` no longer bounds how many readers retain a copy | Documented, and a test shows that retaining ends |
 | No test was left of a late free on a full heap | One was added |
 | A cluster test ran a unit test that no longer existed | Removed |
+| The deleted tests of moving, preemption and keepers leave no promise without a test. But none now times a dataset's repair behind a long drain of datasets | Left. Datasets now use the repairs of objects, which have such tests |
+| No test asks any more that a put which fits need not wait at all for one whose worker has stopped | 9a allows a wait, and a test shows that the stopped worker loses its booking |
 
 ### The reproducers
 Of the 125 for earlier bugs, 110 were sound. Four ran at f2397295+, and the rest at 77c31ee8. The one of an incast first failed in its set-up on two shared cores.
