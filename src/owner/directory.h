@@ -68,6 +68,7 @@ class Directory {
   // The rest is for the steward of a job's share, and mostly in holdings.cc.
   void keep_spread() { holders_.keep_spread(); }
   const Records& records() const { return records_; }
+  const Holders& holders() const { return holders_; }
   std::uint64_t bytes() const { return bytes_; }
   bool has(std::uint64_t number) const { return records_.find(number) != nullptr; }
   bool has_reserved(std::uint64_t number) const { return number > 0 && number < next_number_; }
@@ -82,14 +83,6 @@ class Directory {
   void answer(const wire::In<wire::Locate>& locate, const IsFreed& is_freed);
   // Sets its home and second holder. False if it is not saved anywhere.
   bool name_holders(Ref& ref) const;
-  // Visits the address of each primary that counts.
-  void for_each_keeper(std::uint64_t number, auto visit) const {
-    const Record* record = records_.find(number);
-    if (record == nullptr) return;
-    for (const Location& at : record->locations) {
-      if (at.role() == Role::kKept) visit(holders_.address(at.holder()));
-    }
-  }
 
  private:
   void note_role(std::uint64_t number, Record& record, HolderIndex holder, wire::Change change);

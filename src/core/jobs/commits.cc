@@ -7,10 +7,44 @@ namespace plasmid::jobs {
 
 void Commits::on_request(const wire::In<wire::Replicate>& request) {
   if (copies_of(directory_.id()) <= 1) return;
-  puts_.try_emplace(request.tag, Put{request,
-                                     {request.items.begin(), request.items.end()},
-                                     NumberSet::of(request.items),
-                                     cluster_.context.now});
+  const auto [entry, is_new] =
+      puts_.try_emplace(request.tag, Put{request,
+                                         {request.items.begin(), request.items.end()},
+                                         NumberSet::of(request.items),
+                                         cluster_.context.now});
+  if (!is_new) return;
+  for (const std::uint64_t number : request.items) {
+    std::optional<HolderIndex>& home = entry->second.homes.emplace_back();
+    const Record* record = directory_.records().find(number);
+    if (record == nullptr) continue;
+    for (const Location& at : record->locations) {
+      if (at.is_home()) home = at.holder();
+    }
+  }
+}
+
+// A home that is back may not have taken its place again yet.
+bool Commits::must_commit(const Location& at) const {
+  return at.role() == Role::kKept ||
+         (at.is_home() && at.may_be_primary() && !directory_.holders().is_down(at.holder()));
+}
+
+// A home that drains, or whose copy has gone bad, may give way. Only in a long put can one have
+// dropped its copy for silence.
+Failure Commits::loss_of_home(const Put& put, std::size_t index) const {
+  const std::optional<HolderIndex> home = put.homes[index];
+  if (!home) return {};
+  const Address& node = directory_.holders().address(*home);
+  if (node == cluster_.context.settings.self) return {};
+  for (const Location& at : directory_.records().find(put.numbers[index])->locations) {
+    if (at.holder() == *home && (must_commit(at) || !at.is_home())) return {};
+  }
+  if (directory_.holders().is_down(*home))
+    return {ErrorCode::kNodeUnreachable, Cause::kSilent, node};
+  const Duration age =
+      cluster_.context.now - put.asked_at + std::chrono::milliseconds(put.request.age_ms);
+  if (age < cluster_.context.settings.timeout / 2) return {};
+  return {ErrorCode::kNodeUnreachable, Cause::kNoCopy, node};
 }
 
 bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
@@ -19,14 +53,22 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
   Put& put = found->second;
   put.outcomes.assign(answer.items.begin(), answer.items.end());
   for (std::size_t i = 0; i < put.numbers.size(); ++i) {
-    if (put.outcomes[i]) continue;
-    directory_.for_each_keeper(put.numbers[i], [&](const Address& holder) {
-      if (holder != cluster_.context.settings.self) put.awaited[holder].push_back(put.numbers[i]);
-    });
+    const Record* record = directory_.records().find(put.numbers[i]);
+    if (put.outcomes[i] || record == nullptr) continue;
+    if (const Failure loss = loss_of_home(put, i)) {
+      put.outcomes[i] = loss;
+      continue;
+    }
+    for (const Location& at : record->locations) {
+      const Address& holder = directory_.holders().address(at.holder());
+      if (must_commit(at) && holder != cluster_.context.settings.self)
+        put.awaited[holder].push_back(put.numbers[i]);
+    }
   }
   if (put.awaited.empty()) {
+    wire::append(to_worker_, wire::Replicated{put.request.route, put.request.tag}, put.outcomes);
     puts_.erase(found);
-    return false;
+    return true;
   }
   put.round = cluster_.next_tag();
   put.sent_at = cluster_.context.now;
@@ -58,9 +100,10 @@ void Commits::on_committed(PeerId from, const wire::Committed& committed) {
 bool Commits::starts_again(Put& put) {
   const auto is_counted_on = [this](const auto& entry) {
     return std::ranges::all_of(entry.second, [&](std::uint64_t number) {
-      bool keeps = false;
-      directory_.for_each_keeper(number, [&](const Address& at) { keeps |= at == entry.first; });
-      return keeps;
+      const Record* record = directory_.records().find(number);
+      return record != nullptr && std::ranges::any_of(record->locations, [&](const Location& at) {
+               return must_commit(at) && directory_.holders().address(at.holder()) == entry.first;
+             });
     });
   };
   if (std::ranges::all_of(put.awaited, is_counted_on)) return false;

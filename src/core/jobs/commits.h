@@ -4,9 +4,11 @@
 //
 // That costs no saved object, since a put returns only when each holder that it counts on has
 // confirmed the commit. Any use of a copy that needs its ref, or a vouch, commits it too.
+// The Directory may replace a silent home, but a put must not return without it, and so fails.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -41,6 +43,7 @@ class Commits {
     std::vector<std::uint64_t> numbers;
     NumberSet all;
     Time asked_at;
+    std::vector<std::optional<HolderIndex>> homes{};
     std::vector<Failure> outcomes{};
     std::map<Address, std::vector<std::uint64_t>> awaited{};
     wire::Tag round = 0;
@@ -48,6 +51,8 @@ class Commits {
     bool was_refused = false;
   };
 
+  bool must_commit(const Location& at) const;
+  Failure loss_of_home(const Put& put, std::size_t index) const;
   void send(const Put& put, const Address& holder);
   bool starts_again(Put& put);
   bool is_open(std::uint64_t number) const;

@@ -69,9 +69,10 @@ void Census::on_vanished(Presence& presence) {
   // A node frees the objects of a put that has failed, before its worker hears of that.
   if (job != nullptr && !object.is_saved) return;
   // Its put has returned without it. JobChecks sees to it that enough others were committed.
+  // No put may pass over its home (6a).
   const Path to_founder{presence.node, object.owner.node};
-  if (presence.is_provisional && outages_.last_broken(to_founder, run_.now()) >= run_.now() - slack)
-    return;
+  const bool was_passed_over = presence.is_provisional && presence.node != node_at(object.ref.home);
+  if (was_passed_over && outages_.last_broken(to_founder, run_.now()) >= run_.now() - slack) return;
   // A free that is still on its way to a cut-off owner is not what took an orphan.
   const bool is_taken_by_free = object.is_free_asked && !may_be_evicted && !is_orphan;
   if (is_taken_by_free) presence.freed_since = presence.recorded;

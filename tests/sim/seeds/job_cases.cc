@@ -152,6 +152,22 @@ class JobCases : Script {
     if (!has_returned) require_none(job.objects, "a put that died has left");
   }
 
+  // The cut may fall between the second copy and the home's commit.
+  void home_is_cut_off_during_a_scatter() {
+    JobRecord& job = make_job(dice_.between(2, 3));
+    worker_on(putter_).save({{size_, home_}}, {.copies = job.copies, .job = &job}, [](Object&) {});
+    run_.advance(dice_.up_to(40 * run_.scenario.latency));
+    for (NodeId node = 0; node < machines_.size(); ++node) {
+      if (node != home_) faults_.separate(node, home_, 3 * timeout_);
+    }
+    run_.advance(2 * timeout_);
+    for (const Object* object : job.objects) {
+      if (object->is_saved && !object->presences.at(home_).is_visible())
+        run_.violate("job case", "a scatter passed over the home of {}",
+                     short_name(object->ref.id));
+    }
+  }
+
   // O2.
   void cache_leaves_as_the_last_copy() {
     const Objects objects = put(make_job(1), 3);
@@ -384,7 +400,8 @@ void play_job_case(const Stage& stage) {
     chosen = run.dice.among({CASE(drain_to_a_near_orphan), CASE(creators_machine_vanishes)});
   else if (run.dice.one_in(5))
     chosen = run.dice.among({CASE(recorders_leave_together), CASE(put_dies_with_its_node),
-                             CASE(job_is_made_across_a_partition)});
+                             CASE(job_is_made_across_a_partition),
+                             CASE(home_is_cut_off_during_a_scatter)});
   if (!run.scenario.is_roomy()) chosen = CASE(newcomers_want_the_last_copies_room);
 #undef CASE
   run.note("CASE {}", chosen.name);
