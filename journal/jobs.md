@@ -28,6 +28,7 @@ So all shares of a dead node have one heir, and a restarted node takes its own b
 **Puts**
 - **P1.** The founder records an object before its first copy is sent. With several copies, those that a put sends are *provisional*: no heir hears of them, and a holder drops them once the founder has restarted, or is absent and has been silent for `0.8 T`.
   The put returns once `copies` nodes have said that theirs is a primary, and have confirmed the commit. A read, a vouch or a repair commits a copy too. A holder that the put went on without asks the founder every `T/2`.
+  The home must confirm too, unless it has given way itself, as in a drain. If it is down, the put raises.
 - **P2.** A put that raises, or whose worker ends, is freed by its node.
 - **P3.** A draining node passes a put's copies on to others.
 

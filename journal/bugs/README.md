@@ -5,7 +5,7 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [A home that is cut off during a job's scatter drops its copy](jobs-cut-off-home-drops-its-copy.md)
+- [A node that cannot join says that a living job has ended](jobs-unjoined-node-says-job-ended.md)
 - [An heir can take the primary from a job object's healthy home](jobs-heir-demotes-a-home.md)
 - [When most nodes drain at once, a drain can run for five times its patience](owners-many-drains-outlast-their-patience.md)
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
@@ -250,6 +250,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Each idle owner probed each of its holders](owner-each-idle-one-probed-each-holder.md)
 - [A get of a job's object raised `ObjectLost` just after its node's long cut had healed](jobs-false-loss-just-after-a-heal.md)
 - [A restarted seed called an object lost, and drains left a free on one node](jobs-young-heir-and-lone-recorder.md)
+- [A home that is cut off during a job's scatter drops its copy](jobs-cut-off-home-drops-its-copy.md)
 - [A put raised `JobEnded` for a living job, just after its node's long cut had healed](jobs-unknown-just-after-a-heal.md)
 - [`ObjectLost` for a job's object was late in the later slices of a gather](jobs-new-steward-makes-an-error-late.md)
 - [A job's freed object gave `ObjectLost` while its steward could not answer](jobs-freed-object-is-called-lost.md)

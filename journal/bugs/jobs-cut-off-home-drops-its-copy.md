@@ -1,13 +1,14 @@
 # A home that is cut off during a job's scatter drops its copy
 
-Status: open.
+Status: fixed.
 
 **How it showed.** In the promise check's profile `jobs`, with seed 5508 at b893280c. Two scatters with several copies returned while their home was cut off, and a get on that home then raised `ObjectLost`, against promise 6a.
 
-**Cause.** Not traced, but [rule P1](../jobs.md#rules) does this, so it came with the commit. The put counts on other nodes instead, and the home drops a copy that was never committed.
+**Cause.** The directory replaces a silent home, and the commit of [rule P1](../jobs.md#rules) waited only for the holders that then counted. So the put returned, and the home dropped a copy that was never committed.
 
-**Why it is open.** Such a put should probably raise. The simulator excuses the drop.
+**Fix.** The commit waits for the home too. The put raises `NodeUnreachable` if the home is down, or if it has lost its copy in a put that has lasted `T/2`. No shorter put can have seen a drop for silence.
 
-**Test.** `test_a_home_that_is_cut_off_during_a_scatter_keeps_its_copy`, expected to fail, and not run with the suite.
+**Test.** The simulator's case `home_is_cut_off_during_a_scatter`. Without the fix 16 of 3,000 seeds of `job-cases` failed, and with it none of 4,000. `test_a_scatter_does_not_pass_over_a_home_that_is_cut_off` runs two of them.
+The simulator no longer excuses a home that drops a provisional copy, unless it has drained, as promise 2a allows. Seed 17000002599 has such a home. Other holders may still be passed over.
 
-**Cost.** None.
+**Cost.** Eight bytes for each object while its put is open. The time was not measured.

@@ -47,6 +47,17 @@ def test_a_healthy_home_keeps_its_primary_under_an_heir():
     check_promises("churn", 5508)
 
 
-@pytest.mark.xfail(reason="journal/bugs/jobs-cut-off-home-drops-its-copy.md", run=False)
-def test_a_home_that_is_cut_off_during_a_scatter_keeps_its_copy():
-    check_promises("jobs", 5508)
+@pytest.mark.soak
+@pytest.mark.parametrize("seed", [5508, 5511])
+def test_a_home_that_is_cut_off_during_a_scatter_keeps_its_copy(seed):
+    check_promises("jobs", seed)
+
+
+@pytest.mark.parametrize("seed", ["18000000009", "18000000034"])
+def test_a_scatter_does_not_pass_over_a_home_that_is_cut_off(seed):
+    subprocess.run([ROOT / "build/release/simulate", "--seed", seed], check=True)
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-unjoined-node-says-job-ended.md")
+def test_a_node_that_cannot_join_does_not_say_that_a_job_has_ended():
+    subprocess.run([ROOT / "build/release/simulate", "--seed", "17000002863"], check=True)

@@ -69,9 +69,12 @@ void Census::on_vanished(Presence& presence) {
   // A node frees the objects of a put that has failed, before its worker hears of that.
   if (job != nullptr && !object.is_saved) return;
   // Its put has returned without it. JobChecks sees to it that enough others were committed.
-  // No put may pass over its home (6a).
+  // No put may pass over its home (6a), unless that drains (2a).
   const Path to_founder{presence.node, object.owner.node};
-  const bool was_passed_over = presence.is_provisional && presence.node != node_at(object.ref.home);
+  const bool was_passed_over =
+      presence.is_provisional &&
+      (presence.node != node_at(object.ref.home) ||
+       primaries_.was_draining(presence.node, presence.stays.back().begin));
   if (was_passed_over && outages_.last_broken(to_founder, run_.now()) >= run_.now() - slack) return;
   // A free that is still on its way to a cut-off owner is not what took an orphan.
   const bool is_taken_by_free = object.is_free_asked && !may_be_evicted && !is_orphan;

@@ -2,6 +2,7 @@
 // nothing goes without a reason (1b, 2a, 2c). What it has seen, it leaves in the Catalog.
 #pragma once
 
+#include "sim/checks/primaries.h"
 #include "sim/truth/catalog.h"
 #include "store/store.h"
 #include "transfer/shares.h"
@@ -11,8 +12,8 @@ namespace plasmid::sim {
 
 class Census {
  public:
-  Census(Run& run, const Outages& outages, Catalog& catalog)
-      : run_(run), outages_(outages), catalog_(catalog) {}
+  Census(Run& run, const Outages& outages, Catalog& catalog, const Primaries& primaries)
+      : run_(run), outages_(outages), catalog_(catalog), primaries_(primaries) {}
 
   void take(NodeId node, const Store& store, const Shares& shares);
   void on_node_died(NodeId node);
@@ -27,6 +28,7 @@ class Census {
   Run& run_;
   const Outages& outages_;
   Catalog& catalog_;
+  const Primaries& primaries_;
 };
 
 }  // namespace plasmid::sim

@@ -26,8 +26,8 @@ struct World {
   Fabric fabric{run, outages};
   Catalog catalog{run.scenario.nodes};
 
-  Census census{run, outages, catalog};
   Primaries primaries{run, outages, catalog};
+  Census census{run, outages, catalog, primaries};
   Durability durability{run, outages, catalog, primaries};
   Spread spread{run, outages, primaries};
   DatasetChecks datasets{run, outages, primaries};
