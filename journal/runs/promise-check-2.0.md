@@ -60,7 +60,7 @@ Both objects came from one scatter into a job with two copies, from node 1, with
 | 26.78 | The split has healed. Node 0 reads both at 28.05 |
 
 So the reads were right, since no copy was known on their side. The scatter was wrong to succeed without the home. The record does not show whether the home had dropped its copies, by [rule P1](../jobs.md#rules), or never had them.
-We first suspected the search, and the damage to the reader's packets. Neither is needed to explain it.
+We first suspected the search, and the damage to the reader's packets. Neither is needed to explain it. Since fdba331d such a scatter raises.
 
 ### The relaxed rules, reviewed
 The three narrowed rules gave no new violation on nine kept records, and judged the runs from 5506 on.
@@ -80,7 +80,7 @@ The review read the changes to the simulator's checks, and to most tests of prom
 | Finding | Outcome |
 |---|---|
 | 9c had lost its promise for a store with no pins. Random puts and frees in 64 MiB met `StoreFull` on 6 of 6 seeds, with up to 1.7 MB to spare. At 095eb1ec they never did | The promise is back, as a known issue |
-| The simulator excuses a demoted home once an heir may have acted, and a dropped copy that was never committed | These are the two cases of 5508. Promises 2a and 6a have no such exceptions, so both are now known issues |
+| The simulator excuses a demoted home once an heir may have acted, and a dropped copy that was never committed | These are the two cases of 5508. Promises 2a and 6a have no such exceptions, so both became known issues. fdba331d fixed the second, and that excuse now covers a home only if it drains |
 | 3e lets the youngest job fail sooner | By design |
 | `GainNothingFromATarget...` would pass if a drain gained for ever, with gaps of `2 T` | A strict version fails, with one gain after `10 T`. The weaker test stays |
 | `LastCachedCopies` no longer bounds how many readers retain a copy | Documented, and a test shows that retaining ends |
