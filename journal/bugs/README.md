@@ -357,6 +357,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
 - [The seal of a draft that is registered with io_uring could wait for its own room](store-registered-draft-waited-for-itself.md)
 - [The repair of scattered detached objects got their owner killed](store-repair-steps-got-their-node-killed.md)
+- [A put with two copies got `StoreFull` with a quarter of the heap free](store-repair-steps-took-the-heap-of-puts.md)
 - [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)
 - [A put of many objects that was stopped for a while could deadlock with another](store-resumed-put-can-deadlock.md)
 - [The room for reading back was kept for freed objects, and for a disk that had recovered](store-room-to-read-back-outlasted-its-cause.md)

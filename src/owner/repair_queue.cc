@@ -112,9 +112,10 @@ void RepairQueue::retry_stuck() {
   }
 }
 
-// How many of `count` objects may get tasks and placements at once.
+// How many of `count` objects may get tasks and placements at once. Full steps only save time, so
+// they must not take the heap that puts and calls need in the same round.
 std::size_t RepairQueue::step_for(std::size_t count) const {
-  const bool is_short = count > kInShortStep && may_grow_ && !may_grow_(kBytesForFullSteps, false);
+  const bool is_short = count > kInShortStep && may_grow_ && !may_grow_(kBytesForFullSteps, true);
   return is_short ? kInShortStep : kSweptInStep;
 }
 

@@ -17,7 +17,7 @@
 
 namespace plasmid {
 
-// Whether `bytes` of heap may be taken to record one more copy. An optional one is small cache.
+// Whether `bytes` of heap may be taken. Records of small cache, and full steps, are optional.
 using MayGrow = std::function<bool(std::uint64_t bytes, bool is_optional)>;
 
 class RepairQueue {
