@@ -37,6 +37,11 @@ void Tenants::note_save(wire::Tenant tenant, std::uint64_t share) {
   record.saved_at = context_.now;
 }
 
+void Tenants::note_pass(wire::Tenant tenant, std::uint64_t bytes) {
+  Pass& pass = passes_[tenant];
+  pass = {pass.bytes + bytes, context_.now};
+}
+
 void Tenants::note_read(OwnerId owner, std::uint64_t bytes) {
   Record& record = record_of(tenant_of(owner));
   if (record.read_at < idle_before()) record.reads = record.largest_read = 0;
@@ -67,6 +72,9 @@ void Tenants::survey() {
     record.is_lasting = share != nullptr && share->job.creator == OwnerId{};
   }
   boost::unordered::erase_if(records_, [](const auto& entry) { return entry.second.held == 0; });
+  boost::unordered::erase_if(passes_, [this](const auto& entry) {
+    return entry.second.at < idle_before() && !records_.contains(entry.first);
+  });
   surveyed_records_ = records_.size();
   next_survey_ = std::max(context_.now, Backoff::end_after(owners.size(), context_.now));
 
@@ -90,12 +98,8 @@ void Tenants::survey() {
 
 std::uint64_t Tenants::passed_bytes() const {
   std::uint64_t bytes = 0;
-  for (const auto& [tenant, record] : records_) bytes += std::min(record.passed, record.held);
+  for (const auto& [tenant, pass] : passes_) bytes += std::min(pass.bytes, held_by(tenant));
   return bytes;
-}
-
-void Tenants::forget_passes() {
-  for (auto& [tenant, record] : records_) record.passed = 0;
 }
 
 }  // namespace plasmid

@@ -35,9 +35,8 @@ class ReadersRoom {
 class Tenants {
  public:
   struct Record {
-    std::uint64_t held = 0;    // Bytes of primaries, as of the last survey().
-    bool is_lasting = false;   // A detached job, which nobody expects to end soon.
-    std::uint64_t passed = 0;  // What it has saved since forget_passes().
+    std::uint64_t held = 0;   // Bytes of primaries, as of the last survey().
+    bool is_lasting = false;  // A detached job, which nobody expects to end soon.
     std::uint64_t last_share = 0;
     Time saved_at = Time::min();
     std::uint64_t reads = 0;  // That needed room.
@@ -52,7 +51,7 @@ class Tenants {
   // A call saves a part of its `share` of this node.
   void note_save(wire::Tenant tenant, std::uint64_t share);
   // It has saved so much ahead of an older call.
-  void note_pass(wire::Tenant tenant, std::uint64_t bytes) { record_of(tenant).passed += bytes; }
+  void note_pass(wire::Tenant tenant, std::uint64_t bytes);
   // A read of that owner's objects needs so much room.
   void note_read(OwnerId owner, std::uint64_t bytes);
 
@@ -72,9 +71,14 @@ class Tenants {
 
   // Of what was saved since forget_passes(), about how much is still held.
   std::uint64_t passed_bytes() const;
-  void forget_passes();
+  void forget_passes() { passes_.clear(); }
 
  private:
+  struct Pass {
+    std::uint64_t bytes = 0;
+    Time at;
+  };
+
   Record& record_of(wire::Tenant tenant);
   Time idle_before() const { return context_.now - context_.settings.full_timeout / 2; }
 
@@ -82,6 +86,8 @@ class Tenants {
   const Store& store_;
   const Shares& shares_;
   Map<wire::Tenant, Record> records_;
+  // Apart from the records, since a tenant holds nothing until its first objects are whole.
+  Map<wire::Tenant, Pass> passes_;
   std::size_t surveyed_records_ = 0;
   Time next_survey_ = Time::min();
   ReadersRoom readers_room_;
