@@ -15,16 +15,9 @@ constexpr std::uint64_t kSlices = 128;
 
 struct CopyTaker {
   std::int64_t left() const { return room - bytes; }
-  void take(const Address& home, std::int64_t more) {
-    bytes += more;
-    auto source = std::ranges::find(sources, home, &wire::HomeShare::home);
-    if (source == sources.end()) source = sources.insert(source, wire::HomeShare{.home = home});
-    source->bytes += more;
-  }
 
   std::int64_t room = 0;
   std::int64_t bytes = 0;
-  std::vector<wire::HomeShare> sources;
 };
 
 struct CopySource {
@@ -40,13 +33,12 @@ struct CopySource {
       CopyTaker** best = &*std::ranges::max_element(partners, {}, &CopyTaker::left);
       if ((*best)->left() < bytes) best = &*std::ranges::max_element(others, {}, &CopyTaker::left);
       fits = fits && (*best)->left() >= bytes;
-      (*best)->take(home, bytes);
+      (*best)->bytes += bytes;
       std::swap(*best, others.front());
     }
     return fits;
   }
 
-  Address home;
   std::uint64_t left;
   std::uint64_t slice;
   std::vector<CopyTaker*> line{};
@@ -120,15 +112,14 @@ void CallBooking::ask(PeerId peer, Part& part) {
   book.copy_bytes = part.copy_bytes;
   // Staging is over before further copies are made, so it can use their room.
   book.staged_bytes -= std::min(book.staged_bytes, peer == kSelf ? part.copy_bytes : UINT64_MAX);
-  send(peer, book, part.sources);
+  send(peer, book);
   all_.flush_at_ = std::min(all_.flush_at_, part.answer_due);
 }
 
 // This node hears at once, since the first batch takes its room as soon as the call has begun.
-void CallBooking::send(PeerId peer, const wire::Book& book,
-                       std::span<const wire::HomeShare> sources) {
-  if (peer != kSelf) return all_.transfer_.peers().send(peer, book, sources);
-  all_.transfer_.bookings().on_book(kSelf, {book, sources});
+void CallBooking::send(PeerId peer, const wire::Book& book) {
+  if (peer != kSelf) return all_.transfer_.peers().send(peer, book);
+  all_.transfer_.bookings().on_book(kSelf, book);
 }
 
 void CallBooking::send_to_all(wire::Book::Step step) {
@@ -150,12 +141,11 @@ CallBooking::Plan CallBooking::plan_copies() const {
   for (const auto& [home, part] : parts_) {
     if (part.bytes == 0) continue;
     const std::uint64_t object = std::clamp<std::uint64_t>(whole_.largest, 1, part.bytes);
-    sources.push_back(
-        {peers.address(home), part.bytes, ((part.bytes / kSlices / object) + 1) * object});
+    sources.push_back({part.bytes, ((part.bytes / kSlices / object) + 1) * object});
     const Ring& ring = all_.transfer_.roster().ring();
     for (const Address& node : ring.line(peers.address(home), whole_.call, kMostFurtherNodes)) {
       const auto known = parts_.find(peers.id_of(node));
-      static const Part kUnknown;
+      static constexpr Part kUnknown;
       const Part& there = known != parts_.end() ? known->second : kUnknown;
       if (!there.takes_copies) continue;
       CopyTaker& taker = takers[peers.id_of(node)];
@@ -167,10 +157,8 @@ CallBooking::Plan CallBooking::plan_copies() const {
   for (std::uint64_t turn = 0; turn < kSlices; ++turn) {
     for (CopySource& source : sources) plan.fits &= source.place_slice(whole_.copies);
   }
-  for (auto& [peer, taker] : takers) {
-    if (taker.bytes == 0) continue;
-    plan.copy_bytes[peer] = taker.bytes;
-    plan.sources[peer] = std::move(taker.sources);
+  for (const auto& [peer, taker] : takers) {
+    if (taker.bytes > 0) plan.copy_bytes[peer] = taker.bytes;
   }
   return plan;
 }
@@ -180,11 +168,7 @@ void CallBooking::adopt(const Plan& plan) {
   for (auto& [peer, part] : parts_) {
     const auto planned = plan.copy_bytes.find(peer);
     const std::uint64_t bytes = planned != plan.copy_bytes.end() ? planned->second : 0;
-    auto sources = bytes > 0 ? plan.sources.at(peer) : std::vector<wire::HomeShare>();
-    if (sources == part.sources) continue;
-    part.copy_bytes = bytes;
-    part.sources = std::move(sources);
-    ask(peer, part);
+    if (std::exchange(part.copy_bytes, bytes) != bytes) ask(peer, part);
   }
 }
 

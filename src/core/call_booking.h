@@ -49,7 +49,6 @@ class CallBooking {
 
     std::uint64_t bytes = 0;
     std::uint64_t copy_bytes = 0;
-    std::vector<wire::HomeShare> sources{};
     State state = State::kUnasked;
     std::uint32_t round = 0;
     Time answer_due{};
@@ -59,7 +58,6 @@ class CallBooking {
 
   struct Plan {
     std::map<PeerId, std::uint64_t> copy_bytes;
-    std::map<PeerId, std::vector<wire::HomeShare>> sources;
     bool fits = true;
   };
 
@@ -67,7 +65,7 @@ class CallBooking {
   void adopt(const Plan& plan);
   void tell_of_long_wait();
   void ask(PeerId peer, Part& part);
-  void send(PeerId peer, const wire::Book& book, std::span<const wire::HomeShare> sources = {});
+  void send(PeerId peer, const wire::Book& book);
   void send_to_all(wire::Book::Step step);
   void on_answer(PeerId peer, const wire::In<wire::Booked>& booked);
   void on_reset(PeerId peer);

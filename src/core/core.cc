@@ -87,7 +87,7 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
 
 bool Core::on_booking_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
-      [&](const wire::In<wire::Book>& book) { return transfer_.bookings().on_book(peer, book); },
+      [&](const wire::Book& book) { return transfer_.bookings().on_book(peer, book); },
       [&](const wire::In<wire::Booked>& booked) { tools_.call_bookings.on_answer(peer, booked); },
   };
   return wire::BookingKinds::dispatch(message, cases);

@@ -9,7 +9,6 @@ namespace {
 using BookingAnswer = wire::Booked::Answer;
 
 constexpr std::size_t kMostBookings = 65536;
-constexpr std::size_t kMostBookedSources = 64;
 // Views end and tenants fall idle without any event that the line would hear of.
 constexpr Duration kBetweenLooks = std::chrono::milliseconds(20);
 constexpr Duration kFirstClosure = std::chrono::milliseconds(50);
@@ -46,7 +45,7 @@ Bookings::Place Bookings::place_of(const Booking& booking) const {
   return {booking.asked.began_at_ns, peers_.address(booking.peer), booking.asked.call};
 }
 
-bool Bookings::on_book(PeerId peer, const wire::In<wire::Book>& book) {
+bool Bookings::on_book(PeerId peer, const wire::Book& book) {
   if (book.step > wire::Book::Step::kEnd) return false;
   const auto found = bookings_.find({peer, book.call});
   if (book.step == wire::Book::Step::kAsk) {
@@ -57,15 +56,13 @@ bool Bookings::on_book(PeerId peer, const wire::In<wire::Book>& book) {
   return true;
 }
 
-void Bookings::ask(PeerId peer, const wire::In<wire::Book>& book) {
+void Bookings::ask(PeerId peer, const wire::Book& book) {
   const auto [entry, is_new] = bookings_.try_emplace({peer, book.call}, detector_, peer);
   Booking& booking = entry->second;
   if (booking.state == State::kBegun) return;
   if (is_new) booking.since = booking.progress_at = context_.now;
   if (!is_new) line_.erase(place_of(booking));
   booking.asked = book;
-  const auto sources = book.items.first(std::min(book.items.size(), kMostBookedSources));
-  booking.sources.assign(sources.begin(), sources.end());
   booking.state = State::kWaiting;
   booking.told_room.reset();
   line_.emplace(place_of(booking), &booking);
@@ -126,22 +123,13 @@ bool Bookings::take(PeerId peer, wire::CallNumber call, wire::Tenant tenant, std
   return true;
 }
 
-// If the first homes' copies took any booked room, the last home's could find only its own left.
-bool Bookings::take_for_copy(OwnerId owner, PeerId from, std::uint64_t bytes, bool insists) {
+bool Bookings::take_for_copy(OwnerId owner, std::uint64_t bytes) {
   if (booked_ < bytes) return false;
-  const bool takes_any = insists || room() >= booked_ + admission_.readers_share();
   const wire::Tenant tenant = tenants_.tenant_of(owner);
   for (Booking& booking : bookings_ | std::views::values) {
     wire::Book& left = booking.asked;
     if (booking.state != State::kBegun || left.tenant != tenant || left.copy_bytes < bytes)
       continue;
-    const auto source =
-        std::ranges::find(booking.sources, peers_.address(from), &wire::HomeShare::home);
-    if (source != booking.sources.end() && source->bytes > 0) {
-      source->bytes = excess(source->bytes, bytes);
-    } else if (!takes_any) {
-      continue;
-    }
     left.copy_bytes -= bytes;
     booked_ -= bytes;
     tenants_.note_save(tenant, booking.whole_share);

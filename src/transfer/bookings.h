@@ -47,16 +47,15 @@ class Bookings {
         tenants_(context, store, shares) {}
 
   // False for a breach of the protocol.
-  bool on_book(PeerId peer, const wire::In<wire::Book>& book);
+  bool on_book(PeerId peer, const wire::Book& book);
   void on_reset(PeerId peer);
 
   // Takes room for a call's primaries, from its booking or else from what is spare. False if there
   // is too little for those, and for `staged` bytes that only pass through.
   bool take(PeerId peer, wire::CallNumber call, wire::Tenant tenant, std::uint64_t bytes,
             std::uint64_t staged = 0);
-  // Takes room for a further copy, if a call of that owner's tenant has booked it. In a tight
-  // store, room that was meant for another home's copies goes only to an owner that insists.
-  bool take_for_copy(OwnerId owner, PeerId from, std::uint64_t bytes, bool insists);
+  // Takes room for a further copy, if a call of that owner's tenant has booked it.
+  bool take_for_copy(OwnerId owner, std::uint64_t bytes);
   void charge(Charge& charge, std::uint64_t bytes) {
     charge.emplace(head_ ? passing_ : unsaved_, bytes);
   }
@@ -92,7 +91,6 @@ class Bookings {
     Detector::Watch watch;  // A silent caller's link is reset, which ends the booking.
     wire::Book asked{};     // Once it has begun, the bytes count down.
     std::uint64_t whole_share = 0;
-    std::vector<wire::HomeShare> sources;  // Of its further copies. These count down too.
     State state = State::kWaiting;
     Time since;
     Time progress_at;
@@ -113,7 +111,7 @@ class Bookings {
   std::uint64_t kept() const;
   std::uint64_t room() const;
   std::uint64_t viewed() const;
-  void ask(PeerId peer, const wire::In<wire::Book>& book);
+  void ask(PeerId peer, const wire::Book& book);
   void begin(Booking& booking);
   void erase(Booking& booking);
   void answer(Booking& booking, wire::Booked::Answer answer);

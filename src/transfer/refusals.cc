@@ -13,8 +13,7 @@ void Arrivals::take_booked_room(Arrival& arrival) {
   if (is_scattered && offer.call == 0) return;
   if (is_scattered ? bookings_.take(arrival.queue.peer, offer.call,
                                     bookings_.tenants().tenant_of(owner), bytes)
-                   : bookings_.take_for_copy(owner, peers_.id_of(offer.ref.home), bytes,
-                                             offer.keep != wire::Keep::kIfRoomy)) {
+                   : bookings_.take_for_copy(owner, bytes)) {
     bookings_.charge(arrival.charge, bytes);
   } else if (is_scattered) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNotBooked);
@@ -75,8 +74,7 @@ Failure Arrivals::why_no_room(const Arrival& arrival, const Copy* copy) const {
     return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
   }
   const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
-  const std::uint64_t booked = arrival.may_be_for_a_call() ? bookings_.booked_memory() : 0;
-  const bool is_crowded = takes_room && room < bytes + booked + admission_.readers_share();
+  const bool is_crowded = takes_room && room < bytes + admission_.readers_share();
   if (offer.keep == wire::Keep::kIfItFits || !is_crowded) return {};
   return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
 }

@@ -2,7 +2,6 @@
 // docs/protocol.md has the conversation.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "plasmid/job.h"
@@ -22,17 +21,8 @@ inline Tenant tenant_of(JobId job, OwnerId worker) {
 // A node's number for one attempt of a put or a scatter. Zero stands for none.
 using CallNumber = std::uint32_t;
 
-struct HomeShare {
-  Address home;
-  std::array<std::uint8_t, 6> unused{};
-  std::uint64_t bytes = 0;  // The footprints of the call's objects that have that home.
-
-  bool operator==(const HomeShare&) const = default;
-};
-
 struct Book {
   static constexpr std::uint32_t kKind = 370;
-  using Item = HomeShare;  // Whose objects `copy_bytes` is meant for.
   enum class Step : std::uint32_t {
     kAsk,    // Answered by Booked. It gives back whatever an earlier round was granted.
     kBegin,  // The call now saves objects, so a grant is final. An ungranted booking ends.

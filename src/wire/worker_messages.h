@@ -8,7 +8,6 @@
 #include "base/block_range.h"
 #include "plasmid/job.h"
 #include "plasmid/ref.h"
-#include "wire/booking_messages.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
 #include "wire/owner_messages.h"
@@ -58,6 +57,12 @@ struct Allocate {
   Tag scatter = 0;           // That they are part of. Done may then blame one of its nodes instead.
   std::uint64_t staged_bytes = 0;  // The room of the `staged` ones.
   JobId job{};                     // Whose usage the wait counts in.
+};
+
+struct HomeShare {
+  Address home;
+  std::array<std::uint8_t, 6> unused{};
+  std::uint64_t bytes = 0;  // The footprints of the call's objects that go there.
 };
 
 // Items: where the batches that follow will go. It lasts until Cancel. After Cause::kNotBooked the

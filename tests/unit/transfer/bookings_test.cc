@@ -20,17 +20,14 @@ class BookedRoom : public CoreFixture {
     hear(peer, encoded(wire::Book{.call = peer,
                                   .began_at_ns = peer,
                                   .tenant = wire::Tenant{tenant == 0 ? peer : tenant},
-                                  .bytes = parts * kPart},
-                       {}));
+                                  .bytes = parts * kPart}));
     return answers_to(peer);
   }
 
   void begin(std::uint32_t peer) {
-    hear(peer, encoded(wire::Book{peer, wire::Book::Step::kBegin}, {}));
+    hear(peer, encoded(wire::Book{peer, wire::Book::Step::kBegin}));
   }
-  void end(std::uint32_t peer) {
-    hear(peer, encoded(wire::Book{peer, wire::Book::Step::kEnd}, {}));
-  }
+  void end(std::uint32_t peer) { hear(peer, encoded(wire::Book{peer, wire::Book::Step::kEnd})); }
 
   void scatter(std::uint32_t home, std::uint64_t bytes) {
     hear_worker(encoded(wire::Scatter{1, wire::Scatter::Booking::kIfLarge},
@@ -99,20 +96,6 @@ TEST_F(BookedRoom, APassIsRememberedUntilItsObjectsArrive) {
   pass(1);
   tenants.survey();
   EXPECT_EQ(tenants.passed_bytes(), kPart);
-}
-
-TEST_F(BookedRoom, ATightStoreKeepsEachHomesRoomForItsCopies) {
-  Bookings& bookings = transfer_.bookings();
-  const OwnerId owner = ref_of(1, kPart).id.owner;
-  const wire::Tenant tenant = bookings.tenants().tenant_of(owner);
-  hear(1, encoded(wire::Book{.call = 1, .copies = 2, .tenant = tenant, .copy_bytes = 30 * kPart},
-                  {wire::HomeShare{.home = node(1), .bytes = 15 * kPart},
-                   wire::HomeShare{.home = node(2), .bytes = 15 * kPart}}));
-  begin(1);
-  EXPECT_TRUE(bookings.take_for_copy(owner, peer(1), 15 * kPart, false));
-  EXPECT_FALSE(bookings.take_for_copy(owner, peer(1), kPart, false));
-  EXPECT_TRUE(bookings.take_for_copy(owner, peer(2), kPart, false));
-  EXPECT_TRUE(bookings.take_for_copy(owner, peer(1), kPart, true));
 }
 
 TEST_F(BookedRoom, ASilentCallerLosesItsBooking) {

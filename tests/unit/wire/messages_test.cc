@@ -194,7 +194,7 @@ const Table kOfJobs{
     {314, {16, 8}},   // Commit
     {315, {24, 0}},   // Committed
     {316, {32, 8}},   // AskCommit
-    {370, {72, 32}},  // Book
+    {370, {72, 0}},   // Book
     {371, {24, 1}},   // Booked
 };
 
