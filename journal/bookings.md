@@ -81,6 +81,7 @@ The main job is no slower. These are the seconds of warm runs on a quiet machine
 - Nothing is kept for views that tasks hold while they gather more.
 - A single `put` outside a `Job` books nothing. So workers that fill a store with single puts still wait for the whole `--full-timeout`, and can take their readers' room.
 - [Drafts with several copies](bugs/store-scatters-to-one-node-deadlock.md) can still deadlock.
+- Further copies [can fill one node](bugs/store-further-copies-fill-one-node.md), and a large scatter [once starved](bugs/store-large-scatter-starves-under-load.md).
 - The code is longer than what it replaced.
 
 ## Wrong guesses

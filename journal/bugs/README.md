@@ -27,6 +27,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [A gather can raise `StoreFull` for an object whose first read from disk failed](store-read-loses-its-room-after-a-disk-error.md)
 - [A call that has saved a part on another node can deadlock with a second call there, and raise StoreFull](store-scatters-to-one-node-deadlock.md)
+- [Further copies can fill one node of a nearly full cluster, whose readers then wait](store-further-copies-fill-one-node.md)
+- [On an overloaded machine, small scatters can starve a large one](store-large-scatter-starves-under-load.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
