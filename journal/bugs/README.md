@@ -9,6 +9,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An heir can take the primary from a job object's healthy home](jobs-heir-demotes-a-home.md)
 - [When most nodes drain at once, a drain can run for five times its patience](owners-many-drains-outlast-their-patience.md)
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
+- [A heap that has been full can outgrow `--heap` by a few MiB](store-heap-outgrows-its-size.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
