@@ -11,3 +11,7 @@ Status: fixed.
 **Test.** `Handover.APlacementThatHasBroughtNoByteIsNoProgress`.
 
 **Cost.** None.
+
+**Review.** A target that fetched and failed again and again could still give a late gain. Its progress is sampled once a tick, so a repeat was sometimes seen further on: 15.2 of 21.0 MB at first, and 18.3 MB after 80 more ticks.
+A handover that fails after reporting progress now reports how far it got. To guess that from the samples' stride failed, since they are too coarse.
+`GainNothingFromATargetThatFetchesAndFailsAgainAndAgain` again allows no gain after the first `4 T`, now for `36 T`. A fetch that fails between two ticks reports nothing, so its first sampled repeat still counts. An owner's placements are still only sampled.

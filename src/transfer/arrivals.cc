@@ -22,6 +22,10 @@ void Arrivals::Arrival::stop() {
 }
 
 void Arrivals::Arrival::on_fetched(const Failure& failure) {
+  // A drain must know how far this got, or a repeat that is sampled later would pass for progress.
+  if (failure && offer.is_handover != 0 && queue.told.first == offer.ref.id) {
+    queue.arrivals.tell_of_progress(queue);
+  }
   stop();
   if (!failure && !copy) return;  // It only monitored another's fetch.
   outcome = failure;

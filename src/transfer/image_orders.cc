@@ -7,6 +7,9 @@ namespace plasmid {
 void Arrivals::order_image(Arrival& arrival) {
   const auto on_answer = [this, &arrival](const Failure& failure) {
     const wire::Offer& offer = arrival.offer;
+    if (failure && offer.is_handover != 0 && arrival.queue.told.first == offer.ref.id) {
+      tell_of_progress(arrival.queue);  // As in Arrival::on_fetched.
+    }
     if (!failure) arrival.copy = store_.pin(offer.ref.id);
     check(failure || arrival.copy, "an order is met only by a copy");
     if (failure.code == ErrorCode::kStoreFull && offer.keep == wire::Keep::kPromoted) {

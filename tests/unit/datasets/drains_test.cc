@@ -67,15 +67,10 @@ TEST(DatasetDrains, GainNothingFromATargetThatFetchesAndFailsAgainAndAgain) {
   ASSERT_EQ(cluster.put(0, key_of(1), 20 * kMiB), kSuccess);
   cluster[1].files().can_install = false;
   ASSERT_FALSE(cluster.drain(0, 4 * kTimeout));
-  std::uint64_t gains = cluster[0].drain_gains();
+  const std::uint64_t gains = cluster[0].drain_gains();
   ASSERT_GT(gains, 0);
-  Time last_gain = cluster.now();
-  EXPECT_TRUE(cluster.pass_until(6 * kTimeout, [&] {
-    EXPECT_FALSE(cluster[0].poll_drain());
-    if (std::exchange(gains, cluster[0].drain_gains()) != cluster[0].drain_gains())
-      last_gain = cluster.now();
-    return cluster.now() - last_gain >= 2 * kTimeout;
-  }));
+  ASSERT_FALSE(cluster.pass_until(36 * kTimeout, [&] { return cluster[0].poll_drain(); }));
+  EXPECT_EQ(cluster[0].drain_gains(), gains);
 }
 
 // The other node of its rack is full.
