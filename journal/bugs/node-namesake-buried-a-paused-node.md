@@ -12,8 +12,12 @@ While the name leads any observer to another machine, either that machine claims
 
 The same rule ends the jobs of a life that no observer had reached, which lasted until `--orphan-time`, or for good if the node had restarted. The successor learns of such a life from the view, or from the record of one of its jobs.
 
-**What is left.** The hidden pair would still bury the paused node if they were its only observers, or if they were cut off from all others just after joining.
+**Review.** An independent attempt broke that. The hidden pair was cut off for `4 T` just after joining, and buried the rightful node, whether it was paused or healthy.
+After the heal its job had ended, with both copies, and its worker's objects on other nodes were dropped. Detached objects, its worker's local ones and other nodes' jobs survived.
+With ports chosen to make the neighbour its only observer, and no cut, nothing was lost in five runs.
 
-**Tests.** `test_a_hidden_namesake_and_its_neighbour_end_nothing_of_a_paused_nodes` and `test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts`. Both failed before. The fix has had no independent attempt to break it.
+**Second fix.** The successor waits until no member at all has been accused for `2 T`. Hidden nodes that are cut off accuse the others. If they are not, each ring has an observer that accuses one of them.
 
-**Cost.** A life that none of its present observers had reached is gone `T/2` after its node's restart instead of at once, and `2 T` after it if the new life was accused meanwhile.
+**Tests.** `test_a_hidden_namesake_and_its_neighbour_end_nothing_of_a_paused_nodes`, `test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts`, and the two cuts of `test_nor_do_they_as_its_only_observers_or_when_cut_off`. All failed before. The second fix has had no independent attempt to break it.
+
+**Cost.** A life that none of its present observers had reached is gone `2 T` after its node's restart instead of at once, and [not while any member is down](jobs-unobserved-life-outlasts-a-restart.md).

@@ -16,6 +16,14 @@ constexpr int kSlowerIfBehind = 4;
 constexpr Duration kLongestOverload = std::chrono::seconds(2);
 // Every change of a node's record reaches every other node, so its room is told only this often.
 constexpr Ticks kTellRoomEvery = kTicksPerTimeout;
+// An observer that has been refuted waits up to a timeout before it accuses again.
+constexpr Ticks kContestedFor = 2 * kTicksPerTimeout;
+
+bool has_accusations(const View& view) {
+  return std::ranges::any_of(view.members(), [](const auto& entry) {
+    return entry.second.record.accusers != 0 && entry.second.is_heard_of();
+  });
+}
 
 std::uint8_t rough(std::uint64_t bytes) { return static_cast<std::uint8_t>(std::bit_width(bytes)); }
 
@@ -146,12 +154,8 @@ void Membership::speak_for_self() {
     rival_seen_at_ = now_;
     succeed(known.record.incarnation);
   }
-  // An observer that this node has refuted waits up to a timeout before it accuses again.
-  const bool is_accused = !has_rival && known.record.accusers != 0 && !callers_.empty();
-  if (has_rival || is_accused || callers_.empty()) {
-    const Ticks wait = is_accused ? 2 * kTicksPerTimeout : kDownAfter;
-    contested_until_ = std::max(contested_until_, ticks_ + wait);
-  }
+  const bool is_accused = !predecessors_.empty() && has_accusations(view_);
+  if (has_rival || is_accused || callers_.empty()) contested_until_ = ticks_ + kContestedFor;
   if (has_rival && callers_.empty()) return;
   if (counter_ == 0) room_ = rough(free_bytes_);
   const bool is_guest = !has_seeds_ && !is_self_listed_;
@@ -176,12 +180,17 @@ bool Membership::has_living_rival() const {
 }
 
 void Membership::succeed(std::uint64_t earlier) {
-  if (!could_own(incarnation_, OwnerId{earlier})) predecessors_.insert(earlier);
+  if (could_own(incarnation_, OwnerId{earlier}) || !predecessors_.insert(earlier).second) return;
+  contested_until_ = ticks_ + kContestedFor;
 }
 
-// One dial is no proof, since it may come from a neighbour behind the same NAT. But while the name
-// leads any observer to another machine, that machine claims it, or the observer accuses it.
+// One dial is no proof, since it may come from a neighbour behind the same NAT. But each ring
+// passes from the other nodes to the hidden ones, so an observer there accuses one of those, though
+// maybe not this one. And if the hidden ones are cut off, they accuse the others.
 void Membership::bury_predecessors() {
+  std::erase_if(predecessors_, [this](std::uint64_t earlier) {
+    return view_.has_ended(options_.self, OwnerId{earlier});
+  });
   if (ticks_ < contested_until_) return;
   for (const std::uint64_t earlier : std::exchange(predecessors_, {})) bury(options_.self, earlier);
 }

@@ -304,8 +304,53 @@ def test_a_hidden_namesake_and_its_neighbour_end_nothing_of_a_paused_nodes(machi
     assert reader.get_many(refs) == [b"GATTACA", b"CATTAG"]
 
 
-def test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts(machines):
+# At port 7007 the neighbour stands before the shared name on every ring.
+@pytest.mark.parametrize(
+    ("port", "is_paused", "is_cut"), [(7007, True, False), (7000, True, True), (7000, False, True)]
+)
+def test_nor_do_they_as_its_only_observers_or_when_cut_off(machines, port, is_paused, is_cut):
+    reader = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s")
+    rightful = start_rightful(machines, join := "--join=10.99.0.1:7000")
+    process = machines.process
+    wait_until(lambda: len(rightful.nodes()) == 2, "it has joined")
+    refs = [
+        *rightful.scatter([b"GATTACA"], [reader.node], job=rightful.job("run", copies=2)),
+        *rightful.scatter([b"CATTAG"], [reader.node]),
+    ]
+    pause, thaw = (signal.SIGSTOP, 1), (signal.SIGCONT, 2)
+    for sent, members in [pause, thaw] + [pause] * is_paused:
+        process.send_signal(sent)
+        wait_until(lambda n=members: len(reader.nodes()) == n, "the view has followed")
+    machines.ip(1, "address add 10.0.2.16/32 dev lo")
+    neighbour = machines.start(1, f"--listen=10.0.2.16:{port}", "--timeout=2s", join)
+    hidden = start_hidden(machines, join)
+    wait_until(lambda: neighbour.node in hidden.nodes(all=True), "it has joined")
+    if is_cut:
+        machines.ip(1, "link set eth0 down")
+        time.sleep(8)
+        machines.ip(1, "link set eth0 up")
+    time.sleep(8)  # What the hidden pair has concluded has spread by then.
+    process.send_signal(signal.SIGCONT)
+    assert all(reader.contains(ref) for ref in refs)
+    assert_gives_way(machines.process, machines.log)
+    assert reader.get_many(refs) == [b"GATTACA", b"CATTAG"]
+
+
+OUTLASTS = pytest.mark.xfail(
+    reason="journal/bugs/jobs-unobserved-life-outlasts-a-restart.md", run=False
+)
+
+
+@pytest.mark.parametrize("one_is_down", [False, pytest.param(True, marks=OUTLASTS)])
+def test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts(
+    machines, one_is_down
+):
     seed = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s")
+    if one_is_down:
+        machines.start(0, "--listen=10.99.0.1:7001", "--timeout=2s", f"--join={seed.node}")
+        wait_until(lambda: len(seed.nodes()) == 2, "it has joined")
+        machines.process.kill()
+        wait_until(lambda: len(seed.nodes()) == 1, "it is down")
     options = ["--advertise=10.99.0.2:7000", "--timeout=2s", "--join=10.99.0.1:7000"]
     first = machines.start(1, "--listen=10.99.0.2:7001", *options)
     wait_until(lambda: seed.node in first.nodes(), "it has joined")
