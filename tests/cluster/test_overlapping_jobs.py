@@ -24,7 +24,9 @@ def scatter(store, cluster, buffers, **how) -> list[plasmid.Ref]:
 def read(cluster, refs, buffers, gather: int) -> None:
     for task, first in enumerate(range(0, len(refs), gather)):
         with cluster.connect(task % NODES) as store:
-            assert store.get_many(refs[first : first + gather]) == buffers[first : first + gather]
+            views = store.get_many(refs[first : first + gather], timeout=PATIENCE_SECONDS)
+            assert views == buffers[first : first + gather]
+            del views
 
 
 @pytest.mark.parametrize("copies", [1, 2])
@@ -71,7 +73,9 @@ def test_of_jobs_of_many_calls_that_cannot_all_go_on_only_the_youngest_fails(sta
 
 
 UNEVEN = pytest.mark.xfail(
-    reason="journal/bugs/store-further-copies-fill-one-node.md", strict=False
+    reason="journal/bugs/store-further-copies-fill-one-node.md",
+    strict=False,
+    raises=plasmid.Timeout,
 )
 
 
@@ -100,7 +104,11 @@ def test_a_call_that_waits_for_one_node_saves_nothing_on_the_others(start_cluste
     read(cluster, call.result(), buffers, 100)
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-large-scatter-starves-under-load.md", strict=False)
+@pytest.mark.xfail(
+    reason="journal/bugs/store-large-scatter-starves-under-load.md",
+    strict=False,
+    raises=plasmid.StoreFull,
+)
 def test_a_large_scatter_is_not_starved_by_small_ones_that_overlap(start_cluster, background):
     cluster = start_cluster(NODES, store=STORE, timeout=20, full_timeout=20)
     is_done, small = threading.Event(), arguments(0.1)
