@@ -103,3 +103,11 @@ So we ran bare TCP streams, which hash each block, in a ring of hosts on that ne
 - **That the limit on staging had slowed `rack` warm.**
 - **That granting in runs would save packets.** Most small packets are TCP's own acknowledgements.
 - **That time spent in socket calls shows a need for threads.** On a crowded machine it includes waits for a core. A small get beside `rack` then had a p99 of 7.3 ms, against 6.0 on two threads and 4.2 on one.
+
+## On another machine
+`dense` missed its cold goal at cbe0a83b, on another 32-core machine and with a new seed. These are three interleaved runs, over the wire limit. The slower runs of cbe0a83b coincided with more CPU steal time.
+
+| Commit | Cold | Warm |
+|---|---|---|
+| 095eb1ec | 1.99, 1.75, 1.76 | 1.67, 1.71, 1.55 |
+| cbe0a83b | 1.37, 1.53, 1.25 | 1.32, 1.46, 1.30 |

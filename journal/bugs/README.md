@@ -5,6 +5,7 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [A second node with the same name can still destroy the rightful node's objects](node-namesake-destroys-the-rightful-nodes-objects.md)
 - [While a member is down, a job can outlast the restart of its creator's node](jobs-unobserved-life-outlasts-a-restart.md)
 - [A node that cannot join says that a living job has ended](jobs-unjoined-node-says-job-ended.md)
 - [An heir can take the primary from a job object's healthy home](jobs-heir-demotes-a-home.md)

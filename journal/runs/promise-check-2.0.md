@@ -1,5 +1,7 @@
 # The promise check for version 2.0
 
+**The latest full pass, at cbe0a83b with seed 5601, ended with `FAIL`.** Its 32 profiles, 1,222 faults and 1,475,373 calls showed no wrong byte, loss or crash, and one violation. In `scarce`, a thawed home lacked its copy while three others remained. That is not traced.
+
 **[The runs after paging, bookings and datasets as jobs' objects](#after-the-redesigns) ended with `FAIL`.** They found an empty `locations`, a failed put that left its dataset, two long drains, an evicted home, and two false `ObjectLost`. None showed a wrong byte, lost data or a crash.
 
 **[Three full passes with jobs](#with-jobs) each ended with `FAIL`.** The last, at 79633119, had one violation: a freed object was called lost. The earlier two also had late and false errors, and long drains. None showed a wrong byte, lost data or a crash.
