@@ -21,6 +21,9 @@ JOBS ?= $(shell awk -v n=$$(nproc) '/^MemTotal/ { m = int($$2 / 2e6); print m < 
                     /proc/meminfo)
 # A cluster test runs several processes, so on a large machine each test gets two cores.
 TESTS_AT_ONCE ?= $(shell echo $$(($(JOBS) <= 8 ? $(JOBS) : $(JOBS) < 16 ? 8 : $(JOBS) / 2)))
+# Debian 13's OpenSSL uses VAES with AVX-512, and Debian 12's does not. See journal/encryption.md.
+OPENSSL ?= $(shell grep -qs bookworm /etc/os-release && grep -qs 'avx512f.* vaes' /proc/cpuinfo \
+                       && echo fetched || echo system)
 BUILD := build/release
 DIST := dist
 BIN := .venv/bin
@@ -71,7 +74,8 @@ wheel: needs-wheel
 	    --wheel-dir $(DIST) build/wheel/*.whl
 
 measure: needs-test all
-	$(BIN)/python bench/measure.py --commit $$(git describe --always --dirty --exclude '*')
+	echo current wave peers | xargs -n 1 $(BIN)/python bench/measure.py \
+	    --commit $$(git describe --always --dirty --exclude '*')
 
 figures: needs-test
 	$(BIN)/python bench/performance.py
@@ -172,7 +176,10 @@ build-fuzzers: needs-test
 	@cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 
 $(BUILD)/configured: CMakePresets.json
-	cmake --preset release -DPLASMID_PYTHON=ON -DPython_EXECUTABLE="$(CURDIR)"/$(BIN)/python
+	@[ $(OPENSSL) = system ] || tools/fetch_openssl.sh $(BUILD)/openssl || \
+	    echo "Using the system's OpenSSL, which encrypts more slowly."
+	cmake --preset release -DPLASMID_PYTHON=ON -DPython_EXECUTABLE="$(CURDIR)"/$(BIN)/python \
+	    -DPLASMID_OPENSSL="$$(realpath --quiet --canonicalize-existing $(BUILD)/openssl)"
 	@touch $@
 
 $(BUILD)/configured-tests: $(BUILD)/configured

@@ -1,4 +1,4 @@
-"""Measures all that docs/performance.md shows, and records it in bench/results/one-machine.txt.
+"""Measures one series of what docs/performance.md shows, and records it in bench/results.
 
 It needs root, and an idle machine with 32 cores and 128 GB. `make measure` runs it.
 """
@@ -9,173 +9,207 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-RESULTS = Path(__file__).resolve().parent / "results"
+from plasmid_bench.network import Loopback
+
+ROOT = Path(__file__).resolve().parent.parent
+SEED = 7141  # Nothing was tuned on it. Take a new one for each version.
+PATIENCE_SECONDS = 400
 
 
 class Case(NamedTuple):
-    """What follows `plasmid bench`, and the path of each figure in the JSON that it prints."""
+    """A command, and the path of each figure in its JSON."""
 
-    command: str
+    command: str  # A script and its arguments, or what follows `plasmid bench`.
     figures: dict[str, str]
 
 
-def job(options: str, mode: str = "cold", **variants: str) -> Case:
-    """One run of the main job, and the seconds of the variants that follow it."""
-    figures = {"s": f"{mode}/median/seconds", "limit": f"{mode}/median/wire_limit_seconds"}
-    if not variants:
-        figures["cpu"] = f"{mode}/median/cpu_seconds_per_gb"
-    figures |= {name: f"{key}/{mode}/median/seconds" for name, key in variants.items()}
-    return Case(f"job --profile {options} --mode {mode} --runs 1", figures)
+def job(options: str, mode: str = "cold") -> Case:
+    """One run of the main job."""
+    keys = {"s": "seconds", "limit": "wire_limit_seconds", "cpu": "cpu_seconds_per_gb"}
+    figures = {name: f"{mode}/median/{key}" for name, key in keys.items()}
+    return Case(f"job --profile {options} --mode {mode} --runs 1 --seed {SEED}", figures)
 
 
-def gather(pattern: str, *sizes: str) -> Case:
-    """The time over the wire limit, for objects of each size."""
-    figures = {size: f"cases/{i}/median/over_wire_limit" for i, size in enumerate(sizes)}
-    return Case(f"gather --pattern {pattern} --sizes {' '.join(sizes)}", figures)
+def job_on_peer(options: str, **variants: str) -> Case:
+    """The seconds of each variant that `--against` adds to a run of the main job."""
+    figures = {name: f"{key}/cold/median/seconds" for name, key in variants.items()}
+    return Case(job(options).command, figures)
 
 
-def gather_fault(options: str, **figures: str) -> Case:
-    """The arguments of `rack`, read once cleanly and once with a fault."""
-    paths = {name: f"cases/1/median/{key}" for name, key in figures.items()}
-    return Case(f"gather --pattern arguments {options}", {"s": "cases/0/median/seconds"} | paths)
+def encrypted(case: Case) -> Case:
+    return Case(f"{case.command} --encrypt", case.figures)
 
 
-def dask(cases: str, **programs: str) -> Case:
-    """The seconds of each program on plain Dask, and with `+` on Plasmid's workers."""
-    figures = {
-        name + mark: f"seconds/{title}/{side}/0"
-        for name, title in programs.items()
-        for mark, side in (("", "plain"), ("+", "plasmid"))
+def wave(variant: str) -> Case:
+    keys = {
+        "s": "wait_seconds",
+        "calm": "calm_wait_seconds",
+        "late": "late_over_calm",
+        "tasks": "surviving_tasks",
+        "failed": "failed_tasks",
     }
-    return Case(f"dask --cases {cases} --runs 1", figures)
+    figures = {name: f"{variant}/median/{key}" for name, key in keys.items()}
+    return Case(f"wave --variant {variant} --runs 1 --seed {SEED}", figures)
 
 
-def calls(**titles: str) -> Case:
-    """The seconds of each call on Ray, and with `+` on Plasmid."""
-    figures = {
-        name + mark: f"{system}/seconds/{title}"
-        for name, title in titles.items()
-        for mark, system in (("", "ray"), ("+", "plasmid"))
-    }
-    options = "--singles 1000 --many 4000 --large 1GB --threads --workers"
-    return Case(f"calls {options} --against ray --runs 1", figures)
+def links(case: str, options: str = "") -> Case:
+    figures = {"gbit": f"cases/{case}/0/gbit_s", "over": f"cases/{case}/0/over_wire_limit"}
+    return Case(f"links --cases {case} {options} --no-iperf --runs 1", figures)
 
 
-def mpi(options: str, segment: str) -> Case:
-    """A broadcast on Plasmid, on Open MPI as it comes, and on its pipeline with that segment."""
-    options = f"rack {options} --against mpi --mpi-segment {segment}"
-    return job(options, default="mpi-default", tuned="mpi-pipeline")
+def node(options: str, **titles: str) -> Case:
+    figures = {name: f"runs/{title}/0" for name, title in titles.items()}
+    return Case(f"node --cases {options} --runs 1", figures)
 
 
-CASES = {
+def small_objects(call: str, *kinds: str) -> Case:
+    """Thousands of objects a second, of each kind."""
+    titles = {kind: f"{call}, {kind}: thousands a second" for kind in kinds}
+    return node(f"{call} --kinds {' '.join(kinds)}", **titles)
+
+
+def dask(case: str, side: str) -> Case:
+    options = "--rate 1Gbit --size 300MB --runs 1"
+    return Case(f"dask --cases {case} {options}", {"s": f"seconds/{case}/{side}/0"})
+
+
+def peer(options: str, *figures: str) -> Case:
+    return Case(f"bench/peers.py {options}", {name: name for name in figures})
+
+
+BROADCAST = "rack --rate 1Gbit --scale 0.1 --arguments 0"
+
+# Each version runs the cases of the one before it, and those that it adds.
+FIRST = {
+    "dense": job("dense"),
+    "dense-warm": job("dense", "warm"),
     "rack": job("rack"),
-    "rack-warm": job("rack", "warm"),
     "wide": job("wide"),
+}
+PREVIOUS = FIRST | {
     "swarm": job("swarm"),
     "crumbs": job("crumbs"),
-    "racks": job("wide --racks 15"),
-    "racks-hidden": job("wide --racks 15 --addresses shuffled"),
-    "slow-links": job("wide --nodes 200 --slow-links 0.01"),
-    "fast-links": job("rack --nodes 8 --rate 40Gbit --against tcp", tcp="tcp"),
-    "rack-encrypted": job("rack --encrypt"),
-    "wide-encrypted": job("wide --encrypt"),
-    "shared": gather("shared", "10KB", "30KB", "300KB", "20MB"),
-    "all-to-all": gather("all-to-all", "10KB", "30KB", "300KB", "20MB"),
-    "freeze-relay": job("rack --arguments 0 --fault freeze-relay", faulty="freeze-relay"),
-    "cut-rack": job("wide --nodes 120 --scale 0.25 --racks 6 --fault cut-rack", faulty="cut-rack"),
-    "cut-holder": gather_fault("--copies 2 --faults cut-holder", faulty="seconds"),
-    "kill-holder": gather_fault("--faults kill-holder", error="last_error_seconds"),
-    "datasets": Case(
-        "datasets", {"s": "cold_seconds", "limit": "wire_limit_seconds", "warm": "warm_seconds"}
-    ),
-    "incast": Case(
-        "incast --cases push-in --inflight 64MiB",
-        {"peak": "cases/0/peak_bytes", "budget": "cases/0/budget_bytes"},
-    ),
-    "scatter": Case(
-        "objects --cases scatter",
-        {"made": "scatter/scattered_a_second", "freed": "scatter/freed_a_second"},
-    ),
-    "bystander": Case("waits --cases busy", {"p50": "busy/get_p50_ms", "p99": "busy/get_p99_ms"}),
-    "mpi-10g": mpi("--rate 10Gbit", segment="1MiB"),
-    "ray-10g": job("rack --arguments 0 --against ray", ray="ray"),
-    "dask-10g": dask("broadcast", s="broadcast"),
-    "replicate-10g": dask("replicate", s="replicate"),
-    "mpi-1g": mpi("--rate 1Gbit --scale 0.1", segment="32KiB"),
-    "ray-1g": job("rack --rate 1Gbit --scale 0.1 --arguments 0 --against ray", ray="ray"),
-    "dask-1g": dask("broadcast --rate 1Gbit --size 300MB", s="broadcast"),
-    "replicate-1g": dask("replicate --rate 1Gbit --size 300MB", s="replicate"),
-    "mpi-small": mpi("--scale 0.001", segment="256KiB"),
-    "ray-job": job("rack --against ray", ray="ray"),
-    "dask-programs": dask(
-        "local exchange tiny",
-        chain="a chain of a + 1",
-        in_place="a chain of a += 1",
-        bag="a bag, queried after a pause",
-        reduce="reductions of a persisted array",
-        stencil="a stencil",
-        transpose="x + x.T",
-        rechunk="rows to columns",
-        tiny="4,096 tiny tasks",
-    ),
-    "calls": calls(
-        put="put, after a pause",
-        local="local get, after a pause",
-        remote="remote get, after a pause",
-        hot_put="put",
-        hot_local="local get",
-        hot_remote="remote get",
-        put_many="put_many",
-        get_many="remote get_many",
-        release="releasing those views",
-        large="put of 1 GB",
-    ),
+    "cohort": job("cohort"),
+    "rack-warm": job("rack", "warm"),
+    "pair": links("pair"),
+    "pair-tls": encrypted(links("pair")),
+    "resident": node("resident", cpu="CPU of all over that of one", ms="get by 32, ms"),
+    "seal": node("seal", ms="roomy store: seal, ms", put="roomy store: put, ms"),
+    "gather": small_objects("remote_get_many", "1KB", "mix"),
+    "scatter": small_objects("scatter", "1KB", "mix"),
+    "local-get": small_objects("local_get", "1KB"),
+    "remote-get": small_objects("remote_get", "1KB"),
+    "popular": Case("waits --cases popular --rate 200Mbit --nodes 60", {"s": "popular/seconds"}),
 }
+CURRENT = PREVIOUS | {
+    "racks": job("wide --racks 15"),
+    "pair-25g": links("pair", "--rate 25Gbit --connection-rate 5Gbit"),
+    "three-100g": links("broadcast", "--peers 3 --rate 100Gbit"),
+    "rack-tls": encrypted(job("rack")),
+    "dense-tls": encrypted(job("dense")),
+    "broadcast": job(BROADCAST),
+    "pipeline": Case("examples/pipeline.py", {"s": "seconds"}),
+    # The cores limit these peers, so they must be measured on the same machine as Plasmid.
+    "ray-pipeline": Case("examples/pipeline.py --ray-alone", {"s": "seconds"}),
+    "ucx": peer("ucx --threads 14", "gbit"),
+    "mooncake": peer("mooncake --threads 16", "gbit"),
+    "valkey": peer("valkey", "mset", "mget", "get"),
+}
+WAVE = {
+    "silent": wave("silent"),
+    "silent-tls": encrypted(wave("silent")),
+    "notice": wave("notice"),
+    "notice-tls": encrypted(wave("notice")),
+}
+PEERS = {
+    "ray": job_on_peer("dense --against ray", s="ray"),
+    "mpi": job_on_peer(
+        f"{BROADCAST} --against mpi --mpi-segment 32KiB", s="mpi-default", tuned="mpi-pipeline"
+    ),
+    "dask": dask("broadcast", "plain"),
+    "replicate": dask("replicate", "plain"),
+}
+SERIES = {"current": CURRENT, "wave": WAVE, "previous": PREVIOUS, "first": FIRST, "peers": PEERS}
 
 
-def line_of(name: str, output: dict) -> str:
-    """A run as the results have it: the name of its case, and then `figure=value` for each."""
-    words = [name]
-    for figure, path in CASES[name].figures.items():
+def output_of(case: Case, checkout: Path | None) -> Any:
+    """Runs a case, on the build in another checkout if one is given."""
+    words = case.command.split() + ([f"--build={checkout}"] if checkout else [])
+
+    def run(*arguments: str | Path) -> str:
+        with Loopback() as network, network.inside(0):  # As root, nothing can leave the machine.
+            return subprocess.check_output(
+                [sys.executable, *arguments], text=True, timeout=PATIENCE_SECONDS
+            )
+
+    if words[0].endswith(".py"):
+        said = run(ROOT / words[0], *words[1:])
+        example = re.search(r"are right, after ([\d.]+) s", said)
+        return {"seconds": float(example[1])} if example else json.loads(said)
+    with tempfile.NamedTemporaryFile() as file:
+        run("-m", "plasmid", "bench", *words, "--json", file.name)
+        return json.load(file)
+
+
+def figures_in(output: Any, case: Case) -> list[str]:
+    """A `figure=value` for each figure that applies."""
+    words = []
+    for figure, path in case.figures.items():
         value = output
         for key in path.split("/"):
             value = value[int(key)] if isinstance(value, list) else value[key]
         if value is not None:
             words.append(f"{figure}={value:.4g}")
-    return " ".join(words)
+    return words
 
 
 def describe_machine() -> str:
-    """Such as "32 cores (AMD EPYC) and 126 GiB"."""
-    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
+    """Such as "32 cores (AMD EPYC, family 25) and 126 GiB"."""
+    facts = dict(re.findall(r"(.*?)\s*: (.*)", Path("/proc/cpuinfo").read_text()))
+    model = f"{facts.get('model name', 'unnamed')}, family {facts.get('cpu family', 'unknown')}"
     memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
-    return f"{os.cpu_count()} cores ({model[1] if model else 'unnamed'}) and {memory:.0f} GiB"
+    return f"{len(os.sched_getaffinity(0))} cores ({model}) and {memory:.0f} GiB"
+
+
+def stolen_seconds() -> float:
+    """How long this virtual machine's cores have waited for their host's, in all."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def main(arguments: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--commit", required=True, help="the one that is checked out")
+    parser.add_argument("series", choices=SERIES)
+    parser.add_argument("--commit", required=True, help="the one that is measured")
+    parser.add_argument("--build", type=Path, metavar="DIR", help="its checkout, if not this one")
     parser.add_argument("--rounds", type=int, default=3, help="each runs every case; default: 3")
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), metavar="CASE")
-    parser.add_argument("--output", type=Path, default=RESULTS / "one-machine.txt")
+    parser.add_argument("--cases", nargs="+", metavar="CASE", help="default: all of the series")
+    parser.add_argument("--output", type=Path, help="default: bench/results/SERIES.txt")
+    parser.add_argument("--append", action="store_true", help="keep the runs that it has")
     options = parser.parse_args(arguments)
+    cases = SERIES[options.series]
+    if unknown := {*(options.cases or [])} - {*cases}:
+        parser.error(f"{' '.join(sorted(unknown))} is not among {' '.join(cases)}")
+    if options.series in ("first", "previous") and not options.build:
+        parser.error("an earlier version needs --build")
 
     failed = []
-    with options.output.open("w", buffering=1) as results:
+    path = options.output or ROOT / f"bench/results/{options.series}.txt"
+    with path.open("a" if options.append else "w", buffering=1) as results:
         print(f"commit: {options.commit}\nmachine: {describe_machine()}", file=results)
-        for name in options.cases * options.rounds:
-            command = [sys.executable, "-m", "plasmid", "bench", *CASES[name].command.split()]
-            start = time.monotonic()
-            done = subprocess.run([*command, "--json"], stdout=subprocess.PIPE, check=False)
-            print(f"{name} took {time.monotonic() - start:.0f} s", flush=True)
-            if done.returncode == 0:
-                print(line_of(name, json.loads(done.stdout)), file=results)
-            else:
+        for name in list(options.cases or cases) * options.rounds:
+            start, stolen = time.monotonic(), stolen_seconds()
+            try:
+                output = output_of(cases[name], options.build)
+                print(name, *figures_in(output, cases[name]), file=results)
+            except subprocess.SubprocessError:
                 failed.append(name)
+            took, stolen = time.monotonic() - start, stolen_seconds() - stolen
+            print(f"{name} took {took:.0f} s, with {stolen:.0f} s of CPU steal time", flush=True)
     if failed:
         print(f"These failed, and are missing from the results: {' '.join(failed)}")
     return 1 if failed else 0

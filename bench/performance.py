@@ -15,7 +15,6 @@ from matplotlib.figure import Figure
 ROOT = Path(__file__).resolve().parent.parent
 DOCUMENTS = [ROOT / "README.md", ROOT / "docs/performance.md"]
 MARKED = re.compile(r"(<!-- ([\w-]+) -->).*?(<!-- end -->)", re.DOTALL)
-NOISE = 1.1  # A winner's worst run beats the other's best by this factor.
 
 OURS, THEIRS = "#1f6fb4", "#9a9a9a"
 STYLE = {
@@ -29,83 +28,95 @@ STYLE = {
 }
 
 JOBS = {
+    "dense": "`dense`: 7 nodes of 32 workers at 25 Gbit/s, a 3 GB index and 80,000 arguments",
+    "dense-warm": "`dense`, with the index already there",
     "rack": "`rack`: 18 nodes at 10 Gbit/s, a 3 GB index and 60,000 arguments",
-    "wide": "`wide`: 600 nodes at 100 Mbit/s, a 96 MB index and 64,000 arguments",
-    "swarm": "`swarm`: 1,000 nodes at 100 Mbit/s, a 48 MB index and 53,000 arguments",
-    "crumbs": "`crumbs`: 600 nodes on loopback, 2 million arguments and no index",
     "rack-warm": "`rack`, with the index already there",
+    "wide": "`wide`: 600 nodes at 100 Mbit/s, a 96 MB index and 64,000 arguments",
     "racks": "`wide` in 15 racks, whose uplinks are oversubscribed 4:1",
-    "racks-hidden": "The same, if neither addresses nor `--rack` tell the racks apart",
-    "slow-links": "`wide` on 200 nodes, for the others when two have a quarter of the rate",
-    "fast-links": "`rack` on 8 nodes at 40 Gbit/s",
-    "rack-encrypted": "`rack` with `--encrypt`",
-    "wide-encrypted": "`wide` with `--encrypt`",
+    "swarm": "`swarm`: 1,000 nodes at 100 Mbit/s, a 48 MB index and 53,000 arguments",
+    "crumbs": "`crumbs`: 600 uncapped nodes and 2 million arguments",
+    "cohort": "`cohort`: 100 uncapped nodes of 8 workers and 2.7 million arguments",
 }
-SEPARATE_JOBS = {
-    "254-machines": "254 separate VMs at 200 Mbit/s, a 3 GB index and 844,000 arguments",
-    "30-machines": "30 separate VMs at 200 Mbit/s, a 600 MB index and 20,000 arguments",
+WAVES = {
+    "silent": "A rack falls silent; objects have two copies",
+    "silent-tls": "The same, encrypted",
+    "notice": "Machines get 30 s of notice; objects have one copy",
+    "notice-tls": "The same, encrypted",
 }
-HEADLINES = ("rack", "wide", "swarm", "254-machines")
-LINKS = {"10g": "3 GB at 10 Gbit/s", "1g": "300 MB at 1 Gbit/s"}
-BROADCASTERS = {  # The case, without its link, and the figure.
-    "Plasmid": ("mpi", "s"),
-    "Dask on Plasmid": ("dask", "s+"),
-    "Open MPI, tuned pipeline": ("mpi", "tuned"),
-    "Open MPI, default": ("mpi", "default"),
-    "Dask, with replicate()": ("replicate", "s"),
-    "Dask, default": ("dask", "s"),
-    "Ray, default": ("ray", "ray"),
+# A figure is named "SERIES CASE FIGURE". Each of these rows has Plasmid's and then its peers'.
+TRANSFERS = {
+    "3 GB between two nodes at 25 Gbit/s, and 5 for a connection": ("pair-25g gbit", {}),
+    "3 GB to each of three nodes at 100 Gbit/s, in all": ("three-100g gbit", {}),
+    "3 GB between two uncapped nodes": (
+        "pair gbit",
+        {"UCX": "ucx gbit", "Mooncake": "mooncake gbit"},
+    ),
+    "The same, encrypted": ("pair-tls gbit", {}),
 }
-GATHERS = {"shared": "all read one list from one node", "all-to-all": "each reads from all others"}
-CALLS = {
-    "put": "`put`",
-    "local": "`get` on the same node",
-    "remote": "`get` on another node",
-    "hot_put": "`put`, back to back",
-    "hot_local": "`get` on the same node, back to back",
-    "hot_remote": "`get` on another node, back to back",
-    "put_many": "Putting 4,000",
-    "get_many": "Getting those 4,000 on another node",
-    "release": "Letting go of those 4,000 values",
-    "large": "One `put` of 1 GB",
+SMALL_OBJECTS = {
+    "Remote `get_many`, 1 KB": ("gather 1KB", {"Valkey": "valkey mget"}),
+    "Remote `get_many`, 1 to 200 KB": ("gather mix", {}),
+    "`scatter`, 1 KB": ("scatter 1KB", {"Valkey": "valkey mset"}),
+    "`scatter`, 1 to 200 KB": ("scatter mix", {}),
+    "Single remote `get`, 1 KB": ("remote-get 1KB", {"Valkey": "valkey get"}),
+    "Single local `get`, 1 KB": ("local-get 1KB", {}),
 }
-DASK_PROGRAMS = {
-    "chain": "A chain of `a + 1`",
-    "in_place": "A chain of `a += 1`",
-    "bag": "Queries of a bag",
-    "reduce": "Reductions of a persisted array",
-    "stencil": "A stencil",
-    "transpose": "`x + x.T`",
-    "rechunk": "A rechunk from rows to columns",
-    "tiny": "A tree of 4,096 tiny tasks",
+PANELS = {  # The first bar's case gives the wire limit.
+    "The main job on 7 nodes of 32 workers": {
+        "Plasmid": "current dense s",
+        "Plasmid, encrypted": "current dense-tls s",
+        "Plasmid 1.1": "previous dense s",
+        "Ray": "peers ray s",
+    },
+    "300 MB to 15 nodes at 1 Gbit/s": {
+        "Plasmid": "current broadcast s",
+        "Open MPI, tuned": "peers mpi tuned",
+        "Open MPI": "peers mpi s",
+        "Dask, replicate()": "peers replicate s",
+        "Dask": "peers dask s",
+    },
 }
 
 Runs = np.ndarray  # One figure's value in each run.
 
 
 class Results:
-    """All of bench/results: `fact: text` lines, and a `case figure=value ...` line for each run."""
+    """All of bench/results, which has a file for each series.
+
+    A file has `fact: text` lines, and a `case figure=value ...` line for each run.
+    """
 
     def __init__(self) -> None:
-        self.facts: dict[str, str] = {}
-        self._runs: dict[str, list[dict[str, str]]] = defaultdict(list)
-        for path in sorted(ROOT.glob("bench/results/*.txt")):
+        facts: dict[str, set[str]] = defaultdict(set)
+        self._runs: dict[str, list[float]] = defaultdict(list)
+        for path in ROOT.glob("bench/results/*.txt"):
             for line in path.read_text().splitlines():
                 first, rest = line.split(" ", 1)
-                if not first.endswith(":"):
-                    self._runs[first].append(dict(word.split("=") for word in rest.split()))
-                elif (known := self.facts.setdefault(first[:-1], rest)) != rest:
-                    raise SystemExit(
-                        f"{path.name} is not of {known}: measure it again, or delete it."
-                    )
+                if first.endswith(":"):
+                    facts[f"{path.stem}-{first[:-1]}"].add(rest)
+                    continue
+                for figure, value in (word.split("=") for word in rest.split()):
+                    self._runs[f"{path.stem} {first} {figure}"].append(float(value))
+        if len(commits := facts["current-commit"] | facts["wave-commit"]) > 1:
+            raise SystemExit(f"The results mix {' and '.join(sorted(commits))}: measure again.")
+        self.facts = {name: " or ".join(sorted(texts)) for name, texts in facts.items()}
 
-    def __contains__(self, case: str) -> bool:
-        return bool(self._runs[case])
+    def __contains__(self, figure: str) -> bool:
+        return figure in self._runs
 
-    def __getitem__(self, case: str) -> dict[str, Runs]:
-        if not (runs := self._runs[case]):
-            raise SystemExit(f"The results have no run of {case}. `make measure` replaces them.")
-        return {figure: np.array([float(run[figure]) for run in runs]) for figure in runs[0]}
+    def __getitem__(self, figure: str) -> Runs:
+        if figure not in self:
+            raise SystemExit(f"The results lack {figure}. `make measure` replaces them.")
+        return np.array(self._runs[figure])
+
+    def cell(self, figure: str, worst: Callable[[Runs], float] = np.max) -> str:
+        """Empty if the figure was not measured."""
+        return cell(self[figure], worst) if figure in self else ""
+
+    def ratio(self, figure: str, other: str) -> str:
+        """Of their medians, to two significant digits."""
+        return f"{float(f'{np.median(self[figure]) / np.median(self[other]):.2g}'):g}"
 
 
 def rounded(value: float) -> str:
@@ -114,9 +125,9 @@ def rounded(value: float) -> str:
     return f"{round(value, digits):,.{max(digits, 0)}f}"
 
 
-def cell(runs: Runs, unit: str = "", worst: Callable[[Runs], float] = np.max) -> str:
+def cell(runs: Runs, worst: Callable[[Runs], float] = np.max) -> str:
     """The median, and the worst in brackets."""
-    return f"{rounded(np.median(runs))} ({rounded(worst(runs))}) {unit}".rstrip()
+    return f"{rounded(np.median(runs))} ({rounded(worst(runs))})"
 
 
 def table(headings: list[str], rows: Iterable[list[str]]) -> str:
@@ -124,154 +135,114 @@ def table(headings: list[str], rows: Iterable[list[str]]) -> str:
     return "\n\n" + "".join(f"| {' | '.join(line)} |\n" for line in lines) + "\n"
 
 
-def jobs(results: Results, cases: Iterable[str], *, with_cpu: bool = False) -> str:
-    headings = ["Main job", "Seconds", "Wire limit", "Over the limit"] + ["CPU s/GB"] * with_cpu
+def jobs(results: Results, cases: Iterable[str]) -> str:
     rows = []
     for case in cases:
-        if case in SEPARATE_JOBS and case not in results:  # Not everyone has a cluster.
-            continue
-        title, runs = (JOBS | SEPARATE_JOBS)[case], results[case]
-        row = [title, cell(runs["s"]), "", "", cell(runs["cpu"]) if "cpu" in runs else ""]
-        if "limit" in runs:
-            row[2:4] = rounded(np.median(runs["limit"])), cell(runs["s"] / runs["limit"])
-        rows.append(row[: len(headings)])
-    return table(headings, rows)
+        limit, over = "", ""
+        if (figure := f"current {case} limit") in results:
+            limit = rounded(np.median(results[figure]))
+            over = cell(results[f"current {case} s"] / results[figure])
+        others = (f"current {case}-tls s", f"previous {case} s", f"first {case} s")
+        seconds = results.cell(f"current {case} s")
+        rows.append([JOBS[case], limit, seconds, over, *map(results.cell, others)])
+    headings = ["Seconds", "Wire limit", "Clear text", "Over the limit", "Encrypted"]
+    return table([*headings, "Version 1.1", "First version"], rows)
 
 
-def broadcasts(results: Results) -> str:
-    rows = [
-        [name, *(cell(results[f"{case}-{link}"][figure]) for link in LINKS)]
-        for name, (case, figure) in BROADCASTERS.items()
-    ]
-    return table(["Seconds", *LINKS.values()], rows)
+def waves(results: Results) -> str:
+    rows = []
+    for case, title in WAVES.items():
+        wait, calm, late, failed, tasks = (
+            results[f"wave {case} {figure}"] for figure in ("s", "calm", "late", "failed", "tasks")
+        )
+        failures = f"{failed.sum():.0f} of {tasks.sum():.0f}"
+        rows.append([title, cell(wait), cell(wait / calm), cell(late), failures])
+    headings = ["Wait, s", "Over a calm run", "Later reads, over calm", "Tasks failed"]
+    return table(["`wave`: a tenth of 40 nodes go", *headings], rows)
 
 
-def comparison(headings: list[str], rows: Iterable[tuple[str, Runs, Runs]]) -> str:
-    """Each row has its title, the peer's runs and Plasmid's. A clear winner is bold."""
-    lines = []
-    for title, *sides in rows:
-        theirs, ours = medians = np.median(sides, axis=1)
-        cells = [cell(runs) for runs in sides]
-        winner = medians.argmin()
-        if NOISE * sides[winner].max() < sides[1 - winner].min():
-            cells[winner] = f"**{cells[winner]}**"
-        lines.append([title, *cells, rounded(theirs / ours)])
-    return table([*headings, "Plasmid's speedup"], lines)
+def rates(results: Results, unit: str, titles: dict[str, tuple[str, dict[str, str]]]) -> str:
+    rows = []
+    for title, (figure, peers) in titles.items():
+        ours = [results.cell(f"{series} {figure}", np.min) for series in ("current", "previous")]
+        theirs = [f"{name} {results.cell(f'current {key}', np.min)}" for name, key in peers.items()]
+        rows.append([title, *ours, ", ".join(theirs)])
+    return table([unit, "Plasmid", "Version 1.1", "Peers"], rows)
 
 
-def other_work(results: Results) -> str:
-    ray, small, fast = (results[case] for case in ("ray-job", "mpi-small", "fast-links"))
-    rows = [
-        ("The whole `rack` job, on Ray", ray["ray"], ray["s"]),
-        ("Only 3 MB to 15 nodes at 10 Gbit/s, on default Open MPI", small["default"], small["s"]),
-        ("The bytes of `rack` on 8 nodes at 40 Gbit/s, as bare TCP", fast["tcp"], fast["s"]),
-    ]
-    return comparison(["Seconds", "Peer", "Plasmid"], rows)
-
-
-def calls(results: Results) -> str:
-    runs = results["calls"]
-    rows = [(title, runs[key] * 1e6, runs[f"{key}+"] * 1e6) for key, title in CALLS.items()]
-    return comparison(["Microseconds", "Ray", "Plasmid"], rows)
-
-
-def dask_programs(results: Results) -> str:
-    runs, replicate = results["dask-programs"], results["replicate-10g"]
-    rows = [(title, runs[key], runs[f"{key}+"]) for key, title in DASK_PROGRAMS.items()]
-    rows.append(("`replicate()` of 3 GB to 15 nodes", replicate["s"], replicate["s+"]))
-    return comparison(["Seconds", "Plain Dask", "On Plasmid"], rows)
-
-
-def faults(results: Results) -> str:
+def large_objects(results: Results) -> str:
     titles = {
-        "freeze-relay": "A relay freezes while `rack` broadcasts its index",
-        "cut-rack": "One rack in six is cut off, in `wide` on 120 nodes at a quarter of the load",
-        "cut-holder": "One of two holders is cut off while the tasks of `rack` gather",
+        "32 workers get it at once, ms": "resident ms",
+        "Their CPU time, over that of one worker's get": "resident cpu",
+        "Putting it, ms": "seal put",
+        "Sealing it as a draft, ms": "seal ms",
     }
     rows = [
-        [title, cell(results[case]["s"]), cell(results[case]["faulty"])]
-        for case, title in titles.items()
+        [title, results.cell(f"current {figure}"), results.cell(f"previous {figure}")]
+        for title, figure in titles.items()
     ]
-    return table(["Seconds until the survivors finish", "Without the fault", "With it"], rows)
+    return table(["One object of 3 GB on one node", "Plasmid", "Version 1.1"], rows)
 
 
-def small_objects(results: Results) -> str:
-    scatter, waits, incast = (results[case] for case in ("scatter", "bystander", "incast"))
-    made, freed = (cell(scatter[key], "a second", np.min) for key in ("made", "freed"))
+def runtimes(results: Results) -> str:
+    broadcast = "current broadcast s"
+    titles = {
+        "`dense`, on Ray's object store": ("peers ray s", "current dense s"),
+        "The pipeline example, on Ray alone": ("current ray-pipeline s", "current pipeline s"),
+        "300 MB to 15 nodes at 1 Gbit/s, on Dask": ("peers dask s", broadcast),
+        "The same, with Dask's `replicate()`": ("peers replicate s", broadcast),
+        "The same, on Open MPI": ("peers mpi s", broadcast),
+        "The same, on Open MPI's pipeline, tuned by hand": ("peers mpi tuned", broadcast),
+    }
     rows = [
-        ["One worker scatters 2 million objects of 1 to 4 KB to 100 nodes", made],
-        ["That worker frees them all", freed],
-        ["A remote `get` of 1 KB while `rack` fills the links, p50", cell(waits["p50"], "ms")],
-        ["The same, p99", cell(waits["p99"], "ms")],
-        [
-            "Peak memory in flight while 300 nodes push 6 GB to one, of the 64 MiB allowed",
-            cell(incast["peak"] / 2**20, "MiB"),
-        ],
+        [title, *map(results.cell, sides), results.ratio(*sides)] for title, sides in titles.items()
     ]
-    return table(["Case", "Result"], rows)
+    return table(["Seconds", "Peer", "Plasmid", "Plasmid's speedup"], rows)
 
 
 def passages(results: Results) -> dict[str, str]:
     """What goes between the marks of each name."""
-    datasets = results["datasets"]
     return results.facts | {
-        "runs": f"{len(datasets['s'])} runs",
-        "headline": jobs(results, HEADLINES),
-        "jobs": jobs(results, JOBS, with_cpu=True),
-        "separate-jobs": jobs(results, SEPARATE_JOBS),
-        "broadcasts": broadcasts(results),
-        "other-work": other_work(results),
-        "calls": calls(results),
-        "dask": dask_programs(results),
-        "faults": faults(results),
-        "error": cell(results["kill-holder"]["error"], "s"),
-        "small-objects": small_objects(results),
-        "dataset-cold": cell(datasets["s"], "s"),
-        "dataset-limit": f"{rounded(np.median(datasets['limit']))} s",
-        "dataset-warm": cell(datasets["warm"], "s"),
+        "headline": jobs(results, ("dense", "dense-warm", "wide")),
+        "jobs": jobs(results, JOBS),
+        "waves": waves(results),
+        "runtimes": runtimes(results),
+        "transfers": rates(results, "Gbit/s", TRANSFERS),
+        "large-objects": large_objects(results),
+        "small-objects": rates(results, "Thousands of objects a second", SMALL_OBJECTS),
+        "popular": results.cell("current popular s"),
+        "previous-popular": results.cell("previous popular s"),
+        "ray": results.ratio("peers ray s", "current dense s"),
+        "encryption": results.ratio("current dense-tls s", "current dense s"),
+        "ucx": results.ratio("current ucx gbit", "current pair gbit"),
+        "mooncake": results.ratio("current mooncake gbit", "current pair gbit"),
+        "valkey": results.ratio("current valkey mget", "current gather 1KB"),
     }
 
 
 def plot_peers(results: Results) -> Figure:
-    figure = Figure((8.4, 3.1))
-    panels = figure.subplots(1, len(LINKS), sharex=True, sharey=True)
-    for axes, (link, title) in zip(panels, LINKS.items(), strict=True):
-        for name, (case, key) in BROADCASTERS.items():
-            runs = results[f"{case}-{link}"][key]
-            axes.barh(name, np.median(runs), 0.7, color=OURS if "Plasmid" in name else THEIRS)
+    figure = Figure((8.4, 2.5))
+    for axes, (title, bars) in zip(figure.subplots(1, 2), PANELS.items(), strict=True):
+        for name, key in bars.items():
+            runs = results[key]
+            axes.barh(name, np.median(runs), 0.7, color=OURS if "current" in key else THEIRS)
             axes.plot(runs, [name] * len(runs), "k.", markersize=2.5)
             beside = {"xytext": (6, 0), "textcoords": "offset points", "va": "center"}
             axes.annotate(rounded(np.median(runs)), (runs.max(), name), size=9, **beside)
-        limit = np.median(results[f"mpi-{link}"]["limit"])
+        limit = np.median(results[bars["Plasmid"].removesuffix(" s") + " limit"])
         wire = axes.axvline(limit, color="black", linewidth=0.8, linestyle="--")
-        axes.set(title=title, xlabel="seconds until all have it (less is better)")
-        axes.margins(x=0.14)
-    axes.invert_yaxis()
-    axes.legend([wire], [f"the links alone need {limit:g} s"], loc="upper right", fontsize=9)
-    figure.suptitle("One object from one node to 15 others", weight="bold", size="medium")
-    return figure
-
-
-def plot_sizes(results: Results) -> Figure:
-    figure = Figure((6, 2.6))
-    axes = figure.subplots()
-    for (case, label), color in zip(GATHERS.items(), (OURS, "#d9730d"), strict=True):
-        sizes = [re.sub(r"\d+", r"\g<0> ", size) for size in results[case]]
-        runs = np.array(list(results[case].values()))
-        axes.plot(sizes, np.median(runs, axis=1), color=color, label=label)
-        axes.plot(sizes, runs, ".", color=color, markersize=4)
-    axes.axhline(1, color="black", linewidth=0.8, linestyle="--")
-    axes.set(xlabel="size of each object", ylabel="time over the wire limit")
-    axes.legend()
+        axes.legend([wire], [f"wire limit: {rounded(limit)} s"], loc="upper right", fontsize=9)
+        axes.set(title=title, xlabel="seconds (less is better)")
+        axes.margins(x=0.16)
+        axes.invert_yaxis()
     return figure
 
 
 def main() -> None:
     results = Results()
     matplotlib.style.use(STYLE)
-    for name, plot in {"peers": plot_peers, "sizes": plot_sizes}.items():
-        path = ROOT / f"docs/plots/{name}.svg"
-        plot(results).savefig(path, metadata={"Date": None, "Creator": None})
+    plot = ROOT / "docs/plots/peers.svg"
+    plot_peers(results).savefig(plot, metadata={"Date": None, "Creator": None})
     made = passages(results)
     for document in DOCUMENTS:
         document.write_text(MARKED.sub(lambda m: m[1] + made[m[2]] + m[3], document.read_text()))

@@ -4,5 +4,8 @@ find_package(Boost 1.81 CONFIG REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL 3.0 REQUIRED)
+if(PLASMID_OPENSSL)
+  include(${CMAKE_CURRENT_LIST_DIR}/OpenSSL.cmake)
+endif()
 find_package(spdlog REQUIRED)
 find_path(TOML_HEADERS toml++/toml.h REQUIRED)  # As headers only: one library fewer at run time.

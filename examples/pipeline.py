@@ -38,7 +38,7 @@ def on_plasmid(sizes: Sizes, index: Index) -> list[Calls]:
     call = SPREAD(plasmid.task(variants.call)).remote
     with plasmid.connect() as store, store.job("variants", copies=2) as job:
         driver = plasmid.Driver(store, job)
-        shared = driver.put(index)
+        shared = driver.put(index, everywhere=True)
         reads = (driver.submit(simulate, sizes, batch) for batch in range(sizes.batches))
         regions = zip(*[driver.submit(align, sizes, shared, each) for each in reads], strict=True)
         calls = [driver.submit(call, sizes, r, *parts) for r, parts in enumerate(regions)]

@@ -18,26 +18,103 @@ A healthy cluster under load still gave 144,000 false errors. [One failure detec
 
 **Two interfaces were built twice,** after reviews tried them as users would. [Dask](dask.md) programs had silently given other answers, and tools could not use our paths until [datasets](datasets.md) made them real files.
 
-**What is still open:** [some cases break a promise](../README.md#known-issues), the job has never run on 600 real machines, and the goals for [two million small objects](small-objects.md), [all-to-all reads](windows.md#the-decision) and [encryption](encryption.md) are missed.
-
 **Version 1.1 only fixes bugs,** most of which an independent review reproduced. [Each has an entry](bugs/README.md).
 
 **Version 2.0 removes causes.** Seven bugs of datasets came from giving tools a second name for their files, so commands now get [a mount over the master copy](covers.md). Each call used to find out for itself who was alive,
 and nodes now share [one view of the cluster](membership.md). The objects of [jobs](jobs.md) outlive any machine.
 
-## The records
-| Subject | Decisions |
-|---|---|
-| The shape | [Ownership](ownership.md) · [Receiver-driven grants](grants.md) · [The push scheduler](push-scheduler.md) · [The transport](transport.md) |
-| Moving bytes | [Six neighbours on rings](rings.md) · [Shared swarms](shared-swarms.md) · [A swarm's CPU cost](swarm-cost.md) · [Window sizes](windows.md) · [Threads](io-threads.md) · [One check for all readers](verifying.md) · [Several connections](connections.md) · [The main job on fast links](fast-links.md) |
-| Small objects | [One small call](small-calls.md) · [Millions of objects](small-objects.md) · [Runs of objects](runs-of-objects.md) · [Six removals](removals.md) |
-| Memory | [Writing to the store](store-memory.md) · [Admission](admission.md) · [Bookings](bookings.md) · [Eviction](eviction.md) · [Spilling](spilling.md) · [A fixed heap](heap.md) · [Fragmentation](fragmentation.md) · [The OOM killer](oom-killer.md) |
-| Failures | [One failure detector](failure-detector.md) · [One view of the cluster](membership.md) · [A congested node](congestion.md) · [Copies, repair and drain](durability.md) · [Eight partners](placement.md) · [Jobs](jobs.md) · [One durability protocol](one-durability-protocol.md) · [Reading through a wave](reading-through-a-wave.md) · [Handovers and SIGTERM](drains.md) |
-| Using it | [Python values](python-values.md) · [Scopes](scopes.md) · [Tasks and handles](tasks.md) · [Ranges, locations and a job's waits](ranges.md) · [One completion queue](completion-queue.md) · [Dask](dask.md) · [Datasets](datasets.md) · [Covering master copies](covers.md) · [Master copies](master-copies.md) · [The wheel](wheels.md) · [Watching a cluster](operations.md) · [Encryption](encryption.md) · [Joining](joining.md) |
-| Measuring | [The benchmark](benchmark-harness.md) · [Real machines](real-machines.md) |
-| Testing | [The simulator](simulator.md) · [The fault test](fault-test.md) · [Fuzzing](fuzzing.md) · [Cluster tests](cluster-tests.md) · [Build time](build-time.md) |
+**What is still open:** [some cases break a promise](../docs/known-issues.md), `make soak` fails on [rare seeds](simulator.md), the job has never run on 600 real machines, most [goals for speed](../docs/performance.md) are missed, and the C++ is [a third over its goal](runs/cold-review-2.0.md).
 
-The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [what is only suspected](runs/leads-1.1.md), [the promises of jobs and members](runs/promises-of-2.0.md), [jobs in the simulator](runs/jobs-in-the-simulator.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
+## The records
+### The shape
+| Decision | Does it stand? |
+|---|---|
+| [The worker that makes an object owns it, and the ref says where to look first](ownership.md) | Stands for a worker's objects. Those of [jobs](jobs.md) have no owner |
+| [No payload moves without a grant from the receiver](grants.md) | Stands |
+| [Pushes wait in one queue for each destination, and share the link by deficit round robin](push-scheduler.md) | Stands |
+| [Nodes exchange plain structs over one TCP connection, with epoll and cubic](transport.md) | Partly: [probes](failure-detector.md), [the view](membership.md) and [fast links](connections.md) now have connections of their own |
+
+### Moving bytes
+| Decision | Does it stand? |
+|---|---|
+| [A broadcast is a swarm in which every node has six neighbours, mostly in its own rack](rings.md) | Stands |
+| [Objects that are read together share one swarm](shared-swarms.md) | Stands |
+| [A swarm saves CPU time by sending fewer packets, and nodes do not sleep between rounds](swarm-cost.md) | Stands |
+| [A window holds just enough to fill the link, and less while small reads are arriving](windows.md) | Stands |
+| [Extra threads own whole links, and start only on fast links](io-threads.md) | Stands, but [their number follows their work](fast-links.md) |
+| [A copy is checked once for all its readers](verifying.md) | Stands |
+| [A reader dials more connections to a fast holder, and depends on none of them](connections.md) | Stands |
+| [On fast links, a swarm's shares follow the link's best rate, and threads follow their work](fast-links.md) | Stands |
+
+### Small objects
+| Decision | Does it stand? |
+|---|---|
+| [A small call is one round trip to the node, and the caller reads its own reply](small-calls.md) | Stands, and a shared page now carries the round trip |
+| [Millions of small objects get segmented tables and fewer, fuller exchanges](small-objects.md) | Stands |
+| [Small objects travel in runs, and get a fetch only when they meet trouble](runs-of-objects.md) | Stands |
+| [Remove six mechanisms that served only benchmarks](removals.md) | Partly: [one of the six came back](small-calls.md#the-hatch-comes-back) |
+
+### Memory
+| Decision | Does it stand? |
+|---|---|
+| [Workers cannot write to sealed objects, and a large put maps only its own pages](store-memory.md) | Stands |
+| [Calls get memory in order, but may pass a call that has stalled](admission.md) | Stands |
+| [A call books its whole share of every node before it saves anything](bookings.md) | Stands |
+| [Cache that was read once is evicted before cache that is read often](eviction.md) | Stands |
+| [Primaries spill to one nameless sparse file, and peers are served from it without using the store](spilling.md) | Stands |
+| [The heap has a fixed size, and malloc counts it](heap.md) | Stands |
+| [Large objects are paged, and only small ones move](fragmentation.md) | Stands |
+| [A node without privileges raises its neighbours' OOM scores](oom-killer.md) | Stands |
+
+### Failures
+| Decision | Does it stand? |
+|---|---|
+| [One failure detector decides who is alive, with a second connection for probes](failure-detector.md) | Stands |
+| [Every node keeps a view of the cluster, by five observers and flooding](membership.md) | Stands |
+| [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Stands |
+| [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Stands |
+| [A congested node gets no further connections](congestion.md) | Stands |
+| [The owner makes extra copies, repairs them and drains nodes, all as one job](durability.md) | Stands, but [a draining node moves a job's objects itself](drains.md) |
+| [Further copies go to eight partners on one ring](placement.md) | Stands |
+| [Jobs: a steward keeps the directory, and only the holders keep the data safe](jobs.md) | Stands |
+| [A dataset that was put is a job's object, and has no protocol of its own](one-durability-protocol.md) | Stands |
+| [Reading through a wave: the ref names two holders, and the steward only gives verdicts](reading-through-a-wave.md) | Stands |
+| [A holder gives up a primary by pushing it, and SIGTERM drains](drains.md) | Stands |
+
+### Using it
+| Decision | Does it stand? |
+|---|---|
+| [A Python value is one object, and `asyncio` waits without a thread for each call](python-values.md) | Stands, but `asyncio` now uses [one completion queue](completion-queue.md) |
+| [Scopes use only what Python documents, and free nothing when in doubt](scopes.md) | Stands |
+| [A task is a plain function, and the driver counts handles](tasks.md) | Stands |
+| [A range gets a room of its own, and follows the object's fetch](ranges.md) | Stands |
+| [Run asyncio's calls as fibers behind one completion queue](completion-queue.md) | Stands |
+| [A Dask result enters the store only when plain Dask would serialize it](dask.md) | Stands |
+| [A dataset is one object mapped over real files, and has no owner](datasets.md) | Partly: [a put is now a job's object](one-durability-protocol.md), and tools get [a mount](covers.md) |
+| [Tools get the master copy's own name, with the node's copy mounted over it](covers.md) | Stands |
+| [A path's copy looks like its master copy, or is not made](master-copies.md) | Stands |
+| [The wheel is linked statically for glibc 2.28, with Zig as its compiler](wheels.md) | Stands |
+| [One node surveys the cluster through the others' ordinary ports](operations.md) | Stands |
+| [TLS follows the existing handshake, and a secret changes in three reloads](encryption.md) | Stands |
+| [A node joins through any member, and only a silent node can be removed](joining.md) | Stands |
+
+### Measuring
+| Decision | Does it stand? |
+|---|---|
+| [Speed is the main job's time over its wire limit, with every byte checked outside the store](benchmark-harness.md) | Stands |
+| [The main job also runs on separate machines, started by any launcher](real-machines.md) | Stands |
+
+### Testing
+| Decision | Does it stand? |
+|---|---|
+| [A simulator runs the real decisions on real frames and bytes, from one seed](simulator.md) | Stands |
+| [Real processes are harmed at random, and a checker written from the documents judges what clients saw](fault-test.md) | Stands |
+| [Three real nodes talk to each other while the fuzzer interferes](fuzzing.md) | Stands |
+| [Cluster tests strike through relays and namespaces, and leave nothing behind](cluster-tests.md) | Stands |
+| [A folder's sources are compiled together](build-time.md) | Stands |
+
+### Runs and reviews
+The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [the profiles of the bulk path](runs/link-profiles.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [what is only suspected](runs/leads-1.1.md), [an attempt on namesakes](runs/namesakes-2.0.md), [the reproducers for version 2.0](runs/reproducers-2.0.md), [the promises of jobs and members](runs/promises-of-2.0.md), [jobs in the simulator](runs/jobs-in-the-simulator.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md), of [a cold reading of version 2.0](runs/cold-review-2.0.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
 
 ## Terms
 The **main job** broadcasts an index while it scatters and gathers small arguments. A **cold** run includes the index, and a **warm** one does not. The **wire limit** is the time that the busiest link needs for its bytes,

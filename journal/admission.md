@@ -4,7 +4,7 @@
 
 ## The problem
 Requests for memory were met whole, and strictly in order. Reading that code against what Ray's users report gave four ways to be stuck until `--full-timeout`.
-Each is now a test, in `tests/cluster/test_admission.py` or `tests/unit/store`:
+Each is now a test, in `tests/cluster/memory/test_admission.py` or `tests/unit/store`:
 
 - A worker that holds views asks for a little more, behind a large request that is waiting for those views.
 - A push holds room for an object that its sender is slow to deliver, while a read needs that room.

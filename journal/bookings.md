@@ -30,7 +30,7 @@ Only the last was built. The others were rejected by reasoning.
 
 - A booking is a count of bytes, and no extent. So cache stays until an object needs its place, and admission is unchanged.
 - Whatever goes wrong ends in the same way. After a reset, a stopped worker or a node that answers late, the call has no booking there. It takes spare room, or is refused and begins again.
-- The owner still chooses where each further copy goes. The call books one arrangement in which all would fit, and nodes decline copies beyond their booking when they are tight.
+- The call books one arrangement in which all its further copies fit. In crowded stores [the owner follows it](bugs/store-further-copies-fill-one-node.md). [Drafts book too](bugs/store-scatters-to-one-node-deadlock.md).
 
 ### How much to leave for readers
 | Rule | Jobs at a time, at 10% and 15% | Verdict |
@@ -64,6 +64,9 @@ At cd344ca9, for 150 s on two cores, one run each, no job raised `StoreFull`:
 | 1 | 735 and 399 | 523 | 419 | 0.80 | 5.0 s |
 | 2 | 1,148 and 675 | 410 | 361 | 0.88 | 3.3 s |
 
+With those plans and [the fix for starvation](bugs/store-large-scatter-starves-under-load.md), one more such run read 592 and 466 MB/s with one copy (0.79), and 572 and 471 with two (0.82). No job failed.
+At cd22befb, on four cores of a busy machine, it read 559 and 458 MB/s with one copy, and 501 and 408 with two (both 0.82). None of 3,387 jobs failed.
+
 A job's share counts all its copies. Jobs that only wait for their tasks, and never for a core, would get at most 6/8.
 
 The main job is no slower. These are the seconds of warm runs on a quiet machine of 32 cores, in three interleaved rounds, each the median of three or five runs:
@@ -80,8 +83,6 @@ The main job is no slower. These are the seconds of warm runs on a quiet machine
 - A node cannot tell one job's workers from several jobs unless they use `Job`. Two producers that each save over a sixteenth of a store, and together nearly fill it, can wait 5 s for readers that never come. Several `Job`s can wait half of `--full-timeout` for the last 4%.
 - Nothing is kept for views that tasks hold while they gather more.
 - A single `put` outside a `Job` books nothing. So workers that fill a store with single puts still wait for the whole `--full-timeout`, and can take their readers' room.
-- [Drafts with several copies](bugs/store-scatters-to-one-node-deadlock.md) can still deadlock.
-- Further copies [can fill one node](bugs/store-further-copies-fill-one-node.md), and a large scatter [once starved](bugs/store-large-scatter-starves-under-load.md).
 - The code is longer than what it replaced.
 
 ## Wrong guesses

@@ -9,7 +9,7 @@ that `make check` may take, and an edit of one central header cost nearly as muc
 ## The options
 CPU seconds for one source, with GCC 12 unless noted. Each is one run on a machine with a load average of 140, so compare them only with each other.
 
-| | `core/gather.cc` | `unit/core/declined_test.cc` |
+| | `core/reading/gather.cc` | `unit/core/declined_test.cc` |
 |---|--:|--:|
 | `-O2 -g`, as it was | 20.8 | 38.5 |
 | `-O2 -g1` | 15.2 | 28.6 |

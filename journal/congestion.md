@@ -1,6 +1,6 @@
 # A congested node gets no further connections
 
-2027-01-08. **Stands.**
+2027-01-08. **Stands,** but spares [have since been removed](failure-detector.md).
 
 ## The problem
 On [100 machines with 600 nodes](real-machines.md), two of four runs in which all nodes gathered at once gave false `ObjectLost`, one of them with no fault at all. Each time one machine, whose host stole about half of its CPU time, was out of reach for some 90 s.

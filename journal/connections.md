@@ -1,7 +1,7 @@
 # A reader dials more connections to a fast holder, and depends on none of them
 
 2027-01-08, built in af8df152. **Stands.** It fills a cloud's link between two nodes. The goals at 100 Gbit/s and beyond are missed.
-[Later work](fast-links.md) raised the threshold to 2.7 Gbit/s, and gave stripes longer frames.
+[Later work](fast-links.md) raised the threshold to 2.7 and then 4.2 Gbit/s, and gave stripes longer frames.
 
 ## The problem
 A pair of nodes had one connection. Clouds cap a connection at about 5 Gbit/s, so 3 GB took 5.1 times the [wire limit](README.md#terms) on a link of 25.

@@ -1,6 +1,6 @@
 # A holder gives up a primary by pushing it, and SIGTERM drains
 
-2027-01-08. It stands. This is the holders' side of [jobs](jobs.md): the rules H1 to H3, D1, D2 and P3. **P1 and P2, the commit, are not built.**
+2027-01-08. It stands. This is the holders' side of [jobs](jobs.md): the rules H1 to H3, D1, D2 and P3. P1 and P2, the commit, were built afterwards, and that record has them.
 
 ## The problem
 A holder let go of a primary on its owner's word, after two rounds in which the owner had the other holders hash and answer a probe. That is safe with one owner, and a job may have two stewards at once, or none.
@@ -22,6 +22,17 @@ The cost is that a holder must now reach the witnesses of a worker's object itse
 I1 needs no freshness, but promise 8a does: a node that took an early copy may die during a long drain. The old second round asked about every object again. A roll call asks each witness once.
 
 `Retained` and the count of retentions went too. `PromotionGate` and `HolderChecks` stay, since they guard cached last copies, which I1 does not cover.
+
+| What could undo the confirmation | Why it does not |
+|---|---|
+| A `Demote` is late, or rests on old news | It makes nothing evictable |
+| A witness has died or restarted unnoticed, or its copy has gone bad | It counts only if it has hashed its copy since the handover began, both in memory and on disk |
+| Two nodes drain at once, each counting on the other | Each stops vouching before it asks |
+| A copy is promoted during its handover, vouches for another, and is demoted again | That begins a new handover, and answers to the earlier one do not count |
+| An answer lay in a socket through a pause | Answers lapse after `T/2`, and a roll call after two ticks. Each limit doubles when it is missed, so slow links only cost a few more rounds |
+| A second node has copied a holder's name, or one node has two addresses | A node vouches only once [a dial to its name has reached it](../docs/protocol.md#dialing-back), and it answers under one address only |
+| The drain is cancelled, or started again | All answers are forgotten |
+| The owner wants a copy promoted after its handover, since that copy is now the last | The node retains it, and begins a new handover |
 
 ## Drains of jobs' objects
 D1 has the draining node ask its partners what they hold. We ask the steward for a hint instead, and wait a second for it. After a few moves the other primary need not be on a partner, and only the steward knows where it is.
@@ -50,9 +61,11 @@ All meet the goal of 2.5. The fullest node bounds the next gather, and must fit 
 The node exits when its drain is confirmed and its workers have left. It gives up early if every other member is draining or gone, but only after 2 s: in a rolling restart of two nodes, the other has only just come back.
 A job's quota and `--quota` still bind a drain, so objects that fit under no other node's quota are lost at the deadline.
 
-A job's put on a draining node is published as cache and pinned. The node is its steward, so the usual repair makes all its primaries, and the put returns then. A dataset's put is still refused there.
+A job's put on a draining node is published as cache and pinned. The node is its steward, so the usual repair makes all its primaries, and the put returns then. A dataset's put takes the same path.
 
 ## Puts without a commit
+This was the first decision. Since then every put that leaves its node [has a commit](bugs/datasets-put-whose-node-dies-at-its-end.md), but for a scatter with one copy.
+
 A put returns once each holder has confirmed a primary, so I1 holds with no commit. A put that raises is freed by its client, and `OpenPuts` frees those of a worker that ends.
 Without that, a killed scatter would leave records of objects that never reached their homes, and a killed put would leave one copy in a job of two.
 

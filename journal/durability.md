@@ -87,6 +87,47 @@ The search for repairs then visits 16,000 records a millisecond while their queu
 
 The pass costs 15 to 20 ms for each million records, which **misses the goal** of 25 ms at 2 million. Stuck repairs are still retried all at once, every timeout.
 
+## The rules of a repair in full, and its races
+1. If a member has a cached copy, the owner promotes that copy. The node hashes it again, in memory or on disk, before it confirms. If no primary is left,
+   a copy on any other node is promoted too, but only until a member has one. That comes before any wait for room, and whatever the node has refused before.
+   Holders that leave a probe unanswered for a tick are passed over for twice as many others, and a restarted home is asked whether it has a copy only afterwards.
+   No new copy [evicts one that may be the last](../docs/durability.md#sparing-last-copies).
+2. Otherwise the owner offers the object to the next node [in line](../docs/durability.md#where-copies-go). A node declines a copy or a promotion that would leave readers less than a quarter of its store,
+   but retains a last copy until it is saved elsewhere. The owner insists only after up to 64 have declined, and waits for room only if no node has any, or 64 more have just refused. It then begins with those whose room is only in use. A node that is still full after that wait goes to the end of the line.
+   A node that restarts twice while it is given copies is passed over. If two nodes cannot reach the source, the owner's own node takes the copy. If a candidate is silent though the view has it up, the owner probes the next ones, so that several silent nodes cost one timeout.
+3. If there are too many primaries, the owner demotes the extra ones, which become cache [once that is safe](../docs/durability.md#giving-up-a-primary). A repair never deletes a copy. A home that was only silent keeps its primary,
+   and the stand-in is demoted.
+
+**Noticing a loss.** An owner takes a holder for dead when the [view](../docs/membership.md) has it down, or when it refuses a connection. An idle owner sends nothing.
+The view does not show a cut between just two nodes. So the owner's node also pings each holder of objects with several copies every `0.4 T`, once for all its owners, and has them probe one that is late.
+It sends at most 16 such pings a tick, so beyond 128 holders each is asked less often. A restart shows as a change in the holder's incarnation number.
+
+| Race | Why it is safe |
+|---|---|
+| A free overtakes a new copy | The holder reports the copy like any other, and is told to drop it. |
+| A holder restarts just after confirming | The confirmation carries its incarnation, and its next message carries a new one. |
+| A holder restarts during a scatter | The owner asks that holder to confirm the copy, instead of forgetting it. |
+| A silent holder returns | It counts again only once it confirms, since it may have dropped its copies as orphans. |
+| A holder has dropped its copies as orphans | It remembers that, and tells the owner then, at its next report, when the owner's node pings it, and when a reader asks for one. The owner takes it for a restart. |
+| A message is held up on an old connection | A node refuses a connection that began before the one that it has last used. |
+| A reset loses an offer | The offer is made again, as in any push. |
+| A reset loses `Leaving` or `Demote` | A drain asks again until it has no primaries. The owner repeats a `Demote` after each reset, until the holder has asked about that copy. |
+
+## The rules for cache in doubt
+A loss can turn a cached copy into its object's last. So when a node has heard of a loss, and a further copy of an object or a dataset may have to evict there, all its cache is **in doubt**.
+A repair, a drain or a put's second copy evicts nothing that is in doubt. Only an answer ends the doubt about an owner's copies:
+
+- The owner has probed its holders anew, and finds a living primary for each object that this node has cached. It promotes the last copies first.
+- The owner has not answered in one and a half timeouts, or has failed, and every home of those objects says that it has lost or given up none of the owner's primaries.
+  A failed owner's own node need not say so: its primaries have ended with the owner, or will be back with it.
+
+For a job's objects only the first will do, from their steward or its heir. A draining node's first copy always counts as news of a loss, since no steward has ordered it.
+
+A new copy that fits in the other room does not wait. Any other waits for the answers as long as they are expected, and then treats the copies in doubt as room that is in use, so the owner turns to another node.
+Readers, and the first copy of a put or scatter, can evict any cache. So can its further copies, as a last resort, if the nodes of all the owners in doubt are down.
+
+If an owner and one of its homes die together, that owner's cache stays in doubt until calls evict it, the owner's end is proved, or `--orphan-time` has passed.
+
 ## Wrong guesses
 - **That the next node would have room.** In the first rolling drain, replicas filled 62 of its 64 MiB, its readers got `StoreFull`, and one drain stalled for its whole minute. A node now declines a copy that would leave under a quarter of its store, and the owner insists only after several have.
 - **That a refusal was easy to recognize.** The simulator broke a handshake, which looked like one, and the owner gave up on a live holder. Until the failure detector, it took two in a row.

@@ -72,6 +72,36 @@ Each thread now keeps one such buffer. A connection's own lock is taken for a re
 
 [Bare encrypted streams](fast-links.md#what-bounds-the-rest) would also miss the goal for `rack` on the benchmark's machine.
 
+## The newer OpenSSL in a build from source
+`make` used Debian 12's OpenSSL 3.0, whose `libcrypto` had 34% of the samples in an encrypted `rack`. With 3.5 the cipher has 10%. Since d6abda1c, `make` links 3.5 if the processor has VAES and AVX-512.
+Without AVX-512, as on a Zen 3, neither version uses VAES, so the system's stays. The cost is a copy that `apt` does not update.
+
+| `rack --nodes 9 --scale 0.4 --encrypt`, cold, on ten cores of a busy Zen 5. The runs did not alternate | Over the wire limit | Nodes' CPU s |
+|---|---|---|
+| OpenSSL 3.0 | 1.92 | 18.3 |
+| **OpenSSL 3.5** | 1.49 | 14.3 |
+| 3.5, and no stripes | 1.28 | 12.4 |
+| 3.5, and one thread | 1.37 | 11.4 |
+| **3.5, [stripes from 4.2 Gbit/s](fast-links.md#a-third-race), and each thread also keeps a record's small allocation** | 1.29, 1.36, 1.40 | 11.8, 12.3, 12.3 |
+| Without encryption | 1.11 | 10.3 |
+
+The heap and its lock had about 4% of the samples. We have no figure for the small allocation alone. Its first version made every encrypted `rack` fail.
+We infer that OpenSSL freed a thread's state after the thread's cache had been destroyed, since the failures ended once the cache allowed for that. That version also skipped reads of a drained socket, which we dropped.
+
+**The roofline.** `rack` moves about 49 GB, and its limit is 2.6 s. So 1.15 on 32 cores allows 1.95 CPU s/GB. On the Zen 3, bare encrypted streams take 1.9, and we take about 2.7, of which the plain path is 1.45. The goal is missed.
+
+## Against version 1.1
+Encrypted `rack` had once taken 1.57 times its limit on e183981d, and 1.87 on c067aef4, in runs that did not alternate. **That was no regression.** These runs alternated on 32 idle cores of a Zen 3, with one harness and OpenSSL 3.0.
+
+| `rack --scale 0.5 --encrypt`, cold | Over the wire limit | CPU s |
+|---|---|---|
+| e183981d | 3.84, 2.59, 3.52 | 124, 94, 116 |
+| **ac720bc9** | 1.92, 1.90, 1.92 | 68, 68, 68 |
+| e183981d with `--threads 1` | 3.24, 2.98, 3.08 | 69, 64, 65 |
+| ac720bc9 with `--threads 1` | 2.56, 2.39, 2.27 | 51, 48, 46 |
+
+[A later race](fast-links.md#a-fourth-race) has the profile, and two attempts at cheaper copies that gained nothing.
+
 ## The default
 Version 1 left encryption off because of its cost, and [patients' data then travelled in clear text](bugs/node-clear-text-by-default.md) beside Dask's TLS. None of the rejected options was built.
 

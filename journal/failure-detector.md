@@ -223,6 +223,48 @@ A slow block was then cut off for ever, at seeds 25778, 36834 and 37214. The res
 
 About 2.5% of `far` seeds still fail, as before. Most have a round trip of 3 or 4 ticks, so an offer's way there and back leaves less than the 16 that 2b needs.
 
+## Revisited: a node says that it cannot keep up, and the spare goes
+The first 100,000 seeds at 7a9034e6 made 171,500 runs, of which 13 failed. Eight were false `OwnerDied` in `busy` seeds. In seven the owner's node was short of CPU, and in three of those it sent no message to anybody for 15 ticks or more.
+No reader can tell that from a freeze. But such a node has late ticks beforehand, so it can warn the others. It now sets the view's mark of congestion, and its peers discount their ticks against it (6f905c8c).
+
+| Rule, on the same 10,000 `busy` seeds | False errors | Late errors | Others |
+|---|--:|--:|--:|
+| None | 8 | 0 | 1 |
+| Mark after 3 late ticks of 8 | 2 | 12 | 2 |
+| Mark after 6 of 8 | 3 | 1 | 2 |
+| **3 in a large cluster and 6 in a small one, and a dial that does not open ends the discount** | **2** | **1** | **0** |
+
+Three smaller fixes are in all rows but the first, and were not measured alone. Other changes also came between the rows.
+- A member that is down gets the usual time if it has just been heard, or if this node is behind (seeds 10000000047 and 9000006153).
+- A link is not reset for its budget just after a slow handshake. That was meant for 8000000953, the only false error in 2,000 `far` seeds, which still fails.
+- An answer is not slow merely because its question waited for a connection (15000000556).
+
+**The cost** is a true conflict of 2b and 3a: a marked node that freezes is reported up to four times as late. A node that is silenced before its mark gets out still gives a false error.
+
+A node also marks itself if its heartbeats are slow while a crowd speaks to it. That was meant for [a slow source](bugs/transfer-too-slow-for-its-crowd.md), and did not cure it: in two runs of `slow-source`, all 999 gets still failed.
+We guessed that the mark lapsed too soon, and kept it up for a smaller crowd (7541c0cd). Both runs then ended exactly as before.
+
+**The spare** was older than the time that a slow handshake earns, which also covers the dial after a cut. On real nodes with a round trip of `T/10`, we cut a get for `0.48 T` at 36 moments. None gave an error without the spare,
+nor without the longer TCP timeout of such paths, so both are gone. Longer round trips and full links were not compared. The spare's purpose remains in the handshake, for checks of a name.
+
+| Kept, by reasoning | Why |
+|---|---|
+| A push's monitors | A sender could judge from its own detector and the view, with no messages and no bound. But it would miss a cut between the destination and an owner, which is now reported in time |
+| Probe links and `LinkHealth` | No view shows one stalled connection, or a path that drops only large packets |
+| Dial-backs | They show which node answers at an address, which gossip cannot |
+
+The gain is smaller than the first table suggests. At e09ba830, after other changes had shifted the seeds, 11 of the 171,500 runs failed, so `make soak` does not pass. Only 39966 was traced, at 7a9034e6.
+
+| Seeds | Failure |
+|---|---|
+| 22548 | A node is said to be drained, and an object lacks primaries (8a). [Since fixed](bugs/drain-passed-over-a-replaced-primary.md) |
+| 9000003598, 9000004894, 9000005820, 9000005989, 9000008914 | False errors on busy cores |
+| 39966 | A late error. A thawed node answered a `Hello` during a one-way cut, which earned it a timeout |
+| 76283, 98842, 15000006048 | Late errors of a stream, a free and a push |
+| 11000003735 | A master copy is read again (10b) |
+
+Of 200 `overload` seeds, four fail where seven did. They are 15, 32, 50 and 127, all with false errors, which is as many of those as before. Of 2,000 `far` seeds, 31 fail where 45 did. None of these was traced.
+
 ## Wrong guesses
 The largest was that the old design needed only one more rule. [Its own wrong guesses](runs/failure-handling.md) are with its runs.
 

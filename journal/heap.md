@@ -22,7 +22,7 @@ Work still asks before it begins, with an estimate, which stands in for the coun
 
 A count is not resident memory, since glibc keeps freed pages. So the node also counts the bytes freed since its last `malloc_trim`, assumes that none was used again, and trims before those and the live bytes could pass `--heap`.
 
-A `--heap` that is given is committed at the start, as the store is, and such a node reads nothing from the kernel about its heap.
+A `--heap` that is given is committed at the start, as the store is, and such a node reads nothing from the kernel about its heap until [a block fits none of its gaps](bugs/store-heap-outgrows-its-size.md).
 The default is a ceiling of gigabytes, which cannot be committed. So that node looks at its cgroup whenever the heap is about to pass what it has last been found to have. No timer is involved.
 Seals of drafts still compare readings of the free memory, since nothing else tells whether a device holds the old pages.
 
@@ -39,3 +39,7 @@ The fixed reserve also pays for watching the first 150 or more objects of pushes
 - **That a fixed size is enough** (67a6cc11). A neighbour that overruns is killed in the node's place. But one that has ended can leave files in tmpfs or unwritten inodes, and a test of the latter lost its node once. Memory that is not committed is not the node's.
 - **That 170 bytes an object holds cached copies too.** Cache gives way with a quarter of the heap left, so without the documented room for the gets themselves, the first row held only 142,000.
 - **That nobody raises a running node's limit.** An older reproducer does, and 179 of its 200 gathers were refused. So a default heap takes a new size when its look finds a new limit.
+
+## Where a committed heap ends
+The commitment first ended with the block that had touched the pages. `test_cached_inodes_leave_the_heap_its_room` then failed 13 of 48 runs, probably because another thread had allocated behind that block, and the reuse of its memory passed for growth.
+With the break as the end, 47 of 48 runs passed, and one gave no result.

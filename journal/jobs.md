@@ -1,6 +1,6 @@
 # Jobs: a steward keeps the directory, and only the holders keep the data safe
 
-2027-01-08. Designed, model-checked in `tests/models`, and built in `src/core/jobs` (fe5de0b0). The rules below are those of the code. [What changed from the design](#what-changed-from-the-design) has the differences, and 9f4a2a6b has the design as it stood.
+2027-01-08. **Stands.** Designed, model-checked in `tests/models`, and built in `src/core/jobs` (fe5de0b0). The rules below are those of the code. [What changed from the design](#what-changed-from-the-design) has the differences, and 9f4a2a6b has the design as it stood.
 
 ## The problem
 An object ended with its owner's node, whatever `copies` was. When one rack of ten went, 120 of 120 surviving tasks failed, though every object still had a copy, and a rolling restart lost every detached object.
@@ -26,7 +26,7 @@ So all shares of a dead node have one heir, and a restarted node takes its own b
 
 ### Rules
 **Puts**
-- **P1.** The founder records an object before its first copy is sent. With several copies, those that a put sends are *provisional*: no heir hears of them, and a holder drops them once the founder has restarted, or is absent and has been silent for `0.8 T`.
+- **P1.** The founder records an object before its first copy is sent. With several copies, or on a draining node, those that a put sends are *provisional*: no heir hears of them, and a holder drops them once the founder has restarted, or is absent and has been silent for `0.8 T`.
   The put returns once `copies` nodes have said that theirs is a primary, and have confirmed the commit. A read, a vouch or a repair commits a copy too. A holder that the put went on without asks the founder every `T/2`.
   The home must confirm too, unless it has given way itself, as in a drain. If it is down, the put raises.
 - **P2.** A put that raises, or whose worker ends, is freed by its node.
@@ -41,16 +41,16 @@ So all shares of a dead node have one heir, and a restarted node takes its own b
 
 **Repairs and handovers**
 - **R1.** A steward that sees too few primaries orders another, from any whole copy. A draining node refuses, and one that knows of the free or the end drops the new copy at once.
-- **R2.** A steward that sees a surplus or draining primary names `copies` witnesses to its holder, and does so again every `2 T`. That is only a hint, and so is everything else that a steward says but `Drop`.
+- **R2.** A steward that sees a surplus or draining primary names `copies` witnesses to its holder, and does so again every `2 T`. A healthy home ignores it, and reports that it is the home. That is only a hint, and so is everything else that a steward says but `Drop`.
 - **R3.** A steward clears [a holder's doubt about its cache](../docs/durability.md#sparing-last-copies) only once it has recorded all that holder's copies. No home answers in its place, and no silence of an owner's node excuses a share.
 - **H1.** A primary becomes cache only when `copies` other nodes have vouched, all in answer to this very handover. Nodes count by their proved address.
 - **H2.** A node vouches only for a primary that it has hashed since it heard of that handover. It must have no handover of its own for that object, and must not be draining.
 - **H3.** A node that is not draining ends its own handover when it is asked to vouch. All answers to that handover are then void.
 
 **Frees and ends**
-- **F1.** Every free is added to the freed set, and returns once the recorders in the caller's view have confirmed it, one of them on another node if one runs. Unless the steward says within a few ticks that it has told all holders, a recorder tells every member, once a tick for all callers. Failing that, the caller's node does. A holder whose steward is suspect asks the recorders about the copies that it has yet to report.
+- **F1.** Every free is added to the freed set, and returns once the recorders in the caller's view have confirmed it, one of them on another node if one runs. Unless the steward says within a few ticks that it has told all holders, a recorder tells every member, once a tick for all callers. Failing that, the caller's node does. It also tells the holders that the steward or that recorder names as silent. A holder whose steward is suspect, or whose report had to be repeated, asks the recorders every `T/2` about the copies that it has yet to report.
 - **F2.** A copy is dropped if its number is in a freed set that its holder or its steward has. Nothing else drops a primary but a job's end, damage, P1 and J4.
-- **F3.** A node that keeps a freed set tells it to each new life among the recorders in its view, and sets merge by union.
+- **F3.** A node that keeps a freed set tells it to each new life among the recorders in its view, and sets merge by union. A node that has freed something has its set too, and tells it again when a new heir calls the roll.
 - **J1.** A node takes a put only into a job that it knows as living. Unless it heard of the job from its maker, it first asks the members, those that are down too if no other knows, and raises unless one knows it as living and none as ended.
 - **J2.** Making and ending a job tell every member. `end_job` returns when each has confirmed or has been silent for `T`. Each node also retells all its records to five neighbours, which reaches the rest.
 - **J3.** A job that is not detached also ends on proof that its creator's connection has ended.
@@ -60,7 +60,7 @@ So all shares of a dead node have one heir, and a restarted node takes its own b
 - **D1.** A draining node takes no primary and vouches for none. It waits for no steward: it orders the missing copies and chooses its witnesses itself.
 - **D2.** A drain is over when every copy has been vouched for, cached ones too, and its freed sets and jobs have been confirmed by the nodes that take its place.
 - **L1.** A reader asks the ref's home, its second holder and the steward. Any whole copy serves, with no lease.
-- **L2.** A steward that knows of no free and no copy calls the roll, once for all waiting readers. Its answer is final only when a whole call has passed with no report of that object, and no member has come, or has left without answering. It names the members that are silent or down, which the reader tries for itself.
+- **L2.** A steward that knows of no free and no copy calls the roll, once for all waiting readers. Its answer is final only when a whole call has passed with no report of that object, and no member has come, or has left without answering. It names the members that are silent or down, or have provisional copies, which the reader tries for itself.
 - **L3.** A reader's node that hears nothing from the steward for `T/5` asks every member itself. Only those that have a copy, or know of its free, answer. Once the steward has timed out, all must, and the search ends when they have.
 
 No clock bears on I1 to I4, but for J4, which counts as a crash of that holder.
@@ -93,7 +93,7 @@ If the member exits first, the call is void. This assumes that the steward's vie
 | A node returns after its heir took over | It is first in the ranking, so it is the steward again. Its old directory can only give bad hints, and S3 has every holder that it counted on correct it. It learns the frees by F3 |
 | A job ends across a partition | One side drops its copies. The other goes on reading and putting until the heal, and then drops them all. No silence ends a job, so a side that is cut off from the creator cannot end it for the other |
 | A put races its job's end | After `end_job` has returned, only a node that was silent has not heard. A node that has heard of the end refuses the seal, and the put raises. Otherwise it returns, and the end frees its object. Either way nothing stays |
-| A put raises | I3. If its node dies in the commit's round trip, or it has one copy, the object may stay. It is whole, is listed by `refs(job)`, and ends with the job |
+| A put raises | I3. If its node dies in the commit's round trip, or it is a scatter with one copy, the object may stay. It is whole, is listed by `refs(job)`, and ends with the job |
 | Drains move a copy between two questions | The old holder's report voids the call for that object (L2) |
 | An heir is short of memory | It repairs in windows (S5), clears no doubt, and names all the share's holders to a reader. Frees go to every member. `refs(job)` raises, and `jobs()` leaves that share out of its totals |
 | The steward and all recorders crash | Holders report to the next, which adopts everything. Frees that a holder had missed are lost, which is a leak |
@@ -107,7 +107,7 @@ If the member exits first, the call is void. This assumes that the steward's vie
 | 1 to 3 | The tag of the second holder's address, or zero. The reader finds it in its view, and a collision costs one question |
 
 A reader needs that hint. When a rack falls silent, the home and the steward may both be in it, and an heir appears only after a timeout.
-An heir cannot know an object's first home, so `refs(job)` would give refs that differ from the put's. Refs must therefore compare and hash by id, size and checksum alone.
+An heir knows an object's first home only while that has its primary, so `refs(job)` would give refs that differ from the put's. Refs must therefore compare and hash by id, size and checksum alone.
 
 A **dataset's put** is [an object of a built-in job](one-durability-protocol.md), whose bytes are its image. Its name keeps its form of 16 bytes: `copies`, and then the share's id, a number of 4 bytes, and the tag of the owner's address.
 Those 15 bytes pass through a fixed permutation that mixes every bit, such as a Feistel network. So a mistyped digit names a share that does not exist, and not the next dataset.
@@ -123,7 +123,7 @@ That steward has issued every number and has no heir, so for it an absent record
 | Only the steward searches | L3 | In the simulator 2.5% of the seeds gave a false `ObjectLost`. A reader that is cut off from a steward which all others reach never gets an heir |
 | Subscribers that are told of everything for ever, with a rule for piles of changes | Feeds that end, and begin again with a census | One path serves a new heir, a restart, a return and a pile |
 | A draining owner hands its shares to an heir | It stays their steward until it is gone | Its late puts need its directory, and the drain needs no steward |
-| Provisional copies are not served and do not vouch, and every put commits | They are ordinary primaries with a mark, and a put with one copy has no commit | A mark needs no new state in the store, in drains or in repairs, and whoever has a ref proves that the put returned. One copy is whole as soon as it is stored, and a commit would cost the main job two messages for each pair of nodes |
+| Provisional copies are not served and do not vouch, and every put commits | They are ordinary primaries with a mark, and a scatter with one copy has no commit | A mark needs no new state in the store, in drains or in repairs, and whoever has a ref proves that the put returned. One copy is whole as soon as it is stored, and a commit would cost the main job two messages for each pair of nodes |
 | Each holder times the creator's silence, and orders carry its age | J4 reads the view | The view is common to all that can reach each other, so a handover cannot bring a copy to a node with an older clock. A creator that is stopped, on a node that runs, keeps its job |
 | Gossip of the view carries ends | J2's neighbours | The view's records have a fixed size, and its links must stay light |
 | Each holder is told a share's number of copies | It is the last byte of the id | A holder needs it to let go, and no steward's word can now lower it |
@@ -144,7 +144,16 @@ These are from one busy machine, with three cores for all nodes. `plasmid bench 
 With the commit, a put of 1 KB with two copies takes 0.169 ms in a job and 0.157 ms for a worker, on loopback. For 50,000 objects in one call it is 181 and 150 ms. The commit was not measured apart from the rest of that difference.
 
 The record is the same struct in both, so the single 50 is not its size. A scatter into a job sends no report, since the founder has recorded the homes.
-The warm `crumbs` job on 60 nodes and ten shared cores took 1.22 and 1.22 s in a job with one copy, and 1.06 and 1.23 s with workers as owners, in alternating medians of three. That is 1.15 and 0.99, so the goal of 1.05 is not settled by these runs.
+
+**The main job in a job with one copy takes 1.01 times as long as with workers as owners where links are the limit. Where CPU is, it takes 1.06 to 1.09 times, and misses the goal of 1.05.** These are pairs of single runs of `plasmid bench job` with and without `--in-job 1`, in alternating order, with a new seed for each pair.
+They had ten cores of a busy machine. The cause of the difference was not profiled.
+
+| Profile | Pairs | Workers own: median (worst) s | In a job | Median ratio of a pair (range) |
+|---|--:|--:|--:|--:|
+| `crumbs`, warm, 60 nodes, just before 2df99768 | 33 | 0.847 (0.987) | 0.903 (1.169) | 1.09 (0.88 to 1.56) |
+| `cohort`, warm, 24 nodes, just before 7c802b82 | 9 | 1.402 (1.505) | 1.448 (1.581) | 1.06 (0.94 to 1.20) |
+| `rack --scale 0.1 --rate 2Gbit`, cold, likewise | 6 | 1.367 (1.373) | 1.378 (1.402) | 1.01 (1.00 to 1.02) |
+| The same, warm | 6 | 0.556 (0.571) | 0.557 (0.580) | 1.01 (0.98 to 1.04) |
 
 ## Where the first design was wrong
 The next three sections name rules as the design at 9f4a2a6b numbered them.

@@ -63,7 +63,7 @@ These were decided by reasoning alone:
 | What becomes of a removed node's owners if it lives? | Their copies go as orphans do, and they go on | Ending them would end its own owner of detached objects too, for good |
 
 ## One ping for each pair of nodes
-An owner must hear of a holder that is cut off from its node alone (6b), which no view shows. So the node now pings each such holder every 8 ticks for all its owners (`core/guards.h`), and warns them only if a pong is late.
+An owner must hear of a holder that is cut off from its node alone (6b), which no view shows. So the node now pings each such holder every 8 ticks for all its owners (`core/owners/guards.h`), and warns them only if a pong is late.
 With 64 idle owners of copies on 300 nodes, their node uses 1.1% of a core (one run, on a busy machine). That misses the goal of 0.5%, and still grows with the number of holders.
 Each owner also probes one holder at each beat, to notice that its own node has frozen.
 

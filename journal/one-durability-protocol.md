@@ -61,6 +61,20 @@ The plan was to delete `PromotionGate` next. What went is the datasets' copy of 
 Handovers keep a *primary* from being given up. The gate keeps a repair from evicting a *cached* copy that the same loss has made the last (6c).
 "Spare a copy whose primaries are all suspect" would need no messages, but a holder does not know where the primaries are once they have moved, and the view suspects a node later than a refused dial starts its repair. That rule was not built.
 
+## What else was to go, and stays
+A later review looked for 1,500 more lines to delete, and found about 20 of dead code. `Retained` and `Inspections` had [already gone](drains.md#handovers), and a search for repeated text found no shared logic in `src/owner`, `src/core/jobs` and `src/datasets`.
+These verdicts come from reading. None of the removals was built.
+
+| Mechanism | What would break without it |
+|---|---|
+| `Handovers`, `Vouches`, `Recheck` | They are the one protocol: no primary goes until others have hashed theirs (8a) |
+| `Takers` | A drain would wait for a steward, which may be dying too |
+| `HolderChecks`, and `CheckHome` for silent owners | They are the gate's answers. Without the second, a dead worker's cache would block repairs for `--orphan-time` (6b) |
+| The datasets' `Census` and `Inquests` | A path's copies have no steward, so only a census finds them (10b). Without inquests, a crowd of readers dials every node |
+| `Seeks` | A reader that is cut off from the steward alone would get a false `ObjectLost` |
+
+The one large saving that remains is that holders report in two ways: `Leases` to workers, and `Reports` to stewards. One feed for both would replace a few hundred lines, but puts leases (3b) and the main job's hottest path at risk.
+
 ## Wrong guesses
 - **That a mistyped name is harmless once it names nothing.** Each is a new share, with a steward. Frees of 150,000 such names killed a node for its heap. A node now keeps only the latest 128 shares whose founder nobody knows.
 - **That a fetched image could be shown as cache, and promoted afterwards.** If the put's node then died, an heir would adopt that copy, though the put had raised.

@@ -42,7 +42,7 @@ Twelve processes of 64 MiB overran a Slurm job of 600 MiB, whose node had a stor
 | The batch script | not run | **the node is killed** | the node lives |
 | Eight `touch` processes, without Slurm | **the node is killed** in the first round | | the node lives |
 
-Those runs were under cgroups of version 1, without `CAP_SYS_RESOURCE`. Under version 2, on Linux 6.1 with systemd, `tests/cluster/test_systemd.py` shows a node outliving an overrun both as root and as `nobody`.
+Those runs were under cgroups of version 1, without `CAP_SYS_RESOURCE`. Under version 2, on Linux 6.1 with systemd, `tests/cluster/operations/test_systemd.py` shows a node outliving an overrun both as root and as `nobody`.
 There a store of 400 MiB under a `memory.high` of 200 MiB is refused in 0.4 s, and the node outlives the `touch` case too.
 
 ## An independent attempt to break it

@@ -128,7 +128,7 @@ The waves are `plasmid bench wave --scale 0.33 --arguments 4000`, with arguments
 
 - A silent wave cost nothing that these runs can show. Its ratios are under 1 probably because a tenth of the readers go too.
 - A wave with notice took 1.19, 2.03 and 1.44 times as long as a calm run, so it misses the goal of 1.3. A draining machine sends all that it holds while it also serves its readers.
-- **The four failures are not traced.** The first was `ObjectLost` about a living holder that was no victim: "the connection to it keeps breaking". The benchmark did not say which reader saw it, and the other errors were not kept.
+- **The four failures probably came of [a search that gave a slow holder no time](bugs/jobs-old-search-gave-a-holder-no-time.md),** which has since been fixed. The wave was not run again. The first was `ObjectLost` about a living holder that was no victim: "the connection to it keeps breaking". The benchmark did not say which reader saw it, and the other errors were not kept.
 - Much else changed between the two commits, and so did the machines. These runs alone do not show which change ended the collapse.
 
 ## Wrong guesses

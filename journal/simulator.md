@@ -113,7 +113,10 @@ These seeds failed in later runs. Their commits were not recorded, so they may d
 |---|---|---|
 | `busy` | 9000001650, 9000003489 | A false `OwnerDied` when [only the owner's node is starved](failure-detector.md). Open |
 | `dataset-waves` | 20000000671, 20000001237 | A false `ObjectLost`. Both passed after [two fixes](bugs/jobs-young-heir-and-lone-recorder.md), though other changes came between the runs |
-| `dataset-waves` | 20000000207, 20000001999 | They failed, and no cause is recorded |
+| `dataset-waves` | 20000000207, 20000001999 | They failed, and no cause is recorded. Both pass at 7a9034e6, as do the first 5,000 of their kind |
+| `ordinary` | 22548, just before 99a0bdfc | Check 8a. A damaged primary is dropped during its drain and read again as cache, and the drain succeeds with two of three primaries elsewhere. The check excuses a damaged copy only while it is absent. [Fixed](bugs/drain-passed-over-a-replaced-primary.md) |
+| `jobs` | 17000003487, at 7a9034e6 | A node that is drained within a second of its start, before it knows any member, refuses a put that it should pass on. Not fixed |
+| `jobs`, `detached` | 17000000832, 17000003705, 17000004049, 17000004275, 19000002903, at 61c0eacf | A gather fails late. All five seeds allow only 6 open reads, and in the one that was traced later reads waited for those, as in [a huge gather](bugs/transfer-huge-gather-fails-late.md) |
 | 1,000 nodes | 10999 | It did not finish in the time given, so it has no verdict |
 
 ### The view
@@ -151,3 +154,15 @@ The 5,000 seeds of `make test` make 7,300 runs, and take 6.4 minutes of CPU time
 - **That 10,000 nodes could join in one process.** Every node is sent every record on each of its links, which passed 34 GB. A thousand at a time needed less memory, and had not finished after 200 s of CPU time.
 
 Its checks of fair shares have [their own history](push-scheduler.md#wrong-guesses).
+
+## Planted bugs and fuzzers in version 2.0
+The planted bugs were not all run: a pass reached only the first 16 or so. Two of those were not caught. `range-needs-no-lease` failed one seed in 10,000, and `range-keeps-a-denial-to-itself` none, probably because a fetch's polls find the denial too.
+A trial kind of seed with ten times the gets of ranges gave two failures in 5,000 and none, so it was not kept.
+
+The fuzzers ran 300,000 inputs each, and not the soak's 10 million. They found three bugs, which are fixed, and checked only by replaying the inputs:
+
+| Fuzzer | Bug |
+|---|---|
+| `core` | A forged share took the id of a later worker, and the node aborted |
+| `core` | A forged request for more copies than its share has made two stewards place and demote a copy for ever |
+| `datasets` | A dataset's put was cancelled before its seal while its name was open on the same node. Opens on other nodes then never ended |

@@ -1,6 +1,6 @@
 # Millions of small objects get segmented tables and fewer, fuller exchanges
 
-2027-01-04, revisited twice. **Stands.** The goal of 6 s for `crumbs` was never met. [Runs](runs-of-objects.md) came later.
+2027-01-04, revisited twice. **Stands.** The goal of 6 s for `crumbs` was never met. [Runs](runs-of-objects.md) came later, and so did [a denser table and larger batches](runs-of-objects.md#a-second-pass-the-table-the-batches-and-the-helpers).
 
 ## The problem
 `crumbs` scatters and gathers 2 million objects among 600 nodes on one machine, and took 8 s. One driver scattered 205,000 objects a second, against a goal of 500,000.

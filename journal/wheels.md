@@ -21,7 +21,7 @@ OpenSSL link against Zig's model of glibc 2.28 as they are.
 ## The decision
 Zig builds the wheel. `auditwheel` then has nothing to graft, and only checks and tags the wheel. The search paths for carried libraries are gone.
 
-The wheel no longer holds the very binaries that `make test` tests, so `tests/cluster/test_wheel.py` checks where the two could
+The wheel no longer holds the very binaries that `make test` tests, so `tests/cluster/project/test_wheel.py` checks where the two could
 differ. They are equally fast within the noise of a busy machine. Three interleaved rounds, each the median of three runs:
 
 | `plasmid bench` | GCC | The wheel |

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Unpacks Debian 13's libssl-dev into the given directory, for the wheel. Debian 12's OpenSSL does
-# not use VAES. apt checks the signatures, needs no root for this, and installs nothing.
+# Unpacks Debian 13's libssl-dev into the given directory. Debian 12's OpenSSL does not use VAES.
+# apt checks the signatures, needs no root for this, and installs nothing.
 set -euo pipefail
 target=$(realpath --canonicalize-missing "${1:?usage: $0 DIRECTORY}")
 [[ -d $target ]] && exit

@@ -12,11 +12,9 @@ cd "$(dirname "$0")/.."
 build_packages=(
   ca-certificates cmake g++ iproute2 ninja-build pkgconf python3-dev python3-venv
   libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libsodium-dev libspdlog-dev libxxhash-dev
-  libssl-dev libtomlplusplus-dev nlohmann-json3-dev
+  libssl-dev libtomlplusplus-dev nlohmann-json3-dev debian-archive-keyring libzstd-dev zlib1g-dev
 )
-wheel_packages=(debian-archive-keyring libzstd-dev zlib1g-dev)
 test_packages=(
-  "${wheel_packages[@]}"
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
   bowtie2 bowtie2-examples bubblewrap e2fsprogs iperf3 nftables openmpi-bin procps util-linux valgrind
   chromium-headless-shell fonts-dejavu-core munge prometheus slurm-client slurmctld slurmd systemd tmux
@@ -86,8 +84,7 @@ PYTHON
 }
 
 case "${1:-}" in
-  build) install_system_packages "${build_packages[@]}" ;;
-  wheel) install_system_packages "${build_packages[@]}" "${wheel_packages[@]}" ;;
+  build | wheel) install_system_packages "${build_packages[@]}" ;;
   docs) install_system_packages "${build_packages[@]}" doxygen ;;
   test) install_system_packages "${build_packages[@]}" "${test_packages[@]}" ;;
   guest) install_system_packages debootstrap e2fsprogs qemu-system-x86 && exit ;;

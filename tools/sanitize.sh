@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 jobs=${2:-2}
-client_stress=tests/cluster/test_cpp_client.py::test_threads_share_a_client_to_its_end
+client_stress=tests/cluster/objects/test_cpp_client.py::test_threads_share_a_client_to_its_end
 
 # Takes a preset, and its targets.
 build() {
@@ -44,13 +44,13 @@ test_bindings() {
 case "${1:-}" in
   short) # The fuzzers' build has ASan and UBSan, and is there already.
     test_node_and_client fuzz $client_stress \
-      tests/cluster/test_{corruption,races,strangers,threads,worker_deaths}.py
-    test_node_and_client tsan $client_stress tests/cluster/test_threads.py
+      tests/cluster/*/test_{corruption,races,strangers,threads,worker_deaths}.py
+    test_node_and_client tsan $client_stress tests/cluster/objects/test_threads.py
     ;;
   whole)
-    test_node_and_client asan tests/cluster --ignore tests/cluster/test_bench.py
-    test_node_and_client tsan tests/cluster --ignore tests/cluster/test_bench.py
-    test_bindings tests/cluster/test_{bad_input,drafts,objects,races,refs,transfers,workers}.py
+    test_node_and_client asan tests/cluster --ignore tests/cluster/project/test_bench.py
+    test_node_and_client tsan tests/cluster --ignore tests/cluster/project/test_bench.py
+    test_bindings tests/cluster/*/test_{bad_input,drafts,objects,races,refs,transfers,workers}.py
     ;;
   *) echo "usage: $0 short|whole [JOBS]" >&2 && exit 2 ;;
 esac

@@ -7,6 +7,7 @@ import os
 import pickle
 import platform
 import signal
+import subprocess
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -41,6 +42,7 @@ from plasmid_bench.scenarios import (
 )
 
 _STDOUT = Path("-")
+_CLEAR_TEXT = "--encrypt=false"  # The older nodes of --build do not know it as --no-encrypt.
 _SCENARIOS = {
     "job": job,
     "wave": wave,
@@ -72,12 +74,11 @@ _SCENARIOS = {
 def main(argv: Sequence[str]) -> int:
     """Runs one scenario, and returns the exit status."""
     options, node_options = _parser().parse_known_args(argv)
-    # The wire limit and the systems that Plasmid is compared with all send clear text. Unlike
-    # --no-encrypt, this spelling of it is known to the older nodes of --build too.
+    # The wire limit and the systems that Plasmid is compared with all send clear text.
     if not any(
         option.partition("=")[0] in ("--encrypt", "--no-encrypt") for option in node_options
     ):
-        node_options.insert(0, "--encrypt=false")
+        node_options.insert(0, _CLEAR_TEXT)
         print("The nodes run with --no-encrypt; --encrypt measures TLS.", file=sys.stderr)
     options.node_options = node_options
     if options.build:
@@ -117,6 +118,9 @@ def _run_on_other_build(options: argparse.Namespace) -> int:
     if not program.exists() or not (package / "plasmid").is_dir():
         print(f"plasmid bench: {checkout} is not a built checkout: run `make`", file=sys.stderr)
         return 1
+    usage = subprocess.run([program, "node", "--help"], capture_output=True, check=False).stdout
+    if b"--encrypt" not in usage:
+        options.node_options = [each for each in options.node_options if each != _CLEAR_TEXT]
     harness = Path(__file__).resolve().parents[1]
     settings = {"PYTHONPATH": f"{harness}:{package}", "PLASMID_BINARY": str(program)}
     script = (

@@ -1,9 +1,6 @@
 # A wheel's two binaries contain all their libraries, so that they work wherever pip puts them.
 set(CMAKE_FIND_LIBRARY_SUFFIXES .a)
 include(cmake/Dependencies.cmake)
-if(PLASMID_OPENSSL)
-  include(cmake/wheel/OpenSSL.cmake)
-endif()
 
 # Debian has no archives of these two, so they are compiled from their headers.
 set(fmt_library fmt::fmt-header-only)

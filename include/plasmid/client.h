@@ -380,6 +380,9 @@ class Client {
   // One object, of all the parts one after another.
   [[nodiscard]] Result<Ref> put_joined(std::span<const Bytes> parts,
                                        const PutOptions& options = {});
+  // put_many(), where each object is given as for put_joined().
+  [[nodiscard]] std::vector<Result<Ref>> put_many_joined(
+      std::span<const std::span<const Bytes>> objects, const PutOptions& options = {});
   // Places buffers[i] on nodes[i]. The whole may be larger than this node's store.
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,

@@ -5,18 +5,16 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [A second node with the same name can still destroy the rightful node's objects](node-namesake-destroys-the-rightful-nodes-objects.md)
-- [While a member is down, a job can outlast the restart of its creator's node](jobs-unobserved-life-outlasts-a-restart.md)
-- [A node that cannot join says that a living job has ended](jobs-unjoined-node-says-job-ended.md)
-- [An heir can take the primary from a job object's healthy home](jobs-heir-demotes-a-home.md)
-- [When most nodes drain at once, a drain can run for five times its patience](owners-many-drains-outlast-their-patience.md)
+- [Gets can fail while two running nodes have one name](node-two-namesakes-fail-gets.md)
+- [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
+- [A job's scatter calls its home unreachable when only the copy there is damaged](jobs-damaged-home-is-called-unreachable.md)
+- [A get is refused if other calls fill the heap for over half a timeout](store-full-heap-refuses-gets.md)
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
-- [A heap that has been full can outgrow `--heap` by a few MiB](store-heap-outgrows-its-size.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
-- [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
+- [A draft makes its node wait for every core of the machine](store-new-pages-wait-for-every-core.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
@@ -26,12 +24,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
 - [With stripes, a destination that TCP disfavours can briefly fall behind the others](pushes-stripes-skew-shares.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
-- [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
-- [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
-- [A gather can raise `StoreFull` for an object whose first read from disk failed](store-read-loses-its-room-after-a-disk-error.md)
-- [A call that has saved a part on another node can deadlock with a second call there, and raise StoreFull](store-scatters-to-one-node-deadlock.md)
-- [Further copies can fill one node of a nearly full cluster, whose readers then wait](store-further-copies-fill-one-node.md)
-- [On an overloaded machine, small scatters can starve a large one](store-large-scatter-starves-under-load.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
@@ -65,6 +57,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
 - [A link that was moved and moved back during a load made a dataset of two versions](datasets-flipped-link-mixed-versions.md)
 - [An open gave ObjectLost if a firewall had forgotten its node's connections](datasets-forgotten-connections-gave-object-lost.md)
+- [A freed dataset stayed listed on a node that was cut off from its steward](datasets-freed-stays-listed-after-a-cut.md)
 - [A free succeeded on a node that had yet to join, and the dataset stayed](datasets-free-before-joining.md)
 - [A holder that missed a free kept its copy if the free's node restarted and the others were short of heap](datasets-free-forgotten-after-a-restart.md)
 - [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
@@ -131,6 +124,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A write lease on a master copy failed an open](datasets-write-lease-failed-an-open.md)
 - [A write through a page that had outlasted its mapping went unseen](datasets-write-through-a-pinned-page.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
+- [A failed put of several datasets left the others behind](datasets-failed-put-of-several-left-the-rest.md)
 
 ## Commands and Snakemake
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
@@ -253,12 +247,22 @@ with which an independent review first showed the bug. The README's [known issue
 - [A large scatter to a node that cannot be dialed failed late](owners-undialed-node-failed-a-scatter-late.md)
 - [The objects of a node that had left could not be freed, and blocked every drain](owner-that-left-blocked-drains.md)
 - [Each idle owner probed each of its holders](owner-each-idle-one-probed-each-holder.md)
+- [An heir took the primary from a job object's healthy home](jobs-heir-demotes-a-home.md)
+- [A get of a job's object raised `ObjectLost` just after a slow holder's connection broke](jobs-old-search-gave-a-holder-no-time.md)
+- [When most nodes drained at once, a drain could run for five times its patience](owners-many-drains-outlast-their-patience.md)
+- [A large detached put that had failed left objects if its process was killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A get of a job's object raised `ObjectLost` just after its node's long cut had healed](jobs-false-loss-just-after-a-heal.md)
 - [A restarted seed called an object lost, and drains left a free on one node](jobs-young-heir-and-lone-recorder.md)
 - [A home that is cut off during a job's scatter drops its copy](jobs-cut-off-home-drops-its-copy.md)
+- [One refused dial failed a job's scatter](jobs-refusal-fails-a-scatter.md)
 - [A put raised `JobEnded` for a living job, just after its node's long cut had healed](jobs-unknown-just-after-a-heal.md)
 - [`ObjectLost` for a job's object was late in the later slices of a gather](jobs-new-steward-makes-an-error-late.md)
 - [A job's freed object gave `ObjectLost` while its steward could not answer](jobs-freed-object-is-called-lost.md)
+- [A freed dataset came back, though the node that had freed it still ran](jobs-caller-forgot-its-free.md)
+- [A node that was cut off went from `ObjectFreed` back to `ObjectLost`](jobs-cut-off-reader-forgot-a-free.md)
+- [A drain passed over the copy that had replaced a damaged primary](drain-passed-over-a-replaced-primary.md)
+- [A free could pass over a copy whose reports never reached the steward](jobs-free-passed-over-an-unreported-copy.md)
+- [A get raised `ObjectLost` though a provisional copy was in reach](jobs-heir-hid-a-provisional-copy.md)
 - [An owner whose answers were very late lost its copies as orphans](owners-late-answers-counted-as-silence.md)
 
 ## Pushes and scatters
@@ -296,6 +300,14 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push of a worker's own objects can raise `OwnerDied`](pushes-owner-is-told-that-it-has-died.md)
 
 ## Memory
+- [A gather could raise `StoreFull` for an object whose first read from disk failed](store-read-loses-its-room-after-a-disk-error.md)
+- [A disk that hung just after a large put kept that put's room after its free](store-hung-disk-holds-freed-room.md)
+- [A heap that has been full can outgrow `--heap` by a few MiB](store-heap-outgrows-its-size.md)
+- [A put that cannot leave room to read back counts on a disk that others may fill](store-disk-fills-behind-a-large-put.md)
+- [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
+- [A call that has saved a part on another node can deadlock with a second call there, and raise StoreFull](store-scatters-to-one-node-deadlock.md)
+- [Further copies can fill one node of a nearly full cluster, whose readers then wait](store-further-copies-fill-one-node.md)
+- [On an overloaded machine, small scatters can starve a large one](store-large-scatter-starves-under-load.md)
 - [The kernel killed the node when a job in its cgroup overran](node-killed-for-a-neighbour.md)
 - [Nodes ran their cgroup out of memory as they started](node-start-overran-its-cgroup.md)
 - [Under cgroup version 1, cached inodes keep a freed or evicted dataset's room from coming back](store-cached-inodes-keep-a-datasets-room.md)
@@ -441,6 +453,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A stream heard of a failure only when that object's turn came](transfer-stream-heard-late.md)
 - [While any node was silent, every open stream went through its whole list at each tick](transfer-streams-rescanned-for-a-strangers-silence.md)
 - [A node that thawed during a dial gave its frozen owner more time](transfer-thaw-renewed-a-frozen-owner.md)
+- [A relay's refusal was taken for the holder's, and a get raised `ObjectLost`](transfer-relays-refusal-blamed-on-the-holder.md)
 - [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
 - [A dead node cost every later call a timeout](transfer-dead-node-was-never-remembered.md)
 - [A gather whose objects had all failed waited for heap](transfer-failed-gather-waited-for-heap.md)
@@ -554,6 +567,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [With a wildcard `--listen`, all nodes could take one name](node-wildcard-shared-a-name.md)
 - [A machine that nobody could dial took the name of a working node](node-namesake-of-a-reachable-node.md)
 - [A hidden namesake and its neighbour ended the jobs of a paused node](node-namesake-buried-a-paused-node.md)
+- [A second node with the same name can still destroy the rightful node's objects](node-namesake-destroys-the-rightful-nodes-objects.md)
+- [While a member is down, a job can outlast the restart of its creator's node](jobs-unobserved-life-outlasts-a-restart.md)
+- [A node that cannot join says that a living job has ended](jobs-unjoined-node-says-job-ended.md)
+- [A drain beside a second node with a member's name lost objects that had one copy](node-drain-beside-a-namesake-loses-copies.md)
+- [A namesake stopped with the only copies when it heard of a node that could take them](node-namesake-took-news-for-a-handover.md)
+- [A namesake that nobody could dial stopped under its workers, and their objects were lost](node-namesake-stopped-under-its-workers.md)
 - [Until it was found out, a namesake denied the copies of the node whose name it took](node-namesake-denies-a-copy.md)
 - [Two machines that nobody could dial took each other's objects for their own dead ones](node-two-behind-nat-share-a-name.md)
 - [A node under `ulimit -v` or `-d` aborted with `bad_alloc`](node-address-space.md)

@@ -9,7 +9,7 @@ Reproducer: `client_async_store_hangs_in_a_new_loop_or_child`, `client_async_put
 
 **Fix.** Each loop has a bell of its own, and a child's calls fail at once. One thread watches the node for all calls, queued ones too. After each answer from the node, it lets a pool have three threads for each call that has run for 40 ms.
 
-**Test.** `tests/cluster/test_aio_crowds.py`.
+**Test.** `tests/cluster/python/test_aio_crowds.py`.
 
 **Cost.** A thread for each write that waits, up to 4,096 in a pool; further calls queue behind those. While calls wait, the node is asked for its counters 20 times a second instead of 10.
 

@@ -9,7 +9,7 @@ Reproducer: `client_scope_frees_another_tasks_objects`, `client_overlapping_scop
 
 **Fix.** A table lists the open scopes of each task, thread and generator. A put goes to a scope of a generator on its stack, or else of its task or thread. A generator that `contextlib` is using to enter a `with` block does not count as one. A thread's scope still covers the tasks of an event loop that runs inside it. Only open scopes are linked, and `keep` passes inward.
 
-**Test.** `tests/cluster/test_scopes.py`.
+**Test.** `tests/cluster/python/test_scopes.py`.
 
 **Cost.** While any scope is open, each put walks its Python stack. A scope no longer covers the calls of a coroutine or function that its task hands to another task or thread, with `asyncio.gather`, `to_thread`, or `wait_for` up to Python 3.11. Promise 7b never included those. Their objects stay until they are freed or their owner ends.
 

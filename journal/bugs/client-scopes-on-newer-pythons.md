@@ -9,6 +9,6 @@ Reproducer: `client_scopes_go_wrong_on_newer_pythons`
 
 **Fix.** [Scopes use only what Python documents](../scopes.md), and free nothing when in doubt.
 
-**Test.** `test_a_generators_scope_spares_an_eager_task_that_runs_on_top_of_it`, and the rest of `tests/cluster/test_scopes_in_generators.py`.
+**Test.** `test_a_generators_scope_spares_an_eager_task_that_runs_on_top_of_it`, and the rest of `tests/cluster/python/test_scopes_in_generators.py`.
 
 **Cost.** Two rare kinds of generator must call `scope.add`.

@@ -9,7 +9,7 @@ Reproducer: `client_arrow_slice_stores_its_whole_table`, `client_some_arrays_are
 
 **Fix.** [The pickler has a rule for each of these libraries](../python-values.md#other-libraries), and users can register more.
 
-**Test.** `tests/cluster/test_values_of_libraries.py`.
+**Test.** `tests/cluster/python/test_values_of_libraries.py`.
 
 **Cost.** A slice of a nested Arrow type is copied once as it is put. A reader of a Polars frame needs PyArrow.
 

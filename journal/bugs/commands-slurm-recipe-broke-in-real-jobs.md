@@ -10,7 +10,7 @@ Status: fixed.
 A port computed from the job's id would need no exchange, but could be taken. The step has its own memory limit, later steps default to the rest, and [the nodes rank last](../oom-killer.md) for the job's limit.
 It wraps a command instead of printing variables for `eval`, which would hide a failure to start.
 
-**Test.** `tests/cluster/test_slurm.py` submits the recipe's text, with smaller sizes, to Slurm 22.05 on two machines that are namespaces. Limits are enforced by its `task/cgroup` plugin, under cgroups of version 1. Other versions of Slurm were not tried.
+**Test.** `tests/cluster/runtimes/test_slurm.py` submits the recipe's text, with smaller sizes, to Slurm 22.05 on two machines that are namespaces. Limits are enforced by its `task/cgroup` plugin, under cgroups of version 1. Other versions of Slurm were not tried.
 
 **A hang that was Slurm's.** On a busy machine, the test of an overrun in a step once never ended. The step's cgroup counted one kill in the group that holds only `slurmstepd`, and its tasks lived on as orphans. The job's own limit had not been reached.
 The same step without Plasmid hung in 4 runs of 4, with the same counts, and the kernel's log named `slurmstepd`. That machine lacks `CAP_SYS_RESOURCE`, so `slurmstepd` keeps a score of 0, and its 7.5 MB outweigh each of the test's processes.

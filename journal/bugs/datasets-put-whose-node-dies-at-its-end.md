@@ -9,8 +9,11 @@ A further exchange only moves the moment. The window was once the whole time of 
 
 A put into a job with several copies shares [that commit](../jobs.md), and so has the same window.
 
-**On a draining node the window is longer,** if the put has one copy. Only puts with several copies are committed, so the copy that is passed on counts from its arrival. The promise check saw such a node cut off 40 ms into a put, raise, and die before its free
-had reached any other. That error now gives the name too. The fix is to commit every put that is passed on, which `Commits` cannot yet tell from a record that still asks for one copy. This case has no test of its own.
+**On a draining node the window was longer,** if the put had one copy, since only puts with several copies were committed. The promise check saw such a node cut off 40 ms into a put, raise, and die before its free
+had reached any other. Now every put that is passed on is committed, which the simulator's case `passed_on_put_dies_with_its_node` checks.
+That case also showed that such a put sent its bytes twice: the steward took the pinned source for a last cached copy, and had the drain hand it on too.
+
+**A scatter with one copy has no commit.** That would cost the main job two messages for each pair of nodes, and was not built. What such a scatter leaves when its node dies is listed by `refs`, and ends with the job.
 
 **Test.** `test_a_put_whose_node_dies_in_its_last_round_trip_leaves_nothing`, which is expected to fail.
 

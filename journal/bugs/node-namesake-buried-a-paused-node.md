@@ -18,6 +18,6 @@ With ports chosen to make the neighbour its only observer, and no cut, nothing w
 
 **Second fix.** The successor waits until no member at all has been accused for `2 T`. Hidden nodes that are cut off accuse the others. If they are not, each ring has an observer that accuses one of them.
 
-**Tests.** `test_a_hidden_namesake_and_its_neighbour_end_nothing_of_a_paused_nodes`, `test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts`, and the two cuts of `test_nor_do_they_as_its_only_observers_or_when_cut_off`. All failed before. The second fix has had no independent attempt to break it.
+**Tests.** `test_a_hidden_namesake_and_its_neighbour_end_nothing_of_a_paused_nodes`, `test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts`, and the two cuts of `test_nor_do_they_as_its_only_observers_or_when_cut_off`. All failed before. The second fix [was broken too](node-namesake-destroys-the-rightful-nodes-objects.md), and [a lock](../lives.md) has replaced both.
 
 **Cost.** A life that none of its present observers had reached is gone `2 T` after its node's restart instead of at once, and [not while any member is down](jobs-unobserved-life-outlasts-a-restart.md).

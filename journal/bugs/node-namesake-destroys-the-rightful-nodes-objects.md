@@ -1,8 +1,8 @@
 # A second node with the same name can still destroy the rightful node's objects
 
-Status: open.
+Status: fixed.
 
-**How it showed.** An independent attempt to break [the last fix](node-namesake-buried-a-paused-node.md), at cbe0a83b, with the machines of `tests/cluster/test_names.py`. A seed and the rightful node form a cluster. On another machine, a neighbour and a node with the rightful one's name then join.
+**How it showed.** An independent attempt to break [the last fix](node-namesake-buried-a-paused-node.md), at cbe0a83b, with the machines of `tests/cluster/membership/test_names.py`. A seed and the rightful node form a cluster. On another machine, a neighbour and a node with the rightful one's name then join.
 
 | Set-up | Runs | Result |
 |---|---|---|
@@ -12,10 +12,10 @@ Status: open.
 
 The controls lost nothing.
 
-**Cause.** Probably that a dial from the namesake's own machine passes for proof of the name. The fix waits for an accusation, and here nobody makes one.
+**Cause.** A dial from the namesake's own machine passed for proof that the rightful node had ended, or that it had the wrong name.
 
-**Why it is open.** Each of three fixes added a condition, and each was broken. A new life should probably not end the old one's objects on its own word at all.
+**Fix.** Each of three fixes had added a condition. Those are deleted, and [no dial ends anything](../lives.md). A lock proves a restart, and only a newcomer stops.
 
-**Test.** None yet.
+**Tests.** `test_a_namesake_that_the_only_observer_reaches_ends_nothing`, `test_nor_does_one_whose_seed_is_away` and `test_a_node_with_objects_stays_when_an_older_namesake_comes_out_of_a_cut`. All failed before.
 
-**Cost.** None.
+**Cost.** After a power cut, what the earlier life's workers owned stays for `--orphan-time`, or until `plasmid remove`.

@@ -11,6 +11,6 @@ A store above `memory.high` crawled for minutes. Of four nodes that were started
 A node commits its store in steps of at most a sixty-fourth of the free memory, and gives up as soon as the rest would not fit. A lock among starting nodes was the other way, but one frozen node would hold up all, and it would not see a neighbour grow.
 A starting node claims its address as a name in the abstract socket namespace. To listen early would do that too, but peers would then wait in the backlog for as long as the commit takes, where now they are refused at once and turn elsewhere.
 
-**Test.** `tests/cluster/test_out_of_memory.py`, and `tests/cluster/test_systemd.py` for cgroups of version 2.
+**Test.** `tests/cluster/memory/test_out_of_memory.py`, and `tests/cluster/operations/test_systemd.py` for cgroups of version 2.
 
 **Cost.** One reading of the cgroup for each 64 MiB of store. Nodes that do not all fit may all refuse. Without `--store`, a node on a machine with under 128 GiB free has less than 64 GiB.

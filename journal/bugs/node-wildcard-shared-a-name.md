@@ -15,6 +15,6 @@ An independent attempt to break this tried 17 forms of the options on 12 layouts
 It also found that if a member's address lies in the subnet of a bridge that every machine has, such as `docker0`, the routes lead there. So a route over a bridge no longer rules out the machine's other networks, and the node refuses to start.
 To ask for a member that answers was rejected: a machine with several addresses could then not start before its seed. Machines [behind NAT](node-two-behind-nat-share-a-name.md) can still share a name, and then say so.
 
-**Test.** `tests/cluster/test_names.py`.
+**Test.** `tests/cluster/membership/test_names.py`.
 
 **Cost.** A machine with several addresses, and no member to go by, now needs an address or an interface in `--listen`. So does an unlisted one whose real network is on a bridge, if it has a second network. An operator can still give two nodes one address explicitly. The node then warns if `--peers` lists another of its addresses.

@@ -21,7 +21,7 @@ An owner answers from a scan of its records, which replaces the counting of swee
 - Retaining the unanswered owner's copies. Readers would then get `StoreFull` for as long, behind a dead owner's cache.
 - Waiting for the owner alone. A dead owner that had scattered its objects would keep repairs off every node that had read them. So the homes may answer in its place.
 
-**Test.** `tests/cluster/test_last_copies.py`, the `Gated` and `GatedBySilence` tests, `Repair.ACheckIs*` and `Declined.ALastCopyIsKeptByItsHolderAndNamedToSearches`.
+**Test.** `tests/cluster/durability/test_last_copies.py`, the `Gated` and `GatedBySilence` tests, `Repair.ACheckIs*` and `Declined.ALastCopyIsKeptByItsHolderAndNamedToSearches`.
 `Gated.AnOwnerThatNeverAnswersOnlyDelaysARepair` demanded the eviction, and was replaced. Four tests of the owner's answer now confirm the promotions before they expect it.
 
 **Cost.** Two messages, `CheckHome` and `HomeChecked`. A lease lists its objects' homes, at 4 bytes each. Each round costs an owner one scan of its records, and another each tick while the asker has last copies.

@@ -8,7 +8,7 @@ Another worker adopted it, and was given a ref. At the next shortage of room the
 **Cause.** The worker hashed the bytes in memory. But the new object shares the first one's range in the spill file too, and leaves memory without being written again.
 [A drain had the same bug](owners-unchecked-bytes-on-disk.md).
 
-**Fix.** An adoption is a request that can wait (`core/adoption.cc`). If the bytes are spilled, the node checks them on disk before it answers. If they are damaged or cannot be read, it gives them up, and writes them anew when it next needs their room.
+**Fix.** An adoption is a request that can wait (`core/writing/adoption.cc`). If the bytes are spilled, the node checks them on disk before it answers. If they are damaged or cannot be read, it gives them up, and writes them anew when it next needs their room.
 If another reader has meanwhile found the pages in memory damaged, the worker gets the object again.
 
 **Test.** `test_an_adopted_object_does_not_rest_on_bad_bytes_on_disk` and `test_an_adoption_that_is_given_up_at_a_hung_disk_leaves_nothing`.

@@ -10,6 +10,7 @@ Reproducer: none; an independent review of the heap's budget found it.
 A node could instead make the kernel give them up, by filling its cgroup with pages that it has marked `MADV_FREE`. In a trial, 128 MiB of those freed 14 of 25 MiB of inodes in 0.26 s, and 900 MiB more freed nothing further.
 That would stall the node, hold the cgroup at its limit and evict its jobs' page cache, so it was not built.
 Now that [the node is the OOM killer's last choice](../oom-killer.md), subtracting all kernel memory would kill a job instead, where a put now only fails. So that was not built either.
+Two other sources of the figure were looked at. `memory.kmem.slabinfo` was empty. The whole machine's unreclaimable kernel memory bounds the cgroup's, but it was over 400 MiB, against the trial's 25 MiB of inodes.
 
 **Test.** `CgroupTwo.CachedInodesDoNotCountButThoseOfTmpfsDo`, on imitations of the files. `test_cached_inodes_leave_the_heap_its_room` is expected to fail under version 1, and has passed under version 2 on Linux 6.1.
 

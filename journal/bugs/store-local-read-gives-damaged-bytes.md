@@ -10,7 +10,7 @@ Reproducer: `store_local_read_gives_damaged_bytes`
 8 MiB, between which an event loop gets its thread back, and it takes the pages of a large object out of the worker's resident memory again. The node hashes a dataset for each open, and compares its small
 files with the image. Opens that come together share a check. The checkers of the simulator, the fault test and the promise check now excuse only a bit that flips after the read began.
 
-**Test.** `tests/cluster/test_local_damage.py`.
+**Test.** `tests/cluster/failures/test_local_damage.py`.
 
 **Cost.** Speed: each read hashes all its bytes, also those that have just arrived, and a get sends two more messages to its node. A local get is no longer of constant time. `verify=False` has the old
 cost. Protocol: `OpenDataset` has a new field.

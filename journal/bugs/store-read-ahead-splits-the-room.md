@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** When a line of `Admission` has seen no progress for 250 ms and pins may be in the way, streams give back what they have read ahead. The node drops its own pins, and sends `Recall` to the workers. A worker keeps the views that it has not yielded under its connection's lock, so whichever thread reads the socket releases them, and names them in a `Return`. The stream then reads nothing ahead until its caller asks again. It stays open on the node throughout, so no timeout starts anew.
 
-**Test.** `test_a_put_succeeds_in_the_loop_of_a_stream_of_cached_objects`, and `tests/cluster/test_read_ahead.py`.
+**Test.** `test_a_put_succeeds_in_the_loop_of_a_stream_of_cached_objects`, and `tests/cluster/memory/test_read_ahead.py`.
 
 **Cost.** Two new messages, and a stream now lasts until its `Cancel`. Each such call in the loop waits for 250 ms first. Objects that were given back may be evicted and fetched again, or fail if they are freed or lost meanwhile. The worker takes a lock for each object that it yields.
 

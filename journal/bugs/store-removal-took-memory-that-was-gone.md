@@ -10,7 +10,7 @@ In one, 1,000 workers connected while a dataset of 20,000 files was being remove
 **Fix.** The look counts what is owed to other datasets, and comes after the search for open files, which can be long. From the look until the room is back, no call may borrow that slack.
 A request for 8 MiB of heap or more now always gets a new reading, since one from just before the look would still offer the slack.
 
-**Test.** `tests/cluster/test_owed_memory.py`. Without the fix the node is killed in both cases.
+**Test.** `tests/cluster/memory/test_owed_memory.py`. Without the fix the node is killed in both cases.
 
 **Cost.** On a node whose heap is full, a large call can raise `StoreFull` during a removal. A removal that waits for memory searches for open files at each beat.
 Smaller requests can still take up to 8 MiB by an older reading. That is within the margin of 4 MiB and `--inflight`, unless `--inflight` is smaller than 4 MiB or in full use.

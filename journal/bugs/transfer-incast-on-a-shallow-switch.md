@@ -8,8 +8,8 @@ Reproducer: `transfer_incast_on_a_shallow_switch_kills_healthy_owners`
 **Cause.** A capture showed that the port dropped 13% of the payload's packets, but 46% of the small ones and 61% of the answers to dials. The reader had granted up to 6 MB, against a buffer of 144 KB, since overdue grants leave their window. Each sender starts with a burst, so TCP did not slow them down. The reader also pinged all 80 owners in the same instant, so their pongs met the full buffer together, as did the retransmissions. A connection broke after three losses in a row, and its replacements fared no better.
 
 **Fix.** Three changes.
-The receiver has a congestion window (`src/transfer/congestion_window.h`). Late pongs from several peers halve it, down to one block, and prompt ones let it grow.
-The pings and polls of one tick are spread over half a tick (`src/transfer/stagger.h`).
+The receiver has a congestion window (`src/transfer/flow/congestion_window.h`). Late pongs from several peers halve it, down to one block, and prompt ones let it grow.
+The pings and polls of one tick are spread over half a tick (`src/transfer/liveness/stagger.h`).
 And every connection, not only a probe link, retransmits at even intervals while it has little to send.
 
 | One gather from 80 nodes | Packets dropped | Connections broken | Time |

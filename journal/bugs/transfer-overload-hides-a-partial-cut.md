@@ -12,7 +12,7 @@ The party gets one of the two rationed pings of a tick after half a timeout at t
 **Fix, in part.** The link to a party that is presumed alive gets TCP keepalives after 4 ticks, which wake neither process. One that goes unanswered ends the presumption. All eight gets now end within `0.88 T`.
 
 **Why it is open.** The kernel counts whole seconds, so with `T` under 5 s the keepalive is too late. The other three cases need a ping, and those pings are what gave false errors under overload.
-A starved node also [gives a frozen party up to four times as long](../failure-detector.md#revisited-a-starved-node-discounts-its-ticks), since a starved peer looks the same. In all these, 2b comes first.
+A starved node also [gives a frozen party up to four times as long](../failure-detector.md#revisited-a-starved-node-discounts-its-ticks), since a starved peer looks the same. All nodes give as long to one that has said that it cannot keep up. In all these, 2b comes first.
 
 **Test.** `test_an_overloaded_node_notices_a_partial_cut_in_time`, and the same with a short timeout, which is expected to fail.
 

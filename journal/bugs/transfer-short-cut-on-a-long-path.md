@@ -21,3 +21,5 @@ The profile `slow`, with cuts as its only fault, then had no violation in 174 cu
 
 **Review.** An independent review found that [a handshake also gave time with no cut at all](transfer-redial-renewed-a-frozen-owner.md), and fixed that. After three cuts, two far nodes kept two connections, sent three packets or fewer each in six idle timeouts, and closed both connections when one node was killed. A lack of descriptors was checked only by reading: a spare counts as idle, so it gives way.
 An independent tester later found two cuts of a first dial that still gave the error: [to a node that has just started](transfer-first-answer-of-a-new-node-gave-no-time.md), and [one that loses the first answer](transfer-short-cut-loses-the-first-answer.md). Both are fixed, and so is [the same for a push](pushes-short-cut-on-a-long-path.md).
+
+**Since then** the spare, its tests and the longer TCP timeout [have been removed](../failure-detector.md). The time that a slow handshake earns is enough for this case.

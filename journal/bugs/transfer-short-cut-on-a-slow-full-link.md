@@ -17,3 +17,5 @@ The third is left. The node's own pong did come after 7 ticks, but so it does wh
 **Test.** `FirstDial.AProbeLinkThatIsDialedIntoTheQueueAfterACutHasTimeForItsPing` and `FirstDial.SlowProbeLinksGiveLessThanATimeoutFromTheirHellos`. For what is left, `test_a_short_cut_on_a_slow_and_full_link_gives_no_error`, which is expected to fail. It needs root and the whole profile, so the suite does not run it. The seed fixes the faults but not the timing, so a pass proves no fix.
 
 **Cost.** After a slow `Hello` an error can come two ticks later, which is still in time. If a cut has also broken the probe link, a frozen owner's can be late, as [behind a cut dial](transfer-frozen-owner-behind-a-cut-dial.md).
+
+**Since then** the spare [has been removed](../failure-detector.md). The 538 cuts were not repeated without it.

@@ -26,6 +26,8 @@ With the owner's node slowed to 200 KB/s in 11 broadcasts, the same 2 failed bef
 A cut of `T/2` leaves 0.8 s for two turns of pongs, one before it and one after. That needs 120 KB/s with nothing else sent and no time to reconnect, and the simulator slows links to 102. So no change that keeps these pongs passes every seed.
 A neighbour's word is no substitute, since a reader that is cut off from the owner alone must hear of it within `T`. Nor is just any byte from the source, which may have waited in its queue since before it froze.
 
-**Test.** `test_a_broadcast_from_a_very_slow_source_gives_no_error`, which is expected to fail.
+**A fifth attempt** lets a node [say in the view that it cannot keep up](../failure-detector.md). That cut the false errors from a lack of CPU from 8 to 2 in 10,000 `busy` seeds. With a link of 141 or 153 KiB/s, all 999 gets still fail.
+
+**Test.** `test_a_broadcast_from_a_very_slow_source_gives_no_error` runs the experiment `slow-source`, since the seeds above no longer have 1,000 nodes. It is expected to fail, and is too long to run with the suite.
 
 **Cost.** None.

@@ -3,8 +3,53 @@
 [Performance](../../docs/performance.md) shows one commit. This page has the runs that prepared those figures, and the figures of earlier commits that the documents once showed.
 Unless it says otherwise, each series ran on a fresh virtual machine with 32 AMD EPYC cores.
 
+## Version 2.0 against its goals, at c067aef4
+**Four goals are met, and the others missed.** Only a put of 3 GB is slower than at e183981d, by less than the runs' spread. But `rack` takes 1.56 CPU s for each GB where it took 1.16. [`bench/results`](../../bench/results) has every run.
+A figure is the median of three runs with a new seed, and the worst is in brackets. Rows marked \* have two runs, since time ran out. Later commits changed the failure detector and fixed bugs, and were not measured.
+
+| Time over the wire limit, unless stated | Goal | Measured | Verdict |
+|---|--:|--:|---|
+| `dense` cold | 1.2 | 1.21 (1.26) | Missed |
+| `dense` warm | 1.35 | 1.19 (1.21) | **Met** |
+| `rack` cold | 1.06 | 1.10 (1.11) | Missed |
+| `rack` warm | 1.15 | 1.21 (1.27) | Missed |
+| `wide`\* | 1.12 | 1.20 (1.21) | Missed |
+| `wide` in 15 racks\* | 1.2 | 1.26 (1.28) | Missed |
+| `swarm`\* | 1.3 | 1.63 (1.69) | Missed |
+| `rack`, encrypted | 1.15 | 1.87 (2.13) | Missed |
+| `crumbs`\*, over bare TCP | 1.7 | about 3.5 (3.7) | Missed |
+| `cohort`, over e183981d | 0.6 | 0.93 (0.95) | Missed |
+| 3 GB at 25 Gbit/s, and 5 for a connection | 1.15 | 1.07 (1.21) | **Met**, but not by the worst run |
+| 3 GB to three nodes at 100 Gbit/s | 1.4 | 2.27 (2.43) | Missed |
+| An uncapped pair, as a share of six bare streams | 0.8 | 0.63 (0.58) | Missed |
+| The same, encrypted | 0.8 | 0.56 (0.55) | Missed |
+| CPU for 32 gets of a resident index, over that for one | 3 | 0.80 (1.00) | **Met** |
+| Sealing 3 GB, over a put | 2 | 1.00 (1.07) | **Met** |
+| Remote `get_many` of 1 KB, rate over e183981d | 5 | 1.59 (1.49) | Missed |
+| The same of 1 to 200 KB | 2 | 1.81 (1.73) | Missed |
+| `scatter` of 1 to 200 KB, likewise | 3 | 1.60 (1.54) | Missed |
+| Single local gets, likewise | 3 | 2.92 (2.63) | Missed |
+
+The floors are throwaway programs. Six bare streams that hash each block took turns with these runs: 22.1, 14.8 and 18.8 GB/s, and 7.95, 8.75 and 8.44 with the same OpenSSL 3.0.
+The floor under `crumbs`, 2.85 s, is from an earlier day and another machine. [Fast links](../fast-links.md) and [small objects](../small-objects.md) say what bounds the misses.
+
+The first version's host was busier: its three rounds met 130, 94 and 84 s of CPU steal time, mostly in `wide`. Ray's slowest run of `dense` met 219 s.
+
+### Tuning UCX, Mooncake and Valkey
+**Our first script made UCX look slower than Plasmid.** It used threads, the default segment size and the machine's default congestion control, BBR. These are single runs on 32 cores.
+
+| Peer | Setting | Result |
+|---|---|---|
+| UCX, Gbit/s | 6, 8 and 14 threads, as in the first script | 32, 39, 57 |
+| | 6, 8 and 14 pairs of processes, segments of 256 KiB, Reno | 117, 159, **236** |
+| Mooncake, Gbit/s | 4, 8 and 16 threads and connections | 77, 101, **126** |
+| Valkey, thousands a second in `MSET`, `MGET` and `GET` | **One I/O thread** | 1,245, 1,445, 57 |
+| | Four | 1,042, 1,540, 56 |
+
+On ten cores, the segments alone took five pairs of UCX from 46 to 204 Gbit/s. Larger slices gained Mooncake nothing. Both were still gaining with more cores.
+
 ## The published runs, at e5dea2e
-[`bench/results`](../../bench/results) has them. The machine's memory was touched once beforehand, since a new virtual machine's first runs had been slow. Each round ran as two commands, with
+These were version 1.0's figures, and `bench/results` at e183981d has them. The machine's memory was touched once beforehand, since a new virtual machine's first runs had been slow. Each round ran as two commands, with
 the cases up to `mpi-10g` in the first. CPU steal time, summed over the cores, was 19 and 46 s in the first round, 50 and 67 s in the second, and 240 and 56 s in the third. The third round has most of the worst runs.
 
 ## c6586bb against e5dea2e

@@ -130,3 +130,5 @@ Those five ran again by themselves, and the table has their new results.
 At 1600abb the tool counted 60 of 61 as caught. *Failed disk fails its reader at once* failed only two seeds of the three that it asks for, 1453 and 3299. With an ambush for it, it fails three of the first 1,100: seeds 723, 861 and 1027.
 
 The simulator had also accepted `ObjectLost` for any object whose copies a free had taken. Without that allowance, and with a new ambush, *holder forgets a free* fails seeds 473, 750 and 821.
+
+The runs for version 2.0 are among [its long runs](soak-2.0.md#planted-bugs).

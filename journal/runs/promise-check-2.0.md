@@ -1,6 +1,10 @@
 # The promise check for version 2.0
 
-**The latest full pass, at cbe0a83b with seed 5601, ended with `FAIL`.** Its 32 profiles, 1,222 faults and 1,475,373 calls showed no wrong byte, loss or crash, and one violation. In `scarce`, a thawed home lacked its copy while three others remained. That is not traced.
+**[On the final code](#the-final-code), ca67822e, two of three seeds ended with `FAIL`, and the third with `NOISY`.** The machine was starved, and one seed was not finished. None showed a wrong byte, lost data or a crash. [Of four passes just before](#the-closing-passes), one passed.
+
+**[The last passes](#the-last-passes) before those ended with `FAIL`.** They found a leak, false errors in short cuts, and a late free of a dataset, but no wrong byte, loss or crash. **Tests of two nodes with one name did lose data.**
+
+**The full pass at cbe0a83b with seed 5601 ended with `FAIL`.** Its 32 profiles, 1,222 faults and 1,475,373 calls showed no wrong byte, loss or crash, and one violation. In `scarce`, a thawed home lacked its copy while three others remained. That is not traced.
 
 **[The runs after paging, bookings and datasets as jobs' objects](#after-the-redesigns) ended with `FAIL`.** They found an empty `locations`, a failed put that left its dataset, two long drains, an evicted home, and two false `ObjectLost`. None showed a wrong byte, lost data or a crash.
 
@@ -13,6 +17,137 @@ There were no wrong bytes, lost data, false errors or crashes. The machine was s
 A review of the changed tests and a run of the earlier reproducers found two regressions, both in datasets and both fixed.
 
 An independent review ran [the check](../../docs/testing.md#the-promise-check). The timeout `T` is 2 s, and 3.5 s in `slow`. Before the last pass only `secure` encrypted, though that is now the default between machines.
+
+## The closing passes
+An independent review ran all 32 profiles, 4 at a time on 7 cores, while the rest of the machine had a load of 50 to 120. It changed no rule.
+
+| Commit | Seed | Faults | Calls | Result | Violations | Noisy |
+|---|---|--:|--:|---|---|--:|
+| cbbe4d64 | 5901 | 1,280 | 1,403,081 | `FAIL` | 378 in `calm`, 145 in `flapping` and 87 in `partitions`; 4 `dataset_gone` in `datasets`; 1 `owner_died_cause` in `swarm` | 1 |
+| 231d8b15 | 5902 | 1,264 | 1,371,750 | `NOISY` | | 2 |
+| 7b29aba4 | 5903 | 1,275 | 1,214,916 | `FAIL` | 2 `copies_in_time` in `calm`; 1 `owner_died_cause` in `slow` | 15 |
+| 7b29aba4 | 5904 | 1,239 | 1,446,983 | `PASS` | | |
+
+| Run | What was seen | Cause |
+|---|---|---|
+| 5901, the 610 | In each of the three runs one node stood still, for 7.3, 4.2 and 4.0 s, without waiting for a core. Each stop began within about 20 ms of a `create` of 3 to 4 MB. The 3 late errors in `partitions` came in a second stop of 0.9 s | Probably [`MADV_COLLAPSE` on the event loop](../bugs/store-new-pages-wait-for-every-core.md), which is open. There is no stack of these stops. During 5902, stacks showed nodes in that call for over 3 s, some perhaps as they started |
+| 5901, `datasets` | A freed dataset stayed listed on a holder that was cut off from its founder | [The late free](../bugs/datasets-freed-stays-listed-after-a-cut.md), fixed in 9ee11c00 |
+| 5901, `swarm` | `OwnerDied` for a worker that had been paused for `0.4 T`, during resets at the reader | Like [a short cut beside resets](../bugs/transfer-short-cut-beside-resets.md). Open |
+| 5903, `calm` | Making copies left the links idle for `1.04 T` and `1.18 T` | Starvation. Stalls covered 97% of each call, and the review's own tests of namesakes shared the cores |
+| 5903, `slow` | `OwnerDied` after the reader's second cut of `0.47 T`, which began `0.56 T` after its first had healed | Like [a short cut on a slow, full link](../bugs/transfer-short-cut-on-a-slow-full-link.md). Open |
+| 5903, `scarce`, as noisy | A bit flipped in the home's copy during a detached scatter with three copies. The scatter raised `NodeUnreachable`, "it no longer has a copy" | **The product, and no stall.** By 6a that is `ObjectCorrupt`. [Open](../bugs/jobs-damaged-home-is-called-unreachable.md) |
+
+The other noisy findings were late errors, by at most `0.3 T`, during stalls.
+
+### The final code
+These ran at ca67822e on 16 cores, up to about 30 runs at a time, because time was short. In one sample the host took 40% of those cores' time, and single profiles stalled for up to 65%. **So they say little about deadlines.**
+
+| Seed | Profiles | Faults | Calls | Result | Violations | Noisy |
+|---|---|--:|--:|---|---|--:|
+| 5905 | all 32 | 1,286 | 1,234,231 | `NOISY` | | 1 |
+| 5906 | 28, and `forks` a second time | 1,224 | 1,070,368 | `FAIL` | 46 `copies_in_time` in `secure`, `mixed` and `bulk`; 6 `no_hang` in `busy`, `secure` and `churn` | 358 |
+| 5907 | all 32 | 1,308 | 1,343,792 | `FAIL` | 1 `unreachable_cause` in `drains`; 1 `copies_made` in `heirs` | |
+
+With 5906, `calm`, `drains`, `dataset_drains` and `detached` were stopped unjudged. One process of the check judges on one core, and that held up twelve parallel runs. So 5907 and the last profiles of 5906 had processes of their own.
+
+| Run | What was seen | Cause |
+|---|---|---|
+| 5906 | Slow copies, and drains of 22 to 29 s in the four that were read. Those profiles stalled for 47% to 65% of the time. The noisy findings include false errors and one `sigterm_drains` | Probably starvation. Not traced, and not repeated on quiet cores |
+| 5907, `drains` | A scatter raised `NodeUnreachable` within 49 ms. Its node had left, and had restarted 0.14 s before the call, behind a cut that outlasted the call by `1.2 T` | Probably the check, since 3c lets a call to a node that was found down fail early. The rule stays |
+| 5907, `heirs` | `locations` named one of two holders, 14 ms after the removal of a living node | That node was probably the second holder. Not confirmed, and the rule stays |
+
+### Side checks
+- **Restarts without proof,** at 231d8b15 with seed 5951, agree with [the other run](#restarts-without-proof). `heirs` had 694 violations, and none once a next life no longer counted as a job's end.
+  `crashes` finished, with 6 `back_to_zero`, which 2c allows until `--orphan-time`, and 2 `owner_died_cause`. The one that was read is a free that raised `OwnerDied` for an owner that had died with the unproved life. A4 calls a free after the owner's end no error, but such an owner is only silent.
+- **Namesakes,** at 7b29aba4: 24 runs of [random mistakes](namesakes-2.0.md#random-mistakes), with the namesake always in use and its worker leaving, lost nothing. The change to `test_a_node_whose_name_leads_members_to_another_stops` is as strict.
+
+## The last passes
+An independent review ran all 32 profiles, 8 at a time (16 for seed 5703), on 32 cores that other work shared. It changed no rule.
+
+| Commit | Seed | Faults | Calls | Violations |
+|---|---|--:|--:|---|
+| 63727db9 | 5701 | 1,322 | 1,470,487 | 5 `back_to_zero` in `mixed`; 1 `owner_died_cause` in `swarm`; 2 `unreachable_cause` in `detached` |
+| e09ba830 | 5702 | 1,227 | 1,469,413 | 15 `back_to_zero` in `churn`, `swarm` and `ranges`; 2 `unreachable_cause` in `detached` |
+| f44ed3a2 | 5703 | 1,313 | 1,446,458 | 13 `back_to_zero` in `scarce`, `busy` and `churn`; 2 `owner_died_cause` in `busy`; 13 `dataset_gone` in `datasets` |
+| 0f86a3c9 | 5704, its first 25 profiles | 1,079 | 1,010,478 | 1 `gone_after_free` in `choked`; 11 `dataset_gone` in `datasets`. Not traced |
+| ac720bc9 | 5801 | | | 13 `dataset_gone` |
+| ac720bc9 | 5802 | | | 1 `gone_after_free` |
+| ac720bc9 | 5803 | | | 3 `unreachable_cause` |
+
+The logs of 5801 to 5803 are lost, so only their verdicts are known: each ended with `FAIL`.
+
+- **A leak (4c).** A node that stopped cleanly early in a cut lost its last word, yet removed its [file of lives](../lives.md). So its restart proved nothing, and other nodes kept its workers' objects.
+  In a test of two nodes, SIGINT leaked. SIGKILL did not, nor did SIGINT with the file put back. All four leaking runs of 5701 and 5702 have a clean stop during a cut or resets.
+  Those of 5703 were not traced. Its two `OwnerDied`, from frees, also follow such a stop. The first guess, that a plain kill and restart leaks, was wrong in 8 of 8 tries. d8525afa keeps the file, and its test passes.
+- **False errors (2b), not traced.** Four scatters raised `NodeUnreachable`, and a get `OwnerDied`. Each met a cut of under `T/2`, beside resets or the start of a second cut. Hosts stalled for 0.1% of the time at most.
+- **A late free (10d), not traced.** A dataset was still listed on a node over `T` after its free, while the node that had put it was cut off from that one in one direction.
+
+### Two nodes with one name
+| Set-up | At 254ab395 | At f44ed3a2 |
+|---|---|---|
+| A rightful node with objects, in its first `4 T`, meets an older and empty namesake | **It exits, its job ends, and 6 of 6 objects are lost** | It stays, and nothing is lost |
+| A node with sole copies is drained or gets SIGTERM beside a namesake, with the rightful node paused or awake. Four cases and two controls | All pass | **With the rightful node paused, the drain succeeds, and then 5 of 5 sampled objects of a worker give `ObjectLost`.** The job's objects survive, and the other cases pass |
+
+Each ran once. The cases with a paused node, and the first row, were then repeated under load. At 0f86a3c9 the first row passed 4 of 4 times.
+**The drain's loss is open: it showed in 5 of 20 runs at 0f86a3c9, and in 6 of 12 at 254ab395,** so f44ed3a2 did not cause it. In the 8 that were examined, neither the seed nor the rightful node had the objects, and `locations` was empty.
+The namesake had exited in 3 of those, and in 5 it still ran. It had probably taken the sole copies.
+
+To repeat it, use the helpers of `test_namesakes.py`. Start `SEED` and `NAME`, call `put_all_kinds` and `hide_name`, and start `ONLY_OBSERVER`. Scatter 40 objects of a job and 40 of the seed's worker there, with one copy.
+Pause `NAME` until it is down, start its namesake, and after `T` drain and stop `ONLY_OBSERVER`. Thaw `NAME`, wait `3 T`, and get the objects on the seed.
+
+### Restarts without proof
+A variant of the check, whose restarts lack proof of the former life's end, ran at ac720bc9 with seed 5851. **It had 746 violations in `heirs`: 469 `job_gone` and 277 `gone_after_free`. The driver of `crashes` did not finish.**
+Those logs are lost, so both ran again at f006df52, with each node's file of lives removed before its restart. **The check was at fault in both.**
+
+- `heirs` had 256 violations of the same two rules. The check takes a node's next life for the end of its former jobs, which by 2c needs the proof. Judged without that assumption, and with no job allowed to end for a node's death alone, the same record has none.
+- The driver of `crashes` ran out of its 380 s. It spent 253 s on 200 gets in a row that raised `OwnerDied`, since an owner that is not proved dead is only silent. So that run has no verdict.
+
+### The changed tests, reviewed
+They were judged by reading.
+
+| Change | Verdict |
+|---|---|
+| 2a947b2f, leases and `OwnerGone`; 485bbd7b, the simulator's unjoined node; c067aef4, stripes; 46e35b20, `NumberMap`; d45b0e06, the memory formula | As strict, for the new behaviour |
+| 2a947b2f, a job ends at a restart | Narrower: it now needs the same socket, as 2c says |
+| 2a947b2f, `AProvedNameIsNotGivenUpOnTheWordOfACaller` | Weaker. Nothing tested that a new node keeps a proved name, which was the first loss above. f44ed3a2 adds that test |
+| 2df99768, an abrupt exit | It checks more counters, but waits up to 120 s instead of 0.5 s. No promise gives a time |
+| 6f905c8c, four tests of the spare link | They went with their mechanism. One checked that a short cut on a long path gives no error, and that commit has no replacement |
+| 9c8a22ec, the slow source | A fair replacement, but it fails and is not run |
+| d0bb63da, runs for each benchmark | Weaker: the widest cases need only two runs |
+
+The guarantees have every row from 1a to 10h of the frozen list. [Four of them read narrower](#four-guarantees-against-the-frozen-list).
+The promise check is not among the checks of 11k.
+
+### Four guarantees against the frozen list
+They were compared at cd22befb with the source, with version 1.1 (e183981d), and with the page that the list was made from (28e99c76). The product keeps none of the list's wider sentences, so no wording was restored.
+
+| Promise | The limit | In version 1.1 | Verdict |
+|---|---|---|---|
+| 3e | Of jobs that all wait for room, the youngest fails after a sixteenth of `--full-timeout` | No | **Narrower, and not among the list's intended changes.** [The journal of bookings](../bookings.md#jobs-of-many-calls) has the reason |
+| 6a | Eight full nodes in a row end the search | Yes | The list's summary left it out |
+| 6a | A job's scatter raises if its named node is lost before all copies are confirmed | Only before the second copy | Narrower for a detached object with three or more copies |
+| 6e | The search for a rack ends after 64 nodes or four refusals | Yes | The list's summary left it out |
+| 10d | The caller's node or one of four others must remember a free | Yes | The same words, but **the product broke them** until f006df52 |
+
+The caller's node forgot a free `2 T` after the recorders had confirmed it. On 10 nodes, a holder was cut off, a dataset was freed, and all but the caller and that holder restarted. After the heal, 3 of 6 callers read the dataset again.
+With a paused holder, or relays that kept the bytes of dead nodes, the holder still heard of the free, and 5 of 12 callers said `ObjectLost` instead of `ObjectFreed`.
+
+### Two rules of the fault test, at 26005587
+| Rule | Verdict |
+|---|---|
+| A detached object may be scattered from a draining node (8b) | As strict. One that is scattered to it is still caught |
+| A node that is cut off from all others may call a freed, detached object lost (2b) | Right by 7a, but too wide. Doctored records passed in which the free could not have reached the reader's copy, and in which the error was `ObjectCorrupt`. It was not merged |
+
+### The reproducers, at 254ab395
+Of 151, 127 were sound, and 5 need NFS, cgroups of version 2 or Python 3.12. Six ran at a time, at a load of about 50.
+
+| Scripts | Why not sound |
+|---|---|
+| 1 | **The product (9g).** If the disk hangs just after a large put and its free, 120 of 128 MiB stay held, and a get raises `StoreFull` though another node has the object. It failed twice, and passed with a wait of 2 s before the hang |
+| 1 | **Unexplained.** A `LocalCluster` in a cgroup of 1 GiB took over 30 s in two of three runs |
+| 1 | **Unexplained.** The gather after a rolling drain failed in its set-up, and not in a second run |
+| 2 | Their set-ups are wrong: one assumes where a second copy goes, and one removes a directory that is still being written. Equivalent scripts, read and found as strict, pass |
+| 14 | Outdated, by their messages and the earlier reviews: the deleted plugin (5), `.path` (4), where second copies go, `owned_here`, SIGTERM's wait for workers, and puts that now fit (2) |
 
 ## After the redesigns
 An independent review ran all 32 profiles, but in parts, and on four commits. **No whole pass ran on one commit.**

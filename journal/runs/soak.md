@@ -1,7 +1,7 @@
 # The long runs for version 1.0
 
 The stages of `make soak` ran once on the source of e5dea2e, and found no fault in the system. **The datasets fuzzer had only 2.3 of its 10 million inputs**, and one test failed because its own assertion was wrong.
-The [simulator's](simulator.md) seeds were a separate run. The limit on a connection's unacknowledged payload, in `src/transfer/sender.cc`, came after e5dea2e. Of these runs it has had only the core fuzzer's 41,000 saved inputs, which passed at 771f916.
+The [simulator's](simulator.md) seeds were a separate run. The limit on a connection's unacknowledged payload, in `src/transfer/flow/sender.cc`, came after e5dea2e. Of these runs it has had only the core fuzzer's 41,000 saved inputs, which passed at 771f916.
 
 The stages ran side by side on 2027-01-05, on 32 shared cores with a load average of 25 to 120. Their times say how long to allow, and are no benchmark.
 

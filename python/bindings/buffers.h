@@ -99,7 +99,6 @@ class Buffers {
   Buffers& operator=(const Buffers&) = delete;
 
   const std::vector<Bytes>& bytes() const { return bytes_; }
-  bool has_exports() const { return !held_.empty(); }
 
  private:
   nb::tuple items_;

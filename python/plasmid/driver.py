@@ -72,9 +72,14 @@ class Driver:
         threads.start(lambda: _free_dropped(store, dropped), "plasmid-handles", daemon=True)
         weakref.finalize(self, dropped.put, None).atexit = False
 
-    def put(self, value: object) -> Handle:
-        """Saves a value in the job."""
-        return self.hold(self.store.put_value(value, job=self.job))
+    # `everywhere` saved the example pipeline about 40 ms of 1.7 s. Off because it takes room on
+    # nodes that may never read the value. Turn it on for an index. See journal/tasks.md.
+    def put(self, value: object, *, everywhere: bool = False) -> Handle:
+        """Saves a value in the job. With `everywhere`, it also starts on its way to every node."""
+        handle = self.hold(self.store.put_value(value, job=self.job))
+        for node in self.store.nodes() if everywhere else ():
+            self.store.push(handle.result(), node)
+        return handle
 
     def hold(self, refs: Ref | list[Ref]) -> Handle:
         """A handle to objects that exist already. They are freed when it is dropped."""

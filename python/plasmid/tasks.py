@@ -8,7 +8,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable
-from typing import Any, TypeVar, overload
+from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 from plasmid import _native, layout, values
 from plasmid._native import Ref
@@ -16,12 +16,15 @@ from plasmid.errors import Error, NodeUnreachable
 from plasmid.jobs import Job
 from plasmid.store import Store
 
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
 __all__ = ["connection", "task"]
 
 T = TypeVar("T")
 Task = Callable[..., Any]
 
-# Results of up to this size are copied once more, so that one call can save many.
+# One call saves many results of up to this size.
 _MOST_BATCHED_BYTES = 1 << 20
 _BATCH_BYTES = 32 << 20
 _MOST_SECONDS_TO_RESTART = 30
@@ -112,7 +115,9 @@ def read_in(store: Store, value: Any, *, writable: bool = False) -> Any:
 def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
     """A generator's results are saved as they come. If one fails, none stays."""
     refs: list[Ref] = []
-    batch: list[bytes] = []
+    batch: list[list[Buffer]] = []
+    # A generator may overwrite one result's memory to make the next.
+    must_copy = type(results) not in (list, tuple)
 
     def save_batch() -> None:
         if batch:
@@ -130,7 +135,7 @@ def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
             if size > _MOST_BATCHED_BYTES:
                 refs.append(_on_node(functools.partial(Store.put_joined, parts=parts, job=job)))
             else:
-                batch.append(b"".join(parts))
+                batch.append([b"".join(parts)] if must_copy else parts)
                 batched += size
         save_batch()
     except BaseException:
@@ -140,9 +145,9 @@ def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
     return refs
 
 
-def _put_all(store: Store, buffers: list[bytes], job: Job) -> list[Ref]:
+def _put_all(store: Store, objects: list[list["Buffer"]], job: Job) -> list[Ref]:
     try:
-        return store.put_many(buffers, job=job)
+        return store._put_many_joined(objects, job)
     except Error as error:
         with contextlib.suppress(Error):
             store.free(find_in(error.results, Ref))

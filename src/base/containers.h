@@ -1,5 +1,5 @@
-// The containers that the code shares. Hash tables and lists are Boost's. NumberMap and Pool exist
-// because Boost's equivalents pause to rehash millions of entries, or never give memory back.
+// The containers that the code shares. Hash tables and lists are Boost's. Pool exists because
+// Boost's equivalent never gives memory back.
 #pragma once
 
 #include <sanitizer/asan_interface.h>
@@ -134,100 +134,6 @@ class Bitmap {
  private:
   std::uint32_t bits_ = 0;
   std::vector<std::uint64_t> words_;
-};
-
-// A table of one owner's objects, keyed by their numbers, that can hold millions.
-//
-// Numbers count up, so the table keeps a separate small hash table for each run of them. It
-// therefore grows and shrinks one run at a time and never pauses for long, and objects that were
-// made together are in cache together. Any insertion or erasure may move the values.
-template <class Value>
-class NumberMap {
- public:
-  // A full run nearly fills a Map of 30,720 slots.
-  static constexpr std::uint64_t kRunLength = 26'000;
-
-  std::size_t size() const { return size_; }
-  bool empty() const { return size_ == 0; }
-
-  Value* find(std::uint64_t number) {
-    const auto run = runs_.find(number / kRunLength);
-    return run == runs_.end() ? nullptr : find_in(run->second, number);
-  }
-  const Value* find(std::uint64_t number) const {
-    return const_cast<NumberMap*>(this)->find(number);
-  }
-
-  Value& at(std::uint64_t number) {
-    Value* value = find(number);
-    check(value != nullptr, "the table has this number");
-    return *value;
-  }
-
-  Value& operator[](std::uint64_t number) {
-    auto& run = runs_[number / kRunLength];
-    // If the previous run is full, this one will probably fill too, so it is sized once.
-    if (run.empty() && is_full((number / kRunLength) - 1)) run.reserve(kRunLength);
-    const auto [entry, is_new] = run.try_emplace(number);
-    size_ += is_new ? 1 : 0;
-    return entry->second;
-  }
-
-  // REQUIRES: it is present.
-  void erase(std::uint64_t number) {
-    const auto run = runs_.find(number / kRunLength);
-    size_ -= run->second.erase(number);
-    if (run->second.empty()) {
-      runs_.erase(run);
-    } else {
-      shrink_if_sparse(run->second);
-    }
-  }
-
-  // Calls `visit(number, value)`, which must not insert or erase.
-  template <class Visit>
-  void for_each(Visit visit) {
-    for (auto& [index, run] : runs_) {
-      for (auto& [number, value] : run) visit(number, value);
-    }
-  }
-  template <class Visit>
-  void for_each(Visit visit) const {
-    for (const auto& [index, run] : runs_) {
-      for (const auto& [number, value] : run) visit(number, value);
-    }
-  }
-
-  // The same for a step of a pass, which begins at zero. It visits whole runs, until it has seen
-  // `count` values, and gives the number at which the next step begins, if any is left.
-  template <class Visit>
-  std::optional<std::uint64_t> for_some(std::uint64_t from, std::size_t count, Visit visit) {
-    auto run = runs_.lower_bound(from / kRunLength);
-    for (std::size_t seen = 0; run != runs_.end() && seen < count; ++run) {
-      for (auto& [number, value] : run->second) visit(number, value);
-      seen += run->second.size();
-    }
-    return run == runs_.end() ? std::nullopt : std::optional(run->first * kRunLength);
-  }
-
-  // The lowest numbers, in order: at least one unless it is empty, and at most `count`.
-  std::vector<std::uint64_t> lowest(std::size_t count) const {
-    std::vector<std::uint64_t> numbers;
-    if (empty()) return numbers;
-    for (const auto& [number, value] : runs_.begin()->second) numbers.push_back(number);
-    std::ranges::sort(numbers);
-    numbers.resize(std::min(count, numbers.size()));
-    return numbers;
-  }
-
- private:
-  bool is_full(std::uint64_t index) const {
-    const auto run = runs_.find(index);
-    return run != runs_.end() && run->second.size() == kRunLength;
-  }
-
-  boost::container::flat_map<std::uint64_t, Map<std::uint64_t, Value>> runs_;
-  std::size_t size_ = 0;
 };
 
 // Memory for objects of one type that come and go by the million.

@@ -1,7 +1,7 @@
 // A table for numbers that are given out in order, so that most neighbours of a key are keys too.
 //
 // It keeps no key with a value: each block of 64 numbers has a bitmap, and its values in order. So
-// a value costs under two bytes beyond its own size, where a NumberMap adds 9 and a fifth. It is
+// a value costs under two bytes beyond its own size, where a NumberMap adds 8 to 32. It is
 // the worse choice for keys that lie far apart. Any insertion or erasure may move the values.
 #pragma once
 

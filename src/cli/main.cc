@@ -22,8 +22,8 @@
 #include <vector>
 
 #include "base/units.h"
+#include "node/memory/store_sweeper.h"
 #include "node/node.h"
-#include "node/store_sweeper.h"
 #include "os/fd.h"
 
 namespace plasmid::cli {
@@ -196,6 +196,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->type_name("HOST:PORT");
   app.add_option("--group", options.group, "A Unix group whose members may connect too")
       ->type_name("NAME");
+  app.add_flag("--last-life", options.is_last_life)->group("");
   app.add_flag("--immutable-datasets", options.immutable_datasets,
                "Not even root can change or remove datasets; needs CAP_LINUX_IMMUTABLE");
   app.add_flag("--keep-oom-scores", options.keep_oom_scores,

@@ -5,7 +5,7 @@
 #include <cerrno>
 #include <cstdlib>
 
-#include "node/counted_heap.h"
+#include "node/memory/counted_heap.h"
 
 #ifndef __has_feature
 #define __has_feature(name) 0
@@ -24,7 +24,9 @@ std::size_t size_with_header(void* block) {
 }
 
 void* counted(void* block) {
-  CountedHeap::count(&HeapTally::allocated, size_with_header(block));
+  const std::size_t size = size_with_header(block);
+  CountedHeap::count(&HeapTally::allocated, size);
+  CountedHeap::note_end_of_block(reinterpret_cast<std::uintptr_t>(block) + size);
   return block;
 }
 

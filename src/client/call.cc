@@ -144,6 +144,14 @@ bool Call::is_settled() const {
   return result_.has_value();
 }
 
+bool Call::is_rejected_for_now() const {
+  if (session_.is_inherited()) return false;
+  const std::lock_guard lock(session_.mutex_);
+  if (!result_ || !*result_) return false;
+  const auto rejected = (*result_)->message().as<wire::Rejected>();
+  return rejected && rejected->is_passing != 0;
+}
+
 bool Call::is_held_back() const {
   if (session_.is_inherited()) return false;
   const std::lock_guard lock(session_.mutex_);

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "client/client_state.h"
-#include "client/new_objects.h"
+#include "client/writing/new_objects.h"
 
 namespace plasmid {
 namespace {

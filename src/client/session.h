@@ -254,6 +254,7 @@ class Call {
 
   wire::Tag tag() const { return tag_; }
   bool is_settled() const;
+  bool is_rejected_for_now() const;  // See wire::Rejected::is_passing.
   bool is_held_back() const;
 
   // The reply is valid until the call sends again or is destroyed. If the deadline passes first,
@@ -271,10 +272,7 @@ class Call {
   // For a reply of one kind that has no items.
   template <class M>
   Result<M> wait_for(Deadline& deadline) {
-    const Result<wire::Message> message = wait(deadline);
-    if (!message) return fail(message.error());
-    if (const auto reply = message->as<M>()) return static_cast<const M&>(*reply);
-    return misfit();
+    return wait_for_whole<M>(deadline).map([](const M& reply) { return reply; });
   }
 
   // The same, with its items.

@@ -1,11 +1,12 @@
 #include "core/core.h"
 
+#include <algorithm>
 #include <functional>
 #include <utility>
 
 #include "base/check.h"
 #include "core/jobs/jobs.h"
-#include "core/owner_request.h"
+#include "core/owners/owner_request.h"
 #include "core/store_full.h"
 #include "wire/dataset_messages.h"
 
@@ -116,16 +117,24 @@ void Core::note_incarnation(PeerId peer, const wire::Message& message) {
 }
 
 bool Core::forward_to_owner(PeerId link, const wire::Message& message) {
+  const auto has_ended = [this](OwnerId id) {
+    const std::uint64_t first = context_.settings.incarnation;
+    return static_cast<std::uint64_t>(id) - first < next_owner_ - first ||
+           membership().view().has_ended(context_.settings.self, id);
+  };
   const auto find_or_deny = [&](OwnerId id) {
     Worker* worker = find_stable(workers_, id);
     OwnerPort* owner = worker == nullptr ? nullptr : worker->owner();
-    const std::uint64_t first = context_.settings.incarnation;
-    const bool ran_here = static_cast<std::uint64_t>(id) - first < next_owner_ - first;
-    if (owner == nullptr) transfer_.peers().send(link, wire::OwnerGone{id, ran_here ? 1U : 0U});
+    if (owner == nullptr)
+      transfer_.peers().send(link, wire::OwnerGone{id, has_ended(id) ? 1U : 0U});
     return owner;
   };
   if (const auto ping = message.as<wire::OwnerPing>()) {
-    if (OwnerPort* owner = find_or_deny(ping->owner)) owner->on_ping(link, ping->sent);
+    if (OwnerPort* owner = find_or_deny(ping->owner)) {
+      owner->on_ping(link, ping->sent);
+    } else if (link != kSelf && !has_ended(ping->owner)) {
+      transfer_.peers().send(link, wire::OwnerSilent{.sent = ping->sent, .owner = ping->owner});
+    }
     return true;
   }
   return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
@@ -150,12 +159,21 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   if (const auto cancel = message.as<wire::Cancel>(); cancel && layer_) {
     layer_->on_cancel(worker, cancel->tag);
   }
-  if (!workers_.at(worker)->on_message(message)) return false;
+  Worker& sender = *workers_.at(worker);
+  if (!sender.on_message(message)) return false;
+  using Making = wire::Kinds<wire::Put, wire::Seal, wire::Scatter, wire::Adopt, wire::MakeJob>;
+  if (Making::include(message)) sender.note_making();
   if (message.kind == wire::Close::kKind) jobs_->on_worker_ended(worker);
   // Nothing holds back an owner's drops for its own node, so one round could gather megabytes of
   // them from each worker.
   if (message.kind == wire::Drop::kKind && !is_built_in(worker)) deliver_to_self();
   return true;
+}
+
+bool Core::is_in_use() const {
+  return std::ranges::any_of(workers_, [this](const auto& entry) {
+    return entry.second->has_made_any() && entry.second->owner() && !is_built_in(entry.first);
+  });
 }
 
 void Core::set_roster(const std::vector<Address>& roster, bool has_unknown_peers) {
@@ -211,6 +229,7 @@ std::optional<Error> Core::objection_to_worker() {
 }
 
 OwnerId Core::add_worker(int process) {
+  while (workers_.contains(OwnerId{next_owner_})) ++next_owner_;  // A made-up share may have it.
   const OwnerId id{next_owner_++};
   workers_.emplace(id, std::make_unique<Worker>(tools_, id, process, answered_));
   return id;

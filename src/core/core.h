@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "core/stream.h"
+#include "core/reading/stream.h"
 #include "core/worker.h"
 #include "owner/directory.h"
 #include "transfer/transfer.h"
@@ -156,6 +156,8 @@ class Core {
   const Transfer& transfer() const { return transfer_; }
   const StableMap<OwnerId, Worker>& workers() const { return workers_; }
   std::vector<std::pair<std::string_view, std::uint64_t>> stats() const;
+  // A living worker here has made an object or a job, which might end with this node.
+  bool is_in_use() const;
 
  private:
   bool forward_to_owner(PeerId link, const wire::Message& message);

@@ -32,7 +32,8 @@ class Pace final : private Deferred {
   void begin_round();
   bool has_work() const { return !next_round_.empty(); }
 
-  std::uint64_t open_reads = 0;  // Of all gathers.
+  std::uint64_t open_reads = 0;      // Of all gathers.
+  std::uint64_t roomless_reads = 0;  // Of those that have yet to be given their room.
 
  private:
   void flush() override;

@@ -14,7 +14,7 @@ Request::Request(Worker& worker, wire::Tag tag)
       tag_(tag) {}
 
 void Request::reject(const Error& error) {
-  wire::append(outbox(), wire::Rejected{tag_, static_cast<std::uint64_t>(error.code)},
+  wire::append(outbox(), wire::Rejected{tag_, static_cast<std::uint32_t>(error.code)},
                error.message);
   mark_answered();
 }

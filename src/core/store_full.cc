@@ -7,7 +7,7 @@
 #include <map>
 
 #include "core/core.h"
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 
 namespace plasmid {
 namespace {

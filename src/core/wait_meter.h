@@ -4,7 +4,7 @@
 // others ask their requests what they wait for. Time counts for the reason that was last seen.
 #pragma once
 
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 #include "transfer/wait_reason.h"
 
 namespace plasmid {

@@ -2,17 +2,18 @@
 
 #include <algorithm>
 
-#include "core/adoption.h"
-#include "core/drafts.h"
-#include "core/gather.h"
 #include "core/jobs/jobs.h"
 #include "core/long_calls.h"
-#include "core/owner_request.h"
-#include "core/push_request.h"
-#include "core/range_read.h"
-#include "core/scatter.h"
+#include "core/owners/owner_request.h"
+#include "core/reading/gather.h"
+#include "core/reading/range_read.h"
+#include "core/reading/spilled_read.h"
+#include "core/reading/stream.h"
 #include "core/store_full.h"
-#include "core/stream.h"
+#include "core/writing/adoption.h"
+#include "core/writing/drafts.h"
+#include "core/writing/push_request.h"
+#include "core/writing/scatter.h"
 
 namespace plasmid {
 namespace {
@@ -37,20 +38,28 @@ bool Worker::on_message(const wire::Message& message) {
   return on_request(message);
 }
 
+// As docs/memory.md has them.
+constexpr std::uint64_t kHeapForObject = 170;
+constexpr std::uint64_t kHeapForView = 110;
+
 // Only new work is refused. A free, a seal or a repair gives memory back, or saves what is here.
 bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes) {
   using Refusable = wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get,
                                 wire::GetRange, wire::Stream, wire::Push, wire::Adopt>;
-  if (!Refusable::include(request) || tools_.heap.take(bytes, HeapBudget::Use::kCalls)) return true;
-  refuse_for_heap(tag);
-  return false;
-}
-
-void Worker::refuse_for_heap(wire::Tag tag) {
+  if (!Refusable::include(request)) return true;
+  // Two gathers must not each hold the heap that the other needs for its objects and their views.
+  const std::uint64_t rivals =
+      wire::Kinds<wire::Get>::include(request) ? tools_.pace.roomless_reads : 0;
+  const std::uint64_t to_leave =
+      std::min(rivals, request.body.size() / sizeof(Ref)) * (kHeapForObject + kHeapForView);
+  if (tools_.heap.take(bytes + to_leave, HeapBudget::Use::kCalls)) return true;
   ++tools_.context.errors.refusals_for_room;
   const Error error = no_heap(tools_);
-  wire::append(outbox(), wire::Rejected{tag, static_cast<std::uint64_t>(error.code)},
+  const bool is_passing = bytes + (tools_.store.objects() * kHeapForObject) < tools_.heap.limit();
+  wire::append(outbox(),
+               wire::Rejected{tag, static_cast<std::uint32_t>(error.code), is_passing ? 1U : 0U},
                error.message);
+  return false;
 }
 
 template <class Kind, class... Arguments>
@@ -93,8 +102,11 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::In<wire::Verify>& verify) {
             return start<Verify>(verify.tag, verify.items);
           },
-          [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get); },
+          [&](const wire::In<wire::Get>& get) {
+            return show_at_once(get) || start<Gather>(get.tag, get);
+          },
           [&](const wire::In<wire::GetRange>& get) { return on_get_range(get); },
+          [&](const wire::ReadSpilled& read) { return start<SpilledRead>(read.tag, read); },
           [&](const wire::Check& check) {
             const Pin* viewed = views_.find(check.offset);
             return viewed != nullptr && start<Check>(check.tag, check, *viewed);
@@ -205,6 +217,20 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
   return true;
 }
 
+// A lone object that is here needs no Gather, unless its pin could be in the way of a call that
+// waits for room.
+bool Worker::show_at_once(const wire::In<wire::Get>& get) {
+  if (get.items.size() != 1 || get.will_adopt != 0 || requests_.contains(get.tag)) return false;
+  const Copy* copy = tools_.store.find(get.items.front().id);
+  if (copy == nullptr || !copy->is_visible() || !copy->is_in_memory()) return false;
+  if (!tools_.admission.idle() || !Views::Booking(views_).raise_to(1, tools_.heap)) return false;
+  ReadTarget target{get.items.front(), tools_.store.pin(copy->id)};
+  if (!Read::shows_at_once(tools_, target)) return false;
+  const std::array outcomes{wire::Outcome{views_.add(std::move(target.copy))}};
+  wire::append(outbox(), wire::Got{get.tag}, outcomes);
+  return true;
+}
+
 bool Worker::on_scatter(const wire::In<wire::Scatter>& scatter) {
   auto* earlier = find_request<Scatter>(scatter.tag);
   if (earlier != nullptr) earlier->attempt(scatter);
@@ -279,6 +305,7 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   for (std::size_t i = 0; i < copies.size(); ++i) {
     if (tools_.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
       tools_.store.make_primary(copies[i]);
+      copies[i]->set_at_home(true);
       transfer.leases().publish(copies[i], self, self);
       open_puts_.on_stored(copies[i]->id);
     } else {

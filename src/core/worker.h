@@ -11,18 +11,18 @@
 #include <vector>
 
 #include "base/containers.h"
-#include "core/call_booking.h"
-#include "core/checks.h"
-#include "core/gather_replies.h"
-#include "core/guards.h"
-#include "core/open_puts.h"
-#include "core/owner_port.h"
-#include "core/owner_request.h"
+#include "core/owners/guards.h"
+#include "core/owners/owner_port.h"
+#include "core/owners/owner_request.h"
+#include "core/reading/checks.h"
+#include "core/reading/gather_replies.h"
+#include "core/reading/views.h"
 #include "core/request.h"
-#include "core/views.h"
+#include "core/writing/call_booking.h"
+#include "core/writing/open_puts.h"
 #include "owner/directory.h"
 #include "store/store.h"
-#include "transfer/sum_lists.h"
+#include "transfer/fetching/sum_lists.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -125,6 +125,9 @@ class Worker {
   // lives.
   void end_owner();
 
+  void note_making() { has_made_any_ = true; }
+  bool has_made_any() const { return has_made_any_; }
+
   OpenPuts& open_puts() { return open_puts_; }
   OwnerId id() const { return id_; }
   int process() const { return process_; }
@@ -161,6 +164,7 @@ class Worker {
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);
   bool on_put(const wire::In<wire::Put>& put);
+  bool show_at_once(const wire::In<wire::Get>& get);
   bool on_scatter(const wire::In<wire::Scatter>& scatter);
   bool on_renew(const wire::Renew& renew);
   bool on_seal(const wire::In<wire::Seal>& seal);
@@ -168,7 +172,6 @@ class Worker {
   bool on_get_range(const wire::In<wire::GetRange>& get);
   bool on_locate(const wire::In<wire::Locate>& locate);
   bool on_adopt(const wire::Adopt& adopt);
-  void refuse_for_heap(wire::Tag tag);
   bool on_free(const wire::In<wire::Free>& free);
   bool on_next(wire::Tag tag, bool only_failures);
   void on_cancel(wire::Tag tag);
@@ -183,6 +186,7 @@ class Worker {
   OpenPuts open_puts_;
   wire::Message handling_{};
   bool has_streamed_views_ = false;
+  bool has_made_any_ = false;
   std::map<std::uint32_t, std::uint64_t> backlogs_;
   Views views_{*this, tools_.pace, tools_.admission};
   GatherReplies gather_replies_{*this};

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "core/store_full.h"
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 
 namespace plasmid::datasets {
 namespace {

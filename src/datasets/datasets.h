@@ -68,7 +68,6 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   void beat();
   void visit(const Key& key);
   void visit_slice();
-  void schedule_all_datasets();
   void advance(const Key& key);
 
   Site site_;

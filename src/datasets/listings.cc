@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 
 namespace plasmid::datasets {
 namespace {

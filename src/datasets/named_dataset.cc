@@ -1,6 +1,6 @@
 #include "datasets/named_dataset.h"
 
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 
 namespace plasmid::datasets {
 
@@ -60,7 +60,8 @@ void NamedDataset::drop_if_unfit() {
     refuse_all(failure_here(ErrorCode::kStoreFull, Cause::kNoRoom));
     drop_failed_image();
   }
-  if (is_damaged()) drop_image();
+  const bool was_never_sealed = image_ && !source_ && put() == nullptr;
+  if (is_damaged() || was_never_sealed) drop_image();
   if (is_in(Stage::kFetching)) image_->end_arrival_if_over();
 }
 

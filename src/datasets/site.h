@@ -76,8 +76,6 @@ class Site {
   }
   // How long a silence must last to be called a failure. The rest of --timeout is for noticing it.
   Beats patience() const { return settings().timeout * 7 / 10 / beat_length(); }
-  // The latest that a call may wait for a new connection, and still fail within --timeout.
-  Duration longest_patience() const { return settings().timeout * 9 / 10; }
 
   Serial next_serial() { return ++serial_; }
 
@@ -112,7 +110,7 @@ class Site {
 
   void reject(OwnerId worker, wire::Tag tag, const Error& error) {
     if (error.code == ErrorCode::kStoreFull) ++refusals_for_room_;
-    reply(worker, wire::Rejected{tag, static_cast<std::uint64_t>(error.code)}, error.message);
+    reply(worker, wire::Rejected{tag, static_cast<std::uint32_t>(error.code)}, error.message);
   }
   std::uint64_t refusals_for_room() const { return refusals_for_room_; }
 

@@ -10,20 +10,13 @@ namespace {
 constexpr Ticks kBehindFor = kTicksPerTimeout;
 constexpr Ticks kCatchUp = 2;
 constexpr Ticks kStarvedFor = 8;
+constexpr int kTimeoutsSlow = 3;
 // Overload brings accusations and refutations, which must not add to it.
 constexpr int kSlowerIfBehind = 4;
 // From the last late timer, however long --timeout is.
 constexpr Duration kLongestOverload = std::chrono::seconds(2);
 // Every change of a node's record reaches every other node, so its room is told only this often.
 constexpr Ticks kTellRoomEvery = kTicksPerTimeout;
-// An observer that has been refuted waits up to a timeout before it accuses again.
-constexpr Ticks kContestedFor = 2 * kTicksPerTimeout;
-
-bool has_accusations(const View& view) {
-  return std::ranges::any_of(view.members(), [](const auto& entry) {
-    return entry.second.record.accusers != 0 && entry.second.is_heard_of();
-  });
-}
 
 std::uint8_t rough(std::uint64_t bytes) { return static_cast<std::uint8_t>(std::bit_width(bytes)); }
 
@@ -49,6 +42,7 @@ Membership::Membership(const Options& options, const Time& now, ViewLinks& links
       observer_(now, options.timeout, options.self, incarnation_, view_, gossip_, links),
       ticker_(options.timeout) {
   view_.set_listed(options.self, true);
+  for (const std::uint64_t ended : options.ended_lives) bury(options.self, ended);
 }
 
 void Membership::expect(std::span<const Address> listed) {
@@ -72,7 +66,16 @@ void Membership::join(std::vector<Address> seeds) {
   observer_.set_seeds(std::move(seeds));
 }
 
+bool Membership::remove_displaced(const Address& address) {
+  const Member* member = view_.find(address);
+  if (member == nullptr || member->restarted_at > now_ - options_.timeout) return false;
+  const std::vector<std::uint64_t> lives = view_.displaced_at(address);
+  for (const std::uint64_t life : lives) bury(address, life);
+  return !lives.empty();
+}
+
 bool Membership::remove(const Address& address) {
+  remove_displaced(address);
   const Member* member = view_.find(address);
   if (member != nullptr) bury(address, member->record.incarnation);
   return member != nullptr;
@@ -82,6 +85,18 @@ void Membership::leave() {
   has_left_ = true;
   bury(options_.self, incarnation_);
   gossip_.send_news();
+}
+
+bool Membership::may_leave_unheard() const {
+  return std::ranges::any_of(view_.members(), [](const auto& entry) {
+    return entry.second.is_heard_of() && entry.second.state() != State::kGone;
+  });
+}
+
+bool Membership::has_yet_to_join() const {
+  return observer_.has_seeds() && std::ranges::none_of(view_.members(), [this](const auto& entry) {
+           return entry.first != options_.self && entry.second.is_heard_of();
+         });
 }
 
 void Membership::bury(const Address& address, std::uint64_t incarnation) {
@@ -120,14 +135,10 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
       message, cases);
 }
 
-// The incarnation that the caller expected had started before the dial did, and the dial has led
-// here. So that one no longer has this address.
 bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) {
   if (link.is_dialed) return false;
   callers_[link.peer] = 0;
   must_speak_ = true;
-  if (observe.expected != 0 && observe.expected != incarnation_)
-    bury(options_.self, observe.expected);
   const Member* caller = view_.find(link.peer);
   if (caller != nullptr && caller->is_heard_of() && caller->state() != State::kGone &&
       caller->record.incarnation != observe.incarnation) {
@@ -148,15 +159,17 @@ void Membership::speak_for_self() {
   if (has_left_ || !std::exchange(must_speak_, false)) return;
   while (incarnation_ == 0 || view_.is_gone(options_.self, incarnation_)) --incarnation_;
   const Member& known = *view_.find(options_.self);
-  const bool has_rival = known.is_heard_of() && known.state() != State::kGone &&
-                         known.record.incarnation != incarnation_;
-  if (has_rival) {
-    rival_seen_at_ = now_;
-    succeed(known.record.incarnation);
+  const auto has_rejoined_as_known = [&](std::uint64_t ended) {
+    return known.is_heard_of() && known.record.incarnation != incarnation_ &&
+           could_own(known.record.incarnation, OwnerId{ended});
+  };
+  if (std::ranges::any_of(options_.ended_lives, has_rejoined_as_known))
+    bury(options_.self, known.record.incarnation);
+  if (known.is_heard_of() && known.state() != State::kGone &&
+      known.record.incarnation != incarnation_) {
+    rival_ = {known.record.incarnation, now_};
+    if (callers_.empty()) return;
   }
-  const bool is_accused = !predecessors_.empty() && has_accusations(view_);
-  if (has_rival || is_accused || callers_.empty()) contested_until_ = ticks_ + kContestedFor;
-  if (has_rival && callers_.empty()) return;
   if (counter_ == 0) room_ = rough(free_bytes_);
   const bool is_guest = !has_seeds_ && !is_self_listed_;
   Record own{.incarnation = incarnation_,
@@ -179,22 +192,6 @@ bool Membership::has_living_rival() const {
          !known.is_absent();
 }
 
-void Membership::succeed(std::uint64_t earlier) {
-  if (could_own(incarnation_, OwnerId{earlier}) || !predecessors_.insert(earlier).second) return;
-  contested_until_ = ticks_ + kContestedFor;
-}
-
-// One dial is no proof, since it may come from a neighbour behind the same NAT. But each ring
-// passes from the other nodes to the hidden ones, so an observer there accuses one of those, though
-// maybe not this one. And if the hidden ones are cut off, they accuse the others.
-void Membership::bury_predecessors() {
-  std::erase_if(predecessors_, [this](std::uint64_t earlier) {
-    return view_.has_ended(options_.self, OwnerId{earlier});
-  });
-  if (ticks_ < contested_until_) return;
-  for (const std::uint64_t earlier : std::exchange(predecessors_, {})) bury(options_.self, earlier);
-}
-
 void Membership::fall_behind() { behind_for_ = kBehindFor; }
 
 // The cap lets the mean fall again soon after a pause.
@@ -209,20 +206,35 @@ void Membership::note_lateness(Duration lateness) {
 
 void Membership::note_slow_connection() {
   constexpr std::size_t kCrowd = 48;  // More than a small cluster can open to one node.
-  constexpr int kTimeoutsCongested = 3;
-  if (++slow_connections_ < kCrowd || !is_large()) return;
-  congested_until_ = now_ + (kTimeoutsCongested * options_.timeout);
+  if (++slow_connections_ >= kCrowd && is_large()) say_it_is_slow();
+}
+
+void Membership::note_crowd() {
+  const Time overdue = now_ - ticks_length(options_.timeout, kHeartbeatEvery + 1);
+  if (is_large() && observer_.in_touch_at() < overdue) say_it_is_slow();
+}
+
+void Membership::say_it_is_slow() {
+  congested_until_ = now_ + (kTimeoutsSlow * options_.timeout);
   must_speak_ = true;
 }
 
-bool Membership::is_congested(const Address& peer) const {
+bool Membership::says_it_is_slow(const Address& peer) const {
   const Member* member = view_.find(peer);
-  return congested_until_ > now_ || (member != nullptr && member->record.has(Record::kCongested));
+  return member != nullptr && member->record.has(Record::kCongested) &&
+         (!member->is_absent() || member->absent_since + (kTimeoutsSlow * options_.timeout) > now_);
+}
+
+bool Membership::is_congested(const Address& peer) const {
+  return congested_until_ > now_ || says_it_is_slow(peer);
 }
 
 void Membership::tick(Duration lateness) {
   if (starved_for_ > 0) --starved_for_;
+  late_ticks_ <<= 1U;
   if (lateness > tick_length(options_.timeout) / 2) {
+    // A crowd can silence a node within a few rounds, so in a large cluster it speaks up early.
+    if (std::popcount(++late_ticks_) >= (is_large() ? 3 : 6)) say_it_is_slow();
     if (is_behind() && is_large()) starved_for_ = kStarvedFor;
     fall_behind();
   }
@@ -244,7 +256,6 @@ void Membership::tick(Duration lateness) {
   if (!is_heartbeat) return;
   must_speak_ = true;
   speak_for_self();
-  if (counts) bury_predecessors();
   gossip_.send_news();
 }
 

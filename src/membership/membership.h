@@ -25,8 +25,9 @@ class Membership {
     std::uint64_t incarnation;
     Duration timeout;
     wire::Rack rack{};
-    std::size_t most_absent = 16'384;  // See View.
-    bool is_fixed = false;             // It dials nobody, so the expected members stay up.
+    std::size_t most_absent = 16'384;          // See View.
+    bool is_fixed = false;                     // It dials nobody, so the expected members stay up.
+    std::vector<std::uint64_t> ended_lives{};  // See Settings.
   };
 
   // `now` is the caller's clock.
@@ -48,15 +49,20 @@ class Membership {
   // A connection has opened with a long round trip. Many of those within a timeout mean that a
   // crowd has filled this node's link, and its record then says so for a while.
   void note_slow_connection();
+  // A crowd has spoken to this node in one tick. That means the same if no heartbeat is answered
+  // promptly.
+  void note_crowd();
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
-  // Declares the member's present incarnation gone. False if the view has no such member.
+  // Declares all the member's incarnations gone. False if the view has no such member.
   bool remove(const Address& address);
-  // Another incarnation, or an owner of one, has had this node's name. It is declared gone once all
-  // observers reach this node, and no rival claims the name.
-  void succeed(std::uint64_t earlier);
+  // The same for those that the present one has displaced. False if there are none, or if it has
+  // not had the name for a timeout, since two living nodes keep displacing each other.
+  bool remove_displaced(const Address& address);
   // Declares this node gone, and queues that at once. REQUIRES: its workers' owners have ended, or
   // will never be heard from again.
   void leave();
+  // After leave(): other members may live, so its next life may have to tell them.
+  bool may_leave_unheard() const;
 
   // False if the link must be reset, as for a breach of the protocol.
   [[nodiscard]] bool on_message(const ViewLink& link, const wire::Message& message);
@@ -81,16 +87,31 @@ class Membership {
 
   // It differs from Options::incarnation once this node has been told that it is gone.
   std::uint64_t incarnation() const { return incarnation_; }
-  // When the view last had another incarnation at this node's name.
-  Time rival_seen_at() const { return rival_seen_at_; }
-  // That is so now, and its observers have nothing against it.
+  // The last other incarnation that the view had at this node's name.
+  struct Rival {
+    std::uint64_t incarnation = 0;
+    Time seen_at = Time::min();
+  };
+  const Rival& rival() const { return rival_; }
+  bool is_displaced() const {
+    return view_.find(options_.self)->record.incarnation != incarnation_;
+  }
+  // It is there now, and its observers have nothing against it.
   bool has_living_rival() const;
+  // It has heard of no other node, though it was told to join one.
+  bool has_yet_to_join() const;
   bool has_list() const { return !listed_.empty(); }
   bool is_behind() const { return behind_for_ > 0; }
   // A node of a large cluster is *starved* while its ticks keep coming late. Its peers may then be
   // as short of CPU as it is, so three of its ticks in four do not count against a slow answer or
   // dial.
   bool discounts_tick() const { return starved_for_ > 0 && ticks_ % 4 != 0; }
+  // The same for one peer, which may itself have said that it is starved or congested.
+  bool discounts_tick_of(const Address& peer) const {
+    return discounts_tick() || (ticks_ % 4 != 0 && says_it_is_slow(peer));
+  }
+  // Observers find such a member down although it runs, so that counts only after a long while.
+  bool says_it_is_slow(const Address& peer) const;
   // To be called in each round with a deadline that this node sleeps for, to see how late it wakes.
   void note_timer(Time due) {
     if (due > std::exchange(last_round_, now_) && due <= now_) note_lateness(now_ - due);
@@ -109,9 +130,9 @@ class Membership {
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
   void bury(const Address& address, std::uint64_t incarnation);
   void note_lateness(Duration lateness);
+  void say_it_is_slow();
   void tick(Duration lateness);
   void speak_for_self();
-  void bury_predecessors();
   bool is_alone() const {
     return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty());
   }
@@ -125,8 +146,9 @@ class Membership {
   Observer observer_;
   Ticker ticker_;
   Ticks ticks_ = 0;
-  Ticks behind_for_ = 0;   // Counts down from the last tick that came late.
-  Ticks starved_for_ = 0;  // The same, if that was not the first.
+  Ticks behind_for_ = 0;         // Counts down from the last tick that came late.
+  Ticks starved_for_ = 0;        // The same, if that was not the first.
+  std::uint8_t late_ticks_ = 0;  // A bit for each of the last eight.
   Time last_round_;
   Duration mean_lateness_{};
   Time overloaded_until_ = Time::min();
@@ -140,9 +162,7 @@ class Membership {
   bool has_left_ = false;
   bool is_self_listed_ = true;  // Or there is no list.
   bool must_speak_ = true;      // Its own record in the view may be out of date.
-  Time rival_seen_at_ = Time::min();
-  std::set<std::uint64_t> predecessors_;
-  Ticks contested_until_ = 0;  // Until this tick, an accusation or a rival may yet be heard of.
+  Rival rival_;
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
   std::uint32_t counter_ = 0;

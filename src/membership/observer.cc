@@ -140,17 +140,10 @@ void Observer::dial(const Address& address, Watch& watch) {
   ++dials_;
   budget_spent_until_ =
       std::max(budget_spent_until_, now_) + Duration(std::chrono::seconds(1)) / kDialsPerSecond;
-  const Member* member = view_.find(address);
   watch.stage = Stage::kDialing;
   watch.dialed_at = now_;
   watch.link_silent_for = watch.differed_for = watch.digests = 0;
-  watch.expected = member == nullptr ? 0 : member->record.incarnation;
-  // From behind NAT, the name of a member that others reach may always have led to a namesake.
-  // A life that no observer has reached is left to Membership::succeed().
-  const bool may_bury =
-      member != nullptr && (watch.reached == watch.expected || address.is_loopback());
-  wire::append(links_.outbox({address, true}),
-               wire::Observe{incarnation_, may_bury ? watch.expected : watch.reached});
+  wire::append(links_.outbox({address, true}), wire::Observe{incarnation_});
   gossip_.compare({address, true});
   send_heartbeat(address, watch);
 }
@@ -166,20 +159,12 @@ bool Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   Watch& watch = found->second;
   if (watch.has_refused || watch.owed_for >= kSilentAfter) on_changed();
   watch.stage = Stage::kOpen;
-  watch.reached = ack.incarnation;
   watch.owes_answer = watch.has_refused = false;
   watch.owed_for = watch.link_silent_for = 0;
   watch.patience = kSilentAfter;
   watch.was_slow = Time(Duration(ack.sent)) <= now_ - (tick_ / 2);
   in_touch_at_ = std::max(in_touch_at_, std::min(Time(Duration(ack.sent)), now_));
 
-  // Only a dial that begins now can show which of two incarnations has the address.
-  const Member* member = view_.find(subject);
-  if (member != nullptr && member->is_heard_of() && member->state() != State::kGone &&
-      member->record.incarnation != ack.incarnation &&
-      member->record.incarnation != watch.expected) {
-    return false;
-  }
   // News that is on its way makes views differ too, but not in the same way twice.
   const std::uint64_t digests = ack.digest ^ view_.digest();
   const bool is_stuck = std::exchange(watch.digests, digests) == digests;

@@ -24,6 +24,7 @@ class Observer {
 
   // Each is dialed for as long as the view lacks it, or has it down or gone.
   void set_seeds(std::vector<Address> seeds);
+  bool has_seeds() const { return !seeds_.empty(); }
   // Dials an address at which the view has another incarnation than the one that has just spoken.
   void dial_back(const Address& address);
   // The view's members or their states have changed.
@@ -63,9 +64,7 @@ class Observer {
     Ticks patience = kSilentAfter;  // Until it is accused. Each refutation doubles this.
     Ticks link_silent_for = 0;
     Ticks unwanted_for = 0;
-    std::uint32_t counter = 0;   // Of its record, when `owed_for` began.
-    std::uint64_t expected = 0;  // The view's incarnation when the dial began.
-    std::uint64_t reached = 0;   // The last one that answered this node.
+    std::uint32_t counter = 0;  // Of its record, when `owed_for` began.
     Time dialed_at = Time::min();
     std::uint64_t digests = 0;  // Both ends', combined, at the last answer. Zero if they agreed.
     Ticks differed_for = 0;     // Answers.

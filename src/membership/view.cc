@@ -89,6 +89,7 @@ View::News View::bury(const Record& tombstone) {
   const Record kept = tombstone_of(address, tombstone.incarnation, entry->second);
   account(kept, true);
   if (is_new) changed_.insert(address);
+  displaced_.erase(entry->first);
   Member& member = member_at(address);
   if (!member.is_heard_of() || member.record.incarnation == kept.incarnation) replace(member, kept);
   forget_oldest();
@@ -102,6 +103,7 @@ void View::replace(Member& member, const Record& record) {
   member.record = record;
   if (!record.has(Record::kGone)) account(record, true);
   const bool is_same_life = before.record.incarnation == record.incarnation;
+  if (!is_same_life) note_displaced(before.record, record);
   const bool is_counted = has_majority(record) && !member.is_absent();
   if (!is_counted || !is_same_life || before.record.counter != record.counter) {
     suspected_for_.erase(record.address);
@@ -116,6 +118,20 @@ void View::replace(Member& member, const Record& record) {
       before.record.has(Record::kGuest) != record.has(Record::kGuest)) {
     changed_.insert(record.address);
   }
+}
+
+void View::note_displaced(const Record& before, const Record& after) {
+  displaced_.erase({after.address, after.incarnation});
+  if (before.incarnation == 0 || after.incarnation == 0 || before.has(Record::kGone)) return;
+  displaced_.emplace(before.address, before.incarnation);
+  if (displaced_.size() > most_absent_) displaced_.erase(displaced_.begin());
+}
+
+std::vector<std::uint64_t> View::displaced_at(const Address& address) const {
+  std::vector<std::uint64_t> lives;
+  auto life = displaced_.lower_bound({address, 0});
+  for (; life != displaced_.end() && life->first == address; ++life) lives.push_back(life->second);
+  return lives;
 }
 
 void View::account(const Record& record, bool is_added) {

@@ -74,6 +74,8 @@ class View {
   }
   // Whether the owner ran in an incarnation that is gone, and has not rejoined.
   bool has_ended(const Address& node, OwnerId owner) const;
+  // The incarnations that another has taken the address from, with no proof that they have ended.
+  std::vector<std::uint64_t> displaced_at(const Address& address) const;
 
   const Digests& digests() const { return digests_; }
   std::uint64_t digest() const { return digest_; }
@@ -91,6 +93,7 @@ class View {
   News bury(const Record& tombstone);
   Member& member_at(const Address& address);
   void replace(Member& member, const Record& record);
+  void note_displaced(const Record& before, const Record& after);
   void account(const Record& record, bool is_added);
   void forget_oldest();
 
@@ -98,6 +101,7 @@ class View {
   const std::size_t most_absent_;
   Map<Address, Member> members_;
   std::map<Life, std::uint32_t> tombstones_;  // With their stamps.
+  std::set<Life> displaced_;
   std::set<Absence> absences_;
   Map<Address, Ticks> suspected_for_;  // Of the suspects that are not yet down.
   Digests digests_{};

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "node/job_thread.h"
 #include "node/node.h"
 #include "node/status/survey.h"
+#include "node/threads/job_thread.h"
 #include "wire/handshake.h"
 
 namespace plasmid {

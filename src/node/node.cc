@@ -10,18 +10,19 @@
 #include "core/departure.h"
 #include "datasets/datasets.h"
 #include "node/cluster_files.h"
-#include "node/counted_heap.h"
-#include "node/dataset_files.h"
-#include "node/hash_threads.h"
-#include "node/io_threads.h"
-#include "node/job_thread.h"
+#include "node/files/dataset_files.h"
 #include "node/log.h"
-#include "node/member_list.h"
-#include "node/name_check.h"
-#include "node/network.h"
-#include "node/oom_guard.h"
+#include "node/memory/counted_heap.h"
+#include "node/memory/oom_guard.h"
+#include "node/peers/lives_file.h"
+#include "node/peers/member_list.h"
+#include "node/peers/name_check.h"
+#include "node/peers/network.h"
 #include "node/startup.h"
 #include "node/status/service.h"
+#include "node/threads/hash_threads.h"
+#include "node/threads/io_threads.h"
+#include "node/threads/job_thread.h"
 #include "node/worker_server.h"
 #include "os/address_space.h"
 #include "os/process.h"
@@ -90,7 +91,8 @@ class Node final : private IoThreads::Host,
   }
 
   void run() { threads_.run(); }
-  bool is_name_taken() { return core_.transfer().dialbacks().is_name_taken(); }
+  bool is_name_taken() const { return name_check_.must_stop(); }
+  bool may_leave_unheard() { return core_.membership().may_leave_unheard(); }
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
   void stop() {
     const std::lock_guard lock(threads_.core_lock());
@@ -169,6 +171,10 @@ class Node final : private IoThreads::Host,
       return refuse("is not a member; `plasmid status` lists them");
     }
     const auto decide = [=, this](bool answers) {
+      if (answers && core_.membership().remove_displaced(node)) {
+        log::info("member_removed", "its earlier lives are gone", {{"peer", node.to_string()}});
+        return reply({});
+      }
       if (answers) {
         return refuse(
             "is running, and its workers' objects would be lost; stop it, and it leaves by itself, "
@@ -228,8 +234,7 @@ class Node final : private IoThreads::Host,
     const bool had_joined = members_.has_joined();
     members_.notice_join(now, network_.was_dialed());
     if (!had_joined && members_.has_joined()) set_roster();
-    name_check_.flush(now, network_, core_.transfer().dialbacks(),
-                      core_.membership().rival_seen_at());
+    name_check_.flush(now, network_, core_);
     if (is_name_taken()) threads_.stop();
     if (departure_) depart(*departure_);
     core_.flush();
@@ -277,6 +282,10 @@ Result<> serve(const NodeOptions& options) {
   Result<os::Fd> for_workers =
       socket_file.listen(options.group, ticks_length(options.timeout, kGiveUpAfter));
   if (!for_workers) return fail(for_workers.error());
+  Settings& settings = resources->settings;
+  LivesFile lives(options.socket + ".lives", settings.self, settings.incarnation);
+  settings.ended_lives = lives.ended();
+  settings.started_at = os::now();
 
   Node node(options, *resources, std::move(signals), std::move(*for_workers));
   log::info("ready", "the node is ready",
@@ -293,6 +302,7 @@ Result<> serve(const NodeOptions& options) {
   node.run();
   os::notify_supervisor("STOPPING=1");
   node.stop();
+  if (options.is_last_life || !node.may_leave_unheard()) lives.remove();
   socket_file.remove();  // While it still listens, so that no successor has taken the path.
   if (node.is_name_taken()) {
     log::warn("name_taken",

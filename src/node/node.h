@@ -79,6 +79,9 @@ struct NodeOptions {
   // node has been killed. Turn it on for a service that runs `plasmid sweep` when it ends, as in
   // deploy/. See journal/bugs/datasets-root-could-change-a-services-datasets.md.
   bool immutable_datasets = false;
+  // Leaves no SOCKET.lives behind. Off because a successor needs that file. `plasmid slurm` turns
+  // it on, since it never uses a socket twice. See journal/lives.md.
+  bool is_last_life = false;
   // Changes no process's oom_score_adj, which saves the 1% of a core that a node under a cgroup's
   // limit spends on it. Off because the kernel would then kill the node when a smaller job
   // overruns. Turn it on if something else manages the scores. See journal/oom-killer.md.

@@ -5,10 +5,10 @@
 #include <sodium/randombytes.h>
 
 #include "node/cluster_files.h"
-#include "node/counted_heap.h"
 #include "node/log.h"
-#include "node/network.h"
-#include "node/own_name.h"
+#include "node/memory/counted_heap.h"
+#include "node/peers/network.h"
+#include "node/peers/own_name.h"
 #include "node/status/survey.h"
 #include "os/accounts.h"
 #include "os/address_space.h"
@@ -18,7 +18,7 @@
 #include "os/process.h"
 #include "os/tcp.h"
 #include "os/unix_socket.h"
-#include "transfer/budget.h"
+#include "transfer/flow/budget.h"
 
 namespace plasmid {
 namespace {

@@ -12,7 +12,7 @@ constexpr std::size_t kMostUnread = 64 * kMiB;
 // With more replies unread, a worker's requests are read only while there is heap for as many
 // again.
 constexpr std::size_t kAlwaysUnread = 256 * kKiB;
-// Of address space. With less, a new worker's buffers might be what ends the node.
+// The kernel keeps about this much for a worker's socket and files, and charges it to the node.
 constexpr std::uint64_t kKernelBytesForWorker = 8 * kKiB;
 constexpr int kMostReadsAtOnce = 16;
 constexpr Duration kQuickestLook = std::chrono::milliseconds(1);
@@ -65,7 +65,7 @@ void WorkerServer::accept(os::Fd socket) {
   }
   if (const auto refusal = core_.objection_to_worker()) {
     Buffer message;
-    wire::append(message, wire::Rejected{0, static_cast<std::uint64_t>(refusal->code)},
+    wire::append(message, wire::Rejected{0, static_cast<std::uint32_t>(refusal->code)},
                  refusal->message);
     std::ignore = ::send(socket.get(), message.data(), message.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     return log::warn("worker_refused", "there is no memory left beside the store");
@@ -237,7 +237,7 @@ void WorkerServer::remove_member(OwnerId worker, const wire::Remove& request) {
 }
 
 void WorkerServer::reject(OwnerId worker, wire::Tag tag, const Error& error) {
-  wire::append(outbox(worker), wire::Rejected{tag, static_cast<std::uint64_t>(error.code)},
+  wire::append(outbox(worker), wire::Rejected{tag, static_cast<std::uint32_t>(error.code)},
                error.message);
 }
 

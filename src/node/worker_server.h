@@ -7,11 +7,11 @@
 #include <vector>
 
 #include "core/core.h"
-#include "node/draft_recycler.h"
 #include "node/listener.h"
-#include "node/oom_guard.h"
+#include "node/memory/draft_recycler.h"
+#include "node/memory/oom_guard.h"
+#include "node/memory/store_sweeper.h"
 #include "node/status/service.h"
-#include "node/store_sweeper.h"
 #include "os/process.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"

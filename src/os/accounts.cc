@@ -15,15 +15,13 @@
 namespace plasmid::os {
 namespace {
 
-std::string path_to(const Fd& entry) { return fmt::format("/proc/self/fd/{}", entry.get()); }
-
 // Only an owner may ask for O_NOATIME. The kernel checks that before it finds that a socket cannot
 // be opened.
 std::optional<ino_t> inode_of_own(const Fd& entry) {
   struct stat status{};
   if (!entry || fstat(entry.get(), &status) != 0 || status.st_uid != geteuid()) return {};
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISSOCK(status.st_mode)) return {};
-  const Fd opened(open(path_to(entry).c_str(), O_RDONLY | O_NOATIME | O_NONBLOCK | O_CLOEXEC));
+  const Fd opened(open(entry.path().c_str(), O_RDONLY | O_NOATIME | O_NONBLOCK | O_CLOEXEC));
   return opened || errno == ENXIO ? std::optional(status.st_ino) : std::nullopt;
 }
 
@@ -66,7 +64,7 @@ Fd connect_if_known(const std::string& path, const char* vouched) {
   const std::string identity = fmt::format("{}:{}:{}{:09}", status.st_dev, status.st_ino,
                                            status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
   const bool is_known = (vouched != nullptr && identity == vouched) || inode_of_own(entry);
-  return is_known ? connect_unix(path_to(entry)) : Fd();
+  return is_known ? connect_unix(entry.path()) : Fd();
 }
 
 }  // namespace plasmid::os

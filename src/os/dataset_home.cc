@@ -44,10 +44,6 @@ bool is_changed_only_by(uid_t user, const Fd& directory) {
          (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
 }
 
-fs::path path_through(const Fd& directory) {
-  return fs::path("/proc/self/fd") / std::to_string(directory.get());
-}
-
 // Whole paths would take more heap than a dataset's room allows for.
 std::vector<std::string> names_in(const fs::path& directory) {
   std::vector<std::string> names;
@@ -80,8 +76,8 @@ fs::path give_up_name(const fs::path& tree) {
 }
 
 void remove_home(const fs::path& path, const Fd& directory) {
-  for (const std::string& name : names_in(path_through(directory))) {
-    const fs::path entry = path_through(directory) / name;
+  for (const std::string& name : names_in(directory.path())) {
+    const fs::path entry = directory.path() + '/' + name;
     if (unlink(entry.c_str()) != 0) remove_unless_kept(entry);
   }
   if (is_named(path, directory)) rmdir(path.c_str());
@@ -154,7 +150,7 @@ std::vector<fs::path> DatasetHome::list() {
   return homes;
 }
 
-fs::path DatasetHome::own_path() const { return path_through(directory_); }
+fs::path DatasetHome::own_path() const { return directory_.path(); }
 
 bool DatasetHome::is_in_place() const { return is_named(path_, directory_); }
 

@@ -41,6 +41,8 @@ class Fd {
 
   explicit operator bool() const { return fd_ >= 0; }
   int get() const { return fd_; }
+  // In this process it leads to this very file, whatever has become of the file's name.
+  std::string path() const { return "/proc/self/fd/" + std::to_string(fd_); }
 
  private:
   // Keeps errno, so that a failed step can be reported after what it left has been cleaned up.

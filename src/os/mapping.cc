@@ -154,10 +154,8 @@ Mapping::~Mapping() {
 
 void Mapping::uncount() { mappings -= std::exchange(counted_, 0); }
 
-// Shared memory that is mapped for reading needs no further fault to be written.
 void Mapping::write(std::uint64_t offset, Bytes bytes) const {
-  const std::uint64_t lead = offset % page_size();
-  madvise(&bytes_[offset - lead], lead + bytes.size(), MADV_POPULATE_READ);
+  populate(bytes_.subspan(offset, bytes.size()));
   copy_bytes(bytes, bytes_.subspan(offset));
 }
 
@@ -169,6 +167,12 @@ void Mapping::reserve_addresses() const {
 void drop_resident(Bytes bytes) {
   const std::uint64_t lead = reinterpret_cast<std::uintptr_t>(bytes.data()) % page_size();
   madvise(const_cast<std::byte*>(bytes.data()) - lead, lead + bytes.size(), MADV_DONTNEED);
+}
+
+bool populate(Bytes bytes) {
+  const std::uint64_t lead = reinterpret_cast<std::uintptr_t>(bytes.data()) % page_size();
+  std::byte* first = const_cast<std::byte*>(bytes.data()) - lead;
+  return madvise(first, lead + bytes.size(), MADV_POPULATE_READ) == 0;
 }
 
 // Private memory merges with its neighbours into one mapping, but all of it counts against

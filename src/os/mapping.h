@@ -17,6 +17,10 @@ std::uint64_t page_size();
 // REQUIRES: they are a shared mapping of a file.
 void drop_resident(Bytes bytes);
 
+// The reverse, which spares a fault for each page. Shared memory that is mapped for reading needs
+// no further fault to be written. False if the kernel cannot do it, or lacks a page.
+bool populate(Bytes bytes);
+
 // Part of a file, mapped. One that can write to the file is not inherited by a forked child.
 class Mapping {
  public:

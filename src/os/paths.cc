@@ -17,7 +17,6 @@ bool is_public(const fs::path& directory) {
 }  // namespace
 
 std::vector<PathEntry> entries_on_the_way(const fs::path& path) {
-  constexpr int kMostLinks = 40;  // As many as the kernel follows.
   std::error_code ignored;
   std::deque<fs::path> names(path.begin(), path.end());
   std::vector<PathEntry> entries;

@@ -8,6 +8,8 @@
 
 namespace plasmid::os {
 
+inline constexpr int kMostLinks = 40;  // As many as the kernel follows in one path.
+
 struct PathEntry {
   std::filesystem::path path;
   struct stat status{};       // Of a link itself.

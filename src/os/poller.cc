@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/units.h"
 #include "os/process.h"
 
 namespace plasmid::os {
@@ -27,7 +26,8 @@ bool control(const Fd& epoll, int operation, int fd, std::uint32_t events) {
 
 }  // namespace
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
+Poller::Poller(std::uint64_t bulk_in_round)
+    : bulk_in_round_(bulk_in_round), epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
 
 // One call takes the events of a whole large cluster. Otherwise a node that is short of CPU would
 // take peers for silent whose answers it has yet to read.
@@ -73,10 +73,9 @@ void Poller::poll_refused() {
 
 void Poller::dispatch() {
   if (has_refused_) poll_refused();
-  constexpr std::uint64_t kBulkInRound = 200 * kKiB;
   const auto turn = [&](Ready ready) { return entries_[ready.fd].bulk_at; };
   if (!std::ranges::is_sorted(ready_, {}, turn)) std::ranges::sort(ready_, {}, turn);
-  const std::uint64_t enough = bulk_bytes_ + kBulkInRound;
+  const std::uint64_t enough = bulk_bytes_ + bulk_in_round_;
   for (const Ready& ready : ready_) {
     Entry& entry = entries_[ready.fd];
     if (entry.bulk_at != 0 && bulk_bytes_ >= enough) return;

@@ -26,7 +26,8 @@ class Poller {
     ~Handler() = default;
   };
 
-  Poller();
+  // `bulk_in_round`: see dispatch().
+  explicit Poller(std::uint64_t bulk_in_round = 200 << 10);
   // False if it could not get its descriptor.
   explicit operator bool() const { return static_cast<bool>(epoll_); }
 
@@ -55,6 +56,7 @@ class Poller {
   void forget(int fd);
   void poll_refused();
 
+  const std::uint64_t bulk_in_round_;
   Fd epoll_;
   std::map<int, std::uint32_t> refused_;   // The events that each is to be watched for.
   std::atomic<bool> has_refused_ = false;  // For wait(), which runs beside the other calls.

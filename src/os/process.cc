@@ -90,8 +90,10 @@ pid_t this_process() {
 
 int milliseconds_until(Time deadline) {
   if (deadline == kNever) return -1;
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - now()).count();
-  return static_cast<int>(std::clamp<std::int64_t>(left, 0, std::numeric_limits<int>::max()));
+  const Time present = now();
+  if (deadline <= present) return 0;  // The difference could overflow.
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - present).count();
+  return static_cast<int>(std::min<std::int64_t>(left, std::numeric_limits<int>::max()));
 }
 
 Fd watch_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }

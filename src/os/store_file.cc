@@ -266,7 +266,7 @@ bool StoreFile::remove_pages(Extent pages) const {
 }
 
 Fd StoreFile::open_without_locks() const {
-  return Fd(open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
+  return Fd(open(file.path().c_str(), O_RDWR | O_CLOEXEC));
 }
 
 Fd StoreFile::open_for_worker(std::uint64_t number) const {

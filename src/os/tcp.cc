@@ -107,6 +107,17 @@ bool is_ready_for(int socket, short event) {
 
 iovec vector_of(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
+// Each call ends in a short packet, so parts that follow each other in the file share one call.
+ssize_t send_adjacent(int socket, std::span<const Extent> payload, const StoreFile& store) {
+  Extent run{store.remapped->in_file(payload.front()).front().offset, payload.front().length};
+  for (const Extent part : payload.subspan(1)) {
+    if (part.length < kLeastForSendfile || store.remapped->offset_in_file(part) != run.end()) break;
+    run.length += part.length;
+  }
+  auto offset = static_cast<off_t>(run.offset);
+  return sendfile(socket, store.file.get(), &offset, run.length);
+}
+
 // The kernel has answered by the time that send() returns.
 template <class Answer>
 bool ask(const Fd& kernel, const inet_diag_req_v2& request, std::uint16_t flags, Answer& answer) {
@@ -276,11 +287,6 @@ void set_idle_limit(int socket, Duration limit) {
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
 }
 
-void stop_keepalives(int socket) {
-  const int off = 0;
-  setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &off, sizeof off);
-}
-
 Duration round_trip(int socket) { return std::chrono::microseconds(info_of(socket).tcpi_rtt); }
 
 bool is_unacknowledged(int socket, Duration silence) {
@@ -295,20 +301,6 @@ bool has_passed_large_packets(int socket) {
 }
 
 std::uint32_t packets_out_of_order(int socket) { return info_of(socket).tcpi_rcv_ooopack; }
-
-void persist_through_cuts(int socket, Duration unacknowledged_limit) {
-  constexpr int kRoundTripsToConnect = 4;
-  const Duration to_connect = kRoundTripsToConnect * round_trip(socket);
-  const auto limit = std::chrono::ceil<std::chrono::milliseconds>(
-      unacknowledged_limit + std::min(to_connect, unacknowledged_limit));
-  const auto milliseconds = static_cast<int>(limit.count());
-  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, sizeof milliseconds);
-  if (to_connect < unacknowledged_limit / 4) return;
-  // TCP adds 200 ms to the round trip before it retransmits. Linux lets that be less since 6.15.
-  constexpr int kRtoMinOption = 45;  // TCP_RTO_MIN_US
-  const int microseconds = 20'000;
-  setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &microseconds, sizeof microseconds);
-}
 
 Received receive_into(int socket, std::span<const MutableBytes> places) {
   Vectors vectors;
@@ -335,10 +327,7 @@ ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const
   for (; !payload.empty() && is_copied(payload.front()); payload = payload.subspan(1)) {
     vectors.push_back(vector_of(payload.front().of(store.bytes())));
   }
-  if (vectors.empty()) {
-    auto offset = static_cast<off_t>(store.remapped->in_file(payload.front()).front().offset);
-    return sendfile(socket, store.file.get(), &offset, payload.front().length);
-  }
+  if (vectors.empty()) return send_adjacent(socket, payload, store);
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   return sendmsg(socket, &message, MSG_NOSIGNAL | (payload.empty() ? 0 : MSG_MORE));
 }

@@ -59,10 +59,6 @@ bool has_passed_large_packets(int socket);
 // Those received, which shows loss on the way here. Zero before Linux 5.4.
 std::uint32_t packets_out_of_order(int socket);
 
-// On a long path, keeps a connection through a cut and retransmits sooner, since a new one would
-// cost several round trips.
-void persist_through_cuts(int socket, Duration unacknowledged_limit);
-
 // After this long an idle connection is probed. Otherwise, if one end closed during a partition,
 // the other would never learn of it, and would keep its upload slots and leases.
 inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknowledged_limit; }
@@ -74,7 +70,6 @@ inline Duration short_idle_limit(Duration unacknowledged_limit) {
 }
 inline constexpr std::chrono::seconds kSoonestIdleBreak{2};
 void set_idle_limit(int socket, Duration limit);
-void stop_keepalives(int socket);
 
 std::uint16_t bound_port(int socket);
 Address local_end(int socket);

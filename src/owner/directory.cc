@@ -121,6 +121,7 @@ bool Directory::on_request(const wire::Message& message, Time now) {
         wire::append(outbox_, wire::Listed{lookup.route, lookup.tag}, look_up(lookup, now));
       },
       [&](const wire::In<wire::Replicate>& request) { on_replicate(request); },
+      [&](const wire::In<wire::CopyPlan>& plan) { holders_.copy_plans().on_plan(plan); },
       [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving, now); },
       [&](const wire::Advancing& advancing) { on_advancing(advancing); },
       [&](const wire::CheckHolders& request) { holder_checks_.add(request); },
@@ -296,9 +297,10 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
   holders_.check_the_dead();
   for (const std::uint64_t number : request.items) {
     Record* record = records_.find(number);
-    if (record == nullptr || copies <= record->copies) continue;
+    if (record == nullptr) continue;
+    if (record->kept() < copies) record->is_being_put = true;
+    if (copies <= record->copies) continue;
     if (std::exchange(record->copies, copies) == 1) ++replicated_;
-    record->is_being_put = true;
     for (Location& location : record->locations) {
       if (location.role() == Role::kAbsent) location.set(Role::kUnsure);
       if (location.role() != Role::kKept) continue;

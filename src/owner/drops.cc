@@ -42,6 +42,7 @@ void Drops::send(std::span<const std::uint64_t> numbers, const Map<Address, Plac
   const std::uint64_t free = next_id_++;
   const auto shared = std::make_shared<const Numbers>(numbers.begin(), numbers.end());
   std::size_t batches = 0;
+  bool awaits_all = true;
   if (holders_.empty()) most_holders_ = 1;
   most_holders_ = std::max({most_holders_, holders_.size(), by_holder.size()});
   for (const auto& [address, places] : by_holder) {
@@ -49,6 +50,7 @@ void Drops::send(std::span<const std::uint64_t> numbers, const Map<Address, Plac
     // A large free comes in many full parts, which do not each wait for the same silent holder.
     const bool is_awaited =
         numbers.size() < wire::kMostItems || now < holder.quiet_since + answer_within_;
+    awaits_all = awaits_all && is_awaited;
     const auto add = [&](Batch batch) {
       batch.free = is_awaited ? free : 0;
       holder.batches.emplace(next_id_++, std::move(batch));
@@ -66,8 +68,22 @@ void Drops::send(std::span<const std::uint64_t> numbers, const Map<Address, Plac
     fill_window(address, holder);
   }
   if (!answer) return;
-  if (batches == 0) return wire::append(outbox_, *answer);
-  frees_.emplace(free, Waiting{*answer, batches, now + answer_within_});
+  if (by_holder.empty()) return wire::append(outbox_, *answer, {});
+  if (batches == 0) return answer_with_silent(free, *answer);
+  frees_.emplace(free, Waiting{*answer, batches, now + answer_within_, awaits_all});
+}
+
+// A free's batches have the ids that follow its own. One that no free awaits, or that stands for
+// forgotten ones, may be of any.
+void Drops::answer_with_silent(std::uint64_t free, const wire::Freed& answer) {
+  std::vector<Address> silent;
+  for (const auto& [address, holder] : holders_) {
+    const auto next = holder.batches.upper_bound(free);
+    if (next == holder.batches.end() || silent.size() == wire::kMostItems) continue;
+    const Batch& batch = next->second;
+    if (batch.free == free || batch.free == 0 || batch.places.empty()) silent.push_back(address);
+  }
+  wire::append(outbox_, answer, silent);
 }
 
 // A request that is still open will do, since its answer comes ahead of the reports that it causes.
@@ -91,7 +107,11 @@ void Drops::on_dropped(const wire::Dropped& message) {
   }
   const auto free = frees_.find(batch.mapped().free);
   if (free == frees_.end() || --free->second.batches > 0) return;
-  wire::append(outbox_, free->second.answer);
+  if (free->second.awaits_all) {
+    wire::append(outbox_, free->second.answer, {});
+  } else {
+    answer_with_silent(free->first, free->second.answer);
+  }
   frees_.erase(free);
 }
 
@@ -124,7 +144,7 @@ bool Drops::collect_unacknowledged(const Address& holder, Numbers& numbers) {
 
 void Drops::on_time(Time now) {
   while (!frees_.empty() && frees_.begin()->second.until <= now) {
-    wire::append(outbox_, frees_.begin()->second.answer);
+    answer_with_silent(frees_.begin()->first, frees_.begin()->second.answer);
     frees_.erase(frees_.begin());
   }
   while (!resends_.empty() && resends_.begin()->first <= now) {

@@ -30,7 +30,7 @@ class Drops {
   Drops(const wire::Route& self, Duration timeout, Buffer& outbox);
 
   // `answer` is sent once these holders have obeyed, so that a free is usually complete when it
-  // returns. A silent holder delays it only briefly: its lease will run out.
+  // returns. A silent holder delays it only briefly, and is named in it.
   // REQUIRES: there are at most wire::kMostItems numbers.
   void send(std::span<const std::uint64_t> numbers, const Map<Address, Places>& by_holder,
             std::optional<wire::Freed> answer, Time now);
@@ -68,8 +68,10 @@ class Drops {
     wire::Freed answer;
     std::size_t batches;
     Time until;
+    bool awaits_all;
   };
 
+  void answer_with_silent(std::uint64_t free, const wire::Freed& answer);
   Holder& holder_at(const Address& address, Time now);
   void resend_at(const Address& address, Holder& holder, Time time);
   std::size_t window(const Address& address, std::size_t holders) const;

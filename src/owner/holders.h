@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/timeouts.h"
+#include "owner/copy_plans.h"
 #include "owner/record.h"
 #include "owner/ring.h"
 #include "wire/repair_messages.h"
@@ -157,6 +158,7 @@ class Holders {
   // that partner has all the placements that it may.
   void count_turn(HolderIndex from, HolderIndex to, std::uint64_t bytes);
   void end_turn(HolderIndex from, HolderIndex to);
+  CopyPlans& copy_plans() { return copy_plans_; }
 
   // Also true when a holder has come back.
   bool has_news() const { return has_news_; }
@@ -223,6 +225,7 @@ class Holders {
   Set<HolderIndex> disconnected_;
   Set<HolderIndex> expected_;  // To answer by the next tick.
   Ring ring_;
+  CopyPlans copy_plans_;
   bool keeps_spread_ = false;
   std::size_t open_racks_ = 0;
   std::vector<HolderIndex> roster_;  // By place on the ring.

@@ -15,7 +15,7 @@ bool Directory::on_holdings(const Address& holder, std::span<const wire::Holding
   drops_.on_heard(holder, now);
   apply_news();
   bool is_all_recorded = true;
-  for (const auto& [number, size, checksum, change] : holdings) {
+  for (const auto& [number, size, checksum, change, is_at_home] : holdings) {
     const bool is_held = change != wire::Change::kGone && change != wire::Change::kDamaged;
     Record* record = records_.find(number);
     if (record == nullptr && !is_held) continue;
@@ -37,6 +37,7 @@ bool Directory::on_holdings(const Address& holder, std::span<const wire::Holding
       recall_the_declined();
     }
     is_held ? note_role(number, *record, reporter, change) : record->forget(reporter);
+    if (change == wire::Change::kKept && is_at_home != 0) record->find(reporter)->set_home(true);
     if (change == wire::Change::kDamaged && record->kept() == 0) record->damaged = true;
     doubt_if_down(*record);
     repairs_.on_reported(number, reporter, wire::is_sound(change));
@@ -54,6 +55,8 @@ void Directory::note_role(std::uint64_t number, Record& record, HolderIndex hold
   location.set_unreadable(change == wire::Change::kUnreadable);
   if (change == wire::Change::kUnreadable) return location.step_down(false);
   if (change != wire::Change::kKept) {
+    // The source of a put that this node passes on is pinned, so it is as safe as a primary.
+    if (record.is_being_put && holder == Holders::kOwnNode && location.may_be_surplus()) return;
     if (location.is_known_primary()) repairs_.on_leaving(number, holder);
     location.set(Role::kCached);
     location.set_demoted(false);

@@ -47,6 +47,7 @@ std::optional<Planner::Plan> Planner::plan_urgent() {
 }
 
 Planner::Plan Planner::plan_another_primary() {
+  if (const std::optional<Plan> plan = plan_as_booked()) return *plan;
   if (const std::optional<Plan> plan = plan_in_new_rack()) return *plan;
   const Location* existing = copies_.best([this](const Location& at) { return may_promote(at); });
   // A shunned node is short of room or is draining, so a last copy there is in the most danger.
@@ -99,6 +100,23 @@ bool Planner::learn_racks_of_primaries() {
     return at.role() == Role::kKept && !holders_.learn_rack(at.holder());
   };
   return copies_.best(is_awaited) == nullptr;
+}
+
+std::optional<Planner::Plan> Planner::plan_as_booked() {
+  if (!record_.is_being_put || task_.has_history() || record_.locations.empty())
+    return std::nullopt;
+  const auto will_do = [this](const Address& node) {
+    const HolderIndex at = holders_.index_of(node);
+    if (holders_.is_down(at) || holders_.is_closed(at) || holders_.is_silent(at)) return false;
+    return holders_.is_listed(at) && may_ask(at) &&
+           (!holders_.have_racks() || (holders_.learn_rack(at) && !copies_.use_rack_of(at)));
+  };
+  const Address home = holders_.address(record_.locations.front().holder());
+  const std::optional<Address> to = holders_.copy_plans().next_from(home, will_do);
+  const Location* source = to ? copies_.best(&Location::has_copy) : nullptr;
+  if (source == nullptr || source->role() != Role::kKept) return std::nullopt;
+  if (holders_.have_racks() && !learn_racks_of_primaries()) return AwaitRacks{};
+  return copy(source->holder(), holders_.index_of(*to));
 }
 
 // Copies that can be promoted come first, and then the nodes in line.
@@ -239,8 +257,9 @@ bool Planner::on_refusal(Location& location, const Failure& failure) {
   holders_.on_declined(location, record_.size, failure.cause == Cause::kCrowded);
   if (!location.has_copy()) {
     if (task_.declined < kMostDeclined) ++task_.declined;
-  } else if (failure.cause == Cause::kCrowded) {
-    location.set(Role::kCached);  // A primary would not have declined.
+  } else if (failure.cause == Cause::kCrowded && location.role() != Role::kKept) {
+    // A primary would not have declined. But a holder may since have reported one, from a drain.
+    location.set(Role::kCached);
   }
   return true;
 }

@@ -1,8 +1,8 @@
 // Chooses the node that is to be asked for an object's next primary, and learns from its refusal.
 //
-// An existing copy is promoted before a new one is made, but a rack that has no primary comes
-// before both. A new copy goes to a partner of its source. Nodes may decline until none is left,
-// and only then does the owner insist.
+// A put's copies go where it has booked room. Otherwise an existing copy is promoted before a new
+// one is made, but a rack that has no primary comes before both. A new copy goes to a partner of
+// its source. Nodes may decline until none is left, and only then does the owner insist.
 #pragma once
 
 #include <optional>
@@ -45,6 +45,7 @@ class Planner {
   const Location* copy_to_promote_first();
   bool is_wanted_back(const Location& location) const;
   bool learn_racks_of_primaries();
+  std::optional<Plan> plan_as_booked();
   std::optional<Plan> plan_in_new_rack();
   Plan plan_copy_from(HolderIndex from);
   bool may_ask(HolderIndex holder) const;

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "base/layout.h"
+
 namespace plasmid {
 namespace {
 
@@ -86,6 +88,10 @@ void Repairs::place(std::uint64_t number, Record& record, const Planner::Order& 
   location.doubt();
   holders_.rely_on(to);
   holders_.count_turn(from, to, record.size);
+  if (record.is_being_put) {
+    holders_.copy_plans().on_ordered(holders_.address(record.locations.front().holder()),
+                                     holders_.address(to), Layout(record.size).footprint());
+  }
   queue_.find(number)->placement = placements_.add(
       flow,
       {{self_.owner, number}, record.size, record.checksum, self_.node, holders_.address(from)});

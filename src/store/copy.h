@@ -109,6 +109,9 @@ class Copy : public ListHook<Copy> {
   // How many views of it workers have been given, up to two.
   unsigned reads() const { return reads_; }
   void count_read() { reads_ = reads_ == 0 ? 1 : 2; }
+  // It is the primary that its put saved. An heir learns of an object's home only from this.
+  bool is_at_home() const { return is_at_home_; }
+  void set_at_home(bool is) { is_at_home_ = is; }
   bool was_pushed() const { return was_pushed_; }
   void mark_pushed() { was_pushed_ = true; }
   // Whether any peer has been sent a block of it.
@@ -173,6 +176,7 @@ class Copy : public ListHook<Copy> {
   Stage stage_ : 2 = Stage::kArriving;
   std::uint8_t reads_ : 2 = 0;
   bool recorded_ : 1 = false;
+  bool is_at_home_ : 1 = false;
   bool was_pushed_ : 1 = false;
   bool was_sent_ : 1 = false;
   bool unreadable_ : 1 = false;

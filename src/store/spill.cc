@@ -28,6 +28,7 @@ constexpr std::uint64_t kLeastBatch = 16 * kMiB;
 // A queued object takes a third as much heap again, and the heap may be full.
 constexpr std::size_t kMostQueued = 16'384;
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
+constexpr Duration kLookForFreedEvery = std::chrono::milliseconds(20);
 
 std::uint64_t batch_for(const Store& store, std::uint64_t bytes) {
   return std::max(bytes, std::min(store.capacity() / 16, kLeastBatch));
@@ -155,6 +156,7 @@ bool Spiller::make_room(std::uint64_t bytes) {
 // A put may take the headroom while the disk has room. What is in the way is then written at once,
 // and not only when a reader needs it, since others may fill the disk meanwhile.
 void Spiller::flush() {
+  if (file_.is_stuck() && now_ >= look_for_freed_at_) abandon_if_any_is_freed();
   release(store_.take_freed_spill_ranges());
   const std::uint64_t staying =
       store_.idle_bytes() - std::min(store_.idle_bytes(), store_.staged_bytes());
@@ -162,6 +164,22 @@ void Spiller::flush() {
   if (largest() <= left || !entries_.empty() || failed_ || now_ < clear_headroom_at_) return;
   if (file_.room() < 2 * store_.capacity()) return;  // Near its limit, later puts need the file.
   if (!make_room(largest() - left)) clear_headroom_at_ = now_ + kRestAfterFailure;
+}
+
+// A hung write must not keep a freed object's room. It only reads that memory, and what it writes
+// goes to ranges that are erased after it. The other objects stay in memory, as after a failure.
+void Spiller::abandon_if_any_is_freed() {
+  look_for_freed_at_ = now_ + kLookForFreedEvery;
+  const auto is_freed = [](const Entry& entry) {
+    return entry.copy && !entry.copy->must_be_kept();
+  };
+  if (std::ranges::none_of(entries_, is_freed)) return;
+  std::vector<Extent> ranges;
+  for (; !entries_.empty() && entries_.back().copy; entries_.pop_back()) {  // A trial stays.
+    ranges.push_back(entries_.back().in_file);
+  }
+  queued_ = unqueued_ = 0;
+  release(std::move(ranges));
 }
 
 // A request may lack only the room that is kept because the disk has failed, and no spill will show

@@ -142,12 +142,6 @@ class Spiller {
   std::uint64_t room_on_disk() const {
     return failed_ || file_.is_stuck() || file_.room() < largest() ? 0 : file_.room();
   }
-  // The part of that which spilling is sure to gain if objects have up to `size` bytes. The last
-  // piece of the file may take none of them, and the headroom grows with what is spilled.
-  std::uint64_t sure_room_on_disk(std::uint64_t size) const {
-    const std::uint64_t lost = (2 * std::max(size, largest())) - headroom();
-    return room_on_disk() - std::min(room_on_disk(), lost);
-  }
   bool is_failing() const { return failed_; }
 
   // Gives back the ranges of objects that have gone, and spills what has taken the headroom.
@@ -161,6 +155,7 @@ class Spiller {
   };
 
   std::uint64_t largest_unspilled() const;
+  void abandon_if_any_is_freed();
   void try_disk_again(std::uint64_t lacking);
   void release(std::vector<Extent> ranges);
   void queue_some();
@@ -179,6 +174,7 @@ class Spiller {
   bool failed_ = false;  // Whether the last write failed. A trial counts only as a whole.
   Time rested_at_ = Time::min();
   Time clear_headroom_at_ = Time::min();
+  Time look_for_freed_at_ = Time::min();
 };
 
 enum class Restored : std::uint8_t { kIntact, kDamaged, kUnreadable };
@@ -202,6 +198,7 @@ class Restorer {
 
   // REQUIRES: the copy is not in memory, and has room there.
   void restore(const Pin& copy, RestoreWaiter& waiter);
+  bool is_restoring(const Copy& copy) const { return entries_.contains(&copy.host()); }
   // Reads an unreadable copy back, if there is room, to see whether the disk has recovered.
   void try_again(const ObjectId& id);
 

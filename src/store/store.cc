@@ -13,8 +13,7 @@ constexpr std::uint64_t kShareOfLarge = 16;
 
 Copy* Store::find(const ObjectId& id) const {
   const auto owner = owners_.find(id.owner);
-  const auto* copy = owner == owners_.end() ? nullptr : owner->second.copies.find(id.number);
-  return copy == nullptr ? nullptr : copy->get();
+  return owner == owners_.end() ? nullptr : owner->second.copies.find(id.number);
 }
 
 Pin Store::pin(const ObjectId& id) {
@@ -68,15 +67,13 @@ ExpectedPrimary::~ExpectedPrimary() { store_.count_footprint(footprint_, -1); }
 Copy& Store::add_to_table(const Ref& ref) {
   Holdings& holdings = owners_[ref.id.owner];
   holdings.owner = ref.id.owner;
-  auto& copy = holdings.copies[ref.id.number];
-  check(copy == nullptr, "a store has one copy of an object");
-  copy = pool_.make();
-  copy->id = ref.id;
-  copy->size = ref.size & Copy::kSizeMask;
-  copy->checksum = ref.checksum;
-  count_bytes(holdings, static_cast<std::int64_t>(copy->layout().footprint()));
+  Copy& copy = holdings.copies.insert(ref.id.number, pool_.make());
+  copy.id = ref.id;
+  copy.size = ref.size & Copy::kSizeMask;
+  copy.checksum = ref.checksum;
+  count_bytes(holdings, static_cast<std::int64_t>(copy.layout().footprint()));
   ++objects_;
-  return *copy;
+  return copy;
 }
 
 Pin Store::add(const Ref& ref, Reservation reservation) {
@@ -155,6 +152,7 @@ bool Store::demote(const ObjectId& id) {
   Copy* copy = find(id);
   if (copy == nullptr || !copy->primary) return false;
   copy->primary = false;
+  copy->set_at_home(false);
   note_change(*copy);
   count_footprint(*copy, -1);
   copy->retained = true;
@@ -207,8 +205,7 @@ void Store::remove_from_table(Copy& copy, ErrorCode why) {
   if (copy.primary) count_footprint(copy, -1);
   if (copy.primary) count_primary(owner->second, -static_cast<std::int64_t>(bytes));
   if (copy.primary) note_dropped_primary(copy.id.owner, owner->second, why);
-  copies.at(copy.id.number).release()->dropped = why;
-  copies.erase(copy.id.number);
+  copies.take(copy.id.number).release()->dropped = why;
   if (copies.empty()) owners_.erase(owner);
   --objects_;
   if (!fallbacks_.empty()) let_go_of_fallback(copy);
@@ -263,8 +260,14 @@ void Store::fall_back_on_disk(Copy& copy) {
   }
 }
 
-Pin Store::fetch_anew(const Pin& unreadable) {
-  std::optional<Reservation> reservation = reserve(unreadable->size);
+// Other pins of the old copy may last until this read has ended, if they are its own gather's.
+Pin Store::fetch_anew(const Pin& unreadable, bool is_being_read) {
+  Storage& old = unreadable->own;
+  const bool takes_over =
+      old.has_room() && !is_being_read && unreadable->adopters == 0 && !unreadable->staged;
+  std::optional<Reservation> reservation =
+      takes_over ? Reservation(*this, std::exchange(old.extent, {}), old.held_since)
+                 : reserve(unreadable->size);
   if (!reservation) return {};
   ++unreadable->host().adopters;
   remove_from_table(*unreadable, ErrorCode::kObjectCorrupt);
@@ -291,6 +294,7 @@ Pin Store::add_replacement(const Copy& old, const Pin& source) {
   Pin replacement = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
   replacement->mark_live_at(old.live_at());
   replacement->set_recorded(old.is_recorded());
+  replacement->set_at_home(old.is_at_home());
   if (old.was_pushed()) replacement->mark_pushed();
   replacement->retained = old.retained;
   if (old.primary) make_primary(replacement);
@@ -303,8 +307,8 @@ std::vector<Pin> Store::pin_sharers(Copy& host) {
   if (host.adopters == 0) return {Pin(*this, host)};
   std::vector<Pin> sharers;
   for (const auto& [owner, holdings] : owners_) {
-    holdings.copies.for_each([&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) {
-      if (&copy->host() == &host) sharers.emplace_back(*this, *copy);
+    holdings.copies.for_each([&](std::uint64_t /*number*/, Copy& copy) {
+      if (&copy.host() == &host) sharers.emplace_back(*this, copy);
     });
   }
   return sharers;

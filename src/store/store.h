@@ -23,6 +23,8 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "base/number_map.h"
+#include "base/prefetch.h"
 #include "plasmid/job.h"
 #include "store/allocator.h"
 #include "store/copy.h"
@@ -76,6 +78,7 @@ class Store {
 
   Copy* find(const ObjectId& id) const;
   Pin pin(const ObjectId& id);  // Empty if there is no copy.
+  void note_freed(const ObjectId& id) { tombstones_.add(id); }
   bool was_lately_freed(const ObjectId& id) const { return tombstones_.contains(id); }
   bool holds_any_of(OwnerId owner) const { return owners_.contains(owner); }
 
@@ -149,10 +152,9 @@ class Store {
       fetched.clear();
     };
     for (const auto& [owner, holdings] : owners_) {
-      holdings.copies.for_each([&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) {
-        const auto* bytes = reinterpret_cast<const std::byte*>(copy.get());
-        for (std::size_t at = 0; at < sizeof(Copy); at += 32) __builtin_prefetch(bytes + at);
-        fetched.push_back(copy.get());
+      holdings.copies.for_each([&](std::uint64_t /*number*/, const Copy& copy) {
+        prefetch_all(copy);
+        fetched.push_back(&copy);
         if (fetched.size() == fetched.capacity()) visit_fetched();
       });
     }
@@ -166,24 +168,14 @@ class Store {
     });
   }
 
-  // Far quicker than the others, as long as `visit` looks only at the number.
-  template <class Visit>
-  void for_each_number_of(OwnerId owner, Visit visit) {
-    if (const Holdings* holdings = find_in(owners_, owner)) {
-      holdings->copies.for_each(
-          [&](std::uint64_t number, const Pool<Copy>::Pointer& copy) { visit(number, *copy); });
-    }
-  }
-
   // A step of a pass over an owner's copies, as NumberMap::for_some().
   template <class Visit>
   std::optional<std::uint64_t> for_some_copies_of(OwnerId owner, std::uint64_t from,
                                                   std::size_t count, Visit visit) {
     Holdings* holdings = find_in(owners_, owner);
     if (holdings == nullptr) return std::nullopt;
-    return holdings->copies.for_some(
-        from, count,
-        [&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) { visit(*copy); });
+    return holdings->copies.for_some(from, count,
+                                     [&](std::uint64_t /*number*/, Copy& copy) { visit(copy); });
   }
 
   // Takes a copy out of the table at once, and out of memory when its last pin has gone.
@@ -206,7 +198,8 @@ class Store {
   void fall_back_on_disk(Copy& copy);
   // Replaces a copy that the disk fails to read with a new one, which is arriving. The disk may
   // recover, so the old copy comes back if the new one fails. Empty if there is no room.
-  Pin fetch_anew(const Pin& unreadable);
+  // It takes over the old one's room, if any, unless that `is_being_read` into or is shared.
+  Pin fetch_anew(const Pin& unreadable, bool is_being_read = false);
   bool is_fetched_anew(const Copy& copy) const {
     return !copy.is_visible() && fallbacks_.contains(&copy);
   }
@@ -299,7 +292,7 @@ class Store {
 
   struct Holdings {
     OwnerId owner{};
-    NumberMap<Pool<Copy>::Pointer> copies;
+    NumberMap<Copy, Pool<Copy>::Deleter> copies;
     std::uint64_t bytes = 0;
     std::uint64_t primary_bytes = 0;
     bool is_in_doubt = false;

@@ -87,14 +87,19 @@ void Bookings::begin(Booking& booking) {
   line_.erase(place_of(booking));
   booking.state = State::kBegun;
   booking.has_passed = head_ && *head_ < place_of(booking);
-  booked_ += booking.total();
+  count_booked(booking, static_cast<std::int64_t>(booking.total()));
   granted_ = excess(granted_, booking.total());
   has_changed_ = true;
 }
 
+void Bookings::count_booked(const Booking& booking, std::int64_t bytes) {
+  booked_ += bytes;
+  if (booking.asked.is_for_draft != 0) for_drafts_ += bytes;
+}
+
 void Bookings::erase(Booking& booking) {
   if (booking.state == State::kBegun) {
-    booked_ -= booking.total();
+    count_booked(booking, -static_cast<std::int64_t>(booking.total()));
     admission_.note_change();
   } else {
     line_.erase(place_of(booking));
@@ -116,8 +121,10 @@ bool Bookings::take(PeerId peer, wire::CallNumber call, wire::Tenant tenant, std
   const std::uint64_t booked = booking != nullptr ? std::min(bytes, booking->asked.bytes) : 0;
   if (bytes > booked && bytes - booked > spare_for(tenant)) return false;
   if (booking == nullptr && staged > 0 && booked_ + bytes + staged > room()) return false;
-  if (booking != nullptr) booking->asked.bytes -= booked;
-  booked_ -= booked;
+  if (booking != nullptr) {
+    booking->asked.bytes -= booked;
+    count_booked(*booking, -static_cast<std::int64_t>(booked));
+  }
   if (bytes > 0) tenants_.note_save(tenant, booking != nullptr ? booking->whole_share : 0);
   if (head_ && (booking == nullptr || booking->has_passed)) tenants_.note_pass(tenant, bytes);
   return true;
@@ -131,7 +138,7 @@ bool Bookings::take_for_copy(OwnerId owner, std::uint64_t bytes) {
     if (booking.state != State::kBegun || left.tenant != tenant || left.copy_bytes < bytes)
       continue;
     left.copy_bytes -= bytes;
-    booked_ -= bytes;
+    count_booked(booking, -static_cast<std::int64_t>(bytes));
     tenants_.note_save(tenant, booking.whole_share);
     if (booking.has_passed) tenants_.note_pass(tenant, bytes);
     return true;
@@ -204,8 +211,11 @@ void Bookings::serve_line() {
     if (booking.whole_share == 0) return;
     readers.add(booking.asked.tenant, tenants_.presumed_need(booking.whole_share));
   };
+  under_way_ = 0;
   for (const Booking& booking : bookings_ | std::views::values) {
-    if (booking.state == State::kBegun) expect_readers(booking);
+    if (booking.state != State::kBegun) continue;
+    expect_readers(booking);
+    if (!booking.has_passed && booking.asked.is_for_draft == 0) under_way_ += booking.whole_share;
   }
   granted_ = 0;
   std::uint64_t revoked = 0;
@@ -280,8 +290,10 @@ void Bookings::measure(Booking& booking, std::uint64_t ahead, const ReadersRoom&
                              excess(ahead + booking.share() + staged, room()));
   if (context_.draining) booking.lacking = 0;  // Its objects will be refused, or passed on.
 
-  // It makes progress while it only waits its turn, or when there is more room than ever.
-  if ((booking.share() <= alone && booking.share() + staged <= room()) ||
+  // It makes progress while it only waits its turn, or for older calls that are still saving, or
+  // when there is more room than ever.
+  const std::uint64_t in_turn = booking.share() + for_drafts_;
+  if ((in_turn <= alone && in_turn + staged <= room()) || booking.lacking <= under_way_ ||
       room() > booking.most_room) {
     booking.most_room = room();
     booking.progress_at = context_.now;
@@ -291,6 +303,7 @@ void Bookings::measure(Booking& booking, std::uint64_t ahead, const ReadersRoom&
 // Younger calls that fit pass the head, until it would fit but for them. The line is then closed
 // for as long as their room keeps coming back. They may free it only after another call, so the
 // line opens again for as long as it has waited in vain, and then closes with twice the patience.
+// Workers may be slower than that, so the line stays closed for the second half of the head's time.
 void Bookings::follow_head(Booking& head) {
   if (std::exchange(head_, place_of(head)) != place_of(head)) {
     tenants_.forget_passes();
@@ -302,8 +315,11 @@ void Bookings::follow_head(Booking& head) {
     if (booking.has_passed) passed += booking.total();
   }
   if (passed == 0 || head.lacking > passed + std::min(passed, head.for_readers)) return;
-  if (context_.now >= closed_until_ + patience_) {
-    patience_ = std::min(2 * patience_, context_.settings.full_timeout / 4);
+  const Duration half = context_.settings.full_timeout / 2;
+  if (context_.now >= head.progress_at + half && patience_ != half) {
+    patience_ = half;
+  } else if (context_.now >= closed_until_ + patience_) {
+    patience_ = std::min(2 * patience_, half / 2);
   } else if (!is_closed() || head.lacking >= least_lacking_) {
     return;
   }
@@ -317,7 +333,10 @@ void Bookings::end_hopeless_waits() {
   Time last_progress = Time::min();
   for (Booking* booking : line_ | std::views::values) {
     if (booking->state != State::kWaiting) continue;
-    if (context_.now - booking->progress_at >= full_timeout) expired.push_back(booking);
+    const bool is_excused = is_closed() && head_ == place_of(*booking);
+    if (context_.now - booking->progress_at >= full_timeout && !is_excused) {
+      expired.push_back(booking);
+    }
     if (is_stuck(*booking)) last_progress = std::max(last_progress, booking->progress_at);
   }
   if (context_.now < verdict_at_ + grace()) return;  // The last victim may be freeing its room.

@@ -7,7 +7,8 @@
 //
 // All nodes serve bookings in the same order, oldest call first. An older call revokes a younger
 // one's grant unless that call has begun, as in wound-wait. A booking is only a count of bytes:
-// each object still gets its extent from Admission. The calling side is in core/call_booking.h.
+// each object still gets its extent from Admission. The calling side is in
+// core/writing/call_booking.h.
 #pragma once
 
 #include <map>
@@ -16,7 +17,7 @@
 #include <vector>
 
 #include "store/admission.h"
-#include "transfer/detector.h"
+#include "transfer/liveness/detector.h"
 #include "transfer/tenants.h"
 #include "wire/backlog.h"
 
@@ -58,10 +59,6 @@ class Bookings {
   bool take_for_copy(OwnerId owner, std::uint64_t bytes);
   void charge(Charge& charge, std::uint64_t bytes) {
     charge.emplace(head_ ? passing_ : unsaved_, bytes);
-  }
-  // A put has saved a primary here.
-  void note_put(OwnerId owner, std::uint64_t bytes) {
-    if (head_) tenants_.note_pass(tenants_.tenant_of(owner), bytes);
   }
 
   // What a tenant could save now without a booking.
@@ -113,6 +110,7 @@ class Bookings {
   std::uint64_t viewed() const;
   void ask(PeerId peer, const wire::Book& book);
   void begin(Booking& booking);
+  void count_booked(const Booking& booking, std::int64_t bytes);
   void erase(Booking& booking);
   void answer(Booking& booking, wire::Booked::Answer answer);
   void refuse(Booking& booking, wire::Booked::Answer why);
@@ -138,10 +136,12 @@ class Bookings {
   std::map<std::pair<PeerId, wire::CallNumber>, Booking> bookings_;
   std::map<Place, Booking*> line_;  // Those that have not begun, oldest first.
   std::vector<Refusal> refusals_;
-  std::uint64_t booked_ = 0;   // For the calls that have begun.
-  std::uint64_t granted_ = 0;  // To those in line, or about to be.
-  std::uint64_t unsaved_ = 0;  // The Charges that were made while no call lacked room,
-  std::uint64_t passing_ = 0;  // and the others.
+  std::uint64_t booked_ = 0;      // For the calls that have begun.
+  std::uint64_t for_drafts_ = 0;  // The part of that which may stay booked for any time.
+  std::uint64_t under_way_ = 0;   // The whole shares of the others, unless they passed a call.
+  std::uint64_t granted_ = 0;     // To those in line, or about to be.
+  std::uint64_t unsaved_ = 0;     // The Charges that were made while no call lacked room,
+  std::uint64_t passing_ = 0;     // and the others.
 
   std::optional<Place> head_;  // The oldest that lacks room.
   Time closed_until_ = Time::min();

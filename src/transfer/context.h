@@ -32,8 +32,11 @@ struct Settings {
   std::vector<Address> seeds{};    // From --join.
   bool has_unknown_peers = false;  // Hosts in --peers that were not found, and so are not in it.
   bool may_share_name = false;     // See Dialbacks::doubts_name().
-  std::uint64_t quota_bytes = 0;   // Of one owner's primaries. Zero: no limit.
-  std::uint64_t spill_bytes = 0;   // The limit of the spill file, if there is a Disk.
+  // Earlier incarnations of this name that are proved to have ended. See LivesFile.
+  std::vector<std::uint64_t> ended_lives{};
+  Time started_at{};
+  std::uint64_t quota_bytes = 0;          // Of one owner's primaries. Zero: no limit.
+  std::uint64_t spill_bytes = 0;          // The limit of the spill file, if there is a Disk.
   std::uint64_t spill_buffer_bytes = 0;   // For SpillBuffers, at the end of the memory.
   std::size_t drops_in_step = 8192;       // Copies of a lost owner, dropped in one round.
   std::size_t reads_in_slice = 8192;      // Of a gather. About so many begin in one round.
@@ -42,10 +45,10 @@ struct Settings {
   // holder with heap enough lets its readers have together.
   std::size_t first_grants = wire::kMostGrants;
   std::size_t grants_from_all = 1 << 21;
-  // A peer that delivers so many bytes within this time gets two stripes, and one more for each
-  // further multiple of that rate, which is 2.7 Gbit/s. See Routes.
+  // A peer that delivers so many bytes within this time gets stripes: enough to carry two thirds of
+  // that rate each. It is 4.2 Gbit/s, just under what clouds allow one connection.
   std::uint64_t stripe_sample_bytes = 8 << 20;
-  Duration stripe_sample_time = std::chrono::milliseconds(25);
+  Duration stripe_sample_time = std::chrono::milliseconds(16);
   // Repeated reads in about a tick, beyond which Referrals start.
   std::uint64_t swamped_bytes = 4 << 20;
   std::uint64_t shared_swarm_bytes = 1 << 20;      // The smallest list that gets a swarm.

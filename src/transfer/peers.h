@@ -7,7 +7,7 @@
 
 #include "base/containers.h"
 #include "transfer/context.h"
-#include "transfer/stagger.h"
+#include "transfer/liveness/stagger.h"
 #include "wire/frame.h"
 #include "wire/handshake.h"
 #include "wire/peer_messages.h"
@@ -23,8 +23,8 @@ inline constexpr std::uint32_t kProbeLinkBit = 1U << 31U;
 inline PeerId probe_link_to(PeerId peer) {
   return PeerId{static_cast<std::uint32_t>(peer) | kProbeLinkBit};
 }
-// A long path has a second probe link, the spare. It lies idle through a cut, so it works as soon
-// as the cut ends. The others have to wait for a retransmission, or for a new handshake.
+// A node asks about its name on a link of its own, the spare. If it is a namesake, that replaces no
+// connection which the rightful node uses.
 inline constexpr std::uint32_t kSpareLinkBits = kProbeLinkBit | (1U << 30U);
 inline PeerId spare_link_to(PeerId peer) {
   return PeerId{static_cast<std::uint32_t>(peer) | kSpareLinkBits};
@@ -105,11 +105,11 @@ class Links {
   virtual bool was_accepted(PeerId /*link*/) const { return false; }
   // Whether a peer's dial to this node's name has led here, and that is still proof. See NameProof.
   virtual bool was_dialed() const { return true; }
-  // Whether the peer's spare link is connected. The network opens it when it finds the path long.
-  virtual bool has_spare(PeerId /*peer*/) const { return false; }
   // Whether the link's path is short, and yet the peer's kernel has stopped acknowledging what is
   // sent on it. That is a cut or a connection that a firewall has forgotten, and never a pause.
   virtual bool is_unacknowledged(PeerId /*link*/) const { return false; }
+  // Whether the peer's kernel has yet to accept a dial of the link.
+  virtual bool is_unopened(PeerId /*link*/) { return false; }
   // Has the kernels exchange frequent keepalives on the peer's present and future connections. A
   // cut then shows as above though nothing is sent, and neither process is woken until it does.
   virtual void keep_alive(PeerId /*peer*/, bool /*is_wanted*/) {}

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "store/admission.h"
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 
 namespace plasmid {
 namespace {

@@ -38,7 +38,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (const auto gone = message.as<wire::OwnerGone>()) {
-    if (link != kSelf || gone->ran_here != 0 || !dialbacks_.doubts_name())
+    if (link != kSelf || gone->is_proved != 0 || !dialbacks_.doubts_name())
       return on_owner_gone(link, *gone);
     detector_.on_doubted({kSelf, gone->owner});
     dialbacks_.hold(kSelf, message);
@@ -53,7 +53,7 @@ bool Transfer::on_message(PeerId link, const wire::Message& message) {
     return true;
   }
   if (const auto news = message.as<wire::NameTaken>()) {
-    dialbacks_.on_name_taken(link, *news);
+    dialbacks_.on_name_taken(*news);
     return true;
   }
   if (is_probe_link(link)) return on_question_message(link, message);
@@ -69,7 +69,10 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
       [&](const wire::NodePing& ping) {
         leases_.on_pinged(peer_at(link));
         const Settings& own = context_.settings;
-        peers_.send(link, wire::NodePong{ping.sent, own.incarnation, own.rack});
+        peers_.send(
+            link,
+            wire::NodePong{
+                ping.sent, own.incarnation, own.rack, {}, (context_.now - own.started_at).count()});
       },
       [&](const wire::NodePong& pong) {
         if (dialbacks_.is_misled(link, pong)) misled_.insert(peer_at(link));
@@ -86,16 +89,21 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
       message, cases);
 }
 
-// A node that does not know an owner has either restarted, or is a second node with the same name.
-// Only the one that answers at that address can tell, so it is dialed and asked. False if `link`
-// must be reset to make way for that dial.
+// A node that merely does not know an owner may be a second one with the same name, so that is only
+// silence. If it is a caller, the name is dialed, which may lead to the owner. False if `link` must
+// be reset to make way for that dial.
 bool Transfer::on_owner_gone(PeerId link, const wire::OwnerGone& gone) {
   const Party owner{peer_at(link), gone.owner};
-  if (gone.ran_here != 0 || link == kSelf || !peers_.links().was_accepted(link)) {
+  if (gone.is_proved != 0 || link == kSelf) {
     disowned_.erase(owner.node);
     leases_.on_owner_gone(owner.node, gone.owner);
     questions_.on_ended(owner);
     detector_.on_ended(owner);
+    return true;
+  }
+  if (!peers_.links().was_accepted(link)) {
+    disowned_.erase(owner.node);
+    detector_.on_disowned(owner);
     return true;
   }
   if (is_probe_link(link)) return false;

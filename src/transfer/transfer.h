@@ -6,13 +6,13 @@
 
 #include "store/admission.h"
 #include "store/spill.h"
-#include "transfer/arrivals.h"
-#include "transfer/drain.h"
-#include "transfer/fetcher.h"
-#include "transfer/handovers.h"
-#include "transfer/monitors.h"
-#include "transfer/push_queues.h"
-#include "transfer/roster.h"
+#include "transfer/durability/drain.h"
+#include "transfer/durability/handovers.h"
+#include "transfer/fetching/fetcher.h"
+#include "transfer/liveness/roster.h"
+#include "transfer/pushing/arrivals.h"
+#include "transfer/pushing/monitors.h"
+#include "transfer/pushing/push_queues.h"
 
 namespace plasmid {
 

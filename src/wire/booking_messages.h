@@ -41,6 +41,7 @@ struct Book {
   std::uint64_t copy_bytes = 0;    // Of further copies.
   std::uint64_t staged_bytes = 0;  // On the call's own node: of one batch for other nodes.
   std::uint64_t largest = 0;       // The footprint of the call's largest object.
+  std::uint64_t is_for_draft = 0;  // The booking then lasts for as long as the program writes.
 };
 
 struct Booked {

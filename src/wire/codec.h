@@ -20,7 +20,7 @@ namespace plasmid::wire {
 static_assert(std::endian::native == std::endian::little);
 
 // Peers and workers of any other version are refused.
-inline constexpr std::uint32_t kProtocolVersion = 29;
+inline constexpr std::uint32_t kProtocolVersion = 31;
 
 inline constexpr std::size_t kAlignment = 8;
 
@@ -200,8 +200,6 @@ class Inbox {
     }
     return MutableBytes(buffer_).subspan(filled_);
   }
-
-  bool has_part_of_message() const { return filled_ > 0; }
 
   // The first part of a message, and the size of the whole.
   struct Begun {

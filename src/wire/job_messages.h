@@ -14,7 +14,7 @@ namespace plasmid::wire {
 inline constexpr std::size_t kMostJobRecords = 512;
 inline constexpr std::size_t kMostRefsInPage = 1024;
 inline constexpr std::size_t kMostShareTotals = 1024;
-inline constexpr std::size_t kMostHoldings = 3072;
+inline constexpr std::size_t kMostHoldings = 2560;
 
 // Goes ahead of a share's objects, so that their holder knows the job.
 struct Describe {
@@ -91,6 +91,7 @@ struct Holding {
   std::uint64_t size;
   std::uint64_t checksum;
   Change change;  // kKept is a primary, and kHeld any other copy.
+  std::uint64_t is_at_home = 0;
 };
 
 // A holder to a steward. Items: copies as they stand now. Answered by HoldingsNoted.
@@ -103,7 +104,9 @@ struct Holdings {
   std::uint64_t term;
   std::uint64_t call;       // The latest roll call that this answers in full.
   std::uint32_t is_anew;    // Not zero: all its earlier reports are void.
-  std::uint32_t lacks_job;  // Not zero: it asks for a Describe.
+  std::uint16_t lacks_job;  // Not zero: it asks for a Describe.
+  // Not zero: it has copies that await their commit, which it reports to no heir.
+  std::uint16_t has_provisional = 0;
 };
 
 // Items: those of the reported objects that are freed.

@@ -30,7 +30,7 @@ inline constexpr std::size_t kMostCoveredSingly = 4096;
 struct DatasetKey {
   // How many primaries to keep. Zero for a path's dataset, which has a master copy instead.
   std::uint8_t copies = 0;
-  // A digest of what `stat` says about a path's files, or random for a put.
+  // A digest of what `stat` says about a path's files. For a put, see dataset_names.h.
   std::array<std::uint8_t, 15> digest{};
 
   bool is_path() const { return copies == 0; }

@@ -148,8 +148,10 @@ struct Free {
   std::uint64_t tag;
 };
 
+// Its items are the nodes that may hold a copy and have not confirmed the free.
 struct Freed {
   static constexpr std::uint32_t kKind = 39;
+  using Item = Address;
   Route route;
   std::uint64_t tag;
 };
@@ -159,11 +161,11 @@ struct Freed {
 struct OwnerGone {
   static constexpr std::uint32_t kKind = 40;
   OwnerId owner;
-  std::uint64_t ran_here = 0;  // Zero: this node has never had such an owner.
+  std::uint64_t is_proved = 0;  // Zero: this node merely knows no such owner.
 };
 
 using ToOwnerKinds = Kinds<Report, Dropped, Locate, Lookup, Free, Leaving, Replicate, AskCensus,
-                           Advancing, CheckHolders>;
+                           Advancing, CheckHolders, CopyPlan>;
 // From an owner's own node, and never from a peer.
 using NoticeKinds = Kinds<Ping, Probed, Overdue, LinkLost, Restarted, Roster, Placed>;
 using FromOwnerKinds = Kinds<Confirm, Drop, Located, Found, Listed, Freed, Demote, Replicated,

@@ -38,6 +38,7 @@ struct NodePong {
   std::uint64_t incarnation;
   Rack rack{};  // For an owner whose view has not yet heard of this node.
   std::array<std::uint8_t, 6> unused{};
+  std::int64_t age = 0;  // Of the node, in nanoseconds.
 };
 
 // "No dial has reached me yet, so dial my name." Sent at every tick until one has. See Dialbacks.
@@ -50,6 +51,8 @@ struct DialBack {
 struct NameTaken {
   static constexpr std::uint32_t kKind = 199;
   std::uint64_t incarnation;
+  std::uint64_t other = 0;
+  std::int64_t age_of_other = 0;  // From its NodePong.
 };
 
 // The owner's node answers it, once the owner has shown that it lives.

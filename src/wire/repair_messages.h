@@ -172,6 +172,21 @@ struct Replicate {
   std::uint32_t age_ms = 0;  // Of the put or scatter.
 };
 
+// From the node of a put whose stores are crowded: where the put has booked room for each home's
+// further copies. Without items it ends that call's plan.
+struct CopyPlan {
+  static constexpr std::uint32_t kKind = 372;
+  struct Leg {
+    Address home;
+    Address to;
+    std::uint32_t unused = 0;
+    std::uint64_t bytes = 0;
+  };
+  using Item = Leg;
+  Route route;
+  std::uint64_t call;
+};
+
 struct Replicated {
   static constexpr std::uint32_t kKind = 130;
   using Item = Failure;
@@ -196,8 +211,9 @@ struct Census {
   std::uint64_t bytes;
 };
 
-// A worker to its node. No poll takes the node out of service. Finish
-// follows a poll that found nothing left, and lets go of the copies if that is still fresh.
+// A worker to its node. kStart takes the node out of service, and kStop puts it back. kPoll asks
+// what is left. kFinish follows a poll that found nothing, and has the node let go of its copies if
+// that answer is still fresh.
 struct Drain {
   static constexpr std::uint32_t kKind = 133;
   enum Step : std::uint64_t { kStop, kStart, kPoll, kFinish };

@@ -83,10 +83,4 @@ struct Outcome {
   Failure failure{};
 };
 
-// Appends as many messages as the items need, and none if there are no items.
-template <HasItems M>
-void append_in_parts(Buffer& out, const M& message, std::span<const typename M::Item> items) {
-  for_each_part(items, kMostItems, [&](auto part) { append(out, message, part); });
-}
-
 }  // namespace plasmid::wire

@@ -40,9 +40,6 @@ struct MemberRecord {
 struct Observe {
   static constexpr std::uint32_t kKind = 200;
   std::uint64_t incarnation;  // The dialer's own.
-  // The one that the dialer knew at this address before it dialed. If the dial has reached another,
-  // that one is gone.
-  std::uint64_t expected;
 };
 
 // From the dialer. `sent` is its clock, and comes back unchanged.

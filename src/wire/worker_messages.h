@@ -87,6 +87,7 @@ struct Scatter {
   JobId job{};
   std::uint64_t staged_bytes = 0;
   std::uint64_t largest = 0;
+  std::uint64_t is_for_draft = 0;
 };
 
 // Under the tag of an Allocate of one draft: replaces some of its whole huge pages with new ones,
@@ -147,6 +148,23 @@ struct GetRange {
   Tag tag;
   Tag verify = 0;
   BlockRange blocks;
+};
+
+// For a read that has got StoreFull. Answered by SpilledBlock.
+struct ReadSpilled {
+  static constexpr std::uint32_t kKind = 373;
+  Tag tag;
+  Tag verify;
+  Ref ref;
+  std::uint32_t block;
+  std::uint32_t unused = 0;
+};
+
+// Items: the block, or nothing unless primaries that the disk cannot take keep the object there.
+struct SpilledBlock {
+  static constexpr std::uint32_t kKind = 374;
+  using Item = std::byte;
+  Tag tag;
 };
 
 // Asks the node to vouch for this worker's view at `offset`. Answered by Done with one item, whose
@@ -322,7 +340,8 @@ struct Rejected {
   static constexpr std::uint32_t kKind = 75;
   using Item = char;
   Tag tag;
-  std::uint64_t code;
+  std::uint32_t code;
+  std::uint32_t is_passing = 0;  // It lacked only heap that other calls will give back.
 };
 
 // Answers a worker's Locate, as Located does.
@@ -368,11 +387,12 @@ struct Overview {
 };
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
-using RequestKinds = Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync,
-                           AskPresence, Close, Audit, Locate, Free, Stream, Next, NextFailures,
-                           Widen, Return, Adopt, Throttle, Verify, Check, Renew, GetRange>;
+using RequestKinds =
+    Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence, Close,
+          Audit, Locate, Free, Stream, Next, NextFailures, Widen, Return, Adopt, Throttle, Verify,
+          Check, Renew, GetRange, ReadSpilled>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
-                         Undrained, Owners>;
+                         Undrained, Owners, SpilledBlock>;
 
 }  // namespace plasmid::wire

@@ -190,3 +190,25 @@ def user_namespaces():
     stranger = {"user": 60002, "cwd": "/"}
     if os.geteuid() != 0 or run("unshare", "--map-root-user", "true", **stranger).returncode != 0:
         pytest.skip("users cannot make user namespaces")
+
+
+@pytest.fixture
+def cgroup():
+    """A memory cgroup of 128 MiB, inside the one that the tests run in."""
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, path = line.split(":", 2)
+        if controllers in ("memory", ""):
+            break
+    group = Path(f"/sys/fs/cgroup/{controllers}/{path}/plasmid-test-{os.getpid()}")
+    limit = "memory.limit_in_bytes" if controllers else "memory.max"
+    try:
+        group.mkdir()
+    except OSError as error:
+        pytest.skip(f"cannot make a memory cgroup: {error}")
+    try:
+        if not (group / limit).exists():
+            pytest.skip("the memory controller is not delegated to this cgroup")
+        (group / limit).write_text(str(128 << 20))
+        yield group
+    finally:
+        group.rmdir()

@@ -96,7 +96,7 @@ class DaskTestbed:
         command += ["--no-nanny", "--no-dashboard", "--nthreads=2", f"--name={name}"]
         command += [f"--{key.replace('_', '-')}={value}" for key, value in LOOPBACK.items()]
         environment = os.environ | {
-            "PYTHONPATH": str(Path(__file__).parent),
+            "PYTHONPATH": f"{Path(__file__).parent}:{Path(__file__).parent}/runtimes",
             "OPENBLAS_NUM_THREADS": "1",
             "DASK_TEMPORARY_DIRECTORY": str(directory),
             "DASK_DISTRIBUTED__WORKER__VALIDATE": "True",

@@ -70,9 +70,13 @@ class RelayedTestbed(Testbed):
     def settle(self) -> None:
         """For a test that counts connections: a node that has just started may be dialed twice.
 
-        That happens if its Answer takes longer to arrive than the node had been listening.
+        That happens if its Answer takes longer to arrive than the node had been listening. Its
+        peers may also have probed it while it moved behind its relay, which no test counts.
         """
         time.sleep(TIMEOUT / 2)
+        for wires in self.wires:
+            for wire in wires:
+                wire.streams.clear()
 
     def slow_down(self, sender: int) -> None:
         for wire in self.wires[sender]:

@@ -47,6 +47,13 @@ class Machines:
         assert self.process.poll() is None, self.log.read_text()
         return self._cleanup.enter_context(plasmid.connect(self.log.with_suffix(".sock")))
 
+    def restart(self, host: int, *options: str) -> plasmid.Store:
+        """Kills the last node, and starts one with its socket. Another socket is like a reboot."""
+        self.process.kill()
+        self.process.wait()
+        self._started -= 1
+        return self.start(host, *options)
+
     def _launch(self, host: int, options: tuple[str, ...]) -> tuple[subprocess.Popen, Path]:
         self._started += 1
         log = self._scratch / f"{self._started}.log"

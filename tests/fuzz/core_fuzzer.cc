@@ -87,6 +87,7 @@ class Scene : ClusterScene {
     settings.drops_in_step = 2;
     settings.reads_in_slice = 2;
     settings.swamped_bytes = 0;
+    if (index == 0) settings.stripe_sample_bytes = 1;
     settings.shared_swarm_bytes = input_.one_in(4) ? kMiB : 0;
     settings.abandoned_push_bytes = 1;
     settings.long_push_queue = 0;
@@ -105,7 +106,9 @@ class Scene : ClusterScene {
   // The handshake refuses a node's own name.
   Remote any_peer_of(const FakeNode& node) {
     const auto peer = forge_.make<Address>();
-    return {peer == node.address() ? address_of(peer.port % kNodes) : peer, input_.one_in(8)};
+    const std::array others{probe_link_to(kSelf), stripe_from(kSelf, 1), stripe_to(kSelf, 1)};
+    return {peer == node.address() ? address_of(peer.port % kNodes) : peer,
+            purpose_of(input_.one_in(8) ? input_.pick(others) : kSelf)};
   }
 
   template <class Act>
@@ -137,7 +140,7 @@ class Scene : ClusterScene {
         spread_resets();
         FakeNode* peer = node_at(remote.address);
         if (peer == nullptr) node->send_to_nobody(remote);
-        any = (peer != nullptr && node->send_to(*peer, remote.is_for_probes, kEverything)) || any;
+        any = (peer != nullptr && node->send_to(*peer, remote.purpose, kEverything)) || any;
       }
     }
     spread_resets();
@@ -255,7 +258,7 @@ class Scene : ClusterScene {
     const Remote remote = any_peer_of(from);
     FakeNode* to = node_at(remote.address);
     spread_resets();
-    if (to != nullptr) from.send_to(*to, remote.is_for_probes, std::size_t{50} << input_.below(13));
+    if (to != nullptr) from.send_to(*to, remote.purpose, std::size_t{50} << input_.below(13));
   }
 
   void wait() {

@@ -204,7 +204,7 @@ class Scene : ClusterScene {
     spread_resets();
     FakeNode* peer = node_at(to.address);
     if (peer == nullptr) from.node.send_to_nobody(to);
-    return peer != nullptr && from.node.send_to(*peer, to.is_for_probes, most);
+    return peer != nullptr && from.node.send_to(*peer, to.purpose, most);
   }
 
   bool exchange() {

@@ -75,11 +75,11 @@ Buffer& FakeNode::outbox(OwnerId worker) {
 
 PeerId FakeNode::id_of(const Remote& peer) {
   const PeerId id = core_.transfer().peers().id_of(peer.address);
-  return peer.is_for_probes ? probe_link_to(id) : id;
+  return link_with(peer.purpose, id);
 }
 
 Remote FakeNode::remote_at(PeerId link) const {
-  return {core_.transfer().peers().address(link), is_probe_link(link)};
+  return {core_.transfer().peers().address(link), purpose_of(link)};
 }
 
 Channel& FakeNode::channel(PeerId peer) {
@@ -106,8 +106,8 @@ void FakeNode::hang_up(const Remote& peer, Cause cause) {
 
 void FakeNode::on_restart_of(const Address& peer) {
   if (peer == address()) return;
-  for (const bool is_for_probes : {false, true}) {
-    on_hung_up_by({peer, is_for_probes}, Cause::kReset);
+  for (const wire::Purpose purpose : {wire::Purpose::kUsual, wire::Purpose::kProbes}) {
+    on_hung_up_by({peer, purpose}, Cause::kReset);
   }
 }
 
@@ -148,8 +148,8 @@ std::size_t FakeNode::receive(const Remote& peer, Bytes bytes) {
   return 0;
 }
 
-bool FakeNode::send_to(FakeNode& to, bool is_for_probes, std::size_t most) {
-  const auto link = channels_.find(id_of({to.address(), is_for_probes}));
+bool FakeNode::send_to(FakeNode& to, wire::Purpose purpose, std::size_t most) {
+  const auto link = channels_.find(id_of({to.address(), purpose}));
   if (link == channels_.end()) return false;
   wire::FrameWriter& writer = link->second.writer();
   for (std::size_t left = most; left > 0;) {
@@ -157,7 +157,7 @@ bool FakeNode::send_to(FakeNode& to, bool is_for_probes, std::size_t most) {
     if (unsent.empty()) return left < most;
     const Bytes next = unsent.head.empty() ? unsent.payload.front().of(memory_) : unsent.head;
     const std::size_t count =
-        to.receive({address(), is_for_probes}, next.first(std::min(left, next.size())));
+        to.receive({address(), from_afar(purpose)}, next.first(std::min(left, next.size())));
     if (count == 0) break;
     writer.mark_sent(count);
     left -= count;

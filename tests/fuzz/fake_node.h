@@ -15,8 +15,15 @@ namespace plasmid::fuzz {
 // The far end of a link.
 struct Remote {
   Address address;
-  bool is_for_probes = false;
+  wire::Purpose purpose = wire::Purpose::kUsual;
 };
+
+// The same link, as its other end knows it.
+inline wire::Purpose from_afar(wire::Purpose purpose) {
+  const PeerId link = link_with(purpose, kSelf);
+  return is_stripe_out(link) ? purpose_of(stripe_from(kSelf, stripe_of(link)))
+                             : as_accepted(purpose);
+}
 
 struct FakeHasher final : Hasher {
   std::size_t threads() const override { return 1; }
@@ -56,7 +63,7 @@ class FakeNode final : private Links, private WorkerLinks {
   // The roster is fixed, so this is the only way in which members go down, are gone or come back.
   void hear_gossip(const Buffer& gossip);
   // Moves up to `most` bytes of what waits for `to`. True if there were any.
-  bool send_to(FakeNode& to, bool is_for_probes, std::size_t most);
+  bool send_to(FakeNode& to, wire::Purpose purpose, std::size_t most);
   // As if the peer had read all that waits for it, and said nothing.
   void send_to_nobody(const Remote& peer);
 
@@ -64,9 +71,9 @@ class FakeNode final : private Links, private WorkerLinks {
   void hang_up(const Remote& peer, Cause cause);
   // Tells the peers on which this node has hung up. `node_at` gives null for one that is made up.
   void spread_resets(const auto& node_at) {
-    for (const auto& [peer_address, is_for_probes] : std::exchange(hung_up_on_, {})) {
+    for (const auto& [peer_address, purpose] : std::exchange(hung_up_on_, {})) {
       FakeNode* peer = node_at(peer_address);
-      if (peer != nullptr) peer->on_hung_up_by({address(), is_for_probes}, Cause::kReset);
+      if (peer != nullptr) peer->on_hung_up_by({address(), from_afar(purpose)}, Cause::kReset);
     }
   }
   // Resets both links to `peer`, unless that is this node.

@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -13,7 +14,7 @@ import measure
 
 ROOT = Path(__file__).resolve().parents[2]
 DOCUMENTS = ("README.md", "docs/performance.md")
-RESULTS = "bench/results/one-machine.txt"
+RESULTS = "bench/results/current.txt"
 
 
 @pytest.fixture
@@ -50,39 +51,48 @@ def test_new_results_replace_the_figures_and_their_commit(tree):
     for results in tree.glob("bench/results/*"):
         set_commit(results, "abc1234")
     lines = (tree / RESULTS).read_text().splitlines()
-    lines = [line for line in lines if line.split()[0] not in ("rack", "ray-10g")]
-    lines += ["ray-10g ray=77.7"]
-    lines += [f"rack s={seconds} limit=2 cpu=1" for seconds in (19, 5, 7)]
+    lines = [line for line in lines if line.split()[0] not in ("dense", "dense-tls")]
+    lines += ["dense-tls s=77.7"]
+    lines += [f"dense s={seconds} limit=2 cpu=1" for seconds in (19, 5, 7)]
     (tree / RESULTS).write_text("\n".join(lines))
 
     make_figures(tree)
     for document in DOCUMENTS:
         assert "abc1234" in (tree / document).read_text()
-        assert "| 7.00 (19.0) | 2.00 | 3.50 (9.50) |" in (tree / document).read_text()
+        assert "| 2.00 | 7.00 (19.0) | 3.50 (9.50) | 77.7 (77.7) |" in (tree / document).read_text()
     assert "77.7" in labels_of(tree / "docs/plots/peers.svg")
 
 
 def test_results_of_two_commits_are_refused(tree, capfd):
+    with (tree / RESULTS).open("a") as results:
+        results.write("commit: abc1234\n")
+    with pytest.raises(subprocess.CalledProcessError):
+        make_figures(tree)
+    assert re.search("results mix.*abc1234", capfd.readouterr().err)
+
     set_commit(tree / RESULTS, "abc1234")
     with pytest.raises(subprocess.CalledProcessError):
         make_figures(tree)
-    assert "separate-machines.txt is not of abc1234" in capfd.readouterr().err
-
-    (tree / "bench/results/separate-machines.txt").unlink()
+    set_commit(tree / "bench/results/wave.txt", "abc1234")
     make_figures(tree)
-    assert "254 separate" not in (tree / "README.md").read_text()
 
 
-def test_the_results_have_as_many_runs_of_every_case():
-    names = [line.split()[0] for line in (ROOT / RESULTS).read_text().splitlines()]
-    assert names == ["commit:", "machine:", *list(measure.CASES) * names.count("rack")]
+@pytest.mark.parametrize("series", measure.SERIES)
+def test_the_results_have_as_many_runs_of_every_case_as_the_documents_say(series):
+    lines = (ROOT / f"bench/results/{series}.txt").read_text()
+    runs = Counter(re.findall(r"^([\w-]+) ", lines, re.M))
+    widest = ("wide", "racks", "swarm", "crumbs")
+    assert runs.keys() == measure.SERIES[series].keys()
+    assert runs >= Counter({case: 2 if case in widest else 3 for case in runs})
 
 
 def test_measuring_records_each_run_and_reports_a_case_that_fails(tmp_path, monkeypatch):
     cases = {"good": measure.job("demo --nodes 7 --scale 0.02"), "bad": measure.job("unknown")}
-    monkeypatch.setattr(measure, "CASES", cases)
+    monkeypatch.setitem(measure.SERIES, "current", cases)
     output = tmp_path / "results.txt"
+    arguments = ["current", "--commit=abc1234", f"--output={output}"]
 
-    assert measure.main(["--commit=abc1234", "--rounds=2", f"--output={output}"]) == 1
-    run = r"good s=[\d.]+ cpu=[\d.]+\n"
-    assert re.fullmatch(rf"commit: abc1234\nmachine: .*\n{run}{run}", output.read_text())
+    assert measure.main([*arguments, "--rounds=2"]) == 1
+    assert measure.main([*arguments, "--rounds=1", "--append", "--cases=good"]) == 0
+    facts, run = r"commit: abc1234\nmachine: .*\n", r"good s=[\d.]+ cpu=[\d.]+\n"
+    assert re.fullmatch(facts + run + run + facts + run, output.read_text())

@@ -33,7 +33,7 @@ class Causes:
         if error == "NodeUnreachable":
             return (
                 self._met(call, self._outages.of_own_node(call.worker))
-                or (call.saves and self._was_draining(call, call.host))
+                or (call.saves and self._may_be_refused(call, position))
                 or (call.verb in ("push", "scatter") and self._had_nowhere_to_go(call, position))
                 or self._missed_a_member(call)
             )
@@ -78,6 +78,13 @@ class Causes:
 
     def _was_draining(self, call: Call, host: int) -> bool:
         return self._outages.had(host, DRAINS, call.start, call.end)
+
+    def _may_be_refused(self, call: Call, position: int) -> bool:
+        """A draining node passes on a scatter of detached objects, unless that names it."""
+        goes_elsewhere = call.verb == "scatter" and call.host not in call.to
+        if goes_elsewhere and self._history.objects[call.names[position]].is_detached:
+            return False
+        return self._was_draining(call, call.host)
 
     def _had_nowhere_to_go(self, call: Call, position: int) -> bool:
         def is_out(host: int) -> bool:

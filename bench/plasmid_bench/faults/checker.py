@@ -62,7 +62,7 @@ class _Checker:
             if call.verb == "get":
                 self._check_get(call, name, result)
             elif call.saves and succeeded(result):
-                self._check_not_drained(call, call.to[position])
+                self._check_not_drained(call, self._history.objects[name])
         if call.verb == "locate" and not call.said:
             self._check_copies(call)
         if call.verb == "look" and not call.said:
@@ -117,8 +117,10 @@ class _Checker:
         if not may_be_gone and (was_silent or not is_here):
             self._judge(Promise.HOME, is_here, call, f"saw {call.results} of {call.names}")
 
-    def _check_not_drained(self, call: Call, home: int) -> None:
-        if any(self._outages.is_drained(host, call.start, call.end) for host in {call.host, home}):
+    def _check_not_drained(self, call: Call, thing: Object) -> None:
+        """A draining node passes on the objects that outlive it."""
+        hosts = {thing.home} if thing.is_detached else {call.host, thing.home}
+        if any(self._outages.is_drained(host, call.start, call.end) for host in hosts):
             self._judge(Promise.DRAINING, False, call, "it succeeded")
 
     def _check_repair(self, thing: Object) -> None:

@@ -52,7 +52,7 @@ def drain(argv: list[str]) -> int:
 
 
 def _describe(owned: dict, node: str, most_refs: int | None) -> str:
-    who = "the node itself (detached)" if owned["detached"] else f"worker {owned['owner']}"
+    who = f"worker {owned['owner']}"
     if owned["silent"]:
         return f"Whatever is owned by {who}, which does not answer, would die with {node}."
     count = "1 object" if owned["objects"] == 1 else f"{owned['objects']:,} objects"

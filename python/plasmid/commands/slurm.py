@@ -2,7 +2,7 @@
 
 The nodes are one job step, whose tasks run this module. Each task picks a free port and prints its
 name, reads the secret and all the names from srun's standard input, and then becomes the node.
-src/node/oom_guard.cc knows this module's name, and spares its processes.
+src/node/memory/oom_guard.cc knows this module's name, and spares its processes.
 """
 
 import argparse
@@ -268,7 +268,7 @@ def _become_node(interface: str, options: list[str]) -> None:
     # sbatch --signal warns every step, and SIGUSR1 would end the node.
     for number in (signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(number, signal.SIG_IGN)
-    os.execv(machine.native_binary(), ["plasmid", "node", *options])
+    os.execv(machine.native_binary(), ["plasmid", "node", "--last-life", *options])
 
 
 if __name__ == "__main__":

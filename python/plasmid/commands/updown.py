@@ -22,7 +22,7 @@ DEFAULT_STORE_BYTES = 1024 * machine.MIB
 # The first file that `up` makes and the last that `down` removes, so it marks a directory as ours.
 RECORD = "processes"
 _RECORD_TEXT = re.compile(rb"(\d+ [-0-9a-f]+/\d+\n)*")
-_OTHER_FILES = re.compile(r"secret|peers|node-\d+\.(log|sock(~\d*)?)")
+_OTHER_FILES = re.compile(r"secret|peers|node-\d+\.(log|sock(\.lives)?(~\d*)?)")
 
 
 def up(argv: list[str]) -> int:

@@ -23,6 +23,7 @@ _WIDEST_GAP = 2 * _FIRST_BYTES  # Buffers that are closer may share a block, so 
 
 _TABLE = ("pyarrow", "_reconstruct_table")
 _BATCH = ("pyarrow", "_reconstruct_record_batch")
+_DENSE = ("plasmid", "dense_table")
 _POLARS = ("polars", "DataFrame")
 _PARTS = {
     ("pyarrow", "chunked_array"),
@@ -57,7 +58,7 @@ class _Planner(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         key = (module.partition(".")[0], name)
         is_outermost, self._has_begun = not self._has_begun, True
-        if is_outermost and key not in (_TABLE, _BATCH, _POLARS):
+        if is_outermost and key not in (_TABLE, _BATCH, _DENSE, _POLARS):
             raise _NotByColumnsError
         found = super().find_class(module, name)
         if is_outermost or key in _PARTS:
@@ -121,12 +122,21 @@ def _select(table: _Later, names: list[str]) -> _Later:
     if table.name == _POLARS:
         known = [one.arguments[0] if isinstance(one, _Later) else one.name for one in parts]
         return _Later(table.name, table.function, ([parts[i] for i in _indexes(names, known)],))
+    if table.name == _DENSE:
+        from plasmid.values import tables
+
+        serialized, rows, *buffers = table.arguments
+        buffers, schema = _narrow(buffers, tables.parse_schema(serialized)[0], names)
+        return _Later(table.name, table.function, (schema.serialize().to_pybytes(), rows, *buffers))
+    return _Later(table.name, table.function, _narrow(parts, table.arguments[1], names))
+
+
+def _narrow(columns: list[Any], schema: Any, names: list[str]) -> tuple[list[Any], Any]:
     import pyarrow as pa
 
-    schema = table.arguments[1]
     indexes = _indexes(names, schema.names)
-    narrow = pa.schema([schema.field(index) for index in indexes], schema.metadata)
-    return _Later(table.name, table.function, ([parts[index] for index in indexes], narrow))
+    fields = [schema.field(index) for index in indexes]
+    return [columns[index] for index in indexes], pa.schema(fields, schema.metadata)
 
 
 def _select_from_whole(frame: Any, names: list[str]) -> Any:

@@ -1,8 +1,13 @@
 """Cuts an Arrow array down to its own rows. PyArrow pickles all of a slice's parent.
 
 Tables, batches and chunked arrays pickle as their arrays, and so do pandas' columns of Arrow data.
+A table of plain numbers has a shorter form, since a shuffle makes thousands of small ones.
+
+Stored values name the functions that rebuild them, so those must keep their names and arguments.
 """
 
+import functools
+import pickle
 from typing import Any
 
 import pyarrow as pa
@@ -13,18 +18,58 @@ IS_SUPPORTED = int(pa.__version__.partition(".")[0]) >= 18
 
 _UNCOUNTED_BYTES = 8  # In each buffer: `nbytes` leaves out the last offset.
 _MOST_VIEWED_BYTES = 2**31 - 1  # In one buffer.
+_NUMBERS = range(pa.uint8().id, pa.float64().id + 1)
 
 
 def reduce(array: Any) -> Any:
+    if IS_SUPPORTED and type(array) is pa.Table:
+        return _reduce_table(array)
     if not (IS_SUPPORTED and isinstance(array, pa.Array) and array.is_cpu):
         return NotImplemented
     own = _own_rows(array)
     return NotImplemented if own is array else own.__reduce__()
 
 
+def _reduce_table(table: Any) -> Any:
+    buffers = []
+    for column in table.columns:
+        if column.num_chunks != 1 or not column.is_cpu:
+            return NotImplemented
+        if not _is_dense(array := column.chunk(0), array.type):
+            return NotImplemented
+        buffers.append(pickle.PickleBuffer(array.buffers()[-1]))
+    schema = table.schema.serialize().to_pybytes()
+    if not buffers or b"ARROW:extension:" in schema:  # A reader would change that column's type.
+        return NotImplemented
+    return dense_table, (schema, table.num_rows, *buffers)
+
+
+def dense_table(schema: bytes, rows: int, *buffers: Any) -> Any:
+    """Each column is one buffer."""
+    parsed, kinds = parse_schema(schema)
+    columns = [_dense_array(kind, rows, data) for kind, data in zip(kinds, buffers, strict=True)]
+    return pa.Table.from_arrays(columns, schema=parsed)
+
+
+@functools.lru_cache(maxsize=16)
+def parse_schema(serialized: bytes) -> tuple[Any, list[Any]]:
+    """The schema, and the types of its columns."""
+    schema = pa.ipc.read_schema(pa.py_buffer(serialized))
+    return schema, schema.types
+
+
+def _dense_array(kind: Any, count: int, data: Any) -> Any:
+    if type(kind) is not pa.FixedSizeListType:
+        return pa.Array.from_buffers(kind, count, [None, pa.py_buffer(data)], 0)
+    numbers = _dense_array(kind.value_type, count * kind.list_size, data)
+    return pa.Array.from_buffers(kind, count, [None], 0, children=[numbers])
+
+
 def _own_rows(array: Any) -> Any:
     """It copies nothing, and mostly gives the array itself, if that has nothing to spare."""
     kind = array.type
+    if _is_dense(array, kind):
+        return array
     if isinstance(kind, pa.BaseExtensionType):
         own = _own_rows(storage := array.storage)
         return array if own is storage else kind.wrap_array(own)
@@ -41,6 +86,14 @@ def _own_rows(array: Any) -> Any:
         return array
     buffers = array.buffers()[: kind.num_buffers]
     return pa.Array.from_buffers(kind, len(array), buffers, array.null_count, children=own)
+
+
+def _is_dense(array: Any, kind: Any) -> bool:
+    """A quick test for the commonest arrays: numbers, or rows of them, that fill their buffers."""
+    count = len(array)
+    if type(kind) is pa.FixedSizeListType:
+        count, kind = count * kind.list_size, kind.value_type
+    return kind.id in _NUMBERS and 0 < count * kind.byte_width == array.get_total_buffer_size()
 
 
 def _is_part(array: Any) -> bool:

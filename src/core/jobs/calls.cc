@@ -99,7 +99,12 @@ void Call::fail_for_silence(PeerId node) {
             "memory; try again"});
 }
 
-void Call::fail_as_ended() {
+void Call::fail_as_ended(JobId job) {
+  if (!jobs_.ledger().record_of(job) && cluster_.roster.membership().has_yet_to_join()) {
+    return fail({ErrorCode::kNodeUnreachable,
+                 context_.settings.self.to_string() +
+                     " has reached no member, so it does not know the job; check its --join"});
+  }
   fail({ErrorCode::kJobEnded, "the job has ended, or no node that " +
                                   context_.settings.self.to_string() + " can reach knows of it"});
 }
@@ -160,7 +165,7 @@ void NumbersCall::review() {
   const wire::JobInfo* job = jobs_.ledger().living(ask_.job);
   const bool has_waited = job != nullptr && age_ >= kAskAfter;
   if (!is_over() && !has_waited && !jobs_.ledger().has_ended(ask_.job)) return;
-  if (job == nullptr) return asks_the_down(ask_.job) ? void() : fail_as_ended();
+  if (job == nullptr) return asks_the_down(ask_.job) ? void() : fail_as_ended(ask_.job);
   jobs_.ledger().confirm(ask_.job);
   if (!cluster_.tools.heap.take(ask_.count * sizeof(Record), HeapBudget::Use::kReading)) {
     ++context_.errors.refusals_for_room;
@@ -188,6 +193,7 @@ void FreeCall::start() {
   if (may_be_a_namesakes) {
     return finish({ErrorCode::kNodeUnreachable, Cause::kNameInDoubt, share.owner_node});
   }
+  jobs_.frees().remember(share);
   cluster_.peers.send(recorders_.front(), wire::Free{share.route(), number_},
                       std::exchange(numbers_, {}));
   canvass(recorders_);
@@ -223,7 +229,11 @@ void FreeCall::ask(PeerId node) {
   cluster_.peers.send(node, wire::RecordFrees{share_, number_, must_keep}, runs_);
 }
 
-void FreeCall::on_answer(PeerId /*from*/, const wire::Freed& freed) {
+// This node may reach a holder that is cut off from the steward or the relay.
+void FreeCall::on_answer(PeerId /*from*/, const wire::In<wire::Freed>& freed) {
+  for (const Address& silent : freed.items) {
+    if (!cluster_.roster.is_absent(silent)) ask(cluster_.peers.id_of(silent));
+  }
   are_holders_told_ = are_holders_told_ || freed.route.owner == share_.owner;
   if (!are_holders_told_ && !tells_members_) go_round_steward();
   review();
@@ -346,7 +356,7 @@ void ListRefsCall::review() {
   const wire::JobInfo* job = jobs_.ledger().living(job_);
   if (job != nullptr && age_ >= kAskAfter) awaits_the_down_ = false;
   if (is_paging_ || !is_over()) return;
-  if (job == nullptr) return asks_the_down(job_) ? void() : fail_as_ended();
+  if (job == nullptr) return asks_the_down(job_) ? void() : fail_as_ended(job_);
   if (!awaited_.empty()) {
     if (age_ >= kWaitForHeir) fail_for_silence(awaited_.begin()->first);
     return;
@@ -380,7 +390,7 @@ void ListRefsCall::ask_for_page() {
 
 void ListRefsCall::on_tick() {
   if (!is_paging_) return;
-  jobs_.ledger().living(job_) == nullptr ? fail_as_ended() : ask_for_page();
+  jobs_.ledger().living(job_) == nullptr ? fail_as_ended(job_) : ask_for_page();
 }
 
 void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& page) {

@@ -21,7 +21,7 @@ class Call : public Request {
   Pending pending() const override;
   // The wrong kind of answer is ignored.
   void on_answer(PeerId from, const wire::Recorded& recorded);
-  virtual void on_answer(PeerId /*from*/, const wire::Freed& /*freed*/) {}
+  virtual void on_answer(PeerId /*from*/, const wire::In<wire::Freed>& /*freed*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Located>& /*located*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& /*totals*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Usages>& /*usages*/) {}
@@ -48,7 +48,7 @@ class Call : public Request {
   void finish();
   void fail(const Error& error);
   void fail_for_silence(PeerId node);
-  void fail_as_ended();
+  void fail_as_ended(JobId job);
   void on_answered() final;
 
   Jobs& jobs_;
@@ -114,7 +114,7 @@ class FreeCall final : public Call {
 
   void start() override;
   using Call::on_answer;
-  void on_answer(PeerId from, const wire::Freed& freed) override;
+  void on_answer(PeerId from, const wire::In<wire::Freed>& freed) override;
 
  private:
   void ask(PeerId node) override;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/worker.h"
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 #include "wire/job_messages.h"
 
 namespace plasmid::jobs {

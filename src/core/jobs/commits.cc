@@ -6,7 +6,6 @@
 namespace plasmid::jobs {
 
 void Commits::on_request(const wire::In<wire::Replicate>& request) {
-  if (copies_of(directory_.id()) <= 1) return;
   const auto [entry, is_new] =
       puts_.try_emplace(request.tag, Put{request,
                                          {request.items.begin(), request.items.end()},
@@ -23,27 +22,34 @@ void Commits::on_request(const wire::In<wire::Replicate>& request) {
   }
 }
 
+// The Directory takes a node for dead on one refused dial, or on the view's word, since a needless
+// repair harms nobody. Only the Detector may fail a call.
+bool Commits::has_failed(Put& put, HolderIndex home) const {
+  if (!directory_.holders().is_down(home)) return false;
+  Detector& detector = cluster_.tools.transfer.detector();
+  const Party party{cluster_.peers.id_of(directory_.holders().address(home))};
+  return detector.has_failed(put.doubted.try_emplace(home, detector, party).first->second,
+                             put.began_at());
+}
+
 // A home that is back may not have taken its place again yet.
-bool Commits::must_commit(const Location& at) const {
+bool Commits::must_commit(Put& put, const Location& at) const {
   return at.role() == Role::kKept ||
-         (at.is_home() && at.may_be_primary() && !directory_.holders().is_down(at.holder()));
+         (at.is_home() && at.may_be_primary() && !has_failed(put, at.holder()));
 }
 
 // A home that drains, or whose copy has gone bad, may give way. Only in a long put can one have
 // dropped its copy for silence.
-Failure Commits::loss_of_home(const Put& put, std::size_t index) const {
+Failure Commits::loss_of_home(Put& put, std::size_t index) const {
   const std::optional<HolderIndex> home = put.homes[index];
   if (!home) return {};
   const Address& node = directory_.holders().address(*home);
   if (node == cluster_.context.settings.self) return {};
   for (const Location& at : directory_.records().find(put.numbers[index])->locations) {
-    if (at.holder() == *home && (must_commit(at) || !at.is_home())) return {};
+    if (at.holder() == *home && (must_commit(put, at) || !at.is_home())) return {};
   }
-  if (directory_.holders().is_down(*home))
-    return {ErrorCode::kNodeUnreachable, Cause::kSilent, node};
-  const Duration age =
-      cluster_.context.now - put.asked_at + std::chrono::milliseconds(put.request.age_ms);
-  if (age < cluster_.context.settings.timeout / 2) return {};
+  if (has_failed(put, *home)) return {ErrorCode::kNodeUnreachable, Cause::kSilent, node};
+  if (cluster_.context.now - put.began_at() < cluster_.context.settings.timeout / 2) return {};
   return {ErrorCode::kNodeUnreachable, Cause::kNoCopy, node};
 }
 
@@ -61,7 +67,7 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
     }
     for (const Location& at : record->locations) {
       const Address& holder = directory_.holders().address(at.holder());
-      if (must_commit(at) && holder != cluster_.context.settings.self)
+      if (must_commit(put, at) && holder != cluster_.context.settings.self)
         put.awaited[holder].push_back(put.numbers[i]);
     }
   }
@@ -98,11 +104,12 @@ void Commits::on_committed(PeerId from, const wire::Committed& committed) {
 
 // The Directory watches and replaces holders, so a commit needs no timeout of its own.
 bool Commits::starts_again(Put& put) {
-  const auto is_counted_on = [this](const auto& entry) {
+  const auto is_counted_on = [&](const auto& entry) {
     return std::ranges::all_of(entry.second, [&](std::uint64_t number) {
       const Record* record = directory_.records().find(number);
       return record != nullptr && std::ranges::any_of(record->locations, [&](const Location& at) {
-               return must_commit(at) && directory_.holders().address(at.holder()) == entry.first;
+               return must_commit(put, at) &&
+                      directory_.holders().address(at.holder()) == entry.first;
              });
     });
   };
@@ -141,8 +148,8 @@ void Commits::tick() {
 bool Commits::is_open(std::uint64_t number) const {
   const Record* record = directory_.records().find(number);
   const auto has_it = [&](const Put& put) { return put.all.contains(number); };
-  return record != nullptr &&
-         (record->copies == 1 || std::ranges::any_of(std::views::values(puts_), has_it));
+  return record != nullptr && (record->copies < copies_of(directory_.id()) ||
+                               std::ranges::any_of(std::views::values(puts_), has_it));
 }
 
 void Commits::on_ask(PeerId from, const wire::In<wire::AskCommit>& ask) {

@@ -1,6 +1,7 @@
-// The commit of a put with several copies. The copies that it sends to other nodes are provisional:
-// no heir hears of them, and their holder drops them once the founder is dead. So a put whose node
-// dies leaves nothing, unless it dies in this last round trip.
+// The commit of a put that has several copies, or that a draining node passes on. The copies that
+// it sends to other nodes are provisional: no heir hears of them, and their holder drops them once
+// the founder is dead. So a put whose node dies leaves nothing, unless it dies in this last round
+// trip.
 //
 // That costs no saved object, since a put returns only when each holder that it counts on has
 // confirmed the commit. Any use of a copy that needs its ref, or a vouch, commits it too.
@@ -39,6 +40,8 @@ class Commits {
 
  private:
   struct Put {
+    Time began_at() const { return asked_at - std::chrono::milliseconds(request.age_ms); }
+
     wire::Replicate request;
     std::vector<std::uint64_t> numbers;
     NumberSet all;
@@ -46,13 +49,15 @@ class Commits {
     std::vector<std::optional<HolderIndex>> homes{};
     std::vector<Failure> outcomes{};
     std::map<Address, std::vector<std::uint64_t>> awaited{};
+    std::map<HolderIndex, Detector::Watch> doubted{};  // Homes that the Directory has had down.
     wire::Tag round = 0;
     Time sent_at{};
     bool was_refused = false;
   };
 
-  bool must_commit(const Location& at) const;
-  Failure loss_of_home(const Put& put, std::size_t index) const;
+  bool has_failed(Put& put, HolderIndex home) const;
+  bool must_commit(Put& put, const Location& at) const;
+  Failure loss_of_home(Put& put, std::size_t index) const;
   void send(const Put& put, const Address& holder);
   bool starts_again(Put& put);
   bool is_open(std::uint64_t number) const;

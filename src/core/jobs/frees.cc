@@ -62,9 +62,16 @@ void Frees::keep(Share& share) {
   if (share.freed.empty() || keeps(share.id)) return;
   heard_at_.erase(share.id);
   choose_recorders(share, kept_[share.id]);
+  if (share.has_ended) tell(share.id);  // No other node may know which job it was of.
+}
+
+void Frees::remember(Share& share) {
+  remembered_.try_emplace(share.id);
+  share.idle_rounds = 0;
 }
 
 void Frees::forget(OwnerId share) {
+  remembered_.erase(share);
   kept_.erase(share);
   untold_.erase(share);
   heard_at_.erase(share);
@@ -113,7 +120,11 @@ void Frees::tell(OwnerId id) {
   heard_at_[id] = cluster_.context.now;
 }
 
-void Frees::on_roll_call(PeerId from, const Share& share) {
+void Frees::on_roll_call(PeerId from, Share& share, bool is_founder) {
+  if (const auto taught = remembered_.find(share.id); taught != remembered_.end() && !is_founder) {
+    const Life heir = cluster_.life_of(from);
+    if (std::exchange(taught->second, heir) != heir) keep(share);
+  }
   const auto kept = kept_.find(share.id);
   if (kept == kept_.end() || from == kSelf) return;
   const auto found = kept->second.others.find(cluster_.life_of(from));
@@ -133,7 +144,7 @@ void Frees::relay(PeerId caller, const wire::In<wire::RecordFrees>& frees) {
   open->callers.emplace_back(caller, frees.tag);
 }
 
-// A suspect is told but not waited for. It hears again from the steward, as after any cut.
+// A suspect is told but not waited for. The callers tell it too, and so does the steward later.
 void Frees::send(Relay& relay) {
   relay.tag = cluster_.next_tag();
   const Runs runs = relay.freed.take_runs(wire::kMostItems);
@@ -150,8 +161,11 @@ void Frees::on_recorded(PeerId from, const wire::Recorded& recorded) {
     if (relay.tag != recorded.tag || relay.awaited.erase(from) == 0) continue;
     const auto is_suspect = [this](PeerId node) { return cluster_.is_suspect(node); };
     if (!std::ranges::all_of(relay.awaited, is_suspect)) continue;
+    std::vector<Address> silent;
+    for (const PeerId node : relay.awaited | std::views::take(wire::kMostItems))
+      silent.push_back(cluster_.peers.address(node));
     for (const auto& [caller, tag] : std::exchange(relay.callers, {}))
-      cluster_.peers.send(caller, wire::Freed{relay.share, tag});
+      cluster_.peers.send(caller, wire::Freed{relay.share, tag}, silent);
   }
   const auto kept = kept_.find(recorded.share);
   if (kept == kept_.end()) return;
@@ -170,7 +184,8 @@ void Frees::tick() {
   const Time long_ago = cluster_.context.now - (2 * cluster_.context.settings.timeout);
   for (auto next = heard_at_.begin(); next != heard_at_.end();) {
     const auto [id, heard_at] = *next++;
-    if (heard_at < long_ago && !sweeps_.contains(id)) forget(id);
+    if (heard_at >= long_ago || sweeps_.contains(id)) continue;
+    remembered_.contains(id) ? void(heard_at_.erase(id)) : forget(id);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -24,6 +25,9 @@ class Frees {
   Runs add(Share& share, std::span<const NumberSet::Run> runs);
   // This node keeps the set while it is a recorder, and until all recorders have it.
   void keep(Share& share);
+  // A worker here has freed some. The set then lasts as long as the share is known here, and each
+  // new heir is taught it, since the recorders may all have restarted.
+  void remember(Share& share);
   bool keeps(OwnerId share) const { return kept_.contains(share); }
   void forget(OwnerId share);
   // Drops, in steps, all its copies that are freed.
@@ -34,7 +38,7 @@ class Frees {
   void relay(PeerId caller, const wire::In<wire::RecordFrees>& frees);
 
   // Goes ahead of this node's answer, so that the steward takes no freed object for lost.
-  void on_roll_call(PeerId from, const Share& share);
+  void on_roll_call(PeerId from, Share& share, bool is_founder);
   void on_recorded(PeerId from, const wire::Recorded& recorded);
   void on_new_view();
   void flush();
@@ -71,6 +75,7 @@ class Frees {
   Cluster& cluster_;
   std::map<OwnerId, Kept> kept_;
   std::set<OwnerId> untold_;
+  std::map<OwnerId, std::optional<Life>> remembered_;  // With the last heir that was taught.
   std::list<Relay> relays_;
   // The sets that are not kept last a little, for the copies that were on their way here.
   std::map<OwnerId, Time> heard_at_;

@@ -98,7 +98,6 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
     return std::nullopt;
   }
   if (const auto offer = message.as<wire::Offer>()) shares.learn(offer->ref);
-  if (const auto demote = message.as<wire::Demote>()) on_demote(*demote);
   if (wire::JobPeerKinds::include(message)) return link == from && on_job_message(from, message);
   if (wire::ToOwnerKinds::include(message)) return on_steward_message(link, message);
   if (const auto gone = message.as<wire::OwnerGone>()) {
@@ -110,16 +109,6 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   const bool is_answer = wire::Kinds<wire::Freed, wire::Located>::dispatch(
       message, [&](const auto& answer) { return on_answer(from, answer); });
   return is_answer ? std::optional(true) : std::nullopt;
-}
-
-// A steward repeats its hint until it hears that the copy is no primary.
-void Jobs::on_demote(const wire::In<wire::Demote>& demote) {
-  if (!cluster_.shares.is_share(demote.route.owner)) return;
-  for (const std::uint64_t number : demote.items) {
-    const Copy* copy = cluster_.store.find({demote.route.owner, number});
-    if (copy == nullptr || !copy->primary)
-      cluster_.shares.note_change({demote.route.owner, number});
-  }
 }
 
 // A steward gets these as any owner does. Another node says nothing, since views will soon agree.
@@ -236,11 +225,11 @@ bool Jobs::on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees) {
 
 // An heir with the founder's address is its next life.
 bool Jobs::on_roll_call(PeerId from, const wire::RollCall& call) {
-  const Share& share = cluster_.shares.learn(call.share);
+  Share& share = cluster_.shares.learn(call.share);
   if (share.has_ended) tell_of(share, from);
   if (call.is_founder == 0 && cluster_.peers.address(from) == share.owner_node)
     provisionals_.on_founder_lost(share);
-  frees_.on_roll_call(from, share);
+  frees_.on_roll_call(from, share, call.is_founder != 0);
   take_changes();
   reports_.on_roll_call(from, call);
   return call.term != wire::kNoTerm;
@@ -413,9 +402,12 @@ void Jobs::flush() {
   ticks_.run_if(needs_ticks, now);
   rounds_.run_if(has_records, now);
   // The recorders that take this node's place are chosen once its own roster has it as draining.
+  // A namesake that holds the name in the view has taken that place already.
   const auto closed = cluster_.roster.nodes().last(cluster_.roster.closed());
-  const bool is_replaced = !has_records || cluster_.roster.nodes().empty() ||
-                           std::ranges::binary_search(closed, cluster_.context.settings.self);
+  const bool is_replaced =
+      !has_records || cluster_.roster.nodes().empty() ||
+      std::ranges::binary_search(closed, cluster_.context.settings.self) ||
+      (cluster_.context.draining && cluster_.roster.membership().is_displaced());
   cluster_.shares.set_records_handed_on(is_replaced && is_told && frees_.is_told());
 }
 

@@ -65,7 +65,6 @@ class Jobs {
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   std::vector<wire::JobUsage> list_usages();
   void on_ask_shares(PeerId from, const wire::AskShares& ask);
-  void on_demote(const wire::In<wire::Demote>& demote);
   void tell_of(JobId job, PeerId node);
   void tell_of(const Share& share, PeerId node);
   Steward* steward_for(Share& share);

@@ -42,8 +42,30 @@ void Ledger::confirm(JobId id) {
 }
 
 int Ledger::absence_of(const wire::JobInfo& job) const {
-  const auto found = absent_rounds_.find(job.creator_node);
-  return job.creator == OwnerId{} || found == absent_rounds_.end() ? 0 : found->second;
+  const auto found = absent_rounds_.find({job.creator_node, job.creator});
+  return found == absent_rounds_.end() ? 0 : found->second;
+}
+
+bool Ledger::is_displaced(const Creator& creator) const {
+  const auto& [node, owner] = creator;
+  const Settings& own = cluster_.context.settings;
+  if (node == own.self) return !membership::could_own(own.incarnation, owner);
+  const membership::Member* member = cluster_.roster.view().find(node);
+  return member != nullptr && member->is_heard_of() &&
+         !membership::could_own(member->record.incarnation, owner);
+}
+
+bool Ledger::is_absent(const Creator& creator) const {
+  return creator.second != OwnerId{} &&
+         (cluster_.shares.is_absent(creator.first) || is_displaced(creator));
+}
+
+void Ledger::on_heard(PeerId node) {
+  if (absent_rounds_.empty()) return;
+  const Address& address = cluster_.peers.address(node);
+  auto next = absent_rounds_.lower_bound({address, OwnerId{}});
+  while (next != absent_rounds_.end() && next->first.first == address)
+    next = is_displaced(next->first) ? std::next(next) : absent_rounds_.erase(next);
 }
 
 std::optional<wire::JobRecord> Ledger::record_of(JobId id) const {
@@ -80,8 +102,6 @@ void Ledger::merge(const wire::JobRecord& record) {
   } else if (entry.job.creator != OwnerId{} &&
              entry.job.creator_node == cluster_.context.settings.self) {
     made_here_.emplace(entry.job.creator, id);
-    cluster_.tools.transfer.roster().membership().succeed(
-        static_cast<std::uint64_t>(entry.job.creator));
   }
   for (Neighbour& neighbour : std::views::values(neighbours_)) neighbour.untold.insert(id);
   constexpr std::size_t kMostRecent = 16;
@@ -95,8 +115,9 @@ void Ledger::inherit_absence(const wire::JobRecord& record) {
   const Context& context = cluster_.context;
   first_heard_at_ = std::min(first_heard_at_, context.now);
   if (record.absence == 0 || first_heard_at_ < context.now - context.settings.timeout) return;
-  if (!cluster_.shares.is_absent(record.job.creator_node)) return;
-  int& rounds = absent_rounds_[record.job.creator_node];
+  const Creator creator{record.job.creator_node, record.job.creator};
+  if (!is_absent(creator)) return;
+  int& rounds = absent_rounds_[creator];
   rounds = std::max<int>(rounds, record.absence);
 }
 
@@ -133,8 +154,7 @@ void Ledger::choose_neighbours() {
 void Ledger::on_new_view() {
   if (jobs_.empty()) return;
   choose_neighbours();
-  std::erase_if(absent_rounds_,
-                [&](const auto& of) { return !cluster_.shares.is_absent(of.first); });
+  std::erase_if(absent_rounds_, [&](const auto& of) { return !is_absent(of.first); });
   for (const auto& [id, entry] : jobs_) {
     if (entry.ended_at == kNever && has_lost_creator(entry.job)) end(id);
   }
@@ -203,10 +223,10 @@ void Ledger::on_round() {
     return absence_of(job) > 2 * kRoundsInOrphanTime;
   });
   std::erase_if(confirmed_, [this](JobId id) { return !jobs_.contains(id); });
-  std::map<Address, int> absent;
+  std::map<Creator, int> absent;
   for (const auto& [job, ended_at] : std::views::values(jobs_)) {
-    if (job.creator == OwnerId{} || !cluster_.shares.is_absent(job.creator_node)) continue;
-    absent[job.creator_node] = absence_of(job) + 1;
+    const Creator creator{job.creator_node, job.creator};
+    if (is_absent(creator)) absent[creator] = absence_of(job) + 1;
   }
   absent_rounds_ = std::move(absent);
   if (jobs_.empty()) neighbours_.clear();

@@ -21,7 +21,7 @@ class Ledger {
   const wire::JobInfo* living(JobId id) const;
   std::vector<wire::JobInfo> all_living() const;
   bool has_ended(JobId id) const;
-  // Its creator's node has been down for --orphan-time. That ends nothing for any other node.
+  // Its creator has been absent for --orphan-time. That ends nothing for any other node.
   bool is_orphaned(const wire::JobInfo& job) const { return absence_of(job) > kRoundsInOrphanTime; }
   std::optional<wire::JobRecord> record_of(JobId id) const;
 
@@ -38,9 +38,7 @@ class Ledger {
   void tell_news(PeerId node);
   void on_recorded(PeerId from, wire::Tag tag);
   // A node that is starved of CPU stays down in the view, but is not silent.
-  void on_heard(PeerId node) {
-    if (!absent_rounds_.empty()) absent_rounds_.erase(cluster_.peers.address(node));
-  }
+  void on_heard(PeerId node);
   void on_new_view();
   void tick();
   void on_round();
@@ -48,6 +46,7 @@ class Ledger {
   bool empty() const { return jobs_.empty(); }
 
  private:
+  using Creator = std::pair<Address, OwnerId>;
   struct Entry {
     wire::JobInfo job;
     Time ended_at = kNever;
@@ -59,6 +58,8 @@ class Ledger {
     Time sent_at{};
   };
 
+  bool is_displaced(const Creator& creator) const;  // Another incarnation has its node's name.
+  bool is_absent(const Creator& creator) const;     // That, or its node is down.
   int absence_of(const wire::JobInfo& job) const;
   void inherit_absence(const wire::JobRecord& record);
   bool has_lost_creator(const wire::JobInfo& job) const;
@@ -72,7 +73,7 @@ class Ledger {
   std::map<JobId, Entry> jobs_;
   std::set<std::pair<OwnerId, JobId>> made_here_;  // The living jobs of this node's workers.
   std::set<JobId> confirmed_;
-  std::map<Address, int> absent_rounds_;  // Of creators' nodes.
+  std::map<Creator, int> absent_rounds_;
   std::map<Life, Neighbour> neighbours_;
   std::deque<std::pair<Time, JobId>> recent_;
   Time first_heard_at_ = kNever;

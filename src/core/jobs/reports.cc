@@ -71,7 +71,8 @@ wire::Holding Reports::describe(const Share& share, std::uint64_t number) const 
     return {number, copy->size, copy->checksum, Change::kUnreadable};
   }
   if (copy != nullptr && copy->is_visible()) {
-    return {number, copy->size, copy->checksum, copy->primary ? Change::kKept : Change::kHeld};
+    return {number, copy->size, copy->checksum, copy->primary ? Change::kKept : Change::kHeld,
+            cluster_.shares.stays_at_home(*copy)};
   }
   return {number, 0, 0, share.damaged.contains(number) ? Change::kDamaged : Change::kGone};
 }
@@ -118,7 +119,8 @@ void Reports::send(Share& share, Feed& feed) {
                               .term = feed.term,
                               .call = feed.answered_call,
                               .is_anew = feed.is_anew,
-                              .lacks_job = share.job.id == JobId{}};
+                              .lacks_job = share.job.id == JobId{},
+                              .has_provisional = feed.is_to_heir && !share.provisional.empty()};
   cluster_.peers.send(feed.to.node, report, holdings);
 }
 
@@ -166,7 +168,7 @@ void Reports::on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted) 
   Feed* feed = held == nullptr ? nullptr : held->feed_to(from);
   if (feed == nullptr || feed->tag != noted.tag) return;
   Share& share = *cluster_.shares.find(noted.share);
-  feed->unanswered_for = 0;
+  feed->unanswered_for = feed->ask_recorders_at = 0;
   if (from == share.unreached) cluster_.shares.set_unreached(share, kSelf);
   cluster_.tools.transfer.drop_freed(noted.share, noted.items);
   if (noted.is_steward == 0) {
@@ -178,7 +180,7 @@ void Reports::on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted) 
     if (std::ranges::count(feed->changes, number) == 0) share.damaged.erase(number);
   }
   feed->tag = 0;
-  feed->is_anew = feed->has_asked_recorders = false;
+  feed->is_anew = feed->is_repeated = false;
   const bool is_owed = feed->answered_call != feed->call || feed->must_speak || share.check_round;
   if (is_owed || feed->changes.empty() || feed->changes.size() >= wire::kMostHoldings) {
     return send(noted.share);
@@ -215,11 +217,13 @@ void Reports::flush() {
   for (const OwnerId id : std::exchange(pressing_, {})) send(id);
 }
 
-// A free may have overtaken these copies. The steward would say so, but its heir only after a
-// timeout. Copies that came later were not fetched before that free, so the oldest are enough.
+// A free may have passed over these copies. The steward would say so, but its heir only after a
+// timeout, and one whose connections keep breaking never. Copies that came later were not fetched
+// before that free, so the oldest are enough.
 void Reports::ask_recorders(const Share& share, Feed& feed) {
-  if (feed.sent.empty() || !cluster_.is_suspect(feed.to.node)) return;
-  if (std::exchange(feed.has_asked_recorders, true)) return;
+  if (feed.sent.empty() || feed.unanswered_for < feed.ask_recorders_at) return;
+  if (!feed.is_repeated && !cluster_.is_suspect(feed.to.node)) return;
+  feed.ask_recorders_at = feed.unanswered_for + (kTicksPerTimeout / 2);
   std::vector<ObjectId> ids;
   for (const auto* numbers : {&feed.sent, &feed.changes}) {
     for (const std::uint64_t number : *numbers | std::views::take(wire::kMostItems - ids.size()))
@@ -267,7 +271,7 @@ void Reports::tick() {
       if (feed.tag == 0 || !cluster_.must_repeat(feed.to.node, feed.sent_at)) continue;
       for (const std::uint64_t number : std::exchange(feed.sent, {})) add_change(feed, number);
       feed.tag = feed.answered_call = 0;
-      must_send = feed.must_speak = true;
+      must_send = feed.must_speak = feed.is_repeated = true;
     }
     if (must_send) send(id);
   }

@@ -50,11 +50,12 @@ class Reports {
     bool is_anew = false;
     bool omits_puts = false;
     bool is_to_heir = false;
-    bool has_asked_recorders = false;  // Since the steward's last answer.
+    bool is_repeated = false;  // Since the steward's last answer.
     // The open message.
     wire::Tag tag = 0;
     Time sent_at{};
     Ticks unanswered_for = 0;
+    Ticks ask_recorders_at = 0;  // By that count.
     std::vector<std::uint64_t> sent{};
   };
   struct Held {

@@ -58,6 +58,7 @@ bool Roll::accepts(PeerId from, const wire::Holdings& report) {
 void Roll::on_report(PeerId from, const wire::In<wire::Holdings>& report, bool is_all_recorded) {
   member(from).has_begun = true;
   if (!is_all_recorded) unrecorded_.insert(from);
+  report.has_provisional != 0 ? void(provisional_.insert(from)) : void(provisional_.erase(from));
   for (std::size_t i = 0; i < report.items.size() && !sought_.empty(); ++i) {
     sought_.erase(report.items[i].number);
   }
@@ -109,6 +110,7 @@ void Roll::end_call() {
 std::vector<PeerId> Roll::unheard() const {
   constexpr std::size_t kMostNamed = 16;
   std::vector<PeerId> nodes(unrecorded_.begin(), unrecorded_.end());
+  std::ranges::copy(provisional_ | std::views::take(kMostNamed), std::back_inserter(nodes));
   if (is_calling_ || is_counting()) return nodes;
   std::ranges::copy(awaited_ | std::views::take(kMostNamed), std::back_inserter(nodes));
   // Just after a heal, the reader may reach a member that the view still has down.
@@ -142,6 +144,7 @@ void Roll::on_new_view() {
     is_void = awaited_.erase(entry.first) > 0 || is_void;
     uncounted_.erase(entry.first);
     unrecorded_.erase(entry.first);
+    provisional_.erase(entry.first);
     if (is_founder_) away_.insert(entry.first);
     return true;
   });

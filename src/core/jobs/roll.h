@@ -70,9 +70,10 @@ class Roll {
   std::map<PeerId, Member> members_;
   std::set<PeerId> away_;  // A founder counts them again when they are back.
   std::set<PeerId> uncounted_;
-  std::set<PeerId> unrecorded_;  // There was no heap for all that they reported.
-  std::set<PeerId> awaited_;     // They have yet to answer the latest call.
-  std::set<PeerId> silent_;      // Those of them that have let a whole call pass without a word.
+  std::set<PeerId> unrecorded_;   // There was no heap for all that they reported.
+  std::set<PeerId> provisional_;  // They have copies that a put has yet to commit.
+  std::set<PeerId> awaited_;      // They have yet to answer the latest call.
+  std::set<PeerId> silent_;       // Those of them that have let a whole call pass without a word.
   std::uint64_t call_ = 1;
   std::uint64_t ended_call_ = 0;
   bool is_calling_ = false;

@@ -162,10 +162,14 @@ bool Steward::on_message(const wire::Message& message) {
     return true;
   }
   if (const auto leaving = message.as<wire::Leaving>()) return on_leaving(*leaving);
-  if (const auto request = message.as<wire::Replicate>()) commits_.on_request(*request);
+  if (const auto request = message.as<wire::Replicate>()) {
+    // An heir would demote the extra copies, and the two would undo each other's work for ever.
+    if (request->copies > std::max<std::uint32_t>(copies_of(share_.id), 1)) return true;
+    commits_.on_request(*request);
+  }
   // An answer that names no share leaves it to the caller to tell the holders.
   if (const auto free = message.as<wire::Free>(); free && !roll_.is_complete()) {
-    cluster_.peers.send(cluster_.peers.id_of(free->route.node), wire::Freed{{}, free->tag});
+    cluster_.peers.send(cluster_.peers.id_of(free->route.node), wire::Freed{{}, free->tag}, {});
     return true;
   }
   if (const auto check = message.as<wire::CheckHolders>()) {

@@ -25,7 +25,6 @@ class Steward {
   Directory& directory() { return directory_; }
   Roll& roll() { return roll_; }
   Commits& commits() { return commits_; }
-  bool is_founder() const { return is_founder_; }
   bool knows_all() const { return is_founder_ || roll_.is_complete(); }
 
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "os/process.h"
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 
 namespace plasmid::status {
 namespace {
@@ -171,7 +171,7 @@ constexpr std::array kMetrics{
     Metric{"heap_bytes", "Private memory, for the records of objects and calls."},
     Metric{"heap_limit_bytes", "The part of --heap that new work may take."},
     Metric{"objects", "Copies on this node."},
-    Metric{"detached_objects", "Objects that this node owns itself."},
+    Metric{"detached_objects", "Detached objects whose steward this node is."},
     Metric{"datasets", "Datasets that are whole on this node."},
     Metric{"dataset_primaries", "Datasets that this node keeps, and never evicts."},
     Metric{"dataset_bytes", "Memory of the store that datasets take."},

@@ -9,10 +9,10 @@
 #include <stop_token>
 #include <vector>
 
-#include "node/job_thread.h"
 #include "node/status/http_server.h"
 #include "node/status/overview.h"
 #include "node/status/report.h"
+#include "node/threads/job_thread.h"
 #include "os/process.h"
 
 namespace plasmid::status {

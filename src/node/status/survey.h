@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "node/connection.h"
+#include "node/peers/connection.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid::status {

@@ -137,9 +137,9 @@ std::optional<std::uint32_t> Swarm::choose_unit(Source& source) {
     if (is_shared() || std::ranges::none_of(source.granted(), is_root)) return std::nullopt;
   }
   const std::uint32_t next = source.run_end;
-  // With no neighbour to differ from, a list is cheapest to take in order.
-  const bool goes_on = source.run_bytes > 0 ||
-                       (is_shared() && sources_.size() == 1 && next > 0 && next < data_units());
+  // With no neighbour to differ from, blocks are cheapest to take in order.
+  const bool goes_on =
+      source.run_bytes > 0 || (sources_.size() == 1 && next > 0 && next < data_units());
   if (goes_on && picker_.is_wanted(next) && source.has.test(next)) return next;
   const auto unit = picker_.pick(source.has, tools_.context.random);
   if (!unit) ask_for_more(source);

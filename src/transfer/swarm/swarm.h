@@ -13,7 +13,7 @@
 #include <optional>
 
 #include "store/copy.h"
-#include "transfer/receiver.h"
+#include "transfer/flow/receiver.h"
 #include "transfer/swarm/picker.h"
 #include "transfer/swarm/uploads.h"
 #include "transfer/wait_reason.h"

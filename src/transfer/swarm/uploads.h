@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/containers.h"
-#include "transfer/sender.h"
+#include "transfer/flow/sender.h"
 #include "transfer/swarm/rings.h"
 
 namespace plasmid {

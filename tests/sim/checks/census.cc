@@ -25,6 +25,7 @@ void Census::take(NodeId node, const Store& store, const Shares& shares) {
     presence->whole_until = whole ? kNever : std::min(presence->whole_until, run_.now());
     const bool visible = whole && copy->is_visible();
     if (visible) presence->is_provisional = shares.is_provisional(copy->id);
+    if (visible) presence->was_viewed = copy->reads() > 0;
     if (visible == presence->is_visible()) continue;
     if (!visible) {
       on_vanished(*presence);
@@ -68,11 +69,11 @@ void Census::on_vanished(Presence& presence) {
                                    outages_.may_have_orphaned({presence.node, job->creator->node});
   // A node frees the objects of a put that has failed, before its worker hears of that.
   if (job != nullptr && !object.is_saved) return;
-  // Its put has returned without it. JobChecks sees to it that enough others were committed.
-  // No put may pass over its home (6a), unless that drains (2a).
+  // Its put has returned without it, and no worker has seen it. JobChecks sees to it that enough
+  // others were committed. No put may pass over its home (6a), unless that drains (2a).
   const Path to_founder{presence.node, object.owner.node};
   const bool was_passed_over =
-      presence.is_provisional &&
+      presence.is_provisional && !presence.was_viewed &&
       (presence.node != node_at(object.ref.home) ||
        primaries_.was_draining(presence.node, presence.stays.back().begin));
   if (was_passed_over && outages_.last_broken(to_founder, run_.now()) >= run_.now() - slack) return;

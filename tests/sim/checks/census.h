@@ -5,7 +5,7 @@
 #include "sim/checks/primaries.h"
 #include "sim/truth/catalog.h"
 #include "store/store.h"
-#include "transfer/shares.h"
+#include "transfer/durability/shares.h"
 #include "wire/owner_messages.h"
 
 namespace plasmid::sim {

@@ -59,17 +59,8 @@ bool Durability::should_be_missed(const Presence& holder, Time asked) const {
   return is_gone || outages_.broken_since(object.path_to_owner(holder.node)) < long_ago;
 }
 
-bool Durability::may_have_had_heir(const Object& object) const {
-  for (NodeId node = 0; node < run_.scenario.nodes && object.owner.job != nullptr; ++node) {
-    if (outages_.longest_break({node, object.owner.node}, Time{}) >= run_.scenario.timeout / 2)
-      return true;
-  }
-  return has_lost_founder(object);
-}
-
 void Durability::check_homes() {
   for (const Object& object : catalog_.objects()) {
-    if (may_have_had_heir(object)) continue;  // An heir cannot know its home.
     if (!object.is_home_unharmed() || !object.presences.at(node_at(object.ref.home)).was_demoted)
       continue;
     run_.violate("2a home kept", "{} is no primary at home", short_name(object.ref.id));

@@ -26,7 +26,6 @@ class Durability {
  private:
   bool should_be_known(const Presence& holder, Time asked) const;
   bool should_be_missed(const Presence& holder, Time asked) const;
-  bool may_have_had_heir(const Object& object) const;
   bool can_be_repaired(const Object& object) const;
   bool is_within_reach(const Object& object, NodeId node) const;
 

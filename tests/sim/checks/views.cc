@@ -7,6 +7,8 @@ using membership::State;
 
 void Views::on_started(NodeId node, const membership::Membership& membership) {
   nodes_[node] = {&membership, membership.incarnation()};
+  if (!run_.scenario.joins || node == 0) nodes_[node].joined_at = Time::min();
+  lives_[node].push_back(membership.incarnation());
 }
 
 // A look takes a pass over the members, so a large cluster gets few.
@@ -17,6 +19,11 @@ void Views::take(NodeId node) {
   if (before != own.incarnation && !removed_.contains({node, before})) {
     run_.violate("view gone", "n{} was told that it is gone, and nobody had removed it", node);
   }
+  const auto is_another = [node](const auto& entry) {
+    return entry.first != address_of(node) && entry.second.is_heard_of();
+  };
+  if (own.joined_at == kNever && std::ranges::any_of(own.membership->view().members(), is_another))
+    own.joined_at = run_.now();
   if (run_.now() < own.next_look) return;
   const Duration period = run_.scenario.tick() * run_.scenario.nodes / 25;
   const Time last_look = run_.now() - period;

@@ -18,10 +18,14 @@ class Views {
 
   void on_started(NodeId node, const membership::Membership& membership);
   void on_died(NodeId node) { nodes_[node] = {}; }
+  // The incarnations with which it has started, as its LivesFile would have them.
+  const std::vector<std::uint64_t>& lives_of(NodeId node) { return lives_[node]; }
   // An operator has declared that incarnation gone.
   void on_removed(NodeId node, std::uint64_t incarnation) { removed_.emplace(node, incarnation); }
   // And it has yet to hear of that.
   bool is_removed(NodeId node) const { return removed_.contains({node, nodes_[node].incarnation}); }
+  // Whether, at some time since then, it had a seed to join and had heard of no other node.
+  bool was_unjoined(NodeId node, Time since) const { return nodes_[node].joined_at >= since; }
   // After each of a node's rounds.
   void take(NodeId node);
 
@@ -37,6 +41,7 @@ class Views {
     const membership::Membership* membership = nullptr;  // Null while it is dead.
     std::uint64_t incarnation = 0;
     Time next_look{};
+    Time joined_at = kNever;
     std::set<Life> gone{};  // As it has shown them.
   };
 
@@ -46,6 +51,7 @@ class Views {
   const Outages& outages_;
   std::vector<Node> nodes_;
   std::set<Life> removed_;
+  std::map<NodeId, std::vector<std::uint64_t>> lives_;
   std::uint64_t false_downs_ = 0;
 };
 

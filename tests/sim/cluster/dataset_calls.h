@@ -1,5 +1,5 @@
-// A worker's calls on datasets, as src/client/datasets.cc and Client::drain make them. It checks
-// that an open dataset has its bytes, and keeps them (1a, 10e).
+// A worker's calls on datasets, as src/client/datasets/datasets.cc and Client::drain make them. It
+// checks that an open dataset has its bytes, and keeps them (1a, 10e).
 #pragma once
 
 #include <functional>

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "core/checks.h"
+#include "core/reading/checks.h"
 #include "sim/engine/run.h"
 
 namespace plasmid::sim {

@@ -9,7 +9,9 @@ wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::I
   const auto on_reply = [=, this, start = world_.run.now()](const wire::Message& reply) {
     const auto rejected = reply.as<wire::Rejected>();
     if (!rejected) return on_answer(reply.as<M>().value());
-    world_.jobs.judge_refusal(job, static_cast<ErrorCode>(rejected->code), client_.node(), start);
+    const auto code = static_cast<ErrorCode>(rejected->code);
+    if (code != ErrorCode::kNodeUnreachable || !world_.views.was_unjoined(client_.node(), start))
+      world_.jobs.judge_refusal(job, code, client_.node(), start);
   };
   return tags_.emplace_back(client_.expect({.on_any_reply = on_reply}));
 }

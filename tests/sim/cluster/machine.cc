@@ -35,7 +35,8 @@ void shrink_limits(Settings& settings, std::uint64_t variety) {
   settings.throttle_bytes = Scenario::kThrottleBytes;
 }
 
-Settings settings_for(NodeId id, Run& run) {
+Settings settings_for(NodeId id, World& world) {
+  Run& run = world.run;
   std::vector<Address> roster;
   for (NodeId node = 0; !run.scenario.joins && node < run.scenario.nodes; ++node)
     roster.push_back(address_of(node));
@@ -47,6 +48,7 @@ Settings settings_for(NodeId id, Run& run) {
                     .orphan_time = run.scenario.orphan_time,
                     .rack = rack_of(id, run.scenario),
                     .roster = std::move(roster),
+                    .ended_lives = world.views.lives_of(id),
                     .quota_bytes = run.scenario.quota_bytes,
                     .spill_bytes = run.scenario.spill_bytes,
                     .spill_buffer_bytes = spill_buffer_bytes(run.scenario)};
@@ -71,8 +73,8 @@ Machine::Machine(World& world, NodeId id)
       drive_(world.run, memory_),
       files_(world, id, memory_),
       heap_(core_, world.outages, id, world.run.scenario.heap_bytes),
-      core_(settings_for(id, world.run), memory_->first(file_size(world.run.scenario)), shell_,
-            *this, &drive_, world.run.scenario.heap_bytes > 0 ? &heap_ : nullptr) {
+      core_(settings_for(id, world), memory_->first(file_size(world.run.scenario)), shell_, *this,
+            &drive_, world.run.scenario.heap_bytes > 0 ? &heap_ : nullptr) {
   core_.store().allow_paging({*memory_, first_alias(file_size(run_.scenario))});
   if (run_.scenario.has_datasets()) datasets_.emplace(core_, files_);
   core_.checks().use(hashing_, 1);

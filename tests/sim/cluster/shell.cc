@@ -80,6 +80,10 @@ bool Shell::is_unacknowledged(PeerId peer) const {
   return link != nullptr && link->line && link->line->socket->is_unacknowledged();
 }
 
+bool Shell::is_unopened(PeerId peer) {
+  return dials_.contains(peer) && !dials_.at(peer)->socket->is_established();
+}
+
 void Shell::keep_alive(PeerId peer, bool is_wanted) {
   is_wanted ? void(kept_alive_.insert(peer)) : void(kept_alive_.erase(peer));
   const Link* link = find_stable(links_, peer);
@@ -199,6 +203,8 @@ void Shell::tick() {
   std::vector<PeerId> late;
   for (auto& [peer, line] : dials_) {
     if (line->socket->is_established() && !std::exchange(line->has_connected, true)) line->age = 0;
+    const Address far = address_of(line->socket->far_host());
+    if (line->has_connected && core_.membership().discounts_tick_of(far)) continue;
     if (++line->age >= kConnectWithin) late.push_back(peer);
     if (line->age <= 1 || line->socket->is_established()) continue;
     process_.spend(costs::kDial + costs::kClose);

@@ -1,10 +1,10 @@
 // A node's Links over simulated sockets. It dials, greets and resets by the rules of
-// node/network.cc and node/greeter.cc, and must be kept in step with them. A byte stands for each
-// step of the handshake.
+// node/peers/network.cc and node/peers/greeter.cc, and must be kept in step with them. A byte
+// stands for each step of the handshake.
 //
-// Half of the nodes act as if they had several threads (node/io_threads.h): whole steps pass
-// between the start of a read and its report, and its bytes reach the store as late as the real
-// node allows.
+// Half of the nodes act as if they had several threads (node/threads/io_threads.h): whole steps
+// pass between the start of a read and its report, and its bytes reach the store as late as the
+// real node allows.
 #pragma once
 
 #include <list>
@@ -28,6 +28,7 @@ class Shell final : public Links {
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
   bool is_unacknowledged(PeerId peer) const override;
+  bool is_unopened(PeerId peer) override;
   void keep_alive(PeerId peer, bool is_wanted) override;
   bool are_keepalives_prompt() const override;
   bool take_path_trouble(PeerId peer) override;

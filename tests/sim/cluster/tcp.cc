@@ -39,9 +39,11 @@ void Socket::hedge() { try_syn(); }
 bool Socket::try_syn() {
   if (state_ != State::kOpen || established_) return true;
   const Outages& outages = fabric_.outages;
-  if (outages.is_cut(host_, far_host_) || outages.is_cut(far_host_, host_)) return false;
+  const bool is_refused = outages.is_refused(host_, far_host_);
+  if (!is_refused && (outages.is_cut(host_, far_host_) || outages.is_cut(far_host_, host_)))
+    return false;
   fabric_.run.after(host().latency + fabric_.hosts[far_host_].latency,
-                    [self = shared_from_this()] { self->on_syn_arrived(); });
+                    [self = shared_from_this(), is_refused] { self->on_syn_arrived(is_refused); });
   return true;
 }
 
@@ -51,11 +53,11 @@ void Socket::send_syn(Duration retry_after) {
                     [self = shared_from_this(), retry_after] { self->send_syn(2 * retry_after); });
 }
 
-void Socket::on_syn_arrived() {
+void Socket::on_syn_arrived(bool is_refused) {
   if (established_) return;
   const auto& accept = fabric_.hosts[far_host_].accept;
-  was_refused_ = was_refused_ || (state_ == State::kOpen && !accept);
-  if (state_ != State::kOpen || !accept) return abort();
+  was_refused_ = was_refused_ || (state_ == State::kOpen && (is_refused || !accept));
+  if (state_ != State::kOpen || was_refused_) return abort();
   established_ = unaccepted_->established_ = true;
   established_at_ = moving_since_ = fabric_.run.now();
   accept(std::move(unaccepted_));

@@ -100,7 +100,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void notify() const;
   bool try_syn();
   void send_syn(Duration retry_after);
-  void on_syn_arrived();
+  void on_syn_arrived(bool is_refused);
   void queue(Segment segment);
   void transmit();
   void launch(Segment segment);

@@ -9,8 +9,8 @@ namespace plasmid::sim {
 
 enum class Kind : std::uint8_t {
   kOrdinary,
-  kExtraAmbush,  // Add new ambushes to these.
-  kRacks,        // The nodes have labels, and a whole rack may fail.
+  kExtraAmbush,
+  kRacks,  // The nodes have labels, and a whole rack may fail.
   kLongCall,
   kRivalPuts,
   kLastCopies,
@@ -29,6 +29,8 @@ enum class Kind : std::uint8_t {
   kJobCases,      // The same, after one of the hard cases of journal/jobs.md.
   kDetached,      // Ordinary calls and faults, with detached objects among the workers' own.
   kDatasetWaves,  // Datasets, on nodes that leave, are removed, or never return.
+  kRareAmbush,    // One that a planted bug needs. Add new ambushes to these.
+  kJobAmbush,     // The same, before the calls and faults of kJobs.
 };
 
 struct KindOfSeed {
@@ -61,6 +63,8 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"job-cases", 0},
     {"detached", 0},
     {"dataset-waves", 0},
+    {"rare-ambush", 50},
+    {"job-ambush", 0},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

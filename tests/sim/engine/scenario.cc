@@ -52,6 +52,15 @@ void draw_ambush(Scenario& scenario, Dice& dice) {
   if (dice.one_in(3)) scenario.store_bytes = scenario.largest_object * 4;
 }
 
+// The store is roomy, or small, or small with a disk.
+void draw_rare_ambush(Scenario& scenario, Dice& dice, std::uint64_t roll) {
+  draw_ambush(scenario, dice);
+  scenario.shape = Shape::kAmbush;
+  scenario.largest_object = dice.between(2 * Layout::kLargestSmallObject, kMiB);
+  scenario.store_bytes = roll < 40 ? 4 * scenario.largest_object : Scenario::kRoomyStore;
+  if (roll < 30) scenario.spill_bytes = 50 * scenario.store_bytes;
+}
+
 // The addresses follow the racks, alternate between them, or have nothing to do with them.
 void draw_racks(Scenario& scenario, Dice& dice) {
   scenario.shape = dice.among({Shape::kAmbush, Shape::kMixed, Shape::kMixed, Shape::kSwarm});
@@ -127,6 +136,7 @@ void draw_jobs(Scenario& scenario, Dice& dice, std::uint64_t roll) {
 
 // The cases of room need small stores, and those of silent creators a short orphan time.
 void draw_job_case(Scenario& scenario, Dice& dice, std::uint64_t roll) {
+  if (scenario.kind == Kind::kJobAmbush) roll = 50;
   const std::uint64_t store = roll < 10 ? dice.spread(256 * kKiB, 2 * kMiB) : Scenario::kRoomyStore;
   draw_script(scenario, dice, static_cast<NodeId>(dice.between(6, 8)), store);
   scenario.orphan_time = (roll >= 90 ? 8 : 3600) * scenario.timeout;
@@ -135,7 +145,8 @@ void draw_job_case(Scenario& scenario, Dice& dice, std::uint64_t roll) {
 // Their scripts count on having whole stores, in memory.
 bool is_scripted_for_room(Kind kind) {
   return kind == Kind::kLongCall || kind == Kind::kMixedGather || kind == Kind::kRivalPuts ||
-         kind == Kind::kRivalScatters || kind == Kind::kLastCopies || kind == Kind::kJobCases;
+         kind == Kind::kRivalScatters || kind == Kind::kLastCopies || kind == Kind::kJobCases ||
+         kind == Kind::kRareAmbush;
 }
 
 Shape ordinary_shape(std::uint64_t roll) {
@@ -193,7 +204,10 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
     case Kind::kJobs:
       return draw_jobs(scenario, dice, roll);
     case Kind::kJobCases:
+    case Kind::kJobAmbush:
       return draw_job_case(scenario, dice, roll);
+    case Kind::kRareAmbush:
+      return draw_rare_ambush(scenario, dice, roll);
     case Kind::kOverload:
       return draw_overload(scenario, dice);
     case Kind::kDatasetWaves:

@@ -38,7 +38,8 @@ struct Scenario {
   bool is_roomy() const { return store_bytes == kRoomyStore && heap_bytes == 0; }
   bool has_datasets() const { return kind == Kind::kDatasets || kind == Kind::kDatasetWaves; }
   bool is_of_jobs() const {
-    return kind == Kind::kJobs || kind == Kind::kJobCases || kind == Kind::kDatasetWaves;
+    return kind == Kind::kJobs || kind == Kind::kJobCases || kind == Kind::kDatasetWaves ||
+           kind == Kind::kJobAmbush;
   }
   bool has_finite_cores() const { return cores > 0; }
   // Whether a push must report a lost object in time. After overlapping faults it is sometimes

@@ -25,6 +25,7 @@ bool storm(const Knobs& knobs);
 bool all_to_all(const Knobs& knobs);
 bool faults_under_load(const Knobs& knobs);
 bool cut_under_load(const Knobs& knobs);
+bool slow_source(const Knobs& knobs);
 bool idle_owners(const Knobs& knobs);
 bool cut_from_a_holder(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
@@ -41,6 +42,7 @@ inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"costs", unit_costs},
     {"faults-under-load", faults_under_load},
     {"cut-under-load", cut_under_load},
+    {"slow-source", slow_source},
 };
 
 }  // namespace plasmid::sim

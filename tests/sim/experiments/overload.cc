@@ -209,6 +209,29 @@ bool cut_under_load(const Knobs& knobs) {
   return conclude("each get ends within T", in_time == kReaders);
 }
 
+// All nodes get one object, whose owner's link cannot carry a pong for each of them in every round
+// of probes. The seed chooses the link's rate, and whether it slows before the gets or during them.
+bool slow_source(const Knobs& knobs) {
+  Lab lab(knobs, {.nodes = 1000, .cores = 0, .store_bytes = 2 * kMiB});
+  const Objects sought = lab.save(lab.worker_on(0), {{500 * kKiB, 0}});
+  const std::uint64_t rate = lab.run.dice.spread(100 * kKiB, 300 * kKiB);
+  const Duration from = lab.run.dice.one_in(2) ? Duration() : lab.run.dice.spread(20us, 2ms);
+  lab.run.after(from, [&] { lab.world.fabric.hosts[0].bytes_per_second = rate; });
+  const Time start = lab.run.now();
+  std::size_t ended = 1;
+  std::size_t failed = 0;
+  for (NodeId reader = 1; reader < lab.nodes(); ++reader) {
+    lab.worker_on(reader).get_then(sought, [&](std::size_t failures) {
+      ++ended;
+      failed += failures;
+    });
+  }
+  lab.await([&] { return ended == lab.nodes(); });
+  fmt::print("at {}/s from {:.4f} s on, {} gets failed, and the last ended after {:.2f} s\n",
+             format_size(rate), seconds(from), failed, seconds(lab.run.now() - start));
+  return conclude("no false error", failed == 0);
+}
+
 // Every node gathers from all at the same moment, with no connection made yet. Then the same, with
 // a timeout so long that the failure detector never acts.
 bool all_to_all(const Knobs& knobs) {

@@ -213,6 +213,79 @@ class Ambushes : Script {
     run_.advance(timeout_);
   }
 
+  // Ranges are read when the owner has long been silent, or the home's copy is damaged or gone.
+  void range_meets_a_fault() {
+    const Objects objects = save(1, 2 * Layout::kLargestSmallObject, dice_.between(1, 2));
+    for (Object* object : objects) {
+      if (dice_.one_in(3)) {
+        silence(kOwner, 3 * timeout_);
+        run_.advance(timeout_ + (2 * tick_));
+      } else {
+        dice_.one_in(2) ? faults_.damage(object->presences.at(kHome)) : faults_.kill(kHome, tick_);
+        run_.advance(2 * tick_);
+      }
+      for (int i = 0; i < 3; ++i) worker_on(kReader).get_range(*object);
+    }
+    run_.advance(2 * timeout_);
+  }
+
+  // The home cannot read what it has spilled. Asked whether it has the object, it still says yes.
+  void range_meets_a_failed_disk() {
+    const Objects objects = save(1, run_.scenario.largest_object, dice_.between(1, 2));
+    crowd(kHome);
+    faults_.fail_disk(kHome, &Drive::reads_to_fail, UINT64_MAX, kForGood);
+    for (Object* object : objects) worker_on(kReader).get_range(*object);
+    run_.advance(2 * timeout_);
+  }
+
+  // The destination is full of primaries, so the pushes wait for good. The throttle must not.
+  void pushes_find_no_room() {
+    const Objects objects = save(4, run_.scenario.store_bytes / 6, 1);
+    crowd(kReader);
+    Client& pusher = worker_on(kHome);
+    pusher.push(objects, kReader);
+    pusher.throttle(kReader);
+    run_.advance(run_.scenario.full_timeout + timeout_);
+  }
+
+  // Only the reader has lost the holders, so no view shortens its wait. New calls may keep joining.
+  void reader_alone_loses_the_holders() {
+    const Objects objects = save(1, any_size(), 2);
+    for (const NodeId node : {kHome, kSecond}) faults_.separate(kReader, node, kForGood);
+    const bool is_joined = dice_.one_in(2);
+    for (int i = 0; i < 6; ++i) {
+      if (i == 0 || is_joined) worker_on(kReader).get(objects);
+      run_.advance(timeout_ / 4);
+    }
+  }
+
+  // The owner's answers queue behind a block of its neighbour's object for longer than a timeout.
+  void owners_link_is_slow() {
+    const Objects objects = save(1, 1, 1);
+    const Objects bulk =
+        Script::save(worker_on(kOwner), {{run_.scenario.largest_object, kOwner}}, 1);
+    faults_.slow_down(kOwner, 32 * kKiB / (timeout_ / std::chrono::seconds(1)), 3 * timeout_);
+    worker_on(kReader).get(bulk);
+    run_.advance(dice_.up_to(timeout_ / 2));
+    if (!objects.empty()) worker_on(kReader).locate(objects);
+    run_.advance(3 * timeout_);
+  }
+
+  // The reader's node wakes to the rest of a block, and to the end of the get that wanted it.
+  void get_is_cancelled_in_mid_block() {
+    const Objects objects = save(1, run_.scenario.largest_object, 1);
+    cache_on(kReader, save(1, 1, 1));
+    faults_.slow_down(kHome, 2 * kMiB, 2 * timeout_);
+    Client& reader = worker_on(kReader);
+    for (int i = 0; i < 8; ++i) {
+      reader.get(objects, false);
+      run_.advance(dice_.up_to(std::chrono::milliseconds(100)));
+      faults_.pause(kReader, tick_ / 4);
+      reader.cancel_any();
+      run_.advance(4 * tick_);
+    }
+  }
+
  private:
   std::uint64_t any_size() { return dice_.spread(1, run_.scenario.largest_object); }
 
@@ -239,16 +312,28 @@ class Ambushes : Script {
   Client& owner_ = worker_on(kOwner);
 };
 
+using Ambush = void (Ambushes::*)();
+
+Ambush draw_rare_ambush(const Scenario& scenario, Dice& dice) {
+  if (scenario.spill_bytes > 0)
+    return dice.among({&Ambushes::readers_own_disk_fails, &Ambushes::range_meets_a_failed_disk});
+  if (!scenario.is_roomy()) return &Ambushes::pushes_find_no_room;
+  return dice.among({&Ambushes::free_overtakes_a_search, &Ambushes::reader_alone_loses_the_holders,
+                     &Ambushes::owners_link_is_slow, &Ambushes::get_is_cancelled_in_mid_block});
+}
+
 }  // namespace
 
 void lay_ambush(const Stage& stage) {
   Ambushes ambushes(stage);
   const Scenario& scenario = stage.world.run.scenario;
   Dice& dice = stage.world.run.dice;
+  if (scenario.kind == Kind::kRareAmbush) return (ambushes.*draw_rare_ambush(scenario, dice))();
   if (scenario.kind == Kind::kFar) return ambushes.far_home_stumbles();
   if (!scenario.racks.empty()) return ambushes.rack_fails();
   if (scenario.kind == Kind::kExtraAmbush) {
     if (scenario.spill_bytes > 0 && dice.one_in(2)) return ambushes.spilled_copy_rots();
+    if (scenario.is_roomy() && scenario.calls % 5 == 0) return ambushes.range_meets_a_fault();
     const auto ambush = dice.among(
         {&Ambushes::new_holder_is_out_of_reach_too, &Ambushes::holders_fall_silent_together,
          &Ambushes::denial_comes_late, &Ambushes::denial_goes_stale, &Ambushes::refusal_goes_stale,

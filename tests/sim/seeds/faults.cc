@@ -117,6 +117,20 @@ void Faults::separate(NodeId one, NodeId other, Duration length) {
   cut_any_way(std::move(outage), length);
 }
 
+void Faults::refuse(NodeId node, Duration length) {
+  run_.note("FAULT n{} refuses all connections", node);
+  Outage outage = isolation_of(node);
+  std::swap(outage.from, outage.to);
+  outage.refuses = true;
+  suffer(std::move(outage), length);
+  for (const auto& machine : machines_) {
+    if (machine == nullptr) continue;
+    for (const auto& socket : machine->shell().sockets()) {
+      if (machine->id() == node || socket->far_host() == node) socket->abort();
+    }
+  }
+}
+
 void Faults::fail_rack(RackId rack, bool kills, Duration length) {
   Outage uplink{.kind = Outage::Kind::kCut};
   for (NodeId node = 0; node < machines_.size(); ++node) {
@@ -194,12 +208,16 @@ void Faults::stop(NodeId node, Duration length, Outage* silence) {
 // So slow that one block may take longer than the timeout.
 void Faults::slow_down() {
   const NodeId node = victim();
+  const std::uint64_t bytes_per_second = dice_.spread(100 * kKiB, 2 * kMiB);
+  world_.fabric.hosts[node].latency = run_.scenario.latency + dice_.up_to(run_.scenario.tick() / 8);
+  slow_down(node, bytes_per_second, any_length());
+}
+
+void Faults::slow_down(NodeId node, std::uint64_t bytes_per_second, Duration length) {
   Host& host = world_.fabric.hosts[node];
-  host.bytes_per_second = dice_.spread(100 * kKiB, 2 * kMiB);
-  host.latency = run_.scenario.latency + dice_.up_to(run_.scenario.tick() / 8);
+  host.bytes_per_second = bytes_per_second;
   run_.note("FAULT n{} is slowed to {} B/s and {} s", node, host.bytes_per_second,
             seconds(host.latency));
-  const Duration length = any_length();
   world_.outages.note_trouble(run_.now() + length);
   until_healed(length, [this, &host] {
     host.bytes_per_second = run_.scenario.bytes_per_second;

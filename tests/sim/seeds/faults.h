@@ -30,10 +30,13 @@ class Faults {
   void remove(NodeId node, NodeId from);
   void isolate(NodeId node, Duration length);
   void separate(NodeId one, NodeId other, Duration length);
+  // Its firewall answers all that comes with a reset, as a machine without a node does.
+  void refuse(NodeId node, Duration length);
   // One way, the other, or both.
   void cut_any_way(Outage outage, Duration length);
   // Kills all its nodes, or cuts its uplink.
   void fail_rack(RackId rack, bool kills, Duration length);
+  void slow_down(NodeId node, std::uint64_t bytes_per_second, Duration length);
   void damage(Presence& presence);
   void fail_disk(NodeId node, std::uint64_t Drive::* which, std::uint64_t jobs, Duration length);
 

@@ -152,6 +152,19 @@ class JobCases : Script {
     if (!has_returned) require_none(job.objects, "a put that died has left");
   }
 
+  // The node drains, so it passes its only copy on. It dies before a commit can have arrived.
+  void passed_on_put_dies_with_its_node() {
+    JobRecord& job = make_job(1);
+    Client& worker = worker_on(putter_);
+    faults_.terminate(putter_, kForGood, kForGood);
+    run_.advance(tick_);
+    worker.save({{size_, putter_}}, {.copies = 1, .job = &job}, [](Object&) {});
+    await_copy_elsewhere(job);
+    faults_.kill(putter_, dice_.among({tick_, timeout_, kForGood}));
+    run_.advance(timeout_ + tick_);
+    require_none(job.objects, "a put that died has left");
+  }
+
   // The cut may fall between the second copy and the home's commit.
   void home_is_cut_off_during_a_scatter() {
     JobRecord& job = make_job(dice_.between(2, 3));
@@ -166,6 +179,31 @@ class JobCases : Script {
         run_.violate("job case", "a scatter passed over the home of {}",
                      short_name(object->ref.id));
     }
+  }
+
+  // The directory believes a refusal at once, and replaces the home. The scatter must not fail.
+  void home_refuses_during_a_scatter() {
+    JobRecord& job = make_job(dice_.between(2, 3));
+    worker_on(putter_).save({{size_, home_}}, {.copies = job.copies, .job = &job}, [](Object&) {});
+    await_copy_elsewhere(job);
+    run_.advance(dice_.up_to(20 * run_.scenario.latency));
+    faults_.refuse(home_, dice_.up_to(timeout_ / 2));
+    run_.advance(2 * timeout_);
+    if (!job.objects[0]->is_saved) run_.violate("job case", "a short refusal failed a scatter");
+  }
+
+  // The put goes on without a holder that only its node cannot reach. That one's copy is read.
+  void passed_over_copy_is_read() {
+    JobRecord& job = make_job(2);
+    worker_on(putter_).save({{size_, putter_}}, {.copies = 2, .job = &job}, [](Object&) {});
+    const NodeId holder = await_copy_elsewhere(job);
+    faults_.separate(holder, putter_, 3 * timeout_);
+    run_.advance(2 * timeout_);
+    if (!job.objects[0]->is_saved) return run_.violate("job case", "a put waited for one holder");
+    read(holder, job.objects);
+    run_.advance(tick_);
+    faults_.kill(putter_, dice_.among({tick_, kForGood}));
+    run_.advance(2 * timeout_);
   }
 
   // O2.
@@ -305,6 +343,19 @@ class JobCases : Script {
     return objects;
   }
 
+  // Returns before the putter can have heard that this node has the job's first object.
+  NodeId await_copy_elsewhere(const JobRecord& job) {
+    for (const Time end = run_.now() + timeout_; run_.now() < end && run_.violation().empty();) {
+      run_.advance(run_.scenario.latency / 4);
+      if (job.objects.empty()) continue;
+      for (const auto& [node, holder] : job.objects[0]->presences) {
+        if (holder.is_kept() && node != putter_) return node;
+      }
+    }
+    run_.violate("job case", "a put has sent no copy");
+    throw Abandoned{};
+  }
+
   bool takes_workers(NodeId node) const {
     return machines_[node] && !machines_[node]->is_paused() && !machines_[node]->is_leaving();
   }
@@ -400,8 +451,10 @@ void play_job_case(const Stage& stage) {
     chosen = run.dice.among({CASE(drain_to_a_near_orphan), CASE(creators_machine_vanishes)});
   else if (run.dice.one_in(5))
     chosen = run.dice.among({CASE(recorders_leave_together), CASE(put_dies_with_its_node),
+                             CASE(passed_on_put_dies_with_its_node), CASE(passed_over_copy_is_read),
                              CASE(job_is_made_across_a_partition),
-                             CASE(home_is_cut_off_during_a_scatter)});
+                             CASE(home_is_cut_off_during_a_scatter),
+                             CASE(home_refuses_during_a_scatter)});
   if (!run.scenario.is_roomy()) chosen = CASE(newcomers_want_the_last_copies_room);
 #undef CASE
   run.note("CASE {}", chosen.name);

@@ -58,6 +58,8 @@ void endanger_last_copies(const Stage& stage);
 void shake_membership(const Stage& stage);
 // One of the hard cases and counter-examples of journal/jobs.md.
 void play_job_case(const Stage& stage);
+// A coincidence around a change of a job's steward or recorders.
+void lay_job_ambush(const Stage& stage);
 // An all-to-all gather on too few cores.
 void overload(const Stage& stage);
 

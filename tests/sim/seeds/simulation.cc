@@ -72,6 +72,7 @@ class Simulation {
     if (scenario_.is_of_jobs() && scenario_.joins)
       Upheavals(world_, machines_, faults_).await_agreement("view joins", 3 * scenario_.timeout);
     if (scenario_.kind == Kind::kJobCases) play_job_case(stage);
+    if (scenario_.kind == Kind::kJobAmbush) lay_job_ambush(stage);
   }
 
   // Also restarts the nodes that are still leaving.
@@ -94,6 +95,7 @@ class Simulation {
     if (!run_.advance_until([&] { return (jobs.unrepaired() + jobs.surplus()).empty(); },
                             patience()))
       run_.violate("I4 at rest", "{}", jobs.unrepaired() + jobs.surplus());
+    world_.durability.check_homes();
   }
 
   // A node that does not get to run cannot be on time. That excuses no false error.

@@ -66,6 +66,7 @@ struct Presence {
   Time primary_lost{};        // When a primary here last went other than by a handover.
   bool is_leaving = false;    // A job's primary until lately, and retained for its handover since.
   bool is_provisional = false;  // It awaited its put's commit, when it was last seen.
+  bool was_viewed = false;      // By a worker, likewise.
   bool is_primary = false;      // Of the current stay.
   bool was_demoted = false;     // That is how it last ceased to be a primary.
   bool was_damaged = false;     // By a flipped bit in this node's memory or file, or a failed read.

@@ -35,6 +35,11 @@ bool Outages::is_cut(NodeId from, NodeId to) const {
   return std::ranges::any_of(current_, [&](const Outage* each) { return cuts(*each, from, to); });
 }
 
+bool Outages::is_refused(NodeId from, NodeId to) const {
+  return std::ranges::any_of(
+      current_, [&](const Outage* each) { return each->refuses && cuts(*each, from, to); });
+}
+
 Time Outages::broken_since(const Path& path) const {
   for (const Outage* outage : current_) {
     if (breaks(*outage, path)) return outage->begin;

@@ -23,6 +23,7 @@ struct Outage {
   std::vector<bool> from{};
   std::vector<bool> to{};
   bool has_detour = false;  // Some node can still talk to both sides of the cut.
+  bool refuses = false;     // A cut by a firewall that answers with resets.
   bool is_death = false;    // The node is dead, or this is the silence of its machine.
   Time begin{};
   Time end = kNever;
@@ -44,6 +45,7 @@ class Outages {
   void end(Outage& outage);
 
   bool is_cut(NodeId from, NodeId to) const;
+  bool is_refused(NodeId from, NodeId to) const;
 
   // Since when one outage has broken the path. kNever if it works now.
   Time broken_since(const Path& path) const;

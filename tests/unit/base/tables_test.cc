@@ -6,6 +6,7 @@
 
 #include "base/containers.h"
 #include "base/dense_map.h"
+#include "base/number_map.h"
 #include "base/random.h"
 
 namespace plasmid {
@@ -17,23 +18,29 @@ constexpr std::uint64_t kRun = NumberMap<int>::kRunLength;
 
 std::size_t heap_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
-TEST(NumberMap, AgreesWithAnOrdinaryMap) {
+void compare_with_a_map(std::uint64_t spread, std::uint64_t steps_in_phase) {
   NumberMap<std::uint64_t> table;
   std::map<std::uint64_t, std::uint64_t> model;
   Random random(1);
-  for (std::uint64_t step = 0; step < 100'000; ++step) {
-    const std::uint64_t number = (random.below(5) * kRun) - random.below(400);
-    const bool is_growing = step / 10'000 % 2 == 0;
+  for (std::uint64_t step = 0; step < 10 * steps_in_phase; ++step) {
+    const std::uint64_t number = (random.below(5) * kRun) - random.below(spread);
+    const bool is_growing = step / steps_in_phase % 4 == 0;
     ASSERT_EQ(table.find(number) != nullptr, model.contains(number));
-    if (is_growing) {
-      table[number] = model[number] = step;
-    } else if (model.contains(number)) {
-      ASSERT_EQ(table.at(number), model.extract(number).mapped());
-      table.erase(number);
+    if (is_growing && model.emplace(number, step).second) {
+      table.insert(number, std::make_unique<std::uint64_t>(step));
+    } else if (!is_growing && model.contains(number)) {
+      ASSERT_EQ(*table.take(number), model.extract(number).mapped());
     }
-    ASSERT_EQ(table.size(), model.size());
+    if ((step + 1) % steps_in_phase != 0) continue;
+    std::map<std::uint64_t, std::uint64_t> seen;
+    table.for_each([&](auto key, auto value) { EXPECT_TRUE(seen.emplace(key, value).second); });
+    ASSERT_EQ(seen, model);
   }
 }
+
+TEST(NumberMap, AgreesWithAnOrdinaryMap) { compare_with_a_map(400, 10'000); }
+
+TEST(NumberMap, RunsBecomeArraysAndShrinkAgain) { compare_with_a_map(kRun, 100'000); }
 
 TEST(DenseMap, AgreesWithAnOrdinaryMapAndIsVisitedInSteps) {
   DenseMap<std::uint64_t> table;
@@ -60,18 +67,24 @@ TEST(DenseMap, AgreesWithAnOrdinaryMapAndIsVisitedInSteps) {
 
 TEST(NumberMap, GivesItsLowestNumbersInOrder) {
   NumberMap<int> table;
-  for (const std::uint64_t number : {3 * kRun, kRun + 9, kRun + 2, kRun + 5}) table[number] = 0;
+  for (const std::uint64_t number : {3 * kRun, kRun + 9, kRun + 2, kRun + 5}) {
+    table.insert(number, std::make_unique<int>());
+  }
   EXPECT_THAT(table.lowest(2), ElementsAre(kRun + 2, kRun + 5));
 }
 
 TEST(NumberMap, AFewSurvivorsKeepLittleMemory) {
   const std::size_t before = heap_in_use();
-  NumberMap<int> table;
-  for (std::uint64_t number = 0; number < 10 * kRun; ++number) table[number] = 0;
+  using Table = NumberMap<int, decltype([](int* /*value*/) {})>;
+  int value = 0;
+  Table table;
   for (std::uint64_t number = 0; number < 10 * kRun; ++number) {
-    if (number % 100 != 0) table.erase(number);
+    table.insert(number, Table::Pointer(&value));
   }
-  EXPECT_LT(heap_in_use(), before + (table.size() * 160));
+  for (std::uint64_t number = 0; number < 10 * kRun; ++number) {
+    if (number % 100 != 0) table.take(number);
+  }
+  EXPECT_LT(heap_in_use(), before + (10 * kRun / 100 * 160));
 }
 
 TEST(Pool, KeepsObjectsApartAndGivesBackWhatHasEmptied) {

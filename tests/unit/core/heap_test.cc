@@ -84,6 +84,26 @@ TEST_F(Heap, AGatherFetchesOnlyWhatThereIsHeapForAndStillFailsInTime) {
   for (const auto& outcome : got[0].items) ASSERT_EQ(outcome.failure.code, ErrorCode::kOwnerDied);
 }
 
+TEST_F(Heap, ASliceThatCannotOpenGivesUpTheRoomOfADeadCopy) {
+  const Ref ref = ref_of(1, 10 * kMiB);
+  add_copy(ref);
+  pass(kTicksPerTimeout);  // So that the first slice waits for the lease.
+  leave(200 * kKiB);
+  hear_worker(encoded(wire::Get{1}, Items<wire::Get>(32, ref)));
+  ASSERT_TRUE(replies().empty());
+  store_.drop(*store_.find(ref.id), ErrorCode::kObjectCorrupt);
+  for (Ticks tick = 0; tick < kAWhile; ++tick) {
+    answer_as_holder(1, wire::Holds::kWhole);
+    answer_as_owner({node(1)});
+    pass(1);
+  }
+  EXPECT_NE(store_.find(ref.id), nullptr);
+  pass(2 * kTicksPerTimeout);
+  const auto got = take<wire::Got>(replies());
+  ASSERT_EQ(got.size(), 1);
+  for (const auto& outcome : got[0].items) EXPECT_EQ(outcome.failure.code, ErrorCode::kOwnerDied);
+}
+
 TEST_F(Heap, TheSlicesOfAGatherShareOneTimeoutForASilentHolder) {
   leave(8 * kMiB);
   Items<wire::Get> all = refs(10'000);

@@ -92,6 +92,44 @@ TEST_F(Heirs, ARecorderTellsAReaderThatSeeksAFreedObject) {
               testing::ElementsAre(NumberSet::Run{0, 1, 1 << 5}));
 }
 
+// The founder is on node 1. It may answer pings and a free, though no report gets through to it.
+TEST_F(Heirs, AHolderWhoseReportsAreAllLostKeepsAskingTheRecorders) {
+  Ref ref = ref_of(5, 8);
+  ref.kind = RefKind::kOfJob;
+  transfer_.leases().shares().learn(ref);
+  add_copy(ref);
+  for (int timeout = 0; timeout < 3; ++timeout) {
+    for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick) {
+      pass(1);
+      for (const int member : {1, 2}) answer_pings(member);
+      reset(1);
+    }
+    EXPECT_THAT(take<wire::Seek>(sent_to(2)), SizeIs(2));
+  }
+}
+
+TEST_F(Heirs, AHolderSaysThatItHasLeftOutProvisionalCopies) {
+  Ref ref = ref_of(5, 8);
+  ref.kind = RefKind::kOfJob;
+  Shares& shares = transfer_.leases().shares();
+  shares.learn(ref);
+  add_copy(ref, true);
+  shares.find(kOwner)->provisional.insert(5);
+  hear(2, encoded(wire::RollCall{shares.find(kOwner)->route(), 77, 1}));
+  const auto report = take<wire::Holdings>(sent_to(2)).at(0);
+  EXPECT_EQ(report.items.at(0).change, wire::Change::kGone);
+  EXPECT_TRUE(report.has_provisional);
+}
+
+TEST_F(Heirs, AReaderIsSentToAMemberThatHasProvisionalCopies) {
+  look_up(5);
+  answer_roll_calls(1, {});
+  const wire::RollCall call = take<wire::RollCall>(sent_to(2)).back();
+  hear(2, encoded(wire::Holdings{share_, 1, 1, call.term, call.call, 0, 0, 1}, {}));
+  hear(9, encoded(wire::Lookup{share_, 1}, {{5, 8}}));
+  EXPECT_EQ(take<wire::Found>(sent_to(9)).at(0).holder, node(2));
+}
+
 TEST_F(Heirs, OneThatIsShortOfHeapRepairsEveryObjectAndClearsNoDoubt) {
   gauge_.reading = {100 * kMiB, 4 * kMiB};
   Numbers held;

@@ -171,18 +171,6 @@ void TestNode::sort_messages(PeerId link) {
     const Bytes bytes = start.first(start.size() - rest.size());
     if (!is_view_link(link))
       cluster_.pairs.insert(std::minmax({number_at(kSelf), number_at(link)}));
-    if (getenv("DS_TRACE") && !is_view_link(link)) {
-      printf("%.3f %d>%d k%u",
-             (cluster_.now().time_since_epoch().count() - 3600000000000LL) * 1e-9L + 0.0 == 0
-                 ? 0.0
-                 : double(cluster_.now().time_since_epoch().count() - 3600000000000LL) * 1e-9,
-             number_at(kSelf), number_at(link), message.kind);
-      if (auto o = message.as<wire::Offer>())
-        printf(" keep%d n%lu sz%lu", int(o->keep), o->ref.id.number, o->ref.size);
-      if (auto r = message.as<wire::Refused>())
-        printf(" code%d cause%d", int(r->failure.code), int(r->failure.cause));
-      puts("");
-    }  // TRACE
     if (message.kind == wire::Offer::kKind) ++cluster_.offers;
     if (cluster_.should_hold && wire::DatasetPeerKinds::include(message)) {
       Letter letter{number_at(kSelf), number_at(link), {bytes.begin(), bytes.end()}};

@@ -132,5 +132,84 @@ TEST_F(DatasetsBesideTheAbsent, AnOpenAsksMembersThatAreDownBeforeItFails) {
   EXPECT_LT(time_to_fail(), kTimeout / 5);
 }
 
+// Node 0 has put a dataset, and all have read it. Some of them are not among its recorders.
+class FreeBesideACut : public testing::TestWithParam<int> {
+ protected:
+  FreeBesideACut() {
+    EXPECT_EQ(cluster_.put(0, key_), kSuccess);
+    for (int each = 1; each < cluster_.size(); ++each)
+      EXPECT_EQ(cluster_.read(each, key_), kSuccess);
+    cluster_.pass(kTimeout);
+  }
+
+  void expect_gone_after_free_on(int caller) {
+    ASSERT_TRUE(cluster_[holder_].has_copy(key_));
+    EXPECT_EQ(cluster_.finish(caller, cluster_[caller].free(key_), kTimeout), kSuccess);
+    cluster_.pass(kTimeout);
+    EXPECT_FALSE(cluster_[holder_].has_copy(key_));
+  }
+
+  Cluster cluster_{8};
+  const Key key_ = key_of(2);
+  const int holder_ = GetParam();
+};
+
+TEST_P(FreeBesideACut, ReachesAHolderThatTheStewardCannot) {
+  cluster_.is_stalled = [this](int from, int to) { return from == 0 && to == holder_; };
+  expect_gone_after_free_on(1);
+}
+
+TEST_P(FreeBesideACut, ReachesAHolderThatTheStewardHasLongGivenUp) {
+  cluster_.is_stalled = [this](int from, int to) { return from == 0 && to == holder_; };
+  cluster_.pass(3 * kTimeout);
+  expect_gone_after_free_on(1);
+}
+
+TEST_P(FreeBesideACut, ReachesAHolderThatOnlyTheCallerCanWithTheStewardDead) {
+  cluster_.is_stalled = [this](int from, int to) { return from != 1 && to == holder_; };
+  cluster_.pass(kTimeout / 2);
+  cluster_.kill(0);
+  expect_gone_after_free_on(1);
+}
+
+TEST_P(FreeBesideACut, IsRememberedByItsCallerThoughAllOthersRestart) {
+  cluster_.is_stalled = [](int from, int to) { return from == 1 || to == 1; };
+  cluster_.pass(2 * kTimeout);
+  const int caller = GetParam();
+  ASSERT_EQ(cluster_.finish(caller, cluster_[caller].free(key_), kTimeout), kSuccess);
+  cluster_.pass(3 * kTimeout);
+  for (int each = 0; each < cluster_.size(); ++each) {
+    if (each != 1 && each != caller) cluster_.restart(each);
+  }
+  cluster_.pass(2 * kTimeout);
+  ASSERT_TRUE(cluster_[1].has_copy(key_));
+  cluster_.reset_link(1, caller);
+  cluster_.is_stalled = nullptr;
+  EXPECT_TRUE(cluster_.pass_until(3 * kTimeout, [&] { return !cluster_[1].has_copy(key_); }));
+  EXPECT_EQ(cluster_.read(caller, key_), ErrorCode::kObjectFreed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Holders, FreeBesideACut, testing::Range(2, 8));
+
+// Some of the readers are no recorders.
+TEST(CutOffReaders, GoOnCallingFreedWhatTheyHaveHeldOrHeardOf) {
+  for (const bool has_held : {false, true}) {
+    Cluster cluster(8);
+    const Key key = key_of(1);
+    ASSERT_EQ(cluster.put(0, key), kSuccess);
+    const auto expect_of_all = [&](std::optional<ErrorCode> outcome) {
+      for (int each = 2; each < cluster.size(); ++each)
+        EXPECT_EQ(cluster.read(each, key), outcome) << each << " " << has_held;
+    };
+    if (has_held) expect_of_all(kSuccess);
+    cluster.pass(kTimeout);
+    ASSERT_EQ(cluster.finish(1, cluster[1].free(key)), kSuccess);
+    if (!has_held) expect_of_all(ErrorCode::kObjectFreed);
+    cluster.is_stalled = [](int from, int to) { return from != to; };
+    cluster.pass(3 * kTimeout);
+    expect_of_all(ErrorCode::kObjectFreed);
+  }
+}
+
 }  // namespace
 }  // namespace plasmid::datasets

@@ -54,7 +54,9 @@ Membership& Cluster::start(int node, std::optional<int> name) {
   const Membership::Options options{.self = address(name.value_or(node)),
                                     .incarnation = checksum_of(bytes_of(++lives_)),
                                     .timeout = kTimeout,
-                                    .most_absent = most_absent_};
+                                    .most_absent = most_absent_,
+                                    .ended_lives = lives_on_[node]};
+  lives_on_[node].push_back(options.incarnation);
   nodes_[node] = std::make_shared<Node>(*this, node, options);
   return (*this)[node];
 }
@@ -85,6 +87,7 @@ void Cluster::kill(int node) {
 
 void Cluster::vanish(int node) {
   vanished_.insert(node);
+  lives_on_.erase(node);
   nodes_.erase(node);
 }
 

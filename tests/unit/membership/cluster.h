@@ -36,7 +36,7 @@ class Cluster {
   void start_joined(int count);
   // Its connections break, and dials are refused.
   void kill(int node);
-  // It stops, and nothing answers at its address.
+  // Its machine stops, so nothing answers at its address, and no proof of its end is left.
   void vanish(int node);
   void pause(int node, Duration length);
   void leave(int node);
@@ -86,6 +86,7 @@ class Cluster {
   std::priority_queue<Event> events_;
   std::map<int, std::shared_ptr<Node>> nodes_;
   Set<int> vanished_;
+  std::map<int, std::vector<std::uint64_t>> lives_on_;
 };
 
 }  // namespace plasmid::membership

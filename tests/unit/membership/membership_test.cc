@@ -90,6 +90,32 @@ TEST_P(MembersOfAnySize, ARestartProvesTheOldIncarnationGone) {
   EXPECT_TRUE(cluster_[0].view().is_gone(Cluster::address(1), old));
 }
 
+TEST_P(MembersOfAnySize, ARestartAlsoEndsTheIncarnationThatHadRejoined) {
+  cluster_[0].remove(Cluster::address(1));
+  until_whole();
+  const std::uint64_t rejoined = cluster_[1].incarnation();
+  cluster_.kill(1);
+  cluster_.start(1);
+  EXPECT_LE(until_whole(), 3 * kTick);
+  EXPECT_TRUE(cluster_[0].view().is_gone(Cluster::address(1), rejoined));
+}
+
+TEST_P(MembersOfAnySize, WithoutProofANewLifeTakesTheNameAndLeavesTheOldToAnOperator) {
+  const Address name = Cluster::address(1);
+  const std::uint64_t old = cluster_[1].incarnation();
+  cluster_.vanish(1);
+  cluster_.run(kT);
+  const std::uint64_t present = cluster_.start(1).incarnation();
+  EXPECT_LE(until_whole(), kT);
+  EXPECT_FALSE(cluster_[0].remove_displaced(name));
+  cluster_.run(10 * kT);
+  EXPECT_FALSE(cluster_[0].view().is_gone(name, old));
+  EXPECT_TRUE(cluster_[0].remove_displaced(name));
+  cluster_.run(kT);
+  EXPECT_TRUE(cluster_[count_ - 1].view().is_gone(name, old));
+  EXPECT_EQ(cluster_[1].incarnation(), present);
+}
+
 TEST_P(MembersOfAnySize, ALeaveIsKnownAtOnceAndTheAddressCanBeUsedAgain) {
   cluster_.leave(1);
   EXPECT_LE(until_all_have(1, State::kGone), kTick);

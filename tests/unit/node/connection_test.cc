@@ -1,4 +1,4 @@
-#include "node/connection.h"
+#include "node/peers/connection.h"
 
 #include <sys/socket.h>
 

@@ -1,4 +1,4 @@
-#include "node/greeter.h"
+#include "node/peers/greeter.h"
 
 #include <poll.h>
 #include <sys/socket.h>

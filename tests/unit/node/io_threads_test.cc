@@ -1,4 +1,4 @@
-#include "node/io_threads.h"
+#include "node/threads/io_threads.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "node/network.h"
+#include "node/peers/network.h"
 
 #include <poll.h>
 #include <sys/socket.h>

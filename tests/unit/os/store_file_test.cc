@@ -1,5 +1,8 @@
 #include "os/store_file.h"
 
+#include <sys/socket.h>
+
+#include "os/tcp.h"
 #include "unit/support.h"
 
 namespace plasmid {
@@ -18,6 +21,26 @@ TEST(StoreFile, KnowsALoanOnlyIfItsWorkerHasLockedOne) {
   ASSERT_TRUE(loan);
   EXPECT_TRUE(loan->covers({kHugePage, kHugePage}));
   EXPECT_FALSE(loan->covers({0, 1}));
+}
+
+TEST(StoreFiles, OneSendTakesThePartsThatFollowEachOtherInTheFileAndNoOthers) {
+  constexpr std::uint64_t kPart = 60 * kKiB;
+  const os::StoreFile store = os::StoreFile::create(kHugePage).value();
+  for (std::size_t i = 0; i < 5 * kPart; ++i) store.bytes()[i] = static_cast<std::byte>(i % 251);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+  const os::Fd out(ends[0]);
+  const os::Fd in(ends[1]);
+  const auto expect_only_two_with = [&](Extent third) {
+    const std::array parts{Extent{kPart, kPart}, Extent{2 * kPart, kPart}, third};
+    ASSERT_EQ(os::send_from(out.get(), {}, parts, store), 2 * kPart);
+    Buffer got(2 * kPart);
+    ASSERT_EQ(recv(in.get(), got.data(), got.size(), 0), got.size());
+    EXPECT_TRUE(std::ranges::equal(got, store.bytes().subspan(kPart, 2 * kPart)));
+  };
+  expect_only_two_with({4 * kPart, kPart});
+  store.remapped->lend({3 * kPart, kPart});
+  expect_only_two_with({3 * kPart, kPart});
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "owner/directory.h"
-#include "transfer/detector.h"
+#include "transfer/liveness/detector.h"
 #include "unit/owner/rosters.h"
 #include "unit/support.h"
 #include "wire/worker_messages.h"

@@ -49,6 +49,42 @@ TEST_F(DiskJobs, ScatteredHolesAreFilledInMany) {
   EXPECT_GE(run_jobs(), 10);
 }
 
+using UnreadableCopy = SpillingFixture;
+
+// A gather that names the object twice keeps its second pin until the first read has ended.
+TEST_F(UnreadableCopy, GivesItsRoomToItsReplacementThoughItIsPinned) {
+  primary(40 * kKiB);
+  ASSERT_TRUE(spiller_.make_room(40 * kKiB));
+  finish_job();
+  const Pin unreadable = store_.pin({kOwner, 1});
+  store_.unload(*unreadable);
+  ASSERT_TRUE(store_.find_room_for(unreadable));
+  EXPECT_FALSE(store_.fetch_anew(unreadable, true));
+  EXPECT_TRUE(store_.fetch_anew(unreadable, false));
+  EXPECT_EQ(store_.used(), 0);
+  EXPECT_TRUE(store_.find({kOwner, 1})->storage().is_spilled());
+}
+
+using HungWrite = SpillingFixture;
+
+TEST_F(HungWrite, GivesBackAFreedObjectsRoomAndItsLateEndSpillsNothing) {
+  primary(40 * kKiB);
+  primary(8 * kKiB);
+  ASSERT_TRUE(spiller_.make_room(48 * kKiB));
+  free(1);
+  now_ += kTimeout;
+  file_.tick(kTimeout);
+  spiller_.flush();
+  EXPECT_EQ(store_.used(), 8 * kKiB);
+
+  while (!disk_.jobs.empty()) finish_job();
+  EXPECT_FALSE(store_.find({kOwner, 2})->storage().is_spilled());
+  EXPECT_EQ(file_.used(), 0);
+  ASSERT_TRUE(spiller_.make_room(8 * kKiB));
+  finish_job();
+  EXPECT_TRUE(store_.find({kOwner, 2})->storage().is_spilled());
+}
+
 class LongSpill : public SpillingFixture {
  protected:
   static constexpr std::uint64_t kObjects = 100'000;

@@ -29,6 +29,15 @@ class BookedRoom : public CoreFixture {
   }
   void end(std::uint32_t peer) { hear(peer, encoded(wire::Book{peer, wire::Book::Step::kEnd})); }
 
+  // A call of this node, which cannot fall silent.
+  void book_here(std::uint32_t call, std::uint64_t parts, bool begins) {
+    transfer_.bookings().on_book(
+        kSelf,
+        {.call = call, .began_at_ns = call, .tenant = wire::Tenant{call}, .bytes = parts * kPart});
+    core_.flush();
+    if (begins) transfer_.bookings().on_book(kSelf, {call, wire::Book::Step::kBegin});
+  }
+
   void scatter(std::uint32_t home, std::uint64_t bytes) {
     hear_worker(encoded(wire::Scatter{1, wire::Scatter::Booking::kIfLarge},
                         {wire::HomeShare{.home = node(home), .bytes = bytes}}));
@@ -96,6 +105,31 @@ TEST_F(BookedRoom, APassIsRememberedUntilItsObjectsArrive) {
   pass(1);
   tenants.survey();
   EXPECT_EQ(tenants.passed_bytes(), kPart);
+}
+
+TEST_F(BookedRoom, NoCallPassesAHeadInTheSecondHalfOfItsTime) {
+  book_here(1, 8, true);
+  book_here(2, 30, false);
+  ASSERT_EQ(allocate(8 * kPart, 0), Cause::kNone);
+  transfer_.bookings().on_book(kSelf, {1, wire::Book::Step::kEnd});
+  for (int hundredths = 1; hundredths < 100; ++hundredths) {
+    pass_time(kTimeout / 100);
+    if (hundredths < 50) continue;
+    ASSERT_EQ(transfer_.bookings().spare_for(wire::Tenant{4}), 0) << hundredths;
+  }
+}
+
+TEST_F(BookedRoom, ACallWaitsForAnOlderOneHoweverLongThatSaves) {
+  book_here(1, 24, true);
+  Bookings::Charge saved;
+  ASSERT_TRUE(transfer_.bookings().take(kSelf, 1, wire::Tenant{1}, 24 * kPart));
+  transfer_.bookings().charge(saved, 24 * kPart);
+  book_here(2, 10, false);
+  pass_time(2 * kTimeout);
+  EXPECT_EQ(transfer_.bookings().waiting(), 1);
+  transfer_.bookings().on_book(kSelf, {1, wire::Book::Step::kEnd});
+  pass_time(2 * kTimeout);
+  EXPECT_EQ(transfer_.bookings().waiting(), 0);
 }
 
 TEST_F(BookedRoom, ASilentCallerLosesItsBooking) {

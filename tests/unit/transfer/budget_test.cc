@@ -1,9 +1,9 @@
 // How large a window is, is a matter of tuning. These hold whatever it is.
-#include "transfer/budget.h"
+#include "transfer/flow/budget.h"
 
 #include <deque>
 
-#include "transfer/sender.h"
+#include "transfer/flow/sender.h"
 #include "unit/support.h"
 
 namespace plasmid {

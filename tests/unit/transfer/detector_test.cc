@@ -245,9 +245,9 @@ TEST_F(Detection, ThisNodesOwnResetHidesNoFreshMismatch) {
 TEST_F(Detection, WordOfAnOwnersEndFailsItsCallsAtOnceAndNoOthers) {
   Call on_owner;
   begin(on_owner, {peer(1), kOwner});
-  hear(2, encoded(wire::OwnerGone{kOwner}));
+  hear(2, encoded(wire::OwnerGone{kOwner, 1}));
   EXPECT_FALSE(on_owner.failure);
-  hear(1, encoded(wire::OwnerGone{kOwner}));
+  hear(1, encoded(wire::OwnerGone{kOwner, 1}));
   EXPECT_EQ(on_owner.failure.cause, Cause::kEnded);
   EXPECT_FALSE(call_.failure);
 }

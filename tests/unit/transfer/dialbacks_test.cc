@@ -110,18 +110,12 @@ TEST_F(Dialback, ALateAnswerOfTheCallersEarlierLifeDoesNotStopIt) {
   EXPECT_THAT(take<wire::NameTaken>(sent_to(1)), IsEmpty());
 }
 
-TEST_F(Dialback, AProvedNameIsNotGivenUpOnTheWordOfACaller) {
+TEST_F(Dialback, WordOfANamesakeCountsOnlyForTheLifeThatAsked) {
   const std::uint64_t own = core_.context().settings.incarnation;
-  const auto gives_up = [&](std::uint64_t incarnation) {
-    EXPECT_TRUE(hear(1, encoded(wire::NameTaken{incarnation})));
-    return transfer_.dialbacks().is_name_taken();
-  };
-  EXPECT_FALSE(gives_up(own + 1));
-  was_dialed_ = true;
-  accepted_ = {peer(1)};
-  EXPECT_FALSE(gives_up(own));
-  was_dialed_ = false;
-  EXPECT_TRUE(gives_up(own));
+  ASSERT_TRUE(hear(1, encoded(wire::NameTaken{own + 1})));
+  EXPECT_FALSE(transfer_.dialbacks().take_namesake());
+  ASSERT_TRUE(hear(1, encoded(wire::NameTaken{own})));
+  EXPECT_TRUE(transfer_.dialbacks().take_namesake());
 }
 
 }  // namespace

@@ -103,6 +103,17 @@ TEST_F(Handover, ADemotedCopyThatIsBeingFetchedAnewIsAskedAboutToo) {
   EXPECT_THAT(leaving(), ElementsAre(1));
 }
 
+TEST_F(Handover, ADrainHandsOverACopyThatWasReadInPlaceOfADamagedPrimary) {
+  drain(wire::Drain::kStart);
+  transfer_.leases().drop_as_corrupt(*store_.find({kOwner, 1}));
+  demote(leaving());
+  add_copy(ref_of(1, 8), false);
+  EXPECT_FALSE(is_drained());
+  demote(leaving());
+  EXPECT_EQ(vouch_for_all(), 1);
+  EXPECT_TRUE(is_drained());
+}
+
 TEST_F(Handover, ADrainKeepsWhatHasMovedUntilItSucceeds) {
   drain_until_roll_call();
   EXPECT_TRUE(is_kept());

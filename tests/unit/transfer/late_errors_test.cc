@@ -177,7 +177,7 @@ TEST_F(GatherInLine, LeavesItOnceAllThatItLacksHasFailed) {
   remote.id.owner = OwnerId{8};
   hear_worker(encoded(wire::Get{2}, {ref_of(100, 180 * kKiB), remote}));
   ASSERT_THAT(replies(), IsEmpty());
-  hear(1, encoded(wire::OwnerGone{remote.id.owner}));
+  hear(1, encoded(wire::OwnerGone{remote.id.owner, 1}));
   pass_with_releases(kBriefly);
   const auto answers = take<wire::Got>(replies());
   ASSERT_THAT(answers, SizeIs(1));
@@ -191,7 +191,7 @@ TEST_F(GatherInLine, HearsThatACopyWhichWasHereHasBeenFreed) {
   remote.id.owner = OwnerId{8};
   hear_worker(encoded(wire::Get{2}, {ref_of(100, 180 * kKiB), remote}));
   hear(1, encoded(wire::Drop{{kOwner}, 1}, {100}));
-  hear(1, encoded(wire::OwnerGone{remote.id.owner}));
+  hear(1, encoded(wire::OwnerGone{remote.id.owner, 1}));
   for (Ticks tick = 0; tick < kAWhile; ++tick, pass(1)) {
     views_.pop_back();
     answer_as_holder(
@@ -217,7 +217,7 @@ TEST_F(GatherInLine, AsksAtOnceAboutTheObjectsOfASliceThatOpensLate) {
   };
   pass_rounds(Holds::kWhole);
   pass_with_releases(kAWhile);
-  hear(1, encoded(wire::OwnerGone{doomed.id.owner}));
+  hear(1, encoded(wire::OwnerGone{doomed.id.owner, 1}));
   ASSERT_THAT(replies(), IsEmpty());
   pass_rounds(Holds::kFreed);
   const auto answers = take<wire::Got>(replies());

@@ -162,19 +162,21 @@ TEST_F(Lease, AnOwnerThatAnswersIsWaitedOnForAsLongAsItTakes) {
 }
 
 TEST_F(Lease, OnlyTheOwnersOwnNodeCanProveItsEnd) {
-  ASSERT_TRUE(hear(2, encoded(wire::OwnerGone{kOwner})));
+  ASSERT_TRUE(hear(2, encoded(wire::OwnerGone{kOwner, 1})));
   EXPECT_TRUE(is_held());
-  ASSERT_TRUE(hear(1, encoded(wire::OwnerGone{kOwner})));
+  ASSERT_TRUE(hear(1, encoded(wire::OwnerGone{kOwner, 1})));
   EXPECT_FALSE(is_held());
 }
 
-TEST_F(Lease, ACallerThatDoesNotKnowTheOwnerIsBelievedOnlyIfItsAddressAgrees) {
+TEST_F(Lease, ANodeThatMerelyDoesNotKnowTheOwnerEndsNothingEvenIfItWasDialed) {
   accepted_ = {peer(1), probe_link_to(peer(1))};
   EXPECT_FALSE(hear_on(probe_link_to(peer(1)), encoded(wire::OwnerGone{kOwner})));
   ASSERT_TRUE(hear(1, encoded(wire::OwnerGone{kOwner})));
   EXPECT_TRUE(is_held());
   EXPECT_THAT(take<wire::OwnerPing>(probes_to(1)), SizeIs(1));
   ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::OwnerGone{kOwner})));
+  EXPECT_TRUE(is_held());
+  ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::OwnerGone{kOwner, 1})));
   EXPECT_FALSE(is_held());
 }
 

@@ -1,60 +1,8 @@
-// On a long path, a proof after a cut does not wait for TCP or for a new connection.
+// On a long path, a party has time for the dial that follows a cut, and no more.
 #include "unit/core_fixture.h"
 
 namespace plasmid {
 namespace {
-
-// A get has just begun. Its owner and holder are on node 1, to which only the spare link works.
-class SpareLink : public CoreFixture {
- protected:
-  static constexpr Ticks kRoundTrip = 2;
-
-  SpareLink() { hear_worker(encoded(wire::Get{1}, {ref_of(1, 1)})); }
-
-  bool has_spare(PeerId /*peer*/) const override { return is_connected_; }
-
-  void answer_on_spare() {
-    for (const wire::NodePing& ping : take<wire::NodePing>(to_peers_[spare_])) {
-      hear_on(spare_, encoded(wire::NodePong{ping.sent, 1}));
-    }
-    answer_owner_pings(spare_);
-  }
-
-  const PeerId spare_ = spare_link_to(peer(1));
-  bool is_connected_ = true;
-};
-
-// The cut begins just before the pong would have come.
-TEST_F(SpareLink, LiesIdleUntilAShortCutIsOverAndThenBringsAProofInTime) {
-  pass(Detector::kProbeAfter + kRoundTrip + (kTicksPerTimeout / 2));
-  EXPECT_THAT(to_peers_[spare_], IsEmpty());
-  pass(1 + kRoundTrip);
-  answer_on_spare();
-  pass(kAWhile);
-  EXPECT_THAT(replies(), IsEmpty());
-}
-
-TEST_F(SpareLink, LeavesNoReasonToWaitForASlowProbeLink) {
-  pass(kRoundTrip);
-  transfer_.detector().on_handshake(peer(1), now_ - ticks_length(kTimeout, kRoundTrip));
-  pass(Detector::kPatience);
-  transfer_.detector().on_handshake(probe_link_to(peer(1)), now_ - tick_length(kTimeout));
-  pass(Detector::kProbeAfter);
-  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
-}
-
-TEST_F(SpareLink, IsNotDialedForANodeThatIsAlreadySilent) {
-  is_connected_ = false;
-  pass(kTicksPerTimeout);
-  EXPECT_THAT(to_peers_[spare_], IsEmpty());
-}
-
-TEST_F(SpareLink, DoesNotKeepACallWaitingForEverIfNothingElseWorks) {
-  for (Ticks tick = 0; tick < 8 * kTicksPerTimeout && replies().empty(); ++tick, pass(1)) {
-    answer_on_spare();
-  }
-  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
-}
 
 // The first dial takes four round trips. A get has just begun.
 class FirstDial : public CoreFixture {
@@ -254,7 +202,7 @@ TEST_F(FirstDial, ASlowPongToTheConnectionsFirstPingTakesNoneOfTheOwnersTime) {
   EXPECT_THAT(replies(), IsEmpty());
 }
 
-// The path was short until the cut healed, so it has no spare. The times are those of a trace.
+// The path was short until the cut healed. The times are those of a trace.
 TEST_F(FirstDial, AProbeLinkThatIsDialedIntoTheQueueAfterACutHasTimeForItsPing) {
   const PeerId probes = probe_link_to(peer(1));
   pass(Detector::kProbeAfter + kConnectWithin);
@@ -273,7 +221,7 @@ TEST_F(FirstDial, AProbeLinkThatIsDialedIntoTheQueueAfterACutHasTimeForItsPing) 
 
 TEST_F(FirstDial, SlowProbeLinksGiveTheTimeOfALongPathAndNoMore) {
   pass(Detector::kPatience);
-  for (const PeerId link : {probe_link_to(peer(1)), spare_link_to(peer(1))}) {
+  for (const PeerId link : {probe_link_to(peer(1)), probe_link_to(peer(1))}) {
     transfer_.detector().on_handshake(link, now_ - tick_length(kTimeout));
   }
   pass(Detector::kProbeAfter);

@@ -124,6 +124,18 @@ TEST_F(Referred, AReaderComesBackAtOnceIfTheRelayHasNoCopy) {
   EXPECT_EQ(take<wire::Grant>(sent_to(1)).at(0).referable, 0);
 }
 
+// The holder is swamped, so it is slower to answer a query than its owner is to answer lookups.
+TEST_F(Referred, ARelaysRefusalIsNotTakenForTheHolders) {
+  transfer_.receiver().land(peer(2), {}, 0);
+  reset(2);  // In the same round, which turns the fetch back to the holder.
+  EXPECT_THAT(take<wire::Grant>(sent_to(1)), SizeIs(1));
+  for (Ticks tick = 0; tick < kAWhile; ++tick) {
+    answer_as_owner({node(1)});
+    pass(1);
+  }
+  EXPECT_THAT(take<wire::Got>(replies()), IsEmpty());
+}
+
 TEST_F(Referred, AReaderComesBackIfTheRelayIsSilent) {
   pass(kBriefly + 1);
   EXPECT_EQ(take<wire::Grant>(sent_to(1)).at(0).referable, 0);

@@ -50,10 +50,10 @@ class StripedReader : public CoreFixture {
   }
 
   void open_two_stripes() {
-    deliver(0, kInSample, microseconds(500));
+    deliver(0, kInSample, microseconds(350));
     ASSERT_EQ(take_dials(), 2);
     for (const std::uint64_t number : {1, 2}) hear(1, encoded(wire::Stripe{number}));
-    deliver(0, kObjects, microseconds(500));
+    deliver(0, kObjects, microseconds(350));
     ASSERT_FALSE(open_on(1).empty() || open_on(2).empty());
   }
 
@@ -69,8 +69,8 @@ class StripedReader : public CoreFixture {
   std::map<int, std::deque<wire::Grant>> open_;
 };
 
-TEST_F(StripedReader, APeerAtOneGigabitGetsNoStripe) {
-  deliver(0, kObjects, microseconds(1600));
+TEST_F(StripedReader, APeerAtFourGigabitsGetsNoStripe) {
+  deliver(0, kObjects, microseconds(410));
   EXPECT_EQ(transfer_.counts().received_bytes, kObjects * kSize);
   EXPECT_EQ(take_dials(), 0);
 }
@@ -83,17 +83,17 @@ TEST_F(StripedReader, AFewMegabytesGetNoStripeHoweverFast) {
 }
 
 TEST_F(StripedReader, StripesAreAddedOnlyAsTheRateGrows) {
-  deliver(0, 2 * kInSample, microseconds(500));
+  deliver(0, 2 * kInSample, microseconds(350));
   EXPECT_EQ(take_dials(), 2);
   deliver(0, 2 * kInSample, microseconds(250));
   EXPECT_EQ(take_dials(), 1);
 }
 
 TEST_F(StripedReader, AStripeIsNotUsedUntilTheUsualLinkVouchesForIt) {
-  deliver(0, kInSample, microseconds(500));
+  deliver(0, kInSample, microseconds(350));
   EXPECT_FALSE(hear_on(stripe(1), encoded(wire::Stripe{1})));
   core_.on_reset(stripe(2), Cause::kRefused);
-  deliver(0, kObjects, microseconds(500));
+  deliver(0, kObjects, microseconds(350));
   EXPECT_EQ(take_error(), ErrorCode{});
 }
 
@@ -125,7 +125,7 @@ TEST_F(StripedReader, StripesThatHaveBecomeSlowDeliverWhatTheyOweBeforeTheyClose
 TEST_F(StripedReader, IdleStripesAreClosed) {
   open_two_stripes();
   while (!open_on(1).empty() || !open_on(2).empty()) {
-    for (const int number : {1, 2}) deliver(number, 1, microseconds(500));
+    for (const int number : {1, 2}) deliver(number, 1, microseconds(350));
   }
   EXPECT_EQ(take_error(), ErrorCode{});
   EXPECT_THAT(take<wire::EndStripes>(sent_to(1)), SizeIs(0));

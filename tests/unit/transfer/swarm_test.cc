@@ -219,6 +219,21 @@ TEST_F(Reader, TakesABurstOfBadPiecesForOneFault) {
   EXPECT_THAT(take<wire::Grant>(sent_to(1)), testing::Not(IsEmpty()));
 }
 
+// It starts at a random block, and again whenever it meets the end or a block that it has.
+TEST_F(Reader, TakesBlocksInOrderFromItsOnlySource) {
+  hear(1, encoded(
+              wire::Availability{take<wire::Subscribe>(sent_to(1)).at(0).swarm, Holds::kWhole, 1}));
+  const auto grants = take<wire::Grant>(sent_to(1));
+  ASSERT_GT(grants.size(), 9);
+  Set<std::uint32_t> asked;
+  for (std::size_t i = 1; i < grants.size(); ++i) {
+    asked.insert(grants[i - 1].block);
+    const std::uint32_t next = grants[i - 1].block + 1;
+    if (next >= Layout(ref_.size).data_blocks() || asked.contains(next)) continue;
+    EXPECT_EQ(grants[i].block, next);
+  }
+}
+
 TEST_F(Reader, LeavesWithAStalledSourceWhatNoOtherHas) {
   hear(1, encoded(
               wire::Availability{take<wire::Subscribe>(sent_to(1)).at(0).swarm, Holds::kWhole, 1}));

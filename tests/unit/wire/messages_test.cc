@@ -41,7 +41,7 @@ const Table kOfNodes{
     {13, {24, 0}},   // Stored
     {14, {40, 0}},   // Refused
     {15, {8, 0}},    // NodePing
-    {16, {24, 0}},   // NodePong
+    {16, {32, 0}},   // NodePong
     {17, {16, 0}},   // OwnerPing
     {18, {16, 0}},   // OwnerPong
     {19, {0, 0}},    // Noted
@@ -54,8 +54,8 @@ const Table kOfNodes{
     {27, {8, 0}},    // GrantLimit
     {28, {8, 0}},    // DialBack
     {30, {16, 0}},   // OwnerSilent
-    {199, {8, 0}},   // NameTaken
-    {200, {16, 0}},  // Observe
+    {199, {24, 0}},  // NameTaken
+    {200, {8, 0}},   // Observe
     {201, {8, 0}},   // Heartbeat
     {202, {24, 0}},  // HeartbeatAck
     {203, {0, 8}},   // Digests
@@ -70,7 +70,7 @@ const Table kOfOwners{
     {36, {40, 8}},    // Locate
     {37, {48, 20}},   // Located
     {38, {40, 8}},    // Free
-    {39, {40, 0}},    // Freed
+    {39, {40, 18}},   // Freed
     {40, {16, 0}},    // OwnerGone
     {41, {40, 16}},   // Lookup
     {42, {56, 8}},    // Found
@@ -136,7 +136,7 @@ const Table kOfWorkers{
     {106, {0, 0}},    // Recall
     {107, {8, 8}},    // Return
     {102, {8, 40}},   // Streamed
-    {171, {56, 32}},  // Scatter
+    {171, {64, 32}},  // Scatter
     {103, {96, 0}},   // Adopt
     {109, {0, 0}},    // Forking
     {170, {80, 1}},   // Put
@@ -182,7 +182,7 @@ const Table kOfJobs{
     {303, {16, 0}},   // Recorded
     {304, {16, 0}},   // AskJob
     {305, {72, 0}},   // RollCall
-    {306, {72, 32}},  // Holdings
+    {306, {72, 40}},  // Holdings
     {307, {24, 8}},   // HoldingsNoted
     {308, {16, 0}},   // AskShares
     {309, {8, 64}},   // ShareTotals
@@ -194,8 +194,11 @@ const Table kOfJobs{
     {314, {16, 8}},   // Commit
     {315, {24, 0}},   // Committed
     {316, {32, 8}},   // AskCommit
-    {370, {72, 0}},   // Book
+    {370, {80, 0}},   // Book
     {371, {24, 1}},   // Booked
+    {372, {40, 48}},  // CopyPlan
+    {373, {96, 0}},   // ReadSpilled
+    {374, {8, 1}},    // SpilledBlock
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

@@ -1,0 +1,119 @@
+#include "client/datasets/node_tree.h"
+
+#include <fmt/core.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+
+#include <ranges>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace plasmid {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<> copy_contents(const os::Fd& from, const os::Fd& to, const fs::path& path,
+                       Deadline& deadline) {
+  while (const ssize_t count = sendfile(to.get(), from.get(), nullptr, 4 * kMiB)) {
+    if (count < 0 && errno != EINTR) return os::last_error("write " + path.string());
+    if (const auto ended = deadline.check()) return fail(gave_up(*ended, path));
+  }
+  // A network filesystem may report a failed write only when a descriptor is closed.
+  return close(dup(to.get())) == 0 ? Result<>() : os::last_error("write " + path.string());
+}
+
+Result<> finish_copy(const fs::path& path, const struct stat& original, NodeTree::Modes modes) {
+  const std::array times{original.st_atim, original.st_mtim};
+  if (modes == NodeTree::Modes::kReadOnly) chmod(path.c_str(), original.st_mode & 0555);
+  if (utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0) return {};
+  return os::last_error("set the time of " + path.string());
+}
+
+}  // namespace
+
+NodeTree::NodeTree(const Dataset::State& dataset) : dataset_(dataset) {
+  plasmid::check(static_cast<bool>(dataset.lock), "a tree is read only while it is kept");
+}
+
+// The size counts the entries. It shows a removal in the same tick of the clock as the look.
+NodeTree::Stamp NodeTree::stamp_of(const std::string& directory) const {
+  struct stat status{};
+  fstatat(dataset_.lock.get(), directory.c_str(), &status, AT_SYMLINK_NOFOLLOW);
+  return {static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec,
+          status.st_ctim.tv_nsec};
+}
+
+Error NodeTree::cleaned() const {
+  return {ErrorCode::kSystem, fmt::format("something removed files of {} from /dev/shm while they "
+                                          "were in use: try again",
+                                          dataset_.root.filename().string())};
+}
+
+void NodeTree::watch(const std::string& directory) {
+  watched_.emplace_back(directory, stamp_of(directory));
+}
+
+Result<> NodeTree::check() const {
+  for (const auto& [directory, stamp] : watched_) {
+    if (stamp_of(directory) != stamp) return fail(cleaned());
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> NodeTree::list() {
+  const std::string top = dataset_.lock.path() + '/';
+  std::vector<std::string> paths;
+  std::error_code error;
+  const auto add = [&](const fs::directory_entry& entry) {
+    std::string& path = paths.emplace_back(entry.path().native().substr(top.size()));
+    if (entry.is_directory(error)) watch(path += '/');
+  };
+  const fs::directory_entry root(top + dataset_.root.filename().string(), error);
+  if (!error) add(root);
+  if (!error && paths.front().ends_with('/')) {
+    for (fs::recursive_directory_iterator next(top + paths.front(), error);
+         !error && next != end(next); next.increment(error)) {
+      add(*next);
+    }
+  }
+  if (errno = error.value(); error && errno != ENOENT) return os::last_error("list a dataset");
+  if (error || paths.size() != dataset_.entries) return fail(cleaned());
+  return paths;
+}
+
+Result<> NodeTree::copy(const std::string& from, const fs::path& to, Modes modes,
+                        Deadline& deadline) {
+  watch(".");
+  const Result<std::vector<std::string>> paths = list();
+  if (!paths) return fail(paths.error());
+  std::vector<std::pair<fs::path, struct stat>> directories;
+  for (const std::string& path : *paths) {
+    if (path != from && !path.starts_with(from + '/')) continue;
+    const fs::path copy = to.native() + path.substr(from.size());
+    const os::Fd original(openat(dataset_.lock.get(), path.c_str(), O_RDONLY | O_CLOEXEC));
+    struct stat status{};
+    if (!original || fstat(original.get(), &status) != 0) {
+      return errno == ENOENT ? fail(cleaned()) : os::last_error("read " + path);
+    }
+    if (S_ISDIR(status.st_mode)) {
+      if (mkdir(copy.c_str(), 0777) != 0) return os::last_error("make " + copy.string());
+      directories.emplace_back(copy, status);
+      continue;
+    }
+    const mode_t mode = (status.st_mode & S_IXUSR) != 0 ? 0777 : 0666;
+    const os::Fd file(open(copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+    if (!file) return os::last_error("make " + copy.string());
+    Result<> copied = copy_contents(original, file, copy, deadline).and_then([&] {
+      return finish_copy(copy, status, modes);
+    });
+    if (!copied) return copied;
+  }
+  for (const auto& [copy, status] : std::views::reverse(directories)) {
+    if (auto finished = finish_copy(copy, status, modes); !finished) return finished;
+  }
+  return check();
+}
+
+}  // namespace plasmid

@@ -1,0 +1,99 @@
+// What `stat` alone does not say about a file of a master copy: which filesystem it is in, whether
+// its times can be trusted to show the next change, and how to read its present bytes.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "base/bytes.h"
+#include "plasmid/error.h"
+
+namespace plasmid {
+
+// Is called often, with the bytes copied since the last call. An error ends the work.
+using SourceStep = std::function<Result<>(std::uint64_t)>;
+
+// As statx(), but a network filesystem asks its server. False, with errno, if it fails.
+bool look_at(int directory, const char* path, int flags, struct statx& status);
+
+tl::unexpected<Error> refuse(const std::filesystem::path& path, std::string_view why);
+// Gives errno as the reason.
+tl::unexpected<Error> unreadable(const std::filesystem::path& path);
+
+// Whether the one real path is the other, or is under it.
+inline bool is_within(std::string_view path, std::string_view directory) {
+  return path.starts_with(directory) &&
+         (path.size() == directory.size() || directory == "/" || path[directory.size()] == '/');
+}
+
+// Adds `bytes` to a running checksum.
+inline std::uint64_t chain(std::uint64_t sum, Bytes bytes) {
+  return checksum_of(bytes_of(std::array{sum, checksum_of(bytes)}));
+}
+
+struct Filesystem {
+  enum class Kind : std::uint8_t {
+    kDisk,
+    kOverlay,  // The pages belong to another filesystem, below this one.
+    kNfs,
+    kOtherNetwork,
+    // In these two, a file's bytes may change while its times stay.
+    kMemory,
+    kUnknown,
+  };
+
+  // The one that has this file.
+  static Filesystem of(const std::filesystem::path& path, const struct statx& status);
+
+  Kind kind = Kind::kUnknown;
+  // Two filesystems number their inodes alike, so each has a name. A network filesystem has the
+  // same on every machine.
+  std::string name;
+};
+
+inline bool shows_changes(Filesystem::Kind kind) { return kind < Filesystem::Kind::kMemory; }
+inline bool is_on_this_machine(Filesystem::Kind kind) {
+  return kind <= Filesystem::Kind::kOverlay || kind == Filesystem::Kind::kMemory;
+}
+
+// For a file in an overlay, which does not say what is below it. It errs towards no.
+bool is_on_a_disk(int file, const struct statx& status);
+
+// True only if nobody has the file open or mapped for writing. Only its owner can find that out.
+bool has_no_writer(int file);
+
+// Reads the files of one load.
+class SourceReader {
+ public:
+  using Take = std::function<Result<>(Bytes)>;
+
+  struct File {
+    const std::filesystem::path& path;
+    int fd;
+    const struct statx& status;
+    Filesystem::Kind kind;
+  };
+
+  // A write sets a file's times when it begins, and a mapping only when it dirties a clean page.
+  // This waits for writes that have begun and cleans the pages, so that every later change shows.
+  Result<> wait_for_writes(const File& file, const SourceStep& step);
+
+  // Gives `take` the file's bytes in order, and fails unless they are as many as its status says.
+  Result<> read(const File& file, const Take& take);
+
+ private:
+  void flush_overlay(const File& file);
+  MutableBytes page_aligned_buffer(std::size_t size);
+
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> files_by_overlay_;
+  Buffer buffer_;
+};
+
+}  // namespace plasmid

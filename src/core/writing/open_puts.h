@@ -1,0 +1,31 @@
+// The jobs' objects that one worker has sealed, and that do not have all their copies yet. Nobody
+// has been given their refs, so if the worker ends, they are freed. Otherwise its job would list
+// objects that are short of copies, or have none.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+
+#include "transfer/durability/shares.h"
+
+namespace plasmid {
+
+// Each call passes over workers' own objects.
+class OpenPuts {
+ public:
+  void begin(std::span<const Ref> refs);
+  // Its home has the first primary.
+  void on_stored(const ObjectId& id) {
+    if (copies_of(id.owner) <= 1) end(id);
+  }
+  // It is saved, or the worker has freed it.
+  void end(const ObjectId& id);
+
+  void free_all(Peers& peers, const Shares& shares);
+
+ private:
+  std::map<OwnerId, Set<std::uint64_t>> numbers_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,169 @@
+#include "node/peers/own_name.h"
+
+#include <fmt/format.h>
+#include <net/if.h>
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "node/log.h"
+#include "os/tcp.h"
+
+namespace plasmid {
+namespace {
+
+using status::Member;
+using Locals = std::vector<os::LocalAddress>;
+
+Member named_by(Address host, std::uint16_t port) {
+  host.port = port;
+  return {host.to_string(), host};
+}
+
+bool has(const Locals& locals, const Address& address) {
+  return std::ranges::any_of(locals, [&](const auto& each) { return each.host.ip == address.ip; });
+}
+
+bool is_on_subnet(const Address& address, const os::LocalAddress& local) {
+  for (std::size_t i = 0; i < address.ip.size(); ++i) {
+    if (((address.ip[i] ^ local.host.ip[i]) & local.netmask.ip[i]) != 0) return false;
+  }
+  return address.is_ipv4() == local.host.is_ipv4();
+}
+
+// Keeps those that pass the test, unless none does.
+template <class Test>
+void prefer(Locals& locals, Test test) {
+  if (std::ranges::any_of(locals, test)) std::erase_if(locals, std::not_fn(test));
+}
+
+// The members that show which network the cluster is on. Every machine has loopback.
+std::vector<Member> telling(std::span<const Member> members) {
+  std::vector<Member> kept(members.begin(), members.end());
+  std::erase_if(kept,
+                [](const Member& each) { return !each.address || each.address->is_loopback(); });
+  return kept;
+}
+
+std::vector<Member> listed_among(const Locals& locals, std::uint16_t port,
+                                 std::span<const Member> members) {
+  std::vector<Member> listed = telling(members);
+  std::set<Address> seen;  // One may be in both --peers and --join.
+  std::erase_if(listed, [&](const Member& each) {
+    return each.address->port != port || !has(locals, *each.address) ||
+           !seen.insert(*each.address).second;
+  });
+  return listed;
+}
+
+// By the first of these that any of `locals` passes: it is listed; packets to a member come from
+// it; it is meant for other machines. Several results mean that the evidence is ambiguous.
+std::vector<Member> candidates(Locals locals, std::uint16_t port, bool prefers_ipv4,
+                               std::span<const Member> members) {
+  std::vector<Member> found = listed_among(locals, port, members);
+  if (!found.empty()) return found;
+  std::set<Address> hosts;
+  for (const Member& member : telling(members)) {
+    const std::optional<Address> source = os::source_towards(*member.address);
+    if (source && has(locals, *source)) hosts.insert(*source);
+  }
+  // A bridge such as docker0 has the same subnet on every machine, so a route over one does not
+  // rule out the machine's other networks.
+  const auto bridge = std::ranges::find_if(
+      locals, [&](const auto& local) { return local.is_bridge && hosts.contains(local.host); });
+  if (bridge != locals.end()) {
+    for (const os::LocalAddress& local : locals) {
+      if (local.is_outward && local.has_carrier && local.interface != bridge->interface)
+        hosts.insert(local.host);
+    }
+  }
+  if (hosts.empty()) {
+    prefer(locals, [](const auto& local) { return local.is_outward; });
+    prefer(locals, [](const auto& local) { return local.has_carrier; });
+    prefer(locals, [&](const auto& local) { return local.host.is_ipv4() == prefers_ipv4; });
+    for (const os::LocalAddress& local : locals) hosts.insert(local.host);
+  }
+  for (const Address& host : hosts) found.push_back(named_by(host, port));
+  return found;
+}
+
+Result<Member> the_only(const std::vector<Member>& found, std::string_view option,
+                        std::string_view text) {
+  if (found.size() == 1) return found.front();
+  std::vector<std::string> names;
+  std::ranges::transform(found, std::back_inserter(names), &Member::name);
+  return fail(ErrorCode::kInvalidArgument,
+              fmt::format("{} {} could give this node any of the names {}; give --listen or "
+                          "--advertise the address, or the interface, by which other nodes reach "
+                          "it, or list just that one in --peers",
+                          option, text, fmt::join(names, ", ")));
+}
+
+}  // namespace
+
+// No NAT lies within a subnet, so a name cannot repeat in a cluster that is all on this node's.
+bool may_be_shared(const Member& self, std::span<const Member> members) {
+  const Locals locals = os::local_addresses();
+  const auto own = std::ranges::find_if(locals, [&](const os::LocalAddress& local) {
+    return local.host.ip == self.address->ip && local.is_outward && !local.is_bridge;
+  });
+  const auto is_elsewhere = [&](const Member& each) {
+    return !each.address || (each.address != self.address && !each.address->is_loopback() &&
+                             (own == locals.end() || !is_on_subnet(*each.address, *own)));
+  };
+  return !self.address->is_loopback() && std::ranges::any_of(members, is_elsewhere);
+}
+
+bool only_seems_public(const Member& member) {
+  return member.address && member.address->is_loopback() &&
+         member.name != member.address->to_string() && !member.name.starts_with("localhost");
+}
+
+Result<Member> resolve_own(std::string_view option, const std::string& text,
+                           std::span<const Member> members) {
+  const auto refuse = [&](std::string_view why) {
+    return fail(ErrorCode::kInvalidArgument, fmt::format("in {}: {}", option, why));
+  };
+  const Result<os::HostAndPort> parts = os::split_name(text);
+  if (!parts || if_nametoindex(parts->host.c_str()) == 0) {
+    const Result<Address> address = os::resolve(text);
+    if (!address) return refuse(address.error().message);
+    return Member{text, *address};
+  }
+  Locals locals = os::local_addresses();
+  std::erase_if(locals, [&](const auto& local) { return local.interface != parts->host; });
+  if (locals.empty()) return refuse(fmt::format("{} is down, or has no address", parts->host));
+  return the_only(candidates(locals, parts->port, true, members), option, text);
+}
+
+Result<Member> name_for(const Member& listening, std::span<const Member> members) {
+  const Address& bound = *listening.address;
+  Locals locals = os::local_addresses();
+  const bool has_network = std::ranges::any_of(locals, &os::LocalAddress::is_outward);
+  if (!bound.is_wildcard()) {
+    const auto listed = listed_among(locals, bound.port, members);
+    if (!listed.empty() && !listed.front().is_seed && !bound.is_loopback() &&
+        std::ranges::count(members, bound, &Member::address) == 0) {
+      log::warn("name_unlisted", "--peers has another address of this machine; check --listen",
+                {{"node", bound.to_string()}, {"listed", listed.front().name}});
+    }
+    const std::string host = listening.name.substr(0, listening.name.rfind(':'));
+    return Member{fmt::format("{}:{}", host, bound.port), bound};
+  }
+  if (bound.is_ipv4()) std::erase_if(locals, [](const auto& each) { return !each.host.is_ipv4(); });
+  const std::vector<Member> found = candidates(locals, bound.port, bound.is_ipv4(), members);
+  const bool is_blind =
+      telling(members).empty() && std::ranges::none_of(locals, &os::LocalAddress::is_outward);
+  if (!found.empty() && !is_blind) return the_only(found, "--listen", listening.name);
+  if (has_network) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("this machine has no IPv4 address to take as the node's name; give "
+                            "--listen [::]:{} for IPv6",
+                            bound.port));
+  }
+  log::warn("name_local", "this machine has no address on a network, so the name is on loopback");
+  return named_by(Address::from_ipv4(0x7f000001, 0), bound.port);
+}
+
+}  // namespace plasmid

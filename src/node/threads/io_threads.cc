@@ -1,0 +1,153 @@
+#include "node/threads/io_threads.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <system_error>
+
+#include "base/units.h"
+#include "os/process.h"
+
+namespace plasmid {
+namespace {
+
+constexpr Duration kReviewEvery = std::chrono::milliseconds(5);
+// Bytes a second, in and out together. Below this, slow system calls show only a crowded machine.
+constexpr double kLeastRateForHelpers = 0.4e9;
+// A link that carries this may be far faster still, and there is no time to find out step by step.
+constexpr double kRateForAllHelpers = 4e9;
+// Of its time, for moving bytes. The rest goes on decisions, which no helper can share.
+constexpr double kShareOfThread = 0.5;
+// Of a core. On a crowded machine bytes take longer, and more threads would only delay small reads.
+constexpr double kBusyThread = 0.75;
+constexpr Duration kHelpersStay = std::chrono::seconds(1);
+constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link, between two reviews.
+
+// Half of the cores are left to the workers. More than six threads would wait for the lock.
+std::size_t threads_for_this_machine() {
+  return std::clamp<std::size_t>(os::usable_cores() / 2, 1, 6);
+}
+
+}  // namespace
+
+void deal(std::span<LinkLoad> links, std::size_t threads) {
+  std::uint64_t total = 0;
+  for (const LinkLoad& link : links) total += link.bytes;
+  std::vector<std::uint64_t> loads(threads);
+  std::vector<LinkLoad*> displaced;
+  for (LinkLoad& link : links) {
+    std::uint64_t& load = loads[link.thread];
+    if (load == 0 || load + (link.bytes / 2) < total / threads) {
+      load += link.bytes;
+    } else {
+      displaced.push_back(&link);
+    }
+  }
+  for (LinkLoad* link : displaced) {
+    link->thread = std::ranges::min_element(loads) - loads.begin();
+    loads[link->thread] += link->bytes;
+  }
+}
+
+IoThreads::IoThreads(Host& host, os::Poller& first, std::size_t threads)
+    : host_(host),
+      is_size_fixed_(threads != 0),
+      full_size_(is_size_fixed_ ? threads : threads_for_this_machine()),
+      first_(first) {}
+
+void IoThreads::run() {
+  const std::lock_guard lock(core_lock_);
+  while (!stopping_) {
+    if (const Time now = os::now(); now >= reviewed_at_ + kReviewEvery) review(now);
+    const bool may_change = !helpers_.empty() && (!is_size_fixed_ || !carrying_.empty());
+    run_once(first_.poller, may_change ? reviewed_at_ + kReviewEvery : kNever);
+  }
+  while (!helpers_.empty()) stop_helper();
+}
+
+// The thread that moves the Core's deadline earlier is also the one that sleeps until then, so no
+// thread has to wake another.
+void IoThreads::run_once(os::Poller& poller, Time latest) {
+  if (helpers_.empty() && host_.linger()) return host_.serve(poller);
+  const Time deadline = std::min(host_.deadline(), latest);
+  core_lock_.unlock_for([&] { poller.wait(deadline); });
+  host_.serve(poller);
+}
+
+void IoThreads::note_moved(Socket& socket, std::uint64_t bytes, Duration took) {
+  bytes_ += bytes;
+  moving_ += took;
+  socket.bytes += bytes;
+  if (socket.bytes >= kLeastToDeal) enlist(carrying_, socket);
+}
+
+// One thread at a time reads a link, so a single busy link has no use for helpers.
+std::size_t IoThreads::measure_need(Duration elapsed) {
+  const double seconds = in_seconds(elapsed);
+  const double rate = static_cast<double>(std::exchange(bytes_, 0)) / seconds;
+  const double steady_rate = std::min(rate, std::exchange(last_rate_, rate));
+  const double moving = in_seconds(std::exchange(moving_, {})) / seconds;
+  const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  const double cores = (cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds)) / seconds;
+  if (rate < kLeastRateForHelpers || carrying_.size() <= 1) return 1;
+  if (steady_rate >= kRateForAllHelpers) return full_size_;
+  const double filled = std::min(moving / kShareOfThread, cores / kBusyThread);
+  return std::min(full_size_, 1 + static_cast<std::size_t>(filled));
+}
+
+void IoThreads::review(Time now) {
+  const Duration elapsed = now - std::exchange(reviewed_at_, now);
+  const std::size_t needed = is_size_fixed_ ? full_size_ : measure_need(elapsed);
+  if (2 * needed > size()) helpers_needed_until_ = now + kHelpersStay;
+  const std::size_t wanted = now < helpers_needed_until_ ? std::max(needed, size()) : needed;
+  while (size() < wanted && start_helper()) {
+  }
+  while (size() > wanted) stop_helper();
+  if (!helpers_.empty()) deal_sockets();
+  while (!carrying_.empty()) take_front(carrying_).bytes = 0;
+}
+
+void IoThreads::deal_sockets() {
+  std::vector<LinkLoad> shares;
+  for (const Socket& socket : carrying_) shares.push_back({socket.bytes, socket.thread});
+  deal(shares, size());
+  for (auto share = shares.begin(); Socket & socket : carrying_) move(socket, share++->thread);
+}
+
+void IoThreads::move(Socket& socket, std::size_t thread) {
+  if (std::exchange(socket.thread, thread) == thread) return;
+  socket.ListHook<Socket>::unlink();
+  thread_at(thread).sockets.push_back(socket);
+  socket.fd.move_to(thread_at(thread).poller);
+  // A helper that is asleep would not hear of it.
+  if (thread != 0 && socket.fd.is_refused()) move(socket, 0);
+}
+
+// If the system has no descriptors or threads to give, the node goes on with those that it has.
+bool IoThreads::start_helper() {
+  auto helper = std::make_unique<Helper>();
+  if (!helper->poller) return false;
+  helper->stop_signal = {helper->poller, os::Fd(eventfd(0, EFD_CLOEXEC)), *helper};
+  if (!helper->stop_signal) return false;
+  try {
+    helper->thread = std::jthread([this, &self = *helper] {
+      const std::lock_guard lock(core_lock_);
+      while (!self.is_stopped) run_once(self.poller, kNever);
+    });
+  } catch (const std::system_error&) {
+    return false;
+  }
+  helpers_.push_back(std::move(helper));
+  return true;
+}
+
+void IoThreads::stop_helper() {
+  Helper& helper = *helpers_.back();
+  while (!helper.state.sockets.empty()) move(helper.state.sockets.front(), 0);
+  eventfd_write(helper.stop_signal.get(), 1);
+  core_lock_.unlock_for([&] { helper.thread.join(); });
+  helpers_.pop_back();
+}
+
+}  // namespace plasmid

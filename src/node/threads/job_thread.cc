@@ -1,0 +1,115 @@
+#include "node/threads/job_thread.h"
+
+#include <fmt/core.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "node/log.h"
+
+namespace plasmid {
+
+JobThread::JobThread(os::Poller& poller)
+    : wake_(poller, os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), *this) {}
+
+void JobThread::start() {
+  const std::lock_guard lock(mutex_);
+  if (!thread_.joinable())
+    thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
+}
+
+bool JobThread::has_started() {
+  const std::lock_guard lock(mutex_);
+  return thread_.joinable();
+}
+
+Result<> JobThread::submit(Job job) {
+  try {
+    start();
+  } catch (const std::system_error& error) {
+    return fail(
+        ErrorCode::kSystem,
+        fmt::format("the node cannot start a thread: {}; see its limit on tasks (ulimit -u)",
+                    error.code().message()));
+  }
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(std::move(job));
+  lock.unlock();
+  has_jobs_.notify_one();
+  return {};
+}
+
+void JobThread::work(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (has_jobs_.wait(lock, stop, [&] { return !jobs_.empty(); }) && !stop.stop_requested()) {
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    is_in_job_ = true;
+    lock.unlock();
+    std::exchange(job, {})();
+    lock.lock();
+    is_in_job_ = false;
+  }
+}
+
+bool JobThread::is_busy() {
+  const std::lock_guard lock(mutex_);
+  return is_in_job_ || !jobs_.empty();
+}
+
+void JobThread::hand_back(Job ending) {
+  std::unique_lock lock(mutex_);
+  endings_.push_back(std::move(ending));
+  const bool is_first = endings_.size() == 1;
+  lock.unlock();
+  if (is_first) eventfd_write(wake_.get(), 1);
+}
+
+void JobThread::on_ready(bool /*readable*/, bool /*writable*/) {
+  eventfd_t count = 0;
+  eventfd_read(wake_.get(), &count);
+  std::unique_lock lock(mutex_);
+  const std::vector<Job> endings = std::exchange(endings_, {});
+  lock.unlock();
+  for (const Job& ending : endings) ending();
+}
+
+DiskThread::DiskThread(os::Poller& poller, os::Fd file, MutableBytes memory, Core& core)
+    : file_(std::move(file), memory), core_(core), thread_(poller) {
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is just a full disk.
+  thread_.start();  // Now, so that no put fails for want of a thread when the store is full.
+}
+
+void DiskThread::write(Spans spans) {
+  thread_.submit([this, spans = std::move(spans)] { finish("write to", file_.write(spans)); });
+}
+
+void DiskThread::write_zeros(Extent range) {
+  thread_.submit([this, range] { finish("write to", file_.write_zeros(range)); });
+}
+
+void DiskThread::read(Spans spans) {
+  thread_.submit([this, spans = std::move(spans), series = file_.series()] {
+    finish("read from", file_.read(spans, series));
+  });
+}
+
+void DiskThread::erase(std::vector<Extent> ranges) {
+  thread_.submit([this, ranges = std::move(ranges)]() mutable {
+    file_.erase(std::move(ranges));
+    finish("erase from", true);
+  });
+}
+
+void DiskThread::finish(const char* attempt, bool succeeded) {
+  thread_.hand_back([this, attempt, error = succeeded ? 0 : errno] {
+    if (error != 0 && error != std::exchange(last_logged_, error)) {
+      log::warn("spill_failed", fmt::format("cannot {} --spill-dir", attempt),
+                {{"error", std::strerror(error)}});
+    }
+    core_.on_disk_done(error == 0);
+  });
+}
+
+}  // namespace plasmid

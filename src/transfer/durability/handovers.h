@@ -1,0 +1,159 @@
+// Lets go of primaries. docs/durability.md has the argument that this loses nothing.
+//
+// An owner's Demote is only a hint, since it may rest on old news. The demoted copy is *retained*:
+// it is no primary, so it vouches for nobody, but it cannot be evicted. A handover then asks the
+// witnesses that the owner has named. The copy becomes cache once as many have vouched, in answer
+// to that very handover, as the object should have copies.
+//
+// A drain has a handover for every copy on the node, since a cached one may have become the last.
+// A worker makes the new primaries of its own objects. Those of a job's object are made by the
+// handover, which asks the steward only for hints.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "store/store.h"
+#include "transfer/durability/leases.h"
+#include "transfer/durability/vouches.h"
+#include "transfer/liveness/detector.h"
+#include "wire/repair_messages.h"
+
+namespace plasmid {
+
+class Handovers {
+ public:
+  Handovers(const Context& context, Peers& peers, const Roster& roster, Detector& detector,
+            Store& store, Leases& leases, PushQueues& pushes)
+      : context_(context),
+        peers_(peers),
+        detector_(detector),
+        store_(store),
+        leases_(leases),
+        shares_(roster.shares()),
+        takers_(context, peers, roster),
+        vouches_(context, detector, shares_, takers_, pushes) {}
+
+  void on_witnesses(const wire::In<wire::Witnesses>& witnesses);
+  void on_demote(const wire::In<wire::Demote>& demote);
+  // For a copy that may be the last, and cannot be promoted here. It is let go as if demoted.
+  void retain_until_saved(const ObjectId& id);
+  // What was sent to that node's owners may have been lost.
+  void ask_again(PeerId node);
+  Vouches& vouches() { return vouches_; }
+
+  // Forgets all answers, and hands over every copy. None is let go before end_drain().
+  void begin_drain();
+  // Without success, each retained copy gets a new handover, as on a node in service.
+  void end_drain(bool has_succeeded);
+  // A copy that is read during a drain needs no handover, unless it replaces a damaged primary.
+  void add_replacements();
+  // An upper bound on the copies that a drain still waits for.
+  std::uint64_t unconfirmed() const;
+  // Those of them that every other member has taken, and that still have too few primaries.
+  std::uint64_t short_of_nodes() const;
+  // Those of them that only a worker can move, and that worker is silent.
+  std::uint64_t of_silent_owners() const;
+  std::size_t takers() const { return takers_.count(); }
+  // Grows with each handover that its witnesses confirm.
+  std::uint64_t successes() const { return successes_; }
+
+  void tick() { vouches_.give_up_on_the_stalled(); }
+  void flush();
+  Time deadline() const;
+
+ private:
+  using Numbers = std::vector<std::uint64_t>;
+  using Nodes = Takers::Nodes;
+
+  struct Handover {
+    bool awaits_witnesses() const { return copies == 0; }
+
+    Vouches::Serial serial = 0;
+    Time began{};
+    std::uint8_t copies = 0;
+    std::uint8_t vouches = 0;                // Each is from another node.
+    std::unique_ptr<Takers::Tried> tried{};  // If it makes the primaries itself.
+  };
+
+  // One owner's copies on their way out. Only a window of them have handovers, since the node's
+  // heap may be full.
+  struct Line {
+    Line(Detector& detector, OwnerId of, PeerId at, bool of_job)
+        : owner(of), is_share(of_job), watch(std::in_place, detector, Party{at}) {}
+    PeerId node() const { return watch.value().node(); }
+    bool is_scanning() const { return scan_from || must_scan; }
+
+    OwnerId owner;
+    bool is_share;
+    std::optional<Detector::Watch> watch;  // On the owner's node, or the steward.
+    bool must_scan = false;                // The store may have copies that no list here has.
+    std::optional<std::uint64_t> scan_from;
+    std::deque<std::uint64_t> waiting;
+    Map<std::uint64_t, Handover> open;
+    std::deque<std::uint64_t> confirmed;  // In a drain, and still retained.
+    bool has_kept_copies = false;         // The drain has met a primary or a retained copy.
+    // Of a share, in a drain.
+    std::deque<std::uint64_t> put_off;         // Until the last copies have left.
+    std::deque<std::uint64_t> refused_by_all;  // Until it is time to ask again.
+    std::deque<std::uint64_t> short_of_nodes;  // Until the view changes.
+    bool is_steward_late = false;              // So nothing waits for its hints.
+    Time remind_at = Time::min();
+
+    Time ask_again_at = Time::min();
+    int lapses = 0;  // How often answers have come too late. Each time doubles the limit.
+    Time lapsed_at = Time::min();
+  };
+
+  Line* line_of(OwnerId owner);
+  bool takes_part(const Line& line, const Copy& copy) const;
+  bool is_excused(const Line& line) const;
+  void scan_all();
+  void add(Line& line, std::uint64_t number);
+  void enqueue(Line& line, std::uint64_t number) const;
+  std::size_t window() const;
+
+  void follow_view();
+  bool advance(Line& line);
+  void release(Line& line);
+  void scan(Line& line);
+  void requeue_unanswered(Line& line, Time begun_by);
+  void remind_steward(Line& line);
+  void open_more(Line& line);
+  Handover& begin(Line& line, std::uint64_t number);
+  void ask_owner(const Line& line, const Numbers& numbers, bool are_primaries,
+                 std::optional<PeerId> doubted = std::nullopt);
+  bool moves_itself(const Line& line) const { return line.is_share && is_draining_; }
+  void move(Line& line, std::uint64_t number, const Nodes* hints);
+  void find_takers(Line& line, const Copy& copy);
+  static bool has_last_copies(const Line& line);
+  bool demote(const ObjectId& id);
+  void take_answers();
+  void succeed(Line& line, std::uint64_t number);
+  Ref ref_of(const Line& line, const Copy& copy) const;
+
+  const Context& context_;
+  Peers& peers_;
+  Detector& detector_;
+  Store& store_;
+  Leases& leases_;
+  Shares& shares_;
+  Takers takers_;
+  Vouches vouches_;
+
+  std::map<OwnerId, Line> lines_;
+  std::pair<OwnerId, Nodes> witnesses_;  // For that owner's next Demote.
+  bool is_draining_ = false;             // From begin_drain() to end_drain().
+  bool saves_last_copies_ = false;       // The first part of a drain.
+  std::uint64_t view_seen_ = 0;
+  std::size_t takers_seen_ = 0;
+  Vouches::Serial last_serial_ = 0;
+  std::uint64_t successes_ = 0;
+  std::size_t step_left_ = 0;  // The copies that this flush may still scan or release.
+  Time wake_at_ = kNever;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,136 @@
+#include "transfer/durability/shares.h"
+
+#include <algorithm>
+#include <array>
+
+#include "wire/job_messages.h"
+
+namespace plasmid {
+
+Share& Shares::learn(const wire::Route& route) {
+  if (Share* known = find(route.owner)) {
+    known->idle_rounds = 0;
+    if (wire::is_stand_in(known->owner_node) && !wire::is_stand_in(route.node)) {
+      known->owner_node = route.node;
+      ++stranger_changes_;
+    }
+    return *known;
+  }
+  changed_.push_back(route.owner);
+  const Address founder = resolve(route.node);
+  if (wire::is_stand_in(founder)) of_unknown_founders_.push_back(route.owner);
+  return find_or_make(shares_, route.owner, route.owner, founder);
+}
+
+std::optional<OwnerId> Shares::take_made_up() {
+  constexpr std::size_t kMost = 128;
+  while (of_unknown_founders_.size() > kMost) {
+    const Share* share = find(of_unknown_founders_.front());
+    of_unknown_founders_.pop_front();
+    if (share != nullptr && wire::is_stand_in(share->owner_node)) return share->id;
+  }
+  return std::nullopt;
+}
+
+Address Shares::resolve(const Address& node) const {
+  if (!wire::is_stand_in(node)) return node;
+  const std::uint32_t digest = wire::digest_of(node);
+  if (wire::digest_of(context_.settings.self) == digest) return context_.settings.self;
+  for (const auto& [address, member] : roster_.view().members()) {
+    if (wire::digest_of(address) == digest) return address;
+  }
+  return node;
+}
+
+Ref Shares::ref_of(const Copy& copy) const {
+  const Address& owner_node = shares_.at(copy.id.owner)->owner_node;
+  return {copy.id, copy.size, copy.checksum, owner_node, context_.settings.self, RefKind::kOfJob};
+}
+
+bool Shares::is_absent(const Address& node) const {
+  if (node == context_.settings.self) return false;
+  if (wire::is_stand_in(node)) return true;
+  return roster_.view().find(node) != nullptr ? roster_.is_absent(node)
+                                              : unreachable_.contains(node);
+}
+
+void Shares::set_unreachable(PeerId stranger, bool is_unreachable) {
+  if (!is_unreachable && unreachable_.empty()) return;
+  const Address& address = peers_.address(stranger);
+  if (!is_unreachable) {
+    stranger_changes_ += unreachable_.erase(address);
+  } else if (roster_.view().find(address) == nullptr && unreachable_.insert(address).second) {
+    ++stranger_changes_;
+  }
+}
+
+PeerId Shares::steward_of(OwnerId id) {
+  Share& share = *shares_.at(id);
+  if (std::exchange(share.ranked_at, version()) != version()) {
+    share.owner_node = resolve(share.owner_node);
+    share.steward = is_absent(share.owner_node) ? recorders_of(share.owner_node).front()
+                                                : peers_.id_of(share.owner_node);
+  }
+  return share.steward == share.unreached ? kSelf : share.steward;
+}
+
+// The others are ranked by rendezvous hashing, so a change of one member moves only its own shares.
+std::vector<PeerId> Shares::recorders_of(const Address& owner_node) {
+  std::vector<PeerId> recorders;
+  if (!is_absent(owner_node)) recorders.push_back(peers_.id_of(owner_node));
+  std::size_t wanted = kRecorders;
+  const std::uint64_t owner_hash = wire::digest_of(owner_node);
+  std::vector<std::pair<std::uint64_t, const Address*>> ranked;
+  for (const Address& node : roster_.nodes().first(roster_.nodes().size() - roster_.closed())) {
+    const std::array<std::uint64_t, 2> pair{owner_hash, hash_value(node)};
+    if (node == owner_node) {
+      --wanted;
+    } else {
+      ranked.emplace_back(checksum_of(bytes_of(pair)), &node);
+    }
+  }
+  const auto first = std::span(ranked).first(std::min(wanted, ranked.size()));
+  std::ranges::partial_sort(ranked, ranked.begin() + std::ssize(first));
+  for (const auto& [rank, node] : first) recorders.push_back(peers_.id_of(*node));
+  if (recorders.empty()) recorders.push_back(kSelf);
+  return recorders;
+}
+
+bool Shares::note_change(const ObjectId& id, bool is_put) {
+  Share* share = find(id.owner);
+  if (share == nullptr) return false;
+  if (share->changes.empty()) changed_.push_back(id.owner);
+  share->changes.push_back({id.number & (UINT64_MAX >> 1), is_put});
+  return true;
+}
+
+void Shares::await_commit(const ObjectId& id) {
+  Share* share = find(id.owner);
+  if (share == nullptr || share->owner_node == context_.settings.self) return;
+  share->provisional.insert(id.number);
+}
+
+// Only heirs need hear of it.
+void Shares::commit(const ObjectId& id) {
+  Share* share = find(id.owner);
+  if (share == nullptr || share->provisional.erase(id.number) == 0) return;
+  if (share->provisional.empty()) share->provisional = Set<std::uint64_t>();
+  note_change(id, true);
+}
+
+bool Shares::note_damage(const ObjectId& id) {
+  if (Share* share = find(id.owner)) share->damaged.insert(id.number);
+  return note_change(id);
+}
+
+// A peer may forget a share of which it has no copy, so a description counts only for a while.
+void Shares::describe_to(PeerId peer, const Share& share) {
+  if (context_.now >= describe_again_at_) {
+    described_ = {};
+    describe_again_at_ = context_.now + context_.settings.timeout;
+  }
+  if (share.job.id == JobId{} || !described_.emplace(peer, share.id).second) return;
+  peers_.send(peer, wire::Describe{share.route(), share.job});
+}
+
+}  // namespace plasmid

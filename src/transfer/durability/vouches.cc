@@ -1,0 +1,85 @@
+#include "transfer/durability/vouches.h"
+
+#include <utility>
+
+namespace plasmid {
+namespace {
+
+// A batch is answered as a whole, and its answer is what shows a drain's progress.
+constexpr std::uint64_t kMostVouchedAtOnce = 32 * kMiB;
+
+}  // namespace
+
+void Vouches::ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep) {
+  check(witness != kSelf, "a node is not its own witness");
+  const auto entry = unsent_.try_emplace({witness, ref.id.owner, keep}).first;
+  Batch& batch = entry->second;
+  batch.order->keep = keep;
+  batch.order->items.push_back({ref, witness});
+  batch.serials.push_back(serial);
+  batch.bytes += ref.size;
+  if (batch.bytes >= kMostVouchedAtOnce) send(std::move(unsent_.extract(entry).mapped()));
+}
+
+void Vouches::send() {
+  for (auto& [key, batch] : std::exchange(unsent_, {})) send(std::move(batch));
+}
+
+// No steward tells the taker of a new copy whether a node has been lost, so it must assume so
+// before it evicts any cache.
+void Vouches::send(Batch batch) {
+  const auto sent = sent_.insert(sent_.end(), std::move(batch));
+  PushOrder& order = *sent->order;
+  order.since = context_.now;
+  order.is_handover = true;
+  order.on_done = [this, sent] { answered_.splice(answered_.end(), sent_, sent); };
+  const auto& [ref, witness, staged, failure] = order.items.front();
+  order.occasion.follows_loss = order.keep != wire::Keep::kVouch && !warned_.contains(witness);
+  sent->is_patient = !ref.is_of_job() || takers_.is_last_resort(witness);
+  asked_.insert(witness);
+  shares_.describe_to(witness, ref.id.owner);
+  pushes_.start(sent->order);
+}
+
+void Vouches::give_up_on_the_stalled() {
+  constexpr Duration kLongestSilence = std::chrono::seconds(2);
+  const Duration patience = std::min(context_.length_of(2 * kAskAfter), kLongestSilence);
+  for (auto next = sent_.begin(); next != sent_.end();) {
+    const auto batch = next++;
+    const PeerId witness = batch->order->items.front().to;
+    if (batch->is_patient || context_.length_of(detector_.overdue(witness)) < patience) continue;
+    takers_.on_stalled(witness);
+    pushes_.cancel(*batch->order);
+    for (PushOrder::Item& item : batch->order->items) {
+      item.failure = detector_.blame(ErrorCode::kNodeUnreachable, witness);
+    }
+    answered_.splice(answered_.end(), sent_, batch);
+  }
+}
+
+std::vector<Vouches::Answer> Vouches::take_answers() {
+  std::vector<Answer> answers;
+  for (const Batch& batch : std::exchange(answered_, {})) {
+    for (std::size_t i = 0; i < batch.serials.size(); ++i) {
+      const PushOrder::Item& item = batch.order->items[i];
+      answers.push_back({item.ref.id, batch.serials[i], item.to, !item.failure});
+      if (!item.failure && batch.order->occasion.follows_loss) warned_.insert(item.to);
+    }
+  }
+  return answers;
+}
+
+void Vouches::on_stored(PeerId peer, const wire::Stored& stored) {
+  if (asked_.contains(peer)) lives_.try_emplace(peer, stored.incarnation);
+}
+
+void Vouches::clear() {
+  for (const Batch& batch : std::exchange(sent_, {})) pushes_.cancel(*batch.order);
+  unsent_.clear();
+  answered_.clear();
+  asked_.clear();
+  warned_.clear();
+  lives_.clear();
+}
+
+}  // namespace plasmid

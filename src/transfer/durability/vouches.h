@@ -1,0 +1,74 @@
+// Asks other nodes, the witnesses, whether they have sound primaries of this node's copies.
+//
+// The question is an offer. Its receiver hashes the copy that it has, refuses if it is draining,
+// and says Stored only of a primary. So pushes supply the windows, the repeats and the timeouts.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <tuple>
+#include <vector>
+
+#include "transfer/durability/shares.h"
+#include "transfer/durability/takers.h"
+#include "transfer/pushing/push_queues.h"
+
+namespace plasmid {
+
+class Vouches {
+ public:
+  // Tells the answers to one handover of an object from those to an earlier one.
+  using Serial = std::uint64_t;
+
+  struct Answer {
+    ObjectId object;
+    Serial serial;
+    PeerId witness;
+    bool is_given;
+  };
+
+  Vouches(const Context& context, const Detector& detector, Shares& shares, Takers& takers,
+          PushQueues& pushes)
+      : context_(context), detector_(detector), shares_(shares), takers_(takers), pushes_(pushes) {}
+
+  // With any `keep` but kVouch, a witness that has no primary makes one.
+  void ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep = wire::Keep::kVouch);
+  void send();
+  // A job's object need not wait a whole timeout for a silent witness, if that was not the last
+  // resort. Its silence counts as a refusal.
+  void give_up_on_the_stalled();
+  bool has_answers() const { return !answered_.empty(); }
+  std::vector<Answer> take_answers();
+
+  void on_stored(PeerId peer, const wire::Stored& stored);
+  // The incarnation in which each witness first answered.
+  const std::map<PeerId, std::uint64_t>& lives() const { return lives_; }
+  // Takes back all questions, and forgets all witnesses.
+  void clear();
+
+ private:
+  struct Batch {
+    std::shared_ptr<PushOrder> order = std::make_shared<PushOrder>();
+    std::vector<Serial> serials;
+    std::uint64_t bytes = 0;
+    bool is_patient = true;
+  };
+
+  void send(Batch batch);
+
+  const Context& context_;
+  const Detector& detector_;
+  Shares& shares_;
+  Takers& takers_;
+  PushQueues& pushes_;
+  std::map<std::tuple<PeerId, OwnerId, wire::Keep>, Batch> unsent_;
+  std::list<Batch> sent_;
+  std::list<Batch> answered_;
+  Set<PeerId> asked_;
+  Set<PeerId> warned_;  // They have taken a copy whose offer told of a loss.
+  std::map<PeerId, std::uint64_t> lives_;
+};
+
+}  // namespace plasmid

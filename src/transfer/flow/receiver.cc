@@ -1,0 +1,301 @@
+#include "transfer/flow/receiver.h"
+
+#include <ranges>
+
+#include "wire/peer_messages.h"
+
+namespace plasmid {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int kLatencySamples = 10;  // Of the moving averages.
+// Shorter hiccups are common on a busy machine, and over before another peer could help.
+constexpr Duration kShortestStall = milliseconds(150);
+constexpr int kRoundTripsToStall = 3;
+// With more fast peers than this, a node has connections enough to fill its link.
+constexpr std::size_t kMostStripedPeers = 16;
+// Slower pieces that land together leave gaps, in which their sender takes this node for stalled
+// and gives its share to other destinations. So they go one after another, on the usual link.
+constexpr Duration kSlowPush = milliseconds(20);
+
+}  // namespace
+
+Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Budget& budget)
+    : context_(context),
+      peers_(peers),
+      detector_(detector),
+      budget_(budget),
+      congestion_(context, peers.links()),
+      windows_{Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving)} {}
+
+void Receiver::queue(Want& want) {
+  const auto lane = static_cast<std::size_t>(want.lane_);
+  Queue& queue = find_or_make(inlets_, want.peer_, *this, want.peer_).queues[lane];
+  enlist(queue.wants, want);
+  turns_[lane].join(queue);
+}
+
+Duration Receiver::latency_of(const Want& want) const {
+  const Inlet* inlet = find_stable(inlets_, want.peer_);
+  return inlet == nullptr ? Duration{}
+                          : inlet->queues[static_cast<std::size_t>(want.lane_)].latency;
+}
+
+bool Receiver::match(PeerId link, std::span<const wire::Piece> pieces) {
+  if (pieces.empty()) return true;
+  Inlet* inlet = find_stable(inlets_, peer_at(link));
+  return inlet != nullptr && link == stripe_from(inlet->peer, stripe_of(link)) &&
+         inlet->granted.match(stripe_of(link), pieces);
+}
+
+std::optional<Extent> Receiver::place_of(PeerId link, std::size_t index) const {
+  const Granted& grant = inlets_.at(peer_at(link))->granted.at(stripe_of(link), index);
+  return grant.want == nullptr ? std::nullopt : std::optional(grant.place);
+}
+
+void Receiver::on_payload(PeerId link) {
+  Inlet* inlet = find_stable(inlets_, peer_at(link));
+  if (inlet == nullptr) return;
+  inlet->last_progress = context_.now;
+  inlet->granted.on_payload(stripe_of(link));
+}
+
+void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksum) {
+  const PeerId peer = peer_at(link);
+  Inlet& inlet = *inlets_.at(peer);
+  Granted& grant = inlet.granted.at(stripe_of(link), 0);
+  Want* const want = grant.want;
+  Landed landed{grant.block, grant.unit, grant.charge.since(), {}, checksum, Time::min()};
+  if (want != nullptr) --want->granted_count_;
+  if (piece.is_missing()) {
+    landed.missing = piece.holds;
+  } else {
+    grant.charge.note_delivery(inlet.distance);
+    received_bytes_ += piece.length;
+    enlist(to_acknowledge_, inlet);
+  }
+  // The sender measured the lease's age after `granted_at`, so this errs on the safe side.
+  if (piece.lease_age_ms != wire::Piece::kAncient) {
+    landed.vouched = landed.granted_at - milliseconds(piece.lease_age_ms);
+  }
+  // Stripes that work must not hide a usual link that does not.
+  if (link == peer) detector_.on_proof({peer}, landed.granted_at);
+
+  Queue& queue = inlet.queues[static_cast<std::size_t>(grant.lane)];
+  queue.owed_bytes -= grant.place.length;
+  --queue.owed_pieces;
+  note_latency(queue, context_.now - landed.granted_at);
+  queue.wants.splice(queue.wants.begin(), queue.at_share);
+  inlet.granted.pop(stripe_of(link), piece);
+  inlet.has_delivered = true;
+  inlet.is_stalled = false;
+  inlet.last_progress = context_.now;
+  if (inlet.granted.empty()) {
+    inlet.in_flight.reset();
+    inlet.ListHook<Owing>::unlink();
+  }
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    if (!inlet.queues[lane].wants.empty()) turns_[lane].join(inlet.queues[lane]);
+  }
+  if (want != nullptr) want->on_piece(landed);
+}
+
+void Receiver::note_latency(Queue& queue, Duration latency) {
+  queue.latency += (latency - queue.latency) / (queue.latency == Duration{} ? 1 : kLatencySamples);
+  mean_latency_ += (latency - mean_latency_) / kLatencySamples;
+  Duration& longest = queue.inlet->longest_latency;
+  longest = std::max(latency, longest - longest / kLatencySamples);
+}
+
+Receiver::Yield Receiver::yield_of(PeerId peer) const {
+  const Inlet* inlet = find_stable(inlets_, peer);
+  if (inlet == nullptr) return {};
+  const auto has_wants = [](const Queue& queue) { return !queue.wants.empty(); };
+  const bool owes = !inlet->granted.empty();
+  return {inlet->sound_bytes, !owes && std::ranges::any_of(inlet->queues, has_wants),
+          owes ? detector_.stalled_for(peer) : 0};
+}
+
+// A higher limit takes effect when the next piece lands.
+void Receiver::on_limit(PeerId peer, std::uint64_t grants) {
+  if (Inlet* inlet = find_stable(inlets_, peer))
+    inlet->most_grants = std::min<std::uint64_t>(grants, wire::kMostGrants);
+}
+
+void Receiver::on_stripe_open(PeerId peer, std::uint64_t stripe) {
+  if (Inlet* inlet = find_stable(inlets_, peer)) inlet->granted.on_stripe_open(stripe);
+}
+
+void Receiver::on_stripe_reset(PeerId link) {
+  if (Inlet* inlet = find_stable(inlets_, peer_at(link)))
+    inlet->granted.on_stripe_reset(stripe_of(link));
+}
+
+void Receiver::on_reset(PeerId peer) {
+  Inlet* inlet = find_stable(inlets_, peer);
+  if (inlet == nullptr) return;
+  inlet->granted.disconnect_stripes();
+  inlet->granted.for_each([](const Granted& grant) {
+    if (grant.want != nullptr) grant.want->cancel();
+  });
+  inlets_.erase(peer);
+}
+
+bool Receiver::is_stalled(PeerId peer) const {
+  const Inlet* inlet = find_stable(inlets_, peer);
+  return inlet != nullptr && inlet->is_stalled;
+}
+
+// A piece that does come after a stall has a long latency, so its peer's next stall takes longer.
+Duration Receiver::time_to_stall(const Inlet& inlet) const {
+  const Duration round_trip = std::max(inlet.longest_latency, mean_latency_);
+  return std::max(kShortestStall, kRoundTripsToStall * round_trip);
+}
+
+void Receiver::add_stripes(Inlet& inlet) {
+  if (!inlet.granted.has_stripes() && striped_.size() >= kMostStripedPeers) return;
+  inlet.granted.dial_stripes();
+  enlist(striped_, inlet);
+}
+
+void Receiver::review_stripes() {
+  if (striped_.empty() || context_.now < next_review_) return;
+  next_review_ = context_.now + kShortestStall / 3;
+  for_each_member(striped_, [this](Inlet& inlet) {
+    if (inlet.granted.has_stripes()) inlet.granted.review(time_to_stall(inlet));
+    if (!inlet.granted.has_stripes()) inlet.ListHook<Striped>::unlink();
+  });
+}
+
+std::vector<PeerId> Receiver::find_stalled() {
+  std::vector<PeerId> stalled;
+  if (context_.now < next_look_) return stalled;
+  next_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
+  for (Inlet& inlet : owing_) {
+    inlet.is_stalled = context_.now - inlet.last_progress >= time_to_stall(inlet);
+    if (inlet.is_stalled) stalled.push_back(inlet.peer);
+  }
+  return stalled;
+}
+
+void Receiver::on_pong(PeerId link, Time asked) {
+  const bool may_have_queued = !is_probe_link(link) && peers_.is_exchanging(link);
+  if (link == kSelf || may_have_queued || asked > context_.now) return;
+  congestion_.on_pong(link, context_.now - asked);
+}
+
+void Receiver::flush() {
+  while (!to_acknowledge_.empty()) {
+    Inlet& inlet = take_front(to_acknowledge_);
+    inlet.granted.acknowledge();
+    if (inlet.granted.lacks_stripes()) add_stripes(inlet);
+  }
+  review_stripes();
+  for (Window& window : windows_) {
+    window.set_limit(congestion_.limit());
+    window.expire();
+  }
+  // Lanes share the link as their windows do, so repairs get a fifth of it beside a read.
+  if (read_at_ > context_.now - kShortestStall) {
+    const std::uint64_t quarter = std::max<std::uint64_t>(window(read_lane_).size() / 4, 1);
+    windows_[static_cast<std::size_t>(Lane::kRepairs)].set_limit(quarter);
+  }
+  // A lane that the ceiling stops goes first next time, so that the others cannot starve it. If it
+  // did grant something, it goes last.
+  for (std::size_t i = 0; i < kLanes; ++i) {
+    const std::size_t lane = (first_lane_ + i) % kLanes;
+    Window& window = windows_[lane];
+    bool moved = false;
+    const bool under_ceiling = turns_[lane].run(window, [&](Queue& queue) {
+      const Step step = grant_next(queue, window);
+      moved = moved || step.kind == Step::Kind::kMoved;
+      return step;
+    });
+    if (under_ceiling) continue;
+    first_lane_ = moved ? lane + 1 : lane;
+    return;
+  }
+}
+
+// A lane that the peer owes nothing may always have one grant, so that no other lane can starve it.
+// A peer that has stalled gets only a lone read, which overtakes the overdue pieces at the sender.
+bool Receiver::must_hold_back(const Queue& queue, Lane lane) const {
+  const Inlet& inlet = *queue.inlet;
+  if (queue.owed_pieces == 0) return inlet.is_stalled && lane != Lane::kLoneReads;
+  const std::size_t granted = inlet.granted.size();
+  const std::size_t most = inlet.most_grants.value_or(context_.settings.first_grants);
+  return inlet.is_stalled || granted + kLanes > most ||
+         must_wait(inlet.granted.oldest().charge, granted / inlet.granted.connections(),
+                   inlet.has_delivered);
+}
+
+Step Receiver::grant_next(Queue& queue, Window& window) {
+  while (!queue.wants.empty()) {
+    Want& want = queue.wants.front();
+    if (must_hold_back(queue, want.lane_)) break;
+    if (queue.owed_bytes >= want.share()) {
+      queue.at_share.push_back(take_front(queue.wants));
+      continue;
+    }
+    const std::optional<Range> range = want.choose();
+    if (!range) {
+      queue.wants.pop_front();
+      continue;
+    }
+    if (!window.is_under_ceiling(range->place.length)) return {Step::Kind::kAtCeiling};
+    // Large reads from one peer take turns. The other lanes keep their order: a swarm that went to
+    // the back there would get one piece for each pass through all the gathers that came after it.
+    if (want.lane_ == Lane::kLargeReads) queue.wants.push_back(take_front(queue.wants));
+    grant(queue, want, *range, window);
+    return {Step::Kind::kMoved, range->place.length};
+  }
+  return {Step::Kind::kIdle};
+}
+
+// After a mismatch the holder must see the Audit, on the usual link, before the next grant.
+std::uint8_t Receiver::stripe_for(Inlet& inlet, const Want& want, const Range& range) {
+  if (range.must_follow && !want.granted_.empty()) return want.granted_.back().stripe;
+  const Duration latency = inlet.queues[static_cast<std::size_t>(want.lane_)].latency;
+  if (want.lane_ == Lane::kPushes && latency > kSlowPush) return 0;
+  return want.lane_ == Lane::kLoneReads || want.mismatches > 0 ? 0 : inlet.granted.choose();
+}
+
+void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window) {
+  Inlet& inlet = *queue.inlet;
+  const bool opens_exchange =
+      want.lane_ == Lane::kSmallReads && !want.is_in_swarm() && queue.owed_bytes == 0;
+  const std::uint64_t surcharge = opens_exchange ? window.cost_of_exchange() : 0;
+  queue.owed_bytes += range.place.length;
+  ++queue.owed_pieces;
+  if (!inlet.in_flight) {
+    inlet.in_flight.emplace(peers_, detector_, inlet.peer);
+    inlet.last_progress = context_.now;
+    owing_.push_back(inlet);
+    next_look_ = std::min(next_look_, context_.now + kShortestStall);
+  }
+  Pool<Granted>::Pointer granted = pool_.make(want, want.lane_, range, window, surcharge);
+  granted->stripe = stripe_for(inlet, want, range);
+  want.granted_.push_back(*granted);
+  ++want.granted_count_;
+  inlet.has_delivered = false;
+  if (want.lane_ == Lane::kLoneReads) window.note_lone_read();
+  if (want.lane_ == Lane::kSmallReads || want.lane_ == Lane::kLargeReads) {
+    read_at_ = context_.now;
+    read_lane_ = want.lane_;
+  }
+  inlet.granted.send(std::move(granted));
+  want.on_granted(range);
+}
+
+Time Receiver::deadline() const {
+  return std::min({owing_.empty() ? kNever : next_look_, striped_.empty() ? kNever : next_review_,
+                   std::ranges::min(windows_ | std::views::transform(&Window::deadline))});
+}
+
+}  // namespace plasmid

@@ -1,0 +1,97 @@
+"""Bugs that a seeded run has shown. A change may shift a seed, so a pass proves no fix."""
+
+import subprocess
+import sys
+
+import pytest
+
+from support import ROOT
+
+
+def is_open(name):
+    return pytest.mark.xfail(reason=f"journal/bugs/{name}.md", raises=AssertionError, strict=False)
+
+
+def simulate(seed):
+    command = [ROOT / "build/release/simulate", "--seed", str(seed)]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert ended.returncode == 0, ended.stdout
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-too-slow-for-its-crowd.md", run=False)
+def test_a_broadcast_from_a_very_slow_source_gives_no_error():
+    run_experiment("slow-source", "--timeout", "2", "--seed", "1")
+
+
+@is_open("transfer-frozen-owner-behind-a-cut-dial")
+def test_a_frozen_owner_is_reported_in_time_though_its_node_is_back_only_just_before():
+    simulate(163627)
+
+
+def test_a_gather_that_fits_outlasts_an_error_of_the_disk():
+    simulate(295719)
+
+
+def test_a_stream_hears_in_time_of_a_free_before_its_owners_death():
+    simulate(567653)
+
+
+@pytest.mark.xfail(reason="journal/bugs/pushes-delayed-offer-restarts-the-timeout.md", run=False)
+def test_a_push_whose_offer_was_delayed_fails_in_time():
+    command = [ROOT / "build/release/simulate", "--kind", "timed-pushes", "--seeds", "100000"]
+    subprocess.run(command, check=True)
+
+
+@is_open("pushes-stripes-skew-shares")
+def test_destinations_get_equal_shares_though_they_have_stripes():
+    simulate(7000001368)
+    simulate(7000002030)
+
+
+def run_experiment(name: str, *options: str) -> None:
+    command = [ROOT / "build/release/simulate", "--experiment", name, *options]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert ended.returncode == 0, ended.stdout
+
+
+def test_a_cut_from_one_of_many_holders_is_noticed_in_time():
+    run_experiment("cut-from-a-holder")
+
+
+def run_disabled_unit_test(name: str) -> None:
+    flags = ["--gtest_also_run_disabled_tests", f"--gtest_filter={name}"]
+    command = [ROOT / "build/release/tests/unit_tests", *flags]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert ended.returncode == 0, ended.stdout
+
+
+@is_open("pushes-behind-thousands-miss-a-loss")
+def test_a_push_behind_thousands_of_others_hears_of_a_loss():
+    run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md", run=False)
+def test_a_short_cut_on_a_slow_and_full_link_gives_no_error():
+    check = [sys.executable, ROOT / "tests/promises/check.py"]
+    subprocess.run([*check, "--profile", "slow", "--seed", "2830"], check=True)
+
+
+def test_an_overloaded_node_notices_a_partial_cut_in_time():
+    run_experiment("cut-under-load")
+
+
+@is_open("transfer-overload-hides-a-partial-cut")
+def test_an_overloaded_node_notices_a_partial_cut_within_a_short_timeout():
+    run_experiment("cut-under-load", "--timeout", "2")
+
+
+def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():
+    simulate(502664)
+
+
+def test_destinations_get_equal_shares_of_a_fast_link():
+    simulate(530396)
+
+
+def test_a_get_under_overlapping_faults_fails_in_time():
+    simulate(2000007370)

@@ -1,0 +1,26 @@
+"""A node whose last word is lost must not leave its objects on others once it has restarted."""
+
+import signal
+import time
+
+import pytest
+
+from support import wait_until, wait_until_empty
+
+SEED = "10.99.0.1:7000"
+
+
+@pytest.mark.parametrize("ended_by", [signal.SIGKILL, signal.SIGINT])
+def test_a_life_that_ends_early_in_a_cut_is_buried_by_the_next(machines, ended_by):
+    seed = machines.start(0, f"--listen={SEED}", "--timeout=2s")
+    options = ["--listen=10.99.0.2:7000", "--timeout=2s", f"--join={SEED}"]
+    first = machines.start(1, *options)
+    wait_until(lambda: SEED in first.nodes() and first.node in seed.nodes(), "it has joined")
+    first.scatter([b"GATTACA"], [SEED])
+    machines.ip(1, "link set eth0 down")
+    machines.process.send_signal(ended_by)
+    machines.process.wait()
+    time.sleep(6)  # Until TCP has given up on its last word.
+    machines.restart(1, *options)
+    machines.ip(1, "link set eth0 up")
+    wait_until_empty(seed)

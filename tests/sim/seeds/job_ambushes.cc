@@ -1,0 +1,135 @@
+// Coincidences around a change of a job's steward or recorders.
+#include <numeric>
+
+#include "sim/engine/describe.h"
+#include "sim/seeds/script.h"
+
+namespace plasmid::sim {
+namespace {
+
+class JobAmbushes : Script {
+ public:
+  explicit JobAmbushes(const Stage& stage) : Script(stage) { run_.advance(3 * timeout_); }
+
+  // A holder misses a free. Those who recorded it are then drained together, and stopped.
+  void only_the_recorders_leave() {
+    const std::vector<NodeId> recorders = ranking();
+    const NodeId home = other_than(recorders);
+    const Objects objects = put(1, {home});
+    silence(home, 8 * timeout_);
+    run_.advance(2 * timeout_);
+    worker_on(founder_).free(objects);
+    await_answers();
+    for (const NodeId node : recorders) worker_on(node).drain(kTicksPerTimeout);
+    run_.advance(timeout_);
+    for (const NodeId node : recorders) faults_.kill(node, timeout_);
+    run_.advance(10 * timeout_);
+    for (const Object* object : objects) {
+      if (object->count_holders(std::mem_fn(&Presence::is_visible)) == 0) continue;
+      run_.violate("job case", "drains have lost the free of {}", short_name(object->ref.id));
+    }
+  }
+
+  // A reader lists the job while the heir has yet to hear from one of the holders.
+  void heir_misses_a_holder() {
+    const std::vector<NodeId> nodes = ranking();
+    put(1, {nodes[1], nodes[2]});
+    faults_.separate(nodes[1], nodes[2], timeout_ / 3);
+    faults_.terminate(founder_, {}, kForGood);
+    for (int i = 0; i < 6; ++i) {
+      run_.advance(tick_);
+      worker_on(nodes[3]).jobs().list_refs(*job_);
+    }
+    run_.advance(2 * timeout_);
+  }
+
+  // An operator at the heir removes the dead steward, so the heir's roll call can overtake that
+  // news. Nothing else is wrong, and the repair must not wait until the call is repeated.
+  void heir_is_ahead_of_a_holder() {
+    const NodeId heir = ranking()[1];
+    std::vector<NodeId> homes(machines_.size());
+    std::iota(homes.begin(), homes.end(), 0);
+    Objects objects = put(2, homes);
+    std::erase_if(objects,
+                  [this](Object* object) { return object->presences.at(founder_).is_kept(); });
+    cache_on(heir, objects);  // So that it need not dial the holders.
+    run_.advance(timeout_ / 4);
+    faults_.kill(founder_, kForGood);
+    faults_.remove(founder_, heir);
+    if (run_.advance_until([this] { return world_.jobs.unrepaired().empty(); }, timeout_ * 3 / 4))
+      return;
+    run_.violate("job case", "an heir is slow to repair: {}", world_.jobs.unrepaired());
+  }
+
+  // The steward's call has missed the last copy, whose holder it cannot reach. It then sleeps
+  // through that holder's drain and restart, and wakes out of reach of the new holder.
+  void steward_sleeps_through_a_restart() {
+    const std::vector<NodeId> nodes = ranking();
+    const NodeId holder = nodes[3];
+    const Objects objects = put(1, {nodes[2]});
+    faults_.separate(founder_, holder, kForGood);
+    cache_on(holder, objects);
+    faults_.kill(nodes[2], kForGood);
+    run_.advance(timeout_);
+    worker_on(founder_).get(objects);
+    run_.advance(timeout_ / 2);
+    faults_.pause(founder_, 5 * timeout_);
+    run_.advance(2 * timeout_);
+    faults_.terminate(holder, {}, tick_);
+    run_.advance((3 * timeout_) - tick_);
+    for (const Object* object : objects) {
+      for (const auto& [node, presence] : object->presences) {
+        if (presence.is_visible()) faults_.separate(founder_, node, 2 * timeout_);
+      }
+    }
+    run_.advance(tick_ + dice_.up_to(timeout_ / 2));
+    worker_on(other_than(nodes)).get(objects);
+    run_.advance(2 * timeout_);
+  }
+
+ private:
+  Shares& shares_on(NodeId node) { return machines_[node]->core().transfer().roster().shares(); }
+
+  // The founder, its heir, and the other two recorders.
+  std::vector<NodeId> ranking() {
+    Peers& peers = machines_[founder_]->core().transfer().peers();
+    std::vector<NodeId> nodes;
+    for (const PeerId peer : shares_on(founder_).recorders_of(address_of(founder_)))
+      nodes.push_back(node_at(peers.address(peer)));
+    return nodes;
+  }
+
+  static NodeId other_than(const std::vector<NodeId>& nodes) {
+    NodeId other = 0;
+    while (std::ranges::count(nodes, other) > 0) ++other;
+    return other;
+  }
+
+  // One object for each home, in a new job.
+  Objects put(std::uint64_t copies, const std::vector<NodeId>& homes) {
+    Client& worker = worker_on(founder_);
+    job_ = &worker.jobs().make(copies, true, [](JobRecord&) {});
+    run_.advance(timeout_);
+    workload_.remember(*job_);
+    std::vector<Client::NewObject> wanted;
+    for (const NodeId home : homes) wanted.push_back({dice_.spread(1, 16 * kKiB), home});
+    Objects objects = save(worker, wanted, {.copies = copies, .job = job_});
+    worker.close();
+    return objects;
+  }
+
+  const NodeId founder_ = static_cast<NodeId>(dice_.below(machines_.size()));
+  JobRecord* job_ = nullptr;
+};
+
+}  // namespace
+
+void lay_job_ambush(const Stage& stage) {
+  JobAmbushes ambushes(stage);
+  const auto ambush = stage.world.run.dice.among(
+      {&JobAmbushes::only_the_recorders_leave, &JobAmbushes::heir_misses_a_holder,
+       &JobAmbushes::heir_is_ahead_of_a_holder, &JobAmbushes::steward_sleeps_through_a_restart});
+  (ambushes.*ambush)();
+}
+
+}  // namespace plasmid::sim
