@@ -181,6 +181,7 @@ void Membership::speak_for_self() {
                                                 (silent_owner_for_ > 0 ? Record::kSilentOwner : 0) |
                                                 (congested_until_ > now_ ? Record::kCongested : 0) |
                                                 (is_guest ? Record::kGuest : 0))};
+  if (is_stopping_) own.flags |= Record::kStopping;
   if (own == known.record) return;
   own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
   gossip_.say(own);

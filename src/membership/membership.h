@@ -42,6 +42,11 @@ class Membership {
   void set_draining(bool is_draining) {
     must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
   }
+  void say_it_stops() { must_speak_ = is_stopping_ = true; }
+  // Dials an address once, since a new life there may know of no member.
+  void look_for(const Address& address) {
+    if (!options_.is_fixed) observer_.dial_once(address);
+  }
   // To be called at each tick for as long as an owner on this node does not answer.
   void note_silent_owner() {
     must_speak_ = std::exchange(silent_owner_for_, kAskAfter) == 0 || must_speak_;
@@ -159,6 +164,7 @@ class Membership {
   std::vector<Address> listed_;
   bool has_seeds_ = false;
   bool is_draining_ = false;
+  bool is_stopping_ = false;
   bool has_left_ = false;
   bool is_self_listed_ = true;  // Or there is no list.
   bool must_speak_ = true;      // Its own record in the view may be out of date.

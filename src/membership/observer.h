@@ -27,6 +27,10 @@ class Observer {
   bool has_seeds() const { return !seeds_.empty(); }
   // Dials an address at which the view has another incarnation than the one that has just spoken.
   void dial_back(const Address& address);
+  // Dials out of turn, unless there is a link already. The link closes after a few ticks.
+  void dial_once(const Address& address) {
+    if (Watch& watch = watches_[address]; watch.stage == Stage::kClosed) dial(address, watch);
+  }
   // The view's members or their states have changed.
   void on_changed() {
     must_choose_ = true;

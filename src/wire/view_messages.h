@@ -21,6 +21,7 @@ struct MemberRecord {
   // The sender has it down. Only a node that has never heard from the member takes that over.
   static constexpr std::uint8_t kDown = 16;
   static constexpr std::uint8_t kCongested = 32;  // See Membership::note_slow_connection().
+  static constexpr std::uint8_t kStopping = 128;  // It drains after SIGTERM, and will not resume.
 
   std::uint64_t incarnation = 0;  // Zero: somebody expects a node here, and none has been heard.
   std::uint32_t counter = 0;      // Only the member itself raises it.
