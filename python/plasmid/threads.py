@@ -73,11 +73,12 @@ class _Crew:
         start(self._serve, "plasmid-run", daemon=daemon)
 
     def _serve(self) -> None:
-        (bell := threading.Lock()).acquire()
         while True:
             with contextlib.suppress(IndexError):
                 self._work.popleft()()
                 continue
+            # A bell serves one rest, since it may be rung just after that rest has ended.
+            (bell := threading.Lock()).acquire()
             self._idle.append(bell)
             if not bell.acquire(timeout=_MOST_IDLE_SECONDS):
                 with contextlib.suppress(ValueError):  # It has just been called on.
