@@ -395,7 +395,7 @@ class Client {
   [[nodiscard]] PendingPut start_put_joined(std::span<const Bytes> parts,
                                             const PutOptions& options = {});
   // Reserves room for an object that the caller writes in place, so that it is never in memory
-  // twice.
+  // twice. It begins as zeros.
   [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {});
 
   // Fetches the object to this node unless it is here, and pins it for as long as the View lives.

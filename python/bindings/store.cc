@@ -294,7 +294,7 @@ void bind_writing(nb::class_<Store>& store) {
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
       .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached,
-           job, "Returns a Draft of `size` bytes, to be written in place.")
+           job, "Returns a Draft of `size` zero bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
       .def(

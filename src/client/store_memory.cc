@@ -1,6 +1,7 @@
 #include "client/store_memory.h"
 
 #include <algorithm>
+#include <cstring>
 #include <thread>
 #include <vector>
 
@@ -13,7 +14,12 @@ namespace plasmid {
 namespace {
 
 constexpr std::uint64_t kMostResident = 8 * kMiB;
-constexpr std::size_t kMostHashers = 8;
+constexpr std::size_t kMostThreads = 8;
+
+// For work on so many parts of a draft, each of about kMostResident.
+std::size_t helpers_for(std::size_t parts) {
+  return std::min({parts / 16, os::usable_cores() - 1, kMostThreads - 1});
+}
 
 // A dying node's socket can close a moment before its lock goes.
 bool has_node_ended(int file, std::uint64_t size, bool expected) {
@@ -98,6 +104,23 @@ Result<> StoreMemory::write_pages(std::uint64_t offset, Bytes bytes) {
   });
 }
 
+Result<> StoreMemory::clear_pages(Extent pages) {
+  if (pages.length == 0) return {};
+  return map_for_writing(pages).and_then([&](const os::Mapping& mapped) {
+    const std::size_t parts = round_up(pages.length, kMostResident) / kMostResident;
+    return while_writable([&] {
+      os::for_each_in_parallel(parts, helpers_for(parts), [&](std::size_t index) {
+        const std::uint64_t from = index * kMostResident;
+        const Extent part{from, std::min(kMostResident, pages.length - from)};
+        const MutableBytes bytes = part.of(mapped.bytes());
+        os::populate(bytes);
+        std::memset(bytes.data(), 0, bytes.size());
+        mapped.drop_resident(part);
+      });
+    });
+  });
+}
+
 Result<> StoreMemory::write_to_file(std::uint64_t offset, Bytes bytes) {
   if (offset + bytes.size() > os::file_size_limit()) return write_through_mapping(offset, bytes);
   while (!bytes.empty()) {
@@ -169,8 +192,7 @@ Result<std::uint64_t> StoreMemory::hash_draft(std::uint64_t offset, std::uint64_
     if (!stored) return fail(stored.error());
     const std::size_t in_part = (kMostResident / std::max(layout.block_size(), kPage)) + 1;
     const std::size_t parts = round_up(sums.size(), in_part) / in_part;
-    const std::size_t helpers = std::min({parts / 16, os::usable_cores() - 1, kMostHashers - 1});
-    os::for_each_in_parallel(parts, helpers, [&](std::size_t part) {
+    os::for_each_in_parallel(parts, helpers_for(parts), [&](std::size_t part) {
       Extent resident{part * in_part * layout.block_size(), 0};
       for (std::size_t i = part * in_part; i < std::min((part + 1) * in_part, sums.size()); ++i) {
         const Extent block = layout.extent(static_cast<std::uint32_t>(i));

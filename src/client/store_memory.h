@@ -42,6 +42,8 @@ class StoreMemory {
   Result<> write(std::uint64_t offset, Bytes bytes);
   // The same for whole pages. Unlike system calls, several threads can do this at once.
   Result<> write_pages(std::uint64_t offset, Bytes bytes);
+  // Fills them with zeros. New room has the bytes of whatever was there before.
+  Result<> clear_pages(Extent pages);
   // For room that is being written.
   Result<> read(std::uint64_t offset, MutableBytes bytes);
 

@@ -74,11 +74,10 @@ bool DiskFile::write_zeros(Extent range) {
   return write_from(zeros, spans);
 }
 
+// Only fdatasync reaches the pages of a file in an overlay, the records of the file's new blocks,
+// and the device's own cache. Any of those may be what fails.
 bool DiskFile::write_from(MutableBytes memory, Spans spans) {
-  constexpr unsigned kAndWait =
-      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-  const bool written =
-      move_all(spans, memory, pwritev) && sync_file_range(file_.get(), 0, 0, kAndWait) == 0;
+  const bool written = move_all(spans, memory, pwritev) && fdatasync(file_.get()) == 0;
   drop_cached();
   return written;
 }

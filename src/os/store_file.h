@@ -108,7 +108,8 @@ struct StoreFile {
 
   // The file, and from first_alias() on, the addresses for aliases.
   MutableBytes bytes() const { return mapping.bytes(); }
-  std::uint64_t first_alias() const { return round_up(size, kHugePage); }
+  // It never touches the file's end, so no run of neighbouring objects lies partly in each.
+  std::uint64_t first_alias() const { return round_up(size + kPage, kHugePage); }
 };
 
 // Narrows a worker's lock to what it still reads.

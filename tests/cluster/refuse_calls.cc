@@ -39,3 +39,7 @@ extern "C" ssize_t send(int socket, const void* bytes, size_t count, int flags) 
   if (is_refused("send", ENOBUFS) && calls++ % 2 == 0) return -1;
   return REAL(send)(socket, bytes, count, flags);
 }
+
+extern "C" int fdatasync(int file) {
+  return is_refused("fdatasync", EIO) ? -1 : REAL(fdatasync)(file);
+}

@@ -238,9 +238,9 @@ Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
   StoreMemory& memory = state_->session->memory();
   // If the store had room for the bytes but not for whole pages, all of the draft is scratch.
   if (*offset % os::page_size() == 0) draft->shared = memory.huge_pages_of({*offset, size});
-  return memory.map_draft(draft->pages(), draft->shared, draft->mapping).map([&] {
-    return Draft(std::move(draft));
-  });
+  return memory.clear_pages(draft->shared)
+      .and_then([&] { return memory.map_draft(draft->pages(), draft->shared, draft->mapping); })
+      .map([&] { return Draft(std::move(draft)); });
 }
 
 }  // namespace plasmid

@@ -20,6 +20,12 @@ void warm(const Store& store, OwnerId owner, std::span<const wire::Reported> cha
               [&](std::size_t at) { return ObjectId{owner, changes[at].number}; });
 }
 
+// A copy that is fetched anew is hidden, but the unreadable one comes back in its state if the
+// fetch fails, and is then not reported again.
+bool is_published(const Store& store, const Copy& copy) {
+  return copy.is_visible() || store.is_fetched_anew(copy);
+}
+
 }  // namespace
 
 Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
@@ -241,7 +247,7 @@ void Leases::finish_round(Lease& lease, bool renews) {
     if (!wire::is_sound(change) && change != wire::Change::kGone) lease.damaged.erase(number);
     const bool held = wire::is_sound(change) || change == wire::Change::kUnreadable;
     Copy* copy = held ? store_.find({lease.owner, number}) : nullptr;
-    if (copy != nullptr && copy->is_visible()) copy->set_recorded(true);
+    if (copy != nullptr && is_published(store_, *copy)) copy->set_recorded(true);
   }
   lease.has_dropped_all = false;
   if (renews) lease.renewed = lease.round->sent;
@@ -282,7 +288,7 @@ void Leases::report_forgotten(Lease& lease) {
   while (lease.forgotten_from && lease.changes.size() < wire::kMostItems) {
     lease.forgotten_from = store_.for_some_copies_of(
         lease.owner, *lease.forgotten_from, wire::kMostItems, [&](Copy& copy) {
-          if (!copy.is_visible()) return;
+          if (!is_published(store_, copy)) return;
           copy.set_recorded(false);
           add_change(lease, {copy.id.number, wire::Change::kHeld});
         });

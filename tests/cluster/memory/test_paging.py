@@ -127,3 +127,17 @@ def test_objects_of_all_sizes_keep_their_bytes_through_churn_and_spilling(start_
     del view, views
     stores[0].free(list(saved))
     wait_until_empty(*stores)
+
+
+def test_one_call_may_fill_the_last_bytes_of_the_store_and_the_first_alias(
+    start_cluster, start_worker
+):
+    script = """
+        store = plasmid.connect(sys.argv[1])
+        refs = store.put_many([bytes(size << 10) for size in [64] * 1023 + [63, 1]])
+        store.free(refs[::2])
+        buffers = [os.urandom(1 << 10), os.urandom(300 << 10)]
+        assert store.get_many(store.put_many(buffers)) == buffers
+    """
+    worker = start_worker(script, start_cluster(1, store="64MiB").nodes[0].socket)
+    assert worker.wait() == 0, worker.stderr.read()

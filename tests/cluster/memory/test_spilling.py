@@ -10,12 +10,15 @@ import pytest
 import plasmid
 from load import primary_bytes
 from support import (
+    IS_SANITIZED,
     KIB,
     MIB,
     PATIENCE_SECONDS,
+    build_preload,
     cache_on,
     in_parallel,
     pattern,
+    restart_under,
     spill_file,
     switch_to_hang_disk,
     wait_until,
@@ -153,6 +156,18 @@ def test_a_failing_disk_loses_nothing_and_is_used_again_once_it_works(start_spil
     assert_readable(cluster.connect(1), saved)
     resource.prlimit(pid, resource.RLIMIT_FSIZE, before)
     assert_readable(store, saved | fill(store, 2 * STORE))
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
+def test_a_write_that_the_disk_does_not_confirm_spills_nothing(start_spilling, tmp_path):
+    """In an overlay, such as a container's own files, no other call reports the failure."""
+    cluster = start_spilling(1, full_timeout=0.5)
+    preload = build_preload("refuse_calls.cc", tmp_path)
+    restart_under(cluster.nodes[0], "env", f"LD_PRELOAD={preload}", f"REFUSE_IN={tmp_path}")
+    (tmp_path / "fdatasync").touch()
+    saved, _ = put_until_full(store := cluster.connect())
+    os.truncate(spill_file(cluster.nodes[0]), 0)
+    assert_readable(store, saved)
 
 
 def spill_first(store, size: int) -> tuple[plasmid.Ref, dict]:

@@ -17,6 +17,18 @@ def test_a_draft_is_sealed_at_the_end_of_its_block(here, there, size):
     assert there.get(draft.ref) == data
 
 
+@pytest.mark.parametrize("size", [100, MIB, 8 * MIB + 5, 40 * MIB])
+@pytest.mark.parametrize("kept", [0, 3], ids=["one hole", "several holes"])
+def test_a_draft_begins_as_zeros_whatever_had_its_room(here, size, kept):
+    earlier = [here.put(b"\xff" * part) for part in [15 * MIB, KIB] * 4]
+    views = here.get_many(earlier[1::2][:kept])
+    here.free(earlier)
+    with here.create(size) as draft:
+        assert not np.frombuffer(draft.buffer, "u1").any()
+    assert not np.frombuffer(here.get(draft.ref), "u1").any()
+    assert views == [b"\xff" * KIB] * kept
+
+
 def test_a_draft_may_be_sealed_by_hand(here):
     with here.create(2) as draft:
         draft.buffer[:] = b"ok"

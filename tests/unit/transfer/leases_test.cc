@@ -142,6 +142,24 @@ TEST_F(Lease, AnOwnerThatHasForgottenItsDropsIsToldOfEveryCopyAgain) {
   EXPECT_FALSE(is_held());
 }
 
+TEST_F(Lease, ACopyThatIsFetchedAnewInVainWhileItsReportIsAnsweredIsCovered) {
+  store_.make_primary(store_.pin(ref_.id));
+  Pin anew = store_.fetch_anew(store_.pin(ref_.id), true);
+  confirm(next_report());
+  anew = {};
+  pass(kTicksPerTimeout);
+  get(ref_);
+  confirm(next_report());
+  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+}
+
+TEST_F(Lease, AnOwnerThatHasForgottenItsDropsIsToldOfACopyThatIsFetchedAnew) {
+  confirm(next_report());
+  const Pin anew = store_.fetch_anew(store_.pin(ref_.id), true);
+  ASSERT_TRUE(hear(1, encoded(wire::Drop{{kOwner}, 1}, {})));
+  EXPECT_THAT(next_report().items, SizeIs(1));
+}
+
 TEST_F(Lease, ASilentOwnerFailsReadersInTimeAndCostsNoCopy) {
   get(ref_of(2, kKiB));
   pass(kTicksPerTimeout / 2);
