@@ -19,8 +19,8 @@ void Dataset::touch() {
   account();
 }
 
-void Dataset::make_image(const wire::Shape& shape, std::optional<Time> ordered_at) {
-  image_ = images_.make(key_, shape, is_kept(), ordered_at);
+void Dataset::make_image(const wire::Shape& shape, std::optional<Image::Order> order) {
+  image_ = images_.make(key_, shape, is_kept(), order);
   image_made_at_ = site_.now();
 }
 

@@ -83,7 +83,7 @@ class Dataset {
 
   bool is_to_be_primary() const { return need_as_primary().has_value(); }
   bool is_in(Image::Stage stage) const { return image_ && image_->stage() == stage; }
-  void make_image(const wire::Shape& shape, std::optional<Time> ordered_at = std::nullopt);
+  void make_image(const wire::Shape& shape, std::optional<Image::Order> order = std::nullopt);
   void begin_load(Use& loader);
   // Workers that are using the image keep its files.
   void drop_image();

@@ -15,12 +15,8 @@ std::ptrdiff_t mappings_of(const wire::Shape& shape) { return std::ssize(shape.p
 }  // namespace
 
 Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
-             std::optional<Time> ordered_at)
-    : images_(images),
-      key_(key),
-      shape_(std::move(shape)),
-      is_kept_(is_kept),
-      ordered_at_(ordered_at) {
+             std::optional<Order> order)
+    : images_(images), key_(key), shape_(std::move(shape)), is_kept_(is_kept), order_(order) {
   if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
     give_up();
   } else {
@@ -29,21 +25,22 @@ Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
 }
 
 Store::Evicts Image::evicts() const {
-  return is_kept_ && ordered_at_ ? Store::Evicts::kNoneInDoubt : Store::Evicts::kAnyCache;
+  return is_kept_ && order_ ? Store::Evicts::kNoneInDoubt : Store::Evicts::kAnyCache;
 }
 
 Allocated Image::try_allocate() {
   Store& store = images_.store();
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
   const Admission& admission = images_.site_.core().admission();
+  const bool leaves_headroom = is_kept_ && !(order_ && order_->takes_headroom);
   // Only a free can help. A lack of more than the whole store makes Admission evict nothing.
-  if (is_kept_ && !images_.can_keep(needed)) return short_of_bytes(store.capacity() + 1);
+  if (leaves_headroom && !images_.can_keep(needed)) return short_of_bytes(store.capacity() + 1);
   const Store::Evicts evicts = this->evicts();
-  if (is_kept_ && ordered_at_) {
-    images_.site_.core().transfer().promotion_gate().before_taking_room(needed, *ordered_at_,
+  if (is_kept_ && order_) {
+    images_.site_.core().transfer().promotion_gate().before_taking_room(needed, order_->since,
                                                                         kPage);
   }
-  const std::uint64_t wanted = std::max(is_kept_ ? admission.with_headroom(needed, 0) : 0,
+  const std::uint64_t wanted = std::max(leaves_headroom ? admission.with_headroom(needed, 0) : 0,
                                         needed + store.spared_bytes(evicts));
   if (wanted > store.obtainable()) return short_of_bytes(wanted - store.obtainable());
   if (std::cmp_less(store.pager().spare_mappings(), mappings_of(shape_))) return short_of_bytes(1);
@@ -248,8 +245,8 @@ Images::Images(Site& site, Layer::Seat seat, FileHost& files,
       directory_({seat.worker, site.self()}, site.settings().timeout, said_) {}
 
 std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_kept,
-                                    std::optional<Time> ordered_at) {
-  return {new Image(*this, key, std::move(shape), is_kept, ordered_at), [this](Image* image) {
+                                    std::optional<Image::Order> order) {
+  return {new Image(*this, key, std::move(shape), is_kept, order), [this](Image* image) {
             retired_.emplace_back(image);
             image->retire();
           }};

@@ -68,9 +68,15 @@ class Image final : private AllocationRequest {
     kFailed,
   };
 
-  // One that was `ordered_at` some time evicts no copy that is in doubt, for as long as it is kept.
+  // The offer of a primary for which an image is made.
+  struct Order {
+    Time since;
+    bool takes_headroom;  // See wire::Resort.
+  };
+
+  // One that has an `order` evicts no copy that is in doubt, for as long as it is kept.
   Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
-        std::optional<Time> ordered_at);
+        std::optional<Order> order);
 
   Stage stage() const { return stage_; }
   const wire::Shape& shape() const { return shape_; }
@@ -147,7 +153,7 @@ class Image final : private AllocationRequest {
   std::optional<Error> flaw_;
   bool has_failed_check_ = false;
   bool is_kept_;
-  std::optional<Time> ordered_at_;
+  std::optional<Order> order_;
   bool is_retired_ = false;
   bool is_returning_ = false;  // Its room counts among Images::returning_bytes().
 };
@@ -162,7 +168,7 @@ class Images {
 
   // The image is removed, in the background, when the last pointer to it has gone.
   std::shared_ptr<Image> make(const Key& key, wire::Shape shape, bool is_kept,
-                              std::optional<Time> ordered_at);
+                              std::optional<Image::Order> order);
   void note_change(const Key& key) const { on_change_(key); }
 
   OwnerId owner() const { return directory_.id(); }

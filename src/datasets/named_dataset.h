@@ -53,7 +53,7 @@ class NamedDataset final : public Dataset {
 
   // These are in orders.cc.
   void judge_orders();
-  Failure why_no_room(wire::Keep terms) const;
+  Failure why_no_room(const wire::Offer& offer) const;
   bool is_worth_waiting_for(const Need& need) const;
   bool has_waited_too_long(const ImageOrder& order) const;
   void meet_orders();

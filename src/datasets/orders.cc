@@ -25,18 +25,22 @@ void NamedDataset::judge_orders() {
     if (order.offer.ref != source_->image) {
       return refuse(order, failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));
     }
-    if (const Failure refusal = why_no_room(terms)) return refuse(order, refusal);
+    if (const Failure refusal = why_no_room(order.offer)) return refuse(order, refusal);
     order.stage = ImageOrder::Stage::kAccepted;
   });
 }
 
-Failure NamedDataset::why_no_room(wire::Keep terms) const {
+Failure NamedDataset::why_no_room(const wire::Offer& offer) const {
   if (is_to_be_primary()) return {};
+  const wire::Keep terms = offer.keep;
   const auto full = [this](Cause cause) { return failure_here(ErrorCode::kStoreFull, cause); };
   const Need need = need_of(source_->shape);
   const Store& store = site_.core().store();
   if (need.room > store.capacity()) return full(Cause::kNeverFits);
-  if (!ledger_.is_within(site_.settings().quota_bytes, need)) return full(Cause::kOverQuota);
+  if (offer.resort == wire::Resort::kNone &&
+      !ledger_.is_within(site_.settings().quota_bytes, need)) {
+    return full(Cause::kOverQuota);
+  }
   const Admission& admission = site_.core().admission();
   const Ledger::Amounts& totals = ledger_.totals();
   const bool is_here = room_bytes() > 0;
@@ -51,6 +55,12 @@ Failure NamedDataset::why_no_room(wire::Keep terms) const {
   const std::uint64_t wanted = (is_here ? 0 : need.room) + totals.promised_bytes;
   const std::uint64_t available =
       admission.obtainable_by_spilling() + images_.returning_bytes() + totals.evictable_bytes;
+  const std::uint64_t beyond_disk =
+      admission.obtainable_by_spilling() - admission.obtainable_within_limit();
+  if (offer.resort == wire::Resort::kPastHeadroom &&
+      (is_here || wanted + beyond_disk <= available)) {
+    return {};
+  }
   if (leaves_headroom && (is_here || wanted <= available)) {
     // A last copy is retained if it is refused, and is taken if it is offered again.
     const bool may_decline = terms >= wire::Keep::kIfRoomy && !is_kept();
@@ -74,14 +84,14 @@ bool NamedDataset::is_worth_waiting_for(const Need& need) const {
 }
 
 // A primary needs more room than a cached copy does, and may never get it, so it must not hold up a
-// reader. And on any terms but the hardest, another node may have room at once.
+// reader. And for a drain, or on any terms but the hardest, another node may have room at once.
 bool NamedDataset::has_waited_too_long(const ImageOrder& order) const {
   if (!is_in(Stage::kWaitingForRoom)) return false;
   if (!waiters_.empty() && site_.beats() - waiters_.front().since >= kAskEvery) return true;
   const Settings& settings = site_.settings();
   const Beats longest =
       std::min(settings.full_timeout / 8, settings.timeout / 2) / site_.beat_length();
-  return order.offer.keep > wire::Keep::kReplica &&
+  return (order.offer.keep > wire::Keep::kReplica || order.offer.is_handover != 0) &&
          site_.beats() - asked_for_room_at_ >= std::max(longest, kAskEvery);
 }
 

@@ -199,6 +199,13 @@ enum class Keep : std::uint32_t {
   kVouch,      // Only if it is your primary already.
 };
 
+// What a draining node's last copy may pass, once no member has taken it otherwise.
+enum class Resort : std::uint16_t {
+  kNone,
+  kPastQuota,
+  kPastHeadroom,  // It may also take the room for reading spilled objects back.
+};
+
 // One of a sender's queues to a destination. The sender numbers them, and never reuses a number.
 // Each queue's offers are settled in order, and no queue waits for another.
 enum class QueueId : std::uint64_t { kPushes };
@@ -215,7 +222,8 @@ struct Offer {
   std::uint8_t is_repeat = 0;     // An earlier offer may have been stored, and its answer lost.
   std::uint8_t follows_loss = 0;  // As in Place.
   std::uint16_t is_for_put = 0;   // As in Place.
-  std::uint32_t is_handover = 0;  // The sender asks for its own sake, and no owner has ordered it.
+  std::uint16_t is_handover = 0;  // The sender asks for its own sake, and no owner has ordered it.
+  Resort resort = Resort::kNone;
   CallNumber call = 0;  // Of a scatter. It gets booked or spare room, or else Cause::kNotBooked.
 };
 

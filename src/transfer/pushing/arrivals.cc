@@ -157,6 +157,7 @@ void Arrivals::tick() {
     for (auto& [id, queue] : sender->queues) {
       tell_of_progress(queue);
       tell_of_wait(queue);
+      end_wait_of_handover(queue);
       tell_of_stalled_disk(queue, 0);
       tell_of_failures(queue);
       monitor_waiting(queue, 0);  // Copies may have been evicted, and heap given back.
@@ -265,9 +266,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   const std::uint64_t bytes = Layout(ref.size).footprint();
   if (const std::uint64_t lacking = overdraft(arrival)) return short_of_bytes(lacking);
   const Store::Evicts evicts = promotion_gate_.evicts_for(arrival.offer);
-  const std::uint64_t wanted =
-      std::max(arrival.is_primary() ? admission_.with_headroom(bytes) : bytes,
-               bytes + store_.spared_bytes(evicts));
+  const std::uint64_t wanted = std::max(room_for(arrival), bytes + store_.spared_bytes(evicts));
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
     return short_of_bytes(wanted - store_.obtainable());
   }

@@ -100,6 +100,7 @@ class Arrivals {
     std::optional<Failure> outcome;
     std::unique_ptr<Recheck> recheck;  // Of a copy that was here already.
     std::unique_ptr<ImageOrder> image;
+    std::uint32_t waited_for = 0;  // Ticks for which a handover has been first to wait for room.
     bool gave_way = false;
     bool has_joined = false;  // Its copy had its room already, which may have left no headroom.
     bool needs_disk = false;  // Its sender has been told so.
@@ -195,6 +196,8 @@ class Arrivals {
   bool is_over_quota(const Copy& copy) const {
     return !copy.primary && !store_.is_within_quota(copy.id.owner, copy.layout().footprint());
   }
+  std::uint64_t room_for(const Arrival& arrival) const;
+  void end_wait_of_handover(OfferQueue& queue);
   Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};

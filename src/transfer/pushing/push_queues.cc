@@ -459,7 +459,7 @@ void PushQueues::offer_more(Queue& queue) {
         wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep, queue.id, entry.number,
                     age_ms(*entry.order), std::exchange(entry.was_offered, true),
                     entry.order->occasion.follows_loss, entry.order->occasion.is_for_put,
-                    entry.order->is_handover, entry.order->occasion.call});
+                    entry.order->is_handover, entry.order->resort, entry.order->occasion.call});
   }
 }
 

@@ -69,6 +69,7 @@ struct PushOrder {
   wire::Tag scatter = 0;  // The call, if the order is one of a scatter's batches.
   Occasion occasion{};
   bool is_handover = false;  // See wire::Offer.
+  wire::Resort resort = wire::Resort::kNone;
   std::vector<std::pair<PeerId, wire::QueueId>> queues{};
   std::unique_ptr<Intake> intake{};
   std::size_t entered = 0;         // How many of `items` have been queued.

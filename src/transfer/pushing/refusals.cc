@@ -27,6 +27,24 @@ std::uint64_t Arrivals::overdraft(const Arrival& arrival) const {
   return bookings_.overdraft(Layout(ref.size).footprint());
 }
 
+std::uint64_t Arrivals::room_for(const Arrival& arrival) const {
+  const std::uint64_t bytes = Layout(arrival.offer.ref.size).footprint();
+  const bool leaves_headroom =
+      arrival.is_primary() && arrival.offer.resort != wire::Resort::kPastHeadroom;
+  return leaves_headroom ? admission_.with_headroom(bytes) : bytes;
+}
+
+// A draining node asks the members in turn, and another may have room by now.
+void Arrivals::end_wait_of_handover(OfferQueue& queue) {
+  if (!queue.waits_for_room()) return;
+  Arrival& first = queue.offers[queue.started];
+  if (first.offer.is_handover == 0) return;
+  const std::uint64_t bytes = room_for(first);
+  const bool awaits_disk =
+      bytes > store_.obtainable() && bytes <= admission_.obtainable_within_limit();
+  if (++first.waited_for >= (awaits_disk ? kTicksPerTimeout : kBriefly)) queue.give_up();
+}
+
 // At every tick, since only the sender knows what has joined the queue beyond its offers.
 void Arrivals::tell_of_wait(OfferQueue& queue) {
   if (!queue.waits_for_room() || queue.id == wire::QueueId::kPushes) return;
@@ -60,12 +78,13 @@ Failure Arrivals::why_no_room(const Arrival& arrival, const Copy* copy) const {
   const wire::Offer& offer = arrival.offer;
   if (offer.keep == wire::Keep::kScattered || offer.keep == wire::Keep::kPromoted) return {};
   const std::uint64_t bytes = Layout(offer.ref.size).footprint();
-  if ((copy == nullptr || !copy->primary) && !store_.is_within_quota(offer.ref.id.owner, bytes)) {
+  if (offer.resort == wire::Resort::kNone && (copy == nullptr || !copy->primary) &&
+      !store_.is_within_quota(offer.ref.id.owner, bytes)) {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   if (offer.keep == wire::Keep::kReplica || arrival.charge) return {};
   const std::uint64_t room = admission_.obtainable_within_limit();
-  if (copy == nullptr && room < admission_.with_headroom(bytes)) {
+  if (copy == nullptr && room < room_for(arrival)) {
     const bool is_in_use = offer.keep == wire::Keep::kIfItFits && admission_.fits_unpinned(bytes);
     return failure_here(ErrorCode::kStoreFull, is_in_use ? Cause::kCrowded : Cause::kFull);
   }
@@ -88,7 +107,10 @@ Failure Arrivals::why_not_primary(const Arrival& arrival) const {
   if (arrival.offer.keep == wire::Keep::kVouch && !copy.primary) {
     return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
   }
-  if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  if (arrival.offer.resort == wire::Resort::kNone && is_over_quota(copy)) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  }
+  if (arrival.offer.resort == wire::Resort::kPastHeadroom) return {};
   const bool may_decline = wire::is_placement(arrival.offer.keep) &&
                            (copy.is_visible() || arrival.has_joined) && !copy.host().must_be_kept();
   const bool crowds_readers = arrival.offer.keep == wire::Keep::kPromoted &&
