@@ -16,6 +16,8 @@ Only the last of each pair was built.
 | Who keeps an argument alive | A handle that pickles as its ref | Ray pickles at submission, so the handle could be dropped before the task has read it |
 | | `Driver.submit` holds it until the future is done | Works with any future. A handle refuses to pickle |
 
+What the driver may free was narrowed after it [freed results that were in use](bugs/client-driver-freed-results-in-use.md): it counts handles by ref, and spares any ref that the program has itself.
+
 ## The figures
 `examples/pipeline.py` at 65be56e6, with two copies: four nodes and six workers on ten cores, in interleaved runs. It has 11 lines of glue with its import.
 

@@ -3,17 +3,18 @@
 import contextlib
 import functools
 import inspect
-import operator
-import os
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from types import FunctionType, GeneratorType
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
-from plasmid import _native, layout, values
+from plasmid import _native, layout, runtimes, values
 from plasmid._native import Ref
+from plasmid.driver import Handle
 from plasmid.errors import Error, NodeUnreachable
 from plasmid.jobs import Job
+from plasmid.nesting import Nested, find_in, refuse_hidden
 from plasmid.store import Store
 
 if TYPE_CHECKING:
@@ -28,6 +29,7 @@ Task = Callable[..., Any]
 _MOST_BATCHED_BYTES = 1 << 20
 _BATCH_BYTES = 32 << 20
 _MOST_SECONDS_TO_RESTART = 30
+_ADVICE = "use a list, a tuple or a dict's values, or name the parameter in `unread`"
 
 # By process, since a forked child can use neither its parent's connection nor its lock.
 _connections: dict[tuple[int, str], Store] = {}
@@ -36,80 +38,39 @@ _locks: dict[int, threading.Lock] = {}
 
 def connection() -> Store:
     """The connection that this process's tasks share. Ask for it anew in each task."""
-    return _connected(doubted=_connected())
 
-
-def _connected(doubted: Store | None = None) -> Store:
-    process = _native.this_process()
-    key = process, os.environ.get("PLASMID_SOCKET", "")
-    with _locks.setdefault(process, threading.Lock()):
-        store = _connections.get(key)
-        if store is None or store._has_ended() or (store is doubted and not _answers(store)):
-            store = _connections[key] = _connect(had_node=store is not None)
+    def answering(store: Store) -> Store:
+        store.stats()  # A connection may learn only from a call that its node has restarted.
         return store
 
+    return _on_node(answering)
 
-def _connect(had_node: bool) -> Store:
-    """Waits for a node that has run here. It may restart, or its machine may be about to go: a
-    runtime runs a task again if its worker dies, but not if it raises.
+
+def _on_node(call: Callable[[Store], T], *, is_patient: bool = True) -> T:
+    """Tries again while a node is away. It may restart or resume, or its machine may be about to
+    go: a runtime runs a task again if its worker dies, but not if it raises.
     """
-    path, give_up = layout.default_socket(), time.monotonic() + _MOST_SECONDS_TO_RESTART
+    path, give_up = layout.default_socket(), None
     while True:
         try:
-            return Store(path)
+            return call(_connected(path))
         except NodeUnreachable:
-            had_node = had_node or os.path.exists(path)
-            if not had_node or time.monotonic() > give_up:
+            give_up = give_up or time.monotonic() + _MOST_SECONDS_TO_RESTART
+            if not is_patient or time.monotonic() > give_up:
                 raise
         time.sleep(0.1)
 
 
-def _answers(store: Store) -> bool:
-    try:
-        store.stats()
-    except NodeUnreachable:
-        return False
-    return True
-
-
-def _on_node(call: Callable[[Store], T]) -> T:
-    """A connection may learn that its node has restarted only in the middle of a call."""
-    store = _connected()
-    try:
-        return call(store)
-    except NodeUnreachable:
-        if (fresh := _connected(doubted=store)) is store:
-            raise
-    return call(fresh)
-
-
-def replace_in(
-    value: Any, kind: type[T], replacement: Callable[[T], Any], around: tuple[int, ...] = ()
-) -> Any:
-    """Looks into plain lists, tuples and dicts. One that has no instance is returned as it is."""
-    if isinstance(value, kind):
-        return replacement(value)
-    if type(value) not in (list, tuple, dict) or id(value) in around:
-        return value
-    around = (*around, id(value))
-    old = value.values() if isinstance(value, dict) else value
-    new = [replace_in(each, kind, replacement, around) for each in old]
-    if all(map(operator.is_, old, new)):
-        return value
-    return dict(zip(value, new, strict=True)) if isinstance(value, dict) else type(value)(new)
-
-
-def find_in(value: Any, kind: type[T]) -> list[T]:
-    """The instances that replace_in would replace."""
-    found: list[T] = []
-    replace_in(value, kind, found.append)
-    return found
-
-
-def read_in(store: Store, value: Any, *, writable: bool = False) -> Any:
-    """Replaces each ref by its value. All are fetched in one call."""
-    loaded = iter(store.get_values(find_in(value, Ref), writable=writable))
-    return replace_in(value, Ref, lambda _: next(loaded))
+def _connected(path: str) -> Store:
+    process = _native.this_process()
+    old = _connections.get((process, path))
+    if old is not None and not old._has_ended():
+        return old
+    new = Store(path)  # Without the lock, or threads would wait for a silent node in turn.
+    with _locks.setdefault(process, threading.Lock()):
+        if _connections.get((process, path)) is old:
+            _connections[process, path] = new
+        return _connections[process, path]
 
 
 def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
@@ -127,7 +88,7 @@ def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
     try:
         batched = 0
         for result in results:
-            parts = values.to_parts(result)
+            parts = values.to_parts(result, runtimes.reduce_code)
             size = sum(memoryview(part).nbytes for part in parts)
             if size > _MOST_BATCHED_BYTES or batched > _BATCH_BYTES:
                 save_batch()
@@ -138,9 +99,11 @@ def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
                 batch.append([b"".join(parts)] if must_copy else parts)
                 batched += size
         save_batch()
-    except BaseException:
+    except BaseException as error:
+        has_waited = isinstance(error, NodeUnreachable)
         with contextlib.suppress(Error):
-            _connected().free(refs)
+            if refs:
+                _on_node(lambda store: store.free(refs), is_patient=not has_waited)
         raise
     return refs
 
@@ -182,15 +145,33 @@ class _Runner:
         call = self.signature.bind(*arguments, **keywords)
         if not isinstance(job := call.arguments.get("job", job), Job):
             raise TypeError("a task needs job=, from store.job(), which its results will belong to")
-        given = {name: each for name, each in call.arguments.items() if name not in self.unread}
-        if find_in(given, Ref):
-            read = functools.partial(read_in, value=given, writable=self.writable)
-            call.arguments.update(_on_node(read))
+        self._read(call.arguments)
         result = self.function(*call.args, **call.kwargs)
         del call  # Its views would keep room from the result.
         if self.split:
             return _save_each(result, job)
-        return _on_node(lambda store: store.put_value(result, job=job))
+        parts = values.to_parts(result, runtimes.reduce_code)
+        return _on_node(lambda store: store.put_joined(parts, job=job))
+
+    def _read(self, arguments: dict[str, Any]) -> None:
+        """Replaces each ref by its value. All are fetched in one call."""
+        given = {name: each for name, each in arguments.items() if name not in self.unread}
+        if find_in(given, Handle):
+            raise TypeError("a task takes a handle only through Driver.submit")
+        refuse_hidden(given, (Handle, Ref), _ADVICE)
+        if (refs := Nested(given, Ref)).found:
+            read = _on_node(lambda store: store.get_values(refs.found, writable=self.writable))
+            arguments.update(refs.replaced_by(read))
+        for name, each in given.items():
+            if type(each) is map or (type(each) is GeneratorType and each.__name__ == "<genexpr>"):
+                arguments[name] = _without_refs(each)
+
+
+def _without_refs(items: Iterator[T]) -> Iterator[T]:
+    """What these make cannot be seen beforehand."""
+    for item in items:
+        refuse_hidden(iter([item]), (Handle, Ref), _ADVICE)
+        yield item
 
 
 @overload
@@ -225,9 +206,11 @@ def task(
         return functools.partial(task, split=split, unread=unread, writable=writable)
     run = _Runner(function, split, unread, writable)
 
-    @functools.wraps(function)
     def by_ref(*arguments: Any, **keywords: Any) -> Any:
         return run(arguments, keywords)
 
-    vars(by_ref)["__signature__"] = _with_job(run.signature)
-    return by_ref
+    # It has no globals, which dill would send with it, since it claims to be of another module.
+    bare = FunctionType(by_ref.__code__, {}, closure=by_ref.__closure__)
+    functools.update_wrapper(bare, function)
+    vars(bare)["__signature__"] = _with_job(run.signature)
+    return bare

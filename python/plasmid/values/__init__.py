@@ -61,7 +61,8 @@ def _built_in_reduce(kind: type) -> _Reduce | None:
 class _Pickler(pickle.Pickler):
     """Keeps large buffers out of the pickle, so that they are read in place."""
 
-    def __init__(self, write: Callable[[Any], None]) -> None:
+    def __init__(self, write: Callable[[Any], None], reduce_code: _Reduce | None) -> None:
+        self._reduce_code = reduce_code
         self.buffers: list[pickle.PickleBuffer] = []
         self._stood_in_for: dict[pickle.PickleBuffer, pickle.PickleBuffer] = {}
         buffers, stood_in_for = self.buffers, self._stood_in_for  # `self` would make a cycle.
@@ -74,6 +75,8 @@ class _Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         kind: type = type(value)
         reduce = _registered.get(kind) or _built_in_reduce(kind)
+        if reduce is None and issubclass(kind, type | types.FunctionType):
+            reduce = self._reduce_code
         reduced = reduce(value) if reduce else NotImplemented
         match reduced:
             case tuple((rebuild, tuple(arguments), *rest)):
@@ -97,10 +100,13 @@ if not TYPE_CHECKING:  # Or a checker would accept any name.
         raise AttributeError(f"module 'plasmid.values' has no attribute {name!r}")
 
 
-def to_parts(value: object) -> list["Buffer"]:
-    """The buffers that, one after another, are the value's object. Its own are not copied."""
+def to_parts(value: object, reduce_code: _Reduce | None = None) -> list["Buffer"]:
+    """The buffers that, one after another, are the value's object. Its own are not copied.
+
+    `reduce_code` is asked about classes and functions, which pickle itself only names.
+    """
     stream: list[Any] = []
-    pickler = _Pickler(stream.append)  # It is handed large bytes as they are.
+    pickler = _Pickler(stream.append, reduce_code)  # It is handed large bytes as they are.
     pickler.dump(value)
     return join_sections([stream, *([_bytes_of(buffer)] for buffer in pickler.buffers)])
 

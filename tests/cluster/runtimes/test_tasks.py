@@ -1,18 +1,23 @@
 """plasmid.task under each runtime, and the driver's handles. test_pipeline has Ray."""
 
 import functools
+import gc
 import multiprocessing
+import os
 import pickle
 import sys
 import threading
+import time
 from concurrent import futures
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import plasmid
 from load import primary_bytes
+from plasmid import tasks
 from support import MIB, run, wait_until, wait_until_empty
 from task_programs import check_pipeline, count, deal, on_pool, total, with_own_network
 
@@ -78,6 +83,57 @@ def test_a_task_connects_again_after_its_node_has_restarted(cluster, here, job):
     assert here.get_value(summed.result()) == 20
 
 
+@pytest.mark.parametrize("runtime", ["threads", "processes", "parsl", "dask", "ray"])
+def test_a_script_has_the_same_answers_as_on_the_bare_runtime(scratch, runtime):
+    environment = os.environ | {"RAY_TMPDIR": str(scratch), "HOME": str(scratch)}
+    environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
+    script = [sys.executable, Path(__file__).parents[1] / "task_script.py", runtime]
+    done = run(*with_own_network(), *script, env=environment, cwd=scratch)
+    assert "the same\n" in done.stdout, done.stderr
+
+
+@pytest.fixture
+def retries(monkeypatch):
+    """The threads that have found their node away, and are about to try again."""
+    threads = set()
+
+    def sleep(seconds):
+        threads.add(threading.get_ident())
+        time.sleep(seconds)
+
+    monkeypatch.setattr(tasks, "time", SimpleNamespace(sleep=sleep, monotonic=time.monotonic))
+    return threads
+
+
+def test_first_tasks_wait_together_for_a_node_that_has_removed_its_socket(
+    cluster, here, job, retries
+):
+    node = cluster.nodes[1]
+    node.process.terminate()
+    node.process.wait()
+    with futures.ThreadPoolExecutor(4) as pool:
+        counted = [pool.submit(count, size, job=job) for size in range(4)]
+        wait_until(lambda: len(retries) == 4 or counted[0].done(), "all wait at once")
+        node.start()
+    assert [len(here.get_value(each.result())) for each in counted] == [0, 1, 2, 3]
+
+
+def test_a_task_outlasts_a_pause_that_ends_just_after_its_call_has_failed(monkeypatch):
+    def put_joined(store, *arguments, **options):
+        try:
+            return real(store, *arguments, **options)
+        finally:
+            paused.nodes[0].thaw()
+
+    with plasmid.LocalCluster(1, store="16MiB", timeout=2) as paused:
+        monkeypatch.setenv("PLASMID_SOCKET", str(paused.nodes[0].socket))
+        store, real = tasks.connection(), plasmid.Store.put_joined
+        job = store.job("paused")
+        monkeypatch.setattr(plasmid.Store, "put_joined", put_joined)
+        paused.nodes[0].freeze()
+        assert len(store.get_value(count(3, job=job))) == 3
+
+
 def test_a_task_can_be_given_its_job_and_refs_that_are_not_read(here, job):
     @plasmid.task(unread="raw")
     def describe(raw, job):
@@ -140,12 +196,12 @@ def test_a_long_chain_needs_only_the_room_of_its_live_stages(driver, submit):
 
 
 def test_a_dropped_result_stays_until_its_reader_has_run(here, there, driver, submit):
-    numbers, marker = submit(count, 5), driver.put("marker")
-    dropped = [numbers.result(), marker.result()]
+    driver.get(numbers := submit(count, 5))
+    needed, marker = here.refs(driver.job), driver.put("marker")
     submit(plasmid.task((may_go_on := threading.Event()).wait), 60)
     summed = submit(total, [numbers], weights={"all": 1})
     del numbers, marker
-    wait_until(lambda: here.refs(driver.job) == dropped[:1], "only the marker has been freed")
+    wait_until(lambda: here.refs(driver.job) == needed, "only the marker has been freed")
     may_go_on.set()
     assert driver.get(summed) == 10
     del summed
@@ -154,7 +210,8 @@ def test_a_dropped_result_stays_until_its_reader_has_run(here, there, driver, su
 
 def test_a_value_that_is_put_everywhere_arrives_unasked_and_goes_with_its_handle(here, there):
     driver = plasmid.Driver(here, here.job("index", copies=1))
-    ref = (handle := driver.put(bytes(1 << 20), everywhere=True)).result()
+    handle = driver.put(bytes(1 << 20), everywhere=True)
+    [ref] = here.refs(driver.job)
     wait_until(lambda: there.contains(ref), "the push arrives")
     del handle
     wait_until(lambda: not there.contains(ref), "the copy goes")
@@ -162,9 +219,106 @@ def test_a_value_that_is_put_everywhere_arrives_unasked_and_goes_with_its_handle
 
 def test_parts_are_freed_one_by_one_unless_they_are_kept(here, driver, submit):
     first, second, third = submit(deal, driver.put(np.arange(6)), 3)
-    expected = {first.keep(), third.result()}
+    kept = first.keep()
     del first, second
-    wait_until(lambda: set(here.refs(driver.job)) == expected, "the others are freed")
+    wait_until(lambda: len(here.refs(driver.job)) == 2, "the others are freed")
+    assert set(here.refs(driver.job)) == {kept, third.result()}
+
+
+def settle(driver):
+    """Returns once the driver has dealt with every handle that was dropped before."""
+    driver.hold(marker := driver.store.put(b"", job=driver.job))
+    wait_until(lambda: not driver.store.contains(marker), "the marker is freed")
+
+
+def test_an_object_stays_until_its_last_handle_goes_even_of_another_driver(here, job, driver):
+    ref = here.put_value("index", job=job)
+    handles = [plasmid.Driver(here, job).hold(ref), driver.hold(ref), driver.hold([ref, ref])]
+    while handles:
+        settle(driver)
+        assert here.get_value(ref) == "index"
+        handles.pop()
+    wait_until(lambda: not here.contains(ref), "it is freed")
+
+
+def test_a_ref_that_the_program_has_is_not_freed(here, driver, submit):
+    own = here.put_value(range(3), job=driver.job)
+    refs = [submit(count, 1).result(), submit(count, 2).keep(), own]
+    driver.hold(refs[:2])
+    driver.get(submit(lambda ref, job: ref, own))
+    settle(driver)
+    assert list(map(len, here.get_values(refs))) == [1, 2, 3]
+
+
+def test_a_list_of_refs_is_the_callers_to_change(here, driver, submit):
+    hands = submit(deal, np.arange(4), 2)
+    hands.result().clear()
+    held = driver.hold(refs := [here.put_value("held", job=driver.job)])
+    refs.append(here.put_value("other", job=driver.job))
+    assert len(driver.get(hands)) == 2 and driver.get(held) == ["held"]
+    del held
+    settle(driver)
+    assert list(map(here.contains, refs)) == [False, True]
+
+
+@pytest.fixture
+def parsl(tmp_path):
+    import parsl
+
+    threads = [parsl.ThreadPoolExecutor()]
+    with parsl.load(parsl.Config(threads, run_dir=str(tmp_path), initialize_logging=False)):
+        yield parsl
+
+
+def test_a_result_that_parsl_remembers_is_not_freed(driver, parsl):
+    app = parsl.python_app(count, cache=True, ignore_for_cache=["job"])
+    for _ in range(2):
+        assert len(driver.get(driver.submit(app, 3))) == 3
+        settle(driver)
+
+
+def test_only_its_own_runtime_is_given_a_future(driver, submit, parsl):
+    negate = plasmid.task(lambda given: not given)
+    may_go_on = threading.Event()
+    check = driver.submit(parsl.python_app(plasmid.task(lambda: not may_go_on.wait(60))))
+    on_parsl = driver.submit(functools.partial(parsl.python_app(negate)), check)
+    may_go_on.set()
+    assert driver.get([on_parsl, submit(negate, check)]) == [True, True]
+
+
+class UnreadableError(Exception):
+    def __init__(self, sample, lane):
+        super().__init__(f"{sample} in lane {lane}")
+        self.lane = lane
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        UnreadableError("tumour", 2),
+        FileNotFoundError(2, "No such file", "reads.bam"),
+        UnicodeDecodeError("ascii", b"\xff", 0, 1, "no letter"),
+        ExceptionGroup("lanes", [KeyError(1)]),
+    ],
+    ids=type,
+)
+def test_a_tasks_error_keeps_no_other_result(here, driver, submit, error):
+    @plasmid.task
+    def fail():
+        raise error from KeyError("cause")
+
+    def run_cohort():
+        try:
+            driver.get([submit(count, 5), submit(fail)])
+        except type(error) as raised:
+            return str(raised), raised.args, vars(raised), raised.__cause__
+
+    gc.disable()
+    try:
+        assert run_cohort() == (str(error), error.args, vars(error), error.__cause__)
+        wait_until(lambda: not here.refs(driver.job), "the other result is freed")
+    finally:
+        gc.enable()
 
 
 def test_a_killed_driver_leaves_nothing_though_its_tasks_run_on(cluster, here, start_worker):

@@ -1,0 +1,126 @@
+"""A task and `Driver.get` give the value for each ref or handle, or else refuse the call."""
+
+import collections
+import dataclasses
+import logging
+import pickle
+import random
+import types
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import plasmid
+
+Pair = collections.namedtuple("Pair", "tumour normal")
+
+
+@dataclasses.dataclass(slots=True)
+class Sample:
+    passed: object
+
+
+class Cohort:
+    def __init__(self, passed):
+        self.samples = [{"passed": passed}]
+
+
+class Lanes(list):
+    pass
+
+
+READ = {
+    "named tuple": lambda item: Pair(1, item),
+    "defaultdict": lambda item: collections.defaultdict(list, a=[item]),
+    "OrderedDict": lambda item: collections.OrderedDict(b=item, a=(item,)),
+    "Counter": lambda item: collections.Counter({"a": item}),
+}
+REFUSED = {
+    "set": lambda item: {item},
+    "key": lambda item: {(item, 1): 2},
+    "deque": lambda item: collections.deque([item]),
+    "values": lambda item: {"a": item}.values(),
+    "subclass": lambda item: Lanes([item]),
+    "dataclass": lambda item: [Sample(item)],
+    "instance": Cohort,
+    "namespace": lambda item: types.SimpleNamespace(passed=item),
+    "also elsewhere": lambda item: [Sample(shared := [item]), shared],
+    "array": lambda item: np.fromiter([item], object),
+    "frame": lambda item: pd.DataFrame({"passed": np.fromiter([item], object)}),
+    "generator": lambda item: (each for each in [item]),
+    "zip": lambda item: zip([item], [1], strict=True),
+}
+
+
+@pytest.fixture
+def driver(cluster, here, monkeypatch):
+    monkeypatch.setenv("PLASMID_SOCKET", str(cluster.nodes[1].socket))
+    return plasmid.Driver(here, here.job("arguments"))
+
+
+def as_given(driver, argument):
+    given = []
+    plasmid.task(given.append)(argument, job=driver.job)
+    return given[0]
+
+
+def test_named_tuples_and_the_standard_dicts_are_read(driver):
+    handle = driver.put(False)
+    for make in READ.values():
+        got = driver.get(make(handle)), as_given(driver, make(handle.result()))
+        assert repr(got) == repr((make(False),) * 2)
+
+
+def test_a_ref_or_a_handle_anywhere_else_is_refused_unless_it_is_unread(driver):
+    handle, task = driver.put(False), plasmid.task(lambda given: None)
+    with ThreadPoolExecutor(1) as pool:
+        for make in REFUSED.values():
+            with pytest.raises(TypeError, match="cannot be read"):
+                driver.get(make(handle))
+            with pytest.raises(TypeError, match="cannot be read"):
+                driver.get(driver.submit(pool.submit, task, make(handle)))
+            with pytest.raises(TypeError, match="`unread`"):
+                task(make(handle.result()), job=driver.job)
+            plasmid.task(lambda given: None, unread="given")(make(handle.result()), job=driver.job)
+            task([make(False), pool, logging.getLogger(), driver], job=driver.job)
+    with pytest.raises(TypeError, match=r"Driver\.submit"):
+        task(handle, job=driver.job)
+    with pytest.raises(TypeError, match="cannot be read"):
+        list(as_given(driver, (driver.put(each) for each in [False])))
+
+
+def graph(seed, leaf):
+    """Containers with shared parts and cycles."""
+    dice = random.Random(seed)
+    nodes = [leaf(0), leaf(1), 7, []]
+    for _ in range(12):
+        one, other = dice.choices(nodes, k=2)
+        nodes.append(
+            dice.choice([[one, other], (one, other), Pair(one, other), {1: one, 2: other}])
+        )
+    for node in nodes:
+        if type(node) is list and dice.random() < 0.4:
+            node.append(dice.choice(nodes))
+    return nodes[-1]
+
+
+def test_a_graph_is_the_same_as_if_it_had_been_made_of_the_values(driver):
+    handles = [driver.put(0), driver.put(1)]
+    for seed in range(100):
+        expected = pickle.dumps(graph(seed, int))
+        assert pickle.dumps(driver.get(graph(seed, handles.__getitem__))) == expected, seed
+        given = as_given(driver, graph(seed, lambda number: handles[number].result()))
+        assert pickle.dumps(given) == expected, seed
+
+
+@pytest.mark.parametrize("kind", [list, tuple])
+def test_a_deep_graph_with_many_paths_is_read_at_once(driver, kind):
+    site = driver.put("end").result()
+    for _ in range(5000):
+        site = kind([site, site])
+    site = as_given(driver, site)
+    for _ in range(5000):
+        site = site[1]
+    assert site == "end"

@@ -1,0 +1,91 @@
+"""Runs a seeded graph of a script's own functions and classes on a runtime, bare and as tasks."""
+
+import contextlib
+import dataclasses
+import functools
+import multiprocessing
+import random
+import sys
+from concurrent import futures
+
+import plasmid
+from support import wait_until
+
+
+@dataclasses.dataclass
+class Variant:
+    position: int
+
+
+def merge(one, other, *, step):
+    if step < 0:
+        raise KeyError(step)
+    return type(one)((one.position * 31 + other.position + step) % 1009)
+
+
+@plasmid.task
+def merge_by_name(one, other, *, step):
+    return merge(one, other, step=step)
+
+
+def steps(start, first):
+    dice, results = random.Random(1), list(first)
+    for _ in range(20):  # Some calls are equal.
+        results.append(start(*dice.choices(results[:4], k=2), step=dice.randrange(2)))
+    return results
+
+
+def compare(launcher, wait=lambda future: future.result(), task=None, takes_futures=False):
+    def bare(*arguments, **keywords):
+        launched = launcher(merge)(*arguments, **keywords)
+        return launched if takes_futures else wait(launched)
+
+    first = [Variant(1), Variant(2)]
+    expected = first + [wait(each) if takes_futures else each for each in steps(bare, first)[2:]]
+    with plasmid.connect() as store, store.job("script") as job:
+        driver = plasmid.Driver(store, job)
+        launch = launcher(task or plasmid.task(merge))
+        assert bool(plasmid.runtimes.of_launch(launch)) == takes_futures
+        start = functools.partial(driver.submit, launch)
+        for _ in range(2):
+            assert driver.get(steps(start, map(driver.put, first))) == expected
+            with contextlib.suppress(KeyError):
+                driver.get([start(*first, step=0), start(*first, step=-1)])
+                sys.exit("the task's error was lost")
+            wait_until(lambda: not store.refs(job), "all is freed")
+        twins = [start(*first, step=0) for _ in range(2)]
+        assert twins[0].result() != twins[1].result()
+    print("the same")
+
+
+def on_pool(pool, **options):
+    with pool:
+        compare(lambda function: functools.partial(pool.submit, function), **options)
+
+
+def main(runtime):
+    if runtime == "threads":
+        on_pool(futures.ThreadPoolExecutor(2))
+    elif runtime == "processes":
+        spawn = multiprocessing.get_context("spawn")
+        on_pool(futures.ProcessPoolExecutor(2, spawn), task=merge_by_name)
+    elif runtime == "parsl":
+        import parsl
+
+        executor = parsl.HighThroughputExecutor(address="127.0.0.1", max_workers_per_node=1)
+        with parsl.load(parsl.Config([executor])):
+            compare(parsl.python_app, takes_futures=True)
+    elif runtime == "dask":
+        import distributed
+
+        with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address=None) as client:
+            on_pool(client.get_executor())
+    else:
+        import ray
+
+        with ray.init("local", num_cpus=1, object_store_memory=80 << 20, include_dashboard=False):
+            compare(lambda function: ray.remote(function).remote, ray.get, takes_futures=True)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])
