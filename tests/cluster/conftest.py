@@ -5,6 +5,7 @@ $PLASMID_TEST_ENCRYPT=1 gives --encrypt to the clusters of all tests.
 """
 
 import contextlib
+import gc
 import os
 import random
 import shutil
@@ -25,6 +26,12 @@ from support import PROGRAM, run
 
 # A shell starts background jobs with Ctrl-C ignored, and what the tests start would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_collection_finish():
+    """Or a full garbage collection would stop the relays and the timed calls for over 0.1 s."""
+    gc.collect()
+    gc.freeze()
 
 
 @contextlib.contextmanager

@@ -32,10 +32,10 @@ Search* Fetcher::recover(Fetch& fetch) {
   }
   review_by(fetch, context_.now);
   if (recovery.search) return &*recovery.search;
-  Search& search = recovery.search.emplace(searches_, fetch.ref);
+  const PeerId holder = fetch.holder->node();
+  Search& search = recovery.search.emplace(searches_, fetch.ref, holder);
   fetch.ListHook<Polled>::unlink();
   fetch.poll.unlink();
-  const PeerId holder = fetch.holder->node();
   const PeerId second = searches_.second_holder_of(fetch.ref);
   for (const PeerId peer : {holder, peers_.id_of(fetch.ref.home), second, fetch.pusher}) {
     ask(fetch, peer);

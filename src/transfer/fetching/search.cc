@@ -30,7 +30,7 @@ PeerId Search::Tools::second_holder_of(const Ref& ref) {
   return kSelf;
 }
 
-Search::Search(Tools& tools, const Ref& ref)
+Search::Search(Tools& tools, const Ref& ref, PeerId holder)
     : tools_(tools),
       ref_(ref),
       owner_{ref.is_of_job() ? tools.roster.shares().steward_of(ref)
@@ -38,6 +38,7 @@ Search::Search(Tools& tools, const Ref& ref)
              ref.id.owner},
       home_(tools.peers.id_of(ref.home)),
       started_(tools.context.now),
+      late_by_(std::min(tools.detector.overdue(holder), Detector::kMostLate)),
       trouble_since_(started_),
       owner_watch_(std::in_place, tools.detector, ref.is_of_job() ? Party{owner_.node} : owner_),
       lookup_(ref.id),
@@ -69,14 +70,14 @@ void Search::ask(const Party& party, bool is_unsure) {
   if (is_reserve_[index]) return;
   is_reserve_[index] = true;
   reserves_.push_back({{tools_.detector, party}, unlisted_at});
-  tools_.detector.probe_now(party);
+  tools_.detector.probe_now(party, late_by_);
 }
 
 void Search::add_candidate(const Party& party, Time unlisted_at) {
   const auto [entry, is_new] =
       candidates_.try_emplace(party.node, tools_.detector, party, lookup_.object, unlisted_at);
   if (!is_new) return;
-  tools_.detector.probe_now(party);
+  tools_.detector.probe_now(party, late_by_);
   put_question(entry->second);
 }
 
@@ -216,20 +217,20 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
 }
 
 // A steward's life proves nothing, since it may not take itself for one. Nor does its death, since
-// an heir will follow. So the wait for its final list is simply as long as the timeout allows.
+// an heir will follow. So the wait for its final list is simply as long as any verdict takes.
 Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   Time from = std::max({since, swarm.last_block, last_seen_});
   // Or each slice of a long call would wait anew for a steward that only this node cannot reach.
   if (!tools_.detector.has_timed_out(owner_.node, since)) {
-    from = std::max(from, started_);
+    from = std::max(from, waits_from(since));
   } else if (last_round_ && last_round_->is_answered && round_at_ >= std::max(from, last_denial_)) {
     return context.tick_at(from) + Detector::kPatience;
   }
   // A steward that is working through a long line of questions is only slow.
   const bool is_in_line = lookup_.is_open() && asked_at_ < context.now - context.length_of(1);
   if (is_in_line && answered_ < from) from = std::max(from, tools_.questions.last_answer(owner_));
-  return std::max({context.tick_at(since) + kTicksPerTimeout - 1,
+  return std::max({context.tick_at(since) + Detector::kVerdictAfter,
                    context.tick_at(from) + Detector::kPatience,
                    context.tick_at(started_) + kAskAfter + kBriefly + 1});  // To ask the members.
 }
@@ -275,11 +276,11 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
   } else if (listed_ < since) {
     await(*owner_watch_);
   } else if (listed_ < final_list_due(since, swarm)) {
-    await_briefly(*owner_watch_, std::max({since, started_, swarm.last_block}));
+    await_briefly(*owner_watch_, std::max(waits_from(since), swarm.last_block));
   }
   // A gather's later slices begin their searches late, when a holder may already have failed the
   // call. The short wait must not give it new time.
-  const Time began = std::max(since, started_);
+  const Time began = waits_from(since);
   const auto await_unlikely = [&](const Detector::Watch& holder) {
     const Ticks end =
         std::min(detector.short_expiry(holder, began), detector.expiry(holder, since));
@@ -354,7 +355,8 @@ Time Search::pursue(Time since, const Prospects& swarm) {
   }
   const Time due = next_lookup(since, swarm);
   const bool is_due = due <= context.now;
-  if (is_due && answered_ == Time::min()) tools_.detector.probe_now(owner_watch_->party());
+  if (is_due && answered_ == Time::min())
+    tools_.detector.probe_now(owner_watch_->party(), late_by_);
   if (is_due) {
     asked_at_ = context.now;
     tools_.questions.ask(owner_, lookup_);

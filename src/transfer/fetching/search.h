@@ -65,8 +65,9 @@ class Search {
     std::vector<const Detector::Watch*> feeders{};  // They have blocks to give.
   };
 
+  // `holder` is the one that is in trouble.
   // REQUIRES: `ref` outlasts the search.
-  Search(Tools& tools, const Ref& ref);
+  Search(Tools& tools, const Ref& ref, PeerId holder);
 
   // Asks the party's node whether it has a copy. It becomes a candidate if it is not one already.
   // If the owner is unsure of it, it is no recorded holder, and counts as unlisted until now.
@@ -124,6 +125,9 @@ class Search {
   }
   Time next_lookup(Time since, const Prospects& swarm) const;
   Duration grace() const;
+  Time waits_from(Time since) const {
+    return std::max(since, started_ - tools_.context.length_of(late_by_));
+  }
   Time final_list_due(Time since, const Prospects& swarm) const;
 
   void seek_without_steward(Time since);
@@ -136,7 +140,8 @@ class Search {
   Party owner_;
   const PeerId home_;
   const Time started_;
-  Time trouble_since_;  // Earlier than `started_` if the home was already denying other objects.
+  const Ticks late_by_;  // What it took to suspect the holder. No wait adds that to the verdict.
+  Time trouble_since_;   // Earlier than `started_` if the home was already denying other objects.
   std::optional<Detector::Watch> owner_watch_;  // Never empty.
   Time sought_at_ = Time::min();
   std::shared_ptr<const SeekRound> last_round_;  // It began once the steward had timed out.

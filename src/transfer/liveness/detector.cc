@@ -44,7 +44,7 @@ Detector::Record& Detector::start_probing(const Party& party, Time since) {
   Record& record = party.owner ? find_or_make(node.owners, *party.owner, node, party) : node.record;
   if (!record.is_linked()) {
     record.due = context_.ticks + kProbeAfter;
-    record.put_off_for = 0;
+    record.put_off_for = record.asked_late_by = 0;
     record.pinged.fill(kNever);
     watched_.push_back(record);
     ++parties_;
@@ -67,9 +67,11 @@ Failure Detector::wait(Wait& wait, const Party& party, Time since) {
   return {};
 }
 
-void Detector::probe_now(const Party& party) {
+void Detector::probe_now(const Party& party, Ticks late_by) {
   Record& record = *find(party);
   record.due = std::min(record.due, context_.ticks);
+  record.asked_late_by =
+      std::max(record.asked_late_by, late_by - std::min(late_by, overdue(record)));
   probe_if_due(record);
 }
 
@@ -184,6 +186,7 @@ void Detector::on_proof(const Party& party, Time asked) {
   if (due >= node.record.due) node.round_trip = (context_.now - asked) / context_.length_of(1);
   const auto renew = [due](Record& record) {
     record.put_off_for = std::min(record.put_off_for, record.due - std::min(record.due, due));
+    if (due > record.due) record.asked_late_by = 0;
     record.due = std::max(record.due, due);
     record.is_silent = false;
   };

@@ -33,6 +33,11 @@ class Detector {
   // A party has failed when its proof is this overdue. That outlasts an outage of half a timeout
   // and the reconnection after it, and leaves time for the error to reach the caller.
   static constexpr Ticks kPatience = 16;
+  // Verdicts are planned for this long after a failure, or after the start of a later call.
+  static constexpr Ticks kVerdictAfter = kProbeAfter + kPatience;
+  static_assert(kVerdictAfter <= kTicksPerTimeout * 9 / 10, "a busy machine needs the rest");
+  // The most that a party's patience is cut because it was asked late. See probe_now().
+  static constexpr Ticks kMostLate = 2;
 
   // A call to a node that the view has down or gone gives a fresh dial about this long.
   static constexpr Ticks kPatienceIfAbsent = 3;
@@ -81,9 +86,10 @@ class Detector {
   // `since` is when the call began. If the party has already failed that call, this gives the
   // failure instead of waiting. With kNever, only word that the owner has ended fails the call.
   [[nodiscard]] Failure wait(Wait& wait, const Party& party, Time since);
-  // Probes the party now, instead of when its last proof has aged.
+  // Probes the party now, instead of when its last proof has aged. If the caller has spent
+  // `late_by` ticks on suspecting another party, this one fails no later than that other.
   // REQUIRES: a Watch or a Wait exists for the party.
-  void probe_now(const Party& party);
+  void probe_now(const Party& party, Ticks late_by = 0);
 
   // Counts those who want keepalives on the node's link. See Links::keep_alive().
   void keep_alive(PeerId id, bool is_wanted);
@@ -192,12 +198,15 @@ class Detector {
     bool is_pinged() const { return pinged.front() != kNever; }
     // Putting off a probe must not put off the verdict, so the party has that much less time. What
     // is left still outlasts an outage of half a timeout.
-    Ticks owes_since() const { return due - std::min(put_off_for, membership::kSilentAfter); }
+    Ticks owes_since() const {
+      return due - std::max(std::min(put_off_for, membership::kSilentAfter), asked_late_by);
+    }
 
     Node& node;
     const Party party;
-    Ticks due = 0;          // The party owes a proof from this tick on.
-    Ticks put_off_for = 0;  // For how long it has been presumed alive since its last proof.
+    Ticks due = 0;            // The party owes a proof from this tick on.
+    Ticks put_off_for = 0;    // For how long it has been presumed alive since its last proof.
+    Ticks asked_late_by = 0;  // Since its last proof. See probe_now().
     // The latest unanswered ping on the usual link, and on the probe link.
     std::array<Time, 2> pinged{kNever, kNever};
     Time answered_at = Time::min();  // When the latest ping that it has answered was sent.

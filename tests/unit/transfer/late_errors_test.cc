@@ -286,6 +286,18 @@ TEST_F(LateErrors, ASearchThatBeginsLateGivesNoNewTimeToANodeThatWasOnlyMeantToG
   EXPECT_EQ(outcome.failure.code, ErrorCode::kObjectLost);
 }
 
+TEST_F(LateErrors, ASilentHolderThatASearchTurnsToLeavesATenthOfTheTimeout) {
+  add(1, kKiB, 2);
+  Outcome outcome;
+  transfer_.fetcher().monitor(refs_.front(), outcome, now_);
+  for (Ticks tick = 0; tick < kTicksPerTimeout * 9 / 10; ++tick) {
+    ASSERT_FALSE(outcome.failure);
+    answer_as_owner({node(2), node(3)});
+    pass(1);
+  }
+  EXPECT_EQ(outcome.failure.code, ErrorCode::kObjectLost);
+}
+
 TEST_F(LateErrors, QuestionsAreAnsweredOnTheLinkThatTheyCameOn) {
   const PeerId link = probe_link_to(peer(2));
   ASSERT_TRUE(hear_on(link, encoded(wire::Query{}, {ref_of(1, 1).id})));
