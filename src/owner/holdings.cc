@@ -52,8 +52,14 @@ bool Directory::on_holdings(const Address& holder, std::span<const wire::Holding
 void Directory::note_role(std::uint64_t number, Record& record, HolderIndex holder,
                           wire::Change change) {
   Location& location = record.find_or_add(holder);
+  const bool was_replaced =
+      location.is_unreadable() && location.is_demoted() && location.has_copy();
   location.set_unreadable(change == wire::Change::kUnreadable);
-  if (change == wire::Change::kUnreadable) return location.step_down(false);
+  if (change == wire::Change::kUnreadable) {
+    // A holder answers each Demote with a report, which must not bring another Demote.
+    if (!was_replaced) location.step_down(false);
+    return;
+  }
   if (change != wire::Change::kKept) {
     // The source of a put that this node passes on is pinned, so it is as safe as a primary.
     if (record.is_being_put && holder == Holders::kOwnNode && location.may_be_surplus()) return;

@@ -5,13 +5,12 @@
 namespace plasmid::jobs {
 namespace {
 
+// Peers drive much of this, so a message that is not understood must not end the node.
 template <class Handle>
 void deliver_all(Buffer& messages, Handle handle) {
   const Buffer taken = std::exchange(messages, {});
   Bytes unread = taken;
-  while (const auto message = wire::take_message(unread)) {
-    check(handle(*message), "a node and its stewards understand each other");
-  }
+  while (const auto message = wire::take_message(unread)) std::ignore = handle(*message);
 }
 
 }  // namespace
@@ -157,6 +156,8 @@ bool Steward::on_leaving(wire::In<wire::Leaving> leaving) {
 
 // A question that cannot be answered yet is dropped, since it will be put again.
 bool Steward::on_message(const wire::Message& message) {
+  // The answer to a worker's kind of report would drop the copies that an heir has yet to hear of.
+  if (message.kind == wire::Report::kKind) return false;
   if (const auto lookup = message.as<wire::Lookup>()) {
     on_lookup(*lookup);
     return true;
