@@ -1,11 +1,15 @@
-// What a node does between SIGTERM and its exit: a forced drain with a deadline. The node serves
-// its workers meanwhile, since a task that is about to end can still save its result.
+// What a node does between SIGTERM and its exit: a forced drain. The node serves its workers
+// meanwhile, since a task that is about to end can still save its result.
+//
+// It waits for its workers, and for further copies, only for a while. It stays for as long as it
+// has last copies, unless it was given a deadline, or no node is left to take them.
 //
 // Its owner calls flush() ahead of the Core's, and stops the node once there is an outcome.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "core/core.h"
 
@@ -13,29 +17,53 @@ namespace plasmid {
 
 class Departure {
  public:
+  // It fits in the 30 s of notice that Kubernetes, Slurm and most spot machines give.
+  static constexpr Duration kUsualTime = std::chrono::seconds(25);
+
   enum class Outcome : std::uint8_t {
     kDrained,
     kTooFewNodes,  // Every member that stays has all that this node has.
     kOutOfTime,
   };
 
-  Departure(Core& core, Duration within);
+  // `is_firm`: it leaves after `within` even if it has last copies.
+  Departure(Core& core, Duration within, bool is_firm = true);
 
   void flush();
-  Time deadline() const { return outcome_ ? kNever : std::min(poll_at_, ends_at_); }
+  Time deadline() const { return outcome_ ? kNever : poll_at_; }
 
   std::optional<Outcome> outcome() const { return outcome_; }
-  // The objects that were not known to be saved elsewhere at the last poll.
+  // With an outcome: some object may have no copy on any other node.
+  bool may_lose_objects() const { return may_lose_objects_; }
+  // The objects that were not known to have all their copies elsewhere at the last poll.
   std::uint64_t left() const { return left_; }
 
  private:
+  enum class Company : std::uint8_t {
+    kInService,  // Some other member is.
+    kAway,       // None is, but one may come back.
+    kStopping,   // The whole cluster is.
+    kNone,       // This node has never had another member.
+  };
+
+  Company company();
+  void look_among_the_gone();
   bool has_workers() const;
 
   Core& core_;
+  const Time began_;
   const Time ends_at_;
+  const bool is_firm_;
   Time poll_at_;
   Time hopeless_since_ = kNever;
+  Time stopping_since_ = kNever;
+  Set<Address> silent_;  // Members that were lately up, and have gone down without a word.
+  std::vector<Address> to_look_for_;
+  Time look_at_ = Time::min();
+  Time search_began_ = Time::min();
+  Time searched_since_ = Time::min();  // When the last search that is over began.
   std::uint64_t left_ = 0;
+  bool may_lose_objects_ = false;
   std::optional<Outcome> outcome_;
 };
 

@@ -328,7 +328,7 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving, Time now) {
   Demotions answer;
   for (const std::uint64_t number : leaving.items) {
     Record* record = records_.find(number);
-    if (record != nullptr) {
+    if (record != nullptr && !has_one_witness(*record, holder, leaving)) {
       discount(*record, holder, leaving);
       if (is_draining) repairs_.on_leaving(number, holder);
       repairs_.look_at(number, *record);
@@ -340,6 +340,19 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving, Time now) {
     answer.add(holder, number, record);
   }
   answer.send(holders_, outbox_);
+}
+
+// A draining holder asks for further copies only once its last copies have found room.
+bool Directory::has_one_witness(const Record& record, HolderIndex holder,
+                                const wire::Leaving& leaving) const {
+  if (leaving.wants_one == 0) return false;
+  std::size_t witnesses = 0;
+  for (const Location& at : record.locations) {
+    if (at.role() != Role::kKept || at.holder() == holder) continue;
+    if (holders_.is_down(at.holder()) || holders_.is_closed(at.holder())) return false;
+    ++witnesses;
+  }
+  return witnesses > 0 && witnesses < record.copies;
 }
 
 // Takes the role of primary from the holders that cannot be witnesses, so that Repairs replaces

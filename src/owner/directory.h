@@ -98,6 +98,8 @@ class Directory {
   void recall_the_declined();
   void on_replicate(const wire::In<wire::Replicate>& request);
   void on_leaving(const wire::In<wire::Leaving>& leaving, Time now);
+  bool has_one_witness(const Record& record, HolderIndex holder,
+                       const wire::Leaving& leaving) const;
   void discount(Record& record, HolderIndex holder, const wire::Leaving& leaving);
   void on_advancing(const wire::Advancing& advancing);
   void on_census(const wire::AskCensus& request);

@@ -121,7 +121,8 @@ struct Leaving {
   Address doubted{};                  // If it is set, that witness has failed to vouch for them.
   std::uint8_t has_no_primaries = 0;  // Not zero: they are cached or retained.
   std::uint8_t is_in_service = 0;     // Zero: the holder is draining.
-  std::uint32_t unused = 0;
+  // Not zero: one witness will do for now. The answer then demotes nothing if it names too few.
+  std::uint32_t wants_one = 0;
 };
 
 // The destination of a placement to its owner, once a tick while the placement moves.

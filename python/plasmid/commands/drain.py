@@ -41,7 +41,9 @@ def drain(argv: list[str]) -> int:
         for owned in owners:
             print(_describe(owned, store.node, None if args.dry_run else REFS_SHOWN), flush=True)
         if args.dry_run:
-            if not owners:
+            if copies := store.stats()["objects"]:
+                print(_describe_copies(store, copies))
+            elif not owners:
                 print(f"No object would die with {store.node}.")
         elif owners and not args.force:
             print("plasmid drain: refused; free those objects, or use --force", file=sys.stderr)
@@ -64,6 +66,13 @@ def _describe(owned: dict, node: str, most_refs: int | None) -> str:
     return "\n".join(lines)
 
 
+def _describe_copies(store: plasmid.Store, copies: int) -> str:
+    held = f"{store.node} has copies of objects or datasets ({copies:,})"
+    if set(store.nodes()) - {store.node}:
+        return f"{held}. Any that is the last would die with it, unless it is drained first."
+    return f"{held}. Any that is the last would die with it: no other member is up to take them."
+
+
 def _move_primaries(store: plasmid.Store, force: bool, patience: float) -> None:
     def kept() -> int:
         return store.stats()["store_primary_bytes"]
@@ -76,4 +85,6 @@ def _move_primaries(store: plasmid.Store, force: bool, patience: float) -> None:
         advice = "run this again to go on, or with --cancel to put it back in service"
         print(f"{store.node} is not safe to stop: {advice}.", file=sys.stderr)
         raise
-    print(f"Drained {store.node} of {format_size(max(before - kept(), 0))}. It can be stopped.")
+    would_die = force and store.owned_here()
+    verdict = "Stopping it ends its workers' objects" if would_die else "It can be stopped"
+    print(f"Drained {store.node} of {format_size(max(before - kept(), 0))}. {verdict}.")

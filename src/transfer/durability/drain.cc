@@ -31,6 +31,7 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
 
 void Drain::start_for_good() {
   is_for_good_ = true;
+  handovers_.takers().let_last_copies_take_headroom();
   if (!is_open_) start();
 }
 
@@ -52,15 +53,25 @@ void Drain::close(bool has_succeeded) {
 std::uint64_t Drain::poll() {
   if (!is_open_) start();  // It has lapsed, or another call has finished first.
   const std::uint64_t left = handovers_.unconfirmed();
-  const bool has_moved =
-      std::exchange(successes_, handovers_.successes()) != handovers_.successes();
-  if (left < fewest_left_ && has_moved) {
+  last_copies_ = handovers_.last_copies();
+  const std::uint64_t successes = handovers_.successes() + handovers_.rescues();
+  const bool has_moved = std::exchange(successes_, successes) != successes;
+  if (left + last_copies_.count < fewest_left_ && has_moved) {
     advanced_.clear();
     ++gains_;
   }
-  fewest_left_ = std::min(fewest_left_, left);
+  fewest_left_ = std::min(fewest_left_, left + last_copies_.count);
+  if (left == 0 && roster_.shares().are_records_handed_on()) {
+    keep_calling_roll(&Drain::is_confirmed);
+  } else if (is_for_good_ && last_copies_.count == last_copies_.of_absent_workers) {
+    keep_calling_roll(&Drain::has_saved_last_copies);
+  }
   if (left > 0) return left;
   if (!roster_.shares().are_records_handed_on()) return 1;
+  return is_confirmed() ? 0 : 1;
+}
+
+void Drain::keep_calling_roll(bool (Drain::*is_enough)() const) {
   if (calling_ && calling_->missing.empty()) {
     answered_ = std::exchange(calling_, std::nullopt);
     if (is_older_than(fresh_for_ / 2)) {  // The links may simply be slow.
@@ -68,8 +79,12 @@ std::uint64_t Drain::poll() {
       ++gains_;
     }
   }
-  if (!calling_ && (!is_confirmed() || is_older_than(fresh_for_ / 2))) call_roll();
-  return is_confirmed() ? 0 : 1;
+  if (!calling_ && (!(this->*is_enough)() || is_older_than(fresh_for_ / 2))) call_roll();
+}
+
+bool Drain::has_saved_last_copies() const {
+  return answered_ && !is_older_than(fresh_for_) && answered_->rescues == handovers_.rescues() &&
+         last_copies_.count == last_copies_.of_absent_workers;
 }
 
 bool Drain::is_confirmed() const {
@@ -79,7 +94,10 @@ bool Drain::is_confirmed() const {
 
 void Drain::call_roll() {
   const auto witnesses = std::views::keys(handovers_.vouches().lives());
-  calling_ = {context_.now, handovers_.successes(), {witnesses.begin(), witnesses.end()}};
+  calling_ = {context_.now,
+              handovers_.successes(),
+              handovers_.rescues(),
+              {witnesses.begin(), witnesses.end()}};
   ping_the_missing();
   if (witnesses.empty()) answered_ = std::exchange(calling_, std::nullopt);
 }
@@ -103,6 +121,7 @@ void Drain::on_advanced(const wire::Advanced& advanced) {
   std::uint64_t& best = advanced_[id];
   if (advanced.bytes <= best) return;
   best = advanced.bytes;
+  handovers_.on_advanced(id.owner);
   ++gains_;
 }
 

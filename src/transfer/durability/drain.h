@@ -24,9 +24,13 @@ class Drain {
   wire::Undrained take_step(wire::Drain::Step step);
   // No worker can cancel this one, or make it start again.
   void start_for_good();
-  // Every other member is draining or gone.
   std::uint64_t of_silent_owners() const { return handovers_.of_silent_owners(); }
-  bool is_last_node() const { return handovers_.takers() == 0; }
+  // As of the last poll.
+  const LastCopies& last_copies() const { return last_copies_; }
+  // None is left but absent workers', and the nodes that have vouched have just answered.
+  bool has_saved_last_copies() const;
+  // Every other member is draining or gone.
+  bool is_last_node() const { return handovers_.takers().count() == 0; }
   // All that stands in the way is that the cluster has fewer members than objects have copies.
   bool lacks_only_nodes() const {
     const std::uint64_t lacking = handovers_.short_of_nodes();
@@ -43,6 +47,7 @@ class Drain {
   struct RollCall {
     Time began;
     std::uint64_t successes;  // Of the handovers that it covers.
+    std::uint64_t rescues;
     std::set<PeerId> missing{};
     Ticks age = 0;
   };
@@ -50,6 +55,7 @@ class Drain {
   void start();
   void close(bool has_succeeded);
   std::uint64_t poll();
+  void keep_calling_roll(bool (Drain::*is_enough)() const);
   void call_roll();
   void ping_the_missing();
   bool is_confirmed() const;
@@ -73,6 +79,7 @@ class Drain {
   std::uint64_t fewest_left_ = UINT64_MAX;  // Nor is confirming the same copies again, or new ones.
   std::uint64_t successes_ = 0;  // At the last poll. Nor is a free, which leaves fewer without one.
 
+  LastCopies last_copies_;
   std::optional<RollCall> calling_;
   std::optional<RollCall> answered_;
   Duration fresh_for_{};  // How long after its beginning a roll call counts.

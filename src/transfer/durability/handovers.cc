@@ -17,16 +17,18 @@ constexpr std::size_t kLeastWindow = 32;
 constexpr std::size_t kCopiesInStep = 65'536;
 constexpr Duration kBetweenSteps = std::chrono::microseconds(100);
 
-// A drain has a deadline that does not grow with --timeout.
-Duration owners_time_to_answer(const Context& context) {
-  return std::min<Duration>(context.length_of(kAskAfter), std::chrono::seconds(1));
-}
-
-void move_to_back(std::deque<std::uint64_t>& from, std::deque<std::uint64_t>& to) {
+template <class T>
+void move_to_back(std::deque<T>& from, std::deque<T>& to) {
+  if (to.empty()) return from.swap(to);
   for (; !from.empty(); from.pop_front()) to.push_back(from.front());
 }
 
 }  // namespace
+
+// A drain's time does not grow with --timeout.
+Duration Handovers::owners_time_to_answer() const {
+  return std::min<Duration>(context_.length_of(kAskAfter), std::chrono::seconds(1));
+}
 
 // Null if none of that owner's copies is visible.
 Handovers::Line* Handovers::line_of(OwnerId owner) {
@@ -34,7 +36,12 @@ Handovers::Line* Handovers::line_of(OwnerId owner) {
   const std::optional<PeerId> node = is_share ? shares_.steward_of(owner) : leases_.node_of(owner);
   if (!node) return nullptr;
   wake_at_ = context_.now;
-  return &lines_.try_emplace(owner, detector_, owner, *node, is_share).first->second;
+  const auto [entry, is_new] = lines_.try_emplace(owner, detector_, owner, *node, is_share);
+  if (is_new) {
+    entry->second.moved_at = context_.now;
+    ++busy_lines_;
+  }
+  return &entry->second;
 }
 
 // A primary or a retained copy is hidden from workers while it is fetched anew, after its disk has
@@ -63,10 +70,13 @@ void Handovers::on_demote(const wire::In<wire::Demote>& hint) {
   auto [named_by, witnesses] = std::exchange(witnesses_, {});
   if (named_by != line->owner) witnesses.clear();
   line->is_steward_late = false;
+  line->moved_at = context_.now;
   // No steward's word lowers the number.
   const std::uint64_t copies =
       line->is_share ? std::max<std::uint8_t>(copies_of(line->owner), 1) : hint.copies;
-  const bool is_surplus = !moves_itself(*line) || witnesses.size() >= copies;
+  const bool names_too_few = !witnesses.empty() && witnesses.size() < copies;
+  const bool is_surplus =
+      moves_itself(*line) ? witnesses.size() >= copies : line->is_share || !names_too_few;
   const std::size_t most = window();
   for (const std::uint64_t number : hint.items) {
     const ObjectId id{line->owner, number};
@@ -85,8 +95,10 @@ void Handovers::on_demote(const wire::In<wire::Demote>& hint) {
       succeed(*line, number);
     } else if (moves_itself(*line)) {
       move(*line, number, &witnesses);
-    } else if (witnesses.size() >= copies) {
-      handover->copies = static_cast<std::uint8_t>(copies);
+    } else if (witnesses.size() >= copies ||
+               (is_draining_ && names_too_few && handover->is_last())) {
+      handover->copies = static_cast<std::uint8_t>(std::min<std::uint64_t>(copies, UINT8_MAX));
+      handover->asked = static_cast<std::uint8_t>(std::min(witnesses.size(), copies));
       for (const PeerId node : witnesses | std::views::take(copies)) {
         vouches_.ask(node, ref_of(*line, *copy), handover->serial);
       }
@@ -114,6 +126,12 @@ void Handovers::retain_until_saved(const ObjectId& id) {
   }
 }
 
+// Not at once, since the node that it came from may still ask for a vouch.
+void Handovers::pass_on(const ObjectId& id) {
+  to_pass_on_.emplace_back(context_.now + context_.settings.timeout, id);
+  wake_at_ = context_.now;
+}
+
 void Handovers::add(Line& line, std::uint64_t number) {
   line.open.erase(number);
   enqueue(line, number);
@@ -134,7 +152,10 @@ void Handovers::ask_again(PeerId node) {
 }
 
 void Handovers::begin_drain() {
-  is_draining_ = saves_last_copies_ = true;
+  is_draining_ = true;
+  stage_ = Stage::kLastCopies;
+  queued_.clear();
+  last_refusal_ = {};
   view_seen_ = 0;
   vouches_.clear();
   lines_.clear();
@@ -142,10 +163,15 @@ void Handovers::begin_drain() {
 }
 
 void Handovers::end_drain(bool has_succeeded) {
-  is_draining_ = saves_last_copies_ = false;
+  is_draining_ = false;
+  stage_ = Stage::kFurtherCopies;
+  queued_.clear();
   vouches_.clear();
   if (!has_succeeded) lines_.clear();
-  for (auto& [owner, line] : lines_) line.open.clear();
+  for (auto& [owner, line] : lines_) {
+    line.open.clear();
+    line.put_off.clear();
+  }
   scan_all();
 }
 
@@ -164,41 +190,6 @@ void Handovers::scan_all() {
   }
 }
 
-std::uint64_t Handovers::unconfirmed() const {
-  std::uint64_t count = 0;
-  for (const auto& [owner, line] : lines_) {
-    if (line.is_scanning()) return std::max<std::uint64_t>(store_.objects(), 1);
-    count += line.put_off.size() + line.refused_by_all.size() + line.short_of_nodes.size();
-    if (!is_excused(line)) count += line.waiting.size() + line.open.size();
-  }
-  return count;
-}
-
-std::uint64_t Handovers::short_of_nodes() const {
-  if (takers_seen_ != takers_.count()) return 0;  // The view has changed, and flush() is to come.
-  std::uint64_t count = 0;
-  for (const auto& [owner, line] : lines_) count += line.short_of_nodes.size();
-  return count;
-}
-
-std::uint64_t Handovers::of_silent_owners() const {
-  std::uint64_t count = 0;
-  for (const auto& [owner, line] : lines_) {
-    if (!line.is_share && !is_excused(line) && detector_.overdue(*line.watch) >= kAskAfter)
-      count += line.waiting.size() + line.open.size();
-  }
-  return count;
-}
-
-// The owner's node has been silent for a timeout and refuses connections, which a firewall may do
-// too. So only cached copies whose home is that node are excused: if it lives, so do the primaries.
-bool Handovers::is_excused(const Line& line) const {
-  if (line.has_kept_copies || !leases_.are_homes_with(line.owner)) return false;
-  if (detector_.overdue(line.node()) < Detector::kPatience) return false;
-  const Cause trouble = detector_.blame(ErrorCode::kOwnerDied, line.node()).cause;
-  return trouble == Cause::kRefused;
-}
-
 Time Handovers::deadline() const {
   const bool has_new_view = !lines_.empty() && view_seen_ != shares_.version();
   return has_new_view || vouches_.has_answers() ? context_.now : wake_at_;
@@ -209,14 +200,21 @@ void Handovers::flush() {
   wake_at_ = kNever;
   step_left_ = kCopiesInStep;
   if (std::exchange(view_seen_, shares_.version()) != shares_.version()) follow_view();
+  for (; !to_pass_on_.empty() && to_pass_on_.front().first <= context_.now;
+       to_pass_on_.pop_front()) {
+    if (demote(to_pass_on_.front().second)) retain_until_saved(to_pass_on_.front().second);
+  }
+  if (!to_pass_on_.empty()) wake_at_ = std::min(wake_at_, to_pass_on_.front().first);
   take_answers();
+  start_queued();
   for (auto next = lines_.begin(); next != lines_.end();) {
     next = advance(next->second) ? std::next(next) : lines_.erase(next);
   }
-  if (saves_last_copies_ && std::ranges::none_of(std::views::values(lines_), has_last_copies)) {
-    saves_last_copies_ = false;
-    wake_at_ = context_.now;
-  }
+  busy_lines_ = std::ranges::count_if(std::views::values(lines_), [](const Line& line) {
+    return line.is_scanning() || !line.waiting.empty() || !line.open.empty() ||
+           line.put_off.size() > kLeastWindow;
+  });
+  advance_stage();
   vouches_.send();
 }
 
@@ -224,21 +222,12 @@ void Handovers::follow_view() {
   takers_seen_ = takers_.count();
   for (auto& [owner, line] : lines_) {
     if (!shares_.is_share(owner)) continue;
-    move_to_back(line.short_of_nodes, line.waiting);
+    move_to_back(line.short_of_nodes, line.put_off);
+    move_to_back(line.stranded, line.waiting);
     if (shares_.steward_of(owner) == line.node()) continue;
     line.watch.emplace(detector_, Party{shares_.steward_of(owner)});
     line.is_steward_late = false;
   }
-}
-
-// One that waits for room does not hold up the others.
-bool Handovers::has_last_copies(const Line& line) {
-  const auto is_moving = [](const Handover& handover) {
-    return !handover.tried || handover.tried->terms != wire::Keep::kReplica;
-  };
-  if (!line.is_share) return false;
-  if (line.open.empty()) return line.is_scanning() || !line.waiting.empty();
-  return std::ranges::any_of(std::views::values(line.open), is_moving);
 }
 
 // False once the line is empty.
@@ -246,23 +235,28 @@ bool Handovers::advance(Line& line) {
   if (!store_.holds_any_of(line.owner)) return false;
   if (!is_draining_) release(line);
   scan(line);
-  if (!saves_last_copies_) move_to_back(line.put_off, line.waiting);
+  if (stage_ != Stage::kLastCopies) move_to_back(line.unasked, line.waiting);
   if (line.ask_again_at <= context_.now) {
-    move_to_back(line.refused_by_all, saves_last_copies_ ? line.put_off : line.waiting);
-    requeue_unanswered(line, context_.now - owners_time_to_answer(context_));
-    line.ask_again_at = context_.now + owners_time_to_answer(context_);
+    move_to_back(line.stranded, line.waiting);
+    move_to_back(line.refused_by_all, line.put_off);
+    requeue_unanswered(line, context_.now - owners_time_to_answer());
+    line.ask_again_at = context_.now + owners_time_to_answer();
   }
   if (moves_itself(line)) remind_steward(line);
-  open_more(line);
-  const bool has_steps = line.is_scanning() || (line.open.empty() && !line.waiting.empty()) ||
+  open_more(line, false);
+  if (stage_ == Stage::kFurtherCopies && line.waiting.empty()) open_more(line, true);
+  const bool has_more =
+      !line.waiting.empty() || (stage_ == Stage::kFurtherCopies && !line.put_off.empty());
+  const bool has_steps = line.is_scanning() || (line.open.empty() && has_more) ||
                          (!is_draining_ && !line.confirmed.empty());
-  const bool is_busy = has_steps || !line.open.empty() || !line.refused_by_all.empty();
+  const bool is_busy =
+      has_steps || !line.open.empty() || !line.stranded.empty() || !line.refused_by_all.empty();
   if (step_left_ == 0 || (has_steps && line.waiting.empty())) {
     wake_at_ = std::min(wake_at_, context_.now + kBetweenSteps);
   }
   if (is_busy)
     wake_at_ = std::min(wake_at_, moves_itself(line) ? line.remind_at : line.ask_again_at);
-  return is_busy || !line.confirmed.empty() || !line.put_off.empty() ||
+  return is_busy || !line.confirmed.empty() || !line.put_off.empty() || !line.unasked.empty() ||
          !line.short_of_nodes.empty();
 }
 
@@ -292,45 +286,36 @@ void Handovers::requeue_unanswered(Line& line, Time begun_by) {
   boost::unordered::erase_if(line.open, [&](const auto& entry) {
     const auto& [number, handover] = entry;
     if (!handover.awaits_witnesses() || handover.began > begun_by) return false;
-    enqueue(line, number);
+    handover.is_last() ? enqueue(line, number) : line.put_off.push_back({number, handover.backer});
     line.is_steward_late = true;
     return true;
   });
 }
 
-// A steward drops questions during its census, which follows each restart.
-void Handovers::remind_steward(Line& line) {
-  if (line.remind_at > context_.now) return;
-  const Duration pause = owners_time_to_answer(context_) / 8;
-  line.remind_at = context_.now + pause;
-  Numbers unanswered;
-  for (const auto& [number, handover] : line.open) {
-    if (handover.awaits_witnesses() && handover.began <= context_.now - pause)
-      unanswered.push_back(number);
-  }
-  ask_owner(line, unanswered, false);
-}
-
 std::size_t Handovers::window() const {
   const std::size_t ample = is_draining_ ? kDrainWindow : kServiceWindow;
   const std::size_t shared = store_.has_ample_heap() ? ample : kScarceWindow;
-  return std::max(shared / lines_.size(), kLeastWindow);
+  return std::max(shared / std::max<std::size_t>(busy_lines_, 1), kLeastWindow);
 }
 
 // Half a window at a time, so that the batches stay large.
-void Handovers::open_more(Line& line) {
-  if (line.waiting.empty()) return;
+void Handovers::open_more(Line& line, bool is_further) {
+  const auto has_more = [&] { return is_further ? !line.put_off.empty() : !line.waiting.empty(); };
+  if (!has_more()) return;
   const std::size_t most = window();
   if (line.open.size() > most / 2) return;
   Numbers primaries;
   Numbers others;
   std::size_t seen = 0;
-  for (; line.open.size() < most && !line.waiting.empty() && seen < kCopiesInStep;
-       line.waiting.pop_front(), ++seen) {
-    const std::uint64_t number = line.waiting.front();
+  for (; line.open.size() < most && has_more() && seen < kCopiesInStep; ++seen) {
+    const auto [number, backer] =
+        is_further ? line.put_off.front() : Backed{line.waiting.front(), kSelf};
+    is_further ? line.put_off.pop_front() : line.waiting.pop_front();
     const Copy* copy = store_.find({line.owner, number});
     if (copy == nullptr || !takes_part(line, *copy) || line.open.contains(number)) continue;
-    begin(line, number);
+    Handover& handover = begin(line, number);
+    handover.backer = backer;
+    handover.is_for_further_copies = is_further;
     const bool is_only_primary = copy->primary && copies_of(line.owner) <= 1;
     if (moves_itself(line) && (is_only_primary || line.is_steward_late)) {
       move(line, number, nullptr);
@@ -341,96 +326,59 @@ void Handovers::open_more(Line& line) {
     }
   }
   if (seen == kCopiesInStep) step_left_ = 0;
-  ask_owner(line, primaries, true);
-  ask_owner(line, others, false);
+  const bool wants_one = is_draining_ && !is_further;
+  ask_owner(line, primaries, {.has_no_primaries = false, .wants_one = wants_one});
+  ask_owner(line, others, {.has_no_primaries = true, .wants_one = wants_one});
 }
 
 Handovers::Handover& Handovers::begin(Line& line, std::uint64_t number) {
   return line.open[number] = {.serial = ++last_serial_, .began = context_.now};
 }
 
-void Handovers::ask_owner(const Line& line, const Numbers& numbers, bool are_primaries,
-                          std::optional<PeerId> doubted) {
-  const wire::Leaving leaving{
-      .route = line.is_share ? shares_.find(line.owner)->route() : wire::Route{line.owner},
-      .doubted = doubted ? peers_.address(*doubted) : Address{},
-      .has_no_primaries = !are_primaries,
-      .is_in_service = line.is_share ? !is_draining_ : !context_.draining};
+void Handovers::ask_owner(const Line& line, const Numbers& numbers, wire::Leaving question) {
+  question.route = line.is_share ? shares_.find(line.owner)->route() : wire::Route{line.owner};
+  question.is_in_service = line.is_share ? !is_draining_ : !context_.draining;
   for_each_part(numbers, wire::kMostItems,
-                [&](auto part) { peers_.send(line.node(), leaving, part); });
-}
-
-// Without hints, a primary is taken for the last copy, and a cached copy is not.
-void Handovers::move(Line& line, std::uint64_t number, const Nodes* hints) {
-  const Copy& copy = *store_.find({line.owner, number});
-  auto tried = std::make_unique<Takers::Tried>();
-  const auto copies = std::max<std::uint8_t>(copies_of(line.owner), 1);
-  for (const PeerId node : hints == nullptr ? Nodes() : *hints) {
-    if (tried->counted.size() < copies && !takers_.is_last_resort(node)) {
-      tried->counted.push_back(node);
-    }
-  }
-  const bool may_be_last =
-      copy.primary || copy.retained ? tried->counted.empty() : hints != nullptr && hints->empty();
-  if (saves_last_copies_ && !may_be_last) {
-    line.open.erase(number);
-    return line.put_off.push_back(number);
-  }
-  Handover& handover = line.open.at(number);
-  for (const PeerId node : tried->counted) vouches_.ask(node, ref_of(line, copy), handover.serial);
-  handover.copies = copies;
-  handover.tried = std::move(tried);
-  find_takers(line, copy);
-}
-
-void Handovers::find_takers(Line& line, const Copy& copy) {
-  Handover& handover = line.open.at(copy.id.number);
-  Takers::Tried& tried = *handover.tried;
-  while (tried.counted.size() < handover.copies) {
-    store_.retain(copy.id);  // A cached copy may be the last.
-    const std::optional<PeerId> taker = takers_.choose(tried, copy.size);
-    if (!taker) break;
-    tried.counted.push_back(*taker);
-    vouches_.ask(*taker, ref_of(line, copy), handover.serial, tried.terms);
-  }
-  if (tried.counted.size() > handover.vouches) return;
-  const bool lacks_nodes = handover.vouches >= takers_seen_;
-  (lacks_nodes ? line.short_of_nodes : line.refused_by_all).push_back(copy.id.number);
-  line.open.erase(copy.id.number);
+                [&](auto part) { peers_.send(line.node(), question, part); });
 }
 
 // Unless it can turn to another node, a refusal ends the handover. The next begins by telling the
 // owner which witness has failed.
 void Handovers::take_answers() {
   std::map<std::pair<OwnerId, PeerId>, Numbers> refused;
-  for (const auto& [id, serial, witness, is_given] : vouches_.take_answers()) {
+  for (const Vouches::Answer& answer : vouches_.take_answers()) {
+    const auto& [id, serial, witness, refusal] = answer;
     const auto found = lines_.find(id.owner);
     if (found == lines_.end()) continue;
     Line& line = found->second;
     Handover* handover = find_in(line.open, id.number);
     if (handover == nullptr || handover->serial != serial) continue;
+    note_answer(*handover, answer);
     const Copy* copy = store_.find(id);
     if (copy == nullptr || !takes_part(line, *copy)) {
       line.open.erase(id.number);
-    } else if (!is_given && handover->tried) {
-      Nodes& counted = handover->tried->counted;
-      counted.erase(std::ranges::find(counted, witness));
-      handover->tried->refused.push_back(witness);
+    } else if (refusal && handover->tried) {
+      takers_.on_refused(*handover->tried, witness);
       find_takers(line, *copy);
-    } else if (!is_given) {
+    } else if (refusal) {
       store_.retain(id);  // A cached copy may be the last.
       line.has_kept_copies = true;
-      begin(line, id.number);
+      const PeerId backer = handover->backer;
+      begin(line, id.number).backer = backer;
       refused[{id.owner, witness}].push_back(id.number);
     } else if (++handover->vouches == handover->copies) {
       ++successes_;
       succeed(line, id.number);
     } else if (handover->tried) {
       find_takers(line, *copy);
+    } else if (handover->vouches == handover->asked) {
+      set_aside(line, id.number);
     }
   }
-  for (const auto& [by, numbers] : refused)
-    ask_owner(lines_.at(by.first), numbers, false, by.second);
+  for (const auto& [by, numbers] : refused) {
+    ask_owner(lines_.at(by.first), numbers,
+              {.doubted = peers_.address(by.second), .has_no_primaries = true});
+  }
 }
 
 // Answers age by the clock, so that those which lay in a socket through a pause do not count. A

@@ -8,6 +8,9 @@
 // A drain has a handover for every copy on the node, since a cached one may have become the last.
 // A worker makes the new primaries of its own objects. Those of a job's object are made by the
 // handover, which asks the steward only for hints.
+//
+// To a drain, a copy is a *last copy* until one node in service has vouched for it. It deals with
+// all of those first, and only then asks for the further copies that their objects should have.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +27,15 @@
 
 namespace plasmid {
 
+// What would die with a draining node. Each count is an upper bound.
+struct LastCopies {
+  std::uint64_t count = 0;
+  std::uint64_t of_workers = 0;         // Only their owners can move them.
+  std::uint64_t of_absent_workers = 0;  // Of those: the owner's node is down.
+  std::uint64_t refused = 0;            // No member has taken them.
+  bool is_estimate = false;             // The store is still being scanned.
+};
+
 class Handovers {
  public:
   Handovers(const Context& context, Peers& peers, const Roster& roster, Detector& detector,
@@ -34,6 +46,7 @@ class Handovers {
         store_(store),
         leases_(leases),
         shares_(roster.shares()),
+        roster_(roster),
         takers_(context, peers, roster),
         vouches_(context, detector, shares_, takers_, pushes) {}
 
@@ -41,6 +54,10 @@ class Handovers {
   void on_demote(const wire::In<wire::Demote>& demote);
   // For a copy that may be the last, and cannot be promoted here. It is let go as if demoted.
   void retain_until_saved(const ObjectId& id);
+  // For a last copy that has taken the room for reading. It is let go once another node has room.
+  void pass_on(const ObjectId& id);
+  // Bytes of one of that owner's objects have moved.
+  void on_advanced(OwnerId owner);
   // What was sent to that node's owners may have been lost.
   void ask_again(PeerId node);
   Vouches& vouches() { return vouches_; }
@@ -55,11 +72,16 @@ class Handovers {
   std::uint64_t unconfirmed() const;
   // Those of them that every other member has taken, and that still have too few primaries.
   std::uint64_t short_of_nodes() const;
-  // Those of them that only a worker can move, and that worker is silent.
+  // Those of them that only a worker can move, and that worker's node is silent.
   std::uint64_t of_silent_owners() const;
-  std::size_t takers() const { return takers_.count(); }
+  LastCopies last_copies() const;
+  // Why a member last refused to take a last copy.
+  const Failure& last_refusal() const { return last_refusal_; }
+  Takers& takers() { return takers_; }
   // Grows with each handover that its witnesses confirm.
   std::uint64_t successes() const { return successes_; }
+  // Grows whenever a copy ceases to be a last copy.
+  std::uint64_t rescues() const { return rescues_; }
 
   void tick() { vouches_.give_up_on_the_stalled(); }
   void flush();
@@ -69,13 +91,27 @@ class Handovers {
   using Numbers = std::vector<std::uint64_t>;
   using Nodes = Takers::Nodes;
 
+  // The parts of a drain, in order.
+  enum class Stage : std::uint8_t { kLastCopies, kUnaskedCache, kFurtherCopies };
+
+  // A copy that has one primary elsewhere, and is yet to get the rest.
+  struct Backed {
+    std::uint64_t number;
+    PeerId backer;
+  };
+
   struct Handover {
     bool awaits_witnesses() const { return copies == 0; }
+    bool is_last() const { return backer == kSelf; }
 
     Vouches::Serial serial = 0;
     Time began{};
     std::uint8_t copies = 0;
-    std::uint8_t vouches = 0;                // Each is from another node.
+    std::uint8_t vouches = 0;  // Each is from another node.
+    std::uint8_t asked = 0;    // The witnesses that a worker has named.
+    bool is_for_further_copies = false;
+    bool is_queued = false;                  // See queued_.
+    PeerId backer = kSelf;                   // A node that has vouched in this drain.
     std::unique_ptr<Takers::Tried> tried{};  // If it makes the primaries itself.
   };
 
@@ -96,11 +132,14 @@ class Handovers {
     Map<std::uint64_t, Handover> open;
     std::deque<std::uint64_t> confirmed;  // In a drain, and still retained.
     bool has_kept_copies = false;         // The drain has met a primary or a retained copy.
-    // Of a share, in a drain.
-    std::deque<std::uint64_t> put_off;         // Until the last copies have left.
-    std::deque<std::uint64_t> refused_by_all;  // Until it is time to ask again.
-    std::deque<std::uint64_t> short_of_nodes;  // Until the view changes.
-    bool is_steward_late = false;              // So nothing waits for its hints.
+    // In a drain.
+    std::deque<std::uint64_t> unasked;   // Cache whose steward is late, until Stage::kUnaskedCache.
+    std::deque<std::uint64_t> stranded;  // Last copies that all have refused, until ask_again_at.
+    std::deque<Backed> put_off;          // Until Stage::kFurtherCopies.
+    std::deque<Backed> refused_by_all;   // Until ask_again_at.
+    std::deque<Backed> short_of_nodes;   // Until the view changes.
+    Time moved_at{};                     // When its worker last answered, or moved bytes.
+    bool is_steward_late = false;        // So nothing waits for its hints.
     Time remind_at = Time::min();
 
     Time ask_again_at = Time::min();
@@ -110,7 +149,6 @@ class Handovers {
 
   Line* line_of(OwnerId owner);
   bool takes_part(const Line& line, const Copy& copy) const;
-  bool is_excused(const Line& line) const;
   void scan_all();
   void add(Line& line, std::uint64_t number);
   void enqueue(Line& line, std::uint64_t number) const;
@@ -121,19 +159,26 @@ class Handovers {
   void release(Line& line);
   void scan(Line& line);
   void requeue_unanswered(Line& line, Time begun_by);
-  void remind_steward(Line& line);
-  void open_more(Line& line);
+  void open_more(Line& line, bool is_further);
   Handover& begin(Line& line, std::uint64_t number);
-  void ask_owner(const Line& line, const Numbers& numbers, bool are_primaries,
-                 std::optional<PeerId> doubted = std::nullopt);
+  void ask_owner(const Line& line, const Numbers& numbers, wire::Leaving question);
   bool moves_itself(const Line& line) const { return line.is_share && is_draining_; }
-  void move(Line& line, std::uint64_t number, const Nodes* hints);
-  void find_takers(Line& line, const Copy& copy);
-  static bool has_last_copies(const Line& line);
   bool demote(const ObjectId& id);
   void take_answers();
   void succeed(Line& line, std::uint64_t number);
   Ref ref_of(const Line& line, const Copy& copy) const;
+  Duration owners_time_to_answer() const;
+
+  // These are in handovers_in_drain.cc.
+  bool is_excused(const Line& line) const;
+  void remind_steward(Line& line);
+  void move(Line& line, std::uint64_t number, const Nodes* hints);
+  void find_takers(Line& line, const Copy& copy);
+  void start_queued();
+  void set_aside(Line& line, std::uint64_t number);
+  void note_answer(Handover& handover, const Vouches::Answer& answer);
+  bool moves_last_copies(const Line& line) const;
+  void advance_stage();
 
   const Context& context_;
   Peers& peers_;
@@ -141,17 +186,23 @@ class Handovers {
   Store& store_;
   Leases& leases_;
   Shares& shares_;
+  const Roster& roster_;
   Takers takers_;
   Vouches vouches_;
 
   std::map<OwnerId, Line> lines_;
   std::pair<OwnerId, Nodes> witnesses_;  // For that owner's next Demote.
   bool is_draining_ = false;             // From begin_drain() to end_drain().
-  bool saves_last_copies_ = false;       // The first part of a drain.
+  Stage stage_ = Stage::kFurtherCopies;
+  std::deque<ObjectId> queued_;  // Open handovers that wait for their turn to move bytes.
+  std::deque<std::pair<Time, ObjectId>> to_pass_on_;
+  Failure last_refusal_{};
+  std::size_t busy_lines_ = 0;  // As of the last flush.
   std::uint64_t view_seen_ = 0;
   std::size_t takers_seen_ = 0;
   Vouches::Serial last_serial_ = 0;
   std::uint64_t successes_ = 0;
+  std::uint64_t rescues_ = 0;
   std::size_t step_left_ = 0;  // The copies that this flush may still scan or release.
   Time wake_at_ = kNever;
 };

@@ -15,6 +15,7 @@ void Arrivals::order_image(Arrival& arrival) {
     if (failure.code == ErrorCode::kStoreFull && offer.keep == wire::Keep::kPromoted) {
       handovers_.retain_until_saved(offer.ref.id);
     }
+    if (!failure && offer.resort == wire::Resort::kPastHeadroom) handovers_.pass_on(offer.ref.id);
     arrival.outcome = failure;
     arrival.queue.note_change();
   };

@@ -10,15 +10,26 @@ constexpr std::uint64_t kMostVouchedAtOnce = 32 * kMiB;
 
 }  // namespace
 
-void Vouches::ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep) {
+void Vouches::ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep,
+                  wire::Resort resort) {
   check(witness != kSelf, "a node is not its own witness");
-  const auto entry = unsent_.try_emplace({witness, ref.id.owner, keep}).first;
+  const auto entry = unsent_.try_emplace({witness, ref.id.owner, keep, resort}).first;
   Batch& batch = entry->second;
   batch.order->keep = keep;
+  batch.order->resort = resort;
   batch.order->items.push_back({ref, witness});
   batch.serials.push_back(serial);
   batch.bytes += ref.size;
+  if (batch.moves()) {
+    ++moving_;
+    moving_bytes_ += ref.size;
+  }
   if (batch.bytes >= kMostVouchedAtOnce) send(std::move(unsent_.extract(entry).mapped()));
+}
+
+bool Vouches::may_move_more() const {
+  constexpr std::uint64_t kLeastMoving = 8 * kMiB;
+  return moving_ < 2 || moving_bytes_ < std::max(kLeastMoving, moved_bytes_ / 4);
 }
 
 void Vouches::send() {
@@ -60,9 +71,14 @@ void Vouches::give_up_on_the_stalled() {
 std::vector<Vouches::Answer> Vouches::take_answers() {
   std::vector<Answer> answers;
   for (const Batch& batch : std::exchange(answered_, {})) {
+    if (batch.moves()) {
+      moving_ -= batch.serials.size();
+      moving_bytes_ -= batch.bytes;
+    }
     for (std::size_t i = 0; i < batch.serials.size(); ++i) {
       const PushOrder::Item& item = batch.order->items[i];
-      answers.push_back({item.ref.id, batch.serials[i], item.to, !item.failure});
+      answers.push_back({item.ref.id, batch.serials[i], item.to, item.failure});
+      if (!item.failure && batch.order->keep != wire::Keep::kVouch) moved_bytes_ += item.ref.size;
       if (!item.failure && batch.order->occasion.follows_loss) warned_.insert(item.to);
     }
   }
@@ -77,6 +93,7 @@ void Vouches::clear() {
   for (const Batch& batch : std::exchange(sent_, {})) pushes_.cancel(*batch.order);
   unsent_.clear();
   answered_.clear();
+  moving_ = moving_bytes_ = moved_bytes_ = 0;
   asked_.clear();
   warned_.clear();
   lives_.clear();

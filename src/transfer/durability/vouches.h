@@ -26,7 +26,7 @@ class Vouches {
     ObjectId object;
     Serial serial;
     PeerId witness;
-    bool is_given;
+    Failure refusal;
   };
 
   Vouches(const Context& context, const Detector& detector, Shares& shares, Takers& takers,
@@ -34,7 +34,11 @@ class Vouches {
       : context_(context), detector_(detector), shares_(shares), takers_(takers), pushes_(pushes) {}
 
   // With any `keep` but kVouch, a witness that has no primary makes one.
-  void ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep = wire::Keep::kVouch);
+  void ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep = wire::Keep::kVouch,
+           wire::Resort resort = wire::Resort::kNone);
+  // Only a few objects move at a time, so that a drain that is cut off has not wasted its link on
+  // halves. Their bytes may grow with those that have arrived.
+  bool may_move_more() const;
   void send();
   // A job's object need not wait a whole timeout for a silent witness, if that was not the last
   // resort. Its silence counts as a refusal.
@@ -50,6 +54,11 @@ class Vouches {
 
  private:
   struct Batch {
+    // An offer that may wait for room must not hold up those that would fit.
+    bool moves() const {
+      return order->keep == wire::Keep::kIfRoomy || order->keep == wire::Keep::kIfItFits;
+    }
+
     std::shared_ptr<PushOrder> order = std::make_shared<PushOrder>();
     std::vector<Serial> serials;
     std::uint64_t bytes = 0;
@@ -63,9 +72,12 @@ class Vouches {
   Shares& shares_;
   Takers& takers_;
   PushQueues& pushes_;
-  std::map<std::tuple<PeerId, OwnerId, wire::Keep>, Batch> unsent_;
+  std::map<std::tuple<PeerId, OwnerId, wire::Keep, wire::Resort>, Batch> unsent_;
   std::list<Batch> sent_;
   std::list<Batch> answered_;
+  std::uint64_t moving_ = 0;
+  std::uint64_t moving_bytes_ = 0;
+  std::uint64_t moved_bytes_ = 0;
   Set<PeerId> asked_;
   Set<PeerId> warned_;  // They have taken a copy whose offer told of a loss.
   std::map<PeerId, std::uint64_t> lives_;

@@ -197,6 +197,20 @@ void Primaries::judge_left(NodeId node, const Store& store) {
   }
 }
 
+void Primaries::judge_no_last_copies(NodeId node) {
+  const auto& drain = drains_.at(node);
+  const auto backs = [&](const Presence& holder) {
+    return holder.node != node && holder.primary_until >= drain.first;
+  };
+  for (const Presence* left : drain.second) {
+    const Object& object = left->object;
+    if (!object.is_live() || object.ends_with(node) || !left->is_visible()) continue;
+    if (left->was_damaged || object.count_holders(backs) > 0) continue;
+    run_.violate("sigterm", "n{} has left with the last copy of {}, and denies it", node,
+                 short_name(object.ref.id));
+  }
+}
+
 // A holder may fail just after it has answered, so those that had a primary during the drain count.
 // A copy that was damaged on the draining node is no help, and is not asked about.
 void Primaries::judge_drained(NodeId node, const Store& store) {

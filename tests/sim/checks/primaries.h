@@ -27,6 +27,8 @@ class Primaries {
   bool is_over_quota(const Call& call, OwnerId owner, NodeId node, std::uint64_t more) const;
   void judge_replication(const Call& call, Object& object, const Failure& failure);
   void judge_drained(NodeId node, const Store& store);
+  // For a node that exits with status 0, though its drain is not over.
+  void judge_no_last_copies(NodeId node);
   // After SIGTERM, before the deadline.
   void judge_left(NodeId node, const Store& store);
 

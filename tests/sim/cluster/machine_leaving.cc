@@ -25,6 +25,7 @@ Time Machine::leave() {
   if (!departure_->outcome())
     return std::min(departure_->deadline(), do_workers_leave ? kNever : workers_leave_);
   if (has_drained()) world_.primaries.judge_left(id_, core_.store());
+  if (!departure_->may_lose_objects()) world_.primaries.judge_no_last_copies(id_);
   pause();
   on_exit_();
   return kNever;

@@ -4,13 +4,13 @@
 namespace plasmid::datasets {
 namespace {
 
-constexpr std::uint32_t kCount = 12;
+constexpr std::uint32_t kPuts = 12;
 
 // Node 3 has the only copy of each dataset.
 class DatasetMembers : public testing::Test {
  protected:
   DatasetMembers() {
-    for (std::uint32_t number = 0; number < kCount; ++number) {
+    for (std::uint32_t number = 0; number < kPuts; ++number) {
       EXPECT_EQ(cluster_.put(3, key_of(1, number)), kSuccess);
     }
     cluster_.pass(kTimeout);
@@ -46,10 +46,10 @@ TEST_F(DatasetMembers, AFreeFailsInTimeIfAllOthersGoOnRefusing) {
 
 TEST_F(DatasetMembers, OneThatWasRemovedServesItsCopiesUntilItIsDrained) {
   remove_the_holder();
-  for (std::uint32_t number = 0; number < kCount; ++number) {
-    if (number == kCount / 2) cluster_[3].set_draining(true);
+  for (std::uint32_t number = 0; number < kPuts; ++number) {
+    if (number == kPuts / 2) cluster_[3].set_draining(true);
     EXPECT_EQ(cluster_.read(0, key_of(1, number)), kSuccess);
-    cluster_.pass(number < kCount / 2 ? kTimeout : Duration());
+    cluster_.pass(number < kPuts / 2 ? kTimeout : Duration());
   }
   EXPECT_TRUE(cluster_.drain(3));
 }
@@ -63,19 +63,19 @@ TEST_F(DatasetMembers, OneThatWasRemovedHearsOfAFree) {
 TEST_F(DatasetMembers, OneThatWasRemovedIsAskedAgainAfterAPause) {
   remove_the_holder();
   cluster_[3].is_paused = true;
-  for (std::uint32_t number = 0; number < kCount; ++number) {
+  for (std::uint32_t number = 0; number < kPuts; ++number) {
     EXPECT_EQ(cluster_.read(0, key_of(1, number)), ErrorCode::kObjectLost);
   }
   cluster_[3].is_paused = false;
   cluster_.pass(kTimeout);
-  for (std::uint32_t number = 0; number < kCount; ++number) {
+  for (std::uint32_t number = 0; number < kPuts; ++number) {
     EXPECT_EQ(cluster_.read(0, key_of(1, number)), kSuccess);
   }
 }
 
 TEST_F(DatasetMembers, ThoseThatWereUnknownAtAFreeFailItAndAreToldLater) {
   cluster_.restart(0, /*has_dns=*/false);
-  for (std::uint32_t number = 0; number < kCount; ++number) {
+  for (std::uint32_t number = 0; number < kPuts; ++number) {
     EXPECT_EQ(free(key_of(1, number)), ErrorCode::kNodeUnreachable);
   }
   cluster_[0].core().set_roster({node(0), node(1), node(2), node(3)});
@@ -112,7 +112,7 @@ class DatasetsBesideTheAbsent : public testing::Test {
 
 TEST_F(DatasetsBesideTheAbsent, NeitherAPutNorAnOpenWaitsForMembersThatAreDown) {
   tell_all(membership::Record::kDown);
-  for (std::uint32_t number = 0; number < kCount; ++number) {
+  for (std::uint32_t number = 0; number < kPuts; ++number) {
     const Time began = cluster_.now();
     EXPECT_EQ(cluster_.put(0, key_of(2, number)), kSuccess);
     EXPECT_EQ(cluster_.read(2, key_of(2, number)), kSuccess);

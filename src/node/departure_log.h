@@ -1,0 +1,17 @@
+// Tells the operator why a node stays after SIGTERM, and what it leaves behind.
+#pragma once
+
+#include "core/departure.h"
+
+namespace plasmid {
+
+class DepartureLog {
+ public:
+  // After each flush of the Departure, up to the one that gives it an outcome.
+  void note(const Departure& departure, Core& core);
+
+ private:
+  Time next_at_ = kNever;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,177 @@
+// After SIGTERM a node stays for as long as it has a last copy that some node may yet take.
+#include "core/departure.h"
+
+#include "unit/datasets/cluster.h"
+
+namespace plasmid::datasets {
+namespace {
+
+constexpr Duration kLongAfterUsualTime = Departure::kUsualTime + (8 * kTimeout);
+
+class Leaver {
+ public:
+  Leaver(Cluster& cluster, int number, bool is_firm = false)
+      : cluster_(cluster),
+        number_(number),
+        departure_(cluster[number].core(), Departure::kUsualTime, is_firm) {}
+
+  bool has_left() {
+    if (has_left_) return true;
+    cluster_[number_].core().set_time(cluster_.now());
+    departure_.flush();
+    if (!departure_.outcome()) return false;
+    cluster_[number_].core().membership().leave();
+    cluster_.settle();
+    cluster_.kill(number_);
+    return has_left_ = true;
+  }
+  bool leaves_within(Duration time) {
+    return cluster_.pass_until(time, [this] { return has_left(); });
+  }
+  bool may_lose_objects() const { return departure_.may_lose_objects(); }
+
+ private:
+  Cluster& cluster_;
+  int number_;
+  Departure departure_;
+  bool has_left_ = false;
+};
+
+TEST(Departures, StayUntilAFullMemberHasRoom) {
+  Cluster cluster(2);
+  cluster[1].fill();
+  ASSERT_EQ(cluster.put(0, key_of(1), 256 * kKiB), kSuccess);
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+  cluster.restart(1);
+  ASSERT_TRUE(leaver.leaves_within(2 * kTimeout));
+  EXPECT_FALSE(leaver.may_lose_objects());
+  EXPECT_TRUE(cluster[1].has_primary(key_of(1)));
+}
+
+TEST(Departures, KeepADeadlineThatWasGivenAndAdmitTheLoss) {
+  Cluster cluster(2);
+  cluster[1].fill();
+  ASSERT_EQ(cluster.put(0, key_of(1), 256 * kKiB), kSuccess);
+  Leaver leaver(cluster, 0, true);
+  ASSERT_TRUE(leaver.leaves_within(Departure::kUsualTime + Cluster::kBeat));
+  EXPECT_TRUE(leaver.may_lose_objects());
+}
+
+TEST(Departures, DoNotStayForASecondCopy) {
+  Cluster cluster(3);
+  cluster[2].fill();
+  ASSERT_EQ(cluster.put(0, key_of(2), 256 * kKiB), kSuccess);
+  Leaver leaver(cluster, 0);
+  ASSERT_TRUE(leaver.leaves_within(Departure::kUsualTime + kTimeout));
+  EXPECT_FALSE(leaver.may_lose_objects());
+}
+
+TEST(Departures, StayIfTheOtherHolderDiesAfterItHasVouched) {
+  Cluster cluster(3);
+  cluster[2].fill();
+  ASSERT_EQ(cluster.put(0, key_of(2), 256 * kKiB), kSuccess);
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(Departure::kUsualTime - (kTimeout / 2)));
+  cluster[1].is_paused = true;
+  EXPECT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+}
+
+TEST(Departures, GiveUpIfTheWholeClusterStops) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
+  Leaver first(cluster, 0);
+  Leaver second(cluster, 1);
+  ASSERT_TRUE(first.leaves_within(Departure::kUsualTime / 2));
+  ASSERT_TRUE(second.leaves_within(Departure::kUsualTime / 2));
+  EXPECT_TRUE(first.may_lose_objects() && second.may_lose_objects());
+}
+
+TEST(Departures, GiveUpIfThereNeverWasAnotherMember) {
+  Cluster cluster(1);
+  ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  Leaver leaver(cluster, 0);
+  ASSERT_TRUE(leaver.leaves_within(Departure::kUsualTime / 2));
+  EXPECT_TRUE(leaver.may_lose_objects());
+}
+
+TEST(Departures, StayForASilentMemberThoughAllOthersStop) {
+  Cluster cluster(3);
+  cluster.pass(kTimeout);
+  ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  cluster[2].is_paused = true;
+  Leaver leaver(cluster, 0);
+  Leaver empty(cluster, 1);
+  ASSERT_TRUE(empty.leaves_within(kLongAfterUsualTime));
+  ASSERT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+  cluster[2].is_paused = false;
+  ASSERT_TRUE(leaver.leaves_within(2 * kTimeout));
+  EXPECT_TRUE(cluster[2].has_primary(key_of(1)));
+}
+
+TEST(Departures, StayForAMemberThatIsOnlyDrainedByHand) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  ASSERT_TRUE(cluster.drain(1));
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+  cluster[1].set_draining(false);
+  ASSERT_TRUE(leaver.leaves_within(2 * kTimeout));
+  EXPECT_TRUE(cluster[1].has_primary(key_of(1)));
+}
+
+TEST(Departures, StayForAMemberThatLeftAWhileAgo) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  ASSERT_TRUE(Leaver(cluster, 1).leaves_within(kLongAfterUsualTime));
+  cluster.pass(2 * kTimeout);
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+  cluster.restart(1);
+  ASSERT_TRUE(leaver.leaves_within(2 * kTimeout));
+  EXPECT_TRUE(cluster[1].has_primary(key_of(1)));
+}
+
+TEST(Departures, TakeOnlyALastCopyPastAQuota) {
+  Cluster cluster(3, {.store_bytes = 4 * kMiB, .quota_bytes = 300 * kKiB});
+  ASSERT_EQ(cluster.put(2, key_of(1, 1), 256 * kKiB), kSuccess);
+  ASSERT_EQ(cluster.put(0, key_of(2, 2), 256 * kKiB), kSuccess);
+  ASSERT_TRUE(Leaver(cluster, 0).leaves_within(kLongAfterUsualTime));
+  EXPECT_FALSE(cluster[2].has_primary(key_of(2, 2)));
+  ASSERT_TRUE(Leaver(cluster, 1).leaves_within(kLongAfterUsualTime));
+  EXPECT_TRUE(cluster[2].has_primary(key_of(2, 2)));
+}
+
+TEST(Departures, OfTwoNodesMakeOneCopyOfEachObjectBeforeAnySecond) {
+  constexpr std::uint32_t kCount = 24;
+  Cluster cluster(4, {.store_bytes = 4 * kMiB});
+  for (const int number : {2, 3}) {
+    ASSERT_EQ(cluster.put(number, key_of(1, 99 + number), 2800 * kKiB), kSuccess);
+    ASSERT_EQ(cluster[number].usage().primaries, 1);
+  }
+  cluster.is_stalled = [](int from, int to) { return (from < 2) != (to < 2); };
+  cluster.pass(2 * kTimeout);
+  for (std::uint32_t i = 0; i < kCount; ++i)
+    ASSERT_EQ(cluster.put(0, key_of(2, i), 80 * kKiB), kSuccess);
+  cluster.is_stalled = nullptr;
+  cluster.pass(2 * kTimeout);
+  Leaver first(cluster, 0);
+  Leaver second(cluster, 1);
+  ASSERT_TRUE(first.leaves_within(kLongAfterUsualTime) &&
+              second.leaves_within(kLongAfterUsualTime));
+  for (std::uint32_t i = 0; i < kCount; ++i) EXPECT_GE(cluster.primaries(key_of(2, i)), 1) << i;
+}
+
+TEST(Departures, MoveOnlyAFewLargeObjectsAtATime) {
+  Cluster cluster(7, {.store_bytes = 32 * kMiB});
+  for (std::uint32_t i = 0; i < 6; ++i) ASSERT_EQ(cluster.put(0, key_of(1, i), 4 * kMiB), kSuccess);
+  for (int number = 1; number < 7; ++number) cluster[number].files().is_stalled = true;
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(kTimeout / 4));
+  std::uint64_t begun = 0;
+  for (int number = 1; number < 7; ++number) begun += cluster[number].usage().primaries;
+  EXPECT_EQ(begun, 2);
+}
+
+}  // namespace
+}  // namespace plasmid::datasets
