@@ -62,8 +62,10 @@ Making 4,096 mounts takes about 0.15 s.
 
 What it costs:
 - A user who is not root gets a user namespace, where other users show as `nobody` and set-uid programs lose their privileges. `--no-mount` is the way out.
-- A covered file has the node's owner and another inode, and a lock on it excludes nobody outside.
-- Each covered file is checked once more when the command ends. A file whose times have changed is compared byte by byte, so that a `touch` or a new hard link fails no job.
+- A covered file has the node's owner and another inode. So a file stays the master's if that would change [who may read it](bugs/covers-opened-private-files.md), or [its locks or attributes](bugs/covers-hid-locks-and-attributes.md).
+- The namespace hides groups, so a user whose primary group is shared gets none. `PLASMID_HIDE_GROUPS=1` gives such users their covers back. It is off because a leak is worse than a slow read.
+- All that is covered is checked while the command runs, and when it ends. [Any change that a tool could see](bugs/covers-check-missed-changes.md) fails it. If only a ctime has changed, as with a new hard link, the bytes decide.
+- Three differences cannot be hidden: [devices](bugs/covers-mounts-can-be-seen.md), [brief locks](bugs/covers-brief-locks-go-unseen.md) and [further groups](bugs/covers-user-namespace-hides-groups.md).
 
 `--immutable-datasets` stays. Mounts replace its defence against root's tools, but only it keeps a Slurm epilog from emptying a directory that is covered whole, which would fail the job.
 
@@ -73,7 +75,7 @@ Two independent reviews tried it as users would: one with 39 tools on three shap
 - `Dataset.files()` left out what was under links to directories and under directories that the node has no copy of. `Dataset.open()` followed the master's present links, and so could mix two versions.
 - An open file's `name` was its bare name, so a library that opened it again read a namesake in the working directory. It is now the descriptor.
 - Each forked child made its own copy of a put for `path`, and left it. They now share one, under a name that is chosen at the open.
-- A file that the node's user overwrote in `/dev/shm` gave other bytes with status 0. The check at the end now looks at a path's copies too. A put's files have no write bits, and are not looked at.
+- A file that the node's user overwrote in `/dev/shm` gave other bytes with status 0. The check at the end now looks at a path's copies too. [Puts followed later](bugs/covers-changed-copy-went-unnoticed.md).
 - `Cover.run` could not start in a put's directory.
 
 ## Wrong guesses

@@ -24,7 +24,7 @@ The list has ext4, XFS, Btrfs, overlays on a disk, and the network filesystems t
 That settled the doubtful ones. An image such as squashfs has its maker's times, and before Linux 6.8 nothing tells one mount of a loop device from the next. ZFS sets a file's times only when it writes a mapped page back. Both are by reading.
 
 A put needs no key, so it may come from anywhere. From a filesystem that is not on the list, it reads each file again and compares checksums: once if a lease rules out a writer, and otherwise up to 16 times or for a second.
-To refuse every file that is open for writing was the stricter choice, but it fails `NamedTemporaryFile` wherever `/tmp` is tmpfs. So a writer that keeps going back to the same bytes, in step with the readings, gets from a put what it would get from `cp`.
+To refuse every file that is open for writing was the stricter choice, but it fails `NamedTemporaryFile` wherever `/tmp` is tmpfs. So a put [refuses only a mapping whose process keeps running](bugs/datasets-put-mixed-a-mapped-writers-bytes.md).
 
 ### Links
 | Option | What it costs | |

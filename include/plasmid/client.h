@@ -487,6 +487,8 @@ class Client {
   [[nodiscard]] Result<> resume(const Wait& wait = {});
 
  private:
+  friend class Cover;
+
   explicit Client(std::unique_ptr<State> state);
 
   std::unique_ptr<State> state_;

@@ -2,6 +2,8 @@
 // only they enter, the node's copy of each file is mounted read-only over the master copy.
 #pragma once
 
+#include <sys/types.h>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -35,6 +37,7 @@ class Cover {
   Cover(Cover&&) noexcept;
   Cover& operator=(Cover&&) noexcept;
   // Processes that are still under the cover see the master copies from then on, and no puts.
+  // One that is in a covered directory keeps its files until it ends.
   ~Cover();
 
   // What each source is called under the cover. A path has its own name, made absolute.
@@ -46,9 +49,16 @@ class Cover {
   // takes no lock. False, with errno, if it fails.
   [[nodiscard]] bool enter() const noexcept;
 
-  // Call this before believing the programs' results. It fails if a covered file's master copy has
-  // changed, or if something has taken files from under them.
-  [[nodiscard]] Result<> check() const;
+  // Call this before believing the programs' results, whatever their status. It fails if a covered
+  // master copy has changed, or if something has changed the files that they were given. Once it
+  // has found that, it always fails.
+  [[nodiscard]] Result<> check(const Wait& wait = {}) const;
+  // Call this before a later program starts, and now and then while programs run. It uncovers files
+  // that have been locked since, and fails as check() does. End the programs then, since they may
+  // be waiting for a change that they cannot see.
+  [[nodiscard]] Result<> refresh(const Wait& wait = {});
+  // Those that are under the cover, and their descendants.
+  std::vector<pid_t> processes() const;
 
   // A put's path works only under the cover. This copies what `path` leads to, or has under it, so
   // that a link to it works in this process too, until the Cover is destroyed.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** Any exception after the put frees it, and SIGTERM and SIGHUP raise one. The name is printed before the spool is removed.
 
-**Test.** `test_a_put_that_gets_a_signal_as_it_cleans_up_saves_nothing`.
+**Test.** `test_a_put_that_gets_a_signal_as_it_cleans_up_is_saved_only_if_it_gave_its_name`.
 
 **Cost.** None. `kill -9` between the node's answer and the printing still leaves the dataset, which `plasmid ls` shows.
 

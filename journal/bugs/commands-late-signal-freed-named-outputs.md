@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** After the rename, `plasmid run` waited for the shell that removes its staging directory. A signal there still raised inside the block that frees the outputs.
 
-**Fix.** Signals are blocked from the last write of the names on, once that write is known not to wait. The same holds for names on standard error. `plasmid put` is unchanged: its status says whether its name is good.
+**Fix.** Signals are blocked from the last write of the names on, once that write is known not to wait. The same holds for names on standard error. [`plasmid put` followed later](commands-put-freed-what-it-had-named.md).
 
 **Test.** `test_a_signal_after_the_names_were_given_frees_no_output`.
 

@@ -67,7 +67,14 @@ nb::list all_decoded(const std::vector<std::string>& paths) {
   throw nb::python_error();
 }
 
+void close_dataset(PythonDataset& self) {
+  if (self.value) self.value->state().leaves_copy = false;
+  self.close();
+}
+
+// A name does not keep the Dataset from being collected, so only a close may remove its files.
 nb::object path_of(const PythonDataset& self) {
+  self.opened()->state().leaves_copy = true;
   return decoded(
       self.call([](Dataset& dataset, const Wait& wait) { return dataset.make_path(wait); }));
 }
@@ -166,7 +173,8 @@ void bind_dataset(nb::module_& module) {
           },
           "A name that works in any program, but does not lead to the node's memory.\n\n"
           "It is the master copy's own. A put is first copied to $TMPDIR, or else to /var/tmp,\n"
-          "until the dataset is closed. To read from memory, use open() or datasets.cover().")
+          "until close() or else the process's exit. To read from memory, use open() or\n"
+          "datasets.cover().")
       .def("open", &open_file, "name"_a = "", "mode"_a = "rb", "options"_a,
            "Opens one of files() in the node's memory, as the built-in open() would for reading.")
       .def(
@@ -186,7 +194,9 @@ void bind_dataset(nb::module_& module) {
                      const std::filesystem::path& root = self.opened()->state().root;
                      return root.empty() ? std::nullopt : std::optional(root);
                    })
-      .def("close", &PythonDataset::close, "Lets the node evict the files.")
+      .def("_only_read",
+           [](const PythonDataset& self) { self.opened()->state().is_only_read = true; })
+      .def("close", &close_dataset, "Lets the node evict the files.")
       .def("__fspath__", &path_of)
       .def("__enter__", [](nb::object self) { return self; })
       .def("__exit__", [](nb::handle self, const nb::args&) { self.attr("close")(); })
@@ -205,7 +215,16 @@ void bind_cover(nb::module_& module) {
            })
       .def("check",
            [](const PythonCover& self) {
-             self.call([](Cover& it, const Wait&) { return it.check(); });
+             self.call([](Cover& it, const Wait& wait) { return it.check(wait); });
+           })
+      .def("refresh",
+           [](const PythonCover& self) {
+             self.call([](Cover& it, const Wait& wait) { return it.refresh(wait); });
+           })
+      .def("processes",
+           [](const PythonCover& self) {
+             return self.call(
+                 [](Cover& it, const Wait&) { return Result<std::vector<pid_t>>(it.processes()); });
            })
       .def(
           "copy_out",

@@ -4,7 +4,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import IO, Any, Self, TypeVar, final, overload
+
 from typing_extensions import Buffer
+
 from plasmid.jobs import Job
 
 _T = TypeVar("_T")
@@ -88,7 +90,8 @@ class Dataset:
         """A name that works in any program, but does not lead to the node's memory.
 
         It is the master copy's own. A put is first copied to $TMPDIR, or else to /var/tmp,
-        until the dataset is closed. To read from memory, use open() or datasets.cover().
+        until close() or else the process's exit. To read from memory, use open() or
+        datasets.cover().
         """
 
     def open(self, name: str | PathLike = "", mode: str = "rb", **options: Any) -> IO[Any]:
@@ -99,6 +102,7 @@ class Dataset:
 
     @property
     def _copy(self) -> Path | None: ...
+    def _only_read(self) -> None: ...
     def _copy_to(self, path: str | PathLike) -> None: ...
     def close(self) -> None:
         """Lets the node evict the files."""
@@ -116,6 +120,8 @@ class Cover:
     def notes(self) -> list[str]: ...
     def enter(self) -> None: ...
     def check(self) -> None: ...
+    def refresh(self) -> None: ...
+    def processes(self) -> list[int]: ...
     def copy_out(self, path: str | PathLike) -> None: ...
     def release(self) -> None: ...
     def close(self) -> None: ...

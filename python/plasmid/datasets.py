@@ -20,6 +20,7 @@ from typing import Any, Self
 
 from plasmid import _native
 from plasmid._native import Dataset, Store
+from plasmid.cover_watch import watch_while_running, watching
 from plasmid.errors import InvalidArgument
 
 __all__ = ["Cover", "cover", "free", "is_name", "ls", "open", "put"]
@@ -54,21 +55,29 @@ class Cover:
         return [Path(path) for path in self._native.paths]
 
     def run(self, args: Any, **options: Any) -> subprocess.CompletedProcess:
-        """As subprocess.run, under the cover. If the program succeeds, check() follows."""
-        done = subprocess.run(args, **self._entering(options))
-        if done.returncode == 0:
+        """As subprocess.run, under the cover. Whatever the program's status, check() follows."""
+        options = self._entering(options)
+        try:
+            with watching(self._native):
+                done = subprocess.run(args, **options)
+        except subprocess.SubprocessError:
             self.check()
+            raise
+        self.check()
         return done
 
     def popen(self, args: Any, **options: Any) -> subprocess.Popen:
         """As subprocess.Popen, under the cover. Call check() once the program has ended."""
-        return subprocess.Popen(args, **self._entering(options))
+        process = subprocess.Popen(args, **self._entering(options))
+        watch_while_running(self._native, process.pid)
+        return process
 
     def _entering(self, options: dict[str, Any]) -> dict[str, Any]:
         """subprocess changes the user and the directory before the child can enter."""
         paths, cwd, then = self.paths, options.get("cwd"), options.get("preexec_fn")
         if options.get("user") is not None:
             raise InvalidArgument("a cover is its maker's: change the user inside, as with setpriv")
+        self._native.refresh()
         place = Path(os.fsdecode(cwd or "."))
         is_in_put = any(map(place.is_relative_to, paths)) and not place.exists()
 
@@ -82,7 +91,10 @@ class Cover:
         return options | {"preexec_fn": enter, "cwd": None if is_in_put else cwd}
 
     def check(self) -> None:
-        """Raises if a covered file's master copy has changed, or a cleaner has taken files."""
+        """Raises if a covered master copy has changed, or the files that programs were given.
+
+        Programs that are running at such a change are ended soon after it.
+        """
         self._native.check()
 
     def close(self) -> None:

@@ -134,6 +134,7 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
   if (auto trusted = check_node_user(greeting.socket, socket_path); !trusted)
     return fail(trusted.error());
   greeting.user = os::credentials_of(greeting.socket.get()).uid;
+  if (struct stat file{}; stat(socket_path.c_str(), &file) == 0) greeting.group = file.st_gid;
   Patience patience(greeting.socket.get());
   // Only the first message is read. Others may follow at once, and those are the session's.
   Buffer first(sizeof(wire::Prefix));

@@ -24,7 +24,8 @@ struct Greeting {
   wire::Welcome welcome{};
   std::string node;
   std::shared_ptr<const PeerList> peers;
-  uid_t user = 0;  // The node's.
+  uid_t user = 0;           // The node's.
+  gid_t group = ~gid_t{0};  // Its socket's, which is its --group if it has one.
 };
 
 Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline);

@@ -50,6 +50,7 @@ class Session final : private os::ForkObserver {
   std::shared_ptr<const PeerList> peers() const;
   const Address& address() const { return greeting_.welcome.self.node; }
   uid_t node_user() const { return greeting_.user; }
+  gid_t node_group() const { return greeting_.group; }
   std::int64_t connected_at_ns() const { return connected_at_ns_; }
   OwnerId owner() const { return greeting_.welcome.self.owner; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <grp.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -50,6 +52,38 @@ bool stands_for_many_users(uid_t user) {
     mapped += count;
   }
   return mapped < std::numeric_limits<uid_t>::max();
+}
+
+gid_t overflow_group() {
+  gid_t set = 0;
+  return std::ifstream("/proc/sys/kernel/overflowgid") >> set ? set : 65534;
+}
+
+std::vector<gid_t> further_groups() {
+  std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
+  groups.resize(std::max(getgroups(static_cast<int>(groups.size()), groups.data()), 0));
+  std::erase(groups, getegid());
+  std::erase(groups, overflow_group());
+  return groups;
+}
+
+bool has_private_group() {
+  std::string of_user(16384, '\0');
+  std::string of_group = of_user;
+  passwd user{};
+  group primary{};
+  passwd* found_user = nullptr;
+  group* found_group = nullptr;
+  getpwuid_r(geteuid(), &user, of_user.data(), of_user.size(), &found_user);
+  if (getgrgid_r(getegid(), &primary, of_group.data(), of_group.size(), &found_group) == ERANGE) {
+    return false;
+  }
+  const std::string_view name = found_user != nullptr ? user.pw_name : "";
+  for (char** member = primary.gr_mem; found_group != nullptr && *member != nullptr; ++member) {
+    if (*member != name) return false;
+  }
+  return found_group != nullptr && found_user != nullptr ? primary.gr_name == name
+                                                         : getegid() == geteuid();
 }
 
 std::optional<ino_t> inode_if_own(const std::filesystem::path& path) {

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "os/fd.h"
 
@@ -19,6 +20,14 @@ bool was_started_here(const ucred& process);
 // A user namespace shows all the users that it does not map under one id, which thus names nobody
 // in particular.
 bool stands_for_many_users(uid_t user);
+// The same may be true of this group.
+gid_t overflow_group();
+
+// This process's groups but for the primary one, and for any that a user namespace hides already.
+std::vector<gid_t> further_groups();
+// Whether the primary group is the user's alone: it has the user's name, or for want of names the
+// user's number, and lists nobody else.
+bool has_private_group();
 
 // Of a regular file, a directory or a socket that this user owns and may read, though his id may
 // stand for many.

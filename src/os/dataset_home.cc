@@ -1,6 +1,7 @@
 #include "os/dataset_home.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -35,6 +36,14 @@ Fd lock_unless_kept(const fs::path& path) { return lock_directory(path, LOCK_EX)
 
 bool is_named_as_home(const fs::path& path) {
   return path.parent_path() == kParent && path.filename().string().starts_with(kPrefix);
+}
+
+// A home's name ends with this digest of its own inode, which proves that a node made it. A cleaner
+// could take a file that said so, and a user's copy of the directory would have that too.
+std::string proof_of_home(const Fd& directory) {
+  struct stat status{};
+  fstat(directory.get(), &status);
+  return fmt::format("-{:016x}", checksum_of(bytes_of(status.st_ino)));
 }
 
 // Another user could have moved one of the owner's directories here, if that user can write to it.
@@ -114,6 +123,7 @@ Result<DatasetHome> DatasetHome::try_to_create(std::optional<gid_t> group) {
   fs::path path = fs::path(kParent) / kPrefix;
   path += unready.substr(unready.size() - kRandomLetters);
   Fd lock = lock_directory(unready, LOCK_EX);
+  if (lock) path += proof_of_home(lock);
   if (lock && is_changed_only_by(geteuid(), lock) &&
       (!group || (fchown(lock.get(), -1, *group) == 0 && fchmod(lock.get(), 0750) == 0)) &&
       renameat2(AT_FDCWD, unready.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) {
@@ -222,7 +232,9 @@ bool sweep_datasets(const fs::path& home) {
   if (!is_named_as_home(home)) return false;
   const Fd ended = lock_directory(home, LOCK_SH);
   if (!ended) return is_out_of_descriptors();
-  if (!is_changed_only_by(geteuid(), ended)) return false;
+  if (!is_changed_only_by(geteuid(), ended) || !home.native().ends_with(proof_of_home(ended))) {
+    return false;
+  }
   remove_home(home, ended);
   return is_named(home, ended);
 }

@@ -32,6 +32,7 @@ class DatasetHome {
   const std::filesystem::path& path() const { return path_; }
   // A path for this process alone, which leads to this very directory for as long as it is open.
   std::filesystem::path own_path() const;
+  int descriptor() const { return directory_.get(); }
   // False once path() leads to something else, or to nothing.
   bool is_in_place() const;
 

@@ -7,14 +7,15 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <csignal>
 #include <cstdio>
-#include <filesystem>
 #include <ranges>
 
 #include "base/units.h"
+#include "os/processes.h"
 
 namespace plasmid::os {
 namespace {
@@ -96,19 +97,50 @@ bool make_read_only(int directory, const char* path) {
                  sizeof kReadOnly) == 0;
 }
 
+Fd clone_mount(int directory, const char* path) {
+  constexpr unsigned kFlags = kCloneTree | AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | O_CLOEXEC;
+  return Fd(static_cast<int>(syscall(kOpenTree, directory, path, kFlags)));
+}
+
+bool attach(const Fd& tree, const std::string& to) {
+  return tree && syscall(kMoveMount, tree.get(), "", AT_FDCWD, to.c_str(), kFromDescriptor) == 0;
+}
+
+Fd clone_read_only(int directory, const char* path) {
+  Fd tree = clone_mount(directory, path);
+  return tree && make_read_only(tree.get(), "") ? std::move(tree) : Fd();
+}
+
 // A descriptor from outside the namespace cannot be mounted in it, so the name is opened anew.
 bool bind_read_only(const MountNamespace::Bind& bind) {
   const Fd directory(open(bind.directory_name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!directory) return false;
   errno = ESTALE;
   if (!is_same_file(directory.get(), bind.directory)) return false;
-  const Fd tree(static_cast<int>(syscall(kOpenTree, directory.get(), bind.from.c_str(),
-                                         kCloneTree | AT_SYMLINK_NOFOLLOW | O_CLOEXEC)));
-  return tree && make_read_only(tree.get(), "") &&
-         syscall(kMoveMount, tree.get(), "", AT_FDCWD, bind.to.c_str(), kFromDescriptor) == 0;
+  const Fd hidden(open(bind.to.c_str(), O_PATH | O_CLOEXEC));
+  if (!attach(clone_read_only(directory.get(), bind.from.c_str()), bind.to)) return false;
+  const auto put_back = [&](const std::string& path) {
+    return attach(clone_mount(hidden.get(), &path[bind.to.size() + 1]), path);
+  };
+  if (std::ranges::all_of(bind.spared, put_back)) return true;
+  umount2(bind.to.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+  return false;
 }
 
 }  // namespace
+
+// A working directory goes along into a new namespace, and the mount outlasts that namespace.
+Fd read_only_view(int directory) {
+  Fd view = clone_read_only(directory, "");
+  if (view) return view;
+  std::ignore = in_helper([&]() -> Failure {
+    if (fchdir(directory) == 0 && unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0) {
+      view = clone_read_only(AT_FDCWD, "");
+    }
+    return nullptr;
+  });
+  return view;
+}
 
 Result<MountNamespace> MountNamespace::create() {
   MountNamespace made;
@@ -151,6 +183,7 @@ bool MountNamespace::enter() const noexcept {
 
 Result<> MountNamespace::add_mount_points(const std::string& directory,
                                           std::span<const std::string> names) {
+  bound_.push_back(directory);  // A mount point that is left looks like an empty file or directory.
   return in_helper([&]() -> Failure {
     if (!join() || mount("plasmid", directory.c_str(), "tmpfs", 0, "mode=0755") != 0 ||
         chdir(directory.c_str()) != 0) {
@@ -175,38 +208,57 @@ Result<> MountNamespace::bind(std::span<Bind> binds) {
     return nullptr;
   });
   for (const Bind& bind : binds) {
-    if (ran && bind.error == 0) bound_.push_back(bind.to);
+    if (!ran || bind.error != 0) continue;
+    bound_.push_back(bind.to);
+    bound_.insert(bound_.end(), bind.spared.begin(), bind.spared.end());
   }
   return ran;
 }
 
-// Each unmount waits for the kernel's readers, whereas the end of a namespace waits only once.
-void MountNamespace::unbind_all() {
-  if (bound_.empty() || !has_processes()) return;
-  std::ignore = in_helper([this]() -> Failure {
+// Only an unmount that is not lazy tells whether the mount is in use.
+void MountNamespace::unmount(std::span<const std::string> paths) {
+  const Result<> ran = in_helper([&]() -> Failure {
     if (!join()) return "enter a mount namespace";
-    for (const std::string& path : std::views::reverse(bound_)) {
+    for (const std::string& path : std::views::reverse(paths)) {
+      if (umount2(path.c_str(), UMOUNT_NOFOLLOW) == 0) continue;
+      was_any_busy_ |= static_cast<bool>(Fd(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)));
       umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
     }
     return nullptr;
   });
-  bound_.clear();
+  was_any_busy_ |= !ran;
 }
 
-bool MountNamespace::has_processes() const {
+void MountNamespace::unbind(const std::string& path) {
+  const auto gone = std::ranges::stable_partition(
+      bound_, [&](const std::string& other) { return !(other + '/').starts_with(path + '/'); });
+  if (!gone.empty()) unmount(gone);
+  bound_.erase(gone.begin(), gone.end());
+}
+
+// Each unmount waits for the kernel's readers, whereas the end of a namespace waits only once.
+std::vector<pid_t> MountNamespace::unbind_all() {
+  const std::vector<pid_t> inside = processes_inside();
+  if (inside.empty()) return {};
+  unmount(std::exchange(bound_, {}));
+  std::vector<pid_t> all = with_descendants(inside);
+  return was_any_busy_ || all.size() > inside.size() ? all : std::vector<pid_t>();
+}
+
+std::vector<pid_t> MountNamespace::processes() const {
+  return with_descendants(processes_inside());
+}
+
+std::vector<pid_t> MountNamespace::processes_inside() const {
   struct stat own{};
   fstat(mounts_.get(), &own);
-  std::error_code error;
-  for (std::filesystem::directory_iterator next("/proc", error); !error && next != end(next);
-       next.increment(error)) {
-    const std::string name = next->path().filename();
+  std::vector<pid_t> inside = numbers_in("/proc");
+  std::erase_if(inside, [&](pid_t process) {
     struct stat its{};
-    if (std::isdigit(name.front()) != 0 && stat((next->path() / "ns/mnt").c_str(), &its) == 0 &&
-        is_same_file(own, its)) {
-      return true;
-    }
-  }
-  return static_cast<bool>(error);
+    const std::string path = "/proc/" + std::to_string(process) + "/ns/mnt";
+    return stat(path.c_str(), &its) != 0 || !is_same_file(own, its);
+  });
+  return inside;
 }
 
 }  // namespace plasmid::os

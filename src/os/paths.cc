@@ -1,7 +1,13 @@
 #include "os/paths.h"
 
+#include <sys/sysmacros.h>
+
 #include <algorithm>
 #include <deque>
+#include <fstream>
+#include <sstream>
+
+#include "os/fd.h"
 
 namespace plasmid::os {
 namespace {
@@ -51,6 +57,30 @@ bool is_in_public_directory(const fs::path& path) {
     if (is_public(step)) return true;
   }
   return std::ranges::any_of(entries_on_the_way(path), &PathEntry::is_in_public);
+}
+
+Mount mount_of(const std::filesystem::path& path) {
+  const Fd file(open(path.c_str(), O_PATH | O_CLOEXEC));
+  std::ifstream about("/proc/thread-self/fdinfo/" + std::to_string(file.get()));
+  std::string number;
+  while (about >> number && number != "mnt_id:") {
+  }
+  if (!(about >> number)) return {};
+  std::ifstream mounts("/proc/thread-self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::istringstream fields(line);
+    std::string field;
+    if (!(fields >> field) || field != number) continue;
+    unsigned high = 0;
+    unsigned low = 0;
+    (fields >> field >> high).ignore() >> low;
+    while (fields >> field && field != "-") {
+    }
+    Mount mount{.device = makedev(high, low), .type = {}, .source = {}};
+    fields >> mount.type >> mount.source;
+    return mount;
+  }
+  return {};
 }
 
 }  // namespace plasmid::os

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <string>
 #include <vector>
 
 namespace plasmid::os {
@@ -22,5 +23,15 @@ std::vector<PathEntry> entries_on_the_way(const std::filesystem::path& path);
 
 // Whether every user can write to some directory on the way to it.
 bool is_in_public_directory(const std::filesystem::path& path);
+
+// As /proc/self/mountinfo has it.
+struct Mount {
+  dev_t device = 0;
+  std::string type;
+  std::string source;
+};
+
+// The one that has this file. Empty if the file has gone.
+Mount mount_of(const std::filesystem::path& path);
 
 }  // namespace plasmid::os

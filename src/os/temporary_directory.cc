@@ -13,8 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// With the number's digest in it, this is no name that a user would give a directory.
 std::string file_name_of(std::uint64_t number) {
-  return fmt::format("plasmid-files-{:016x}", number);
+  return fmt::format("plasmid-files-{:08x}-{:016x}", checksum_of(bytes_of(number)) >> 32, number);
 }
 
 bool is_own_directory(const fs::path& path) {

@@ -20,6 +20,7 @@ from plasmid.commands.files import (
     staged,
     standard_stream,
     write_all,
+    write_and_block_signals,
 )
 from plasmid.commands.supervise import signals_as_interrupts
 from plasmid.commands.top_screen import dataset_table, printable
@@ -58,7 +59,8 @@ def put(argv: list[str]) -> int:
                     path, label = _spool_input(store, cleanup), label or "standard input"
                 with _progress("Reading", store, "dataset_read_bytes"):
                     put_into(saved, store, [path], args.copies or _default_copies(store), label)
-                write_all(output, f"{saved[0]}\n".encode())
+                write_and_block_signals(output, f"{saved[0]}\n".encode())
+                saved.clear()  # A name that was given must stay good.
         except BaseException:
             for name in saved:
                 datasets.free(store, name)
@@ -124,6 +126,7 @@ def get(argv: list[str]) -> int:
             return 0
         with _progress("Fetching", store, "received_bytes"):
             dataset = held.enter_context(datasets.open(store, args.name))
+        dataset._only_read()
         try:
             file = held.enter_context(dataset.open())
         except IsADirectoryError:

@@ -13,17 +13,23 @@ from pathlib import Path
 
 import plasmid
 from plasmid import datasets, layout
-from plasmid._native import Cover, make_cover
+from plasmid._native import Cover, make_cover, pidfd_send_signal
 from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
 from plasmid.commands.outputs import link_targets
-from plasmid.commands.supervise import exit_as, run_undoably, supervise
+from plasmid.commands.supervise import OUR_FAILURE, complain, exit_as, run_undoably, supervise
+from plasmid.commands.writers import end_standard_output, wait_for_writers
+from plasmid.cover_watch import watching
 from plasmid.janitor import janitor
 
-OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died before the names were written.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
+# No mount can be hidden from these. In a script's file they go unseen.
+ONE_FILESYSTEM = re.compile(
+    r"--one-file-system|\bfind\s[^;|&\n]*(?<!\S)-(?:xdev|mount)\b"
+    r"|(?<![\w.-])(?:cp|du|rsync)(?=\s)[^;|&\n]*\s-[a-zA-Z]*x"
+)
 
 
 def run(argv: list[str]) -> int:
@@ -42,7 +48,7 @@ def run(argv: list[str]) -> int:
             if status == 0 and args.output:
                 status = _release_and_save(args, cover, spool)
     except (plasmid.Error, OSError) as error:
-        return _complain(describe(error))
+        return complain(describe(error))
     exit_as(status)
 
 
@@ -79,15 +85,21 @@ def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -
     sources = [source for _, source in args.input]
     writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
     program = shutil.which(args.command[0]) or ""
+    if args.mount and sources and (found := ONE_FILESYSTEM.search(" ".join(args.command))):
+        complain(f"nothing is mounted, since `{found[0]}` would pass over covered files")
+        args.mount = False
     cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")
     for note in cover.notes:
-        _complain(note)
+        complain(note)
     return cover
 
 
 def _run_command(args: argparse.Namespace, cover: Cover, open_files: tuple[int, int]) -> int:
     named = zip((name for name, _ in args.input), cover.paths, strict=True)
-    paths = dict(args.output) | {name: path for name, path in named if name}
+    paths = {
+        name: os.path.join(Path(path).anchor or os.getcwd(), path) for name, path in args.output
+    }
+    paths |= {name: path for name, path in named if name}
     command = [_fill_in(word, paths) for word in args.command]
 
     variables = dict(paths)
@@ -99,19 +111,25 @@ def _run_command(args: argparse.Namespace, cover: Cover, open_files: tuple[int, 
         cover.enter()
         resource.setrlimit(resource.RLIMIT_NOFILE, open_files)
 
-    status = supervise(command, _environment(variables), prepare, waits_for_all=bool(args.output))
+    sent: list[int] = []
+
+    def watch(pidfd: int) -> contextlib.AbstractContextManager:
+        def signal_command(number: int) -> None:  # It may have left the cover's namespace.
+            sent.append(number)
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                if number == signal.SIGKILL:
+                    pidfd_send_signal(pidfd, number)
+
+        return watching(cover, signal_command)
+
+    environment = _environment(variables)
+    status = supervise(command, environment, prepare, watch, waits_for_all=bool(args.output))
     try:
         cover.check()
     except plasmid.Error as error:
-        failure = _complain(str(error))
-        return status or failure
+        failure = complain(str(error))
+        return status if status < 0 and not sent else failure  # A status of 1 may be an answer.
     return status
-
-
-def _complain(text: str) -> int:
-    with contextlib.suppress(OSError):  # The terminal may have hung up.
-        print(f"plasmid run: {text}", file=sys.stderr, flush=True)
-    return OUR_FAILURE
 
 
 def _parse(argv: list[str]) -> argparse.Namespace:
@@ -234,10 +252,21 @@ def _environment(variables: dict[str, str]) -> dict[bytes, bytes]:
 
 def _release_and_save(args: argparse.Namespace, cover: Cover, spool: Path | None) -> int:
     """The outputs may need the inputs' room."""
+    stages = end_standard_output(args.names)
+    if status := run_undoably(lambda: _wait_for_writers(args, stages)):
+        return status
     if spool and (status := run_undoably(lambda: _copy_linked(args, cover, spool))):
         return status
     cover.release()
     return run_undoably(lambda: _save_outputs(args))
+
+
+def _wait_for_writers(args: argparse.Namespace, stages: set[int]) -> int:
+    try:
+        wait_for_writers([path for _, path in args.output], stages)
+    except plasmid.Error as error:
+        return complain(str(error))
+    return 0
 
 
 def _copy_linked(args: argparse.Namespace, cover: Cover, spool: Path) -> int:
@@ -248,7 +277,7 @@ def _copy_linked(args: argparse.Namespace, cover: Cover, spool: Path) -> int:
         for target in sorted(targets):
             cover.copy_out(target)
     except plasmid.Error as error:
-        return _complain(f"cannot save what an output links to: {error}")
+        return complain(f"cannot save what an output links to: {error}")
     return 0
 
 
@@ -267,7 +296,7 @@ def _save_outputs(args: argparse.Namespace) -> int:
                 _free_all(store, saved, args)
                 raise
     except (plasmid.Error, OSError) as error:
-        return _complain(describe(error))
+        return complain(describe(error))
     return 0
 
 
@@ -290,7 +319,7 @@ def _free_all(store: plasmid.Store, names: list[str], args: argparse.Namespace) 
                 store = _connect_again(args.socket, give_up)
     except plasmid.Error as error:
         for name in names:
-            _complain(f"{name} may still be saved: {error}")
+            complain(f"{name} may still be saved: {error}")
 
 
 def _free_together(store: plasmid.Store, names: list[str]) -> None:

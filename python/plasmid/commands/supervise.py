@@ -16,6 +16,7 @@ import signal
 import sys
 import traceback
 from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import NoReturn
 
@@ -23,6 +24,7 @@ from plasmid import _native
 
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 ORPHANED = signal.SIGRTMAX
+OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
 CANNOT_RUN, NOT_FOUND = 126, 127  # As in a shell.
 # A terminal stops our whole group with these, and we must stop with it.
 WATCHED = signal.valid_signals() - {signal.SIGTTIN, signal.SIGTTOU}
@@ -35,13 +37,15 @@ def supervise(
     command: list[str],
     environment: dict[bytes, bytes],
     prepare: Callable[[], None],
+    meanwhile: Callable[[int], AbstractContextManager],
     *,
     waits_for_all: bool,
 ) -> int:
     """Returns the exit status, or minus the signal that ended it. Signals stay blocked.
 
-    With `waits_for_all`, a command has succeeded only once all that it started has ended too.
-    `prepare` is called in the command's process, just before the command takes it over.
+    With `waits_for_all`, a command has succeeded only if no fatal signal came meanwhile, and once
+    all that it started has ended too. `prepare` is called in the command's process, just before the
+    command takes it over. The command runs in the block of `meanwhile`, which is given its pidfd.
     """
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, WATCHED)
@@ -68,6 +72,7 @@ def supervise(
         if not (pid := os.read(hears_pid, 32)):
             return _wait_for(guard_pid)
         descriptors.callback(os.close, pidfd := _native.pidfd_open(int(pid)))
+        descriptors.enter_context(meanwhile(pidfd))
         os.write(opens_gate, b"\n")
         return _relay_signals(guard_pid, int(pid), pidfd, waits_for_all)
 
@@ -144,6 +149,24 @@ def exit_as(status: int) -> NoReturn:
     os._exit(status if status >= 0 else 128 - status)
 
 
+def complain(text: str) -> int:
+    with contextlib.suppress(OSError):  # The terminal may have hung up.
+        print(f"plasmid run: {text}", file=sys.stderr, flush=True)
+    return OUR_FAILURE
+
+
+def processes() -> list[int]:
+    return [int(name) for name in os.listdir("/proc") if name.isdigit()]
+
+
+def parent_of(process: int) -> int:
+    """Zero if it has none that can be seen."""
+    try:
+        return int(Path(f"/proc/{process}/stat").read_bytes().rpartition(b")")[2].split()[1])
+    except OSError:
+        return 0
+
+
 def _fatal_signals() -> set[int]:
     catchable = WATCHED - HARMLESS - {signal.SIGKILL, signal.SIGSTOP}
     faults = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL}  # They would only recur.
@@ -194,6 +217,7 @@ def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) ->
     """Until the guard ends. A signal that finds only the command's descendants ends them."""
     has_ended = select.poll()
     has_ended.register(pidfd, select.POLLIN)
+    cut_short_by = 0
     while _is_running(guard):
         info = signal.sigwaitinfo(WATCHED)
         if info.si_signo == signal.SIGCHLD:
@@ -201,13 +225,17 @@ def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) ->
         if not has_ended.poll(0):
             with contextlib.suppress(ProcessLookupError, PermissionError):
                 _pass_on(info, command, pidfd)
+            if waits_for_all and info.si_signo in _fatal_signals():
+                cut_short_by = info.si_signo
         elif waits_for_all and info.si_signo in _fatal_signals():
             os.kill(guard, ORPHANED)
             status = _wait_for(guard)
             return -info.si_signo if status in (0, -signal.SIGKILL) else status
         if info.si_signo == signal.SIGTSTP:
             _stop_until_continued(None if has_ended.poll(0) else command)
-    return _wait_for(guard)
+    if (status := _wait_for(guard)) == 0 and cut_short_by:
+        complain(f"no output is saved, since signal {cut_short_by} may have cut the command short")
+    return status or -cut_short_by
 
 
 def _stop_until_continued(command: int | None) -> None:
@@ -264,12 +292,10 @@ def _guard(command: int, runner: int, waits_for_all: bool) -> int:
 
 def _explain_wait() -> None:
     running = ", ".join(map(str, _children()))
-    with contextlib.suppress(OSError):
-        print(
-            "plasmid run: the command has ended, but its outputs are saved only once all that it "
-            f"started has ended too. Still running: pid {running}",
-            file=sys.stderr,
-        )
+    complain(
+        "the command has ended, but its outputs are saved only once all that it started has ended "
+        f"too. Still running: pid {running}"
+    )
 
 
 def _kill_descendants() -> None:
@@ -286,13 +312,7 @@ def _kill_descendants() -> None:
 
 
 def _children() -> list[int]:
-    children = []
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        with contextlib.suppress(OSError):
-            parent = Path("/proc", pid, "stat").read_bytes().rpartition(b")")[2].split()[1]
-            if int(parent) == os.getpid():
-                children.append(int(pid))
-    return children
+    return [process for process in processes() if parent_of(process) == os.getpid()]
 
 
 def _prctl(option: int, value: int) -> None:

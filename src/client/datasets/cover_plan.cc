@@ -8,6 +8,9 @@
 #include <functional>
 
 #include "base/check.h"
+#include "client/datasets/file_traits.h"
+#include "os/accounts.h"
+#include "os/file_times.h"
 #include "wire/manifest.h"
 
 namespace plasmid {
@@ -26,18 +29,42 @@ struct Subtree {
   bool can_be_covered = false;
   bool is_hidden = false;  // By a mount of it, or above it.
   std::size_t files = 0;   // That could each have a mount.
+  std::size_t spared = 0;  // Files that would need one, of the master's own, under a whole cover.
   std::uint64_t gain = 0;
 };
 
+// `cp -p` and `gzip` give their results the owner and group that they see, if they may, and else
+// the caller's own.
+bool has_same_readers(const struct stat& copy, const SourceTree::Version& master) {
+  const bool is_root = geteuid() == 0;
+  if (is_root && (master.mode & S_IROTH) == 0 && copy.st_uid != master.owner) return false;
+  if (!depends_on_group(master.mode)) return true;
+  if (S_ISDIR(master.mode) && !is_root && master.group == getegid()) return true;
+  return copy.st_gid == master.group && master.group != os::overflow_group();
+}
+
 // A --group node takes the right to write from group and others, which a cover does anyway.
-bool looks_the_same(int tree, const std::string& copy, const Entry& entry) {
+bool looks_the_same(int tree, const std::string& copy, const Entry& entry,
+                    const SourceTree::Version& master) {
   struct stat status{};
   if (fstatat(tree, copy.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) return false;
-  const mode_t other_bits = (status.st_mode ^ entry.mode) & ALLPERMS & ~(S_IWGRP | S_IWOTH);
   if (entry.kind == Kind::kLink) return S_ISLNK(status.st_mode);
-  if (entry.kind == Kind::kDirectory) return S_ISDIR(status.st_mode) && other_bits == 0;
-  return entry.kind == Kind::kFile && S_ISREG(status.st_mode) && other_bits == 0 &&
-         std::cmp_equal(status.st_size, entry.size);
+  const mode_t other_bits = (status.st_mode ^ entry.mode) & ALLPERMS & ~(S_IWGRP | S_IWOTH);
+  if (other_bits != 0 || !has_same_readers(status, master)) return false;
+  if (entry.kind == Kind::kDirectory) return S_ISDIR(status.st_mode);
+  return entry.kind == Kind::kFile && S_ISREG(status.st_mode) &&
+         std::cmp_equal(status.st_size, entry.size) && os::has_mtime(status, entry.modified_ns);
+}
+
+// A lock must stay the one that other processes see, and an empty file is likely to be used as one.
+bool must_stay_the_masters(const SourceTree& master, std::size_t i, const std::string& path,
+                           const os::FileLocks& locks) {
+  const Entry& entry = master.manifest().entries[i];
+  const SourceTree::Version& version = master.version(i);
+  if (entry.kind != Kind::kFile) return entry.kind == Kind::kDirectory && has_attributes(path);
+  return entry.size == 0 || has_attributes(path) ||
+         locks.on(path, version.device(), version.inode()) != os::FileLocks::Kind::kNone ||
+         is_in_use(path, is_on_this_machine(version.kind));
 }
 
 // A program or a library could not be run from a /dev/shm that is mounted with noexec.
@@ -50,13 +77,14 @@ bool is_code(int tree, const std::string& copy) {
 }
 
 std::vector<Subtree> survey(const Dataset::State& dataset, const Writable& writable,
-                            const std::vector<std::string>& copies, NodeTree& watcher) {
+                            const os::FileLocks& locks, NodeTree& watcher, const SourceStep& step) {
   const std::vector<Entry>& entries = dataset.master->manifest().entries;
+  const std::vector<std::string> copies = dataset.master->manifest().paths();
   const int tree = dataset.lock.get();
   struct statvfs shm{};
   const bool runs_no_code = fstatvfs(tree, &shm) == 0 && (shm.f_flag & ST_NOEXEC) != 0;
   std::vector<Subtree> subtrees(entries.size());
-  for (std::size_t i = 0; i < entries.size(); ++i) {
+  for (std::size_t i = 0; i < entries.size() && step(0); ++i) {
     const Entry& entry = entries[i];
     const std::string master = dataset.master->master_path(i);
     const auto has_it = [&](const std::string& output) { return is_within(master, output); };
@@ -65,18 +93,22 @@ std::vector<Subtree> survey(const Dataset::State& dataset, const Writable& writa
     if (is_directory) watcher.watch(copies[i]);
     Subtree& own = subtrees[i];
     own.is_output = std::ranges::any_of(writable.outputs, has_it);
-    own.can_be_covered = !own.is_output && looks_the_same(tree, copies[i], entry) &&
+    own.can_be_covered = !own.is_output &&
+                         looks_the_same(tree, copies[i], entry, dataset.master->version(i)) &&
+                         !must_stay_the_masters(*dataset.master, i, master, locks) &&
                          !(is_directory && is_in_it(writable.working_directory)) &&
                          !(is_directory && std::ranges::any_of(writable.outputs, is_in_it)) &&
                          !(runs_no_code && entry.kind == Kind::kFile && is_code(tree, copies[i]));
-    // An empty file may be a lock, which must stay the one that other processes see.
-    own.files = own.can_be_covered && entry.kind == Kind::kFile && entry.size > 0 ? 1 : 0;
+    own.files = own.can_be_covered && entry.kind == Kind::kFile ? 1 : 0;
+    own.spared = !own.can_be_covered && !own.is_output && entry.kind == Kind::kFile ? 1 : 0;
     own.gain = own.files * (entry.size + kBytesForAnOpen);
   }
   for (std::size_t i = entries.size(); i-- > 0;) {
     if (entries[i].is_root()) continue;
+    const bool is_spared = entries[i].kind == Kind::kFile && subtrees[i].spared > 0;
     Subtree& parent = subtrees[entries[i].parent];
-    parent.can_be_covered = parent.can_be_covered && subtrees[i].can_be_covered;
+    parent.can_be_covered = parent.can_be_covered && (subtrees[i].can_be_covered || is_spared);
+    parent.spared += subtrees[i].spared;
     parent.files += subtrees[i].files;
     parent.gain += subtrees[i].gain;
   }
@@ -92,7 +124,8 @@ std::vector<std::size_t> choose_whole(const std::vector<Entry>& entries,
   for (std::size_t i = 0; i < entries.size(); ++i) {
     if (!entries[i].is_root()) continue;
     mounts += subtrees[i].files;
-    if (subtrees[i].can_be_covered && subtrees[i].files > 1) chosen.push_back(i);
+    const std::size_t most = std::min(subtrees[i].files, wire::kMostCoveredSingly);
+    if (subtrees[i].can_be_covered && subtrees[i].spared + 1 < most) chosen.push_back(i);
   }
   std::ranges::stable_sort(chosen, std::greater(), [&](auto i) { return subtrees[i].files; });
   std::size_t needed = 0;
@@ -125,18 +158,19 @@ Writable Writable::of(const std::vector<std::string>& outputs) {
   return writable;
 }
 
-CoverPlan CoverPlan::of(const Dataset::State& dataset, const Writable& writable, NodeTree& tree) {
+CoverPlan CoverPlan::of(const Dataset::State& dataset, const Writable& writable,
+                        const os::FileLocks& locks, NodeTree& tree, const SourceStep& step) {
   check(dataset.master && dataset.lock, "only a path's copy is mounted over a master copy");
   const std::vector<Entry>& entries = dataset.master->manifest().entries;
-  const std::vector<std::string> copies = dataset.master->manifest().paths();
-  std::vector<Subtree> subtrees = survey(dataset, writable, copies, tree);
+  std::vector<Subtree> subtrees = survey(dataset, writable, locks, tree, step);
   CoverPlan plan{.mounts = choose_whole(entries, subtrees), .left_out = {}};
   for (const std::size_t i : plan.mounts) subtrees[i].is_hidden = true;
   for (std::size_t i = 0; i < entries.size(); ++i) {
     const Entry& entry = entries[i];
     Subtree& own = subtrees[i];
     own.is_hidden = own.is_hidden || (!entry.is_root() && subtrees[entry.parent].is_hidden);
-    if (own.is_hidden || own.is_output) continue;
+    if (own.is_hidden && !own.can_be_covered) plan.spared.push_back(i);
+    if ((own.is_hidden && own.can_be_covered) || own.is_output) continue;
     const bool has_bytes = entry.kind == Kind::kFile && entry.size > 0;
     if (has_bytes && own.can_be_covered) plan.mounts.push_back(i);
     if ((has_bytes && !own.can_be_covered) || entry.kind == Kind::kOther)

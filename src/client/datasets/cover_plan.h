@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/datasets/node_tree.h"
+#include "os/file_locks.h"
 
 namespace plasmid {
 
@@ -20,11 +21,14 @@ struct Writable {
 
 struct CoverPlan {
   // Has `tree` watch the copy's directories, from before their entries are looked at.
-  // REQUIRES: `dataset` is a path's, and has a copy.
-  static CoverPlan of(const Dataset::State& dataset, const Writable& writable, NodeTree& tree);
+  // After a step has failed, it covers nothing more.
+  // REQUIRES: `dataset` is a path's, and has a copy. This runs apart, and keeps its lock.
+  static CoverPlan of(const Dataset::State& dataset, const Writable& writable,
+                      const os::FileLocks& locks, NodeTree& tree, const SourceStep& step);
 
   // These are entries of the manifest.
   std::vector<std::size_t> mounts;
+  std::vector<std::size_t> spared;  // Files that stay the master's in a root that is covered whole.
   std::vector<std::size_t> left_out;  // Those that a reader might have hoped to get from memory.
 };
 

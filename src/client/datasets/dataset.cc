@@ -3,24 +3,68 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "client/datasets/dataset_state.h"
 #include "client/datasets/node_tree.h"
 #include "os/dataset_home.h"
+#include "os/mount_namespace.h"
 
 namespace plasmid {
 namespace {
 
 namespace fs = std::filesystem;
 
+// The copies on disk of puts that were never closed. A later open of the same put takes one over,
+// so that a loop leaves only one.
+class LeftCopies {
+ public:
+  // Never destroyed, since other threads may still use it while the process exits.
+  static LeftCopies& all() {
+    static auto* const copies = [] {
+      std::atexit([] { all().remove_all(); });
+      return new LeftCopies;
+    }();
+    return *copies;
+  }
+
+  void add(const Dataset::State& dataset, os::TemporaryDirectory copy) {
+    const std::scoped_lock lock(mutex_);
+    copies_.emplace(std::pair(getpid(), dataset.name), std::move(copy));
+  }
+
+  // The newest. Empty if there is none.
+  fs::path find(const Dataset::State& dataset) {
+    const std::scoped_lock lock(mutex_);
+    const auto [first, end] = copies_.equal_range({getpid(), dataset.name});
+    if (first == end || !std::prev(end)->second.is_in_place()) return {};
+    return std::prev(end)->second.path();
+  }
+
+ private:
+  // A child may have been forked while another thread had the mutex.
+  void remove_all() {
+    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) copies_.clear();
+  }
+
+  std::mutex mutex_;
+  std::multimap<std::pair<pid_t, wire::DatasetKey>, os::TemporaryDirectory> copies_;
+};
+
+int tree_to_open(const Dataset::State& dataset) {
+  return (dataset.view ? dataset.view : dataset.lock).get();
+}
+
 Dataset::State& indexed(Dataset::State& dataset) {
   std::call_once(dataset.is_indexed, [&] {
+    if (dataset.lock && !dataset.is_only_read)
+      dataset.view = os::read_only_view(dataset.lock.get());
     if (dataset.given.empty()) {
       dataset.listing = NodeTree(dataset).list().value_or(std::vector<std::string>());
       std::ranges::sort(dataset.listing);
     } else if (dataset.master && dataset.lock) {
-      dataset.snapshot.emplace(*dataset.master, dataset.lock.get());
+      dataset.snapshot.emplace(*dataset.master, tree_to_open(dataset));
     } else {
       dataset.snapshot.emplace(dataset.given);
     }
@@ -28,15 +72,13 @@ Dataset::State& indexed(Dataset::State& dataset) {
   return dataset;
 }
 
-// A file that the node is making again is writable until it is whole.
-int open_in_put(Dataset::State& dataset, const fs::path& name) {
-  const std::string copy = name.empty() ? dataset.root.filename() : dataset.root.filename() / name;
-  const int file = openat(dataset.lock.get(), copy.c_str(), O_RDONLY | O_CLOEXEC);
+int open_in_put(const Dataset::State& dataset, const std::string& copy) {
+  const int file = openat(tree_to_open(dataset), copy.c_str(), O_RDONLY | O_CLOEXEC);
   struct stat status{};
-  if (file >= 0 && fstat(file, &status) == 0 && (status.st_mode & S_IWUSR) == 0) return file;
+  if (file >= 0 && fstat(file, &status) == 0 && is_finished_file(status)) return file;
   if (file >= 0) close(file);
   if (file < 0 && errno != ENOENT) return -1;
-  const std::vector<std::string>& listing = indexed(dataset).listing;
+  const std::vector<std::string>& listing = dataset.listing;
   errno = listing.empty() || std::ranges::binary_search(listing, copy) ? ESTALE : ENOENT;
   return -1;
 }
@@ -72,6 +114,7 @@ Dataset::State::~State() {
   if (was_kept && given.empty() && !own_copy) {
     os::TemporaryDirectory::remove(os::TemporaryDirectory::default_parent(), copy_name);
   }
+  if (own_copy && leaves_copy) LeftCopies::all().add(*this, std::move(*own_copy));
   if (was_kept) os::sweep_datasets(root.parent_path().parent_path());
 }
 
@@ -84,6 +127,11 @@ Result<std::string> Dataset::make_path(const Wait& wait) const {
   if (!state_->given.empty()) return state_->given;
   const std::scoped_lock lock(state_->making);
   if (!state_->own_copy || !state_->own_copy->is_in_place()) {
+    if (const fs::path left = LeftCopies::all().find(*state_);
+        !left.empty() && (left == state_->left_copy || NodeTree(*state_).matches(left / "put"))) {
+      state_->left_copy = left;
+      return (left / "put" / state_->root.filename()).string();
+    }
     auto made =
         os::TemporaryDirectory::create(os::TemporaryDirectory::default_parent(), state_->copy_name);
     if (!made) return fail(made.error());
@@ -113,8 +161,16 @@ int Dataset::open(const std::string& name) const {
     errno = EINVAL;
     return -1;
   }
-  if (state_->given.empty()) return open_in_put(*state_, normal);
-  return indexed(*state_).snapshot->open(name);
+  const State& dataset = indexed(*state_);
+  if (dataset.snapshot) return dataset.snapshot->open(name);
+  const std::string below = normal.empty() ? "" : '/' + normal.string();
+  const std::string copy = dataset.root.filename().string() + below;
+  if (dataset.is_only_read || !could_be_written(tree_to_open(dataset), copy)) {
+    return open_in_put(dataset, copy);
+  }
+  const Result<std::string> own = make_path();
+  errno = EIO;
+  return own ? ::open((*own + below).c_str(), O_RDONLY | O_CLOEXEC) : -1;
 }
 
 Result<std::vector<std::string>> Dataset::files() const {

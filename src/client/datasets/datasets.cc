@@ -1,6 +1,7 @@
 // A worker's calls on datasets. Only a worker ever reads a master copy, with its own permissions.
 #include <fmt/format.h>
 
+#include <atomic>
 #include <map>
 
 #include "client/client_state.h"
@@ -10,6 +11,7 @@
 #include "client/writing/new_objects.h"
 #include "os/accounts.h"
 #include "os/dataset_home.h"
+#include "os/mount_namespace.h"
 #include "os/process.h"
 #include "wire/dataset_messages.h"
 #include "wire/dataset_names.h"
@@ -36,6 +38,13 @@ Result<wire::DatasetKey> parse_name(std::string_view name) {
   return fail(ErrorCode::kInvalidArgument, fmt::format("'{}' is not the name of a dataset", name));
 }
 
+bool can_mount() {
+  static std::atomic<bool> has_mounted = false;
+  if (has_mounted) return true;
+  const os::Fd shm(open("/dev/shm", O_PATH | O_CLOEXEC));
+  return has_mounted = static_cast<bool>(os::read_only_view(shm.get()));
+}
+
 // One call's requests for a dataset, and its loads.
 class Opener {
  public:
@@ -46,21 +55,12 @@ class Opener {
   Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }
 
   // A master copy that keeps changing is handed over as it is, as a tool would find it anyway.
-  Result<Opened> open_path() {
-    const uid_t node_user = session_->node_user();
-    const bool is_member = geteuid() != node_user || os::stands_for_many_users(node_user);
-    const Purpose purpose = is_member ? Purpose::kPathOfMember : Purpose::kPath;
-    for (int load = 0; load < kMostLoads; ++load) {
-      Result<SourceTree> tree = scan(purpose);
-      if (!tree) return fail(tree.error());
-      if (tree->is_torn()) continue;
-      Result<Opened> opened = tree->why_no_copy().empty() ? open(tree->key(), &*tree)
-                                                          : without_copy(tree->why_no_copy());
-      if (opened && !*opened) continue;
-      if (opened) (*opened)->master = std::move(*tree);
-      return opened;
-    }
-    return without_copy(std::string(kKeptChanging));
+  Result<Dataset> open_path(const Objection& objection = {}) {
+    return load_path(objection).map([&](Opened opened) {
+      std::error_code ignored;  // The scan has made it absolute before.
+      opened->given = std::filesystem::absolute(source_, ignored);
+      return Dataset(std::move(opened));
+    });
   }
 
   // Makes the first copy, and fills in the id of `ref`.
@@ -80,13 +80,33 @@ class Opener {
   }
 
  private:
+  Result<Opened> load_path(const Objection& objection) {
+    const uid_t node_user = session_->node_user();
+    Purpose purpose = Purpose::kPathOfMember;
+    if (geteuid() == node_user && !os::stands_for_many_users(node_user)) {
+      purpose = objection || can_mount() ? Purpose::kPath : Purpose::kReadOnlyPath;
+    }
+    for (int load = 0; load < kMostLoads; ++load) {
+      Result<SourceTree> tree = scan(purpose);
+      if (!tree) return fail(tree.error());
+      if (tree->is_torn()) continue;
+      std::string why_not = tree->why_no_copy();
+      if (why_not.empty() && objection) why_not = objection(*tree);
+      Result<Opened> opened = why_not.empty() ? open(tree->key(), &*tree) : without_copy(why_not);
+      if (opened && !*opened) continue;
+      if (opened) (*opened)->master = std::move(*tree);
+      return opened;
+    }
+    return without_copy(std::string(kKeptChanging));
+  }
+
   Result<> check_deadline() {
     if (const auto ended = deadline_.check()) return fail(gave_up(*ended, source_));
     return {};
   }
 
   Result<SourceTree> scan(Purpose purpose) {
-    return SourceTree::scan(source_, purpose, session_->capacity(),
+    return SourceTree::scan(source_, {purpose, session_->capacity(), session_->node_group()},
                             [this](auto /*bytes*/) { return check_deadline(); });
   }
 
@@ -113,6 +133,7 @@ class Opener {
   // As open(), but without the lock.
   Result<Opened> ask(const wire::DatasetKey& key, const SourceTree* tree) {
     auto dataset = std::make_unique<Dataset::State>(session_);
+    dataset->name = key;
     Call& call = dataset->call;
     const wire::Shape shape = tree != nullptr ? tree->manifest().plan().shape : wire::Shape();
     if (tree != nullptr && !shape.is_sound()) {
@@ -215,11 +236,12 @@ Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait
   if (const auto key = wire::DatasetKey::parse(source)) {
     return opener.open_name(*key).map([](Opened opened) { return Dataset(std::move(opened)); });
   }
-  return opener.open_path().map([&](Opened opened) {
-    std::error_code ignored;  // The scan has made it absolute before.
-    opened->given = std::filesystem::absolute(source, ignored);
-    return Dataset(std::move(opened));
-  });
+  return opener.open_path();
+}
+
+Result<Dataset> open_to_cover(std::shared_ptr<Session> session, const std::string& path,
+                              Deadline& deadline, const Objection& objection) {
+  return Opener(std::move(session), path, deadline).open_path(objection);
 }
 
 Result<std::string> Client::put_dataset(const std::string& path, const DatasetOptions& options) {

@@ -14,6 +14,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool is_same_time(const timespec& one, const timespec& other) {
+  return one.tv_sec == other.tv_sec && one.tv_nsec == other.tv_nsec;
+}
+
 Result<> copy_contents(const os::Fd& from, const os::Fd& to, const fs::path& path,
                        Deadline& deadline) {
   while (const ssize_t count = sendfile(to.get(), from.get(), nullptr, 4 * kMiB)) {
@@ -32,6 +36,10 @@ Result<> finish_copy(const fs::path& path, const struct stat& original, NodeTree
 }
 
 }  // namespace
+
+bool is_finished_file(const struct stat& status) {
+  return (status.st_mode & S_IWUSR) == 0 && !is_same_time(status.st_mtim, status.st_ctim);
+}
 
 NodeTree::NodeTree(const Dataset::State& dataset) : dataset_(dataset) {
   plasmid::check(static_cast<bool>(dataset.lock), "a tree is read only while it is kept");
@@ -109,11 +117,27 @@ Result<> NodeTree::copy(const std::string& from, const fs::path& to, Modes modes
       return finish_copy(copy, status, modes);
     });
     if (!copied) return copied;
+    if (!is_finished_file(status) || fstat(original.get(), &status) != 0 ||
+        !is_finished_file(status)) {
+      return fail(ErrorCode::kSystem,
+                  "something changed " + path + " in /dev/shm while it was in use: try again");
+    }
   }
   for (const auto& [copy, status] : std::views::reverse(directories)) {
     if (auto finished = finish_copy(copy, status, modes); !finished) return finished;
   }
   return check();
+}
+
+bool NodeTree::matches(const fs::path& directory) {
+  const Result<std::vector<std::string>> paths = list();
+  return paths && std::ranges::all_of(*paths, [&](const std::string& path) {
+           struct stat original{};
+           struct stat copy{};
+           return fstatat(dataset_.lock.get(), path.c_str(), &original, 0) == 0 &&
+                  lstat((directory / path).c_str(), &copy) == 0 &&
+                  is_same_time(original.st_mtim, copy.st_mtim);
+         });
 }
 
 }  // namespace plasmid

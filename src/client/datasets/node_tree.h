@@ -13,6 +13,15 @@
 
 namespace plasmid {
 
+// Whether a put's file is as the node left it. It is writable while the node makes it again, and a
+// write gives it the time of its last change.
+bool is_finished_file(const struct stat& status);
+
+// Whether a program that is handed this file of a `tree` could open it again for writing.
+inline bool could_be_written(int tree, const std::string& copy) {
+  return faccessat(tree, copy.c_str(), W_OK, AT_EACCESS) == 0;
+}
+
 // All paths here begin at the directory that has the dataset's root.
 class NodeTree {
  public:
@@ -31,6 +40,8 @@ class NodeTree {
   // Copies one entry of a put, with all that is under it, to a new place. Times are kept.
   Result<> copy(const std::string& from, const std::filesystem::path& to, Modes modes,
                 Deadline& deadline);
+  // Whether an earlier copy of a put's root, in `directory`, still has just its entries and times.
+  bool matches(const std::filesystem::path& directory);
 
  private:
   using Stamp = std::array<std::int64_t, 4>;

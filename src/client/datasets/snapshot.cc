@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/datasets/node_tree.h"
+#include "os/file_times.h"
 #include "os/paths.h"
 
 namespace plasmid {
@@ -14,6 +16,11 @@ using Kind = wire::Manifest::Kind;
 
 constexpr int kToRead = O_RDONLY | O_NOCTTY | O_CLOEXEC;
 
+int refuse_open(int why) {
+  errno = why;
+  return -1;
+}
+
 }  // namespace
 
 Snapshot::Snapshot(const SourceTree& master, int tree)
@@ -23,7 +30,6 @@ Snapshot::Snapshot(const SourceTree& master, int tree)
   for (std::size_t i = 0; i < copies.size(); ++i) {
     const wire::Manifest::Entry& entry = master.manifest().entries[i];
     if (!entry.is_root()) by_number[entry.parent]->children.push_back(entry.name);
-    if (entry.kind == Kind::kOther) continue;
     by_number[i] = &(by_real_path_[master.master_path(i)] = {i, &entry, std::move(copies[i]), {}});
   }
 }
@@ -40,6 +46,13 @@ const Snapshot::Known* Snapshot::find(const std::string& real, Kind kind) const 
                                                                            : nullptr;
 }
 
+const std::pair<const std::string, Snapshot::Known>* Snapshot::nearest(fs::path real) const {
+  for (; real.has_filename(); real = real.parent_path()) {
+    if (const auto found = by_real_path_.find(real); found != by_real_path_.end()) return &*found;
+  }
+  return nullptr;
+}
+
 // The kernel cannot do this: the node's links may lead out of its copy, and the master's may have
 // changed since.
 std::string Snapshot::resolve(fs::path real, const fs::path& name, int& links) const {
@@ -48,8 +61,9 @@ std::string Snapshot::resolve(fs::path real, const fs::path& name, int& links) c
     const fs::path next = part == ".." ? real.parent_path() : real / part;
     std::error_code is_no_link;
     fs::path target;
-    if (const auto found = by_real_path_.find(next); found != by_real_path_.end()) {
-      target = found->second.entry->link;
+    if (const auto* found = nearest(next);
+        found != nullptr && found->second.entry->kind != Kind::kOther) {
+      if (found->first == next.native()) target = found->second.entry->link;
     } else {
       target = fs::read_symlink(next, is_no_link);
     }
@@ -62,18 +76,29 @@ std::string Snapshot::resolve(fs::path real, const fs::path& name, int& links) c
 int Snapshot::open(const std::string& name) const {
   int links = 0;
   const std::string real = resolve(root_, name, links);
-  if (const Known* known = find(real, Kind::kFile)) {
-    const int file = openat(tree_, known->copy.c_str(), kToRead | O_NOFOLLOW);
+  const auto* found = nearest(real);
+  if (found == nullptr) return ::open(real.c_str(), kToRead);
+  const auto& [path, known] = *found;
+  const Kind kind = known.entry->kind;
+  if (links > os::kMostLinks) return refuse_open(ELOOP);
+  if (path != real && kind != Kind::kOther) {
+    return refuse_open(kind == Kind::kDirectory ? ENOENT : ENOTDIR);
+  }
+  if (kind == Kind::kFile && !could_be_written(tree_, known.copy)) {
+    const int file = openat(tree_, known.copy.c_str(), kToRead | O_NOFOLLOW);
     if (file < 0 && os::is_out_of_descriptors()) return -1;
     struct stat status{};
-    if (fstat(file, &status) == 0 && std::cmp_equal(status.st_size, known->entry->size))
+    if (fstat(file, &status) == 0 && std::cmp_equal(status.st_size, known.entry->size) &&
+        os::has_mtime(status, known.entry->modified_ns)) {
       return file;
-    // A cleaner has taken it.
-    if (file >= 0) close(file);
-    if (!master_->is_unchanged(known->number)) {
-      errno = ESTALE;
-      return -1;
     }
+    // A cleaner has taken it, or something has written to it.
+    if (file >= 0) close(file);
+  }
+  const SourceTree::Version& then = master_->version(known.number);
+  const bool has_versions = S_ISREG(then.mode) || S_ISDIR(then.mode);
+  if (has_versions && master_->present_version(known.number).status != then.status) {
+    return refuse_open(ESTALE);
   }
   return ::open(real.c_str(), kToRead);
 }

@@ -1,5 +1,5 @@
-// A path's files by name, as they were when it was opened. What the node has no copy of is looked
-// up in the master copy as it is now.
+// A path's files by name, as they were when it was opened. A file that the node has no copy of is
+// opened in the master copy, unless it is known to have changed.
 #pragma once
 
 #include <filesystem>
@@ -31,6 +31,8 @@ class Snapshot {
   };
 
   const Known* find(const std::string& real, wire::Manifest::Kind kind) const;
+  // The entry that has this path, or else the nearest above it. Null if there is none.
+  const std::pair<const std::string, Known>* nearest(std::filesystem::path real) const;
   std::string resolve(std::filesystem::path real, const std::filesystem::path& name,
                       int& links) const;
   Result<> list(const std::string& real, const std::filesystem::path& name,

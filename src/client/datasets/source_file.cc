@@ -13,11 +13,11 @@
 #include <bit>
 #include <csignal>
 #include <fstream>
-#include <sstream>
 
 #include "base/layout.h"
 #include "base/units.h"
 #include "os/fd.h"
+#include "os/paths.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -28,6 +28,8 @@ namespace fs = std::filesystem;
 // The headers that the wheel is built with lack this.
 constexpr std::uint32_t kXfsMagic = 0x58465342;
 
+constexpr unsigned kWholly =
+    SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
 constexpr std::uint64_t kFlushedAtOnce = 16 * kMiB;
 constexpr std::uint64_t kReadAtOnce = 256 * kKiB;  // It stays in the core's cache.
 // Nothing reads ahead of a direct read, so each must keep many requests to the server in flight.
@@ -39,35 +41,13 @@ constexpr auto kNetworkTypes = std::to_array<std::string_view>(
      "fuse.quobyte", "gfs2", "gpfs", "lustre", "nfs", "nfs4", "ocfs2", "panfs", "pvfs2", "smb3",
      "wekafs"});
 
-// As /proc/self/mountinfo numbers it. Empty if the file has gone.
-std::string mount_of(const fs::path& path) {
-  const os::Fd file(open(path.c_str(), O_PATH | O_CLOEXEC));
-  std::ifstream about(fmt::format("/proc/thread-self/fdinfo/{}", file.get()));
-  std::string word;
-  while (about >> word && word != "mnt_id:") {
-  }
-  return about >> word ? word : "";
-}
-
 // A network filesystem is named by its type and its source, such as "nfs4 server:/refs". The mounts
 // of one NFS volume share a device, so only the file's own mount has the right source.
 Filesystem by_mount(const fs::path& path) {
-  const std::string mount = mount_of(path);
-  std::ifstream mounts("/proc/thread-self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    std::istringstream fields(line);
-    std::string field;
-    if (!(fields >> field) || field != mount) continue;
-    while (fields >> field && field != "-") {
-    }
-    std::string type;
-    std::string source;
-    fields >> type >> source;
-    if (std::ranges::count(kNetworkTypes, type) == 0) break;
-    return {type.starts_with("nfs") ? Filesystem::Kind::kNfs : Filesystem::Kind::kOtherNetwork,
-            type + ' ' + source};
-  }
-  return {};
+  const os::Mount mount = os::mount_of(path);
+  if (std::ranges::count(kNetworkTypes, mount.type) == 0) return {};
+  return {mount.type.starts_with("nfs") ? Filesystem::Kind::kNfs : Filesystem::Kind::kOtherNetwork,
+          mount.type + ' ' + mount.source};
 }
 
 // Never destroyed, since other threads may still use it while the process exits.
@@ -81,15 +61,12 @@ const std::string& this_boot() {
 }
 
 // A client's cached pages can be older than the times that the server has just given, and would
-// then be saved under the new key. NFS keeps such pages while the file is open for writing here,
-// and pages that are mapped cannot be dropped, so it is read directly. Gives the size for a read.
+// then be saved under the new key. Pages that are mapped cannot be dropped, nor on NFS any of a
+// file that is open for writing here, so the file is read directly. Gives the size for a read.
 std::uint64_t bypass_stale_pages(int file, Filesystem::Kind kind) {
-  if (kind == Filesystem::Kind::kNfs && fcntl(file, F_SETFL, O_DIRECT) == 0)
-    return kReadDirectlyAtOnce;
-  if (kind == Filesystem::Kind::kNfs || kind == Filesystem::Kind::kOtherNetwork) {
-    posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
-  }
-  return kReadAtOnce;
+  if (kind != Filesystem::Kind::kNfs && kind != Filesystem::Kind::kOtherNetwork) return kReadAtOnce;
+  fcntl(file, F_SETFL, O_DIRECT);
+  return kReadDirectlyAtOnce;
 }
 
 }  // namespace
@@ -138,6 +115,11 @@ bool is_on_a_disk(int file, const struct statx& status) {
   return status.stx_ctime.tv_nsec != 0 && ioctl(file, FS_IOC_FIEMAP, &extents) == 0;
 }
 
+bool send_writes(int file) {
+  sync_file_range(file, 0, 0, kWholly);
+  return fcntl(file, F_SETFL, O_DIRECT) == 0;
+}
+
 // A writer that comes during the lease sends a signal, which must be a harmless one.
 bool has_no_writer(int file) {
   if (fcntl(file, F_SETSIG, SIGURG) != 0 || fcntl(file, F_SETLEASE, F_RDLCK) != 0) return false;
@@ -151,8 +133,6 @@ Result<> SourceReader::wait_for_writes(const File& file, const SourceStep& step)
   if ((file.kind == Filesystem::Kind::kDisk || file.kind == Filesystem::Kind::kMemory) &&
       has_no_writer(file.fd))
     return {};
-  constexpr unsigned kWholly =
-      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
   for (std::uint64_t offset = 0; offset < file.status.stx_size; offset += kFlushedAtOnce) {
     sync_file_range(file.fd, static_cast<off_t>(offset), kFlushedAtOnce, kWholly);
     if (auto stepped = step(0); !stepped) return stepped;

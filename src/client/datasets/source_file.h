@@ -2,6 +2,7 @@
 // its times can be trusted to show the next change, and how to read its present bytes.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -19,6 +20,9 @@ namespace plasmid {
 
 // Is called often, with the bytes copied since the last call. An error ends the work.
 using SourceStep = std::function<Result<>(std::uint64_t)>;
+
+// The path may lead to a pipe or a terminal by now.
+inline constexpr int kToReadMaster = O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
 
 // As statx(), but a network filesystem asks its server. False, with errno, if it fails.
 bool look_at(int directory, const char* path, int flags, struct statx& status);
@@ -65,6 +69,11 @@ inline bool is_on_this_machine(Filesystem::Kind kind) {
 
 // For a file in an overlay, which does not say what is below it. It errs towards no.
 bool is_on_a_disk(int file, const struct statx& status);
+
+// For a file of Kind::kOtherNetwork. What this machine has written through a mapping may change its
+// times only once it is sent, which NFS alone is known to do for each `stat`. False if the file
+// cannot be read past the page cache, whose pages may be older than its times.
+bool send_writes(int file);
 
 // True only if nobody has the file open or mapped for writing. Only its owner can find that out.
 bool has_no_writer(int file);

@@ -11,7 +11,10 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "client/datasets/apart.h"
+#include "client/datasets/file_traits.h"
 #include "client/datasets/source_tree.h"
+#include "os/accounts.h"
 #include "os/paths.h"
 #include "os/process.h"
 
@@ -83,15 +86,18 @@ bool is_same_file(const fs::path& real, const fs::path& given) {
   return fs::equivalent(real, given, error);
 }
 
-// In the directory's own order.
-Result<std::vector<std::string>> names_in(const os::Fd& directory, const fs::path& path) {
+// Whether errno says that an entry has been removed or replaced since it was listed.
+bool has_gone() { return errno == ENOENT || errno == ESTALE || errno == ENOTDIR; }
+
+// In the directory's own order. Nothing, with errno, if it cannot be listed.
+std::optional<std::vector<std::string>> names_in(const os::Fd& directory) {
   std::vector<std::string> names;
   Buffer entries(32 * kKiB);
   // glibc 2.28, which the wheel supports, has no function for this call.
   while (const ssize_t size =
              syscall(SYS_getdents64, directory.get(), entries.data(), entries.size())) {
     if (size < 0 && errno == EINTR) continue;
-    if (size < 0) return unreadable(path);
+    if (size < 0) return std::nullopt;
     for (ssize_t at = 0; at < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(entries.data() + at);
       const std::string_view name = entry->d_name;
@@ -143,7 +149,7 @@ class SourceTree::Scanner {
     os::Fd directory;
   };
 
-  bool is_put() const { return tree_.purpose_ == Purpose::kPut; }
+  bool is_put() const { return tree_.terms_.purpose == Purpose::kPut; }
   std::vector<Entry>& entries() { return tree_.manifest_.entries; }
 
   void digest(Bytes bytes) {
@@ -206,16 +212,18 @@ class SourceTree::Scanner {
     Found found{at, path, at == AT_FDCWD ? path : path.filename()};
     const bool is_first = entries().empty();
     const bool is_there = look_at(at, found.name.c_str(), AT_SYMLINK_NOFOLLOW, found.status);
-    if (!is_there && !is_first && (errno == ENOENT || errno == ESTALE)) {
+    const bool is_link = S_ISLNK(found.status.stx_mode);
+    const bool is_further = tree_.roots_.size() > 1;
+    const bool is_left_out = is_there && is_further && tree_.terms_.room == 0;
+    const bool is_readable = is_there && !is_left_out && reach(found);
+    if (!is_readable && !is_first && !is_link && !is_left_out && has_gone()) {
       tree_.has_lost_entry_ = true;
       return {};
     }
-    const bool is_further = tree_.roots_.size() > 1;
-    const bool is_readable = is_there && !(is_further && tree_.room_ == 0) && reach(found);
     if (!is_readable && (is_first || is_put())) return unreadable(path);
 
     Entry entry{.name = name_for(found), .parent = parent, .kind = Kind::kOther};
-    Version version{status_of(found.status)};
+    Version version = version_of(found.status);
     if (is_readable) {
       if (auto described = describe(found, entry, version); !described) return described;
     }
@@ -225,7 +233,8 @@ class SourceTree::Scanner {
     const bool is_directory = entry.kind == Kind::kDirectory;
     if (!is_directory) ++files_;
     room_so_far_ += wire::Manifest::room_for(entry);
-    if (is_further && is_readable && room_so_far_ > tree_.room_) return refuse(path, "no room");
+    if (is_further && is_readable && room_so_far_ > tree_.terms_.room)
+      return refuse(path, "no room");
     entries().push_back(std::move(entry));
     tree_.versions_.push_back(version);
     return is_directory ? add_children(found) : Result<>();
@@ -256,7 +265,35 @@ class SourceTree::Scanner {
     return {};
   }
 
-  Result<> describe(const Found& found, Entry& entry, Version& version) {
+  // Finds out what only an open file shows.
+  Result<> open_and_look(Found& found, Version& version) {
+    using enum Filesystem::Kind;
+    if (version.kind != kOverlay && version.kind != kOtherNetwork) return {};
+    const Result<os::Fd> file = open_to_read(found.path, step_);
+    if (!file) {
+      const bool is_lost = file.error().code == ErrorCode::kInvalidArgument && has_gone();
+      tree_.has_lost_entry_ |= is_lost;
+      return is_lost ? Result<>() : fail(file.error());
+    }
+    if (version.kind == kOverlay) {
+      if (!is_on_a_disk(file->get(), found.status)) version.kind = kUnknown;
+      return {};
+    }
+    if (!send_writes(file->get())) version.kind = kUnknown;
+    tree_.has_lost_entry_ |= !look_at(file->get(), "", AT_EMPTY_PATH, found.status) ||
+                             found.status.stx_ino != version.inode();
+    version.status = status_of(found.status);
+    return {};
+  }
+
+  // Every member of the node's group could read the copy.
+  bool is_closed_to_node_group(const Found& found) const {
+    const gid_t group = found.status.stx_gid;
+    const bool is_nodes = group == tree_.terms_.node_group && group != overflow_group_;
+    return (depends_on_group(found.status.stx_mode) && !is_nodes) || has_access_list(found.path);
+  }
+
+  Result<> describe(Found& found, Entry& entry, Version& version) {
     const unsigned mode = found.status.stx_mode;
     if (S_ISLNK(mode) && found.at != AT_FDCWD) return describe_link(found, entry);
     if (!S_ISDIR(mode) && !S_ISREG(mode)) {
@@ -264,13 +301,13 @@ class SourceTree::Scanner {
     }
     const Filesystem& filesystem = filesystem_of(found);
     version.kind = filesystem.kind;
-    if (S_ISREG(mode) && version.kind == Filesystem::Kind::kOverlay) {
-      const Result<os::Fd> file = open_to_read(found.path, step_);
-      if (!file) return fail(file.error());
-      if (!is_on_a_disk(file->get(), found.status)) version.kind = Filesystem::Kind::kUnknown;
+    if (S_ISREG(mode)) {
+      if (auto looked = open_and_look(found, version); !looked) return looked;
     }
     if (!is_put() && !shows_changes(version.kind)) return leave_out(found, kHidesChanges);
-    if (!is_put() && !can_keep_mode(mode, tree_.purpose_ == Purpose::kPathOfMember)) {
+    const bool is_for_member = tree_.terms_.purpose == Purpose::kPathOfMember;
+    if ((!is_put() && !can_keep_mode(mode, is_for_member)) ||
+        (is_for_member && S_ISREG(mode) && is_closed_to_node_group(found))) {
       return leave_out(found, "it is set-uid or private, and the node's copy cannot have its mode");
     }
     const unsigned read_only = S_ISDIR(mode) || (mode & 0111) != 0 ? 0555 : 0444;
@@ -282,6 +319,7 @@ class SourceTree::Scanner {
       note_route(found.status);
       return {};
     }
+    if (tree_.terms_.purpose == Purpose::kReadOnlyPath) entry.mode &= 0555;
     entry.size = found.status.stx_size;
     entry.same_as = earlier_name_of(found, version);
     // The filesystem's name stands for the device's number, which differs between machines.
@@ -336,8 +374,11 @@ class SourceTree::Scanner {
       return refuse(tree_.roots_.rbegin()->second,
                     fmt::format("it is more than {} levels deep", wire::kMostLevels));
     }
-    Result<std::vector<std::string>> names = names_in(found.directory, found.path);
-    if (!names) return fail(names.error());
+    std::optional<std::vector<std::string>> names = names_in(found.directory);
+    if (!names) {
+      tree_.has_lost_entry_ = true;
+      return has_gone() ? Result<>() : unreadable(found.path);
+    }
     if (is_put()) std::ranges::sort(*names);
 
     const auto self = static_cast<std::uint32_t>(entries().size() - 1);
@@ -352,6 +393,7 @@ class SourceTree::Scanner {
   crypto_generichash_state hash_{};
   SourceTree& tree_;
   const Step& step_;
+  const gid_t overflow_group_ = os::overflow_group();
   PathResolver resolver_;
   std::set<fs::path> roots_;
   std::set<fs::path> targets_;  // Of links. Those that are in no root become roots.
@@ -373,6 +415,13 @@ SourceTree::Status SourceTree::status_of(const struct statx& status) {
           static_cast<std::uint64_t>(since_epoch(status.stx_ctime).count())};
 }
 
+SourceTree::Version SourceTree::version_of(const struct statx& status) {
+  return {.status = status_of(status),
+          .mode = status.stx_mode,
+          .owner = status.stx_uid,
+          .group = status.stx_gid};
+}
+
 void SourceTree::refresh_names() const {
   PathResolver resolver;
   for (std::size_t i = 0; i < manifest_.entries.size(); ++i) {
@@ -381,10 +430,18 @@ void SourceTree::refresh_names() const {
   }
 }
 
+Result<SourceTree> SourceTree::scan(const fs::path& path, const Terms& terms, const Step& step) {
+  SourceTree tree;
+  const auto work = [&](const Step& own) {
+    return resolve_and_scan(path, terms, own).map([&](SourceTree made) { tree = std::move(made); });
+  };
+  return run_apart(-1, step, work).map([&] { return std::move(tree); });
+}
+
 // A put's last name stays as it was given, even if it is a link, since tools look at its suffix. So
 // does the last name of a path that has no real one, such as a pipe's in /dev/fd.
-Result<SourceTree> SourceTree::scan(const fs::path& path, Purpose purpose, std::uint64_t room,
-                                    const Step& step) {
+Result<SourceTree> SourceTree::resolve_and_scan(const fs::path& path, const Terms& terms,
+                                                const Step& step) {
   std::error_code error;
   fs::path given = fs::absolute(path, error);
   if (error) return refuse(path, error.message());
@@ -394,26 +451,26 @@ Result<SourceTree> SourceTree::scan(const fs::path& path, Purpose purpose, std::
   if (root && !is_same_file(*root, given)) root.reset();
   if (!given.has_filename()) given = given.parent_path();
   const bool is_named = given.has_filename() && given.filename() != "." && given.filename() != "..";
-  if (is_named && (!root || purpose == Purpose::kPut)) {
+  if (is_named && (!root || terms.purpose == Purpose::kPut)) {
     root = resolver.resolve(given.parent_path()).value_or(given.parent_path()) / given.filename();
   }
   if (!root) return refuse(path, "it has no name that stays the same");
   if (!root->has_filename()) return refuse(path, "it is the whole filesystem");
-  return scan_from(*root, purpose, room, step);
+  return scan_from(*root, terms, step);
 }
 
-Result<SourceTree> SourceTree::scan_from(const fs::path& root, Purpose purpose, std::uint64_t room,
-                                         const Step& step) {
+Result<SourceTree> SourceTree::scan_from(const fs::path& root, Terms terms, const Step& step) {
   check(root.is_absolute(), "a scan starts from an absolute path");
   SourceTree tree;
-  tree.purpose_ = purpose;
-  tree.room_ = room;
+  tree.terms_ = terms;
   tree.manifest_.label = root.string().substr(0, wire::kLongestLabel);
   tree.manifest_.user = geteuid();
   const Result<> scanned = Scanner(tree, step).scan(root);
   if (scanned) return tree;
   const bool is_refused = scanned.error().code == ErrorCode::kInvalidArgument;
-  if (is_refused && tree.roots_.size() > 1 && room > 0) return scan_from(root, purpose, 0, step);
+  if (is_refused && tree.roots_.size() > 1 && std::exchange(terms.room, 0) > 0) {
+    return scan_from(root, terms, step);
+  }
   return fail(scanned.error());
 }
 

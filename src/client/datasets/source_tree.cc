@@ -1,12 +1,15 @@
 #include "client/datasets/source_tree.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <thread>
 
+#include "client/datasets/apart.h"
 #include "os/process.h"
+#include "os/processes.h"
 
 namespace plasmid {
 namespace {
@@ -18,8 +21,8 @@ constexpr Duration kLongestLeaseBreak = std::chrono::seconds(60);
 constexpr Duration kBetweenLooks = std::chrono::milliseconds(5);
 
 // Bytes that are read one after another may never have been there together. Two readings that agree
-// rule that out, unless a writer keeps going back to earlier bytes. Nothing can hold such a writer
-// still, but each further reading makes it several times less likely to go unseen.
+// rule that out, unless a writer keeps going back to earlier bytes. If that writer cannot be seen,
+// each further reading still makes a mixture several times less likely.
 constexpr int kReadingsUnderAWriter = 16;
 constexpr Duration kLongestRereading = std::chrono::seconds(1);
 
@@ -105,17 +108,38 @@ class SourceTree::Loader {
     });
   }
 
-  // Only a put copies files whose times may hide a change.
-  Result<bool> reread() {
-    const Time until = os::now() + kLongestRereading;
-    for (int left = may_have_writer_ ? kReadingsUnderAWriter : 1; left > 0; --left) {
-      for (const auto& [entry, sum] : checksums_) {
-        Result<bool> is_same = read(entry, [this](Bytes /*bytes*/) { return step_(0); });
-        if (!is_same || !*is_same) return is_same;
-      }
-      if (os::now() >= until) break;
+  Result<bool> read_all_again() {
+    for (const auto& [entry, sum] : checksums_) {
+      Result<bool> is_same = read(entry, [this](Bytes /*bytes*/) { return step_(0); });
+      if (!is_same || !*is_same) return is_same;
     }
     return true;
+  }
+
+  // Only a put copies files whose times may hide a change. It is a write through a mapping that
+  // they hide, so a reading is of one moment if no process that has one ran during it.
+  Result<bool> reread() {
+    Result<bool> is_same = read_all_again();
+    if (!is_same || !*is_same || !may_have_writer_) return is_same;
+    std::set<std::pair<dev_t, ino_t>> files;
+    for (const auto& [entry, sum] : checksums_) {
+      files.emplace(tree_.versions_[entry].device(), tree_.versions_[entry].inode());
+    }
+    const std::vector<pid_t> writers = os::processes_mapping(files);
+    const Time until = os::now() + kLongestRereading;
+    bool have_rested = false;
+    for (int done = 0;
+         done == 0 || ((done < kReadingsUnderAWriter || !have_rested) && os::now() < until);
+         ++done) {
+      const std::optional<std::string> turns = os::turns_of(writers);
+      if (is_same = read_all_again(); !is_same || !*is_same) return is_same;
+      have_rested |= turns && turns == os::turns_of(writers);
+    }
+    if (have_rested) return std::ranges::includes(writers, os::processes_mapping(files));
+    return refuse(
+        tree_.master_path(0),
+        fmt::format("it may be changing: pid {} has it mapped for writing, and keeps running",
+                    fmt::join(writers, " or ")));
   }
 
   const SourceTree& tree_;
@@ -131,7 +155,7 @@ class SourceTree::Loader {
 // has a write lease on the file, but does tell that server to give the lease up.
 Result<os::Fd> SourceTree::open_to_read(const fs::path& path, const Step& step) {
   for (const Time until = os::now() + kLongestLeaseBreak;;) {
-    os::Fd file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+    os::Fd file(open(path.c_str(), kToReadMaster));
     if (file) return file;
     if (errno != EWOULDBLOCK) return unreadable(path);
     if (os::now() >= until) return refuse(path, "another process keeps a lease on it");
@@ -145,21 +169,35 @@ fs::path SourceTree::master_path(std::size_t entry) const {
   return own.is_root() ? roots_.at(entry) : master_path(own.parent) / own.name;
 }
 
-bool SourceTree::is_unchanged(std::size_t entry) const {
+bool SourceTree::Version::looks_like(const Version& other) const {
+  return std::tie(status[3], status[4], mode, owner, group) ==
+         std::tie(other.status[3], other.status[4], other.mode, other.owner, other.group);
+}
+
+SourceTree::Version SourceTree::present_version(std::size_t entry) const {
   struct statx status{};
-  const int flags = purpose_ == Purpose::kPut ? 0 : AT_SYMLINK_NOFOLLOW;
-  return look_at(AT_FDCWD, master_path(entry).c_str(), flags, status) &&
-         status_of(status) == versions_.at(entry).status;
+  const int flags = terms_.purpose == Purpose::kPut ? 0 : AT_SYMLINK_NOFOLLOW;
+  const bool is_there = look_at(AT_FDCWD, master_path(entry).c_str(), flags, status);
+  return is_there ? version_of(status) : Version();
+}
+
+Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& directory,
+                                 const Step& step) const {
+  bool is_sound = false;
+  const auto work = [&](const Step& own) {
+    return copy_and_compare(home, directory, own).map([&](bool is_same) { is_sound = is_same; });
+  };
+  return run_apart(home.descriptor(), step, work).map([&] { return is_sound; });
 }
 
 // A file that cannot be read may have been removed, which is only a change.
-Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& directory,
-                                 const Step& step) const {
+Result<bool> SourceTree::copy_and_compare(const os::DatasetHome& home, const fs::path& directory,
+                                          const Step& step) const {
   Result<bool> copied = wait_until_changes_show(step).and_then(
       [&] { return Loader(*this, home, directory, step).copy(); });
   // The scans before and after show that all else was as it is now.
   if (Result<bool> in_place = ways_.are_in_place(step); !in_place || !*in_place) return in_place;
-  const Result<SourceTree> again = scan_from(roots_.at(0), purpose_, room_, step);
+  const Result<SourceTree> again = scan_from(roots_.at(0), terms_, step);
   if (!again) return fail(again.error());
   return again->key_ == key_ && again->route_ == route_ ? copied : false;
 }

@@ -1,6 +1,8 @@
 // The master copy of a dataset: a file or a directory that this process can read.
 #pragma once
 
+#include <sys/sysmacros.h>
+
 #include <array>
 #include <filesystem>
 #include <map>
@@ -27,12 +29,38 @@ class SourceTree {
     kPath,
     // The same, for a caller who reads the node's files as a member of its group.
     kPathOfMember,
+    // As kPath, but files lose their write bits, for a caller who can mount nothing read-only.
+    kReadOnlyPath,
+  };
+
+  struct Terms {
+    Purpose purpose = Purpose::kPut;
+    std::uint64_t room = 0;
+    gid_t node_group = 0;
+  };
+
+  using Status = std::array<std::uint64_t, 6>;  // A file's device, inode, size and times.
+
+  // An entry as the scan saw it.
+  struct Version {
+    dev_t device() const {
+      return makedev(static_cast<unsigned>(status[0]), static_cast<unsigned>(status[1]));
+    }
+    ino_t inode() const { return status[2]; }
+    // Whether a reader is shown the same size, time of modification, mode, owner and group.
+    bool looks_like(const Version& other) const;
+
+    Status status{};
+    Filesystem::Kind kind = Filesystem::Kind::kUnknown;
+    std::uint16_t mode = 0;
+    uid_t owner = 0;
+    gid_t group = 0;
   };
 
   // Fails unless this process can read the root. Further roots are all left out if one cannot be
-  // scanned, or if the dataset would take more than `room` with them.
-  static Result<SourceTree> scan(const std::filesystem::path& path, Purpose purpose,
-                                 std::uint64_t room, const Step& step);
+  // scanned, or if the dataset would take more than its `room` with them.
+  static Result<SourceTree> scan(const std::filesystem::path& path, const Terms& terms,
+                                 const Step& step);
 
   // Any change to any file gives another key.
   const wire::DatasetKey& key() const { return key_; }
@@ -46,8 +74,10 @@ class SourceTree {
 
   // Of an entry of the manifest. Unless this is a put, the path leads through no link.
   std::filesystem::path master_path(std::size_t entry) const;
-  // On NFS, a directory that another client has replaced shows only after refresh_names().
-  bool is_unchanged(std::size_t entry) const;
+  const Version& version(std::size_t entry) const { return versions_.at(entry); }
+  // Zeros if it has gone. On NFS, a directory that another client has replaced shows only after
+  // refresh_names().
+  Version present_version(std::size_t entry) const;
   void refresh_names() const;
 
   // Writes the image's parts into the files of `directory` in `home`. False if the files have
@@ -59,23 +89,20 @@ class SourceTree {
   class Scanner;  // In source_scan.cc.
   class Loader;
 
-  using Status = std::array<std::uint64_t, 6>;  // A file's device, inode, size and times.
-
-  // An entry as the scan saw it.
-  struct Version {
-    Status status{};
-    Filesystem::Kind kind = Filesystem::Kind::kUnknown;
-  };
-
   static Status status_of(const struct statx& status);
+  static Version version_of(const struct statx& status);
   static Result<os::Fd> open_to_read(const std::filesystem::path& path, const Step& step);
-  // REQUIRES: `root` is absolute, and as resolved as `purpose` needs.
-  static Result<SourceTree> scan_from(const std::filesystem::path& root, Purpose purpose,
-                                      std::uint64_t room, const Step& step);
+  // These three run apart. The second REQUIRES that `root` is absolute, and as resolved as its
+  // purpose needs.
+  static Result<SourceTree> resolve_and_scan(const std::filesystem::path& path, const Terms& terms,
+                                             const Step& step);
+  static Result<SourceTree> scan_from(const std::filesystem::path& root, Terms terms,
+                                      const Step& step);
+  Result<bool> copy_and_compare(const os::DatasetHome& home, const std::filesystem::path& directory,
+                                const Step& step) const;
   Result<> wait_until_changes_show(const Step& step) const;
 
-  Purpose purpose_ = Purpose::kPut;
-  std::uint64_t room_ = 0;                              // Zero if further roots are left out.
+  Terms terms_;  // Its room is zero if further roots are left out.
   std::map<std::size_t, std::filesystem::path> roots_;  // By entry.
   wire::Manifest manifest_;
   std::vector<Version> versions_;  // For each entry.

@@ -119,9 +119,15 @@ def test_a_tool_that_stays_on_one_filesystem_finds_every_file(site):
         ("echo other >ref/sub/deep/small", 125),
         ("echo other >new; mv new ref/sub/deep/small", 125),
         ("rm ref/sub/deep/small", 125),
-        ("touch ref/sub/deep/small ref/sub/added; ln ref/genome.fa backup", 0),
+        ("touch ref/sub/deep/small", 125),
+        ("chmod 600 ref/sub/deep/small", 125),
+        (
+            "s=ref/sub/deep/small; touch -r $s t; echo SMALL >$s; touch -r t $s",
+            125,
+        ),
+        ("ln ref/genome.fa backup; echo 1 >ref/lock", 0),
     ],
-    ids=["written", "replaced", "removed", "same bytes"],
+    ids=["written", "replaced", "removed", "touched", "closed", "with its old time", "linked"],
 )
 def test_a_command_fails_if_a_covered_file_has_changed_under_it(site, fill, change, status):
     site.output(fill)

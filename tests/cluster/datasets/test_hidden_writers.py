@@ -110,3 +110,20 @@ def test_a_put_does_not_save_what_one_unlucky_reading_saw(cluster, here, master,
     put = [PROGRAM, "put", "--socket", cluster.nodes[0].socket, "."]
     name = run("env", preload, "TURNS=2", *put, cwd=master, check=True).stdout.strip()
     assert read_dataset(here, name) == {"a": b"1", "b": b"1"}
+
+
+def test_a_put_is_refused_while_a_process_that_could_write_unseen_keeps_running(
+    here, master, start_worker
+):
+    """To the put, it looks just like one that writes in step with the readings."""
+    write_tree(master, {"a": b"0"})
+    script = """
+        import mmap
+        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 1)
+        print()
+        while True:
+            mapping[0] = ord("0")
+    """
+    (writer := start_worker(script, master / "a")).stdout.readline()
+    with pytest.raises(plasmid.InvalidArgument, match=f"pid {writer.pid} has it mapped"):
+        datasets.put(here, master)

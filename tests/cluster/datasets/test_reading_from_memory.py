@@ -42,6 +42,7 @@ def is_in_memory(file) -> bool:
     return os.fstat(file.fileno()).st_dev == os.stat("/dev/shm").st_dev
 
 
+@needs_mounts
 def test_open_reads_the_nodes_copy(there, source, scratch):
     with datasets.open(there, source) as dataset:
         assert dataset.files() == sorted(FILES)
@@ -74,6 +75,7 @@ def test_open_refuses_what_is_no_file_of_the_dataset(here, source):
         dataset.open("genome")
 
 
+@needs_mounts
 def test_open_follows_links_as_the_master_does_and_keeps_one_version(here, master, scratch):
     write_tree(scratch / "far", {"file": b"far"})
     (master / "far").symlink_to("../far")
@@ -97,6 +99,7 @@ def test_files_that_the_node_has_no_copy_of_are_listed_and_read_too(here, master
                 assert dataset.files() == sorted([name, *others]) and file.read() == b"b"
 
 
+@needs_mounts
 def test_a_lone_file_has_an_empty_name(here, master):
     for source in (master / "genome", datasets.put(here, master / "genome")):
         with datasets.open(here, source) as dataset, dataset.open() as file:

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from faults import TIMEOUT
 from plasmid import datasets
@@ -14,7 +15,6 @@ from support import (
     PATIENCE_SECONDS,
     PROGRAM,
     acts_as_others,
-    descriptors,
     is_running,
     link_of,
     run,
@@ -51,7 +51,7 @@ def test_a_load_that_a_cleaner_cuts_short_does_not_pass_for_whole(start_cluster,
     with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as loader:
         wait_until(lambda: here.stats()["dataset_read_bytes"] > 0, "it is loading")
         with contextlib.suppress(OSError):  # It may have finished.
-            for link in map(link_of, descriptors(loader.pid)):
+            for link in map(link_of, Path(f"/proc/{loader.pid}/task").glob("*/fd/*")):
                 if link.endswith(".parts/0"):
                     os.unlink(link)
         if name := loader.stdout.read().strip():

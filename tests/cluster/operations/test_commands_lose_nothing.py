@@ -87,7 +87,9 @@ def test_a_put_that_cannot_print_its_name_fails_and_saves_nothing(here):
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 @pytest.mark.parametrize("step", ["progress", "janitor"])
-def test_a_put_that_gets_a_signal_as_it_cleans_up_saves_nothing(here, step, number):
+def test_a_put_that_gets_a_signal_as_it_cleans_up_is_saved_only_if_it_gave_its_name(
+    here, step, number
+):
     unlucky = f"""import contextlib, signal, sys, plasmid.__main__, plasmid.commands.datasets as d
 @contextlib.contextmanager
 def then_signal(*arguments, real=d.{step}):
@@ -97,7 +99,11 @@ def then_signal(*arguments, real=d.{step}):
 d.{step} = then_signal
 sys.exit(plasmid.__main__.main(["put", "-"]))"""
     done = run("env", "--default-signal", sys.executable, "-c", unlucky, input="chr1")
-    assert done.returncode in (-number, 128 + number) and datasets.ls(here) == []
+    if step == "janitor":
+        assert done.returncode == 0 and bytes_of(here, done.stdout) == b"chr1"
+    else:
+        assert done.returncode in (-number, 128 + number)
+        assert done.stdout == "" and datasets.ls(here) == []
 
 
 def test_a_put_of_a_stream_waits_for_room_that_is_about_to_come_back(here, start, scratch):

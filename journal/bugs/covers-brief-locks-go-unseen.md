@@ -1,0 +1,17 @@
+# A brief lock on a covered file does not exclude one on its master copy
+
+Status: open.
+
+**How it shows.** It is what remains of [hidden locks](covers-hid-locks-and-attributes.md), which an independent tester (a model) found. A file that is not empty had no lock when the command started. Then the command and a process outside both lock it, and one lets go before the next check. Neither waits.
+If the outsider changes any covered file, the command still fails. So this matters only where a data file serves as the lock for something else.
+
+**Cause.** The kernel reports no event for a lock, so locks can only be polled. In mid-run only this machine's are seen.
+
+**What was done.** These were weighed, and not built:
+- To hold a lock on each copy would stop the command's own until the master's had been taken for it. But HDF5 tries for a lock at each open, and fails if it must wait.
+- To hold one on each master would shut out other users for the whole run.
+- A seccomp supervisor could take each lock on the master instead. But it is told of no `close` or exit that ends one, and any process that outlives it would get `ENOSYS` for every lock.
+
+**Test.** `test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once`, expected to fail.
+
+**Cost.** None.

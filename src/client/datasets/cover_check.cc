@@ -1,0 +1,211 @@
+#include "client/datasets/cover_check.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+#include <set>
+
+#include "base/units.h"
+#include "client/datasets/file_traits.h"
+#include "client/datasets/node_tree.h"
+#include "os/file_times.h"
+
+namespace plasmid {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = wire::Manifest::Kind;
+using LockKind = os::FileLocks::Kind;
+
+tl::unexpected<Error> master_changed(const fs::path& path) {
+  return fail(ErrorCode::kInvalidArgument,
+              path.string() + " changed while the command ran, which may have seen it as it was");
+}
+
+tl::unexpected<Error> copy_changed(std::string_view name, std::string_view where = "/dev/shm") {
+  return fail(ErrorCode::kSystem,
+              fmt::format("something changed {} in {} while it was in use", name, where));
+}
+
+bool has_same_bytes(const fs::path& path, Filesystem::Kind kind, const os::Fd& copy,
+                    const SourceStep& step) {
+  const os::Fd master(open(path.c_str(), kToReadMaster));
+  struct statx status{};
+  if (!master || !look_at(master.get(), "", AT_EMPTY_PATH, status)) return false;
+  Buffer ours;
+  const auto compare = [&](Bytes theirs) -> Result<> {
+    ours.resize(theirs.size());
+    if (read(copy.get(), ours.data(), ours.size()) != std::ssize(ours) ||
+        (!ours.empty() && std::memcmp(ours.data(), theirs.data(), ours.size()) != 0)) {
+      return master_changed(path);
+    }
+    return step(0);
+  };
+  SourceReader reader;
+  const SourceReader::File file{path, master.get(), status, kind};
+  return reader.wait_for_writes(file, step) && reader.read(file, compare);
+}
+
+}  // namespace
+
+CopyStamp CopyStamp::of(int directory, const std::string& name) {
+  struct stat status{};
+  fstatat(directory, name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
+  return {status.st_dev,
+          status.st_ino,
+          {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec},
+          status.st_nlink,
+          {status.st_ctim.tv_sec, status.st_ctim.tv_nsec}};
+}
+
+PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::size_t>& mounts,
+                     const std::vector<std::size_t>& spared)
+    : master_(master), children_(master.manifest().entries.size()) {
+  const std::vector<std::string> copies = master.manifest().paths();
+  std::vector<std::optional<std::size_t>> mount_above(copies.size());
+  for (const std::size_t mount : mounts) mount_above[mount] = mount;
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    const wire::Manifest::Entry& entry = master.manifest().entries[i];
+    if (!entry.is_root()) ++children_[entry.parent];
+    if (!entry.is_root() && !mount_above[i]) mount_above[i] = mount_above[entry.parent];
+    const std::optional<std::size_t> mount = mount_above[i];
+    if (!mount) continue;
+    if (std::ranges::binary_search(spared, i)) {
+      spared_.push_back(i);
+      continue;
+    }
+    hidden_.push_back({i, *mount, master.version(i).status, CopyStamp::of(tree, copies[i])});
+    const timespec time = os::timespec_of_mtime(entry.modified_ns);
+    hidden_.back().copy.size_and_mtime = {static_cast<std::int64_t>(entry.size), time.tv_sec,
+                                          time.tv_nsec};
+  }
+  std::ranges::reverse(hidden_);  // So that an error names a file, and not just its directory.
+}
+
+Result<> PathCheck::check(int root, const SourceStep& step) {
+  master_.refresh_names();
+  for (const std::size_t file : spared_) {
+    if (master_.present_version(file).inode() != master_.version(file).inode()) {
+      return master_changed(master_.master_path(file));
+    }
+  }
+  for (Hidden& hidden : hidden_) {
+    if (auto stepped = step(0); !stepped) return stepped;
+    const wire::Manifest::Entry& entry = master_.manifest().entries[hidden.entry];
+    if (entry.kind == Kind::kFile) {
+      if (auto checked = check_file(hidden, root, step); !checked) return checked;
+      continue;
+    }
+    const SourceTree::Version now = master_.present_version(hidden.entry);
+    if (now.status == hidden.master) continue;
+    const fs::path path = master_.master_path(hidden.entry);
+    std::error_code error;
+    if (!now.looks_like(master_.version(hidden.entry)) || has_attributes(path) ||
+        (entry.kind == Kind::kLink ? fs::read_symlink(path, error) != entry.link
+                                   : !has_same_entries(hidden.entry))) {
+      return master_changed(path);
+    }
+  }
+  return {};
+}
+
+// `rsync -a` puts a directory's time back. Each entry that it had is checked by itself.
+bool PathCheck::has_same_entries(std::size_t directory) const {
+  std::size_t count = 0;
+  std::error_code error;
+  for (fs::directory_iterator next(master_.master_path(directory), error);
+       !error && next != end(next); next.increment(error)) {
+    ++count;
+  }
+  return !error && count == children_[directory];
+}
+
+// The copy is looked up through its mount, since the node may have given its name to a new file.
+// A new hard link or the node's mending changes a ctime and no result, so the bytes then decide.
+Result<> PathCheck::check_file(Hidden& file, int root, const SourceStep& step) const {
+  const fs::path path = master_.master_path(file.entry);
+  const SourceTree::Version& then = master_.version(file.entry);
+  if (then.kind == Filesystem::Kind::kOtherNetwork) {
+    send_writes(os::Fd(open(path.c_str(), kToReadMaster)).get());
+  }
+  const CopyStamp copy = CopyStamp::of(root, path.relative_path());
+  const SourceTree::Version now = master_.present_version(file.entry);
+  const bool is_master_touched = now.status != file.master;
+  if (!is_master_touched && copy == file.copy) return {};
+  if (!now.looks_like(then) || has_attributes(path)) return master_changed(path);
+  const os::Fd shown(openat(root, path.relative_path().c_str(), kToReadMaster));
+  if (copy.size_and_mtime != file.copy.size_and_mtime ||
+      !has_same_bytes(path, then.kind, shown, step)) {
+    return is_master_touched ? master_changed(path)
+                             : copy_changed(master_.manifest().paths()[file.entry]);
+  }
+  file.master = now.status;
+  file.copy = copy;
+  return {};
+}
+
+Result<std::vector<std::string>> PathCheck::mounts_over(const os::FileLocks& locks) const {
+  std::vector<std::string> mounts;
+  for (const Hidden& hidden : hidden_) {
+    const SourceTree::Version master{.status = hidden.master};
+    if (!locks.may_have(master.inode()) || hidden.copy.device == master.device()) continue;
+    const fs::path path = master_.master_path(hidden.entry);
+    const LockKind outside = locks.on(path, master.device(), master.inode());
+    if (outside == LockKind::kNone) continue;
+    const LockKind inside = locks.on({}, hidden.copy.device, hidden.copy.inode);
+    if (inside != LockKind::kNone && std::max(inside, outside) == LockKind::kExclusive) {
+      return fail(ErrorCode::kInvalidArgument,
+                  path.string() +
+                      " was locked both under a cover and outside it, and neither "
+                      "lock kept the other out: name it as writable");
+    }
+    mounts.push_back(master_.master_path(hidden.mount));
+  }
+  return mounts;
+}
+
+PutCheck::PutCheck(int directory, const std::vector<std::string>& names, bool is_in_memory)
+    : is_in_memory_(is_in_memory) {
+  for (const std::string& name : names) entries_.emplace_back(name, CopyStamp::of(directory, name));
+}
+
+// Something may have written to a file since the node hashed it.
+Result<PutCheck> PutCheck::in_memory(int directory, const std::vector<std::string>& names) {
+  PutCheck made(directory, names, true);
+  for (const std::string& name : names) {
+    struct stat status{};
+    fstatat(directory, name.c_str(), &status, 0);
+    if (!name.ends_with('/') && !is_finished_file(status)) return copy_changed(name);
+  }
+  return made;
+}
+
+PutCheck PutCheck::on_disk(const std::string& directory, const std::vector<std::string>& names) {
+  return {os::Fd(open(directory.c_str(), O_PATH | O_CLOEXEC)).get(), names, false};
+}
+
+std::uint64_t PutCheck::bytes() const {
+  std::set<ino_t> counted;
+  std::uint64_t sum = 0;
+  for (const auto& [name, stamp] : entries_) {
+    if (!name.ends_with('/') && counted.insert(stamp.inode).second) sum += stamp.size_and_mtime[0];
+  }
+  return sum;
+}
+
+// A ctime also changes when a cleaner takes a mounted file's name, or a program links to a copy.
+Result<> PutCheck::check(int root, const std::string& place) const {
+  const std::string way = root < 0 ? place : '.' + place;
+  const os::Fd directory(openat(root, way.c_str(), O_PATH | O_CLOEXEC));
+  for (const auto& [name, then] : entries_) {
+    const CopyStamp now = CopyStamp::of(directory.get(), name);
+    const bool is_written = now.size_and_mtime != then.size_and_mtime ||
+                            (is_in_memory_ && now.names == then.names && now.ctime != then.ctime);
+    if (now.inode != then.inode || (is_written && !name.ends_with('/'))) {
+      return is_in_memory_ ? copy_changed(name) : copy_changed(name, place);
+    }
+  }
+  return {};
+}
+
+}  // namespace plasmid

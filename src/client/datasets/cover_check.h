@@ -1,0 +1,79 @@
+// Tells whether the programs under a cover can have seen anything else than they would without it.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "client/datasets/source_tree.h"
+#include "os/file_locks.h"
+
+namespace plasmid {
+
+// What shows of a change to one of the node's files, or to a put's copy on disk.
+struct CopyStamp {
+  // Zeros if there is no such file.
+  static CopyStamp of(int directory, const std::string& name);
+
+  bool operator==(const CopyStamp&) const = default;
+
+  dev_t device = 0;
+  ino_t inode = 0;
+  std::array<std::int64_t, 3> size_and_mtime{};
+  nlink_t names = 0;
+  std::array<std::int64_t, 2> ctime{};
+};
+
+// For the entries of a master copy that mounts hide.
+class PathCheck {
+ public:
+  // `tree` has the node's copy, and the rest are as in a CoverPlan. `master` outlives this.
+  PathCheck(const SourceTree& master, int tree, const std::vector<std::size_t>& mounts,
+            const std::vector<std::size_t>& spared);
+
+  // `root` is the namespace's. REQUIRES: this runs apart, and keeps `root`.
+  Result<> check(int root, const SourceStep& step);
+
+  // The mounts that hide a file which is locked by now. Fails if its copy is locked too, and one of
+  // the two locks should have had to wait.
+  Result<std::vector<std::string>> mounts_over(const os::FileLocks& locks) const;
+
+ private:
+  struct Hidden {
+    std::size_t entry = 0;
+    std::size_t mount = 0;
+    // These two are the last that were found to have the same bytes.
+    SourceTree::Status master{};
+    CopyStamp copy;
+  };
+
+  Result<> check_file(Hidden& file, int root, const SourceStep& step) const;
+  bool has_same_entries(std::size_t directory) const;
+
+  const SourceTree& master_;
+  std::vector<Hidden> hidden_;
+  std::vector<std::size_t> spared_;
+  std::vector<std::size_t> children_;  // How many each entry has.
+};
+
+// For the entries of a put.
+class PutCheck {
+ public:
+  // `names` begin at `directory`, as from NodeTree::list().
+  static Result<PutCheck> in_memory(int directory, const std::vector<std::string>& names);
+  static PutCheck on_disk(const std::string& directory, const std::vector<std::string>& names);
+
+  // Of its files. One with several names counts once.
+  std::uint64_t bytes() const;
+
+  // The names now begin at the absolute path `place`, as seen from `root`, or with -1 from here.
+  Result<> check(int root, const std::string& place) const;
+
+ private:
+  PutCheck(int directory, const std::vector<std::string>& names, bool is_in_memory);
+
+  std::vector<std::pair<std::string, CopyStamp>> entries_;
+  bool is_in_memory_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,49 @@
+#include "client/datasets/hidden_groups.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "client/datasets/file_traits.h"
+#include "os/accounts.h"
+
+namespace plasmid {
+namespace {
+
+// It gains such users their covers. It is off because their commands could then open a private file
+// to others. Set it for commands that copy and edit no file of another group. See
+// journal/covers.md.
+bool may_hide_groups() {
+  const char* value = std::getenv("PLASMID_HIDE_GROUPS");  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr && std::string_view(value) == "1";
+}
+
+std::string with_way_out(const std::string& why) {
+  return why + "; set PLASMID_HIDE_GROUPS=1 if the command copies and edits no such file";
+}
+
+}  // namespace
+
+std::string why_user_needs_groups() {
+  if (may_hide_groups() || os::further_groups().empty() || os::has_private_group()) return {};
+  return with_way_out(
+      "in a user namespace, `cp -p` or `sed -i` would open a file of one of your other groups to "
+      "all of your primary group");
+}
+
+// Files of the node's own group are what a node with --group is there to share.
+std::string why_input_needs_groups(const SourceTree& input, gid_t node_group) {
+  if (may_hide_groups()) return {};
+  std::vector<gid_t> hidden = os::further_groups();
+  std::erase(hidden, node_group);
+  for (std::size_t i = 0; i < input.manifest().entries.size(); ++i) {
+    const SourceTree::Version& file = input.version(i);
+    if (!S_ISREG(file.mode) || !depends_on_group(file.mode)) continue;
+    if (std::ranges::count(hidden, file.group) > 0 || has_access_list(input.master_path(i))) {
+      return with_way_out("in a user namespace, a copy of " + input.master_path(i).string() +
+                          " would lose the group or access list that says who may read it");
+    }
+  }
+  return {};
+}
+
+}  // namespace plasmid

@@ -1,0 +1,231 @@
+"""What changes while a dataset is in use gives an error, and never an old or a mixed answer."""
+
+import contextlib
+import fcntl
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+import plasmid
+from plasmid import datasets
+from sites import needs_mounts
+from support import MIB, PATIENCE_SECONDS, PROGRAM, run, wait_until, write_tree
+
+pytestmark = needs_mounts
+
+MANY = {f"many/{number}": b"x" for number in range(4200)}  # So that it is covered whole.
+PIPES = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE) | {"text": True}
+both_ways = pytest.mark.parametrize("many", [{}, MANY], ids=["file by file", "whole"])
+
+
+@pytest.fixture
+def cluster(start_cluster, monkeypatch):
+    cluster = start_cluster(1, timeout="10s", full_timeout="10m")
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    return cluster
+
+
+@pytest.fixture
+def master(cluster, scratch, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(scratch))
+    return write_tree(scratch / "master", {"status": b"running\n", "lock": b""})
+
+
+@pytest.mark.parametrize("checks", [False, True])
+def test_an_answer_of_no_is_checked_too(here, master, checks):
+    with (master / "status").open() as file, datasets.cover(here, master) as cover:
+        script = f"echo done >/dev/stdin; grep -q done {master}/status"
+        with pytest.raises(plasmid.Error, match="status changed"):
+            cover.run(script, shell=True, stdin=file, check=checks)
+        script = script.replace("done", "over")
+        assert run(PROGRAM, "run", "-i", master, "sh", "-c", script, stdin=file).returncode == 125
+
+
+@pytest.mark.parametrize("keeps_time", [False, True])
+@both_ways
+def test_a_file_that_is_added_is_seen_or_fails_the_program(here, master, many, keeps_time):
+    before = write_tree(master, many).stat()
+    with datasets.cover(here, master) as cover:
+        (master / "new").touch()
+        if keeps_time:
+            os.utime(master, ns=(before.st_atime_ns, before.st_mtime_ns))
+        fails = pytest.raises(plasmid.Error, match="master changed")
+        with fails if many else contextlib.nullcontext():
+            cover.run(["test", "-e", master / "new"], check=True)
+
+
+@pytest.mark.parametrize("how", ["plasmid run", "popen", "run"])
+def test_a_program_that_waits_for_a_change_is_ended(here, master, background, how):
+    script = f"touch {master}/../began; tail -f {master}/status | grep -q done"
+
+    def wait_for_change() -> str:
+        if how == "plasmid run":
+            done = run(PROGRAM, "run", "-i", master, "sh", "-c", script)
+            return done.stderr * (done.returncode == 125)
+        with datasets.cover(here, master) as cover:
+            try:
+                cover.run(script, shell=True) if how == "run" else cover.popen(
+                    script, shell=True
+                ).wait()
+                cover.check()
+            except plasmid.Error as error:
+                return str(error)
+        return ""
+
+    said = background(wait_for_change)
+    wait_until(master.with_name("began").exists, "it has begun")
+    (master / "status").write_text("done\n")
+    assert "status changed" in said.result(PATIENCE_SECONDS)
+
+
+@pytest.mark.filterwarnings("ignore:.*master cop")
+@pytest.mark.parametrize("name", ["lock", "status"])
+@pytest.mark.parametrize("is_locked_first", [True, False])
+@both_ways
+def test_a_lock_on_the_master_keeps_a_program_out(here, master, many, name, is_locked_first):
+    with (write_tree(master, many) / name).open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX if is_locked_first else fcntl.LOCK_UN)
+        with datasets.cover(here, master) as cover:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            assert cover.run(["flock", "-ns", master / name, "true"]).returncode == 1
+
+
+def test_a_program_whose_lock_has_kept_nobody_out_is_ended(master):
+    command = [PROGRAM, "run", "-i", master, "flock", master / "status", "sh", "-c", "echo; cat"]
+    with subprocess.Popen(command, **PIPES) as job, (master / "status").open() as file:
+        job.stdout.readline()
+        fcntl.flock(file, fcntl.LOCK_SH)
+        assert job.wait(PATIENCE_SECONDS) == 125 and "was locked both" in job.stderr.read()
+
+
+@pytest.mark.xfail(reason="journal/bugs/covers-brief-locks-go-unseen.md", strict=False)
+def test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once(master):
+    script = f"echo; read _; flock -ns {master}/status true"
+    command = [PROGRAM, "run", "-i", master, "sh", "-c", script]
+    with subprocess.Popen(command, **PIPES) as job, (master / "status").open() as file:
+        job.stdout.readline()
+        fcntl.flock(file, fcntl.LOCK_EX)
+        job.communicate("\n")
+    assert job.returncode != 0
+
+
+def test_a_file_that_is_being_written_is_followed_in_its_master(master):
+    command = [PROGRAM, "run", "-i", master, "sh", "-c", f"echo; read _; cat {master}/status"]
+    with (master / "status").open("ab", 0) as log, subprocess.Popen(command, **PIPES) as job:
+        job.stdout.readline()
+        log.write(b"done\n")
+        assert (job.communicate("\n")[0], job.returncode) == ("running\ndone\n", 0)
+
+
+@pytest.mark.parametrize("keeps_time", [False, True])
+@pytest.mark.parametrize("kind", ["path", "put"])
+def test_a_write_to_the_nodes_copy_is_noticed_though_the_node_mends_it(
+    here, master, kind, keeps_time
+):
+    source = datasets.put(here, master / "status") if kind == "put" else master / "status"
+    with datasets.open(here, source) as dataset, datasets.cover(here, source) as cover:
+        before = (copy := dataset._copy).stat()
+        wait_until(lambda: time.time_ns() > before.st_ctime_ns + 2e7, "the clock has ticked")
+        copy.chmod(0o644)
+        copy.write_text("RUNNING\n")
+        copy.chmod(before.st_mode)
+        if keeps_time:
+            os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))
+        if kind == "path" or not keeps_time:
+            datasets.open(here, source).close()
+        with pytest.raises(plasmid.SystemFailure, match="changed status in /dev/shm"):
+            cover.check()
+
+
+@pytest.mark.parametrize("deed", ["rm $P/status", "echo >$P/status"])
+def test_a_change_to_a_puts_copy_on_disk_fails_the_command(here, master, deed):
+    runner = [PROGRAM, "run", "--no-mount", "-i", f"P={datasets.put(here, master)}"]
+    done = run(*runner, "sh", "-c", f"chmod -R u+w $P; {deed}")
+    assert done.returncode == 125 and "changed master/status" in done.stderr
+
+
+def test_no_copy_is_made_of_a_file_that_the_node_is_making_again(here, master, scratch):
+    with datasets.open(here, datasets.put(here, master)) as dataset:
+        (dataset._copy / "status").chmod(0o600)  # As the node has it until it is whole.
+        os.truncate(dataset._copy / "status", 3)
+        with pytest.raises(plasmid.SystemFailure, match="try again"):
+            dataset._copy_to(scratch / "copy")
+
+
+@pytest.mark.parametrize("kind", ["path", "put"])
+@pytest.mark.parametrize(
+    "end", ["cover.close()", "os.kill(os.getpid(), 9)"], ids=["closed", "killed"]
+)
+def test_a_process_that_is_left_in_a_directory_keeps_its_files(
+    cluster, here, master, start_worker, kind, end
+):
+    source = datasets.put(here, master) if kind == "put" else write_tree(master, MANY)
+    script = f"""
+        cover = plasmid.datasets.cover(plasmid.connect(), sys.argv[1])
+        left = cover.popen("read _; cat stat*", shell=True, cwd=cover.paths[0])
+        {end}
+    """
+    worker = start_worker(script, source)
+    worker.wait()
+    with datasets.open(here, source) as dataset:
+        copy = dataset._copy
+    cluster.nodes[0].restart()  # It removes all that nobody keeps.
+    assert worker.communicate("\n")[0] == "running\n"
+    wait_until(lambda: run(PROGRAM, "sweep") and not copy.exists(), "nothing keeps the files")
+
+
+def test_a_process_that_is_left_behind_finds_no_empty_put(here, master):
+    with datasets.cover(here, datasets.put(here, master)) as cover:
+        left = cover.popen(f"read _; ls {cover.paths[0]}", shell=True, **PIPES)
+        cover._native.release()
+        assert "No such file" in left.communicate("\n")[1]
+
+
+def test_an_open_dataset_has_no_file_of_a_later_version(here, master):
+    write_tree(master, {"set-uid": b"1"}).joinpath("set-uid").chmod(0o4755)
+    with datasets.open(here, master) as dataset:
+        write_tree(master, {"added": b"2", "more/added": b"2", "set-uid": b"22"})
+        (master / "link").symlink_to("/etc/passwd")
+        for name in ("added", "more/added", "link"):
+            with pytest.raises(FileNotFoundError):
+                dataset.open(name)
+        with pytest.raises(OSError, match="Stale"):
+            dataset.open("set-uid")
+
+
+def test_a_directory_that_goes_during_a_scan_fails_no_open(here, master):
+    script = "import os, sys\nwhile True: os.mkdir(sys.argv[1]); os.rmdir(sys.argv[1])"
+    with subprocess.Popen([sys.executable, "-c", script, master / "temporary"]) as neighbour:
+        try:
+            wait_until((master / "temporary").exists, "it has begun")
+            until = time.monotonic() + 2
+            while time.monotonic() < until:
+                datasets.open(here, master).close()
+        finally:
+            neighbour.kill()
+
+
+@pytest.fixture
+def shards(scratch):
+    return sorted(
+        write_tree(scratch / "shards", {f"{n}": bytes(20 * MIB) for n in range(5)}).iterdir()
+    )
+
+
+def test_a_run_does_not_wait_for_the_room_that_its_own_inputs_hold(start_cluster, shards):
+    cluster = start_cluster(2, timeout="10m", full_timeout="10m")
+    put = datasets.put(cluster.connect(1), shards[0], copies=1)
+    runner = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "--inputs", *shards]
+    done = run(*runner, "-i", f"P={put}", "--", "stat", "-fc%T", "{P}", *shards)
+    assert [word == "tmpfs" for word in done.stdout.split()] == [True] * 3 + [False] * 3
+
+
+def test_a_run_waits_only_once_for_the_room_that_others_hold(start_cluster, shards):
+    cluster = start_cluster(1, timeout="10m", full_timeout=1)
+    (here := cluster.connect()).put(bytes(50 * MIB))
+    with pytest.warns(RuntimeWarning) as notes:
+        datasets.cover(here, shards).close()
+    assert ["no room left" in str(note.message) for note in notes] == [False] + [True] * 4

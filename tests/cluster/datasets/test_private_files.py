@@ -1,0 +1,87 @@
+"""What a tool makes from a private file is open to the same users, with a cover or without."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from sites import LAB, USER, site_of
+from support import acts_as_others, run
+
+pytestmark = acts_as_others
+
+USERS, STUDY, FRIEND = 60100, 60101, 60102
+COPY = """mkdir out; cp -p in/data out/copy; cp -a in out/tree; gzip -k in/data; mv in/*.gz out"""
+WHO = "getfacl -Rn out; rm -r out"
+
+
+def make_input(site, owner: int, group: int, mode: int) -> Path:
+    site.output("mkdir in; echo secret >in/data; echo GATTACA >in/public")
+    os.chown(data := site.home / "in/data", owner, group)
+    data.chmod(mode)
+    return data
+
+
+def assert_same_readers(site) -> None:
+    alone = site.output(f"{COPY}; {WHO}")
+    covered = site.sh(f'plasmid run -i in -- sh -ec "$1"; {WHO}', COPY)
+    assert (covered.returncode, covered.stdout) == (0, alone), covered.stderr
+    assert "master cop" in covered.stderr
+
+
+@pytest.fixture(params=["this user", "ordinary user", "member of a service's group"])
+def site(request, scratch):
+    with site_of(request.param, scratch) as site:
+        site.options["extra_groups"] = [LAB, STUDY]
+        yield site
+
+
+def test_a_copy_of_a_groups_file_keeps_its_group(site):
+    make_input(site, USER, STUDY, 0o640)
+    assert_same_readers(site)
+
+
+def test_a_copy_of_a_file_keeps_its_access_list(site):
+    owner = site.options.get("user", 0)
+    run("setfacl", "-m", f"u:{FRIEND}:r", make_input(site, owner, owner, 0o600), check=True)
+    assert_same_readers(site)
+
+
+@pytest.mark.parametrize("site", ["this user"], indirect=True)
+def test_roots_copy_of_a_private_file_keeps_its_owner_and_the_rest_comes_from_memory(site):
+    make_input(site, USER, 0, 0o600)
+    assert_same_readers(site)
+    assert site.sh("plasmid run -i in -- stat -fc%T in/public").stdout == "tmpfs\n"
+
+
+@pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
+def test_an_edit_opens_no_file_to_a_shared_primary_group(site):
+    data = make_input(site, USER, STUDY, 0o640)
+    site.options["group"] = USERS
+    done = site.sh("plasmid run -i in/public -- sed -i s/e/E/ in/data")
+    assert (done.returncode, data.stat().st_gid) == (0, STUDY)
+    assert "PLASMID_HIDE_GROUPS=1" in done.stderr
+    look = "plasmid run -i in/public -- stat -fc%T in/public"
+    assert site.output(f"PLASMID_HIDE_GROUPS=1 {look}") == "tmpfs\n"
+    site.options["extra_groups"] = [USERS]
+    assert site.output(look) == "tmpfs\n"
+
+
+@pytest.mark.parametrize("site", ["member of a service's group"], indirect=True)
+@pytest.mark.parametrize(("group", "copied"), [(LAB, "data public"), (STUDY, "public")])
+def test_a_nodes_group_gets_no_copy_of_another_groups_file(site, group, copied):
+    make_input(site, USER, group, 0o640)
+    script = """import os, plasmid
+with plasmid.datasets.open(plasmid.connect(), "in") as dataset:
+    print(*sorted(os.listdir(dataset._copy)))"""
+    assert site.output('python3 -c "$1"', script).strip() == copied
+    where = site.sh("plasmid run -i in -- stat -fc%T in/data").stdout
+    assert (where == "tmpfs\n") == (group == LAB)
+
+
+@pytest.mark.xfail(reason="journal/bugs/covers-user-namespace-hides-groups.md", strict=True)
+@pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
+def test_a_copy_of_a_groups_file_that_is_no_input_keeps_its_group(site):
+    make_input(site, USER, STUDY, 0o640)
+    site.output("plasmid run -i in/public -- cp -p in/data copy")
+    assert (site.home / "copy").stat().st_gid == STUDY
