@@ -162,8 +162,11 @@ void Handovers::move(Line& line, std::uint64_t number, const Nodes* hints) {
     counted.push_back(node);
     vouches_.ask(node, ref_of(line, copy), handover.serial);
   };
-  if (hints != nullptr) std::ranges::for_each(*hints, ask);
-  ask(handover.backer);
+  for (const PeerId node : hints == nullptr ? Nodes() : *hints) {
+    if (node != handover.backer) ask(node);
+  }
+  // It may have been chosen with no hint of where the others are.
+  if (!takers_.wastes_a_rack(*handover.tried, handover.backer)) ask(handover.backer);
   find_takers(line, copy);
 }
 

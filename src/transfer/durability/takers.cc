@@ -89,6 +89,14 @@ bool Takers::shares_rack(const Tried& tried, const wire::RosterEntry& entry) con
   });
 }
 
+bool Takers::wastes_a_rack(const Tried& tried, PeerId node) const {
+  const wire::RosterEntry* entry = roster_.ring().find(peers_.address(node));
+  if (entry == nullptr || !shares_rack(tried, *entry)) return false;
+  return std::ranges::any_of(roster_.ring().members(), [&](const wire::RosterEntry& other) {
+    return other.health == wire::Health::kUp && !shares_rack(tried, other);
+  });
+}
+
 std::uint64_t Takers::load_of(PeerId node) {
   const membership::Member* member = roster_.view().find(peers_.address(node));
   const bool is_old = member == nullptr || member->restarted_at < context_.now - kLatelyRestarted;

@@ -41,6 +41,9 @@ class Takers {
   void let_last_copies_take_headroom() { last_resort_ = wire::Resort::kPastHeadroom; }
   void on_refused(Tried& tried, PeerId node);
 
+  // It is in the rack of a node that is counted, though a member of another rack is up.
+  bool wastes_a_rack(const Tried& tried, PeerId node) const;
+
   // It comes last for a while.
   void on_stalled(PeerId node) { stalled_at_[node] = context_.now; }
   bool is_last_resort(PeerId node) const;

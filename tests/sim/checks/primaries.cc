@@ -20,17 +20,21 @@ bool is_saved(const Presence& holder) {
 void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   drained_until_[node] = is_draining ? kNever : std::min(drained_until_[node], run_.now());
   Map<OwnerId, std::uint64_t> kept;
+  Map<OwnerId, std::uint64_t> limited;
   Map<const JobRecord*, std::uint64_t> of_job;
   store.for_each_primary([&](const Copy& copy) {
     const std::uint64_t quota = run_.scenario.quota_bytes;
     if (catalog_.find(copy.id) == nullptr) return;
     Object& object = catalog_.at(copy.id);
-    if (quota > 0 && (kept[copy.id.owner] += Layout(object.ref.size).footprint()) > quota) {
+    const std::uint64_t bytes = Layout(object.ref.size).footprint();
+    const bool is_past_quota = quota > 0 && may_pass_quota(object, node);
+    if (quota > 0) kept[copy.id.owner] += bytes;
+    if (quota > 0 && !is_past_quota && (limited[copy.id.owner] += bytes) > quota) {
       run_.violate("9d quota", "n{} keeps too much of {}", node, short_name(copy.id.owner));
     }
     if (object.owner.job != nullptr && !copy.is_visible()) return;  // It is provisional.
-    if (quota > 0 && object.owner.job != nullptr &&
-        (of_job[object.owner.job] += Layout(object.ref.size).footprint()) > quota) {
+    if (quota > 0 && object.owner.job != nullptr && !is_past_quota &&
+        (of_job[object.owner.job] += bytes) > quota) {
       run_.violate("9d quota", "n{} keeps too much of the job of {}", node, short_name(copy.id));
     }
     Presence& presence = catalog_.presence(object, node);
@@ -61,6 +65,20 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
     if (!is_cache || is_spare || !object.is_live()) continue;
     run_.violate("2a stand-in", "n{} demoted {} too soon", node, short_name(object.ref.id));
   }
+}
+
+// Only a job's object may, and only if it came while another of its holders was draining.
+bool Primaries::may_pass_quota(Object& object, NodeId node) {
+  if (object.owner.job == nullptr) return false;
+  const auto is_kept_here = [&](const Presence& holder) {
+    return holder.node == node && holder.primary_until == kNever;
+  };
+  const auto is_leaving = [&](const Presence& holder) {
+    return holder.node != node && was_draining(holder.node, run_.now() - run_.scenario.timeout);
+  };
+  bool& may = past_quota_[{&object, node}];
+  if (object.count_holders(is_kept_here) == 0) may = object.count_holders(is_leaving) > 0;
+  return may;
 }
 
 // A primary counts for as long as it cannot be evicted.

@@ -37,6 +37,7 @@ class Primaries {
  private:
   // Invariant I1 of journal/jobs.md.
   void follow_handover(Presence& presence, const Copy* copy);
+  bool may_pass_quota(Object& object, NodeId node);
   bool has_stand_ins(const Presence& leaving) const;
   void check_promotion(const Presence& presence, const Store& store, const Copy& copy);
   bool could_be_replicated(const Call& call, const Object& object) const;
@@ -45,6 +46,7 @@ class Primaries {
   const Outages& outages_;
   Catalog& catalog_;
   std::vector<Time> drained_until_;
+  Map<std::pair<const Object*, NodeId>, bool> past_quota_;
   // For each node: when its latest drain began, and the primaries that it had then.
   Map<NodeId, std::pair<Time, std::vector<const Presence*>>> drains_;
 };
