@@ -150,6 +150,8 @@ class View {
   // written, and nobody else sees what is written. A second call gives the same memory: clone() the
   // View for more. Not for two threads at once.
   [[nodiscard]] Result<std::span<std::byte>> copy_on_write();
+  // If not, as after the connection's end or with few mappings left, that copies all the bytes.
+  bool can_share_pages() const;
 
  private:
   std::unique_ptr<State> state_;

@@ -121,6 +121,17 @@ nb::object copy_on_write(nb::handle view) {
   return memoryview_of(nb::cast(OwnPages{std::move(own), pages}));
 }
 
+nb::object shield(nb::object view) {
+  const View* pinned = PlainType<View>::find_in(nb::getattr(view, "obj"));
+  if (pinned == nullptr || pinned->bytes().size() != nb::len(view) || !pinned->can_share_pages()) {
+    return view;
+  }
+  View own = pinned->clone();
+  const Result<MutableBytes> pages = own.copy_on_write();
+  if (!pages) return view;
+  return memoryview_of(nb::cast(OwnPages{std::move(own), *pages})).attr("toreadonly")();
+}
+
 void drop_unwritten(nb::handle mapping) {
   const nb::object exporter = mapping.attr("obj");
   os::drop_unwritten(nb::cast<const OwnPages&>(exporter).pages);
@@ -193,6 +204,8 @@ void bind_memory(nb::module_& module) {
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");
+  module.def("shield", &shield, "view"_a,
+             "The same view. If that takes no copy, a stray write to it does not end the process.");
   module.def("drop_unwritten", &drop_unwritten, "mapping"_a,
              "Takes what was only read of a copy_on_write() out of the resident memory.");
   PlainType<Section>::define("plasmid._native.Section", "Exports a part of another buffer.",

@@ -37,6 +37,9 @@ def pidfd_send_signal(pidfd: int, number: int) -> None:
 def copy_on_write(view: memoryview) -> memoryview:
     """A writable memoryview of the object that a get gave. Nobody else sees the writes."""
 
+def shield(view: memoryview) -> memoryview:
+    """The same view. If that takes no copy, a stray write to it does not end the process."""
+
 def drop_unwritten(mapping: memoryview) -> None:
     """Takes what was only read of a copy_on_write() out of the resident memory."""
 

@@ -8,10 +8,12 @@ WARNING: loading a value unpickles it, which runs whatever code its maker chose.
 refs that come from someone you trust. The checksum guards against damage, not against malice.
 """
 
+import copyreg
 import functools
 import importlib
 import pickle
 import struct
+import sys
 import types
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -28,13 +30,14 @@ __all__ = ["dumps", "loads", "register"]
 _MAGIC = b"\x89value1\n"
 _HEADER = struct.Struct("<8sQ")
 _ALIGNMENT = 64
-_MOST_COPIED_BYTES = 65_536  # A process has few mappings, and a small buffer is not worth one.
 
 T = TypeVar("T")
 _Reduce = Callable[[Any], Any]
 
 # For each library, the module here that reduces its types. It is imported when one is first met.
 _MODULES = {"numpy": "arrays", "pyarrow": "tables", "polars": "frames", "torch": "tensors"}
+_KNOWN_LIBRARIES = {*sys.stdlib_module_names, *_MODULES, "pandas", "plasmid"}
+_PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
 _registered: dict[type, _Reduce] = {}
 
 
@@ -58,22 +61,36 @@ def _built_in_reduce(kind: type) -> _Reduce | None:
     return None
 
 
+@functools.lru_cache(maxsize=1024)
+def _has_own_pickling(kind: type) -> bool:
+    """Whether to pickle one runs code that is not known to leave all buffers as they are."""
+    return any(
+        base in copyreg.dispatch_table or not _PICKLING.isdisjoint(vars(base))
+        for base in kind.__mro__
+        if str(base.__module__).partition(".")[0] not in _KNOWN_LIBRARIES
+    )
+
+
 class _Pickler(pickle.Pickler):
     """Keeps large buffers out of the pickle, so that they are read in place."""
 
-    def __init__(self, write: Callable[[Any], None], reduce_code: _Reduce | None) -> None:
-        self._reduce_code = reduce_code
+    def __init__(self, reduce_code: _Reduce | None) -> None:
+        self.stream: list[Any] = []  # It is handed large bytes and bytearrays as they are.
         self.buffers: list[pickle.PickleBuffer] = []
+        self._reduce_code = reduce_code
         self._stood_in_for: dict[pickle.PickleBuffer, pickle.PickleBuffer] = {}
+        self._safe: tuple[int, int] | None = None  # How much of the two lists nothing will refill.
         buffers, stood_in_for = self.buffers, self._stood_in_for  # `self` would make a cycle.
         super().__init__(
-            types.SimpleNamespace(write=write),
+            types.SimpleNamespace(write=self.stream.append),
             5,
             buffer_callback=lambda buffer: buffers.append(stood_in_for.get(buffer, buffer)),
         )
 
     def reducer_override(self, value: Any) -> Any:
         kind: type = type(value)
+        if kind in _registered or _has_own_pickling(kind):
+            self._copy_lent_buffers()
         reduce = _registered.get(kind) or _built_in_reduce(kind)
         if reduce is None and issubclass(kind, type | types.FunctionType):
             reduce = self._reduce_code
@@ -82,6 +99,16 @@ class _Pickler(pickle.Pickler):
             case tuple((rebuild, tuple(arguments), *rest)):
                 return rebuild, tuple(map(self._as_if_writable, arguments)), *rest
         return reduced
+
+    def _copy_lent_buffers(self) -> None:
+        """An object that pickles itself may refill the buffer that the one before it gave."""
+        ends = len(self.stream), len(self.buffers)
+        parts, buffers = self._safe or ends
+        self.stream[parts:] = map(bytes, self.stream[parts:])
+        self.buffers[buffers:] = [
+            pickle.PickleBuffer(bytes(buffer.raw())) for buffer in self.buffers[buffers:]
+        ]
+        self._safe = ends
 
     def _as_if_writable(self, argument: Any) -> Any:
         """Pickle would mark a read-only buffer as such for good, even if loaded as writable."""
@@ -105,10 +132,9 @@ def to_parts(value: object, reduce_code: _Reduce | None = None) -> list["Buffer"
 
     `reduce_code` is asked about classes and functions, which pickle itself only names.
     """
-    stream: list[Any] = []
-    pickler = _Pickler(stream.append, reduce_code)  # It is handed large bytes as they are.
+    pickler = _Pickler(reduce_code)
     pickler.dump(value)
-    return join_sections([stream, *([_bytes_of(buffer)] for buffer in pickler.buffers)])
+    return join_sections([pickler.stream, *([_bytes_of(buffer)] for buffer in pickler.buffers)])
 
 
 def _bytes_of(buffer: pickle.PickleBuffer) -> memoryview:
@@ -154,6 +180,8 @@ def loads(view: "Buffer", *, writable: bool = False) -> Any:
     if writable and data.readonly:
         data = _native.copy_on_write(data) if _is_object(data) else memoryview(bytearray(data))
     stream, *sections = sections_of(data)
+    if sections:  # SciPy and others write to an array without a look at its flag.
+        _, *sections = sections_of(_native.shield(data))
     # A class may rebuild itself from a buffer's `obj`, which for a slice is the whole object.
     buffers = list(map(_native.isolate, sections))
     own_pages: dict[int, memoryview] = {}
@@ -161,7 +189,7 @@ def loads(view: "Buffer", *, writable: bool = False) -> Any:
     def to_writable(buffer: memoryview) -> memoryview:
         if not buffer.readonly:
             return buffer
-        if len(buffer) <= _MOST_COPIED_BYTES or not _is_object(data):
+        if len(buffer) <= loading.MOST_COPIED_BYTES or not _is_object(data):
             return memoryview(bytearray(buffer))
         if not own_pages:
             _, *mapped = sections_of(_native.copy_on_write(data))

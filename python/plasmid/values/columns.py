@@ -24,12 +24,13 @@ _WIDEST_GAP = 2 * _FIRST_BYTES  # Buffers that are closer may share a block, so 
 _TABLE = ("pyarrow", "_reconstruct_table")
 _BATCH = ("pyarrow", "_reconstruct_record_batch")
 _DENSE = ("plasmid", "dense_table")
-_POLARS = ("polars", "DataFrame")
+_POLARS = (("plasmid", "frame"), ("polars", "DataFrame"))  # Older values have the second.
 _PARTS = {
     ("pyarrow", "chunked_array"),
     ("pyarrow", "_restore_array"),
     ("pyarrow", "py_buffer"),
     ("plasmid", "series"),
+    ("plasmid", "pickled_series"),
 }
 
 
@@ -58,7 +59,7 @@ class _Planner(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         key = (module.partition(".")[0], name)
         is_outermost, self._has_begun = not self._has_begun, True
-        if is_outermost and key not in (_TABLE, _BATCH, _DENSE, _POLARS):
+        if is_outermost and key not in (_TABLE, _BATCH, _DENSE, *_POLARS):
             raise _NotByColumnsError
         found = super().find_class(module, name)
         if is_outermost or key in _PARTS:
@@ -83,12 +84,12 @@ def read(size: int, columns: Iterable[str], *, writable: bool) -> Reading:
     if plan is None:
         (whole,) = yield [(0, size)]
         return _select_from_whole(values.loads(whole, writable=writable), names)
-    chosen = _select(plan, names)
+    chosen = _select(plan, names) if names else _rows_of(plan)
     groups = _group(sorted({absent.place for absent in _absent_in(chosen)}))
     views = yield [(group[0][0], sum(group[-1]) - group[0][0]) for group in groups]
     buffers = {}
     for group, view in zip(groups, views, strict=True):
-        data = _native.copy_on_write(view) if writable else view
+        data = _native.copy_on_write(view) if writable else _native.shield(view)
         for offset, length in group:
             buffers[offset, length] = _native.isolate(data[offset - group[0][0] :][:length])
     return _build(buffers, chosen)
@@ -119,7 +120,7 @@ def _indexes(names: list[str], known: list[str]) -> list[int]:
 
 def _select(table: _Later, names: list[str]) -> _Later:
     parts = table.arguments[0]
-    if table.name == _POLARS:
+    if table.name in _POLARS:
         known = [one.arguments[0] if isinstance(one, _Later) else one.name for one in parts]
         return _Later(table.name, table.function, ([parts[i] for i in _indexes(names, known)],))
     if table.name == _DENSE:
@@ -129,6 +130,24 @@ def _select(table: _Later, names: list[str]) -> _Later:
         buffers, schema = _narrow(buffers, tables.parse_schema(serialized)[0], names)
         return _Later(table.name, table.function, (schema.serialize().to_pybytes(), rows, *buffers))
     return _Later(table.name, table.function, _narrow(parts, table.arguments[1], names))
+
+
+def _rows_of(table: _Later) -> _Later:
+    """The table with no columns. Only a column can tell how many rows it has."""
+
+    def smallest(columns: Iterable[Any]) -> list[Any]:
+        return sorted(columns, key=lambda one: sum(each.place[1] for each in _absent_in(one)))[:1]
+
+    if table.name in _POLARS:
+        return _select(table, [])
+    from plasmid.values import tables
+
+    if table.name == _DENSE:
+        serialized, rows, *_ = table.arguments
+        arguments = (tables.parse_schema(serialized)[0], [range(rows)])
+    else:
+        arguments = (table.arguments[1], smallest(table.arguments[0]))
+    return _Later(table.name, tables.no_columns, (*arguments, table.name == _BATCH))
 
 
 def _narrow(columns: list[Any], schema: Any, names: list[str]) -> tuple[list[Any], Any]:

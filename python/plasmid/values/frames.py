@@ -3,6 +3,7 @@
 Stored values name the functions that rebuild them, so those must keep their names and arguments.
 """
 
+import pickle
 from typing import Any
 
 import polars as pl
@@ -25,13 +26,23 @@ _SAME_IN_ARROW = (
 
 
 def reduce(value: Any) -> Any:
-    if not _HAS_ARROW:
-        return NotImplemented
     if type(value) is pl.DataFrame and value.width:
-        return pl.DataFrame, (value.get_columns(),)
-    if type(value) is pl.Series and len(value) and _is_same_in_arrow(value.dtype):
+        return frame, (value.get_columns(),)
+    if type(value) is not pl.Series:
+        return NotImplemented
+    if _HAS_ARROW and len(value) and _is_same_in_arrow(value.dtype):
         return _reduce_series(value)
-    return NotImplemented
+    # In a buffer of its own, so that a reader of other columns does not fetch it.
+    return pickled_series, (value.name, pickle.PickleBuffer(pickle.dumps(value, 5)))
+
+
+def frame(columns: list[Any]) -> Any:
+    """From a list, Polars would invent a name for a column whose name is empty."""
+    return pl.DataFrame({column.name: column for column in columns})
+
+
+def pickled_series(name: str, pickled: memoryview) -> Any:
+    return pickle.loads(pickled).alias(name)
 
 
 def _reduce_series(column: Any) -> Any:

@@ -4,6 +4,8 @@ import contextvars
 from collections.abc import Callable
 from typing import NamedTuple
 
+MOST_COPIED_BYTES = 65_536  # A process has few mappings, and a small buffer is not worth one.
+
 
 class Load(NamedTuple):
     is_writable: bool

@@ -8,6 +8,7 @@ Stored values name the functions that rebuild them, so those must keep their nam
 
 import functools
 import pickle
+from collections.abc import Sized
 from typing import Any
 
 import pyarrow as pa
@@ -26,7 +27,10 @@ def reduce(array: Any) -> Any:
         return _reduce_table(array)
     if not (IS_SUPPORTED and isinstance(array, pa.Array) and array.is_cpu):
         return NotImplemented
-    own = _own_rows(array)
+    try:
+        own = _own_rows(array)
+    except pa.ArrowException:  # Pickle takes every type, though with the rest of a slice's parent.
+        return NotImplemented
     return NotImplemented if own is array else own.__reduce__()
 
 
@@ -49,6 +53,13 @@ def dense_table(schema: bytes, rows: int, *buffers: Any) -> Any:
     parsed, kinds = parse_schema(schema)
     columns = [_dense_array(kind, rows, data) for kind, data in zip(kinds, buffers, strict=True)]
     return pa.Table.from_arrays(columns, schema=parsed)
+
+
+def no_columns(schema: Any, some: list[Sized], is_batch: bool) -> Any:
+    """What `select([])` gives of a table that has some columns as long as these."""
+    kind, rows = pa.RecordBatch if is_batch else pa.Table, len(some[0]) if some else 0
+    nulls = pa.Array.from_buffers(pa.null(), rows, [None])
+    return kind.from_arrays([nulls], [""], metadata=schema.metadata).select([])
 
 
 @functools.lru_cache(maxsize=16)
@@ -110,6 +121,10 @@ def _is_part(array: Any) -> bool:
 def _cut(array: Any) -> Any:
     """The same rows from offset 0. The bytes of numbers and of strings are not copied."""
     kind, start, count = array.type, array.offset, len(array)
+    if pa.types.is_run_end_encoded(kind):
+        return _cut_runs(array)
+    if _has_runs_of_categories(kind):
+        raise pa.ArrowNotImplementedError("to copy runs gives their categories new codes")
     is_large = kind in (pa.large_string(), pa.large_binary())
     if count and (is_large or kind in (pa.string(), pa.binary())):
         _, offsets, data = array.buffers()
@@ -126,6 +141,23 @@ def _cut(array: Any) -> Any:
         return pa.concat_arrays([array])
     validity = array.is_valid().buffers()[1] if array.null_count else None
     return pa.Array.from_buffers(kind, count, [validity, *buffers], array.null_count)
+
+
+def _cut_runs(array: Any) -> Any:
+    runs = array.find_physical_offset(), array.find_physical_length()
+    ends = pc.min_element_wise(pc.subtract(array.run_ends.slice(*runs), array.offset), len(array))
+    children = [ends.cast(array.type.run_end_type), array.values.slice(*runs)]
+    return pa.Array.from_buffers(array.type, len(array), [None], 0, children=children)
+
+
+def _has_runs_of_categories(kind: Any, is_in_runs: bool = False) -> bool:
+    if isinstance(kind, pa.BaseExtensionType):
+        return _has_runs_of_categories(kind.storage_type, is_in_runs)
+    if pa.types.is_dictionary(kind):
+        return is_in_runs
+    is_in_runs = is_in_runs or pa.types.is_run_end_encoded(kind)
+    children = (kind.field(index).type for index in range(kind.num_fields))
+    return any(_has_runs_of_categories(child, is_in_runs) for child in children)
 
 
 def _cut_dense_union(array: Any) -> Any:

@@ -31,7 +31,19 @@ def reduce(tensor: Any) -> Any:
 
 def _is_plain(tensor: Any) -> bool:
     is_special = tensor.is_quantized or tensor.is_nested or tensor.layout != torch.strided
-    return tensor.is_cpu and not is_special and not any(getattr(tensor, "names", ()))
+    has_names = any(getattr(tensor, "names", ()))
+    return tensor.is_cpu and not is_special and not has_names and _has_memory(tensor)
+
+
+def _has_memory(tensor: Any) -> bool:
+    """A gradient that is known to be zero has none, nor has a tensor whose storage was emptied."""
+    try:
+        storage = tensor.untyped_storage()
+        room = storage.nbytes() // tensor.element_size() if storage.data_ptr() else 0
+    except RuntimeError:
+        return False
+    last = sum((size - 1) * step for size, step in zip(tensor.shape, tensor.stride(), strict=True))
+    return not tensor.numel() or tensor.storage_offset() + last < room
 
 
 def rebuild(
@@ -45,6 +57,8 @@ def rebuild(
     """PyTorch has no read-only tensors, so a write to the store's own pages would be a crash."""
     if len(buffer):
         flat = torch.frombuffer(loading.current.get().to_writable(buffer), dtype=dtype)
+        if len(buffer) <= loading.MOST_COPIED_BYTES:
+            flat = flat.clone()  # Only memory of PyTorch's own can be resized.
         tensor = flat.new_empty(0).set_(flat.untyped_storage(), 0, shape, strides)
     else:
         tensor = torch.empty(shape, dtype=dtype, device="cpu")

@@ -156,10 +156,14 @@ View View::clone() const {
   return View(std::move(twin));
 }
 
+bool View::can_share_pages() const {
+  return !state_->private_bytes && state_->session->check_usable() && os::Mapping::can_spare_one();
+}
+
 Result<MutableBytes> View::copy_on_write() {
   State& view = *state_;
   if (view.writable.size() == view.size) return view.writable;
-  if (!view.private_bytes && view.session->check_usable() && os::Mapping::can_spare_one()) {
+  if (can_share_pages()) {
     Result<MutableBytes> mapped = view.session->memory().map_copy_on_write(
         {view.offset + view.start, view.size}, view.own_pages);
     if (mapped) return view.writable = *mapped;

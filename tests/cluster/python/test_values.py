@@ -205,6 +205,42 @@ def test_nobody_else_sees_writes_to_a_writable_value(here, there):
     assert here.get_many([before, after], verify=True) == [b"before", b"after"]
 
 
+def test_a_library_that_ignores_the_read_only_flag_harms_nobody(cluster, here, start_worker):
+    refs = here.put_value(np.arange(9)), here.put_value(pa.table({"n": GRID.ravel()}))
+    script = """
+        import ctypes
+        store, refs = plasmid.connect(sys.argv[1]), list(map(plasmid.Ref.parse, sys.argv[2:]))
+        read = lambda: (
+            store.get_value(refs[0]),
+            store.get_value(refs[1], columns=["n"])["n"].chunk(0).to_numpy(),
+        )
+        for array in (written := read()):
+            ctypes.memset(array.ctypes.data, 1, 1)
+        print([int(array[0]) for array in (*written, *read())])
+    """
+    worker = start_worker(script, cluster.nodes[0].socket, *refs)
+    assert worker.communicate()[0].strip() == "[1, 1, 0, 0]"
+
+
+class Refilled:
+    """It travels through a buffer that it shares with others."""
+
+    def __init__(self, scratch, number):
+        self.scratch, self.number = scratch, number
+
+    def __getstate__(self):
+        self.scratch[:] = self.number
+        return {"numbers": self.scratch[:]}
+
+
+@pytest.mark.parametrize("size", [4, MIB])
+def test_objects_may_pickle_themselves_through_one_buffer(here, size):
+    scratch = np.empty(size, np.uint8)
+    got = here.get_value(here.put_value([Refilled(scratch, number) for number in range(3)]))
+    assert [each.numbers.mean() for each in got] == [0, 1, 2]
+    assert all(is_in_store(each.numbers.ctypes.data) for each in got)
+
+
 def test_many_values_can_be_scattered_and_gathered(here, there):
     refs = here.scatter(map(values.dumps, range(100)), [there.node] * 100)
     assert here.get_values(refs) == list(range(100))
@@ -295,6 +331,15 @@ def test_writable_values_leave_no_pages_resident(cluster, here, start_worker):
     )
 
 
+def place_in_file(address: int) -> tuple[str, int]:
+    with open("/proc/self/maps") as mappings:
+        for span, _, offset, _, inode, *_ in map(str.split, mappings):
+            start, end = (int(each, 16) for each in span.split("-"))
+            if start <= address < end:
+                return inode, int(offset, 16) + address - start
+    raise AssertionError("it is not mapped")
+
+
 def test_memmaps_and_records_are_read_in_place(here, tmp_path):
     ramp = np.arange(6000)
     np.save(tmp_path / "ramp.npy", ramp)
@@ -306,7 +351,9 @@ def test_memmaps_and_records_are_read_in_place(here, tmp_path):
         got, by_pickle = here.get_value(ref), pickle.loads(pickle.dumps(array))
         assert (type(got), got.dtype, got.shape) == (type(array), by_pickle.dtype, array.shape)
         assert got.tobytes() == array.tobytes()
-        assert np.shares_memory(got, np.frombuffer(here.get(ref), np.uint8))
+        whole = np.frombuffer(here.get(ref), np.uint8)
+        (file, start), (same, offset) = map(place_in_file, (whole.ctypes.data, got.ctypes.data))
+        assert same == file and start <= offset <= start + ref.size - got.nbytes
 
 
 def test_only_unwritten_pages_leave_the_resident_memory(here):

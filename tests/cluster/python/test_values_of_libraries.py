@@ -187,6 +187,13 @@ def test_polars_keeps_the_types_that_arrow_lacks_and_what_is_sorted(here):
         assert (got.schema, got.flags) == (value.schema, value.flags) and got.equals(value)
 
 
+def test_a_read_of_one_polars_column_fetches_no_categories(here, there):
+    bases = pl.Series(["A", "C"] * 500_000, dtype=pl.Categorical)
+    ref = here.put_value(pl.DataFrame({"base": bases, "is_first": bases == "A"}))
+    assert there.get_value(ref, columns=["is_first"])["is_first"].sum() == 500_000
+    assert there.stats()["received_bytes"] < ref.size / 4
+
+
 class Depths(np.ndarray):
     def __array_finalize__(self, source):
         self.source = source
@@ -294,3 +301,30 @@ def test_a_model_and_special_tensors_keep_what_pickle_keeps(here, torch):
         one(torch.ones(300)).sum().backward()
         torch.optim.SGD(one.parameters(), lr=0.1).step()
     assert torch.equal(got.weight, model.weight)
+
+
+def test_a_tensor_that_has_no_memory_is_left_to_pickle(torch):
+    ones = torch.ones(5000, requires_grad=True)
+    (zero,) = torch.autograd.grad(torch.sgn(ones).sum(), ones)
+    (emptied := torch.ones(5000)).untyped_storage().resize_(0)
+
+    def outcome(way, tensor):
+        try:
+            return way.loads(way.dumps(tensor)).shape
+        except RuntimeError:
+            return None
+
+    for tensor in zero, emptied:
+        assert outcome(values, tensor) == outcome(pickle, tensor)
+
+
+IN_PLACE = pytest.mark.xfail(
+    reason="journal/bugs/client-large-tensors-cannot-grow.md", strict=False
+)
+
+
+@pytest.mark.parametrize("size", [0, 3, pytest.param(100_000, marks=IN_PLACE)])
+def test_a_tensor_can_grow(here, torch, size):
+    for writable in False, True:
+        got = here.get_value(here.put_value(torch.arange(size)), writable=writable)
+        assert torch.equal(got.resize_(size + 9)[:size], torch.arange(size))
