@@ -178,6 +178,7 @@ bool Core::is_in_use() const {
 
 void Core::set_roster(const std::vector<Address>& roster, bool has_unknown_peers) {
   membership().expect(roster);
+  membership().set_has_unknown_hosts(has_unknown_peers);
   transfer_.roster().refresh();
   context_.has_unknown_peers = has_unknown_peers;
   on_new_roster();

@@ -65,7 +65,7 @@ Departure::Company Departure::company() {
   using membership::State;
   const membership::Membership& membership = core_.membership();
   const Settings& settings = core_.context().settings;
-  bool may_come_back = membership.has_yet_to_join();
+  bool may_come_back = !membership.has_joined();
   bool has_had_any = may_come_back || core_.context().has_unknown_peers;
   bool has_any_said_so = false;
   bool is_any_in_service = false;

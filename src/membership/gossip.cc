@@ -39,8 +39,15 @@ bool Gossip::on_digests(const ViewLink& from, std::span<const std::uint64_t> dig
     open_.emplace(from, ++last_source_);
   }
   send(from, view_.records_unlike(theirs));
+  if (vouches_) wire::append(links_.outbox(from), wire::Joined{});
   if (!from.is_dialed) compare(from);
   return true;
+}
+
+void Gossip::vouch() {
+  vouches_ = true;
+  send_news();
+  for (const auto& [link, number] : open_) wire::append(links_.outbox(link), wire::Joined{});
 }
 
 void Gossip::send_news() {

@@ -25,6 +25,8 @@ class Gossip {
   void compare(const ViewLink& link);
   // The link gets all news from here on. False if the digests are malformed.
   bool on_digests(const ViewLink& from, std::span<const std::uint64_t> digests);
+  // Tells each link, now and after each comparison, that the view which it was sent is whole.
+  void vouch();
   void on_closed(const ViewLink& link) { open_.erase(link); }
 
   void set_spacing(Duration spacing) { spacing_ = spacing; }
@@ -56,6 +58,7 @@ class Gossip {
   std::vector<Item> tombstones_;  // These two are the news.
   Map<Address, Source> changed_;
   bool has_major_news_ = false;
+  bool vouches_ = false;
   Time sent_at_ = Time::min();
 };
 

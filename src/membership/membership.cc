@@ -20,6 +20,11 @@ constexpr Ticks kTellRoomEvery = kTicksPerTimeout;
 
 std::uint8_t rough(std::uint64_t bytes) { return static_cast<std::uint8_t>(std::bit_width(bytes)); }
 
+std::uint64_t digest_of(std::vector<Address> addresses) {
+  std::ranges::sort(addresses);
+  return checksum_of(std::as_bytes(std::span(addresses)));
+}
+
 // Probes could grow with the square of the cluster, so a larger one is quicker to ration them.
 Duration lateness_of_overload(std::size_t members) {
   using std::chrono::milliseconds;
@@ -43,11 +48,13 @@ Membership::Membership(const Options& options, const Time& now, ViewLinks& links
       ticker_(options.timeout) {
   view_.set_listed(options.self, true);
   for (const std::uint64_t ended : options.ended_lives) bury(options.self, ended);
+  catch_up_.observe(options.is_fixed);
 }
 
 void Membership::expect(std::span<const Address> listed) {
   const std::vector<Address> before = std::exchange(listed_, {listed.begin(), listed.end()});
   std::ranges::sort(listed_);
+  if (!has_seeds_) origin_ = digest_of(listed_);
   is_self_listed_ = listed_.empty() || std::ranges::binary_search(listed_, options_.self);
   must_speak_ = true;
   for (const Address& address : before) {
@@ -60,16 +67,27 @@ void Membership::expect(std::span<const Address> listed) {
   }
 }
 
+void Membership::set_has_unknown_hosts(bool has) {
+  has_unknown_hosts_ = has;
+  if (options_.is_fixed && !has) note_joined();
+}
+
 void Membership::join(std::vector<Address> seeds) {
   has_seeds_ = !seeds.empty();
+  is_own_seed_ = std::ranges::count(seeds, options_.self) > 0;
+  origin_ = digest_of(has_seeds_ ? seeds : listed_);
   must_speak_ = true;
   observer_.set_seeds(std::move(seeds));
 }
 
-bool Membership::remove_displaced(const Address& address) {
+std::vector<std::uint64_t> Membership::displaced_at(const Address& address) const {
   const Member* member = view_.find(address);
-  if (member == nullptr || member->restarted_at > now_ - options_.timeout) return false;
-  const std::vector<std::uint64_t> lives = view_.displaced_at(address);
+  if (member == nullptr || member->restarted_at > now_ - options_.timeout) return {};
+  return view_.displaced_at(address);
+}
+
+bool Membership::remove_displaced(const Address& address) {
+  const std::vector<std::uint64_t> lives = displaced_at(address);
   for (const std::uint64_t life : lives) bury(address, life);
   return !lives.empty();
 }
@@ -93,10 +111,32 @@ bool Membership::may_leave_unheard() const {
   });
 }
 
-bool Membership::has_yet_to_join() const {
-  return observer_.has_seeds() && std::ranges::none_of(view_.members(), [this](const auto& entry) {
-           return entry.first != options_.self && entry.second.is_heard_of();
-         });
+CatchUp::Given Membership::given() const {
+  return {.has_seeds = has_seeds_,
+          .is_named = has_seeds_ ? is_own_seed_ : is_self_listed_,
+          .has_unknown_hosts = has_unknown_hosts_,
+          .may_be_awaited = has_seeds_ || (listed_.size() <= 1 && !options_.ended_lives.empty())};
+}
+
+void Membership::note_joined() {
+  if (has_joined()) return;
+  catch_up_.note_joined();
+  gossip_.vouch();
+}
+
+Error Membership::not_caught_up() const {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector<Address> missing = catch_up_.missing();
+  if (missing.empty() && !has_joined()) missing = has_seeds_ ? observer_.seeds() : listed_;
+  std::string text = options_.self.to_string() + " cannot answer for the cluster, since it has " +
+                     (has_joined() ? "been out of touch" : "not joined it yet");
+  for (std::size_t i = 0; i < std::min(missing.size(), kMostNamed); ++i)
+    text += (i == 0 ? "; it has no answer from " : ", ") + missing[i].to_string();
+  if (missing.size() > kMostNamed)
+    text += " and " + std::to_string(missing.size() - kMostNamed) + " more";
+  text += has_joined() ? "; try again, or `plasmid remove` the nodes that will not return"
+                       : "; try again, or check its --join and --peers";
+  return {ErrorCode::kNodeUnreachable, text};
 }
 
 void Membership::bury(const Address& address, std::uint64_t incarnation) {
@@ -111,6 +151,7 @@ void Membership::bury(const Address& address, std::uint64_t incarnation) {
 bool Membership::on_message(const ViewLink& link, const wire::Message& message) {
   if (const auto observe = message.as<wire::Observe>()) return on_observe(link, *observe);
   if (!link.is_dialed && !callers_.contains(link.peer)) return false;
+  catch_up_.observe(is_alone());
   const wire::Cases cases{
       [&](const wire::Heartbeat& heartbeat) {
         if (link.is_dialed) return false;
@@ -130,13 +171,21 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
         gossip_.on_records(link, gossip.items);
         must_speak_ = true;
       },
+      [&](const wire::Joined& /*joined*/) { note_joined(); },
   };
-  return wire::Kinds<wire::Heartbeat, wire::HeartbeatAck, wire::Digests, wire::Gossip>::dispatch(
-      message, cases);
+  return wire::Kinds<wire::Heartbeat, wire::HeartbeatAck, wire::Digests, wire::Gossip,
+                     wire::Joined>::dispatch(message, cases);
+}
+
+// Another cluster with the same secret may have had a member at this address. A node that was told
+// of no cluster, and has met none, is anybody's.
+bool Membership::is_sought(const Address& caller, std::uint64_t origin) const {
+  return origin == 0 || origin == origin_ || view_.find(caller) != nullptr ||
+         observer_.is_seed(caller) || (view_.members().size() == 1 && !has_seeds_);
 }
 
 bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) {
-  if (link.is_dialed) return false;
+  if (link.is_dialed || !is_sought(link.peer, observe.sought_origin)) return false;
   callers_[link.peer] = 0;
   must_speak_ = true;
   const Member* caller = view_.find(link.peer);
@@ -147,9 +196,10 @@ bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) 
   return true;
 }
 
-void Membership::on_reset(const ViewLink& link) {
+void Membership::on_reset(const ViewLink& link, bool is_vacant) {
   gossip_.on_closed(link);
-  link.is_dialed ? observer_.on_reset(link.peer) : static_cast<void>(callers_.erase(link.peer));
+  link.is_dialed ? observer_.on_reset(link.peer, is_vacant)
+                 : static_cast<void>(callers_.erase(link.peer));
 }
 
 // A second node may have been given this name by mistake, so only one that has been dialed outbids
@@ -173,6 +223,7 @@ void Membership::speak_for_self() {
   if (counter_ == 0) room_ = rough(free_bytes_);
   const bool is_guest = !has_seeds_ && !is_self_listed_;
   Record own{.incarnation = incarnation_,
+             .origin = origin_,
              .counter = counter_,
              .address = options_.self,
              .rack = options_.rack,
@@ -248,6 +299,7 @@ void Membership::tick(Duration lateness) {
   if (ticks_ % kTellRoomEvery == 0) room_ = rough(free_bytes_);
   if (counts) view_.tick();
   observer_.tick(is_heartbeat, counts);
+  catch_up_.tick();
   for (auto next = callers_.begin(); counts && next != callers_.end();) {
     const ViewLink link{next->first, false};
     if (++(next++)->second <= kTicksPerTimeout) continue;
@@ -262,10 +314,12 @@ void Membership::tick(Duration lateness) {
 
 Set<Address> Membership::flush() {
   if (has_left_) return {};
+  catch_up_.observe(is_alone());
   if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);
   speak_for_self();
   if (view_.has_changed() && !is_alone()) observer_.on_changed();
   observer_.flush();
+  if (!has_joined() && catch_up_.may_found(given())) note_joined();
   gossip_.set_spacing(gossip_spacing(options_.timeout) * (is_behind() ? kSlowerIfBehind : 1));
   gossip_.flush();
   ticker_.run_if(!is_alone(), now_);
@@ -276,11 +330,6 @@ Time Membership::deadline() const {
   if (has_left_) return kNever;
   if (view_.has_changed() && !is_alone()) return now_;
   return std::min({ticker_.deadline(), observer_.deadline(), gossip_.deadline()});
-}
-
-bool Membership::counts(const Member& member) const {
-  if (member.is_listed) return true;
-  return member.is_heard_of() && !member.was_unlisted && !member.record.has(Record::kGuest);
 }
 
 std::vector<Member> Membership::members() const {

@@ -12,7 +12,8 @@
 #include <span>
 #include <vector>
 
-#include "membership/observer.h"
+#include "membership/catch_up.h"
+#include "plasmid/error.h"
 
 namespace plasmid::membership {
 
@@ -38,6 +39,8 @@ class Membership {
   void expect(std::span<const Address> listed);
   // Any members, through which to find the others, which is --join.
   void join(std::vector<Address> seeds);
+  // Some hosts in those options were not found, and so are in neither list.
+  void set_has_unknown_hosts(bool has);
   // What this node says of itself.
   void set_draining(bool is_draining) {
     must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
@@ -60,9 +63,11 @@ class Membership {
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
   // Declares all the member's incarnations gone. False if the view has no such member.
   bool remove(const Address& address);
-  // The same for those that the present one has displaced. False if there are none, or if it has
-  // not had the name for a timeout, since two living nodes keep displacing each other.
+  // The same for those that the present one has displaced. False if there are none.
   bool remove_displaced(const Address& address);
+  // None until it has had the name for a timeout, since two living nodes keep displacing each
+  // other.
+  std::vector<std::uint64_t> displaced_at(const Address& address) const;
   // Declares this node gone, and queues that at once. REQUIRES: its workers' owners have ended, or
   // will never be heard from again.
   void leave();
@@ -71,8 +76,8 @@ class Membership {
 
   // False if the link must be reset, as for a breach of the protocol.
   [[nodiscard]] bool on_message(const ViewLink& link, const wire::Message& message);
-  // The link broke, or its dial failed.
-  void on_reset(const ViewLink& link);
+  // The link broke, or its dial failed. `is_vacant`: nothing listens there.
+  void on_reset(const ViewLink& link, bool is_vacant = false);
 
   // This node cannot watch its subjects just now, so their silence says nothing about them.
   void fall_behind();
@@ -82,9 +87,7 @@ class Membership {
   Time deadline() const;
 
   const View& view() const { return view_; }
-  // Whether the member belongs to this node's cluster, in whatever state. Those that do not are
-  // guests, addresses that only other nodes expect, and nodes taken out of --peers.
-  bool counts(const Member& member) const;
+  bool counts(const Member& member) const { return member.counts(); }
   // Those that count, this node among them, by address. Empty if it is in no cluster.
   std::vector<Member> members() const;
   // Whether the view is no older than that, as far as any can be. Over slow links it never is.
@@ -103,9 +106,12 @@ class Membership {
   }
   // It is there now, and its observers have nothing against it.
   bool has_living_rival() const;
-  // It has heard of no other node, though it was told to join one.
-  bool has_yet_to_join() const;
-  bool has_list() const { return !listed_.empty(); }
+  // See CatchUp for these three.
+  bool has_joined() const { return catch_up_.has_joined(); }
+  bool is_caught_up() const { return catch_up_.is_caught_up(); }
+  Time lapsed_at() const { return catch_up_.lapsed_at(); }
+  // For a call that has waited in vain for this node to catch up.
+  Error not_caught_up() const;
   bool is_behind() const { return behind_for_ > 0; }
   // A node of a large cluster is *starved* while its ticks keep coming late. Its peers may then be
   // as short of CPU as it is, so three of its ticks in four do not count against a slow answer or
@@ -133,6 +139,9 @@ class Membership {
 
  private:
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
+  bool is_sought(const Address& caller, std::uint64_t origin) const;
+  void note_joined();
+  CatchUp::Given given() const;
   void bury(const Address& address, std::uint64_t incarnation);
   void note_lateness(Duration lateness);
   void say_it_is_slow();
@@ -149,6 +158,7 @@ class Membership {
   View view_;
   Gossip gossip_;
   Observer observer_;
+  CatchUp catch_up_{now_, options_.timeout, view_, observer_};
   Ticker ticker_;
   Ticks ticks_ = 0;
   Ticks behind_for_ = 0;         // Counts down from the last tick that came late.
@@ -162,7 +172,10 @@ class Membership {
   Ticks silent_owner_for_ = 0;        // Counts down.
   std::map<Address, Ticks> callers_;  // Who has dialed this node, and for how long it is silent.
   std::vector<Address> listed_;
+  std::uint64_t origin_ = 0;  // As in a record.
   bool has_seeds_ = false;
+  bool is_own_seed_ = false;
+  bool has_unknown_hosts_ = false;
   bool is_draining_ = false;
   bool is_stopping_ = false;
   bool has_left_ = false;

@@ -10,8 +10,10 @@ using std::chrono::milliseconds;
 
 // A link outlasts the need for it, so that a refutation or a reshuffle of the rings costs no dial.
 constexpr Ticks kLinger = kSilentAfter + 2;
-// Of dials to members that are down or gone. Each may hold a few sockets until it times out.
+// Of dials in one lane. Each may hold a few sockets until it times out.
 constexpr std::size_t kMostDialsToAbsent = 4;
+// A member that has left is dialed again after this fraction of its absence.
+constexpr int kDialsInAbsence = 64;
 // Views that keep changing are compared in full after this many answers, even so.
 constexpr Ticks kLongestDifference = 30;
 
@@ -23,10 +25,13 @@ std::uint64_t place_on(std::size_t ring, std::uint64_t hash) {
   return hash ^ (hash >> 31U);
 }
 
-// Nobody is expected back at such an address, unless this node lists it.
+// Nobody is expected at such an address, unless this node lists it.
 bool is_given_up(const Member& member) {
-  return !member.is_listed &&
-         (member.state() == State::kGone || (member.is_absent() && !member.is_heard_of()));
+  return !member.is_listed && member.is_absent() && !member.is_heard_of();
+}
+
+bool has_left(const Member* member) {
+  return member != nullptr && !member->is_listed && member->state() == State::kGone;
 }
 
 }  // namespace
@@ -45,6 +50,7 @@ Observer::Observer(const Time& now, Duration timeout, const Address& self,
 void Observer::set_seeds(std::vector<Address> seeds) {
   seeds_ = std::move(seeds);
   std::erase(seeds_, self_);
+  std::ranges::sort(seeds_);
   if (!seeds_.empty()) on_changed();
 }
 
@@ -107,33 +113,52 @@ void Observer::choose_seeds() {
   }
 }
 
-// The members that are thought to be alive come first. The absent take turns, one in each pause.
+Observer::Lane Observer::lane_of(const Address& address, const Member* member) const {
+  if (member == nullptr || is_seed(address)) return kSeeds;
+  if (!member->is_heard_of()) return kNeverHeard;
+  return member->state() == State::kGone ? kLeft : kFoundDown;
+}
+
+// The members that are thought to be alive come first. The absent take turns, one of each lane in
+// each pause. One that has been away half as long as another has twice the turns.
 void Observer::dial_some() {
-  std::size_t to_absent = 0;
-  std::pair<const Address, Watch>* next_absent = nullptr;
+  struct Line {
+    std::size_t dialing = 0;
+    double urgency = 0;
+    std::pair<const Address, Watch>* next = nullptr;
+  };
+  std::array<Line, kLanes> lines{};
   const Duration cost = Duration(std::chrono::seconds(1)) / kDialsPerSecond;
-  const auto budget_at = [&] { return budget_spent_until_ + cost; };
   const auto dial_at = [&](Time time, auto& subject) {
-    if (budget_at() > now_ + std::chrono::seconds(1)) time = std::max(time, now_ + cost);
+    if (budget_spent_until_ + cost > now_ + std::chrono::seconds(1))
+      time = std::max(time, now_ + cost);
     time <= now_ ? dial(subject.first, subject.second) : plan_by(time);
+    return time <= now_;
   };
   for (auto& subject : watches_) {
     const Watch& watch = subject.second;
     const Member* member = view_.find(subject.first);
     const bool is_absent = member != nullptr && member->is_absent();
-    if (is_absent && watch.stage == Stage::kDialing) ++to_absent;
+    const Lane lane = lane_of(subject.first, member);
+    Line& line = lines[lane];
+    if (is_absent && watch.stage == Stage::kDialing) ++line.dialing;
     if (!watch.is_wanted || watch.stage != Stage::kClosed) continue;
-    if (!is_absent && !watch.has_refused) {
-      dial_at(watch.dialed_at + pause_, subject);
-    } else if (next_absent == nullptr || watch.dialed_at < next_absent->second.dialed_at) {
-      next_absent = &subject;
+    const Duration absence = is_absent && lane != kSeeds ? now_ - member->absent_since : Duration();
+    const Time due =
+        watch.dialed_at + std::max(pause_, has_left(member) ? absence / kDialsInAbsence : pause_);
+    if (due > now_ || (!is_absent && !watch.has_refused)) {
+      dial_at(due, subject);
+      continue;
     }
+    const std::chrono::duration<double> waited = now_ - std::max(watch.dialed_at, Time());
+    const double urgency = waited / (absence + (kTicksPerTimeout * pause_));
+    if (line.next == nullptr || urgency > line.urgency) line = {line.dialing, urgency, &subject};
   }
-  if (next_absent == nullptr || to_absent >= kMostDialsToAbsent) return;
-  dial_at(std::max(absent_dialed_at_, next_absent->second.dialed_at) + pause_, *next_absent);
-  if (next_absent->second.stage == Stage::kClosed) return;
-  absent_dialed_at_ = now_;
-  plan_by(now_ + pause_);
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    if (lines[lane].next == nullptr || lines[lane].dialing >= kMostDialsToAbsent) continue;
+    if (dial_at(lane_rests_until_[lane], *lines[lane].next))
+      plan_by(lane_rests_until_[lane] = now_ + pause_);
+  }
 }
 
 void Observer::dial(const Address& address, Watch& watch) {
@@ -143,7 +168,11 @@ void Observer::dial(const Address& address, Watch& watch) {
   watch.stage = Stage::kDialing;
   watch.dialed_at = now_;
   watch.link_silent_for = watch.differed_for = watch.digests = 0;
-  wire::append(links_.outbox({address, true}), wire::Observe{incarnation_});
+  // Of a member that had left before this node came, only the tombstone is known.
+  const Member* known = is_seed(address) ? nullptr : view_.find(address);
+  const std::uint64_t origin =
+      known != nullptr && known->is_heard_of() ? std::max<std::uint64_t>(known->origin, 1) : 0;
+  wire::append(links_.outbox({address, true}), wire::Observe{incarnation_, origin});
   gossip_.compare({address, true});
   send_heartbeat(address, watch);
 }
@@ -159,7 +188,7 @@ bool Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   Watch& watch = found->second;
   if (watch.has_refused || watch.owed_for >= kSilentAfter) on_changed();
   watch.stage = Stage::kOpen;
-  watch.owes_answer = watch.has_refused = false;
+  watch.owes_answer = watch.has_refused = watch.is_vacant = false;
   watch.owed_for = watch.link_silent_for = 0;
   watch.patience = kSilentAfter;
   watch.was_slow = Time(Duration(ack.sent)) <= now_ - (tick_ / 2);
@@ -175,10 +204,11 @@ bool Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   return true;
 }
 
-void Observer::on_reset(const Address& subject) {
+void Observer::on_reset(const Address& subject, bool is_vacant) {
   const auto found = watches_.find(subject);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
+  watch.is_vacant = is_vacant;
   const bool has_failed = std::exchange(watch.stage, Stage::kClosed) == Stage::kDialing;
   if (has_failed && !std::exchange(watch.has_refused, true)) on_changed();
   plan_by(now_);
@@ -196,14 +226,30 @@ bool Observer::has_slow_link() const {
 }
 
 bool Observer::hears_anybody() const {
-  return std::ranges::any_of(watches_, [](const auto& subject) {
-    return subject.second.stage == Stage::kOpen && subject.second.owed_for < kSilentAfter;
+  return std::ranges::any_of(watches_,
+                             [](const auto& subject) { return subject.second.answers(); });
+}
+
+bool Observer::has_tried_all() const {
+  return !must_choose_ && std::ranges::all_of(watches_, [](const auto& subject) {
+    const Watch& watch = subject.second;
+    return !watch.is_wanted || watch.stage == Stage::kOpen || watch.has_refused ||
+           watch.owed_for >= kSilentAfter || watch.link_silent_for >= kSilentAfter;
   });
 }
 
+std::vector<Address> Observer::silent() const {
+  std::vector<Address> silent;
+  for (const auto& [address, watch] : watches_) {
+    if (watch.is_wanted && !watch.is_vacant && !watch.answers()) silent.push_back(address);
+  }
+  return silent;
+}
+
 std::size_t Observer::unconnected() const {
-  return std::ranges::count_if(watches_, [](const auto& subject) {
-    return subject.second.is_wanted && subject.second.stage != Stage::kOpen;
+  return std::ranges::count_if(watches_, [this](const auto& subject) {
+    return subject.second.is_wanted && subject.second.stage != Stage::kOpen &&
+           (is_seed(subject.first) || !has_left(view_.find(subject.first)));
   });
 }
 

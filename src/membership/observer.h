@@ -5,6 +5,7 @@
 // which replaces a dead observer without any message.
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -24,7 +25,8 @@ class Observer {
 
   // Each is dialed for as long as the view lacks it, or has it down or gone.
   void set_seeds(std::vector<Address> seeds);
-  bool has_seeds() const { return !seeds_.empty(); }
+  const std::vector<Address>& seeds() const { return seeds_; }
+  bool is_seed(const Address& address) const { return std::ranges::binary_search(seeds_, address); }
   // Dials an address at which the view has another incarnation than the one that has just spoken.
   void dial_back(const Address& address);
   // Dials out of turn, unless there is a link already. The link closes after a few ticks.
@@ -39,7 +41,8 @@ class Observer {
 
   // False if the link must be reset.
   bool on_ack(const Address& subject, const wire::HeartbeatAck& ack);
-  void on_reset(const Address& subject);
+  // `is_vacant`: the machine has answered that nothing listens there.
+  void on_reset(const Address& subject, bool is_vacant);
 
   // `counts` is false if this node is behind, so that silence may be its own fault.
   void tick(bool sends_heartbeats, bool counts);
@@ -50,6 +53,10 @@ class Observer {
   Time in_touch_at() const { return in_touch_at_; }
   bool has_slow_link() const;
   bool hears_anybody() const;
+  // Each subject has answered, or has had its time to.
+  bool has_tried_all() const;
+  // The subjects that do not answer, but for those where nothing listens.
+  std::vector<Address> silent() const;
   // The members that it should watch, and has no working link to.
   std::size_t unconnected() const;
   std::uint64_t dials() const { return dials_; }
@@ -57,13 +64,19 @@ class Observer {
  private:
   enum class Stage : std::uint8_t { kClosed, kDialing, kOpen };
 
+  // The absent are dialed in lanes, so that a crowd in one cannot keep another waiting.
+  enum Lane : std::uint8_t { kSeeds, kLeft, kFoundDown, kNeverHeard, kLanes };
+
   struct Watch {
+    bool answers() const { return stage == Stage::kOpen && owed_for < kSilentAfter; }
+
     Stage stage = Stage::kClosed;
     std::uint8_t rings = 0;  // Those on which this node is its observer.
     bool is_wanted = false;
     bool owes_answer = false;
     bool was_slow = false;     // Its last answer took half a tick or more.
     bool has_refused = false;  // Its last dial failed, so the ring's next member is watched too.
+    bool is_vacant = false;
     Ticks owed_for = 0;
     Ticks patience = kSilentAfter;  // Until it is accused. Each refutation doubles this.
     Ticks link_silent_for = 0;
@@ -78,6 +91,7 @@ class Observer {
   void choose_subjects();
   void choose_seeds();
   bool is_passed_over(const Member& member) const;
+  Lane lane_of(const Address& address, const Member* member) const;
   void dial_some();
   void dial(const Address& address, Watch& watch);
   void send_heartbeat(const Address& address, Watch& watch);
@@ -98,7 +112,7 @@ class Observer {
   Time plan_at_ = kNever;
   Time planned_at_ = Time::min();
   Time budget_spent_until_ = Time::min();
-  Time absent_dialed_at_ = Time::min();
+  std::array<Time, kLanes> lane_rests_until_{};
   Time in_touch_at_ = Time::min();
   std::uint64_t dials_ = 0;
 };

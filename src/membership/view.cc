@@ -18,7 +18,7 @@ std::uint64_t hash_of(const Address& address) { return checksum_of(bytes_of(addr
 // Any total order would do, as long as each member's own counter comes first.
 auto rank_of(const Record& record) {
   return std::tuple(record.counter, record.incarnation, record.flags & ~Record::kDown, record.rack,
-                    record.room);
+                    record.room, record.origin);
 }
 
 }  // namespace
@@ -101,6 +101,7 @@ void View::replace(Member& member, const Record& record) {
   const Member before = member;
   if (!before.record.has(Record::kGone)) account(before.record, false);
   member.record = record;
+  if (record.origin != 0) member.origin = record.origin;
   if (!record.has(Record::kGone)) account(record, true);
   const bool is_same_life = before.record.incarnation == record.incarnation;
   if (!is_same_life) note_displaced(before.record, record);

@@ -37,11 +37,17 @@ struct Member {
   bool is_suspect() const;  // Most of its observers accuse it.
   bool is_absent() const { return state() >= State::kDown; }
   bool is_heard_of() const { return record.incarnation != 0; }
+  // Whether it belongs to this node's cluster, in whatever state. Those that do not are guests,
+  // addresses that only other nodes expect, and nodes taken out of --peers.
+  bool counts() const {
+    return is_listed || (is_heard_of() && !was_unlisted && !record.has(Record::kGuest));
+  }
   // Between half of its free bytes and all of them.
   std::uint64_t room() const;
 
   Record record;                    // With kDown if this node has it down.
   std::uint64_t hash = 0;           // Of the address.
+  std::uint64_t origin = 0;         // Of its last record that was no tombstone.
   Time absent_since{};              // When this node found it down or gone.
   Time restarted_at = Time::min();  // When this node last saw a new incarnation replace another.
   bool is_listed = false;           // It is in this node's --peers.

@@ -18,6 +18,7 @@
 #include "node/peers/member_list.h"
 #include "node/peers/name_check.h"
 #include "node/peers/network.h"
+#include "node/peers/removals.h"
 #include "node/startup.h"
 #include "node/status/service.h"
 #include "node/threads/hash_threads.h"
@@ -32,6 +33,10 @@ namespace {
 
 // With nothing to do for this long, a node gives back the private memory that its last job left.
 constexpr Duration kTrimAfter = std::chrono::seconds(1);
+
+// A node that cannot join is ready after this long, or --timeout, so that nodes can start in any
+// order. It is half of the least time for which a worker waits for its node's first answer.
+constexpr Duration kLongestWaitToJoin = std::chrono::seconds(5);
 
 struct Signals {
   os::Fd hangups;
@@ -65,10 +70,11 @@ class Node final : private IoThreads::Host,
         threads_(*this, poller_, options.threads),
         signals_(poller_, std::move(signals.stops), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
-        members_(self_, resources.peers, resources.has_seed_answered, core_),
+        members_(self_, resources.peers, core_),
         name_check_(options.advertise.empty() && resources.settings.self.is_loopback(),
                     options.timeout),
         status_(self_, options.rack, resources.keyring, std::move(resources.http), poller_, core_),
+        removals_(core_, status_),
         network_(resources.settings, resources.keyring, poller_, std::move(resources.listening),
                  resources.store, threads_, core_,
                  std::bind_front(&status::Service::on_visitor, &status_)),
@@ -87,10 +93,14 @@ class Node final : private IoThreads::Host,
               workers_, disk_.get(), &heap_),
         datasets_(core_, dataset_files_) {
     core_.store().allow_paging(mapper_.space());
-    if (!members_.has_joined()) set_roster();
   }
 
-  void run() { threads_.run(); }
+  void run(std::function<void()> on_ready) {
+    announce_ = std::move(on_ready);
+    ready_by_ = os::now() + std::min(core_.context().settings.timeout, kLongestWaitToJoin);
+    has_more_to_do_ = true;
+    threads_.run();
+  }
   bool is_name_taken() const { return name_check_.must_stop(); }
   bool may_leave_unheard() { return core_.membership().may_leave_unheard(); }
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
@@ -136,14 +146,16 @@ class Node final : private IoThreads::Host,
 
   void on_peers(std::vector<status::Member> peers) override {
     members_.set_peers(std::move(peers));
-    set_roster();
+    core_.set_roster(addresses_of(members_.peers()), has_unknown(members_.peers()));
     core_.membership().join(addresses_of(members_.peers(), true));
   }
 
-  // Until the node has joined, it does not know who else has copies.
-  void set_roster() {
-    core_.set_roster(addresses_of(members_.peers()),
-                     has_unknown(members_.peers()) || !members_.has_joined());
+  // Workers, the log, the supervisor and /health all learn of it here.
+  void become_ready_if_due(Time now) {
+    if (ready_by_ == kNever || (now < ready_by_ && !core_.membership().has_joined())) return;
+    ready_by_ = kNever;
+    status_.set_ready();
+    announce_();
   }
 
   bool has_joined() const override { return members_.has_joined(); }
@@ -151,7 +163,7 @@ class Node final : private IoThreads::Host,
 
   bool prepare_for_worker() override {
     publish_members();
-    return !members_.is_about_to_join(os::now());
+    return ready_by_ == kNever;
   }
 
   void publish_members() {
@@ -161,33 +173,12 @@ class Node final : private IoThreads::Host,
     status_.set_members(std::move(*members));
   }
 
-  // The view may lag behind a death by most of --timeout, so the node is asked instead.
   void remove(const Address& node, bool is_forced, std::function<void(Result<>)> reply) override {
-    const auto refuse = [node, reply](std::string_view why) {
-      reply(fail(ErrorCode::kInvalidArgument, fmt::format("{} {}", node.to_string(), why)));
-    };
-    if (node == self_.address) return refuse("is this node; stop it, and it leaves by itself");
-    if (core_.membership().view().find(node) == nullptr) {
-      return refuse("is not a member; `plasmid status` lists them");
-    }
-    const auto decide = [=, this](bool answers) {
-      if (answers && core_.membership().remove_displaced(node)) {
-        log::info("member_removed", "its earlier lives are gone", {{"peer", node.to_string()}});
-        return reply({});
-      }
-      if (answers) {
-        return refuse(
-            "is running, and its workers' objects would be lost; stop it, and it leaves by itself, "
-            "or use --force");
-      }
-      core_.membership().remove(node);
-      log::info("member_removed", "it is gone for good", {{"peer", node.to_string()}});
+    removals_.begin(node, is_forced, [this, reply = std::move(reply)](const Result<>& result) {
       members_.invalidate();
       publish_members();
-      reply({});
-    };
-    if (is_forced) return decide(false);
-    if (const Result<> begun = status_.probe(node, decide); !begun) reply(begun);
+      reply(result);
+    });
   }
 
   bool linger() override { return workers_.linger(); }
@@ -195,8 +186,8 @@ class Node final : private IoThreads::Host,
   Time deadline() override {
     if (has_more_to_do_) return {};
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(),
-                     reloader_.deadline(), name_check_.deadline(), trim_at_,
-                     core_.store().pager().has_work() ? page_at_ : kNever,
+                     reloader_.deadline(), name_check_.deadline(), trim_at_, ready_by_,
+                     removals_.deadline(), core_.store().pager().has_work() ? page_at_ : kNever,
                      departure_ ? departure_->deadline() : kNever});
   }
 
@@ -231,13 +222,13 @@ class Node final : private IoThreads::Host,
   void flush() {
     const Time now = os::now();
     core_.set_time(now);
-    const bool had_joined = members_.has_joined();
-    members_.notice_join(now, network_.was_dialed());
-    if (!had_joined && members_.has_joined()) set_roster();
+    removals_.flush(now);
     name_check_.flush(now, network_, core_);
     if (is_name_taken()) threads_.stop();
     if (departure_) depart(*departure_);
     core_.flush();
+    become_ready_if_due(now);
+    members_.notice_join(now, network_.was_dialed());
     // It takes a pass over the members, which a node with nobody to tell is spared.
     if (workers_.has_workers() || status_.serves_http()) publish_members();
     const bool has_lost_a_worker = workers_.flush(now);
@@ -248,6 +239,8 @@ class Node final : private IoThreads::Host,
   const Duration drain_time_;
   const OomGuard oom_guard_;
   bool has_more_to_do_ = false;
+  std::function<void()> announce_;
+  Time ready_by_;  // kNever once it is ready.
   Time trim_at_ = kNever;
   Time page_at_;
   std::uint64_t work_done_ = 0;
@@ -258,6 +251,7 @@ class Node final : private IoThreads::Host,
   MemberList members_;
   NameCheck name_check_;
   status::Service status_;
+  Removals removals_;
   Network network_;
   WorkerServer workers_;
   std::unique_ptr<DiskThread> disk_;
@@ -270,6 +264,20 @@ class Node final : private IoThreads::Host,
   std::optional<Departure> departure_;
   HashThreads hash_threads_{poller_, core_.checks()};
 };
+
+void announce(const NodeOptions& options, const Resources& resources) {
+  log::info("ready", "the node is ready",
+            {{"node", resources.self.name},
+             {"store", format_size(options.store_bytes)},
+             {"heap", format_size(resources.heap_bytes)},
+             {"memory", format_size(resources.heap_bytes + resources.bytes_beside_heap)},
+             {"socket", options.socket},
+             {"http", resources.http_name},
+             {"encrypt", resources.keyring.encrypts ? "yes" : "no"},
+             {"version", PLASMID_VERSION}});
+  log::flush();
+  os::notify_supervisor("READY=1");
+}
 
 Result<> serve(const NodeOptions& options) {
   Signals signals{os::watch_hangups()};  // One that comes during the start is kept for later.
@@ -288,18 +296,7 @@ Result<> serve(const NodeOptions& options) {
   settings.started_at = os::now();
 
   Node node(options, *resources, std::move(signals), std::move(*for_workers));
-  log::info("ready", "the node is ready",
-            {{"node", resources->self.name},
-             {"store", format_size(options.store_bytes)},
-             {"heap", format_size(resources->heap_bytes)},
-             {"memory", format_size(resources->heap_bytes + resources->bytes_beside_heap)},
-             {"socket", options.socket},
-             {"http", resources->http_name},
-             {"encrypt", resources->keyring.encrypts ? "yes" : "no"},
-             {"version", PLASMID_VERSION}});
-  log::flush();
-  os::notify_supervisor("READY=1");
-  node.run();
+  node.run([&] { announce(options, *resources); });
   os::notify_supervisor("STOPPING=1");
   node.stop();
   if (options.is_last_life || !node.may_leave_unheard()) lives.remove();

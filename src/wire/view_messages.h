@@ -24,6 +24,7 @@ struct MemberRecord {
   static constexpr std::uint8_t kStopping = 128;  // It drains after SIGTERM, and will not resume.
 
   std::uint64_t incarnation = 0;  // Zero: somebody expects a node here, and none has been heard.
+  std::uint64_t origin = 0;       // A digest of its --join, or else of its --peers.
   std::uint32_t counter = 0;      // Only the member itself raises it.
   std::uint32_t stamp = 0;        // Orders accusations and tombstones, so that all forget the same.
   Address address{};
@@ -41,6 +42,9 @@ struct MemberRecord {
 struct Observe {
   static constexpr std::uint32_t kKind = 200;
   std::uint64_t incarnation;  // The dialer's own.
+  // Not zero: the dialer is only looking for a member, which had this origin. A node of another
+  // cluster that now has the address closes the link.
+  std::uint64_t sought_origin = 0;
 };
 
 // From the dialer. `sent` is its clock, and comes back unchanged.
@@ -68,6 +72,11 @@ struct Gossip {
   using Item = MemberRecord;
 };
 
-using ViewKinds = Kinds<Observe, Heartbeat, HeartbeatAck, Digests, Gossip>;
+// "I have joined the cluster, and you now have all of my view."
+struct Joined {
+  static constexpr std::uint32_t kKind = 206;
+};
+
+using ViewKinds = Kinds<Observe, Heartbeat, HeartbeatAck, Digests, Gossip, Joined>;
 
 }  // namespace plasmid::wire

@@ -30,16 +30,11 @@ def find_jobs(history) -> dict:
 
 
 def _end_with_creator(history, job):
-    """The creator's node has the proof. If that node dies first, its next life is the proof."""
+    """The creator's node has the proof. If that node ends first, the job lives on."""
     host, life = job.made.host, history.own_life(job.made)
     worker = history.workers.get(job.made.who)
     ends = worker.t[2:] if worker else [FOREVER, FOREVER]
     removals = [e.t[0] for e in history.removals(host, job.made.start - history.T, FOREVER)]
-    job.end_began = min(job.end_began, ends[0], life.t[2], *removals)
+    job.end_began = min(job.end_began, ends[0], *removals)
     if ends[1] + history.T < life.t[2]:
         job.ends.append(SimpleNamespace(host=host, start=ends[0], end=ends[1]))
-    elif later := [other for other in history.lives[host] if other.t[0] > life.t[0]]:
-        # No promise says how soon a new life is proved, so that gets a timeout of its own.
-        start = later[0].t[1]
-        if start + 2 * history.T < later[0].t[2]:
-            job.ends.append(SimpleNamespace(host=host, start=start, end=start + history.T))

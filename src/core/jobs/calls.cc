@@ -38,16 +38,39 @@ void Call::canvass(std::span<const PeerId> nodes) {
   }
 }
 
-bool Call::asks_the_down(JobId job) {
-  if (jobs_.ledger().record_of(job)) return false;
-  if (cluster_.is_young()) return true;
-  if (std::exchange(awaits_the_down_, true)) return false;
-  for (const Address& node : cluster_.roster.nodes()) {
-    const membership::Member* member = cluster_.roster.view().find(node);
-    if (member != nullptr && member->state() == membership::State::kGone) continue;
-    canvass(std::array{cluster_.peers.id_of(node)});
+void Call::canvass_members() {
+  std::vector<PeerId> nodes = cluster_.present();
+  std::erase_if(nodes, [this](PeerId node) { return !canvassed_.insert(node).second; });
+  canvass(nodes);
+}
+
+bool Call::has_heard_cluster() {
+  if (!is_over()) return false;
+  if (!cluster_.is_caught_up()) {
+    if (age_ >= kGiveUpAfter) fail(cluster_.roster.membership().not_caught_up());
+    return false;
   }
-  return !is_over();
+  const std::size_t asked = canvassed_.size();
+  canvass_members();
+  return canvassed_.size() == asked;
+}
+
+// A member that is down may be beyond a cut, where the job was made.
+void Call::settle_unknown(JobId job) {
+  if (jobs_.ledger().record_of(job)) return fail_as_ended();
+  if (!std::exchange(awaits_the_down_, true)) {
+    for (const Address& node : cluster_.roster.nodes().last(cluster_.roster.closed())) {
+      const membership::Member* member = cluster_.roster.view().find(node);
+      if (member != nullptr && member->state() == membership::State::kDown)
+        canvass(std::array{cluster_.peers.id_of(node)});
+    }
+  }
+  if (!has_heard_cluster()) return;
+  if (awaited_.empty()) return fail_as_ended();
+  fail({ErrorCode::kNodeUnreachable,
+        "no member that answers knows the job, but " +
+            cluster_.peers.address(awaited_.begin()->first).to_string() +
+            " does not answer; try again, or `plasmid remove` the nodes that will not return"});
 }
 
 void Call::on_answer(PeerId from, const wire::Recorded& /*recorded*/) {
@@ -62,7 +85,9 @@ void Call::excuse(PeerId node) {
 void Call::tick() {
   ++age_;
   std::erase_if(awaited_, [this](const auto& entry) {
-    return !awaits_the_down_ && cluster_.is_absent(entry.first);
+    if (awaits_the_down_ || !cluster_.is_absent(entry.first)) return false;
+    canvassed_.erase(entry.first);
+    return true;
   });
   for (auto& [node, asked_at] : awaited_) {
     if (!cluster_.must_repeat(node, asked_at)) continue;
@@ -75,6 +100,7 @@ void Call::tick() {
 
 // Members that are only down may be on the other side of a cut.
 bool Call::is_witnessed(bool is_strict) const {
+  if (!cluster_.roster.membership().has_joined()) return false;
   if (witnesses_ == 0 && is_strict && context_.has_unknown_peers) return false;
   return witnesses_ > 0 || std::ranges::all_of(cluster_.roster.nodes(), [&](const Address& node) {
            const membership::Member* member = cluster_.roster.view().find(node);
@@ -99,12 +125,7 @@ void Call::fail_for_silence(PeerId node) {
             "memory; try again"});
 }
 
-void Call::fail_as_ended(JobId job) {
-  if (!jobs_.ledger().record_of(job) && cluster_.roster.membership().has_yet_to_join()) {
-    return fail({ErrorCode::kNodeUnreachable,
-                 context_.settings.self.to_string() +
-                     " has reached no member, so it does not know the job; check its --join"});
-  }
+void Call::fail_as_ended() {
   fail({ErrorCode::kJobEnded, "the job has ended, or no node that " +
                                   context_.settings.self.to_string() + " can reach knows of it"});
 }
@@ -141,20 +162,29 @@ std::optional<Error> EndCall::objection() const {
 
 void EndCall::start() {
   jobs_.ledger().end(job_);
-  canvass(cluster_.present());
+  canvass_members();
 }
 
 void EndCall::ask(PeerId node) {
   cluster_.peers.send(node, wire::RecordJobs{number_}, std::array{wire::JobRecord{{job_}, 1}});
 }
 
+// With no witness, those that are down are asked too, to tell their death from a cut.
+void EndCall::on_tick() {
+  if (witnesses_ > 0) return canvass_members();
+  for (const Address& node : cluster_.roster.nodes())
+    canvass(std::array{cluster_.peers.id_of(node)});
+}
+
 void EndCall::review() {
-  if (is_over()) finish();
+  if (is_over() && is_witnessed(false)) return finish();
+  if (age_ >= kGiveUpAfter) return fail(cluster_.roster.membership().not_caught_up());
+  if (is_over() && age_ == 0 && !std::exchange(has_asked_all_, true)) on_tick();
 }
 
 void NumbersCall::start() {
   const bool is_known = jobs_.ledger().is_confirmed(ask_.job) || jobs_.ledger().has_ended(ask_.job);
-  is_known ? review() : canvass(cluster_.present());
+  is_known ? review() : canvass_members();
 }
 
 void NumbersCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskJob{number_, ask_.job}); }
@@ -165,7 +195,7 @@ void NumbersCall::review() {
   const wire::JobInfo* job = jobs_.ledger().living(ask_.job);
   const bool has_waited = job != nullptr && age_ >= kAskAfter;
   if (!is_over() && !has_waited && !jobs_.ledger().has_ended(ask_.job)) return;
-  if (job == nullptr) return asks_the_down(ask_.job) ? void() : fail_as_ended(ask_.job);
+  if (job == nullptr) return settle_unknown(ask_.job);
   jobs_.ledger().confirm(ask_.job);
   if (!cluster_.tools.heap.take(ask_.count * sizeof(Record), HeapBudget::Use::kReading)) {
     ++context_.errors.refusals_for_room;
@@ -323,7 +353,7 @@ void ListJobsCall::review() {
   const auto is_settled = [this](const wire::ShareTotal& total) {
     return total.is_counted != 0 || jobs_.ledger().living(total.job) == nullptr;
   };
-  if (!is_over()) return;
+  if (!has_heard_cluster()) return;
   if (age_ < kWaitForHeir && !std::ranges::all_of(std::views::values(totals_), is_settled)) return;
   std::map<JobId, wire::JobTotal> by_job;
   for (const wire::JobInfo& job : jobs_.ledger().all_living()) by_job[job.id].job = job;
@@ -342,7 +372,7 @@ void ListJobsCall::review() {
 }
 
 // The shares that the first page has found are still in this node's table for the later ones.
-void ListRefsCall::start() { next_ == ObjectId{} ? canvass(cluster_.present()) : review(); }
+void ListRefsCall::start() { next_ == ObjectId{} ? canvass_members() : review(); }
 
 void ListRefsCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskShares{number_, job_}); }
 
@@ -356,7 +386,8 @@ void ListRefsCall::review() {
   const wire::JobInfo* job = jobs_.ledger().living(job_);
   if (job != nullptr && age_ >= kAskAfter) awaits_the_down_ = false;
   if (is_paging_ || !is_over()) return;
-  if (job == nullptr) return asks_the_down(job_) ? void() : fail_as_ended(job_);
+  if (job == nullptr) return settle_unknown(job_);
+  if (next_ == ObjectId{} && !has_heard_cluster()) return;
   if (!awaited_.empty()) {
     if (age_ >= kWaitForHeir) fail_for_silence(awaited_.begin()->first);
     return;
@@ -390,7 +421,7 @@ void ListRefsCall::ask_for_page() {
 
 void ListRefsCall::on_tick() {
   if (!is_paging_) return;
-  jobs_.ledger().living(job_) == nullptr ? fail_as_ended(job_) : ask_for_page();
+  jobs_.ledger().living(job_) == nullptr ? fail_as_ended() : ask_for_page();
 }
 
 void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& page) {

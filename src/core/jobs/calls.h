@@ -37,9 +37,13 @@ class Call : public Request {
   virtual void on_tick() {}
 
   void canvass(std::span<const PeerId> nodes);
-  // For a job that the members present know nothing of. Just after a heal, the view still has those
-  // down that do. False if there is nobody left to ask.
-  bool asks_the_down(JobId job);
+  // Asks each member that is present, once.
+  void canvass_members();
+  // Whether what has been heard is the cluster's answer: this node has caught up, and its members
+  // have all been asked and have had their time. The call fails here if that takes too long.
+  bool has_heard_cluster();
+  // For a job that is not known to live. Goes on asking, or fails the call.
+  void settle_unknown(JobId job);
   bool is_over() const { return awaited_.empty() || age_ >= kGiveUpAfter; }
   // Another node has confirmed, or there is none that could. If it `is_strict`, a member that
   // refuses dials may be behind a firewall, and a host that DNS lacks may be a member.
@@ -48,13 +52,14 @@ class Call : public Request {
   void finish();
   void fail(const Error& error);
   void fail_for_silence(PeerId node);
-  void fail_as_ended(JobId job);
+  void fail_as_ended();
   void on_answered() final;
 
   Jobs& jobs_;
   Cluster& cluster_;
   const wire::Tag number_;  // The tag on the wire: a worker's own would not be unique there.
   std::map<PeerId, Time> awaited_;
+  Set<PeerId> canvassed_;
   std::size_t witnesses_ = 0;
   Ticks age_ = 0;
   bool awaits_the_down_ = false;
@@ -85,8 +90,10 @@ class EndCall final : public Call {
  private:
   void ask(PeerId node) override;
   void review() override;
+  void on_tick() override;
 
   JobId job_;
+  bool has_asked_all_ = false;
 };
 
 // Numbers for a put. A node that knows nothing of the job asks the members first.
@@ -162,7 +169,7 @@ class ListJobsCall final : public Call {
  public:
   using Call::Call;
 
-  void start() override { canvass(cluster_.present()); }
+  void start() override { canvass_members(); }
   using Call::on_answer;
   void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
   void on_answer(PeerId from, const wire::In<wire::Usages>& usages) override;

@@ -36,12 +36,7 @@ class Cluster {
   bool is_present(const Life& life) const {
     return !is_absent(life.node) && life == life_of(life.node);
   }
-  // Without a list of members, a node that has just started may know of only some.
-  bool is_young() const {
-    constexpr Duration kUntilDialed = std::chrono::milliseconds(2500);
-    const Duration youth = std::min(context.settings.timeout / 4, kUntilDialed);
-    return !roster.membership().has_list() && started_at >= context.now - youth;
-  }
+  bool is_caught_up() const { return roster.membership().is_caught_up(); }
   // The members that are neither down nor gone, this node among them.
   std::vector<PeerId> present() {
     std::vector<PeerId> nodes{kSelf};

@@ -291,36 +291,6 @@ bool Jobs::has_refused(const Address& node, Time since) {
   return refused != nullptr && *refused >= since;
 }
 
-void Jobs::on_worker_ended(OwnerId worker) {
-  for (const JobId job : ledger_.end_jobs_of(worker)) {
-    for (const PeerId node : cluster_.present()) tell_of(job, node);
-  }
-  apply_ends();
-}
-
-void Jobs::apply_ends() {
-  if (!ledger_.take_news_of_ends()) return;
-  for (const auto& [id, share] : cluster_.shares.all()) {
-    if (!share->has_ended && ledger_.has_ended(share->job.id)) end(*share);
-  }
-}
-
-// The recorders keep the end as a free of all numbers, since a ref names its share and not its job.
-// Only a steward knows of the holders that are no members.
-void Jobs::end(Share& share) {
-  share.has_ended = true;
-  share.idle_rounds = 0;
-  share.damaged.clear();
-  share.provisional.clear();
-  if (stewards_.contains(share.id) || frees_.keeps(share.id)) frees_.keep(share);
-  frees_.sweep(share.id);
-  reports_.forget(share.id);
-  const auto steward = stewards_.find(share.id);
-  if (steward == stewards_.end()) return;
-  for (const PeerId node : steward->second->roll().strangers()) tell_of(share, node);
-  resigning_.push_back(share.id);
-}
-
 void Jobs::follow_view() {
   if (std::exchange(view_version_, cluster_.shares.version()) == cluster_.shares.version()) return;
   for (const auto& [id, steward] : stewards_) {

@@ -48,6 +48,8 @@ class Jobs {
   // See OwnerPort::on_timed_out().
   void on_timed_out(PeerId node);
   void on_worker_ended(OwnerId worker);
+  // An operator's word: buries the member's lives, and ends the jobs that they made. Returns those.
+  std::vector<wire::JobInfo> remove_member(const Address& node, bool spares_present_life = false);
 
   // This begins a round of the Core. flush() may follow several times.
   void on_time();

@@ -28,6 +28,15 @@ std::vector<wire::JobInfo> Ledger::all_living() const {
   return all;
 }
 
+std::vector<wire::JobInfo> Ledger::made_on(const Address& node) const {
+  std::vector<wire::JobInfo> made;
+  for (const auto& [job, ended_at] : std::views::values(jobs_)) {
+    if (ended_at == kNever && job.creator != OwnerId{} && job.creator_node == node)
+      made.push_back(job);
+  }
+  return made;
+}
+
 bool Ledger::has_ended(JobId id) const {
   const auto found = jobs_.find(id);
   return found != jobs_.end() && found->second.ended_at != kNever;
@@ -78,11 +87,10 @@ std::optional<wire::JobRecord> Ledger::record_of(JobId id) const {
   return wire::JobRecord{job, 1, 0, 0, static_cast<std::uint32_t>(age.count())};
 }
 
+// The end of a driver's node is not the driver's: it may connect again, and go on.
 bool Ledger::has_lost_creator(const wire::JobInfo& job) const {
-  if (job.creator == OwnerId{}) return false;
   Worker* creator = find_stable(cluster_.tools.workers, job.creator);
-  if (creator != nullptr) return creator->owner() == nullptr;
-  return cluster_.roster.view().has_ended(job.creator_node, job.creator);
+  return creator != nullptr && creator->owner() == nullptr;
 }
 
 // An end keeps its age as it is retold, so that all nodes forget it at about the same time.
@@ -155,9 +163,6 @@ void Ledger::on_new_view() {
   if (jobs_.empty()) return;
   choose_neighbours();
   std::erase_if(absent_rounds_, [&](const auto& of) { return !is_absent(of.first); });
-  for (const auto& [id, entry] : jobs_) {
-    if (entry.ended_at == kNever && has_lost_creator(entry.job)) end(id);
-  }
 }
 
 void Ledger::tell(PeerId node, Neighbour& neighbour) {

@@ -20,6 +20,8 @@ class Ledger {
   // Null unless puts may go into it.
   const wire::JobInfo* living(JobId id) const;
   std::vector<wire::JobInfo> all_living() const;
+  // The living jobs, but for detached ones, that were made there in any life.
+  std::vector<wire::JobInfo> made_on(const Address& node) const;
   bool has_ended(JobId id) const;
   // Its creator has been absent for --orphan-time. That ends nothing for any other node.
   bool is_orphaned(const wire::JobInfo& job) const { return absence_of(job) > kRoundsInOrphanTime; }

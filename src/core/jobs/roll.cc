@@ -4,20 +4,21 @@
 #include <ranges>
 
 namespace plasmid::jobs {
+namespace {
+
+constexpr std::size_t kMostNamed = 16;
+
+}  // namespace
 
 Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::NumberRange window)
     : cluster_(cluster), share_(share), is_founder_(is_founder), window_(window) {
   on_new_view();
 }
 
-// The node through which the others joined knows of none after a restart, until they dial it. The
-// first to do so may have restarted with it, and know of no others either.
+// Readers ask the members that are down for themselves, but only so many.
 bool Roll::knows_members() const {
-  if (is_founder_) return true;
-  if (cluster_.roster.nodes().size() > 1) return !cluster_.is_young();
-  const Settings& settings = cluster_.context.settings;
-  return cluster_.started_at < cluster_.context.now - settings.timeout &&
-         std::ranges::count(settings.seeds, settings.self) == std::ssize(settings.seeds);
+  return cluster_.is_caught_up() ||
+         (cluster_.roster.membership().has_joined() && cluster_.roster.closed() <= kMostNamed);
 }
 
 Roll::Member& Roll::member(PeerId node) {
@@ -108,7 +109,6 @@ void Roll::end_call() {
 }
 
 std::vector<PeerId> Roll::unheard() const {
-  constexpr std::size_t kMostNamed = 16;
   std::vector<PeerId> nodes(unrecorded_.begin(), unrecorded_.end());
   std::ranges::copy(provisional_ | std::views::take(kMostNamed), std::back_inserter(nodes));
   if (is_calling_ || is_counting()) return nodes;

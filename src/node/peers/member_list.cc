@@ -9,9 +9,6 @@
 namespace plasmid {
 namespace {
 
-// Half of the least time for which a worker waits for its node's first answer.
-constexpr Duration kLongestWaitForView = std::chrono::seconds(5);
-
 wire::Standing standing_of(const membership::Member* member) {
   if (member == nullptr) return wire::Standing::kDown;
   switch (member->state()) {
@@ -28,12 +25,10 @@ wire::Standing standing_of(const membership::Member* member) {
 
 }  // namespace
 
-MemberList::MemberList(status::Member self, std::vector<status::Member> peers,
-                       bool has_seed_answered, const Core& core)
+MemberList::MemberList(status::Member self, std::vector<status::Member> peers, const Core& core)
     : self_(std::move(self)),
       peers_(std::move(peers)),
       core_(core),
-      expects_view_until_(has_seed_answered ? os::now() + kLongestWaitForView : Time::min()),
       has_joined_(std::ranges::none_of(peers_, [this](const status::Member& peer) {
         return peer.is_seed && peer.address != self_.address;
       })) {}

@@ -13,10 +13,8 @@ namespace plasmid {
 
 class MemberList {
  public:
-  // `has_seed_answered`: a member of --join answered at the start, so its view is about to come.
   // `core` is not used before the first event.
-  MemberList(status::Member self, std::vector<status::Member> peers, bool has_seed_answered,
-             const Core& core);
+  MemberList(status::Member self, std::vector<status::Member> peers, const Core& core);
 
   void set_peers(std::vector<status::Member> peers);
   std::span<const status::Member> peers() const { return peers_; }
@@ -29,9 +27,8 @@ class MemberList {
 
   // Logs the join, and if no observer then dials this node. To be called at each flush.
   void notice_join(Time now, bool was_dialed);
+  // It has heard of another member, or was given none to join.
   bool has_joined() const { return has_joined_; }
-  // Whether workers should wait a moment longer, so that their first call finds the whole cluster.
-  bool is_about_to_join(Time now) const { return !has_joined_ && now < expects_view_until_; }
 
  private:
   std::vector<status::Member> list() const;
@@ -39,7 +36,6 @@ class MemberList {
   const status::Member self_;
   std::vector<status::Member> peers_;  // With the seeds.
   const Core& core_;
-  const Time expects_view_until_;
   bool has_joined_;
   Time expects_dial_by_ = kNever;
   std::optional<std::uint64_t> version_;  // Of the Core's roster, at the last list.

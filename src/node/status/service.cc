@@ -69,8 +69,8 @@ void Service::set_members(std::vector<Member> members) {
 Result<> Service::probe(const Address& node, std::function<void(bool answers)> reply) {
   return surveyor_.submit([this, node, keyring = keyring_, reply = std::move(reply)] {
     const Member member{.address = node};
-    const bool answers = survey({&member, 1}, keyring, stop_.get_token()).front().failure.empty();
-    surveyor_.hand_back(std::bind_front(reply, answers));
+    const Answer answer = survey({&member, 1}, keyring, stop_.get_token()).front();
+    surveyor_.hand_back(std::bind_front(reply, answer.failure.empty() || answer.is_mismatch));
   });
 }
 
@@ -136,6 +136,8 @@ void Service::route(std::string_view path, const HttpServer::Respond& respond) {
     from_reports(kMetricsType, [](const Reports& of) -> std::string_view { return of.metrics; });
   } else if (path == "/status") {
     from_reports(kJson, [](const Reports& of) -> std::string_view { return of.json; });
+  } else if (path == "/health" && !is_ready_) {
+    respond({503, kJson, R"({"status":"joining"})"});
   } else if (path == "/health") {
     from_reports(kJson, [](const Reports& of) -> std::string_view {
       return of.is_draining ? R"({"status":"draining"})" : R"({"status":"ok"})";

@@ -3,6 +3,7 @@
 // with the first of them.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -73,10 +74,11 @@ class Service {
 
   void set_keys(std::vector<wire::Key> keys);
   void set_members(std::vector<Member> members);
+  void set_ready() { is_ready_ = true; }
   // Whether clients that are no workers may ask for an overview.
   bool serves_http() const { return http_ != nullptr; }
 
-  // Calls `reply`, as an event of the node, with whether a node of this cluster answers there.
+  // Calls `reply`, as an event of the node, with whether a node answers there, if only to refuse.
   Result<> probe(const Address& node, std::function<void(bool answers)> reply);
 
   // The overview of one node, or of the cluster for no name. `reply` is called as an event of the
@@ -109,6 +111,7 @@ class Service {
   std::vector<Member> members_;  // This node is among them.
   const Core& core_;
   std::uint64_t work_done_ = 0;
+  std::atomic<bool> is_ready_ = false;
   std::stop_source stop_;
   Latest<Reports> reports_;
   Latest<Overview> overview_;

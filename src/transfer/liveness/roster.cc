@@ -33,6 +33,7 @@ Roster::Roster(const Context& context, Peers& peers)
       shares_(std::make_unique<Shares>(context, peers, *this)) {
   membership_.expect(context.settings.roster);
   membership_.join(context.settings.seeds);
+  membership_.set_has_unknown_hosts(context.settings.has_unknown_peers);
   refresh();
 }
 

@@ -32,7 +32,7 @@ class Roster final : private membership::ViewLinks {
   }
   void on_reset(PeerId link, Cause cause) {
     if (cause == Cause::kNoDescriptors) membership_.fall_behind();
-    membership_.on_reset(view_link(link));
+    membership_.on_reset(view_link(link), cause == Cause::kRefused);
   }
 
   // The members, this node among them, or none if it is in no cluster. Those that are gone stay

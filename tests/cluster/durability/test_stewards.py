@@ -83,12 +83,14 @@ def test_a_free_and_an_end_outlast_a_restart_of_all_who_heard_them(start_cluster
     assert cluster.connect(1).get(live) == b"live"
 
 
-def test_a_job_ends_when_its_creators_node_restarts(start_cluster):
+def test_a_job_outlasts_a_crash_of_its_creators_node_until_it_is_ended(start_cluster):
     cluster = start_cluster(3, timeout=TIMEOUT)
     driver, worker, other = (cluster.connect(index) for index in range(3))
-    worker.put(b"result", job=driver.job("driven"))
-    cluster.nodes[0].kill()
+    ref = worker.put(b"result", job=(job := driver.job("driven")))
     cluster.nodes[0].restart()
+    driver = cluster.connect(0)
+    assert driver.get_many([ref, other.put(b"later", job=job)]) == [b"result", b"later"]
+    driver.end_job(job)
     wait_until_empty(worker, other)
     assert worker.jobs() == []
 

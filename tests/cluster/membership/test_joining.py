@@ -187,7 +187,7 @@ def test_removing_a_frozen_node_fails_what_waits_for_it(start_cluster, backgroun
     ref = cluster.connect(2).put(b"GATTACA")
     frozen.freeze()
     getting = background(store.get, ref)
-    asyncio.run(AsyncStore(store).remove_node(frozen.name))
+    asyncio.run(AsyncStore(store).remove_node(frozen.name, force=True))
     assert store.nodes(all=True) == cluster.names[:2]
     assert isinstance(getting.exception(PATIENCE_SECONDS), plasmid.OwnerDied)
     assert "still in --peers" in store.overview(frozen.name)["note"]

@@ -340,7 +340,7 @@ def test_nor_do_they_as_its_only_observers_or_when_cut_off(machines, port, is_pa
 
 
 @pytest.mark.parametrize("one_is_down", [False, True])
-def test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts(
+def test_the_objects_of_a_life_that_no_observer_reached_end_when_its_node_restarts(
     machines, one_is_down
 ):
     seed = machines.start(0, "--listen=10.99.0.1:7000", "--timeout=2s")
@@ -352,10 +352,10 @@ def test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts(
     options = ["--advertise=10.99.0.2:7000", "--timeout=2s", "--join=10.99.0.1:7000"]
     first = machines.start(1, "--listen=10.99.0.2:7001", *options)
     wait_until(lambda: seed.node in first.nodes(), "it has joined")
-    first.job("run", copies=1)
-    assert [job.label for job in seed.jobs()] == ["run"]
+    first.scatter([b"GATTACA"], [seed.node])
+    assert seed.stats()["objects"] == 1
     machines.restart(1, "--listen=10.99.0.2:7000", *options)
-    wait_until(lambda: not seed.jobs(), "the job has ended")
+    wait_until(lambda: seed.stats()["objects"] == 0, "the earlier life is buried")
 
 
 def test_a_node_that_nobody_can_dial_reads_on_if_no_other_has_its_name(machines):

@@ -191,6 +191,9 @@ def test_what_an_earlier_life_left_is_freed(machines, ended_by):
             seed.get(ref)
         assert [job.label for job in seed.jobs()] == ["run"]
         seed.remove_node(second.node)
+    elif ended_by == "restart":
+        wait_until(lambda: seed.stats()["objects"] == 1, "only the job's object is left")
+        seed.end_job(*seed.jobs())
     wait_until(lambda: not seed.jobs() and seed.stats()["store_used_bytes"] == 0, "all is freed")
     assert seed.get(kept) == b"CATTAG"
 

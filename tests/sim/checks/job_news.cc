@@ -53,17 +53,9 @@ void JobNews::end(JobRecord& job, const News& news) {
 
 void JobNews::on_worker_ended(const Owner& worker, bool with_its_node) {
   for (JobRecord& job : catalog_.jobs()) {
-    if (job.creator != &worker) continue;
+    if (job.creator != &worker || with_its_node) continue;
     on_end_asked(job);
-    if (!with_its_node) end(job, record_alone(worker.node, {}));
-  }
-}
-
-// A new life is proof that the workers of the last have ended. It has a timeout to be noticed.
-void JobNews::on_started(NodeId node) {
-  for (JobRecord& job : catalog_.jobs()) {
-    if (job.creator != nullptr && job.creator->node == node)
-      end(job, record_alone(node, run_.scenario.timeout));
+    end(job, record_alone(worker.node, {}));
   }
 }
 

@@ -22,7 +22,6 @@ class JobNews {
   static void on_end_asked(JobRecord& job);
 
   void on_worker_ended(const Owner& worker, bool with_its_node);
-  void on_started(NodeId node);
   void on_removed(NodeId node);
   void on_crashed();
   // After a drain that began at `since`, and finished.

@@ -85,7 +85,6 @@ Machine::Machine(World& world, NodeId id)
     }
   };
   world.views.on_started(id, core_.membership());
-  world.news.on_started(id);
   wake();
 }
 

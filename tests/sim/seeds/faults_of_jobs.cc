@@ -1,4 +1,5 @@
 // Machines that come and go, and links that stay stalled while all else is calm.
+#include "core/jobs/jobs.h"
 #include "sim/seeds/faults.h"
 
 namespace plasmid::sim {
@@ -57,7 +58,7 @@ void Faults::on_exit(NodeId node, Time terminated, Duration length) {
 void Faults::remove(NodeId node, NodeId from) {
   Machine* asked = machines_[from].get();
   if (asked == nullptr || asked->is_paused() || from == node) return;
-  membership::Membership& membership = asked->core().membership();
+  const membership::Membership& membership = asked->core().membership();
   const membership::Member* member = membership.view().find(address_of(node));
   if (member == nullptr || !member->is_heard_of()) return;
   run_.note("FAULT n{} removes n{}", from, node);
@@ -65,7 +66,7 @@ void Faults::remove(NodeId node, NodeId from) {
   world_.news.on_removed(node);
   world_.outages.note_removal(node);
   asked->core().set_time(run_.now());
-  membership.remove(address_of(node));
+  asked->core().tools().jobs->remove_member(address_of(node));
   asked->wake();
 }
 

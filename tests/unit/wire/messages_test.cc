@@ -55,11 +55,12 @@ const Table kOfNodes{
     {28, {8, 0}},    // DialBack
     {30, {16, 0}},   // OwnerSilent
     {199, {24, 0}},  // NameTaken
-    {200, {8, 0}},   // Observe
+    {200, {16, 0}},  // Observe
     {201, {8, 0}},   // Heartbeat
     {202, {24, 0}},  // HeartbeatAck
     {203, {0, 8}},   // Digests
-    {204, {0, 40}},  // Gossip
+    {204, {0, 48}},  // Gossip
+    {206, {0, 0}},   // Joined
 };
 
 const Table kOfOwners{

@@ -1,0 +1,84 @@
+#include "node/peers/removals.h"
+
+#include <fmt/format.h>
+
+#include "core/jobs/jobs.h"
+#include "node/log.h"
+
+namespace plasmid {
+namespace {
+
+std::string names_of_jobs(std::span<const wire::JobInfo> jobs) {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector<std::string> names;
+  for (const wire::JobInfo& job : jobs.first(std::min(jobs.size(), kMostNamed)))
+    names.push_back(job.name());
+  if (jobs.size() > kMostNamed) names.push_back(fmt::format("{} more", jobs.size() - kMostNamed));
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+}  // namespace
+
+void Removals::begin(const Address& node, bool is_forced, Reply reply) {
+  const membership::Member* member = core_.membership().view().find(node);
+  if (member == nullptr || node == core_.context().settings.self) {
+    return reply(fail(ErrorCode::kInvalidArgument,
+                      node.to_string() +
+                          (member == nullptr ? " is not a member; `plasmid status` lists them"
+                                             : " is this node; stop it, and it leaves by itself")));
+  }
+  const Removal removal{node, member->record.incarnation, std::move(reply)};
+  if (is_forced) return carry_out(removal, false);
+  const Result<> begun = status_.probe(node, std::bind_front(&Removals::on_probed, this, removal));
+  if (!begun) removal.reply(begun);
+}
+
+void Removals::on_probed(Removal removal, bool answers) {
+  if (!answers) {
+    removal.until = core_.context().now + core_.context().settings.timeout;
+    return waiting_.push_back(std::move(removal));
+  }
+  if (!core_.membership().displaced_at(removal.node).empty()) return carry_out(removal, true);
+  refuse(removal, "is running; stop it, and it leaves by itself");
+}
+
+void Removals::flush(Time now) {
+  waiting_.remove_if([&](const Removal& removal) { return decide(removal, now); });
+}
+
+// A node that hears nobody may be the one that is cut off. Only of two can it never know better.
+bool Removals::decide(const Removal& removal, Time now) {
+  const membership::Membership& membership = core_.membership();
+  const membership::Member* member = membership.view().find(removal.node);
+  const bool may_judge = membership.is_caught_up() || core_.transfer().roster().nodes().size() <= 2;
+  if (member == nullptr || member->record.incarnation != removal.life) {
+    refuse(removal, "has just come back");
+  } else if (member->state() == membership::State::kGone || (member->is_absent() && may_judge)) {
+    carry_out(removal, false);
+  } else if (now >= removal.until) {
+    refuse(removal, may_judge ? "is running, though it did not answer this node"
+                              : "may be running, since this node reaches no other member");
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Removals::carry_out(const Removal& removal, bool spares_present_life) {
+  const std::vector<wire::JobInfo> ended =
+      core_.tools().jobs->remove_member(removal.node, spares_present_life);
+  log::info("member_removed",
+            spares_present_life ? "its earlier lives are gone" : "it is gone for good",
+            {{"peer", removal.node.to_string()}, {"ended", names_of_jobs(ended)}});
+  removal.reply({});
+}
+
+void Removals::refuse(const Removal& removal, std::string_view why) const {
+  const std::string jobs = names_of_jobs(core_.tools().jobs->ledger().made_on(removal.node));
+  removal.reply(
+      fail(ErrorCode::kInvalidArgument,
+           fmt::format("{} {}; --force would free its workers' objects{}{}",
+                       removal.node.to_string(), why, jobs.empty() ? "" : ", and end ", jobs)));
+}
+
+}  // namespace plasmid
