@@ -114,19 +114,23 @@ It sends at most 16 such pings a tick, so beyond 128 holders each is asked less 
 | A reset loses `Leaving` or `Demote` | A drain asks again until it has no primaries. The owner repeats a `Demote` after each reset, until the holder has asked about that copy. |
 
 ## The rules for cache in doubt
-A loss can turn a cached copy into its object's last. So when a node has heard of a loss, and a further copy of an object or a dataset may have to evict there, all its cache is **in doubt**.
-A repair, a drain or a put's second copy evicts nothing that is in doubt. Only an answer ends the doubt about an owner's copies:
+A loss can turn a cached copy into its object's last. Room goes by one order: a known last copy, a possible one, a second copy, other cache. [The manual](../docs/durability.md#sparing-last-copies) has the rules, and these are the reasons.
 
-- The owner has probed its holders anew, and finds a living primary for each object that this node has cached. It promotes the last copies first.
-- The owner has not answered in one and a half timeouts, or has failed, and every home of those objects says that it has lost or given up none of the owner's primaries.
-  A failed owner's own node need not say so: its primaries have ended with the owner, or will be back with it.
+**When a doubt begins.** At first only an offer that followed a loss began one, so [readers and other jobs' copies evicted survivors](bugs/store-last-copies-were-evicted-after-a-crash.md). Now a broken link or a change of the view does too.
+A reader waits for no answer, so the owners are asked at once if the store is over a quarter full. An emptier or overloaded node asks only when it must, since a round on 1,000 nodes can be 1,000 questions from each.
+Doubting only the owners with a home on the lost node would be cheaper, but misses every object that a drain has moved.
 
-For a job's objects only the first will do, from their steward or its heir. A draining node's first copy always counts as news of a loss, since no steward has ordered it.
+**How it ends.** The owner has probed its holders anew, and finds a living primary for each object that this node has cached. Or it has not answered, and some member lists a sound primary of that very object.
+A worker's own silent node need not list its own: they have ended with the worker, or will be back with it.
 
-A new copy that fits in the other room does not wait. Any other waits for the answers as long as they are expected, and then treats the copies in doubt as room that is in use, so the owner turns to another node.
-Readers, and the first copy of a put or scatter, can evict any cache. So can its further copies, as a last resort, if the nodes of all the owners in doubt are down.
+| Option for a silent worker's cache | Verdict |
+|---|---|
+| Every home says that it has kept all its primaries | Used until 2.0. A home that has drained or restarted never says so, and [one such home stopped all repairs](bugs/owners-silent-workers-cache-stopped-repairs.md) |
+| It yields after `T` | Not built. A pause of `4 T` beside one crash would lose last copies, which `test_a_repair_spares_the_last_copies_of_an_owner_that_is_silent_for_long` forbids |
+| Members list their primaries, object by object | Chosen. What stays in doubt then has no primary within reach |
 
-If an owner and one of its homes die together, that owner's cache stays in doubt until calls evict it, the owner's end is proved, or `--orphan-time` has passed.
+That remainder can still fill a store, if a worker vanishes together with its homes. It gives way after `3 T`, or at once if its node refuses connections and no other node has room.
+The cost is the last copies of a worker whose node returns later than that, or was behind a firewall that refuses, if their primaries died meanwhile.
 
 ## Wrong guesses
 - **That the next node would have room.** In the first rolling drain, replicas filled 62 of its 64 MiB, its readers got `StoreFull`, and one drain stalled for its whole minute. A node now declines a copy that would leave under a quarter of its store, and the owner insists only after several have.

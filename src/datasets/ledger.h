@@ -65,7 +65,11 @@ class Ledger {
     return bytes;
   }
 
+  // Those in doubt go last.
   std::optional<Key> least_recently_used(Store::Evicts evicts) const {
+    if (evicts == Store::Evicts::kAnyCache) {
+      if (const auto other = least_recently_used(Store::Evicts::kNoneInDoubt)) return other;
+    }
     const std::pair<Time, Key>* oldest = nullptr;
     for (const auto& [share, cache] : caches_) {
       const auto& first = *cache.by_age.begin();

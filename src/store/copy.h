@@ -49,7 +49,8 @@ class Copy : public ListHook<Copy> {
   std::uint64_t checksum = 0;
   Storage own;  // Empty if it was adopted.
   std::uint32_t pins = 0;
-  std::uint32_t adopters = 0;
+  std::uint32_t adopters : 31 = 0;
+  bool is_homed_with_owner : 1 = false;  // Its home is its worker's node. Leases sets this.
   std::uint64_t size : 44 = 0;
   bool primary : 1 = false;   // Never evicted.
   bool retained : 1 = false;  // No primary, but not evicted until that is known to be safe.
@@ -208,6 +209,8 @@ class LruList {
 
   // A copy leaves by unlinking itself.
   void add(Copy& copy) { copies_.push_back(copy); }
+  // Takes all of `older`.
+  void prepend(LruList& older) { copies_.splice(copies_.begin(), older.copies_); }
   Copy* oldest() { return copies_.empty() ? nullptr : &copies_.front(); }
   // The oldest whose footprint is at most `bytes`. Null if none of the first `most` is.
   Copy* oldest_within(std::uint64_t bytes, std::size_t most);

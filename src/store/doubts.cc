@@ -1,21 +1,41 @@
-// What the Store knows, for each owner, about which copies may be the last.
+// What the Store knows about which cached copies may be the last.
 #include "store/store.h"
 
 namespace plasmid {
-namespace {
 
-// To forget one only keeps a dead owner's cache in doubt elsewhere.
-constexpr std::size_t kMostFreedOwners = 16'384;
-
-}  // namespace
-
-void Store::doubt(OwnerId owner, bool is_in_doubt) {
+bool Store::begin_doubt(OwnerId owner) {
   Holdings* holdings = find_in(owners_, owner);
-  if (holdings == nullptr || std::exchange(holdings->is_in_doubt, is_in_doubt) == is_in_doubt)
-    return;
-  const std::uint64_t bytes = holdings->bytes - holdings->primary_bytes;
-  is_in_doubt ? doubted_bytes_ += bytes : doubted_bytes_ -= bytes;
-  if (!is_in_doubt) ++releases_;
+  if (holdings == nullptr) return false;
+  doubted_bytes_ += holdings->cached_bytes - holdings->doubted_bytes;
+  holdings->doubted_bytes = holdings->cached_bytes;
+  holdings->saved_elsewhere = {};
+  return holdings->is_in_doubt = holdings->cached_bytes > 0;
+}
+
+void Store::end_doubt(OwnerId owner) {
+  Holdings* holdings = find_in(owners_, owner);
+  if (holdings == nullptr || !std::exchange(holdings->is_in_doubt, false)) return;
+  doubted_bytes_ -= std::exchange(holdings->doubted_bytes, 0);
+  holdings->saved_elsewhere = {};
+  cache_.recall_the_spared();
+  ++releases_;
+}
+
+void Store::end_doubt(OwnerId owner, std::span<const std::uint64_t> numbers) {
+  if (!is_in_doubt(owner)) return;
+  Holdings& holdings = owners_.at(owner);
+  for (const std::uint64_t number : numbers) {
+    const Copy* copy = holdings.copies.find(number);
+    if (copy == nullptr || !holdings.doubts(*copy)) continue;
+    count_cached(holdings, *copy, -1);
+    const std::uint64_t word = number / NumberSet::kWordBits;
+    holdings.saved_elsewhere.add(
+        {word, word + 1, std::uint64_t{1} << (number % NumberSet::kWordBits)});
+    count_cached(holdings, *copy, 1);
+    cache_.recall_the_spared();
+    ++releases_;
+  }
+  if (holdings.doubted_bytes == 0) end_doubt(owner);
 }
 
 bool Store::is_in_doubt(OwnerId owner) const {
@@ -23,21 +43,13 @@ bool Store::is_in_doubt(OwnerId owner) const {
   return found != owners_.end() && found->second.is_in_doubt;
 }
 
-bool Store::has_kept_primaries_of(OwnerId owner) const {
-  if (primary_bytes_of(owner) == 0) return have_freed_all_.contains(owner);
-  return !owners_.at(owner).has_lost_primary;
-}
-
-void Store::note_lost_primary(OwnerId owner) {
-  owners_.at(owner).has_lost_primary = true;
-  have_freed_all_.erase(owner);
-}
-
-void Store::note_dropped_primary(OwnerId owner, const Holdings& holdings, ErrorCode why) {
-  if (why != ErrorCode::kObjectFreed) return note_lost_primary(owner);
-  if (holdings.primary_bytes > 0 || holdings.has_lost_primary) return;
-  if (have_freed_all_.size() == kMostFreedOwners) have_freed_all_.clear();
-  have_freed_all_.insert(owner);
+void Store::count_cached(Holdings& holdings, const Copy& copy, int change) {
+  if (copy.primary || copy.retained) return;
+  const std::int64_t bytes = change * static_cast<std::int64_t>(copy.layout().footprint());
+  holdings.cached_bytes += bytes;
+  if (!holdings.doubts(copy)) return;
+  holdings.doubted_bytes += bytes;
+  doubted_bytes_ += bytes;
 }
 
 }  // namespace plasmid

@@ -24,6 +24,27 @@ void EvictionOrder::add(Copy& copy) {
   (is_wanted ? wanted_ : spent_).add(copy);
 }
 
+Copy* EvictionOrder::next() {
+  for (LruList* list : {&spent_, &wanted_, &spared_spent_, &spared_wanted_}) {
+    if (Copy* oldest = list->oldest()) return oldest;
+  }
+  return nullptr;
+}
+
+bool EvictionOrder::spare_next() {
+  const bool is_spent = spent_.oldest() != nullptr;
+  Copy* oldest = (is_spent ? spent_ : wanted_).oldest();
+  if (oldest == nullptr) return false;
+  oldest->unlink();
+  (is_spent ? spared_spent_ : spared_wanted_).add(*oldest);
+  return true;
+}
+
+void EvictionOrder::recall_the_spared() {
+  spent_.prepend(spared_spent_);
+  wanted_.prepend(spared_wanted_);
+}
+
 // A turnover is the eviction of as many bytes as the store has.
 std::uint32_t EvictionOrder::clock() const {
   return static_cast<std::uint32_t>(evicted_bytes_ / ((capacity_ / kStepsInTurnover) + 1));

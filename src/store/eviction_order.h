@@ -16,9 +16,12 @@ class EvictionOrder {
 
   // A copy leaves by unlinking itself.
   void add(Copy& copy);
-  void add_last(Copy& copy) { wanted_.add(copy); }
   // Null if there is none.
-  Copy* next() { return spent_.oldest() != nullptr ? spent_.oldest() : wanted_.oldest(); }
+  Copy* next();
+  // Puts next() behind all that have not been spared. False if it has been spared already.
+  bool spare_next();
+  // Gives the spared their old places.
+  void recall_the_spared();
   void on_evicted(const Copy& copy);
 
  private:
@@ -37,6 +40,8 @@ class EvictionOrder {
   std::uint64_t capacity_;
   LruList spent_;
   LruList wanted_;
+  LruList spared_spent_;
+  LruList spared_wanted_;
   std::vector<Ghost> ghosts_;  // By hash. Empty until the first eviction.
   std::uint64_t evicted_bytes_ = 0;
 };

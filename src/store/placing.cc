@@ -40,7 +40,7 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
     has_more_to_evict_ = pager_.prepared_bytes() == bytes;
     if (has_more_to_evict_ || (is_last_try && !is_large && pager_.abandon())) continue;
     if (is_last_try) break;
-    evict_coldest(evicts);
+    evict_coldest();
     has_more_to_evict_ = ++evicted >= kMostEvictedAtOnce;
   }
   return std::nullopt;
@@ -82,7 +82,7 @@ bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t
   // If there are places enough, the heap itself is short, and only emptied slabs give it back.
   const bool wants_places = lacking() > 0;
   for (std::size_t evicted = 0; can_evict(evicts) && !has_more_to_evict_;) {
-    evict_coldest(evicts);
+    evict_coldest();
     if (wants_places && lacking() == 0) break;
     has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
   }

@@ -21,12 +21,12 @@ Pin Store::pin(const ObjectId& id) {
   return copy == nullptr ? Pin() : Pin(*this, *copy);
 }
 
-// A copy that is spared counts as just used, so readers too evict the other cache first.
-void Store::evict_coldest(Evicts evicts) {
+// One step: it may only set a copy aside. One that is also on disk loses nothing but its memory.
+void Store::evict_coldest() {
   Copy& oldest = *cache_.next();
-  if (evicts == Evicts::kNoneInDoubt && !oldest.must_be_kept() && is_in_doubt(oldest.id.owner)) {
-    oldest.unlink();
-    return cache_.add_last(oldest);
+  if (doubted_bytes_ > 0 && !oldest.must_be_kept() && owners_.at(oldest.id.owner).doubts(oldest)) {
+    has_met_doubt_ = true;
+    if (cache_.spare_next()) return;
   }
   cache_.on_evicted(oldest);
   const Pin coldest(*this, oldest, Pin::NoUse{});
@@ -71,7 +71,8 @@ Copy& Store::add_to_table(const Ref& ref) {
   copy.id = ref.id;
   copy.size = ref.size & Copy::kSizeMask;
   copy.checksum = ref.checksum;
-  count_bytes(holdings, static_cast<std::int64_t>(copy.layout().footprint()));
+  holdings.bytes += copy.layout().footprint();
+  count_cached(holdings, copy, 1);
   ++objects_;
   return copy;
 }
@@ -112,11 +113,13 @@ Pin Store::pin_or_add(const Ref& ref, Evicts evicts) {
 
 void Store::make_primary(const Pin& copy) {
   if (copy->primary) return;
+  Holdings& holdings = owners_.at(copy->id.owner);
+  count_cached(holdings, *copy, -1);
   copy->primary = true;
   note_change(*copy);
   count_footprint(*copy, 1);
   copy->retained = false;
-  count_primary(owners_.at(copy->id.owner), static_cast<std::int64_t>(copy->layout().footprint()));
+  count_primary(holdings, static_cast<std::int64_t>(copy->layout().footprint()));
 }
 
 // A dataset does not count, since it is never spilled.
@@ -132,16 +135,17 @@ void Store::count_footprint(std::uint64_t footprint, int change) {
   }
 }
 
-void Store::count_bytes(Holdings& holdings, std::int64_t bytes) {
-  holdings.bytes += bytes;
-  if (holdings.is_in_doubt) doubted_bytes_ += bytes;
+void Store::set_retained(Copy& copy, bool is_retained) {
+  Holdings& holdings = owners_.at(copy.id.owner);
+  count_cached(holdings, copy, -1);
+  copy.retained = is_retained;
+  count_cached(holdings, copy, 1);
 }
 
 void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
   primary_bytes_ += bytes;
   holdings.primary_bytes += bytes;
   if (const JobId* job = find_in(job_of_, holdings.owner)) jobs_.at(*job).primary_bytes += bytes;
-  if (holdings.is_in_doubt) doubted_bytes_ -= bytes;
 }
 
 void Store::make_cache(const ObjectId& id) {
@@ -156,7 +160,6 @@ bool Store::demote(const ObjectId& id) {
   note_change(*copy);
   count_footprint(*copy, -1);
   copy->retained = true;
-  note_lost_primary(id.owner);
   count_primary(owners_.at(id.owner), -static_cast<std::int64_t>(copy->layout().footprint()));
   return true;
 }
@@ -165,7 +168,7 @@ void Store::retain(const ObjectId& id) {
   Copy* found = find(id);
   if (found == nullptr || found->primary || !found->is_visible()) return;
   const Pin copy(*this, *found, Pin::NoUse{});
-  copy->retained = true;
+  set_retained(*copy, true);
   note_change(*copy);
 }
 
@@ -173,7 +176,7 @@ void Store::let_go(const ObjectId& id) {
   Copy* found = find(id);
   if (found == nullptr || !found->retained) return;
   const Pin copy(*this, *found, Pin::NoUse{});
-  copy->retained = false;
+  set_retained(*copy, false);
   note_change(*copy);
 }
 
@@ -201,10 +204,10 @@ void Store::remove_from_table(Copy& copy, ErrorCode why) {
   const auto owner = owners_.find(copy.id.owner);
   auto& copies = owner->second.copies;
   const std::uint64_t bytes = copy.layout().footprint();
-  count_bytes(owner->second, -static_cast<std::int64_t>(bytes));
+  owner->second.bytes -= bytes;
+  count_cached(owner->second, copy, -1);
   if (copy.primary) count_footprint(copy, -1);
   if (copy.primary) count_primary(owner->second, -static_cast<std::int64_t>(bytes));
-  if (copy.primary) note_dropped_primary(copy.id.owner, owner->second, why);
   copies.take(copy.id.number).release()->dropped = why;
   if (copies.empty()) owners_.erase(owner);
   --objects_;
@@ -296,7 +299,7 @@ Pin Store::add_replacement(const Copy& old, const Pin& source) {
   replacement->set_recorded(old.is_recorded());
   replacement->set_at_home(old.is_at_home());
   if (old.was_pushed()) replacement->mark_pushed();
-  replacement->retained = old.retained;
+  set_retained(*replacement, old.retained);
   if (old.primary) make_primary(replacement);
   return replacement;
 }

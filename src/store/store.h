@@ -24,6 +24,7 @@
 
 #include "base/containers.h"
 #include "base/number_map.h"
+#include "base/number_set.h"
 #include "base/prefetch.h"
 #include "plasmid/job.h"
 #include "store/allocator.h"
@@ -62,7 +63,7 @@ class Store {
   // A larger copy never moves, since that would pause the node.
   static constexpr std::uint64_t kLargestMovable = 8 * kMiB;
 
-  // What may be evicted for a new copy. See doubt().
+  // What may be evicted for a new copy. See begin_doubt().
   enum class Evicts : std::uint8_t { kAnyCache, kNoneInDoubt };
 
   // A `quota` of zero is none.
@@ -131,17 +132,18 @@ class Store {
   // Keeps a cached copy from eviction, until let_go().
   void retain(const ObjectId& id);
 
-  // An owner's cached copies are *in doubt* while any of them may be its object's last. A doubt
-  // also ends with the owner's last copy here.
-  void doubt(OwnerId owner, bool is_in_doubt);
+  // A cached copy is *in doubt* while it may be its object's last, and is then evicted last. That
+  // begins for all of an owner's at once, and is false if there are none. It ends for all or some.
+  bool begin_doubt(OwnerId owner);
+  void end_doubt(OwnerId owner);
+  void end_doubt(OwnerId owner, std::span<const std::uint64_t> numbers);
   bool is_in_doubt(OwnerId owner) const;
   // The part of cache_bytes() that `evicts` rules out. It errs high while such copies are pinned.
   std::uint64_t spared_bytes(Evicts evicts) const {
     return evicts == Evicts::kAnyCache ? 0 : std::min(doubted_bytes_, cache_bytes_);
   }
-  // Whether that owner has had primaries here, and has lost none here except by freeing it.
-  bool has_kept_primaries_of(OwnerId owner) const;
-  void note_lost_primary(OwnerId owner);
+  // Whether an eviction has come to a copy in doubt, since the last call.
+  bool take_has_met_doubt() { return std::exchange(has_met_doubt_, false); }
 
   // The table's order is not that of memory, so the copies are fetched into cache a few at a time.
   template <class Visit>
@@ -291,12 +293,18 @@ class Store {
   static constexpr std::uint64_t kFarBeyondCapacity = std::uint64_t{1} << 62;
 
   struct Holdings {
+    bool doubts(const Copy& copy) const {
+      return is_in_doubt && !saved_elsewhere.contains(copy.id.number);
+    }
+
     OwnerId owner{};
     NumberMap<Copy, Pool<Copy>::Deleter> copies;
     std::uint64_t bytes = 0;
     std::uint64_t primary_bytes = 0;
+    std::uint64_t cached_bytes = 0;  // Neither primary nor retained.
+    std::uint64_t doubted_bytes = 0;
+    NumberSet saved_elsewhere;
     bool is_in_doubt = false;
-    bool has_lost_primary = false;
   };
 
   struct JobAccount {
@@ -307,9 +315,9 @@ class Store {
 
   bool can_evict(Evicts evicts) const { return cache_bytes_ > spared_bytes(evicts); }
   Reservation hold(Extent extent);
-  void evict_coldest(Evicts evicts);
-  void note_dropped_primary(OwnerId owner, const Holdings& holdings, ErrorCode why);
-  void count_bytes(Holdings& holdings, std::int64_t bytes);
+  void evict_coldest();
+  void count_cached(Holdings& holdings, const Copy& copy, int change);
+  void set_retained(Copy& copy, bool is_retained);
   Copy& add_to_table(const Ref& ref);
   Pin add_replacement(const Copy& old, const Pin& source);
   void let_go_of_fallback(Copy& copy);
@@ -342,6 +350,7 @@ class Store {
   bool are_holes_joined_ = false;  // As far as they can be, since a large object last got room.
   Pool<Copy> pool_;
   bool has_more_to_evict_ = false;
+  bool has_met_doubt_ = false;
   // Keyed by owner first, so that dropping one owner's copies costs nothing for the others'.
   Map<OwnerId, Holdings> owners_;
   Map<OwnerId, JobId> job_of_;
@@ -354,7 +363,6 @@ class Store {
   // counts as an adopter of the old, which keeps the old one alive.
   Map<const Copy*, Copy*> fallbacks_;
   Tombstones tombstones_;
-  Set<OwnerId> have_freed_all_;  // Of their primaries here, at some time.
   std::vector<ObjectId> evicted_;
   std::vector<ObjectId> changed_images_;
   std::vector<Extent> freed_spill_ranges_;
@@ -362,7 +370,7 @@ class Store {
   std::uint64_t primary_bytes_ = 0;
   std::map<std::uint64_t, std::int64_t> large_primaries_;
   std::uint64_t small_primaries_bound_ = 0;
-  std::uint64_t doubted_bytes_ = 0;  // Of all other copies of the owners in doubt.
+  std::uint64_t doubted_bytes_ = 0;
   std::uint64_t cache_bytes_ = 0;
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;

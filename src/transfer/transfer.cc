@@ -20,7 +20,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       questions_(context, peers_, detector_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, roster_, detector_, store_),
-      promotion_gate_(context, peers_, detector_, store_, memory.admission, leases_),
+      promotion_gate_(context, peers_, roster_, detector_, store_, memory.admission, leases_),
       spill_buffers_(context, memory.bytes, store_, memory.spill_file, leases_),
       receiver_(context, peers_, detector_, budget_),
       sender_(context, peers_, detector_, budget_, memory.heap, store_, memory.admission, leases_,
@@ -244,8 +244,8 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Monitor& monitor) { monitors_.on_monitor(peer, monitor); },
       [&](const wire::MonitorFailed& failed) { pushes_.on_monitor_failed(peer, failed); },
       [&](const wire::NeedsDisk& needs) { pushes_.on_needs_disk(peer, needs); },
-      [&](const wire::CheckHome& request) { promotion_gate_.on_check_home(peer, request); },
-      [&](const wire::HomeChecked& checked) { promotion_gate_.on_home_checked(peer, checked); },
+      [&](const wire::AskPrimaries& request) { promotion_gate_.on_ask_primaries(peer, request); },
+      [&](const wire::In<wire::Primaries>& list) { promotion_gate_.on_primaries(peer, list); },
   };
   return wire::PushKinds::dispatch(message, cases);
 }
@@ -270,7 +270,7 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
       [&](const wire::In<wire::Demote>& demote) { handovers_.on_demote(demote); },
       [&](const wire::In<wire::Witnesses>& witnesses) { handovers_.on_witnesses(witnesses); },
       [&](const wire::Advanced& advanced) { drain_.on_advanced(advanced); },
-      [&](const wire::HolderLost&) { promotion_gate_.on_repair(context_.now); },
+      [&](const wire::HolderLost&) { promotion_gate_.on_loss(context_.now); },
       [&](const wire::HoldersChecked& checked) { promotion_gate_.on_checked(checked); },
       [&](const wire::AskAgain&) {
         leases_.ask_again(peer);
@@ -289,6 +289,7 @@ void Transfer::on_reset(PeerId link, Cause cause) {
     questions_.on_probe_link_reset(link);
     return detector_.on_reset(link, cause);
   }
+  promotion_gate_.on_reset(link);
   arrivals_.on_reset(link);
   bookings_.on_reset(link);
   monitors_.on_reset(link);
@@ -380,10 +381,11 @@ bool Transfer::needs_reset(PeerId suspect) const {
 
 bool Transfer::needs_ticks() const {
   return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !drain_.idle() ||
-         !dialbacks_.idle() || !misled_.empty();
+         !dialbacks_.idle() || !promotion_gate_.idle() || !misled_.empty();
 }
 
 void Transfer::flush_arrivals() {
+  promotion_gate_.flush();
   fetcher_.flush();
   arrivals_.flush();
 }

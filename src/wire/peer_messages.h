@@ -227,18 +227,22 @@ struct Offer {
   CallNumber call = 0;  // Of a scatter. It gets booked or spare room, or else Cause::kNotBooked.
 };
 
-// A holder to a home, if the owner is silent: "Do you still have the primaries of that owner's?"
-// Answered by HomeChecked only if it does.
-struct CheckHome {
+// From a node with cache in doubt, if its owner is silent: "Which of that owner's objects are your
+// primaries?" It is asked a page at a time, from zero and then from each answer's `next`.
+struct AskPrimaries {
   static constexpr std::uint32_t kKind = 148;
   OwnerId owner;
   std::uint64_t round;
+  std::uint64_t from = 0;
 };
 
-struct HomeChecked {
+struct Primaries {
   static constexpr std::uint32_t kKind = 149;
+  static constexpr std::uint64_t kEnd = UINT64_MAX;
+  using Item = std::uint64_t;
   OwnerId owner;
   std::uint64_t round;
+  std::uint64_t next = 0;  // The question's `from`, in all but a page's last message.
 };
 
 // Takes back one offer.
@@ -318,7 +322,7 @@ struct NeedsDisk {
 
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
 using PushKinds = Kinds<Offer, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed, NeedsDisk,
-                        Monitor, MonitorFailed, CheckHome, HomeChecked>;
+                        Monitor, MonitorFailed, AskPrimaries, Primaries>;
 using BlockKinds =
     Kinds<Grant, GrantLimit, Ack, Stripe, EndStripes, Audit, Referral, Query, Answers>;
 

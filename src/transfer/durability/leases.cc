@@ -111,6 +111,7 @@ void Leases::publish(const Pin& copy, const Address& owner_node, const Address& 
   copy->set_recorded(copy->primary && !copy->is_visible());
   copy->mark_visible();
   Lease& lease = lease_of(copy->id.owner, owner_node);
+  copy->is_homed_with_owner = home == owner_node;
   lease.homes.insert(home == owner_node ? lease.node : peers_.id_of(home));
   if (!copy->is_recorded()) add_change(lease, {copy->id.number, wire::Change::kHeld});
 }
@@ -136,7 +137,6 @@ void Leases::report_unreadable(Copy& copy) {
   if (copy.is_dropped() || copy.is_in_memory()) return;
   if (copy.is_unreadable() && copy.host().adopters == 0) return;
   copy.set_unreadable(true);
-  if (copy.primary) store_.note_lost_primary(copy.id.owner);
   if (copy.staged && !copy.is_visible()) return;  // The owner has no record of it.
   note_gone(copy.id, wire::Change::kUnreadable);
 }

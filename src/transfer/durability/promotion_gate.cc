@@ -11,15 +11,61 @@ namespace {
 // An owner has its verdict on a silent holder within this time.
 constexpr Ticks kLongestWait = kTicksPerTimeout * 3 / 2;
 
+// A machine that has vanished never says so. Until then, its workers' possible last copies outrank
+// other jobs' second copies.
+Duration longest_absence(const Settings& settings) {
+  return std::max<Duration>(3 * settings.timeout, std::chrono::seconds(10));
+}
+
 }  // namespace
 
-Time PromotionGate::closed_until(std::uint64_t bytes, Time since, std::uint64_t alignment) {
-  // Pinned memory may be cache too: a copy that is in use, or a dataset.
-  if (store_.cache_bytes() == 0 && store_.pinned_bytes() == 0) return Time::min();
+// Losses
+
+// A node that lacks descriptors closes links to make new ones, such as those for a round. So a
+// peer's further resets begin a round only when a copy is placed.
+void PromotionGate::on_reset(PeerId peer) {
+  if (!detector_.has_carried(peer)) return;
+  on_loss(context_.now);
+  if (have_reset_.insert(peer).second) has_seen_loss_ = true;
+}
+
+void PromotionGate::follow_view() {
+  Set<std::uint64_t> lives;
+  lives.reserve(sound_lives_.size());
+  for (const auto& [address, member] : roster_.view().members()) {
+    if (member.is_heard_of() && !member.is_suspect() && !member.is_absent())
+      lives.insert(member.record.incarnation);
+  }
+  if (!std::ranges::all_of(sound_lives_, [&](auto life) { return lives.contains(life); })) {
+    on_loss(context_.now);
+    has_seen_loss_ = true;
+  }
+  sound_lives_ = std::move(lives);
+  have_reset_.clear();
+}
+
+// A reader waits for no answers, so they must be here before it evicts. But a store that is far
+// from full asks nobody yet, nor does an overloaded node.
+bool PromotionGate::is_round_due() const {
+  return has_seen_loss_ && (store_.used() > store_.capacity() / 4 || !store_.has_ample_heap()) &&
+         !roster_.membership().is_overloaded();
+}
+
+void PromotionGate::flush() {
+  if (std::exchange(view_seen_, roster_.version()) != roster_.version()) follow_view();
+  if (has_seen_loss_ && !may_have_cache()) has_seen_loss_ = false;
+  if (is_round_due() && may_begin_round()) begin_round();
+  if (store_.take_has_met_doubt()) ask_the_passed_over(false);
+}
+
+// Room
+
+Time PromotionGate::closed_until(std::uint64_t bytes, Time since, Need need) {
+  if (!may_have_cache()) return Time::min();
   const Duration grace = promotion_grace(context_.settings.timeout);
-  if (may_evict(bytes, alignment)) {
+  if (may_evict(bytes, kGranule)) {
     if (!is_checked(since) && !may_begin_round()) return context_.now + grace;
-    before_taking_room(bytes, since, alignment);
+    before_taking_room(bytes, since, kGranule, need);
     const std::uint64_t wanted = bytes + store_.spared_bytes(Store::Evicts::kNoneInDoubt);
     const bool needs_answers =
         wanted > admission_.obtainable_within_limit() || !store_.has_ample_heap();
@@ -31,10 +77,44 @@ Time PromotionGate::closed_until(std::uint64_t bytes, Time since, std::uint64_t 
 }
 
 // A round that began after the copy was ordered will do, so later losses cannot starve that copy.
-void PromotionGate::before_taking_room(std::uint64_t bytes, Time since, std::uint64_t alignment) {
+void PromotionGate::before_taking_room(std::uint64_t bytes, Time since, std::uint64_t alignment,
+                                       Need need) {
   if (!may_evict(bytes, alignment)) return;
   if (!is_checked(since)) begin_round();
-  if (ask_again_at_ <= context_.now) ask_the_passed_over();
+  const auto is_held_up = [&] { return is_doubt_in_the_way(bytes) || !store_.has_ample_heap(); };
+  ask_the_passed_over(is_held_up());
+  if (wait_ends_at_ > context_.now) return;
+  for (const Need tried : {std::min(need, Need::kNoOtherRoom), need}) {
+    for (const OwnerId owner : std::views::keys(passed_over_)) {
+      if (is_held_up() && gives_way(owner, tried)) store_.end_doubt(owner);
+    }
+  }
+}
+
+// Whether cache for which nobody has answered may go all the same. Nobody can read a silent
+// worker's, and it is of use only if that worker comes back. A job's gets an heir, who will answer.
+bool PromotionGate::gives_way(OwnerId owner, Need need) const {
+  if (leases_.shares().is_share(owner)) return false;
+  const std::optional<PeerId> node = leases_.node_of(owner);
+  if (!node || need == Need::kLastCopy) return true;
+  const membership::Member* member = member_at(*node);
+  if (member == nullptr || !detector_.is_absent(*node)) return false;
+  const bool has_crashed = detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused;
+  return (has_crashed && need == Need::kNoOtherRoom) ||
+         context_.now - member->absent_since >= longest_absence(context_.settings);
+}
+
+// A drain by hand can fail instead, which loses nothing.
+PromotionGate::Need PromotionGate::need_of(PeerId sender, const wire::Offer& offer) const {
+  if (offer.keep == wire::Keep::kIfRoomy) return Need::kCanGoElsewhere;
+  const membership::Member* member = member_at(sender);
+  const bool is_stopping = member != nullptr && member->record.has(membership::Record::kStopping);
+  return is_stopping && offer.resort != wire::Resort::kNone ? Need::kLastCopy : Need::kNoOtherRoom;
+}
+
+// Pinned memory may be cache too: a copy that is in use, or a dataset.
+bool PromotionGate::may_have_cache() const {
+  return store_.cache_bytes() > 0 || store_.pinned_bytes() > 0;
 }
 
 bool PromotionGate::may_evict(std::uint64_t bytes, std::uint64_t alignment) const {
@@ -47,18 +127,7 @@ bool PromotionGate::is_doubt_in_the_way(std::uint64_t bytes) const {
   return spared > 0 && bytes + spared > admission_.obtainable_within_limit();
 }
 
-Store::Evicts PromotionGate::evicts_for(const wire::Offer& offer) const {
-  if (!wire::is_placement(offer.keep)) return Store::Evicts::kAnyCache;
-  const auto may_go = [this](OwnerId owner) {
-    if (leases_.shares().is_share(owner)) return !store_.is_in_doubt(owner);
-    const std::optional<PeerId> node = leases_.node_of(owner);
-    return !store_.is_in_doubt(owner) || !node || detector_.is_absent(*node);
-  };
-  const bool yields = offer.is_for_put != 0 && awaited_.empty() &&
-                      is_doubt_in_the_way(Layout(offer.ref.size).footprint()) &&
-                      std::ranges::all_of(std::views::keys(passed_over_), may_go);
-  return yields ? Store::Evicts::kAnyCache : Store::Evicts::kNoneInDoubt;
-}
+// Asking the owners
 
 // A new round voids the answers that are on their way, so it waits for the owners that are alive.
 bool PromotionGate::may_begin_round() const {
@@ -70,17 +139,16 @@ bool PromotionGate::may_begin_round() const {
 void PromotionGate::begin_round() {
   ++round_;
   began_ = context_.now;
+  has_seen_loss_ = false;
   age_ = 0;
   wait_ends_at_ = kNever;
   passed_over_.clear();
   for (const Party& owner : leases_.owners()) {
-    store_.doubt(*owner.owner, true);
-    awaited_.try_emplace(*owner.owner, detector_, owner);
+    if (store_.begin_doubt(*owner.owner)) awaited_.try_emplace(*owner.owner, detector_, owner);
   }
   Shares& shares = leases_.shares();
   for (const auto& [id, share] : shares.all()) {
-    if (share->has_ended || !store_.holds_any_of(id)) continue;
-    store_.doubt(id, true);
+    if (share->has_ended || !store_.begin_doubt(id)) continue;
     awaited_.try_emplace(id, detector_, Party{shares.steward_of(id)});
   }
   for (const OwnerId owner : std::views::keys(awaited_)) ask(owner);
@@ -99,47 +167,13 @@ void PromotionGate::ask(OwnerId owner) {
 void PromotionGate::on_checked(const wire::HoldersChecked& checked) {
   const OwnerId owner = checked.route.owner;
   if (checked.round != round_) return;
-  store_.doubt(owner, false);
+  store_.end_doubt(owner);
   passed_over_.erase(owner);
   if (awaited_.erase(owner) > 0) end_wait_if_answered();
 }
 
-void PromotionGate::on_check_home(PeerId asker, const wire::CheckHome& request) {
-  if (!store_.has_kept_primaries_of(request.owner)) return;
-  peers_.send(asker, wire::HomeChecked{request.owner, request.round});
-}
-
-void PromotionGate::on_home_checked(PeerId home, const wire::HomeChecked& checked) {
-  const auto found = passed_over_.find(checked.owner);
-  if (checked.round != round_ || found == passed_over_.end()) return;
-  found->second.erase(home);
-  if (found->second.empty()) on_checked({{checked.owner}, round_});
-}
-
-// The homes get a moment more.
 void PromotionGate::end_wait_if_answered() {
   if (awaited_.empty()) wait_ends_at_ = context_.now + promotion_grace(context_.settings.timeout);
-}
-
-// The primaries on a silent owner's own node have ended with that owner, or will be back with it.
-void PromotionGate::pass_over(OwnerId owner, std::optional<PeerId> silent_at) {
-  // A share outlives its steward, and has no home that could answer for it.
-  if (leases_.shares().is_share(owner)) return static_cast<void>(passed_over_[owner]);
-  Leases::Homes homes = leases_.homes_of(owner);
-  if (silent_at) homes.erase(*silent_at);
-  if (homes.empty()) return store_.doubt(owner, false);
-  for (const PeerId home : homes) peers_.send(home, wire::CheckHome{owner, round_});
-  passed_over_.emplace(owner, std::move(homes));
-}
-
-// Only while a new copy wants room, so a dead owner costs an idle node nothing.
-void PromotionGate::ask_the_passed_over() {
-  ask_again_at_ = context_.now + context_.length_of(kAskAfter);
-  std::erase_if(passed_over_, [this](const auto& of) { return !store_.is_in_doubt(of.first); });
-  for (const auto& [owner, homes] : passed_over_) {
-    ask(owner);
-    for (const PeerId home : homes) peers_.send(home, wire::CheckHome{owner, round_});
-  }
 }
 
 void PromotionGate::tick() {
@@ -149,17 +183,86 @@ void PromotionGate::tick() {
     const auto& [owner, watch] = entry;
     if (!store_.is_in_doubt(owner)) return true;
     // A node that the view has down has been silent for its observers' patience already.
-    const bool is_away =
-        detector_.is_unreachable(watch.node()) || detector_.is_absent(watch.node());
-    const Ticks patience = is_away ? kBriefly : Detector::kPatience;
-    const bool has_failed = detector_.overdue(watch) >= patience;
+    const PeerId node = watch.node();
+    const bool is_away = detector_.is_unreachable(node) || detector_.is_absent(node);
+    const bool has_failed = detector_.overdue(watch) >= (is_away ? kBriefly : Detector::kPatience);
     if (!has_failed && age_ < kLongestWait) return false;
-    pass_over(owner, has_failed ? std::optional(watch.node()) : std::nullopt);
+    const bool is_node_silent = has_failed && (is_away || detector_.is_silent_with_an_owner(node));
+    pass_over(owner, is_node_silent ? std::optional(node) : std::nullopt);
     return true;
   });
   end_wait_if_answered();
   if (age_ % kAskAfter != 0) return;
   for (const OwnerId owner : std::views::keys(awaited_)) ask(owner);
+}
+
+// Asking the holders
+
+// The primaries on a worker's own silent node have ended with that worker, or will be back with it,
+// unless a drain was moving them. So this node lists those in its place.
+void PromotionGate::pass_over(OwnerId owner, std::optional<PeerId> silent_node) {
+  Lists& lists = passed_over_[owner];
+  for (const PeerId home : leases_.homes_of(owner)) {
+    const membership::Member* member = member_at(home);
+    const bool was_draining =
+        member != nullptr && member->record.has(membership::Record::kDraining);
+    if (home != kSelf) lists.emplace(home == silent_node && !was_draining ? kSelf : home, 0);
+  }
+  ask_again_at_ = Time::min();
+  has_asked_all_members_ = false;
+}
+
+// Only while something wants room, so a dead owner costs an idle node nothing. Drains and repairs
+// move primaries to any member, but all are asked only for a copy that needs the room.
+void PromotionGate::ask_the_passed_over(bool asks_all_members) {
+  if (passed_over_.empty()) return;
+  const bool widens = asks_all_members && !std::exchange(has_asked_all_members_, true);
+  if (!widens && ask_again_at_ > context_.now) return;
+  ask_again_at_ = context_.now + context_.length_of(kAskAfter);
+  std::erase_if(passed_over_, [this](const auto& entry) {
+    if (gives_way(entry.first, Need::kCanGoElsewhere)) store_.end_doubt(entry.first);
+    return !store_.is_in_doubt(entry.first);
+  });
+  for (auto& [owner, lists] : passed_over_) {
+    ask(owner);
+    for (const Address& member :
+         roster_.nodes().first(asks_all_members ? roster_.nodes().size() : 0)) {
+      if (member != context_.settings.self) lists.emplace(peers_.id_of(member), 0);
+    }
+    for (const auto& [holder, from] : lists) {
+      if (from == wire::Primaries::kEnd || roster_.is_absent(peers_.address(holder))) continue;
+      peers_.send(holder, wire::AskPrimaries{owner, round_, from});
+    }
+  }
+  if (!widens) return;
+  wait_ends_at_ =
+      std::max(wait_ends_at_, context_.now + promotion_grace(context_.settings.timeout));
+}
+
+void PromotionGate::on_ask_primaries(PeerId asker, const wire::AskPrimaries& request) {
+  if (context_.draining) return;
+  std::vector<std::uint64_t> numbers;
+  const auto next = store_.for_some_copies_of(
+      request.owner, request.from, wire::kMostItems, [&](const Copy& copy) {
+        const bool is_sound = copy.primary && copy.is_visible() && !copy.is_unreadable();
+        if (asker == kSelf ? copy.is_homed_with_owner : is_sound) numbers.push_back(copy.id.number);
+      });
+  wire::Primaries answer{request.owner, request.round, request.from};
+  for_each_part(numbers, wire::kMostItems, [&](auto part) { peers_.send(asker, answer, part); });
+  answer.next = next.value_or(wire::Primaries::kEnd);
+  peers_.send(asker, answer, {});
+}
+
+void PromotionGate::on_primaries(PeerId holder, const wire::In<wire::Primaries>& primaries) {
+  const auto owner = passed_over_.find(primaries.owner);
+  if (primaries.round != round_ || owner == passed_over_.end()) return;
+  const auto list = owner->second.find(holder);
+  if (list == owner->second.end()) return;
+  store_.end_doubt(primaries.owner, primaries.items);
+  if (primaries.next <= list->second) return;
+  list->second = primaries.next;
+  if (primaries.next == wire::Primaries::kEnd) return;
+  peers_.send(holder, wire::AskPrimaries{primaries.owner, round_, primaries.next});
 }
 
 }  // namespace plasmid

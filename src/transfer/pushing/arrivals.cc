@@ -92,7 +92,7 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   const std::chrono::milliseconds age(offer.age_ms);
   Arrival& arrival = queue.offers.emplace_back(queue, offer, context_.now - age);
   ++queue.unmonitored;
-  if (offer.follows_loss != 0) promotion_gate_.on_repair(arrival.since);
+  if (offer.follows_loss != 0) promotion_gate_.on_loss(arrival.since);
   if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
@@ -223,14 +223,14 @@ bool Arrivals::awaits_promotions(Arrival& arrival) {
   if (arrival.outcome || !wire::is_placement(offer.keep)) return false;
   if (store_.find(offer.ref.id) != nullptr) return false;
   const std::uint64_t bytes = Layout(offer.ref.size).footprint();
-  Time until = promotion_gate_.closed_until(bytes, arrival.since);
+  Time until = promotion_gate_.closed_until(bytes, arrival.since,
+                                            promotion_gate_.need_of(arrival.queue.peer, offer));
   if (offer.is_handover != 0 && offer.keep != wire::Keep::kReplica &&
       promotion_gate_.is_doubt_in_the_way(bytes)) {  // A drain has no time for a silent owner.
     until = std::min(until, arrival.since + 2 * promotion_grace(context_.settings.timeout));
   }
   if (until <= context_.now) {
-    if (offer.keep != wire::Keep::kReplica && promotion_gate_.is_doubt_in_the_way(bytes) &&
-        promotion_gate_.evicts_for(offer) == Store::Evicts::kNoneInDoubt) {
+    if (offer.keep != wire::Keep::kReplica && promotion_gate_.is_doubt_in_the_way(bytes)) {
       arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
     }
     return false;
@@ -265,7 +265,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   const std::uint64_t bytes = Layout(ref.size).footprint();
   if (const std::uint64_t lacking = overdraft(arrival)) return short_of_bytes(lacking);
-  const Store::Evicts evicts = promotion_gate_.evicts_for(arrival.offer);
+  const Store::Evicts evicts = arrival.evicts();
   const std::uint64_t wanted = std::max(room_for(arrival), bytes + store_.spared_bytes(evicts));
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
     return short_of_bytes(wanted - store_.obtainable());

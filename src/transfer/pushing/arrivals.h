@@ -74,6 +74,10 @@ class Arrivals {
     void on_party_failed(const Failure& failure) override { on_fetched(failure); }
     void stop();
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
+    Store::Evicts evicts() const {
+      return wire::is_placement(offer.keep) ? Store::Evicts::kNoneInDoubt
+                                            : Store::Evicts::kAnyCache;
+    }
     // A drain's placements look the same as the further copies of a put.
     bool may_be_for_a_call() const {
       return is_primary() && offer.keep != wire::Keep::kPromoted && offer.follows_loss == 0 &&
@@ -113,9 +117,7 @@ class Arrivals {
         : arrivals(of), peer(from), id(number) {}
     Allocated try_allocate() override;
     bool give_up() override;
-    Store::Evicts evicts() const override {
-      return arrivals.promotion_gate_.evicts_for(offers[started].offer);
-    }
+    Store::Evicts evicts() const override { return offers[started].evicts(); }
     bool waits_for_room() const { return ListHook<AllocationRequest>::is_linked(); }
     void note_change() { enlist(arrivals.changed_, *this); }
 

@@ -1,6 +1,7 @@
-"""However long an answer takes, a repair evicts no cached copy that may be the last."""
+"""Cache that may be an object's last copy goes last, and other cache holds up no new copy."""
 
 import os
+import signal
 import time
 
 import pytest
@@ -79,3 +80,85 @@ def test_a_drain_spares_last_copies_though_no_owner_has_told_of_the_loss(
         with pytest.raises(plasmid.Timeout):
             cluster.connect(1).drain(timeout=4)
     assert reader.get_many(refs) == SMALL
+
+
+@pytest.mark.parametrize("has_moved", [False, True], ids=["at home", "moved by a drain"])
+def test_a_reader_spares_last_copies_before_their_holder_is_down(start_cluster, has_moved):
+    cluster = start_cluster(4, store="32MiB", timeout="10m")
+    reader, maker = cluster.connect(1), cluster.connect(3 if has_moved else 0)
+    refs = maker.put_many(SMALL, detached=True)
+    full = [cluster.connect(index).put(bytes(31 * MIB)) for index in (1, 2)]
+    cluster.connect(3).drain()  # Only node 0 has room.
+    reader.free(full)
+    cache_on(reader, *refs, cluster.connect(0).put(b"so that the crash breaks a link"))
+    cluster.nodes[0].kill()
+    for ref in cluster.connect(2).put_many([bytes(MIB)] * 30):
+        reader.get(ref).release()
+    assert all(map(reader.contains, refs))
+
+
+def test_a_second_copy_spares_the_last_copies_of_a_frozen_owner(start_cluster):
+    cluster = start_cluster(4, store="32MiB", timeout=1, full_timeout=1)
+    home, reader, task, owner = map(cluster.connect, range(4))
+    cache_on(reader, *(refs := owner.scatter(SMALL, [home.node] * len(SMALL))))
+    with frozen(cluster.nodes[3]):
+        cluster.nodes[0].kill()
+        with pytest.raises(plasmid.Error):
+            task.put(bytes(20 * MIB), copies=2, timeout=3)
+    wait_until(lambda: owner.node in reader.nodes(), "the owner is back")
+    assert reader.get_many(refs) == SMALL
+
+
+@pytest.mark.parametrize("fault", ["paused", "frozen", "crashed"])
+@pytest.mark.parametrize("end", [signal.SIGKILL, signal.SIGTERM], ids=["repair", "drain"])
+def test_a_silent_workers_cache_holds_up_nothing_though_its_home_has_left(
+    start_cluster, start_owner, fault, end
+):
+    """Node 2 has the only room, and is full of cache whose primaries a drain has moved."""
+    cluster = start_cluster(6, store="32MiB", timeout=2)
+    keeper, second, reader, driver, home, taker = map(cluster.connect, range(6))
+    fill = {store: store.put(bytes(24 * MIB)) for store in (reader, driver, home, taker)}
+    result = keeper.put(data := os.urandom(20 * MIB), copies=2, detached=True)
+    for store in keeper, second:
+        store.put(bytes(11 * MIB))
+    keeper.free([fill[home], fill[taker]])
+    worker, refs, _ = start_owner(cluster.nodes[3], cluster.nodes[4], *[MIB] * 20)
+    home.drain()
+    cluster.nodes[4].kill()
+    keeper.free(fill[reader])
+    cache_on(reader, *refs)
+    second.close()
+    if fault == "paused":
+        worker.send_signal(signal.SIGSTOP)
+    else:
+        cluster.nodes[3].freeze() if fault == "frozen" else cluster.nodes[3].kill()
+    cluster.nodes[1].process.send_signal(end)
+    wait_until(lambda: primary_bytes(reader) >= len(data), "the new copy is made")
+    cluster.nodes[1].process.wait()
+    assert reader.get(result) == data
+
+
+@pytest.mark.parametrize("fault", ["freeze", "kill"])
+def test_the_cache_of_a_machine_that_stays_away_gives_way_to_a_repair(
+    start_cluster, tmp_path, fault
+):
+    cluster = start_cluster(5, store="64MiB", timeout=1)
+    reader, _ = crowd(cluster, tmp_path, "object", home=1)
+    getattr(cluster.nodes[3], fault)()
+    cluster.nodes[1].kill()
+    wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
+
+
+def test_a_stopping_nodes_last_copy_outranks_cache_in_doubt(start_cluster, start_owner):
+    cluster = start_cluster(3, store="32MiB", timeout=2)
+    reader = cluster.connect(1)
+    with plasmid.Store(cluster.nodes[0].socket) as loader:
+        result = loader.put(data := os.urandom(20 * MIB), detached=True)
+    worker, refs, _ = start_owner(cluster.nodes[1], cluster.nodes[2], *[MIB] * 20)
+    cache_on(reader, *refs)
+    worker.send_signal(signal.SIGSTOP)
+    cluster.nodes[2].freeze()
+    cluster.nodes[0].process.terminate()
+    wait_until(lambda: primary_bytes(reader) >= len(data), "the last copy has moved")
+    cluster.nodes[0].process.wait()
+    assert reader.get(result) == data

@@ -104,12 +104,13 @@ TEST_F(GatedBySilence, ItsCacheStaysUntilTheHomeSaysThatItHasThePrimaries) {
   pass_with_live_owner(4 * kTicksPerTimeout);
   ASSERT_TRUE(is_silent_cache_here());
   ASSERT_TRUE(is_cache_here());  // Its room alone would not do.
-  const std::uint64_t round = take<wire::CheckHome>(sent_to(4)).at(0).round;
-  hear(4, encoded(wire::HomeChecked{kSilent, round - 1}));
-  hear(5, encoded(wire::HomeChecked{kSilent, round}));
+  const std::uint64_t round = take<wire::AskPrimaries>(sent_to(4)).at(0).round;
+  hear(4, encoded(wire::Primaries{kSilent, round - 1}, {1}));
+  hear(5, encoded(wire::Primaries{kSilent, round}, {1}));
+  hear(4, encoded(wire::Primaries{kSilent, round}, {2}));
   pass_with_live_owner(kAWhile);
   ASSERT_TRUE(is_silent_cache_here());
-  hear(4, encoded(wire::HomeChecked{kSilent, round}));
+  hear(4, encoded(wire::Primaries{kSilent, round}, {1}));
   pass_with_live_owner(kAWhile);
   EXPECT_FALSE(is_silent_cache_here());
 }
@@ -121,21 +122,37 @@ TEST_F(GatedBySilence, ItsCacheGoesIfTheHomeIsItsOwnNode) {
   EXPECT_FALSE(is_silent_cache_here());
 }
 
-TEST_F(Gated, AHomeVouchesOnlyWhileItHasKeptEveryPrimaryThatWasNotFreed) {
-  const auto vouches = [this] {
-    hear(3, encoded(wire::CheckHome{kOwner, 5}));
-    return !take<wire::HomeChecked>(sent_to(3)).empty();
-  };
-  EXPECT_FALSE(vouches());  // As after a restart.
-  for (const std::uint64_t number : {1, 2, 3}) add_copy(ref_of(number, kKiB), true);
+TEST_F(GatedBySilence, OnlyTheCopiesThatNobodyHasListedStayInDoubt) {
+  for (const std::uint64_t number : {1, 2, 3})
+    add_copy({.id = {kSilent, number}, .size = kLarge, .owner_node = node(3), .home = node(4)});
+  offer(2 * kLarge, true, wire::Keep::kReplica);
+  pass_with_live_owner(2 * kTicksPerTimeout);
+  const std::uint64_t round = take<wire::AskPrimaries>(sent_to(4)).at(0).round;
+  hear(4, encoded(wire::Primaries{kSilent, round, 3}, {2}));
+  ASSERT_EQ(take<wire::AskPrimaries>(sent_to(4)).at(0).from, 3);
+  hear(4, encoded(wire::Primaries{kSilent, round, wire::Primaries::kEnd}, {3}));
+  pass_with_live_owner(kAWhile);
+  EXPECT_NE(store_.find({kOwner, 9}), nullptr);
+  EXPECT_TRUE(is_silent_cache_here());
+}
+
+TEST_F(GatedBySilence, AReaderEvictsItsCacheLast) {
+  cache_from(4);
+  offer_and_answer(4 * kLarge - kMiB);
+  const auto first = store_.reserve(3 * kLarge / 2);
+  EXPECT_TRUE(first && is_silent_cache_here());
+  EXPECT_TRUE(store_.reserve(3 * kLarge / 2));
+}
+
+TEST_F(Gated, ANodeListsOnlyItsSoundPrimaries) {
+  for (const std::uint64_t number : {1, 2, 3, 4}) add_copy(ref_of(number, kKiB), true);
   store_.drop(*store_.find({kOwner, 1}), ErrorCode::kObjectFreed);
-  EXPECT_TRUE(vouches());
-  for (const std::uint64_t number : {2, 3})
-    store_.drop(*store_.find({kOwner, number}), ErrorCode::kObjectFreed);
-  EXPECT_TRUE(vouches());
-  add_copy(ref_of(4, kKiB), true);
-  store_.demote({kOwner, 4});
-  EXPECT_FALSE(vouches());
+  store_.demote({kOwner, 2});
+  store_.find({kOwner, 3})->set_unreadable(true);
+  hear(3, encoded(wire::AskPrimaries{kOwner, 5}));
+  const auto answers = take<wire::Primaries>(sent_to(3));
+  EXPECT_THAT(answers.at(0).items, testing::ElementsAre(4));
+  EXPECT_EQ(answers.at(1).next, wire::Primaries::kEnd);
 }
 
 TEST_F(Gated, AnOwnerIsAskedOnlyAfterItHasBeenToldOfEveryCopy) {

@@ -106,8 +106,8 @@ const Table kOfOwners{
     {138, {40, 0}},   // CheckHolders
     {139, {40, 0}},   // HoldersChecked
     {140, {32, 0}},   // HolderLost
-    {148, {16, 0}},   // CheckHome
-    {149, {16, 0}},   // HomeChecked
+    {148, {24, 0}},   // AskPrimaries
+    {149, {24, 8}},   // Primaries
     {150, {32, 0}},   // Throttle
     {151, {40, 0}},   // Guard
     {152, {32, 0}},   // Overdue
