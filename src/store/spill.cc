@@ -179,6 +179,7 @@ void Spiller::abandon_if_any_is_freed() {
     ranges.push_back(entries_.back().in_file);
   }
   queued_ = unqueued_ = 0;
+  ++series_;
   release(std::move(ranges));
 }
 
@@ -278,7 +279,9 @@ void Spiller::write_next() {
     entry->written += length;
     left -= length;
   }
-  file_.write(job.take(), [this](bool succeeded) { on_written(succeeded); });
+  file_.write(job.take(), [this, series = series_](bool succeeded) {
+    if (series == series_) on_written(succeeded);
+  });
 }
 
 void Spiller::on_tried(bool succeeded) {

@@ -171,6 +171,8 @@ class Spiller {
   std::uint64_t queued_ = 0;    // The memory that `entries_` hold.
   std::uint64_t unqueued_ = 0;  // What is to follow them, as they are written.
   std::map<std::uint64_t, std::uint64_t> lengths_;  // How many objects in the file have each.
+  std::uint64_t series_ =
+      0;                 // Grows when a write is abandoned, whose end must then count for none.
   bool failed_ = false;  // Whether the last write failed. A trial counts only as a whole.
   Time rested_at_ = Time::min();
   Time clear_headroom_at_ = Time::min();

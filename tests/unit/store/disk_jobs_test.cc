@@ -85,6 +85,24 @@ TEST_F(HungWrite, GivesBackAFreedObjectsRoomAndItsLateEndSpillsNothing) {
   EXPECT_TRUE(store_.find({kOwner, 2})->storage().is_spilled());
 }
 
+TEST_F(HungWrite, IsNotTakenForALaterWriteWhenItEnds) {
+  primary(40 * kKiB);
+  primary(8 * kKiB);
+  file_.read({}, [](bool /*succeeded*/) {});
+  ASSERT_TRUE(spiller_.make_room(40 * kKiB));
+  free(1);
+  now_ += kTimeout;
+  file_.tick(kTimeout);
+  spiller_.flush();
+  finish_job();
+  ASSERT_TRUE(spiller_.make_room(8 * kKiB));
+
+  finish_job();
+  EXPECT_FALSE(store_.find({kOwner, 2})->storage().is_spilled());
+  while (!disk_.jobs.empty()) finish_job();
+  EXPECT_TRUE(store_.find({kOwner, 2})->storage().is_spilled());
+}
+
 class LongSpill : public SpillingFixture {
  protected:
   static constexpr std::uint64_t kObjects = 100'000;
