@@ -104,7 +104,10 @@ def _is_dense(array: Any, kind: Any) -> bool:
     count = len(array)
     if type(kind) is pa.FixedSizeListType:
         count, kind = count * kind.list_size, kind.value_type
-    return kind.id in _NUMBERS and 0 < count * kind.byte_width == array.get_total_buffer_size()
+    if kind.id not in _NUMBERS or not count:
+        return False
+    *bitmaps, data = array.buffers()
+    return all(each is None for each in bitmaps) and data.size == count * kind.byte_width
 
 
 def _is_part(array: Any) -> bool:

@@ -55,7 +55,9 @@ def whole_arrow_array(dice, rows, depth):
     runs = sorted({rows, *(dice.randint(0, rows) for _ in range(4))} - {0})
     kind, choices = dice.choice(LEAVES)
     makers = [
-        lambda: pa.array(some(dice, rows, choices), kind),
+        lambda: dice.choice(
+            [pa.nulls(rows, kind), *[pa.array(some(dice, rows, choices), kind)] * 4]
+        ),
         lambda: pa.DictionaryArray.from_arrays(
             pa.array(some(dice, rows, [2, 1]), "int8"), ["low", "mid", "high"], ordered=True
         ),
@@ -191,6 +193,11 @@ def test_a_slice_of_runs_keeps_its_categories_and_their_order():
     for array in runs, pa.StructArray.from_arrays([runs, runs], ["a", "b"]):
         got, expected = both_ways(array[3:])
         assert got.equals(expected) and categories(got) == categories(expected)
+
+
+def test_a_column_whose_bitmap_is_also_its_data_keeps_its_nulls():
+    for nulls in pa.nulls(1, pa.int8()), pa.nulls(320, pa.float64())[10:15]:
+        assert both_ways(pa.table({"x": nulls}))[0]["x"].null_count == len(nulls)
 
 
 def test_random_columns_are_those_that_the_library_selects(here):
