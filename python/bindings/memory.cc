@@ -1,14 +1,19 @@
 // The store's memory as Python sees it: views to read, and drafts to write.
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
+#include "base/bytes.h"
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
+#include "bindings/buffers.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
 #include "os/mapping.h"
@@ -132,6 +137,14 @@ nb::object shield(nb::object view) {
   return memoryview_of(nb::cast(OwnPages{std::move(own), *pages})).attr("toreadonly")();
 }
 
+std::vector<std::uint64_t> checksums(nb::handle parts) {
+  const Buffers buffers(parts);
+  std::vector<std::uint64_t> sums(buffers.bytes().size());
+  const Unlocked unlocked;
+  std::ranges::transform(buffers.bytes(), sums.begin(), checksum_of);
+  return sums;
+}
+
 void drop_unwritten(nb::handle mapping) {
   const nb::object exporter = mapping.attr("obj");
   os::drop_unwritten(nb::cast<const OwnPages&>(exporter).pages);
@@ -206,6 +219,8 @@ void bind_memory(nb::module_& module) {
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");
   module.def("shield", &shield, "view"_a,
              "The same view. If that takes no copy, a stray write to it does not end the process.");
+  module.def("checksums", &checksums, "parts"_a,
+             "One for each part. They tell whether it has changed.");
   module.def("drop_unwritten", &drop_unwritten, "mapping"_a,
              "Takes what was only read of a copy_on_write() out of the resident memory.");
   PlainType<Section>::define("plasmid._native.Section", "Exports a part of another buffer.",

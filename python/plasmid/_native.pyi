@@ -40,6 +40,9 @@ def copy_on_write(view: memoryview) -> memoryview:
 def shield(view: memoryview) -> memoryview:
     """The same view. If that takes no copy, a stray write to it does not end the process."""
 
+def checksums(parts: Iterable[Buffer]) -> list[int]:
+    """One for each part. They tell whether it has changed."""
+
 def drop_unwritten(mapping: memoryview) -> None:
     """Takes what was only read of a copy_on_write() out of the resident memory."""
 
@@ -436,7 +439,7 @@ class Store:
         If some fail, the error's `results` has a view or an error for each ref.
         """
 
-    def _innermost_scope(self, rival: Scope | None = None) -> Scope | None: ...
+    def _innermost_scope(self) -> Scope | None: ...
     def _put_many_joined(self, objects: list[list[Buffer]], job: Job) -> list[Ref]: ...
     def _start_free(self, refs: Ref | Iterable[Ref]) -> PendingFree: ...
     def _has_ended(self) -> bool: ...

@@ -8,12 +8,15 @@ copy of anything, and whatever it fails to deliver is then asked for in Dask's o
 
 import asyncio
 import contextlib
+import functools
+import math
 import os
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, NamedTuple, TypeVar
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 import dask.config
 import distributed
@@ -22,7 +25,7 @@ from dask.typing import Key
 from dask.utils import parse_bytes
 from distributed import worker_state_machine as events
 from distributed.comm.utils import from_frames, to_frames
-from distributed.metrics import time
+from distributed.metrics import monotonic, time
 from distributed.protocol import to_serialize
 from distributed.spill import SpillBuffer
 from distributed.utils import ensure_memoryview
@@ -34,17 +37,33 @@ from plasmid.dask.frames import from_mappings, to_objects
 from plasmid.dask.sizes import size_of_attributes
 from plasmid.dask.spilling import spill_to_store
 
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
 DEFAULT_THRESHOLD = "512KiB"
 
 _MOST_THREADS = 1024  # They start on demand, and Dask limits the transfers under way.
 _CONTEXT = {"compression": None, "pickle-protocol": 5}  # Compressed arrays could not be mapped.
 
 T = TypeVar("T")
+_Checksums = list[list[int]]
 
 
 class _Replica(NamedTuple):
     value: object
     snapshot: Snapshot
+    checksums: _Checksums
+
+
+@dataclass
+class _Kept:
+    snapshot: Snapshot
+    checksums: _Checksums
+    compared_at: float = -math.inf  # When its result was last seen to have these bytes.
+
+
+def _checksums_of(objects: Iterable[Iterable["Buffer"]]) -> _Checksums:
+    return list(map(_native.checksums, objects))
 
 
 def _values_of(fetched: dict[Key, _Replica], keys: set[Key]) -> dict[Key, object]:
@@ -55,7 +74,7 @@ class _Snapshots(distributed.WorkerPlugin):
     """The snapshots of a worker's results. Each lasts until Dask drops its result or spills it."""
 
     def __init__(self) -> None:
-        self.by_key: dict[Key, Snapshot] = {}
+        self.by_key: dict[Key, _Kept] = {}
         self._watched: dict[object, set[Key]] = {}
 
     def transition(self, key: Key, start: str, finish: str, **kwargs: Any) -> None:
@@ -142,49 +161,65 @@ class Worker(distributed.Worker):
     # Results that other workers ask for.
 
     async def _offer(self, keys: Collection[Key]) -> dict[Key, list[list[bytes]]]:
+        asked_at = monotonic()
         for key in keys:
-            await self._snapshot(key)
+            await self._snapshot(key, asked_at)
         # Looked up only now, since a key may have got another value while later ones were made.
         snapshots = {key: self._live_snapshot(key) for key in keys if self._connection.is_usable()}
         return {
-            key: [list(map(bytes, piece.offer)) for piece in pieces]
-            for key, pieces in snapshots.items()
-            if pieces
+            key: [list(map(bytes, piece.offer)) for piece in kept.snapshot]
+            for key, kept in snapshots.items()
+            if kept and kept.compared_at >= asked_at
         }
 
-    async def _snapshot(self, key: Key) -> None:
-        if self._live_snapshot(key) or not self._connection.is_usable():
+    async def _snapshot(self, key: Key, asked_at: float) -> None:
+        """Tasks may change a result in place, so its snapshot is compared with it for each reader.
+
+        Those who ask together share one comparison.
+        """
+        if not self._connection.is_usable():
             return
         # One at a time: serializing may copy a result, and may first read it back from disk.
         async with self._serializing:
-            if self._live_snapshot(key):
+            if (old := self._live_snapshot(key)) and old.compared_at >= asked_at:
                 return
             with self._snapshots.watch([key]) as unchanged:
                 try:
-                    made = await self._make_snapshot(key)
+                    made = await self._make_snapshot(key, old)
                 except Exception as error:  # Dask's own transfer then meets it, and reports it.
                     logger.debug("%r cannot go through the store: %r", key, error)
-                    return
+                    made = None
             if made and unchanged:
                 self._snapshots.by_key[key] = made
+            elif unchanged:
+                self._snapshots.by_key.pop(key, None)
 
-    def _live_snapshot(self, key: Key) -> Snapshot | None:
-        snapshot = self._snapshots.by_key.get(key)
-        return snapshot if snapshot and all(map(self._connection.owns, snapshot)) else None
+    def _live_snapshot(self, key: Key) -> _Kept | None:
+        kept = self._snapshots.by_key.get(key)
+        return kept if kept and all(map(self._connection.owns, kept.snapshot)) else None
 
-    async def _make_snapshot(self, key: Key) -> Snapshot | None:
+    async def _make_snapshot(self, key: Key, old: _Kept | None) -> _Kept | None:
         if key not in self.data:
             return None
-        value = self.data[key]
+        began, value = monotonic(), self.data[key]
         size = self._size(value, self.state.tasks[key].get_nbytes())
-        if size < self._threshold or not await self._in_thread(self._connection.has_room, size):
+        has_room = functools.partial(self._in_thread, self._connection.has_room, size)
+        if not old and (size < self._threshold or not await has_room()):
             return None
         # Not in shards, which Dask could join without a copy only if they had one exporter.
         frames = await to_frames(
             [to_serialize(value)], on_error="raise", context=_CONTEXT, frame_split_size=sys.maxsize
         )
         objects = to_objects(map(ensure_memoryview, frames), self._threshold)
-        return await self._in_thread(self._connection.put_all, objects)
+        checksums = await self._in_thread(_checksums_of, objects)
+        if old and old.checksums == checksums:
+            return _Kept(old.snapshot, checksums, began)
+        if old and not await has_room():
+            return None
+        snapshot = await self._in_thread(self._connection.put_all, objects)
+        if snapshot and checksums == await self._in_thread(_checksums_of, objects):
+            return _Kept(snapshot, checksums, began)
+        return None  # If a task is changing it, the snapshot's bytes are unknown.
 
     # Results that come from other workers.
 
@@ -241,7 +276,7 @@ class Worker(distributed.Worker):
         held = self.data.fast if isinstance(self.data, SpillBuffer) else self.data
         for key, replica in fetched.items():
             if key in held and held[key] is replica.value:
-                self._snapshots.by_key[key] = replica.snapshot
+                self._snapshots.by_key[key] = _Kept(replica.snapshot, replica.checksums)
 
     async def _fetch(self, worker: str, keys: list[Key]) -> dict[Key, _Replica]:
         """Those that can be had through the store. Raises OSError if the worker is unreachable."""
@@ -266,10 +301,11 @@ class Worker(distributed.Worker):
     async def _load(self, pieces: list[Fetched]) -> _Replica:
         mappings = [mapping for _, mapping in pieces]
         frames = await self._in_thread(from_mappings, mappings, self._threshold)
+        checksums = await self._in_thread(_checksums_of, to_objects(frames, self._threshold))
         [value] = await from_frames(frames)
         for mapping in mappings:
             _native.drop_unwritten(mapping)  # Or what was copied out would count twice.
-        return _Replica(value, [piece for piece, _ in pieces])
+        return _Replica(value, [piece for piece, _ in pieces], checksums)
 
     async def _ask_for_offers(self, worker: str, keys: list[Key]) -> dict[tuple[Key, int], Offer]:
         """An offer for each object of each snapshot."""

@@ -13,7 +13,7 @@ import pytest
 import plasmid.dask
 from dask_programs import FAILING, PROGRAMS, VALUES, Index, N, describe, on, ramp
 from dask_testbed import LOOPBACK, DaskTestbed
-from support import MIB
+from support import MIB, wait_until
 
 
 def outcome(program, client: distributed.Client) -> object:
@@ -57,6 +57,42 @@ def start_workers(request, cluster, tmp_path, monkeypatch):
             return client
 
         yield start
+
+
+@pytest.mark.parametrize("holder", ["maker", "replica"])
+def test_each_reader_gets_a_result_as_it_then_is(start_workers, holder):
+    def add_lane(dask_worker):
+        dask_worker.data[key][-1] += 1
+
+    def drop_from(number):
+        scheduler, worker = client.cluster.scheduler, client.cluster.workers[number]
+        wait_until(lambda: len(scheduler.tasks[key].who_has) == 2, "both have it")
+        remove = scheduler.request_remove_replicas
+        scheduler.loop.add_callback(remove, worker.address, [key], stimulus_id="drop")
+        wait_until(lambda: key not in worker.data, "one has dropped it")
+
+    client = start_workers()
+    key = (depths := on(client, [0 if holder == "maker" else 1], np.zeros, N)).key
+    if holder == "replica":
+        on(client, [0], len, depths)
+        drop_from(1)
+    for lanes in 1, 2, 3:
+        client.run(add_lane, workers=[client.cluster.workers[0].address])
+        assert on(client, [1], np.max, depths).result() == lanes
+        drop_from(1)
+
+
+def test_an_unchanged_result_keeps_one_snapshot_on_all_its_holders(start_cluster, tmp_path):
+    async def origins(dask_worker):
+        offers = await dask_worker.handlers["plasmid_offer"](keys=[key])
+        return [origin for origin, _ in offers[key]]
+
+    with contextlib.ExitStack() as cleanup:
+        bed = DaskTestbed(start_cluster(2), [0, 1], cleanup, tmp_path)
+        key = (array := bed.on("w0", ramp)).key
+        [first] = bed.client.run(origins, workers=[bed.addresses["w0"]]).values()
+        bed.on("w0", len, array), bed.on("w1", len, array)
+        assert list(bed.client.run(origins).values()) == [first, first]
 
 
 def test_changes_in_place_last_and_reach_a_memory_mapped_file(start_workers, tmp_path):
