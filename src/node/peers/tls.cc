@@ -150,6 +150,7 @@ SSL_CTX* new_context() {
 bool configure(SSL_CTX* context) {
   SSL_CTX_set_psk_use_session_callback(context, TlsCallbacks::offer_key);
   SSL_CTX_set_psk_find_session_callback(context, TlsCallbacks::find_key);
+  SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);  // The key proves who the client is.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX | SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // Frames say where they end, so a connection that is cut short is just a broken one.
@@ -177,8 +178,28 @@ SSL_CTX* shared_context() {
 void Tls::FreeSsl::operator()(SSL* ssl) const { SSL_free(ssl); }
 
 Result<> Tls::check_available() {
-  if (shared_context() != nullptr) return {};
-  return fail(ErrorCode::kSystem, "cannot set up TLS 1.3 for --encrypt: " + last_openssl_error());
+  if (shared_context() != nullptr && can_shake_hands()) return {};
+  return fail(ErrorCode::kSystem,
+              "cannot set up TLS 1.3 for --encrypt; this machine's openssl.cnf, or the file in "
+              "OPENSSL_CONF, must allow AES-128 and X25519, as security levels up to 3 do: " +
+                  last_openssl_error());
+}
+
+// A machine's policy may forbid what configure() was allowed to set. Only a handshake shows that.
+bool Tls::can_shake_hands() {
+  const Tls client(Role::kClient, {}, -1);
+  const Tls server(Role::kServer, {}, -1);
+  BIO* one = nullptr;
+  BIO* other = nullptr;
+  if (!client.ssl_ || !server.ssl_ || BIO_new_bio_pair(&one, 0, &other, 0) != 1) return false;
+  SSL_set_bio(client.ssl_.get(), one, one);
+  SSL_set_bio(server.ssl_.get(), other, other);
+  for (const Tls* end : {&client, &server, &client, &server}) {
+    ERR_clear_error();
+    const int error = SSL_get_error(end->ssl_.get(), SSL_do_handshake(end->ssl_.get()));
+    if (error != SSL_ERROR_NONE && error != SSL_ERROR_WANT_READ) return false;
+  }
+  return SSL_is_init_finished(server.ssl_.get()) == 1;
 }
 
 Tls::Tls(Role role, const wire::Key& key, int socket)

@@ -43,6 +43,7 @@ class Tls {
 
   friend struct TlsCallbacks;
 
+  static bool can_shake_hands();
   int note_failure(int result);
   ssize_t decrypt(MutableBytes place);
   os::Received decrypt_into(std::span<const MutableBytes> places);

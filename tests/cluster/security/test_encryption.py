@@ -245,3 +245,25 @@ def test_a_setting_that_is_unclear_does_not_turn_encryption_off(scratch, option,
     node = [PROGRAM, "node", "--listen=127.0.0.1:0", f"--socket={scratch}/s", option]
     refused = run(*node, input="encrypt = true\nno-encrypt = true")
     assert refused.returncode == 2 and complaint in refused.stderr
+
+
+@pytest.mark.parametrize(
+    "line, is_allowed",
+    [
+        ("CipherString = DEFAULT@SECLEVEL=3", True),
+        ("CipherString = DEFAULT@SECLEVEL=4", False),
+        ("VerifyMode = Require", True),
+    ],
+)
+def test_under_a_policy_for_openssl_nodes_connect_or_do_not_start(
+    start_cluster, scratch, monkeypatch, line, is_allowed
+):
+    sections = "openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n[c]\n"
+    (scratch / "openssl.cnf").write_text(f"{sections}{line}\n")
+    monkeypatch.setenv("OPENSSL_CONF", str(scratch / "openssl.cnf"))
+    if is_allowed:
+        cluster = start_cluster(2, encrypt="true")
+        assert cluster.connect(1).get(cluster.connect(0).put(b"GATTACA")) == b"GATTACA"
+    else:
+        with pytest.raises(plasmid.ClusterError, match="must allow AES-128"):
+            start_cluster(1, encrypt="true")
