@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A write looked for its scope when its coroutine first ran, and those functions run it in a new task. Only tasks looked for the scope of the thread around them.
 
-**Fix.** The writes of an `AsyncStore`, and `run`, note the scope when they are called. If the task that awaits one has entered a later scope, that gets the objects. Any copy of a thread's context finds that thread's scope, on that thread.
+**Fix.** The writes of an `AsyncStore`, and `run`, note the scope when they are called. At first a later scope of the awaiting task got the objects, which was [a bug](client-scopes-freed-what-they-did-not-put.md). Any copy of a thread's context finds that thread's scope, on that thread.
 
 **Test.** `test_a_scope_covers_its_tasks_calls_that_gather_or_wait_for_awaits`, `test_a_threads_scope_covers_what_it_runs_in_a_copy_of_its_context`.
 

@@ -76,9 +76,8 @@ struct Sealing {
 Sealing begin_seal(nb::handle draft);
 void end_seal(nb::handle draft, const Ref& ref);
 
-// The innermost open scope on `client` that the caller is inside, or None. But `rival`, if that is
-// an open scope that was entered later.
-nb::object innermost_scope(const Client& client, const nb::object& rival);
+// The innermost open scope on `client` that the caller is inside, or None.
+nb::object innermost_scope(const Client& client);
 
 // Gives new objects to the caller's innermost scope on `client`, if it has one.
 void add_to_scope(Client& client, std::span<const Result<Ref>> made);

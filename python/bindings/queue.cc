@@ -47,7 +47,7 @@ bool Queue::Progress::give_up() {
 
 void Queue::Progress::wait_for_end() {
   std::unique_lock lock(mutex);
-  ended.wait(lock, [this] { return has_ended || !has_begun; });
+  ended.wait(lock, [this] { return has_ended || (is_given_up && !has_begun); });
 }
 
 Queue::Queue(nb::object store)
@@ -133,6 +133,7 @@ void Queue::undo_lasting_calls(const Client& client) {
   for (Queue* queue : all_queues()) {
     if (&queue->client_ != &client) continue;
     for (const auto& [number, entry] : *queue->entries_) {
+      if (entry.is_left && !entry.progress->is_given_up) running.push_back(entry.progress);
       if (!entry.manner.outlasts_connection || entry.progress->give_up()) continue;
       queue->completions_->cancel(number);
       running.push_back(entry.progress);

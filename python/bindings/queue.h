@@ -69,6 +69,7 @@ class Queue {
   void leave(Number number);
 
   // For close(): gives up the calls whose objects would outlast the connection, and waits for them.
+  // It also waits for those that were left to run.
   static void undo_lasting_calls(const Client& client);
 
  private:

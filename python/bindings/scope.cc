@@ -85,6 +85,7 @@ class Scope {
       if (scopes == nullptr) continue;
       for (Scope* scope : std::views::reverse(*scopes)) {
         if (!scope->is_open_on(client) || !scope->is_inside(generator)) continue;
+        scope->leave_scopes_of_others(caller);
         // In doubt, neither this scope nor one around it may free the object.
         return caller.is_certain || scope->belongs_to(caller) ? nb::find(scope) : nb::none();
       }
@@ -100,13 +101,6 @@ class Scope {
     if (Scope* scope = around_runner(client, caller)) return nb::find(scope);
     Scope* lent = heir_of(scope_of_ticket());
     return lent != nullptr && lent->is_open_on(client) ? nb::find(lent) : nb::none();
-  }
-
-  // Of two scopes or Nones, the open one that was entered last.
-  static nb::object later(const nb::object& one, const nb::object& other) {
-    const auto number_of = [](const Scope* scope) { return scope != nullptr ? scope->number_ : 0; };
-    Scope* rival = heir_of(other);
-    return number_of(rival) > number_of(heir_of(one)) ? nb::find(rival) : one;
   }
 
   void add(const Ref& ref) { std::ignore = objects_.add(ref); }
@@ -212,8 +206,23 @@ class Scope {
 
   // Whether a generator has yielded from the scope's block, to a consumer who is outside it.
   bool is_suspended(const Caller& caller) const {
-    return !std::ranges::all_of(generators_, &Generator::serves_a_block) &&
-           std::ranges::none_of(caller.generators, [&](auto& one) { return is_inside(one); });
+    return !std::ranges::all_of(generators_, &Generator::serves_a_block) && !runs_under(caller);
+  }
+
+  bool runs_under(const Caller& caller) const {
+    return std::ranges::any_of(caller.generators, [&](auto& one) { return is_inside(one); });
+  }
+
+  // A generator's enclosing scope is that of whoever ran its first step. Once a step is run from
+  // outside that scope, it must not inherit what the generator keeps.
+  void leave_scopes_of_others(const Caller& caller) {
+    for (Scope* scope = this; scope->outer_ != nullptr; scope = scope->outer_) {
+      const Scope& outer = *scope->outer_;
+      if (outer.runs_under(caller)) continue;
+      const bool covers = outer.belongs_to(caller) && !outer.is_suspended(caller);
+      if (!covers && &outer != heir_of(scope_of_ticket())) scope->set_outer(nullptr);
+      return;
+    }
   }
 
   // An asyncio.Runner runs each coroutine in the context that it began with, which may be older
@@ -281,9 +290,7 @@ nb::object to_scope(Client& client) {
   return nb::cast(new Scope(client), nb::rv_policy::take_ownership);
 }
 
-nb::object innermost_scope(const Client& client, const nb::object& rival) {
-  return Scope::later(Scope::innermost(client), rival);
-}
+nb::object innermost_scope(const Client& client) { return Scope::innermost(client); }
 
 void add_to_scope(Client& client, std::span<const Result<Ref>> made) {
   nb::object scope;

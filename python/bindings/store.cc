@@ -297,12 +297,7 @@ void bind_writing(nb::class_<Store>& store) {
            job, "Returns a Draft of `size` zero bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
-      .def(
-          "_innermost_scope",
-          [](const Store& self, const nb::object& rival) {
-            return innermost_scope(self.client(), rival);
-          },
-          "rival"_a = nb::none())
+      .def("_innermost_scope", [](const Store& self) { return innermost_scope(self.client()); })
       .def("adopt", &Store::adopt, "ref"_a, timeout_argument(), nb::kw_only(), job,
            "Returns a new ref, owned by this worker, to the same bytes on this node.\n\n"
            "Nothing is copied, though the object is fetched if it is not here. The new object\n"

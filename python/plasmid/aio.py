@@ -80,7 +80,7 @@ class AsyncStore:
     def close(self) -> None:
         """Ends this owner and its objects, and fails the calls that wait.
 
-        It waits only to free what unfinished calls have made with `detached` or `job`.
+        It waits only for end_job, and to free what unfinished calls made with `detached` or `job`.
         """
         self.store.close()
 
@@ -205,7 +205,8 @@ class AsyncStore:
         try:
             yield draft
             if draft._is_open:
-                await self._make(partial(Queue.seal, draft=draft), None, None, _lasts(options))
+                scope = self.store._innermost_scope()
+                await self._make(partial(Queue.seal, draft=draft), scope, None, _lasts(options))
         finally:
             draft.discard()
 
@@ -255,7 +256,13 @@ class AsyncStore:
         """Frees all the job's objects. If this is cancelled, the job ends all the same."""
         time_limit(timeout, self.store)  # A bad one must not end the job.
         listener = self._listen()
-        await listener.finish_regardless(listener.queue.end_job(job), timeout)
+        try:
+            await listener.finish_regardless(listener.queue.end_job(job), timeout)
+        except asyncio.CancelledError:
+            # The queue may not have sent it yet, and ends with this store or its event loop.
+            with contextlib.suppress(Error):
+                self.store.end_job(job, timeout=0)
+            raise
 
     async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
         """Ends one object or many, whoever owns them."""
@@ -332,7 +339,7 @@ class AsyncStore:
 
     async def _run(self, call: Callable[[], T], scope: Scope | None, timeout: float | None) -> T:
         async with time_limit(timeout, self.store):
-            return await self._listen().on_a_thread(call, self.store._innermost_scope(scope))
+            return await self._listen().on_a_thread(call, scope)
 
     async def _job(
         self,
@@ -349,7 +356,7 @@ class AsyncStore:
     async def _put_value(
         self, value: object, scope: Scope | None, timeout: float | None, options: dict[str, Any]
     ) -> Ref:
-        scope, listener = self._later_scope(scope), self._listen()
+        listener = self._listen()
         async with time_limit(timeout, self.store):
             async with listener.pickling:
                 parts = await listener.on_a_thread(partial(values.to_parts, value), scope)
@@ -377,16 +384,11 @@ class AsyncStore:
     ) -> Any:
         async with time_limit(timeout, self.store):
             listener = self._listen()
-            scope = None if lasts else self._later_scope(scope)
             try:
                 number = start(listener.queue)
             finally:
                 del start  # Or an error's traceback would keep the caller's buffers.
-            return await listener.finish(number, scope, inputs)
-
-    def _later_scope(self, scope: Scope | None) -> Scope | None:
-        """The one that this task has entered since, if any. A scope that has failed stands."""
-        return scope if scope and scope._has_failed else self.store._innermost_scope(scope)
+            return await listener.finish(number, None if lasts else scope, inputs)
 
 
 def _lasts(options: dict[str, Any]) -> bool:

@@ -159,6 +159,8 @@ class Listener:
         try:
             waiters.add(waiter)
             if is_watched:
+                if self._probe is not None:  # It may have failed long ago, while the loop stood.
+                    self._take_reports()
                 self._watched.add(waiter)
             return await waiter
         finally:

@@ -1,8 +1,10 @@
 """Writes of an AsyncStore that give up their thread while they wait."""
 
 import asyncio
+import contextlib
 import os
 import random
+import select
 import threading
 import time
 
@@ -158,3 +160,36 @@ def test_a_programs_own_calls_hold_up_none_of_the_stores(here, there):
             await calls
 
     asyncio.run(main())
+
+
+def test_a_get_is_not_given_the_failure_of_a_pause_that_is_over(start_testbed):
+    testbed = start_testbed(2)
+    first, second = testbed.connect(0).put_many([bytes(4 << 20)] * 2)
+    store = AsyncStore(testbed.connect(1))
+
+    async def give_up_a_get():
+        get = asyncio.create_task(store.get(first))
+        while store._listen()._probe is None:
+            await asyncio.sleep(0)
+        get.cancel()
+        return store._listen().queue
+
+    with asyncio.Runner() as runner:
+        with frozen(testbed.nodes[1]):
+            select.select([runner.run(give_up_a_get())], [], [], 10)  # Until the probe has failed.
+        assert len(runner.run(store.get(second))) == second.size
+
+
+@pytest.mark.parametrize("closes", [True, False])
+def test_a_cancelled_end_job_outlasts_its_store(cluster, here, closes):
+    async def cancel_end_of(job):
+        store = AsyncStore(cluster.connect(0) if closes else here)
+        asyncio.current_task().cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await store.end_job(job)
+        if closes:
+            store.close()
+
+    for _ in range(100):
+        asyncio.run(cancel_end_of(here.job("finished", detached=True)))
+    wait_until(lambda: not here.jobs(), "all have ended")

@@ -152,18 +152,24 @@ def test_a_scope_covers_its_tasks_calls_that_gather_or_wait_for_awaits(here):
         assert not any(map(here.contains, refs)), name
 
 
-def test_a_call_that_is_awaited_in_a_later_scope_goes_to_that_one(here):
-    store = AsyncStore(here)
+@pytest.mark.parametrize("start", [asyncio.ensure_future, lambda call: call], ids=["task", "call"])
+def test_a_write_goes_to_the_scope_of_its_call_whatever_scope_awaits_it(here, start):
+    store, source = AsyncStore(here), here.put(b"x")
 
-    async def in_a_scope(put):
+    async def in_a_scope(write):
         async with store.scope():
-            return await put
+            made = await write
+        return made[0] if isinstance(made, list) else made
 
-    async def main():
+    async def main(write):
+        outside = await start(in_a_scope(write(store, source)))
         async with store.scope():
-            assert not here.contains(await asyncio.create_task(in_a_scope(store.put(b"x"))))
+            inside = await start(in_a_scope(write(store, source)))
+            assert here.contains(inside)
+        assert here.contains(outside) and not here.contains(inside)
 
-    asyncio.run(main())
+    for write in WRITES.values():
+        asyncio.run(main(write))
 
 
 def test_a_threads_scope_covers_what_it_runs_in_a_copy_of_its_context(here):
