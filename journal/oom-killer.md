@@ -59,3 +59,6 @@ It tried default sizes in cgroups of 64 to 256 MiB with 1 to 16 nodes and a full
 - **That a point of score is a thousandth of the limit.** The kernel rounds that down to whole pages. In a cgroup of 222 MiB, 945 points were 52,920 pages, the node had 53,593, and `touch` still got it killed.
 - **That a node could simply take its inherited score.** A node that is started by a raised process would then raise the others further, and after a few restarts all would be at 1000.
   Any process may undo a raise, so a node first finds the lowest score that it is allowed.
+- **That a score above the node's shows that the node has ranked a process.** `test_a_node_with_a_small_share_outlives_a_crowd_of_smaller_processes` waited for that, and now and then its node was killed.
+  The kernel's log gave the crowd a score of 5, which it had inherited: an earlier test's large node had raised the pytest process. So the crowd began within the node's pause, which is one of the listed gaps.
+  With that score inherited, it failed 8 of 8 runs. It now waits for the whole raise, as its neighbour did, and passed 8 of 8.

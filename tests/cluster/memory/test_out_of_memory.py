@@ -50,6 +50,19 @@ def score(pid: int) -> int:
     return int(Path(f"/proc/{pid}/oom_score_adj").read_text())
 
 
+def wait_until_ranked(job: int, node: int, limit: int) -> None:
+    """Until the job outranks the node even without memory of its own, by the kernel's arithmetic.
+
+    A smaller raise may be inherited, from a large node that this process has used.
+    """
+    point = limit // mmap.PAGESIZE // 1000 * mmap.PAGESIZE
+
+    def is_ranked() -> bool:
+        return score(job) > score(node) + process_status(node, "VmRSS") * KIB / point
+
+    wait_until(is_ranked, "the newcomer has been ranked")
+
+
 @measures_memory
 def test_a_smaller_process_that_fills_the_cgroup_is_killed_in_the_nodes_place(cgroup):
     set_limit(cgroup, 128 * MIB)
@@ -60,11 +73,7 @@ def test_a_smaller_process_that_fills_the_cgroup_is_killed_in_the_nodes_place(cg
         hog = [*inside(cgroup), "sh", "-c", "echo; read go; exec tail /dev/zero"]
         with running(*hog, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
             job.stdout.readline()
-            # It must outrank the node even without memory of its own, by the kernel's arithmetic.
-            # A smaller raise may be inherited, from a large node that this process has used.
-            point = 128 * MIB // mmap.PAGESIZE // 1000 * mmap.PAGESIZE
-            needed = score(node.pid) + process_status(node.pid, "VmRSS") * KIB / point
-            wait_until(lambda: score(job.pid) > needed, "the newcomer has been ranked")
+            wait_until_ranked(job.pid, node.pid, 128 * MIB)
             job.communicate(b"\n")
         assert job.returncode == -9 and store.get(ref) == b"GATTACA"
 
@@ -80,7 +89,7 @@ def test_a_node_with_a_small_share_outlives_a_crowd_of_smaller_processes(cgroup,
         restart_under(node := cluster.nodes[0], *inside(cgroup))
         with running(*inside(cgroup), "sh", "-c", crowd, **pipes) as job:
             job.stdout.readline()
-            wait_until(lambda: score(job.pid) > score(node.pid), "the crowd has been ranked")
+            wait_until_ranked(job.pid, node.pid, 512 * MIB)
             job.communicate(b"\n")
         assert kills(cgroup) > 0 and node.running
 
