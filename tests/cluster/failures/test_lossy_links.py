@@ -1,4 +1,4 @@
-"""Links that lose many of their packets. It takes a minute, so run it with `pytest --runxfail`."""
+"""Links that lose many of their packets."""
 
 import os
 from functools import partial
@@ -10,7 +10,8 @@ from support import in_parallel
 PAIRS = 10
 
 
-@pytest.mark.xfail(reason="journal/bugs/transfer-lossy-get-counts-as-a-stall.md", run=False)
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/transfer-lossy-get-counts-as-a-stall.md")
 def test_gets_outlast_the_loss_of_many_large_packets(start_testbed):
     testbed = start_testbed(2 * PAIRS, "blackholed", timeout=1, store="16MiB", inflight="4MiB")
     testbed.lose_large_packets(percent=40)

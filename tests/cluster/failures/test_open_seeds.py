@@ -18,7 +18,8 @@ def simulate(seed):
     assert ended.returncode == 0, ended.stdout
 
 
-@pytest.mark.xfail(reason="journal/bugs/transfer-too-slow-for-its-crowd.md", run=False)
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/transfer-too-slow-for-its-crowd.md")
 def test_a_broadcast_from_a_very_slow_source_gives_no_error():
     run_experiment("slow-source", "--timeout", "2", "--seed", "1")
 
@@ -36,7 +37,8 @@ def test_a_stream_hears_in_time_of_a_free_before_its_owners_death():
     simulate(567653)
 
 
-@pytest.mark.xfail(reason="journal/bugs/pushes-delayed-offer-restarts-the-timeout.md", run=False)
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/pushes-delayed-offer-restarts-the-timeout.md")
 def test_a_push_whose_offer_was_delayed_fails_in_time():
     command = [ROOT / "build/release/simulate", "--kind", "timed-pushes", "--seeds", "100000"]
     subprocess.run(command, check=True)
@@ -70,7 +72,8 @@ def test_a_push_behind_thousands_of_others_hears_of_a_loss():
     run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")
 
 
-@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md", run=False)
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md")
 def test_a_short_cut_on_a_slow_and_full_link_gives_no_error():
     check = [sys.executable, ROOT / "tests/promises/check.py"]
     subprocess.run([*check, "--profile", "slow", "--seed", "2830"], check=True)

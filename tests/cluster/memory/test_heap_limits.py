@@ -447,7 +447,8 @@ def test_a_cgroup_with_nothing_to_spare_fails_no_seal(confine):
         wait_until_empty(store)
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-seal-stalls-beside-a-writer.md", run=False)
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/client-seal-stalls-beside-a-writer.md")
 def test_a_neighbour_that_writes_files_fails_no_seal(cgroup, scratch):
     """It takes minutes, and writes many gigabytes."""
     script = "import sys\nwhile 1: open(sys.argv[1], 'wb').writelines([bytes(1 << 20)] * 300)"
