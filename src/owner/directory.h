@@ -81,8 +81,8 @@ class Directory {
   // An heir has no record of some objects that live, so it says itself which are freed.
   using IsFreed = std::function<bool(std::uint64_t number, bool is_known)>;
   void answer(const wire::In<wire::Locate>& locate, const IsFreed& is_freed);
-  // Sets its home and second holder. False if it is not saved anywhere.
-  bool name_holders(Ref& ref) const;
+  // Sets its home and second holder. A lost object's ref keeps the home that it has.
+  void name_holders(Ref& ref, const Record& record) const;
 
  private:
   void note_role(std::uint64_t number, Record& record, HolderIndex holder, wire::Change change);

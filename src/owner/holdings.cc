@@ -100,18 +100,15 @@ bool Directory::has_copy_at_hand(std::uint64_t number) const {
   return record != nullptr && has_copy_at_hand(*record);
 }
 
-bool Directory::name_holders(Ref& ref) const {
-  const Record* record = records_.find(ref.id.number);
-  if (record == nullptr) return false;
+void Directory::name_holders(Ref& ref, const Record& record) const {
   int named = 0;
   for (const Role role : {Role::kKept, Role::kSpare, Role::kCached, Role::kUnsure}) {
-    for (const Location& location : record->locations) {
+    for (const Location& location : record.locations) {
       if (location.role() != role || named == 2) continue;
       const Address& holder = holders_.address(location.holder());
       named++ == 0 ? static_cast<void>(ref.home = holder) : ref.set_second(holder);
     }
   }
-  return named > 0;
 }
 
 }  // namespace plasmid

@@ -100,16 +100,45 @@ void Steward::on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask) {
   is_founder_ ? commits_.on_ask(from, ask) : roll_.recount(from);
 }
 
+std::vector<const Set<std::uint64_t>*> Steward::open_puts() const {
+  std::vector<const Set<std::uint64_t>*> all;
+  for (const auto& [id, worker] : cluster_.tools.workers) {
+    if (const auto* numbers = worker->open_puts().of(share_.id)) all.push_back(numbers);
+  }
+  return all;
+}
+
+wire::ShareTotal Steward::total() const {
+  wire::ShareTotal total{share_.route(), share_.job.id, 1, directory_.objects(),
+                         directory_.bytes()};
+  for (const auto* numbers : open_puts()) {
+    for (const std::uint64_t number : *numbers) {
+      const Record* record = directory_.records().find(number);
+      if (record == nullptr) continue;
+      --total.objects;
+      total.bytes -= record->size;
+    }
+  }
+  return total;
+}
+
 void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
   if (!window_.is_all() && cluster_.store.has_ample_heap()) must_pass_again_ = true;
   if (!knows_all()) return;
   std::vector<Ref> refs;
+  const auto open = open_puts();
   const auto next = directory_.records().for_some(
       ask.from, wire::kMostRefsInPage, [&](std::uint64_t number, const Record& record) {
         if (number < ask.from || share_.is_freed(number)) return;
-        Ref ref{{share_.id, number}, record.size, record.checksum,
-                share_.owner_node,   {},          RefKind::kOfJob};
-        if (directory_.name_holders(ref)) refs.push_back(ref);
+        if (std::ranges::any_of(open, [&](const auto* put) { return put->contains(number); }))
+          return;
+        refs.push_back({{share_.id, number},
+                        record.size,
+                        record.checksum,
+                        share_.owner_node,
+                        share_.owner_node,
+                        RefKind::kOfJob});
+        directory_.name_holders(refs.back(), record);
       });
   cluster_.peers.send(from, wire::RefPage{ask.tag, {share_.id, ask.from}, next.value_or(0)}, refs);
 }

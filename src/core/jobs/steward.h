@@ -30,7 +30,9 @@ class Steward {
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   void on_freed(std::span<const NumberSet::Run> runs);
   void on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask);
+  // An object is listed and counted from the end of its put until its free, even if it is lost.
   void on_ask_refs(PeerId from, const wire::AskRefs& ask);
+  wire::ShareTotal total() const;
 
   // Passes messages both ways between the directory and its Worker.
   void flush();
@@ -49,6 +51,7 @@ class Steward {
 
  private:
   bool is_held() const { return !is_founder_ && roll_.is_counting(); }
+  std::vector<const Set<std::uint64_t>*> open_puts() const;
   bool take_heap(std::uint64_t bytes, HeapBudget::Use use);
   bool keep_what_fits(std::vector<wire::Holding>& holdings);
   bool on_message(const wire::Message& message);

@@ -22,6 +22,12 @@ class OpenPuts {
   // It is saved, or the worker has freed it.
   void end(const ObjectId& id);
 
+  // Null if there are none.
+  const Set<std::uint64_t>* of(OwnerId share) const {
+    const auto found = numbers_.find(share);
+    return found == numbers_.end() ? nullptr : &found->second;
+  }
+
   void free_all(Peers& peers, const Shares& shares);
 
  private:
