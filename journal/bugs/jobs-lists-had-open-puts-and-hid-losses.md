@@ -12,5 +12,6 @@ Status: fixed.
 Leaving lost objects out of the count would also have made the two agree, but a program would then take a part of its results for all of them.
 
 **Test.** `test_a_put_that_waits_for_its_second_copy_is_not_listed` and `test_lost_objects_are_listed_until_they_are_freed`.
+The simulator had required a listing to have any object whose copy was there at its start, even if the put ended only during the listing. Seed 17000000016 failed on that. It now requires those whose puts had returned.
 
 **Cost.** A get of a listed ref can raise `ObjectLost`. An heir knows only what holders have reported, so it cannot list an object that was lost together with the node that put it.

@@ -152,7 +152,7 @@ void JobChecks::judge_refs(const JobRecord& job, std::span<const Ref> listed, No
     }
   }
   for (Object* object : job.objects) {
-    if (!object->is_live() || ids.contains(object->ref.id)) continue;
+    if (!object->is_live() || object->saved_at > start || ids.contains(object->ref.id)) continue;
     const Call as_get{Call::Kind::kGet, node, {}, start, 0, {}};
     if (!was_in_reach_throughout(as_get, {*object, node})) continue;
     run_.violate("listing", "n{} leaves out {}", node, short_name(object->ref.id));

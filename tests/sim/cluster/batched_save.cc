@@ -153,7 +153,7 @@ void BatchedSave::settle(const std::vector<std::size_t>& batch, Outcomes outcome
       if (!outcomes.empty()) note(outcomes[i].failure);
       failed.push_back(std::exchange(made_[batch[i]], nullptr));
     } else {
-      made_[batch[i]]->is_saved = true;
+      made_[batch[i]]->note_saved(client_.run_.now());
     }
   }
   client_.abandon(failed);

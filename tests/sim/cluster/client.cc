@@ -134,7 +134,7 @@ Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::u
     }
     abandon(failed);
     for (Object* object : saved) {
-      object->is_saved = copies == 1 || object->owner.job == nullptr;
+      if (copies == 1 || object->owner.job == nullptr) object->note_saved(run_.now());
       if (copies == 1) on_saved(*object);
     }
     if (copies == 1 || saved.empty()) return;

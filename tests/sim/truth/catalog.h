@@ -83,6 +83,9 @@ struct Presence {
 struct Object {
   Path path_to_owner(NodeId from) const { return {from, owner.node, ref.id.owner}; }
   bool ends_with(NodeId node) const { return owner.job == nullptr && owner.node == node; }
+  void note_saved(Time now) {
+    if (!std::exchange(is_saved, true)) saved_at = now;
+  }
   bool is_live() const { return is_saved && !is_free_asked && owner.ended == kNever; }
   // It is live, and its home has at most been paused or cut off, which must not cost it.
   bool is_home_unharmed() const;
@@ -93,6 +96,7 @@ struct Object {
   Ref ref;
   Content content;
   const Owner& owner;
+  Time saved_at = kNever;
   bool is_saved = false;     // Its ref has been handed out.
   std::uint64_t copies = 1;  // As confirmed to a caller.
   Time replicated = kNever;  // When they were.
