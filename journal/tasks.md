@@ -48,7 +48,7 @@ On two busy cores, a task with one small argument and two copies of its result t
 | Arguments are read with `verify=False` | 1.80, 1.63, 1.61 | 0.49 |
 | That, and one copy | 1.50, 1.54, 1.56 | 0.47 |
 
-Only the second row was kept, and its gain in the whole run is within the noise. Not joining takes the page faults of saving the 2,400 parts from 101,000 to under 200. The test for dense arrays takes the pickling of one part from 137 to 106 µs.
+Only the second row was kept, and its gain in the whole run is within the noise. Not joining takes the page faults of saving the 2,400 parts from 101,000 to under 200. It was later undone, since it could [save wrong bytes](bugs/client-split-list-had-the-last-bytes.md). The test for dense arrays takes the pickling of one part from 137 to 106 µs.
 
 In a traced run of 1.98 s, each worker spent 1.16 s on science, 0.26 s reading and 0.22 s saving. The index was saved after 0.08 s, and the rest is scheduling and the ends of stages.
 Each of the 48 alignments has the index of 276 MB hashed again, which takes 5.3 ms on an idle node, or 52 GB/s. To [trust a recent check](verifying.md) would break 1c.

@@ -102,17 +102,6 @@ class Store {
     return hand_over(*client_, std::move(made), how.detaches());
   }
 
-  nb::list put_many_joined(const nb::list& objects, nb::handle job) {
-    const PutKeywords how(1, false, job);
-    std::deque<Buffers> held;
-    std::vector<std::span<const Bytes>> parts;
-    for (const nb::handle each : objects) parts.emplace_back(held.emplace_back(each).bytes());
-    const auto put = [&](const Wait& wait) {
-      return client_->put_many_joined(parts, how.with(wait));
-    };
-    return hand_over(*client_, blocking(Timeout(), put), how.detaches());
-  }
-
   nb::list scatter(nb::handle objects, nb::handle names, Timeout timeout, std::int64_t copies,
                    bool detached, nb::handle job) {
     const PutKeywords how(copies, detached, job);
@@ -287,7 +276,6 @@ void bind_writing(nb::class_<Store>& store) {
            "If some fail, the error's `results` has a ref or an error for each buffer.")
       .def("put_joined", &Store::put_joined, "parts"_a, timeout_argument(), nb::kw_only(), copies,
            detached, job, "The same as put(b''.join(parts)), without making that copy.")
-      .def("_put_many_joined", &Store::put_many_joined, "objects"_a, "job"_a)
       .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, timeout_argument(), nb::kw_only(),
            copies, detached, job,
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"

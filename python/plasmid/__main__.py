@@ -1,6 +1,7 @@
 """`python -m plasmid COMMAND`, which the native program runs for all but `plasmid node`."""
 
 import importlib
+import io
 import os
 import signal
 import sys
@@ -43,6 +44,10 @@ def _occupy_standard_descriptors() -> None:
 
 def main(argv: list[str]) -> int:
     _occupy_standard_descriptors()
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
+        # The locale may lack a label's characters, or those of a bar, which must keep its width.
+        draws = argv[:1] in (["status"], ["top"])
+        sys.stdout.reconfigure(errors="replace" if draws else "backslashreplace")
     try:
         if not argv or argv[0] not in COMMANDS:
             os.execv(machine.native_binary(), ["plasmid", *argv])

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, GeneratorType
-from typing import TYPE_CHECKING, Any, TypeVar, overload
+from typing import Any, TypeVar, overload
 
 from plasmid import _native, layout, runtimes, values
 from plasmid._native import Ref
@@ -16,9 +16,6 @@ from plasmid.errors import Error, NodeUnreachable
 from plasmid.jobs import Job
 from plasmid.nesting import Nested, find_in, refuse_hidden
 from plasmid.store import Store
-
-if TYPE_CHECKING:
-    from typing_extensions import Buffer
 
 __all__ = ["connection", "task"]
 
@@ -76,9 +73,7 @@ def _connected(path: str) -> Store:
 def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
     """A generator's results are saved as they come. If one fails, none stays."""
     refs: list[Ref] = []
-    batch: list[list[Buffer]] = []
-    # A generator may overwrite one result's memory to make the next.
-    must_copy = type(results) not in (list, tuple)
+    batch: list[bytes] = []
 
     def save_batch() -> None:
         if batch:
@@ -96,7 +91,7 @@ def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
             if size > _MOST_BATCHED_BYTES:
                 refs.append(_on_node(functools.partial(Store.put_joined, parts=parts, job=job)))
             else:
-                batch.append([b"".join(parts)] if must_copy else parts)
+                batch.append(b"".join(parts))  # The next result may use the same memory.
                 batched += size
         save_batch()
     except BaseException as error:
@@ -108,9 +103,9 @@ def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
     return refs
 
 
-def _put_all(store: Store, objects: list[list["Buffer"]], job: Job) -> list[Ref]:
+def _put_all(store: Store, objects: list[bytes], job: Job) -> list[Ref]:
     try:
-        return store._put_many_joined(objects, job)
+        return store.put_many(objects, job=job)
     except Error as error:
         with contextlib.suppress(Error):
             store.free(find_in(error.results, Ref))

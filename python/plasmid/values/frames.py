@@ -47,7 +47,7 @@ def pickled_series(name: str, pickled: memoryview) -> Any:
 
 def _reduce_series(column: Any) -> Any:
     newest = pl.CompatLevel.newest()  # Any other copies the strings.
-    chunks = [chunk.to_arrow(compat_level=newest) for chunk in column.get_chunks()]
+    chunks = [chunk.to_arrow(compat_level=newest) for chunk in column.alias("").get_chunks()]
     is_descending = column.flags["SORTED_DESC"] or (False if column.flags["SORTED_ASC"] else None)
     return series, (column.name, chunks, is_descending)
 
@@ -56,6 +56,8 @@ def _is_same_in_arrow(dtype: Any) -> bool:
     if dtype.is_nested() and not _LOADS_NESTED:
         return False
     if isinstance(dtype, pl.Struct):
+        if any("\0" in one.name for one in dtype.fields):  # Names reach Arrow as C strings.
+            return False
         return bool(dtype.fields) and all(_is_same_in_arrow(one.dtype) for one in dtype.fields)
     if isinstance(dtype, pl.List | pl.Array):
         return _is_same_in_arrow(dtype.inner)

@@ -309,3 +309,11 @@ def test_one_broken_connection_does_not_make_a_node_seem_down(start_testbed, at)
     testbed.wires[1][1].tamper = break_once  # Only a survey uses this wire.
     nodes = testbed.connect(0).overview()["nodes"]
     assert broken and [node["state"] for node in nodes] == ["ok", "ok"]
+
+
+@pytest.mark.parametrize("command", ["status", "jobs"])
+def test_commands_work_in_a_locale_that_lacks_their_characters(cluster, here, command):
+    here.job("\N{DNA DOUBLE HELIX}")
+    environment = os.environ | {"PYTHONIOENCODING": "ascii"}
+    done = run(PROGRAM, command, "--socket", cluster.nodes[0].socket, env=environment)
+    assert (done.returncode, done.stderr) == (0, "") and done.stdout

@@ -146,7 +146,7 @@ def polars_series(dice, rows, depth=2):
     makers = [
         lambda: pl.Series(some(dice, rows + 3, choices), dtype=kind),
         lambda: pl.concat([child(2).implode()] * (rows + 3), rechunk=dice.random() < 0.5),
-        lambda: pl.DataFrame({"": child(), "b": child()}).to_struct(),
+        lambda: pl.DataFrame({"": child(), dice.choice("b\0"): child()}).to_struct(),
         lambda: polars_series(dice, 2 * rows + 6, 0).reshape((rows + 3, 2)),
         lambda: child().shift(1),
     ]
@@ -156,7 +156,7 @@ def polars_series(dice, rows, depth=2):
 def polars_frame(dice):
     rows, names = (
         dice.choice([0, 1, 12]),
-        dice.sample(["", "column_0", "column_1", "^a.*$", "*"], 3),
+        dice.sample(["", "column_0", "column_1", "^a.*$", "*", "a\0b"], 3),
     )
     return pl.DataFrame({name: polars_series(dice, rows) for name in names})
 

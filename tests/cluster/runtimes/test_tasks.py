@@ -163,6 +163,34 @@ def test_a_generator_may_yield_one_array_again_and_again(here, job):
     assert [part.sum() for part in here.get_values(refill(job=job))] == [0, 1000, 2000]
 
 
+def test_the_parts_of_a_list_may_pickle_themselves_through_one_buffer(here, job):
+    scratch = np.zeros(4, np.uint8)
+
+    class Region:
+        def __reduce__(self):
+            scratch[:] += 1
+            return bytes, (scratch,)
+
+    refs = plasmid.task(lambda: [Region(), Region()], split=True)(job=job)
+    assert here.get_values(refs) == [b"\1" * 4, b"\2" * 4]
+
+
+def test_a_split_task_waits_only_once_for_a_dead_node(cluster, job, monkeypatch):
+    seconds = []
+    clock = SimpleNamespace(sleep=seconds.append, monotonic=seconds.__len__)
+    monkeypatch.setattr(tasks, "time", clock)
+
+    @plasmid.task(split=True)
+    def outlive_node():
+        yield bytes(2 * MIB)
+        cluster.nodes[1].kill()
+        yield b""
+
+    with pytest.raises(plasmid.NodeUnreachable):
+        outlive_node(job=job)
+    assert len(seconds) == 31
+
+
 def test_a_task_that_fails_half_way_leaves_no_part(here, there, job):
     @plasmid.task(split=True)
     def fail():
