@@ -328,7 +328,8 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving, Time now) {
   Demotions answer;
   for (const std::uint64_t number : leaving.items) {
     Record* record = records_.find(number);
-    if (record != nullptr && !has_one_witness(*record, holder, leaving)) {
+    if (record != nullptr && leaving.has_no_copies == 0 &&
+        !has_one_witness(*record, holder, leaving)) {
       discount(*record, holder, leaving);
       if (is_draining) repairs_.on_leaving(number, holder);
       repairs_.look_at(number, *record);

@@ -122,7 +122,8 @@ struct Leaving {
   std::uint8_t has_no_primaries = 0;  // Not zero: they are cached or retained.
   std::uint8_t is_in_service = 0;     // Zero: the holder is draining.
   // Not zero: one witness will do for now. The answer then demotes nothing if it names too few.
-  std::uint32_t wants_one = 0;
+  std::uint16_t wants_one = 0;
+  std::uint16_t has_no_copies = 0;  // Not zero: they were damaged, and it only asks who has them.
 };
 
 // The destination of a placement to its owner, once a tick while the placement moves.

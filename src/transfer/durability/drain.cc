@@ -8,7 +8,7 @@ namespace plasmid {
 
 wire::Undrained Drain::take_step(wire::Drain::Step step) {
   polled_at_ = context_.ticks;
-  handovers_.add_replacements();
+  handovers_.follow_damage();
   std::uint64_t objects = 0;
   if (is_for_good_) {
     objects = step == wire::Drain::kStop ? 1 : poll();

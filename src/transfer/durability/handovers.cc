@@ -65,10 +65,11 @@ void Handovers::on_witnesses(const wire::In<wire::Witnesses>& witnesses) {
 }
 
 void Handovers::on_demote(const wire::In<wire::Demote>& hint) {
+  auto [named_by, witnesses] = std::exchange(witnesses_, {});
+  if (named_by != hint.route.owner) witnesses.clear();
+  damaged_.on_demote(hint.route.owner, hint.items, witnesses.size(), hint.copies);
   Line* line = line_of(hint.route.owner);
   if (line == nullptr) return;
-  auto [named_by, witnesses] = std::exchange(witnesses_, {});
-  if (named_by != line->owner) witnesses.clear();
   line->is_steward_late = false;
   line->moved_at = context_.now;
   // No steward's word lowers the number.
@@ -165,6 +166,7 @@ void Handovers::begin_drain() {
 void Handovers::end_drain(bool has_succeeded) {
   is_draining_ = false;
   stage_ = Stage::kFurtherCopies;
+  damaged_.clear();
   queued_.clear();
   vouches_.clear();
   if (!has_succeeded) lines_.clear();
@@ -175,13 +177,17 @@ void Handovers::end_drain(bool has_succeeded) {
   scan_all();
 }
 
-void Handovers::add_replacements() {
+void Handovers::follow_damage() {
   std::erase_if(leases_.damaged_in_drain(), [this](const ObjectId& id) {
     const Copy* copy = store_.find(id);
     const bool is_back = is_draining_ && copy != nullptr && copy->is_visible();
     if (is_back) retain_until_saved(id);
+    const auto node = shares_.is_share(id.owner) ? std::optional(kSelf) : leases_.node_of(id.owner);
+    if (is_draining_ && node && (node != kSelf || shares_.is_share(id.owner)))
+      damaged_.add(id, *node);
     return is_back || !context_.draining;
   });
+  damaged_.ask_owners();
 }
 
 void Handovers::scan_all() {
@@ -195,16 +201,23 @@ Time Handovers::deadline() const {
   return has_new_view || vouches_.has_answers() ? context_.now : wake_at_;
 }
 
+template <class Act>
+void Handovers::take_due(Delayed& delayed, Act act) {
+  for (; !delayed.empty() && delayed.front().first <= context_.now; delayed.pop_front()) {
+    act(delayed.front().second);
+  }
+  if (!delayed.empty()) wake_at_ = std::min(wake_at_, delayed.front().first);
+}
+
 void Handovers::flush() {
   if (deadline() > context_.now) return;
   wake_at_ = kNever;
   step_left_ = kCopiesInStep;
   if (std::exchange(view_seen_, shares_.version()) != shares_.version()) follow_view();
-  for (; !to_pass_on_.empty() && to_pass_on_.front().first <= context_.now;
-       to_pass_on_.pop_front()) {
-    if (demote(to_pass_on_.front().second)) retain_until_saved(to_pass_on_.front().second);
-  }
-  if (!to_pass_on_.empty()) wake_at_ = std::min(wake_at_, to_pass_on_.front().first);
+  take_due(to_pass_on_, [this](const ObjectId& id) {
+    if (demote(id)) retain_until_saved(id);
+  });
+  take_due(to_report_, [this](const ObjectId& id) { shares_.note_change(id); });
   take_answers();
   start_queued();
   for (auto next = lines_.begin(); next != lines_.end();) {
@@ -388,7 +401,12 @@ void Handovers::succeed(Line& line, std::uint64_t number) {
   const Duration age = context_.now - line.open.at(number).began;
   line.open.erase(number);
   if (is_draining_) {
-    if (line.is_share) demote({line.owner, number});
+    // A steward that heard of this before the new primary would order yet another copy.
+    if (line.is_share && store_.demote({line.owner, number})) {
+      to_report_.emplace_back(context_.now + (owners_time_to_answer() / 4),
+                              ObjectId{line.owner, number});
+      wake_at_ = std::min(wake_at_, to_report_.front().first);
+    }
     const Copy* copy = store_.find({line.owner, number});
     if (copy != nullptr && copy->retained) line.confirmed.push_back(number);
   } else if (age <= context_.settings.timeout / 2 * (1 << line.lapses)) {

@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "store/store.h"
+#include "transfer/durability/damaged_primaries.h"
 #include "transfer/durability/leases.h"
 #include "transfer/durability/vouches.h"
 #include "transfer/liveness/detector.h"
@@ -67,7 +68,7 @@ class Handovers {
   // Without success, each retained copy gets a new handover, as on a node in service.
   void end_drain(bool has_succeeded);
   // A copy that is read during a drain needs no handover, unless it replaces a damaged primary.
-  void add_replacements();
+  void follow_damage();
   // An upper bound on the copies that a drain still waits for.
   std::uint64_t unconfirmed() const;
   // Those of them that every other member has taken, and that still have too few primaries.
@@ -90,6 +91,7 @@ class Handovers {
  private:
   using Numbers = std::vector<std::uint64_t>;
   using Nodes = Takers::Nodes;
+  using Delayed = std::deque<std::pair<Time, ObjectId>>;
 
   // The parts of a drain, in order.
   enum class Stage : std::uint8_t { kLastCopies, kUnaskedCache, kFurtherCopies };
@@ -154,6 +156,8 @@ class Handovers {
   void enqueue(Line& line, std::uint64_t number) const;
   std::size_t window() const;
 
+  template <class Act>
+  void take_due(Delayed& delayed, Act act);
   void follow_view();
   bool advance(Line& line);
   void release(Line& line);
@@ -189,13 +193,15 @@ class Handovers {
   const Roster& roster_;
   Takers takers_;
   Vouches vouches_;
+  DamagedPrimaries damaged_{context_, peers_, shares_};
 
   std::map<OwnerId, Line> lines_;
   std::pair<OwnerId, Nodes> witnesses_;  // For that owner's next Demote.
   bool is_draining_ = false;             // From begin_drain() to end_drain().
   Stage stage_ = Stage::kFurtherCopies;
   std::deque<ObjectId> queued_;  // Open handovers that wait for their turn to move bytes.
-  std::deque<std::pair<Time, ObjectId>> to_pass_on_;
+  Delayed to_pass_on_;
+  Delayed to_report_;
   Failure last_refusal_{};
   std::size_t busy_lines_ = 0;  // As of the last flush.
   std::uint64_t view_seen_ = 0;

@@ -9,7 +9,7 @@ namespace plasmid {
 // What is left
 
 std::uint64_t Handovers::unconfirmed() const {
-  std::uint64_t count = 0;
+  std::uint64_t count = damaged_.count();
   for (const auto& [owner, line] : lines_) {
     if (line.is_scanning()) return std::max<std::uint64_t>(store_.objects(), 1);
     if (!is_excused(line)) count += line.waiting.size() + line.open.size();

@@ -82,6 +82,33 @@ def test_a_drain_does_not_count_on_a_damaged_copy(start_cluster, scratch, other_
     assert owner.get(ref) == data
 
 
+@pytest.mark.parametrize("detached", [False, True])
+def test_a_drain_waits_for_the_repair_of_a_primary_that_it_finds_damaged(start_cluster, detached):
+    cluster = start_cluster(3, store="8MiB", timeout=4, full_timeout=1)
+    other, leaving, spare = map(cluster.connect, range(3))
+    filler = spare.put(bytes(7 * MIB))
+    data = random_bytes(3 * MIB)
+    ref = other.put(data, copies=2, detached=detached)
+    with pytest.raises(plasmid.Timeout):
+        leaving.drain(patience=0.2)
+    flip_bit(cluster.nodes[1], data, 2 * MIB)
+    with frozen(cluster.nodes[0]), pytest.raises(plasmid.Timeout):
+        leaving.get(ref, timeout=0.5)  # It drops its copy, and gets no other.
+    with pytest.raises(plasmid.Timeout):
+        leaving.drain(patience=1)
+    spare.free(filler)
+    leaving.drain()
+    assert spare.contains(ref)
+
+
+def test_a_drain_sends_each_of_a_jobs_objects_once(start_cluster):
+    cluster = start_cluster(5)
+    leaving = cluster.connect(0)
+    leaving.put_many([random_bytes(MIB // 16)] * 400, detached=True)
+    leaving.drain()
+    assert leaving.stats()["sent_bytes"] < 1.25 * 25 * MIB
+
+
 def test_a_drain_does_not_count_on_a_copy_whose_bytes_on_disk_are_damaged(start_cluster, scratch):
     cluster = start_cluster(3, store="8MiB", spill_dir=scratch)
     owner, leaving, other = map(cluster.connect, range(3))
