@@ -108,8 +108,8 @@ std::vector<CLI::ConfigItem> TomlOptions::from_config(std::istream& input) const
 
 // plasmid node
 
-template <class T>
-CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& value,
+template <class Target, class T>
+CLI::Option* add_parsed(CLI::App& app, const std::string& name, Target& value,
                         Result<T> (*parse)(std::string_view), const std::string& help) {
   auto assign = [name, &value, parse](const std::string& text) {
     const Result<T> parsed = parse(text);
@@ -146,8 +146,9 @@ void add_times(CLI::App& app, NodeOptions& options) {
                "How long a call waits for room before StoreFull");
   add_duration(app, "--orphan-time", options.orphan_time,
                "How long the objects of a silent owner are kept");
-  add_duration(app, "--drain-time", options.drain_time,
-               "How long it may take after SIGTERM to save its objects on other nodes");
+  add_parsed(app, "--drain-time", options.drain_time, parse_duration,
+             "Exit this long after SIGTERM, even with last copies; by default it stays for those")
+      ->type_name("TIME");
 }
 
 void add_options(CLI::App& app, NodeOptions& options) {
@@ -241,11 +242,9 @@ int node_command(Arguments arguments) {
     complain("plasmid node: {}\n`plasmid node --help` lists the options.\n", error.what());
     return kUsageError;
   }
-  if (const Result<> served = run_node(options); !served) {
-    complain("plasmid node: {}\n", served.error().message);
-    return kFailure;
-  }
-  return 0;
+  const Result<int> status = run_node(options);
+  if (!status) complain("plasmid node: {}\n", status.error().message);
+  return status.value_or(kFailure);
 }
 
 // The other commands

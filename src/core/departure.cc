@@ -102,7 +102,7 @@ void Departure::look_among_the_gone() {
     std::vector<membership::Member> gone = membership.members();
     std::erase_if(gone,
                   [](const auto& member) { return member.state() != membership::State::kGone; });
-    std::ranges::stable_sort(gone, std::greater(), &membership::Member::absent_since);
+    std::ranges::sort(gone, std::greater(), &membership::Member::absent_since);
     for (const auto& member : gone | std::views::take(kMostLookedFor) | std::views::reverse)
       to_look_for_.push_back(member.record.address);
     std::erase(to_look_for_, core_.context().settings.self);

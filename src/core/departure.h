@@ -27,7 +27,7 @@ class Departure {
   };
 
   // `is_firm`: it leaves after `within` even if it has last copies.
-  Departure(Core& core, Duration within, bool is_firm = true);
+  Departure(Core& core, Duration within, bool is_firm);
 
   void flush();
   Time deadline() const { return outcome_ ? kNever : poll_at_; }

@@ -10,6 +10,7 @@
 #include "core/departure.h"
 #include "datasets/datasets.h"
 #include "node/cluster_files.h"
+#include "node/departure_log.h"
 #include "node/files/dataset_files.h"
 #include "node/log.h"
 #include "node/memory/counted_heap.h"
@@ -102,6 +103,7 @@ class Node final : private IoThreads::Host,
     threads_.run();
   }
   bool is_name_taken() const { return name_check_.must_stop(); }
+  bool may_lose_objects() const { return departure_ && departure_->may_lose_objects(); }
   bool may_leave_unheard() { return core_.membership().may_leave_unheard(); }
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
   void stop() {
@@ -118,25 +120,14 @@ class Node final : private IoThreads::Host,
     if (departure_) return;
     log::info("draining", "the node saves its objects on others, and then stops");
     os::notify_supervisor("STOPPING=1");
-    departure_.emplace(core_, drain_time_);
+    departure_.emplace(core_, drain_time_.value_or(Departure::kUsualTime), drain_time_.has_value());
   }
 
   void depart(Departure& departure) {
     if (departure.outcome()) return;
     departure.flush();
-    if (!departure.outcome()) return;
-    if (departure.outcome() == Departure::Outcome::kDrained) {
-      log::info("drained", "all that could outlive this node is saved on others");
-    } else {
-      const bool is_late = departure.outcome() == Departure::Outcome::kOutOfTime;
-      log::warn(
-          "undrained",
-          is_late ? "--drain-time is over, and objects here may be lost or short of copies"
-                  : "too few other nodes stay, so objects here are lost or short of copies",
-          {{"objects", std::to_string(departure.left())},
-           {"of_silent_owners", std::to_string(core_.transfer().drain().of_silent_owners())}});
-    }
-    threads_.stop();
+    departure_log_.note(departure, core_);
+    if (departure.outcome()) threads_.stop();
   }
 
   void on_secrets(std::vector<wire::Key> keys) override {
@@ -236,7 +227,7 @@ class Node final : private IoThreads::Host,
   }
 
   const status::Member self_;
-  const Duration drain_time_;
+  const std::optional<Duration> drain_time_;
   const OomGuard oom_guard_;
   bool has_more_to_do_ = false;
   std::function<void()> announce_;
@@ -262,6 +253,7 @@ class Node final : private IoThreads::Host,
   Core core_;  // After the links, since its requests may still say something as they are destroyed.
   datasets::Datasets datasets_;
   std::optional<Departure> departure_;
+  DepartureLog departure_log_;
   HashThreads hash_threads_{poller_, core_.checks()};
 };
 
@@ -279,7 +271,7 @@ void announce(const NodeOptions& options, const Resources& resources) {
   os::notify_supervisor("READY=1");
 }
 
-Result<> serve(const NodeOptions& options) {
+Result<int> serve(const NodeOptions& options) {
   Signals signals{os::watch_hangups()};  // One that comes during the start is kept for later.
   Result<Resources> resources = acquire_resources(options);
   if (!resources) return fail(resources.error());
@@ -310,17 +302,18 @@ Result<> serve(const NodeOptions& options) {
     std::_Exit(1);
   }
   log::info("stopped", "the node has stopped");
+  const int status = node.may_lose_objects() ? kLeftLastCopies : 0;
   // The disk or the log may hang, and nothing in the spill file outlives the node anyway.
-  if (!log::flush() || node.has_blocking_job()) std::_Exit(0);
-  return {};
+  if (!log::flush() || node.has_blocking_job()) std::_Exit(status);
+  return status;
 }
 
 }  // namespace
 
-Result<> run_node(const NodeOptions& options) {
+Result<int> run_node(const NodeOptions& options) {
   os::use_one_heap();
   os::use_small_stacks();
-  Result<> served;
+  Result<int> served;
   try {
     served = serve(options);
   } catch (const std::system_error& error) {  // From a thread that --http or --spill-dir needs.

@@ -65,8 +65,9 @@ struct NodeOptions {
   Duration timeout = std::chrono::seconds(10);
   Duration full_timeout = std::chrono::seconds(60);
   Duration orphan_time = std::chrono::hours(1);
-  // It fits in the 30 s of notice that Kubernetes, Slurm and most spot machines give.
-  Duration drain_time = std::chrono::seconds(25);
+  // Bounds the time from SIGTERM to the exit. Off because the exit then loses any last copies that
+  // have not moved. Turn it on if a prompt stop matters more. See journal/drains.md.
+  std::optional<Duration> drain_time;
   // Puts an object's copies in different racks, and keeps most of a broadcast within racks. With 15
   // racks whose uplinks were oversubscribed 4:1, `wide` took 1.24 to 1.31 times the wire limit with
   // labels, 1.25 to 1.36 with addresses in the racks' order, and over 3 with neither. Off because a
@@ -93,8 +94,12 @@ struct NodeOptions {
   int exit_with = 0;
 };
 
-// Checks the options, then serves until SIGINT, or until the drain that SIGTERM begins is over. An
-// error says what to do about it. SIGHUP reads the secrets and the peers again.
-Result<> run_node(const NodeOptions& options);
+// The exit status of a node that leaves after SIGTERM with what may be the last copy of an object.
+inline constexpr int kLeftLastCopies = 3;
+
+// Checks the options, then serves until SIGINT, or until the drain that SIGTERM begins is over.
+// Gives the exit status. An error says what to do about it. SIGHUP reads the secrets and the peers
+// again.
+Result<int> run_node(const NodeOptions& options);
 
 }  // namespace plasmid

@@ -154,8 +154,8 @@ class Process:
         self._record(how, now() - EXIT_TIME, self.left_early or now() < earliest)
 
     def _record(self, how, begun, early):
-        expected = -signal.SIGKILL if how == "kill" else 0
-        crashed = early or self.popen.returncode != expected
+        expected = {"kill": [-signal.SIGKILL], "expired": [0, 3]}.get(how, [0])  # 3: last copies.
+        crashed = early or self.popen.returncode not in expected
         times = [self.times[0], self.times[-1], begun, now()]
         self.events.write(
             **self.facts, t=times, how=how, status=self.popen.returncode, crashed=crashed

@@ -19,12 +19,14 @@ from support import (
     write_tree,
 )
 
+LEFT_LAST_COPIES = 3
 
-def terminate(*nodes):
+
+def terminate(*nodes, status=0):
     for node in nodes:
         node.process.terminate()
     for node in nodes:
-        assert node.process.wait(PATIENCE_SECONDS) == 0
+        assert node.process.wait(PATIENCE_SECONDS) == status
 
 
 def test_a_node_saves_the_objects_of_workers_elsewhere_before_it_exits(start_cluster):
@@ -55,16 +57,35 @@ def test_it_exits_at_its_deadline_and_says_what_is_left(start_cluster):
     cluster = start_cluster(3, drain_time="200ms")
     cluster.connect(0).scatter([b"x"], [cluster.names[1]])
     with frozen(cluster.nodes[0]):
-        terminate(cluster.nodes[1])
+        terminate(cluster.nodes[1], status=LEFT_LAST_COPIES)
     [line] = [line for line in cluster.nodes[1].log.read_text().splitlines() if "undrained" in line]
-    assert "objects=1" in line
+    assert "objects=1" in line and "last_copies=1" in line
+    cluster.nodes[1].restart()
+
+
+def test_it_stays_past_the_usual_time_for_a_last_copy_and_says_why(start_cluster):
+    cluster = start_cluster(2, store="8MiB")
+    node, other, data = cluster.nodes[0], cluster.connect(1), random_bytes(2 * MIB)
+    filler = other.put(bytes(7 * MIB))
+    [ref] = put_and_leave(cluster, 0, [data])
+    node.process.terminate()
+    wait_until(lambda: node.log.read_text().count("event=staying") >= 4, "it has stayed for 33 s")
+    assert f"no member has taken them; of {other.node}" in node.log.read_text()
+    other.free(filler)
+    assert node.process.wait(PATIENCE_SECONDS) == 0
+    assert other.get(ref) == data
 
 
 def test_a_whole_cluster_does_not_wait_for_the_deadline(start_cluster):
     cluster = start_cluster(3, drain_time="1h")
     for index in range(3):
         cluster.connect(index).put(b"x", copies=3, detached=True)
-    terminate(*cluster.nodes)
+    for node in cluster.nodes:
+        node.process.terminate()
+    statuses = {node.process.wait(PATIENCE_SECONDS) for node in cluster.nodes}
+    assert statuses - {0} == {LEFT_LAST_COPIES}  # One may have been vouched for by the next.
+    for node in cluster.nodes:
+        node.restart()
 
 
 def put_and_leave(cluster, index, buffers, copies=1):

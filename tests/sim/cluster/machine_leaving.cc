@@ -11,7 +11,7 @@ void Machine::terminate(Duration notice, std::function<void()> on_exit) {
     then();
   };
   core_.set_time(run_.now());
-  departure_.emplace(core_, run_.scenario.grace());
+  departure_.emplace(core_, run_.scenario.grace(), true);
   world_.primaries.take(id_, core_.store(), true);
   world_.primaries.on_drain_started(id_);
   wake();
