@@ -20,7 +20,7 @@ run_tests() {
 
 # These two take a preset, and pytest's arguments.
 test_client() {
-  build "$1" client_stress
+  build "$1" client_stress client_churn
   PLASMID_CLIENT_STRESS=$PWD/build/$1/tests/client_stress run_tests "${@:2}"
 }
 

@@ -85,14 +85,20 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
                                  ? ""
                                  : fmt::format(" Those include {} that scatters have yet to send.",
                                                format_size(store.staged_bytes()));
-  return {
-      ErrorCode::kStoreFull,
-      fmt::format(
-          "no room for {} on {} within --full-timeout; free objects or release views. "
-          "Of its {}, idle primary copies hold {}, and views, drafts, datasets and transfers "
-          "hold {}.{}{} {}",
-          format_size(needed), node, format_size(store.capacity()), format_size(store.idle_bytes()),
-          format_size(store.pinned_bytes()), staged, holders(tools), state_of_disk(tools))};
+  const std::uint64_t promised = tools.transfer.bookings().booked_memory();
+  const std::string booked =
+      promised == 0
+          ? ""
+          : fmt::format(" Unfinished puts and open drafts, on any node, have booked {} more.",
+                        format_size(promised));
+  return {ErrorCode::kStoreFull,
+          fmt::format(
+              "no room for {} on {} within --full-timeout; free objects or release views. "
+              "Of its {}, idle primary copies hold {}, and views, drafts, datasets and transfers "
+              "hold {}.{}{} {}",
+              format_size(needed), node, format_size(store.capacity()),
+              format_size(store.idle_bytes()), format_size(store.pinned_bytes()), staged + booked,
+              holders(tools), state_of_disk(tools))};
 }
 
 Error not_booked(const WorkerTools& tools, const Bookings::Refusal& refusal) {

@@ -133,7 +133,9 @@ Result<> Getter::receive(Deadline& deadline) {
 Result<> Getter::copy_from_disk(const Error& refusal, Deadline& deadline) {
   const auto size_at = [this](std::size_t place) { return refs_[place].size; };
   std::uint64_t left = session_->capacity();
+  Set<ObjectId> counted;
   for (const std::size_t place : places_) {
+    if (!counted.insert(refs_[place].id).second) continue;
     if (size_at(place) > left) return fail(refusal);
     left -= size_at(place);
   }
@@ -145,8 +147,16 @@ Result<> Getter::copy_from_disk(const Error& refusal, Deadline& deadline) {
     asks_again_ = asks_again_ || (spilled_->was_cut_short() && tries_ < kMostTries);
     spilled_.reset();
     if (*copy == nullptr) break;
-    pinned_[*largest] = std::move(copy);
-    places_.erase(largest);
+    const Ref& copied = refs_[*largest];
+    std::erase_if(places_, [&](std::size_t place) {
+      const Ref& ref = refs_[place];
+      if (ref.id != copied.id || ref.size != copied.size || ref.checksum != copied.checksum)
+        return false;
+      auto view = std::make_unique<View::State>(session_, 0, (*copy)->stored, ref.size);
+      view->private_bytes = (*copy)->private_bytes;
+      pinned_[place] = std::move(view);
+      return true;
+    });
     asks_again_ = true;
   }
   if (!std::exchange(asks_again_, false)) return fail(refusal);

@@ -21,7 +21,8 @@ Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& al
       scatter_(allocate.scatter),
       staged_bytes_(allocate.staged_bytes),
       staged_(allocate.staged != 0),
-      some_stay_(allocate.staged < sizes_.size()) {
+      some_stay_(allocate.staged < sizes_.size()),
+      is_in_job_(allocate.job != JobId{}) {
   set_alignment(kGranule);
 }
 
@@ -50,7 +51,7 @@ void Drafts::start() {
   if (needed_ > store_.capacity()) return reject_as_full(needed_);
   // The seal enforces the quota. This early check saves writing objects of which none could fit.
   const std::uint64_t least = sizes_.empty() ? 0 : std::ranges::min(sizes_);
-  if (!staged_ && !store_.is_within_quota(worker_.id(), least)) {
+  if (!staged_ && !is_in_job_ && !store_.is_within_quota(worker_.id(), least)) {
     return reject(over_quota(worker_.tools(), worker_.id(), least));
   }
   auto* scatter = worker_.find_request<Scatter>(scatter_);

@@ -64,6 +64,7 @@ class Drafts final : public Request,
   std::uint64_t staged_bytes_;
   bool staged_;
   bool some_stay_;  // As primaries of this node.
+  bool is_in_job_;  // They count toward that job's quota, and not the worker's.
   bool waits_for_booking_ = true;
   std::uint64_t needed_ = 0;
   Bookings::Charge charge_;

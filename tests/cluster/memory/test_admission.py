@@ -210,6 +210,14 @@ def test_a_quota_limits_each_owner_on_each_node(start_cluster):
     wait_until_empty(cluster.connect(0), cluster.connect(1))
 
 
+def test_a_workers_own_objects_do_not_count_toward_a_jobs_quota(start_cluster):
+    store = start_cluster(1, quota="4MiB").connect()
+    store.put(bytes(3 * MIB))
+    store.put(bytes(3 * MIB), job=(job := store.job("empty")))
+    with pytest.raises(plasmid.StoreFull, match="quota"):
+        store.put(bytes(3 * MIB), job=job)
+
+
 def test_detached_objects_from_all_nodes_share_one_quota(start_cluster):
     cluster = start_cluster(3, quota="10MiB")
     here, first, second = map(cluster.connect, range(3))

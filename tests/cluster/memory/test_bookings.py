@@ -175,5 +175,7 @@ def test_an_open_draft_keeps_its_copys_room_and_gives_it_back(start_cluster):
     draft = here.create(20 * MIB, copies=2)
     with pytest.raises(plasmid.StoreFull), there.scope():
         there.put_many([bytes(10 * MIB)] * 2)
+    with pytest.raises(plasmid.StoreFull, match="have booked 20"):
+        there.put(bytes(20 * MIB))
     draft.discard()
     there.put_many([bytes(10 * MIB)] * 2)

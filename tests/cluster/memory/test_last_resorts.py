@@ -244,6 +244,7 @@ def test_every_kind_of_read_gets_a_stranded_object(stranded):
     other = cluster.connect(1)
     small = other.put(b"x")
     assert store.get_many([small, ref, small]) == [b"x", data, b"x"]
+    assert store.get_many([ref, ref]) == [data, data]
     assert dict(store.stream([ref, small])) == {ref: data, small: b"x"}
     assert store.get(ref, offset=MIB, length=10) == data[MIB : MIB + 10]
 

@@ -4,9 +4,13 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
+
 import plasmid
 from sites import needs_mounts
 from support import MIB, ROOT, random_bytes, run
+
+STRESS = Path(os.environ.get("PLASMID_CLIENT_STRESS", ROOT / "build/release/tests/client_stress"))
 
 
 def build_outside_project(directory: Path) -> Path:
@@ -48,9 +52,18 @@ def test_an_outside_project_runs_a_command_under_a_cover(cluster, here, scratch)
 
 def test_threads_share_a_client_to_its_end(start_cluster):
     cluster = start_cluster(2, timeout=4)
-    program = os.environ.get("PLASMID_CLIENT_STRESS", ROOT / "build/release/tests/client_stress")
-    command = [program, *(node.socket for node in cluster.nodes), "20"]
+    command = [STRESS, *(node.socket for node in cluster.nodes), "20"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as stress:
         stress.stdout.readline()
         cluster.nodes[0].kill()
     assert stress.returncode == 0
+
+
+@pytest.mark.parametrize("spills", [False, True], ids=["memory", "spilling"])
+def test_random_calls_on_full_and_fragmented_stores_give_the_right_bytes(
+    start_cluster, scratch, spills
+):
+    disk = {"spill_dir": scratch, "spill_limit": "64MiB"} if spills else {}
+    nodes = start_cluster(2, store="32MiB", timeout=20, full_timeout=0.1, **disk).nodes
+    done = run(STRESS.with_name("client_churn"), 1, 100, *(node.socket for node in nodes))
+    assert done.returncode == 0, done.stderr
