@@ -129,8 +129,9 @@ A worker's own silent node need not list its own: they have ended with the worke
 | It yields after `T` | Not built. A pause of `4 T` beside one crash would lose last copies, which `test_a_repair_spares_the_last_copies_of_an_owner_that_is_silent_for_long` forbids |
 | Members list their primaries, object by object | Chosen. What stays in doubt then has no primary within reach |
 
-That remainder can still fill a store, if a worker vanishes together with its homes. It gives way after `3 T`, or at once if its node refuses connections and no other node has room.
-The cost is the last copies of a worker whose node returns later than that, or was behind a firewall that refuses, if their primaries died meanwhile.
+That remainder can still fill a store, if a worker vanishes together with its homes. If no other node has room, it gives way once its node refuses connections, and to a put also after `3 T` of silence.
+The cost is the last copies of a worker whose node then returns, if their primaries died meanwhile.
+In 991dc85d it gave way to repairs too after `3 T`. An independent tester (a model) then lost 9 of 20 objects to a cut of 18 s, for the second copy of an object that was safe. So a repair now waits.
 
 ## Wrong guesses
 - **That the next node would have room.** In the first rolling drain, replicas filled 62 of its 64 MiB, its readers got `StoreFull`, and one drain stalled for its whole minute. A node now declines a copy that would leave under a quarter of its store, and the owner insists only after several have.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A doubt ends object by object, when any member lists a primary. What remains gives way by [one rule](../durability.md#the-rules-for-cache-in-doubt) for puts, repairs and drains. A home no longer has to remember whether it lost or freed its primaries.
 
-**Test.** `test_a_silent_workers_cache_holds_up_nothing_though_its_home_has_left`, `test_the_cache_of_a_machine_that_stays_away_gives_way_to_a_repair`, `test_a_stopping_nodes_last_copy_outranks_cache_in_doubt` and `GatedBySilence.OnlyTheCopiesThatNobodyHasListedStayInDoubt`.
+**Test.** `test_a_silent_workers_cache_holds_up_nothing_though_its_home_has_left`, `test_the_cache_of_a_node_that_has_crashed_gives_way_to_a_repair`, `test_a_stopping_nodes_last_copy_outranks_cache_in_doubt` and `GatedBySilence.OnlyTheCopiesThatNobodyHasListedStayInDoubt`.
 
 **Cost.** `AskPrimaries` and `Primaries` replace `CheckHome` and `HomeChecked`. A node on which a doubt holds up a copy asks every member, and gets 8 bytes for each primary of that owner's.

@@ -11,8 +11,8 @@ namespace {
 // An owner has its verdict on a silent holder within this time.
 constexpr Ticks kLongestWait = kTicksPerTimeout * 3 / 2;
 
-// A machine that has vanished never says so. Until then, its workers' possible last copies outrank
-// other jobs' second copies.
+// A machine that has vanished never says so, and its workers' cache must not fail puts for
+// --orphan-time. A repair can wait, since its object still has a copy.
 Duration longest_absence(const Settings& settings) {
   return std::max<Duration>(3 * settings.timeout, std::chrono::seconds(10));
 }
@@ -100,13 +100,16 @@ bool PromotionGate::gives_way(OwnerId owner, Need need) const {
   const membership::Member* member = member_at(*node);
   if (member == nullptr || !detector_.is_absent(*node)) return false;
   const bool has_crashed = detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused;
-  return (has_crashed && need == Need::kNoOtherRoom) ||
-         context_.now - member->absent_since >= longest_absence(context_.settings);
+  const bool is_long_gone =
+      context_.now - member->absent_since >= longest_absence(context_.settings);
+  return need != Need::kCanGoElsewhere &&
+         (has_crashed || (need == Need::kFailsACall && is_long_gone));
 }
 
 // A drain by hand can fail instead, which loses nothing.
 PromotionGate::Need PromotionGate::need_of(PeerId sender, const wire::Offer& offer) const {
   if (offer.keep == wire::Keep::kIfRoomy) return Need::kCanGoElsewhere;
+  if (offer.is_for_put != 0) return Need::kFailsACall;
   const membership::Member* member = member_at(sender);
   const bool is_stopping = member != nullptr && member->record.has(membership::Record::kStopping);
   return is_stopping && offer.resort != wire::Resort::kNone ? Need::kLastCopy : Need::kNoOtherRoom;
@@ -219,10 +222,7 @@ void PromotionGate::ask_the_passed_over(bool asks_all_members) {
   const bool widens = asks_all_members && !std::exchange(has_asked_all_members_, true);
   if (!widens && ask_again_at_ > context_.now) return;
   ask_again_at_ = context_.now + context_.length_of(kAskAfter);
-  std::erase_if(passed_over_, [this](const auto& entry) {
-    if (gives_way(entry.first, Need::kCanGoElsewhere)) store_.end_doubt(entry.first);
-    return !store_.is_in_doubt(entry.first);
-  });
+  std::erase_if(passed_over_, [this](const auto& of) { return !store_.is_in_doubt(of.first); });
   for (auto& [owner, lists] : passed_over_) {
     ask(owner);
     for (const Address& member :

@@ -28,7 +28,8 @@ class PromotionGate {
   enum class Need : std::uint8_t {
     kCanGoElsewhere,
     kNoOtherRoom,
-    kLastCopy,  // It has no other room either, and its only holder is stopping.
+    kFailsACall,  // It has no other room, and a put waits for it.
+    kLastCopy,    // It has no other room either, and its only holder is stopping.
   };
 
   PromotionGate(const Context& context, Peers& peers, const Roster& roster, Detector& detector,

@@ -138,15 +138,25 @@ def test_a_silent_workers_cache_holds_up_nothing_though_its_home_has_left(
     assert reader.get(result) == data
 
 
-@pytest.mark.parametrize("fault", ["freeze", "kill"])
-def test_the_cache_of_a_machine_that_stays_away_gives_way_to_a_repair(
-    start_cluster, tmp_path, fault
-):
+def test_the_cache_of_a_node_that_has_crashed_gives_way_to_a_repair(start_cluster, tmp_path):
     cluster = start_cluster(5, store="64MiB", timeout=1)
     reader, _ = crowd(cluster, tmp_path, "object", home=1)
-    getattr(cluster.nodes[3], fault)()
+    cluster.nodes[3].kill()
     cluster.nodes[1].kill()
     wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
+
+
+def test_the_cache_of_a_node_that_stays_silent_gives_way_only_to_a_put(start_cluster, tmp_path):
+    cluster = start_cluster(5, store="64MiB", timeout=1)
+    reader, refs = crowd(cluster, tmp_path, "object", home=1)
+    cluster.connect(4).put(bytes(30 * MIB))
+    reader.put(bytes(20 * MIB))
+    cluster.nodes[3].freeze()
+    cluster.nodes[1].kill()
+    time.sleep(13)  # Beyond the time after which a put takes that room.
+    assert all(map(reader.contains, refs))
+    keeper = cluster.connect(0)
+    assert reader.node in keeper.locations(keeper.put(bytes(24 * MIB), copies=2))
 
 
 def test_a_stopping_nodes_last_copy_outranks_cache_in_doubt(start_cluster, start_owner):
