@@ -15,6 +15,6 @@ Status: fixed.
 
 **Test.** In `tests/cluster/runtimes/test_tasks.py`: `test_an_object_stays_until_its_last_handle_goes_even_of_another_driver`, `test_a_ref_that_the_program_has_is_not_freed`, `test_a_list_of_refs_is_the_callers_to_change`, `test_a_result_that_parsl_remembers_is_not_freed`.
 
-**Cost.** `handle.result()` keeps its object until it is freed or the job ends. A program that calls it only to wait must use `driver.get`. Dask runs equal calls twice.
+**Cost.** `handle.result()` keeps its object until it is freed or the job ends. A program that calls it only to wait must use `handle.wait()`, which was added for that. Dask runs equal calls twice.
 
-**Not built.** To free a result only once the runtime's future is garbage would cover any cache. But Parsl's futures are in cycles, so frees would wait for the collector.
+**Not built.** To free a result only once the runtime's future is garbage would cover any cache. But Parsl's futures are in cycles, so frees would wait for the collector. To let the returned `Ref` object hold the claim would spare programs that only wait. But a stream or a push copies a ref, and its object would be freed under it.

@@ -128,7 +128,8 @@ nb::object copy_on_write(nb::handle view) {
 
 nb::object shield(nb::object view) {
   const View* pinned = PlainType<View>::find_in(nb::getattr(view, "obj"));
-  if (pinned == nullptr || pinned->bytes().size() != nb::len(view) || !pinned->can_share_pages()) {
+  if (pinned == nullptr || pinned->bytes().size() != nb::len(view) || !pinned->can_share_pages() ||
+      !os::Mapping::are_plentiful()) {
     return view;
   }
   View own = pinned->clone();

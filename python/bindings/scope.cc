@@ -109,6 +109,7 @@ class Scope {
     const std::vector<Ref> given = read_and_keep(refs);
     if (!open_) raise({ErrorCode::kInvalidArgument, "add() works only inside the scope's block"});
     for (const Ref& ref : given) add(ref);
+    note_step();
     return refs;
   }
 
@@ -138,6 +139,7 @@ class Scope {
   // An inner scope that has the object passes it outward, and so to this one.
   nb::object keep(nb::object refs) {
     const std::vector<Ref> kept = read_and_keep(refs);
+    note_step();
     for (std::vector<Scope*> scopes{this}; !scopes.empty();) {
       Scope& scope = *scopes.back();
       scopes.pop_back();
@@ -223,6 +225,13 @@ class Scope {
       if (!covers && &outer != heir_of(scope_of_ticket())) scope->set_outer(nullptr);
       return;
     }
+  }
+
+  void note_step() {
+    if (generators_.empty()) return;
+    const Caller caller = Caller::find();
+    const CollectorPause pause;
+    if (runs_under(caller)) leave_scopes_of_others(caller);
   }
 
   // An asyncio.Runner runs each coroutine in the context that it began with, which may be older

@@ -33,7 +33,7 @@ class Handle:
         """Waits for the task, and returns its ref or its list of refs, or raises its error.
 
         Nothing tells how long a ref is used, so the objects then stay until they are freed or their
-        job ends. Driver.get waits for a task without keeping its result.
+        job ends.
         """
         refs = self._refs(timeout)
         self._driver._claims.keep(self._claim.refs or ())
@@ -44,12 +44,15 @@ class Handle:
         self._claim.keeps = True
         return self._refs()
 
-    def _refs(self, timeout: float | None = None) -> Any:
-        outcome = self._claim.outcome
-        if (error := outcome.exception(timeout)) is not None:
+    def wait(self, timeout: float | None = None) -> None:
+        """As result(), but it gives no ref, and so keeps nothing."""
+        if (error := self._claim.outcome.exception(timeout)) is not None:
             raise _copy_of(error)
+
+    def _refs(self, timeout: float | None = None) -> Any:
+        self.wait(timeout)
         self._driver._claims.count(self._claim)
-        return _unshared(outcome.result())
+        return _unshared(self._claim.outcome.result())
 
     def __iter__(self) -> Iterator["Handle"]:
         if self._parts is None:
@@ -110,16 +113,17 @@ class Driver:
         """
         runtime = runtimes.of_launch(launch)
 
-        def for_runtime(given: Any) -> Any:
+        def promise_of(given: Any) -> Any:
             if type(given) is Handle and runtime and runtime == runtimes.of_future(given._launched):
                 return given._launched
-            return replace_in(given, Handle, Handle._refs)
+            return given
 
         needed = find_in((arguments, keywords), Handle)
         self._claims.keep(find_in((arguments, keywords), Ref))  # The caller has those itself.
-        named = {name: for_runtime(each) for name, each in keywords.items()}
+        named = {name: promise_of(each) for name, each in keywords.items()}
+        listed, named = replace_in([list(map(promise_of, arguments)), named], Handle, Handle._refs)
         job = runtimes.UnrepeatedJob(*self.job.__reduce__()[1])
-        launched = launch(*[for_runtime(each) for each in arguments], job=job, **named)
+        launched = launch(*listed, job=job, **named)
         if isinstance(launched, list):
             return [self._follow(each, needed) for each in launched]
         return self._follow(launched, needed)

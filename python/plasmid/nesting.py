@@ -5,7 +5,6 @@ Containers may share parts or form cycles, so each is visited once, and without 
 
 import collections
 import copy
-import functools
 import gc
 import sys
 import types
@@ -18,7 +17,7 @@ _DICTS = (dict, collections.defaultdict, collections.OrderedDict, collections.Co
 _CODE = (type, types.ModuleType, types.FunctionType, types.MethodType, types.BuiltinFunctionType)
 # What a pool, a logger or a future refers to is not data that a task was given.
 _MACHINERY = {*sys.stdlib_module_names, "distributed", "parsl", "plasmid", "proxystore", "ray"}
-_MACHINERY -= {"builtins", "collections", "_collections", "itertools", "types"}
+_MACHINERY -= {"argparse", "builtins", "collections", "_collections", "itertools", "types"}
 
 
 class Nested(Generic[T]):
@@ -82,8 +81,11 @@ def replace_in(value: Any, kind: type[T], replacement: Callable[[T], Any]) -> An
     return nested.replaced_by([replacement(each) for each in nested.found])
 
 
-def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> None:
-    """Raises if one of `kinds` is where Nested does not look. It would be taken for its value."""
+def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> list[type]:
+    """Raises if one of `kinds` is where Nested does not look. It would be taken for its value.
+
+    Returns the classes that it has met.
+    """
     seen: dict[tuple[int, bool], Any] = {}
     unvisited: list[tuple[Any, str]] = [([value], "")]
     while unvisited:
@@ -91,7 +93,7 @@ def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> None:
         if place or not _can_rebuild(holder):
             groups = [(_data_of(holder), place or f"a {type(holder).__name__}")]
         elif isinstance(holder, dict):
-            groups = [(holder.values(), ""), (holder.keys(), "the keys of a dict")]
+            groups = [(list(holder.values()), ""), (list(holder), "the keys of a dict")]
         else:
             groups = [(holder, "")]
         for items, where in groups:
@@ -102,6 +104,7 @@ def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> None:
                 if _may_hold_data(kind) and (id(item), bool(where)) not in seen:
                     seen[id(item), bool(where)] = item
                     unvisited.append((item, where))
+    return list({id(type(item)): type(item) for item in seen.values()}.values())
 
 
 def _can_rebuild(value: Any) -> bool:
@@ -114,10 +117,12 @@ def _can_rebuild(value: Any) -> bool:
 
 
 def _items(container: Any) -> Iterator[tuple[Any, Any]]:
-    return iter(container.items()) if isinstance(container, dict) else enumerate(container)
+    """Of a dict's copy, since tasks on other threads may be changing it."""
+    return (
+        iter(dict.copy(container).items()) if isinstance(container, dict) else enumerate(container)
+    )
 
 
-@functools.lru_cache(maxsize=1024)
 def _may_hold_data(kind: type) -> bool:
     if kind in (int, float, str, bytes) or issubclass(kind, (*_CODE, types.FrameType)):
         return False

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, GeneratorType
-from typing import Any, TypeVar, overload
+from typing import Any, Self, TypeVar, overload
 
 from plasmid import _native, layout, runtimes, values
 from plasmid._native import Ref
@@ -26,6 +26,7 @@ Task = Callable[..., Any]
 _MOST_BATCHED_BYTES = 1 << 20
 _BATCH_BYTES = 32 << 20
 _MOST_SECONDS_TO_RESTART = 30
+_LAZY = (GeneratorType, enumerate, filter, map, zip)
 _ADVICE = "use a list, a tuple or a dict's values, or name the parameter in `unread`"
 
 # By process, since a forked child can use neither its parent's connection nor its lock.
@@ -151,22 +152,35 @@ class _Runner:
     def _read(self, arguments: dict[str, Any]) -> None:
         """Replaces each ref by its value. All are fetched in one call."""
         given = {name: each for name, each in arguments.items() if name not in self.unread}
-        if find_in(given, Handle):
+        bound = self.function if isinstance(self.function, functools.partial) else None
+        if find_in([given, bound and (bound.args, bound.keywords)], Handle):
             raise TypeError("a task takes a handle only through Driver.submit")
-        refuse_hidden(given, (Handle, Ref), _ADVICE)
+        classes = refuse_hidden(given, (Handle, Ref), _ADVICE)
         if (refs := Nested(given, Ref)).found:
-            read = _on_node(lambda store: store.get_values(refs.found, writable=self.writable))
+            with runtimes.sharing_classes(classes):
+                read = _on_node(lambda store: store.get_values(refs.found, writable=self.writable))
             arguments.update(refs.replaced_by(read))
         for name, each in given.items():
-            if type(each) is map or (type(each) is GeneratorType and each.__name__ == "<genexpr>"):
-                arguments[name] = _without_refs(each)
+            if type(each) in _LAZY or (type(each).__module__ == "itertools"):
+                arguments[name] = _CheckedItems(each)
 
 
-def _without_refs(items: Iterator[T]) -> Iterator[T]:
-    """What these make cannot be seen beforehand."""
-    for item in items:
+class _CheckedItems:
+    """Stands for a lazy iterator, whose items cannot be seen beforehand."""
+
+    def __init__(self, items: Iterator[Any]) -> None:
+        self._items = items
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_items"), name)
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Any:
+        item = next(self._items)
         refuse_hidden(iter([item]), (Handle, Ref), _ADVICE)
-        yield item
+        return item
 
 
 @overload

@@ -60,6 +60,14 @@ bool fill_with_scratch(MutableBytes pages) {
   return true;
 }
 
+std::uint64_t most_mappings() {
+  static const std::uint64_t most = [] {
+    std::uint64_t limit = 0;
+    return std::ifstream("/proc/sys/vm/max_map_count") >> limit ? limit : 65530;
+  }();
+  return most;
+}
+
 }  // namespace
 
 std::uint64_t page_size() { return sysconf(_SC_PAGESIZE); }
@@ -135,12 +143,16 @@ bool collapse(MutableBytes huge_pages) {
   return madvise(huge_pages.data(), huge_pages.size(), kCollapse) == 0;
 }
 
-bool Mapping::can_spare_one() {
-  static const std::uint64_t most = [] {
-    std::uint64_t limit = 0;
-    return std::ifstream("/proc/sys/vm/max_map_count") >> limit ? limit : 65530;
-  }();
-  return mappings < most / 2;
+bool Mapping::can_spare_one() { return mappings < most_mappings() / 2; }
+
+bool Mapping::are_plentiful() {
+  static const bool overcommits = std::ifstream("/proc/sys/vm/overcommit_memory").get() != '2';
+  const auto is_unlimited = [](auto resource) {
+    rlimit limit{};
+    return getrlimit(resource, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+  };
+  return mappings < most_mappings() / 8 && overcommits && is_unlimited(RLIMIT_DATA) &&
+         is_unlimited(RLIMIT_AS);
 }
 
 Mapping::Mapping(MutableBytes bytes, std::size_t parts) : bytes_(bytes), counted_(parts) {

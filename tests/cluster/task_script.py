@@ -20,6 +20,7 @@ class Variant:
 def merge(one, other, *, step):
     if step < 0:
         raise KeyError(step)
+    assert type(one) is type(other)
     return type(one)((one.position * 31 + other.position + step) % 1009)
 
 
@@ -53,6 +54,8 @@ def compare(launcher, wait=lambda future: future.result(), task=None, takes_futu
                 driver.get([start(*first, step=0), start(*first, step=-1)])
                 sys.exit("the task's error was lost")
             wait_until(lambda: not store.refs(job), "all is freed")
+        mixed = start(first[0], driver.put(first[1]), step=0)
+        assert driver.get([mixed, driver.put(merge)]) == [merge(*first, step=0), merge]
         twins = [start(*first, step=0) for _ in range(2)]
         assert twins[0].result() != twins[1].result()
     print("the same")

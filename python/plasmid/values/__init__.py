@@ -11,6 +11,7 @@ refs that come from someone you trust. The checksum guards against damage, not a
 import copyreg
 import functools
 import importlib
+import math
 import pickle
 import struct
 import sys
@@ -30,6 +31,7 @@ __all__ = ["dumps", "loads", "register"]
 _MAGIC = b"\x89value1\n"
 _HEADER = struct.Struct("<8sQ")
 _ALIGNMENT = 64
+_SPARE_BYTES = 16 << 20  # For copies that are made only in case a buffer is refilled.
 
 T = TypeVar("T")
 _Reduce = Callable[[Any], Any]
@@ -74,12 +76,16 @@ def _has_own_pickling(kind: type) -> bool:
 class _Pickler(pickle.Pickler):
     """Keeps large buffers out of the pickle, so that they are read in place."""
 
-    def __init__(self, reduce_code: _Reduce | None) -> None:
+    def __init__(self, reduce_code: _Reduce | None, spare_bytes: float) -> None:
         self.stream: list[Any] = []  # It is handed large bytes and bytearrays as they are.
-        self.buffers: list[pickle.PickleBuffer] = []
-        self._reduce_code = reduce_code
+        self.buffers: list[Buffer] = []
+        self._reduce_code, self._spare_bytes = reduce_code, spare_bytes
+        self._watched: list[memoryview] = []
+        self._checksums: list[int] = []
         self._stood_in_for: dict[pickle.PickleBuffer, pickle.PickleBuffer] = {}
-        self._safe: tuple[int, int] | None = None  # How much of the two lists nothing will refill.
+        self._safe: tuple[int, int] | None = (
+            None  # How much of the two lists needs no more guarding.
+        )
         buffers, stood_in_for = self.buffers, self._stood_in_for  # `self` would make a cycle.
         super().__init__(
             types.SimpleNamespace(write=self.stream.append),
@@ -90,7 +96,7 @@ class _Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         kind: type = type(value)
         if kind in _registered or _has_own_pickling(kind):
-            self._copy_lent_buffers()
+            self._guard_lent_buffers()
         reduce = _registered.get(kind) or _built_in_reduce(kind)
         if reduce is None and issubclass(kind, type | types.FunctionType):
             reduce = self._reduce_code
@@ -100,15 +106,26 @@ class _Pickler(pickle.Pickler):
                 return rebuild, tuple(map(self._as_if_writable, arguments)), *rest
         return reduced
 
-    def _copy_lent_buffers(self) -> None:
-        """An object that pickles itself may refill the buffer that the one before it gave."""
+    def _guard_lent_buffers(self) -> None:
+        """An object that pickles itself may refill the buffer that the one before it gave.
+
+        Few do, so beyond the spare bytes a buffer is only hashed.
+        """
         ends = len(self.stream), len(self.buffers)
-        parts, buffers = self._safe or ends
-        self.stream[parts:] = map(bytes, self.stream[parts:])
-        self.buffers[buffers:] = [
-            pickle.PickleBuffer(bytes(buffer.raw())) for buffer in self.buffers[buffers:]
-        ]
+        lists: tuple[list[Any], ...] = self.stream, self.buffers
+        for parts, start in zip(lists, self._safe or ends, strict=True):
+            for index in range(start, len(parts)):
+                data = _bytes_of(parts[index])
+                if len(data) <= self._spare_bytes:
+                    self._spare_bytes -= len(data)
+                    parts[index] = bytes(data)
+                else:
+                    self._watched.append(data)
+                    self._checksums += _native.checksums([data])
         self._safe = ends
+
+    def has_lost_bytes(self) -> bool:
+        return bool(self._watched) and _native.checksums(self._watched) != self._checksums
 
     def _as_if_writable(self, argument: Any) -> Any:
         """Pickle would mark a read-only buffer as such for good, even if loaded as writable."""
@@ -132,17 +149,20 @@ def to_parts(value: object, reduce_code: _Reduce | None = None) -> list["Buffer"
 
     `reduce_code` is asked about classes and functions, which pickle itself only names.
     """
-    pickler = _Pickler(reduce_code)
-    pickler.dump(value)
+    for spare_bytes in (_SPARE_BYTES, math.inf):
+        pickler = _Pickler(reduce_code, spare_bytes)
+        pickler.dump(value)
+        if not pickler.has_lost_bytes():
+            break
     return join_sections([pickler.stream, *([_bytes_of(buffer)] for buffer in pickler.buffers)])
 
 
-def _bytes_of(buffer: pickle.PickleBuffer) -> memoryview:
+def _bytes_of(buffer: "Buffer") -> memoryview:
     """Python 3.11's collector crashes on a cycle that holds both a memoryview and an export of it.
 
     An error's traceback can put the parts in a cycle. The collector cannot see through isolate().
     """
-    raw = buffer.raw()
+    raw = pickle.PickleBuffer(buffer).raw()
     return _native.isolate(raw) if isinstance(raw.obj, memoryview) else raw
 
 

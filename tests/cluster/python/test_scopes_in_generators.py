@@ -75,17 +75,20 @@ def test_a_generators_scope_follows_it_to_another_thread(here):
     wait_until_empty(here)
 
 
+@pytest.mark.parametrize("adds", [False, True])
 @pytest.mark.parametrize("is_shared", [False, True])
-def test_what_a_generator_keeps_passes_only_to_a_scope_around_all_its_steps(here, is_shared):
+def test_what_a_generator_keeps_passes_only_to_a_scope_around_all_its_steps(
+    here, there, is_shared, adds
+):
     def batches():
         with here.scope() as outer, here.scope():
             for _ in range(2):
-                yield outer.keep(here.put(b"batch"))
+                yield outer.keep(outer.add(there.put(b"batch")) if adds else here.put(b"batch"))
 
     with ThreadPoolExecutor(1) as thread, here.scope():
         next(rest := batches())
         [last] = thread.submit(list, rest).result() if is_shared else rest
-    assert here.contains(last) == is_shared
+    assert (there if adds else here).contains(last) == is_shared
 
 
 def test_the_scope_of_an_abandoned_async_generator_takes_nothing_before_it_is_closed(here):

@@ -1,6 +1,7 @@
 """Python values, whose arrays are used where they lie."""
 
 import asyncio
+import collections
 import ctypes
 import os
 import pickle
@@ -166,11 +167,16 @@ def test_a_data_frame_comes_back_in_place(here, there):
     assert all(is_in_store(got[name].to_numpy().ctypes.data) for name in got)
 
 
+Lane = collections.namedtuple("Lane", "depths")
+
+
 def test_large_buffers_are_not_copied_on_the_way_in_or_out(here):
     array, blob = np.ones(16 * MIB, np.uint8), bytes(16 * MIB)
+    lanes = np.ones(17 * MIB, np.uint8)
     tracemalloc.start()
     try:
         here.put_value(blob)
+        values.to_parts([Lane(lanes[:-1]), Lane(lanes[1:]), Lane(None)])
         here.get_value(here.put_value({"array": array}))
         _, peak = tracemalloc.get_traced_memory()
     finally:
@@ -222,6 +228,25 @@ def test_a_library_that_ignores_the_read_only_flag_harms_nobody(cluster, here, s
     assert worker.communicate()[0].strip() == "[1, 1, 0, 0]"
 
 
+def test_many_values_leave_mappings_for_drafts(here):
+    view = here.get(here.put_value(np.arange(9)))
+    held = [values.loads(view) for _ in range(33_000)]
+    with here.create(KIB):
+        assert held[-1][8] == 8
+
+
+@pytest.mark.parametrize("limit", ["RLIMIT_DATA", "RLIMIT_AS"])
+def test_a_value_takes_nothing_from_a_limit_on_memory(cluster, here, start_worker, limit):
+    script = f"""
+        import numpy, resource
+        resource.setrlimit(resource.{limit}, (1 << 62, -1))
+        store, ref = plasmid.connect(sys.argv[1]), plasmid.Ref.parse(sys.argv[2])
+        print(numpy.shares_memory(store.get_value(ref), store.get(ref)))
+    """
+    worker = start_worker(script, cluster.nodes[0].socket, here.put_value(GRID))
+    assert worker.communicate()[0] == "True\n"
+
+
 class Refilled:
     """It travels through a buffer that it shares with others."""
 
@@ -233,7 +258,7 @@ class Refilled:
         return {"numbers": self.scratch[:]}
 
 
-@pytest.mark.parametrize("size", [4, MIB])
+@pytest.mark.parametrize("size", [4, 10 * MIB])
 def test_objects_may_pickle_themselves_through_one_buffer(here, size):
     scratch = np.empty(size, np.uint8)
     got = here.get_value(here.put_value([Refilled(scratch, number) for number in range(3)]))

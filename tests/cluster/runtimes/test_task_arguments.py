@@ -1,10 +1,14 @@
 """A task and `Driver.get` give the value for each ref or handle, or else refuse the call."""
 
+import argparse
 import collections
 import dataclasses
+import functools
+import itertools
 import logging
 import pickle
 import random
+import sys
 import types
 from concurrent.futures import ThreadPoolExecutor
 
@@ -46,6 +50,7 @@ REFUSED = {
     "dataclass": lambda item: [Sample(item)],
     "instance": Cohort,
     "namespace": lambda item: types.SimpleNamespace(passed=item),
+    "options": lambda item: argparse.Namespace(passed=item),
     "also elsewhere": lambda item: [Sample(shared := [item]), shared],
     "array": lambda item: np.fromiter([item], object),
     "frame": lambda item: pd.DataFrame({"passed": np.fromiter([item], object)}),
@@ -87,8 +92,34 @@ def test_a_ref_or_a_handle_anywhere_else_is_refused_unless_it_is_unread(driver):
             task([make(False), pool, logging.getLogger(), driver], job=driver.job)
     with pytest.raises(TypeError, match=r"Driver\.submit"):
         task(handle, job=driver.job)
-    with pytest.raises(TypeError, match="cannot be read"):
-        list(as_given(driver, (driver.put(each) for each in [False])))
+    with pytest.raises(TypeError, match=r"Driver\.submit"):
+        plasmid.task(functools.partial(lambda given: None, handle))(job=driver.job)
+
+
+def test_a_handle_that_an_iterator_makes_later_is_refused(driver):
+    def handles():
+        yield driver.put(False)
+
+    for lazy in handles(), enumerate(map(driver.put, [False])), itertools.chain(handles()):
+        with pytest.raises(TypeError, match="cannot be read"):
+            list(as_given(driver, lazy))
+    assert list(as_given(driver, map(abs, [-1, 2]))) == [1, 2]
+
+
+def test_a_dict_may_change_while_a_task_is_given_it(driver):
+    """As it does if tasks on other threads share it."""
+    counts = collections.Counter(range(9))
+    sys.setprofile(lambda *_: len(counts) < 5000 and counts.setdefault(len(counts), 1))
+    try:
+        assert as_given(driver, counts) is counts
+    finally:
+        sys.setprofile(None)
+
+
+def test_two_arguments_that_are_one_list_stay_one(driver):
+    shared, are_same = [driver.put(0)], plasmid.task(lambda one, other: one is other)
+    with ThreadPoolExecutor(1) as pool:
+        assert driver.get(driver.submit(pool.submit, are_same, shared, other=shared))
 
 
 def graph(seed, leaf):

@@ -223,6 +223,11 @@ def test_a_long_chain_needs_only_the_room_of_its_live_stages(driver, submit):
     assert (driver.get(stage) == 60).all()
 
 
+def test_to_wait_for_a_task_keeps_nothing(here, driver, submit):
+    submit(count, 5).wait(60)
+    wait_until(lambda: not here.refs(driver.job), "its result is freed")
+
+
 def test_a_dropped_result_stays_until_its_reader_has_run(here, there, driver, submit):
     driver.get(numbers := submit(count, 5))
     needed, marker = here.refs(driver.job), driver.put("marker")
