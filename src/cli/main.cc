@@ -151,6 +151,11 @@ void add_times(CLI::App& app, NodeOptions& options) {
       ->type_name("TIME");
 }
 
+void add_launchers_options(CLI::App& app, NodeOptions& options) {
+  app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
+  app.add_flag("--slurm-task", options.is_slurm_task)->group("")->excludes("--exit-with");
+}
+
 void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--listen", options.listen, "Where other nodes connect; HOST may be an interface")
       ->type_name("HOST:PORT")
@@ -206,7 +211,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
                  "Threads that move bytes (default: 1, and on fast links half the cores, up to 6)")
       ->type_name("N")
       ->check(CLI::Range(1, 64).description(""));
-  app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
+  add_launchers_options(app, options);
   app.set_config("--config", "", "Options in TOML, such as store = \"64GiB\"; flags override it")
       ->type_name("FILE");
   app.config_formatter(std::make_shared<TomlOptions>(app));

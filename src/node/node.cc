@@ -66,11 +66,13 @@ class Node final : private IoThreads::Host,
  public:
   Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers)
       : self_(resources.self),
+        is_slurm_task_(options.is_slurm_task),
         drain_time_(options.drain_time),
         oom_guard_(!options.keep_oom_scores),
         threads_(*this, poller_, options.threads),
         signals_(poller_, std::move(signals.stops), *this),
-        exit_with_(poller_, std::move(resources.exit_with), *this),
+        exit_with_(poller_, is_slurm_task_ ? os::Fd(STDIN_FILENO) : std::move(resources.exit_with),
+                   *this),
         members_(self_, resources.peers, core_),
         name_check_(options.advertise.empty() && resources.settings.self.is_loopback(),
                     options.timeout),
@@ -116,7 +118,9 @@ class Node final : private IoThreads::Host,
 
  private:
   void on_ready(bool /*readable*/, bool /*writable*/) override {
-    if (os::take_signal(signals_.get()) != SIGTERM) return threads_.stop();
+    const os::Signal signal = os::take_signal(signals_.get());
+    if (is_slurm_task_ && signal.is_from_parent) return;
+    if (signal.number != SIGTERM) return threads_.stop();
     if (departure_) return;
     log::info("draining", "the node saves its objects on others, and then stops");
     os::notify_supervisor("STOPPING=1");
@@ -227,6 +231,7 @@ class Node final : private IoThreads::Host,
   }
 
   const status::Member self_;
+  const bool is_slurm_task_;
   const std::optional<Duration> drain_time_;
   const OomGuard oom_guard_;
   bool has_more_to_do_ = false;

@@ -92,6 +92,10 @@ struct NodeOptions {
   // behind (no gain was measured). Off because a service must outlive what started it. Turn it on
   // for a node that belongs to one job, as LocalCluster does. See journal/cluster-tests.md.
   int exit_with = 0;
+  // Ignores the signals that its parent, slurmstepd, sends to every task of a job, and stops when
+  // its standard input is readable. Off because any other parent's signal is meant for the node.
+  // `plasmid slurm` turns it on. See journal/bugs/commands-slurm-nodes-left-before-the-command.md.
+  bool is_slurm_task = false;
 };
 
 // The exit status of a node that leaves after SIGTERM with what may be the last copy of an object.

@@ -119,9 +119,10 @@ Fd watch_stop_signals() {
 
 Fd watch_hangups() { return watch_signals({SIGHUP}); }
 
-int take_signal(int watched) {
+Signal take_signal(int watched) {
   signalfd_siginfo signal{};
-  return read(watched, &signal, sizeof signal) > 0 ? static_cast<int>(signal.ssi_signo) : 0;
+  if (read(watched, &signal, sizeof signal) <= 0) return {};
+  return {static_cast<int>(signal.ssi_signo), static_cast<pid_t>(signal.ssi_pid) == getppid()};
 }
 
 std::size_t usable_cores() {

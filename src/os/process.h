@@ -38,8 +38,12 @@ Fd watch_process(pid_t pid);
 Fd watch_stop_signals();
 // The same for SIGHUP. It is readable until the signal is taken.
 Fd watch_hangups();
-// Its number, or zero if none is pending.
-int take_signal(int watched);
+struct Signal {
+  int number = 0;  // Zero if none is pending.
+  bool is_from_parent = false;
+  explicit operator bool() const { return number != 0; }
+};
+Signal take_signal(int watched);
 
 std::size_t usable_cores();
 

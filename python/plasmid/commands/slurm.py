@@ -2,6 +2,7 @@
 
 The nodes are one job step, whose tasks run this module. Each task picks a free port and prints its
 name, reads the secret and all the names from srun's standard input, and then becomes the node.
+An empty line there stops the nodes, since `scancel` cannot signal a job that is being cancelled.
 src/node/memory/oom_guard.cc knows this module's name, and spares its processes.
 """
 
@@ -30,13 +31,15 @@ from plasmid.errors import ClusterError, Error
 from plasmid.machine import MIB
 from plasmid.processes import STOP_SECONDS
 
-_NAMED = re.compile(r"plasmid-slurm step=(\S+) name=(\S+)")
+_NAMED = re.compile(r"plasmid-slurm name=(\S+)")
 _READY = re.compile(r"level=info event=ready ")
 _FAILED = re.compile(r"srun: error: .*: tasks? [-,\d]+: ")
 _ROUTINE = re.compile(r"srun: cluster configuration lacks support for cpu binding")
 _SIOCGIFADDR = 0x8915
 _FOR_PROCESS = 96 * MIB  # With the Python that starts it, and slurmstepd.
 _LEAST_LIMIT = 128 * MIB
+# `sbatch --signal` warns every step. The node itself passes over Slurm's SIGTERM and SIGINT.
+_WARNINGS = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGQUIT, signal.SIGALRM, signal.SIGXCPU)
 
 
 def slurm(argv: list[str]) -> int:
@@ -50,14 +53,22 @@ def slurm(argv: list[str]) -> int:
     if int(os.environ.get("SLURM_STEP_NUM_TASKS", 1)) > 1:
         raise ClusterError("each task would start a cluster: put srun after the --, not before")
     launch.refuse_reserved(option for option in options if not option.startswith("--secret-file"))
+    configured = {key.replace("_", "-"): at for key, at in launch.read_config(args.config).items()}
+    launch.refuse_reserved(f"--{name}" for name in ("join", "advertise") if configured.get(name))
+    if (secret := configured.get("secret-file")) and not _has_secret(options):
+        options += [f"--secret-file={secret}"]
 
     path = f"/tmp/plasmid-{os.environ['SLURM_JOB_ID']}-{secrets.token_hex(4)}.sock"
     options += [f"--config={args.config}"] if args.config else []
-    sizes, limit = _share_memory(args)
+    sizes, limit = _share_memory(args, configured)
     options += [f"--socket={path}", *(f"--{name}={size}" for name, size in sizes.items())]
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     with _nodes(options, args.interface, limit):
         return _run(command, {**os.environ, "PLASMID_SOCKET": path, **_memory_left_by(limit)})
+
+
+def _has_secret(options: list[str]) -> bool:
+    return any(option.startswith("--secret-file") for option in options)
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -93,9 +104,10 @@ def _job_memory() -> int:
     return int(os.environ.get("SLURM_MEM_PER_NODE", 0)) * MIB
 
 
-def _share_memory(args: argparse.Namespace) -> tuple[dict[str, int], int]:
+def _share_memory(
+    args: argparse.Namespace, configured: dict[str, object]
+) -> tuple[dict[str, int], int]:
     """Each node's sizes, and its limit. Without either, a node goes by what it finds."""
-    configured = launch.read_config(args.config)
     given = {name: vars(args)[name] or configured.get(name) for name in ("store", "inflight")}
     sizes = {name: parse_size(str(size)) for name, size in given.items() if size is not None}
     limit, job = 0, _job_memory()
@@ -155,17 +167,18 @@ def _nodes(options: list[str], interface: str, limit: int) -> Iterator[None]:
         process_group=0,  # Ctrl-C is for the command.
     )
     assert srun.stdin and srun.stdout
+    os.set_inheritable(srun.stdin.fileno(), True)  # The command may outlive this process.
     log = _Log(srun.stdout)
     try:
-        names = sorted(found[2] for found in log.wait_for(_NAMED, count))
-        with srun.stdin:
-            print(json.dumps({"secret": secrets.token_hex(32), "peers": names}), file=srun.stdin)
+        names = sorted(found[1] for found in log.wait_for(_NAMED, count))
+        cluster = {"secret": secrets.token_hex(32), "peers": names}
+        print(json.dumps(cluster), file=srun.stdin, flush=True)
         log.wait_for(_READY, count)
         print(f"plasmid slurm: {count} of {count} nodes are ready", file=sys.stderr, flush=True)
         yield
     finally:
         log.is_stopping = True
-        _stop(srun, log.step)
+        _stop(srun, srun.stdin)
         log.join()
 
 
@@ -174,7 +187,6 @@ class _Log(threading.Thread):
 
     def __init__(self, output: IO[str]):
         super().__init__(daemon=True)
-        self.step = ""
         self.is_stopping = False  # The nodes then miss each other.
         self._output = output
         self._events: queue.SimpleQueue[re.Match[str] | None] = queue.SimpleQueue()
@@ -183,7 +195,6 @@ class _Log(threading.Thread):
     def run(self) -> None:
         for line in self._output:
             if found := _NAMED.search(line) or _READY.search(line):
-                self.step = found[1] if found.re is _NAMED else self.step
                 self._events.put(found)
             elif not (_ROUTINE.search(line) or (self.is_stopping and line.startswith("time="))):
                 with contextlib.suppress(OSError):
@@ -202,12 +213,12 @@ class _Log(threading.Thread):
         return seen
 
 
-def _stop(srun: subprocess.Popen[str], step: str) -> None:
-    if step and srun.poll() is None:  # A signal to srun itself would kill the nodes untidily.
-        job = os.environ["SLURM_JOB_ID"]
-        subprocess.run(["scancel", "--quiet", "--signal=INT", f"{job}.{step}"], check=False)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            srun.wait(STOP_SECONDS)
+def _stop(srun: subprocess.Popen[str], to_nodes: IO[str]) -> None:
+    """A signal to srun itself would kill the nodes untidily."""
+    with contextlib.suppress(BrokenPipeError), to_nodes:
+        print(file=to_nodes)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        srun.wait(STOP_SECONDS)
     srun.terminate()
     srun.wait()
 
@@ -260,15 +271,16 @@ def _as_file(text: str) -> str:
 def _become_node(interface: str, options: list[str]) -> None:
     host, claims = _own_address(interface), contextlib.ExitStack()
     [port] = machine.claim_ports(1, claims, host, inheritable=True)
-    print(f"plasmid-slurm step={os.environ['SLURM_STEP_ID']} name={host}:{port}", flush=True)
-    cluster = json.loads(sys.stdin.readline())
+    print(f"plasmid-slurm name={host}:{port}", flush=True)
+    if not (line := sys.stdin.readline().strip()):
+        return
+    cluster = json.loads(line)
     options += [f"--listen={host}:{port}", "--peers", _as_file("\n".join(cluster["peers"]))]
-    if not any(option.startswith("--secret-file") for option in options):
+    if not _has_secret(options):
         options += ["--secret-file", _as_file(cluster["secret"])]
-    # sbatch --signal warns every step, and SIGUSR1 would end the node.
-    for number in (signal.SIGUSR1, signal.SIGUSR2):
+    for number in (*_WARNINGS, *range(signal.SIGRTMIN, signal.SIGRTMAX + 1)):
         signal.signal(number, signal.SIG_IGN)
-    os.execv(machine.native_binary(), ["plasmid", "node", "--last-life", *options])
+    os.execv(machine.native_binary(), ["plasmid", "node", "--last-life", "--slurm-task", *options])
 
 
 if __name__ == "__main__":

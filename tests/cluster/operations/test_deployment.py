@@ -67,6 +67,11 @@ def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly
         store.put(b"too late")
 
 
+def test_the_sample_file_keeps_the_page_off_the_network():
+    options = tomllib.loads((ROOT / "deploy/node.toml").read_text())
+    assert split_name(options["http"])[0] == "127.0.0.1"
+
+
 def test_systemd_accepts_the_unit(tmp_path):
     unit = (ROOT / "deploy/plasmid.service").read_text()
     (tmp_path / "plasmid.service").write_text(unit.replace("/usr/local/bin/plasmid", NODE[0]))

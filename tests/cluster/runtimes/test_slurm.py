@@ -3,7 +3,9 @@
 import os
 import re
 import shutil
+import subprocess
 import textwrap
+import time
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ import pytest
 import plasmid
 from slurm import start_slurm
 from support import MIB, PROGRAM, ROOT, run, wait_until
+from watching import running
 
 # Each task saves an object, and reads those of all the others.
 TASK = """
@@ -32,6 +35,22 @@ while Path("hold").exists():
 ranks = sorted(int(view) for view in store.get_many([plasmid.Ref.parse(each) for each in refs]))
 print(f"read {ranks} on {store.node} of {len(store.nodes())}")
 meet("read")
+"""
+
+# It reads its result after Slurm's signal, once the test says so.
+WARNED = """
+import signal, time, plasmid
+from pathlib import Path
+
+signal.pthread_sigmask(signal.SIG_BLOCK, warnings := [signal.SIGTERM, signal.SIGINT])
+store = plasmid.connect()
+result = store.put(b"GATTACA", job=store.job("results"))
+Path("working").touch()
+signal.sigwait(warnings)
+Path("warned").touch()
+while not Path("save").exists():
+    time.sleep(0.02)
+Path("saved").write_text(f"{bytes(store.get(result)).decode()} on {len(store.nodes())}")
 """
 
 # The node, `plasmid slurm` and srun each outweigh any of the processes that fill the memory.
@@ -148,6 +167,47 @@ def test_a_failure_ends_the_job_with_its_reason(home, options, status, complaint
         script = recipe(**{"--store 256MiB -- srun python task.py": options})
         ended, said = finish(as_user, submit(as_user, home, script))
     assert ended == status and complaint in said and not (home / "ran").exists(), said
+
+
+@pytest.mark.parametrize("how", [[], ["--signal=TERM"], ["--signal=INT"]], ids=str)
+def test_nodes_outlast_slurms_signal_until_the_command_has_ended(home, how):
+    (home / "task.py").write_text(WARNED)
+    with start_slurm(home, machines=2) as as_user:
+        submit(as_user, home, recipe(**{"srun python": "srun --nodes=1 --ntasks=1 python"}))
+        wait_until((home / "working").exists, "the task has a result")
+        run(*as_user, "scancel", *how, "1", check=True)
+        wait_until((home / "warned").exists, "the task is warned")
+        time.sleep(1)  # Nothing shows that a signal was ignored.
+        (home / "save").touch()
+        wait_until(lambda: not run(*as_user, "squeue", "-h").stdout, "the job has ended")
+        assert (home / "saved").read_text() == "GATTACA on 2"
+        # A node that Slurm had to kill would have left its socket.
+        assert "plasmid-1-" not in run(*as_user, "srun", "--nodes=2", "ls", "/tmp").stdout
+
+
+def test_a_node_of_a_job_still_drains_on_a_sigterm_that_is_not_slurms(scratch):
+    options = ["--listen=127.0.0.1:0", f"--socket={scratch}/node.sock", "--store=8MiB"]
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    with running(PROGRAM, "node", "--slurm-task", *options, **pipes) as node:
+        assert any("event=ready" in line for line in node.stderr)
+        run("sh", "-c", f"kill {node.pid}", check=True)
+        assert any("event=draining" in line for line in node.stderr)
+
+
+@pytest.mark.parametrize(
+    "line, complaint",
+    [
+        ('secret-file = "no-such-secret"', "no-such-secret"),
+        ('secret_file = "no-such-secret"', "no-such-secret"),
+        ('join = "10.0.0.1:7000"', "sets --join itself"),
+    ],
+)
+def test_the_secret_and_the_seeds_of_a_config_file_are_not_passed_over(home, line, complaint):
+    (home / "node.toml").write_text(line)
+    with start_slurm(home, machines=2) as as_user:
+        script = recipe(**{"-- srun python task.py": "--config node.toml -- touch ran"})
+        ended, said = finish(as_user, submit(as_user, home, script))
+    assert ended == 1 and complaint in said and not (home / "ran").exists(), said
 
 
 def test_a_nodes_limit_alone_sets_its_store_where_slurm_enforces_nothing(home):
