@@ -59,7 +59,7 @@ All meet the goal of 2.5. The fullest node bounds the next gather, and must fit 
 
 ## SIGTERM
 The node exits when its drain is confirmed and its workers have left. It gives up early if every other member is draining or gone, but only after 2 s: in a rolling restart of two nodes, the other has only just come back.
-A job's quota and `--quota` still bind a drain, so objects that fit under no other node's quota are lost at the deadline.
+At first it also left at a deadline of 25 s, whatever remained, and quotas bound it. That lost data, so [it now stays for last copies](last-copies-in-drains.md).
 
 A job's put on a draining node is published as cache and pinned. The node is its steward, so the usual repair makes all its primaries, and the put returns then. A dataset's put takes the same path.
 

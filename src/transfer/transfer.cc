@@ -269,7 +269,7 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
       [&](const wire::In<wire::Listed>& listed) { fetcher_.on_listed(peer, listed); },
       [&](const wire::In<wire::Demote>& demote) { handovers_.on_demote(demote); },
       [&](const wire::In<wire::Witnesses>& witnesses) { handovers_.on_witnesses(witnesses); },
-      [&](const wire::Advanced& advanced) { drain_.on_advanced(advanced); },
+      [&](const wire::Advanced& advanced) { drain_.on_advanced(peer, advanced); },
       [&](const wire::HolderLost&) { promotion_gate_.on_loss(context_.now); },
       [&](const wire::HoldersChecked& checked) { promotion_gate_.on_checked(checked); },
       [&](const wire::AskAgain&) {

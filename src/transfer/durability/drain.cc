@@ -115,7 +115,8 @@ void Drain::on_pong(PeerId node, const wire::NodePong& pong) {
   calling_->missing.erase(node);
 }
 
-void Drain::on_advanced(const wire::Advanced& advanced) {
+void Drain::on_advanced(PeerId from, const wire::Advanced& advanced) {
+  if (advanced.bytes > 0) handovers_.vouches().on_progress(from);
   const ObjectId id{advanced.route.owner, advanced.number};
   if (!context_.draining || store_.find(id) == nullptr) return;
   std::uint64_t& best = advanced_[id];

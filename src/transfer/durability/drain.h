@@ -38,7 +38,7 @@ class Drain {
   }
 
   void on_pong(PeerId node, const wire::NodePong& pong);
-  void on_advanced(const wire::Advanced& advanced);
+  void on_advanced(PeerId from, const wire::Advanced& advanced);
 
   void tick();
   bool idle() const { return !is_open_; }

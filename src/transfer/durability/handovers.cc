@@ -154,7 +154,7 @@ void Handovers::ask_again(PeerId node) {
 
 void Handovers::begin_drain() {
   is_draining_ = true;
-  stage_ = Stage::kLastCopies;
+  stage_ = Stage::kInMemory;
   queued_.clear();
   last_refusal_ = {};
   view_seen_ = 0;
@@ -248,7 +248,8 @@ bool Handovers::advance(Line& line) {
   if (!store_.holds_any_of(line.owner)) return false;
   if (!is_draining_) release(line);
   scan(line);
-  if (stage_ != Stage::kLastCopies) move_to_back(line.unasked, line.waiting);
+  if (stage_ >= Stage::kSpilled) move_to_back(line.spilled, line.waiting);
+  if (stage_ >= Stage::kUnaskedCache) move_to_back(line.unasked, line.waiting);
   if (line.ask_again_at <= context_.now) {
     move_to_back(line.stranded, line.waiting);
     move_to_back(line.refused_by_all, line.put_off);
@@ -269,8 +270,8 @@ bool Handovers::advance(Line& line) {
   }
   if (is_busy)
     wake_at_ = std::min(wake_at_, moves_itself(line) ? line.remind_at : line.ask_again_at);
-  return is_busy || !line.confirmed.empty() || !line.put_off.empty() || !line.unasked.empty() ||
-         !line.short_of_nodes.empty();
+  return is_busy || !line.confirmed.empty() || !line.put_off.empty() || !line.spilled.empty() ||
+         !line.unasked.empty() || !line.short_of_nodes.empty();
 }
 
 void Handovers::release(Line& line) {
@@ -326,6 +327,10 @@ void Handovers::open_more(Line& line, bool is_further) {
     is_further ? line.put_off.pop_front() : line.waiting.pop_front();
     const Copy* copy = store_.find({line.owner, number});
     if (copy == nullptr || !takes_part(line, *copy) || line.open.contains(number)) continue;
+    if (stage_ == Stage::kInMemory && !copy->is_in_memory()) {
+      line.spilled.push_back(number);
+      continue;
+    }
     Handover& handover = begin(line, number);
     handover.backer = backer;
     handover.is_for_further_copies = is_further;

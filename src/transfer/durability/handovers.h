@@ -93,8 +93,8 @@ class Handovers {
   using Nodes = Takers::Nodes;
   using Delayed = std::deque<std::pair<Time, ObjectId>>;
 
-  // The parts of a drain, in order.
-  enum class Stage : std::uint8_t { kLastCopies, kUnaskedCache, kFurtherCopies };
+  // The parts of a drain, in order. A disk that hangs must not hold up the copies in memory.
+  enum class Stage : std::uint8_t { kInMemory, kSpilled, kUnaskedCache, kFurtherCopies };
 
   // A copy that has one primary elsewhere, and is yet to get the rest.
   struct Backed {
@@ -135,6 +135,7 @@ class Handovers {
     std::deque<std::uint64_t> confirmed;  // In a drain, and still retained.
     bool has_kept_copies = false;         // The drain has met a primary or a retained copy.
     // In a drain.
+    std::deque<std::uint64_t> spilled;   // Until Stage::kSpilled.
     std::deque<std::uint64_t> unasked;   // Cache whose steward is late, until Stage::kUnaskedCache.
     std::deque<std::uint64_t> stranded;  // Last copies that all have refused, until ask_again_at.
     std::deque<Backed> put_off;          // Until Stage::kFurtherCopies.
@@ -174,6 +175,7 @@ class Handovers {
   Duration owners_time_to_answer() const;
 
   // These are in handovers_in_drain.cc.
+  bool has_lost_its_node(const Line& line) const;
   bool is_excused(const Line& line) const;
   void remind_steward(Line& line);
   void move(Line& line, std::uint64_t number, const Nodes* hints);

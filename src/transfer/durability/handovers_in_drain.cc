@@ -13,7 +13,7 @@ std::uint64_t Handovers::unconfirmed() const {
   for (const auto& [owner, line] : lines_) {
     if (line.is_scanning()) return std::max<std::uint64_t>(store_.objects(), 1);
     if (!is_excused(line)) count += line.waiting.size() + line.open.size();
-    if (!is_excused(line)) count += line.put_off.size();
+    if (!is_excused(line)) count += line.spilled.size() + line.put_off.size();
     count += line.unasked.size() + line.stranded.size();
     count += line.refused_by_all.size() + line.short_of_nodes.size();
   }
@@ -29,10 +29,11 @@ LastCopies Handovers::last_copies() const {
     const Address& node = peers_.address(line.node());
     const bool is_absent =
         !line.is_share && (roster_.view().find(node) != nullptr
-                               ? roster_.is_absent(node)
+                               ? roster_.is_absent(node) || has_lost_its_node(line)
                                : detector_.overdue(line.node()) >= Detector::kPatience);
     if (is_excused(line) || (is_absent && !line.has_kept_copies)) continue;
-    std::uint64_t count = line.waiting.size() + line.unasked.size() + line.stranded.size();
+    std::uint64_t count =
+        line.waiting.size() + line.spilled.size() + line.unasked.size() + line.stranded.size();
     last.refused += line.stranded.size();
     for (const Handover& handover : std::views::values(line.open)) {
       if (!handover.is_last()) continue;
@@ -57,15 +58,25 @@ std::uint64_t Handovers::of_silent_owners() const {
   std::uint64_t count = 0;
   for (const auto& [owner, line] : lines_) {
     if (!line.is_share && !is_excused(line) && detector_.overdue(*line.watch) >= kAskAfter)
-      count += line.waiting.size() + line.open.size() + line.put_off.size();
+      count += line.waiting.size() + line.open.size() + line.spilled.size() + line.put_off.size();
   }
   return count;
 }
 
-// The worker's node has been silent for a timeout and refuses connections, which a firewall may do
-// too. So only cached copies whose home is that node are excused: if it lives, so do the primaries.
+// Another life has the name of the worker's node, as after a reboot. That is no proof of its end.
+bool Handovers::has_lost_its_node(const Line& line) const {
+  const membership::Member* member = roster_.view().find(peers_.address(line.node()));
+  return member != nullptr && member->is_heard_of() &&
+         !membership::could_own(member->record.incarnation, line.owner) &&
+         line.moved_at <= context_.now - context_.length_of(Detector::kPatience);
+}
+
+// The worker's node has been replaced, or has been silent for a timeout and refuses connections,
+// which a firewall may do too. So only cached copies whose home is that node are excused: if it
+// lives, so do the primaries.
 bool Handovers::is_excused(const Line& line) const {
   if (line.is_share || line.has_kept_copies || !leases_.are_homes_with(line.owner)) return false;
+  if (has_lost_its_node(line)) return true;
   if (detector_.overdue(line.node()) < Detector::kPatience) return false;
   const Cause trouble = detector_.blame(ErrorCode::kOwnerDied, line.node()).cause;
   return trouble == Cause::kRefused;
@@ -97,7 +108,7 @@ void Handovers::advance_stage() {
     const LastCopies last = last_copies();
     if (last.count > last.of_workers) return;
   }
-  stage_ = stage_ == Stage::kLastCopies ? Stage::kUnaskedCache : Stage::kFurtherCopies;
+  stage_ = static_cast<Stage>(static_cast<int>(stage_) + 1);
   wake_at_ = context_.now;
 }
 
@@ -148,7 +159,7 @@ void Handovers::remind_steward(Line& line) {
 // Without hints, a primary is likely to be the last copy, and a cached copy is not.
 void Handovers::move(Line& line, std::uint64_t number, const Nodes* hints) {
   const Copy& copy = *store_.find({line.owner, number});
-  if (stage_ == Stage::kLastCopies && hints == nullptr && !copy.primary && !copy.retained) {
+  if (stage_ < Stage::kUnaskedCache && hints == nullptr && !copy.primary && !copy.retained) {
     line.open.erase(number);
     return line.unasked.push_back(number);
   }

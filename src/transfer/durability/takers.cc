@@ -62,7 +62,9 @@ std::optional<PeerId> Takers::best(const Tried& tried, const Ref& ref, Need need
         std::ranges::count(tried.refused, node) > 0) {
       return false;
     }
-    const bool is_poor = is_last_resort(node);
+    const Stuck* stuck = find_in(stuck_, node);
+    const bool is_poor =
+        is_last_resort(node) || (stuck != nullptr && stuck->comes_last_until > context_.now);
     const Time* refused = is_common ? nullptr : find_in(refused_at_, node);
     const bool has_refused =
         refused != nullptr && *refused > context_.now - context_.settings.timeout;
@@ -101,6 +103,16 @@ std::uint64_t Takers::load_of(PeerId node) {
   const membership::Member* member = roster_.view().find(peers_.address(node));
   const bool is_old = member == nullptr || member->restarted_at < context_.now - kLatelyRestarted;
   return given_[node] * (is_old ? kShareOfRestarted : 1);
+}
+
+void Takers::on_stuck(PeerId node) {
+  constexpr Ticks kMostPatience = 64 * kTicksPerTimeout;
+  const Ticks patience = std::min(2 * patience_with(node), kMostPatience);
+  stuck_[node] = {context_.now + context_.length_of(8 * patience), patience};
+}
+
+Ticks Takers::patience_with(PeerId node) const {
+  return stuck_.contains(node) ? stuck_.at(node).patience : kAskAfter + kBriefly;
 }
 
 bool Takers::is_last_resort(PeerId node) const {

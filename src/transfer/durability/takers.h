@@ -46,6 +46,10 @@ class Takers {
 
   // It comes last for a while.
   void on_stalled(PeerId node) { stalled_at_[node] = context_.now; }
+  // It has taken nothing for patience_with(). It comes last too, but may still vouch.
+  void on_stuck(PeerId node);
+  // This doubles each time, since the node may only be slow.
+  Ticks patience_with(PeerId node) const;
   bool is_last_resort(PeerId node) const;
   // The other members that have not said that they are draining, and are not gone.
   std::size_t count() const;
@@ -62,6 +66,11 @@ class Takers {
   Map<PeerId, std::uint64_t> given_;  // Bytes.
   Map<PeerId, Time> stalled_at_;
   Map<PeerId, Time> refused_at_;
+  struct Stuck {
+    Time comes_last_until;
+    Ticks patience;
+  };
+  Map<PeerId, Stuck> stuck_;
 };
 
 }  // namespace plasmid

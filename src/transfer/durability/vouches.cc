@@ -1,5 +1,6 @@
 #include "transfer/durability/vouches.h"
 
+#include <set>
 #include <utility>
 
 namespace plasmid {
@@ -37,7 +38,7 @@ void Vouches::send() {
 }
 
 // No steward tells the taker of a new copy whether a node has been lost, so it must assume so
-// before it evicts any cache.
+// before it evicts any cache. It is told only once, or it would begin to doubt anew at each offer.
 void Vouches::send(Batch batch) {
   const auto sent = sent_.insert(sent_.end(), std::move(batch));
   PushOrder& order = *sent->order;
@@ -47,25 +48,41 @@ void Vouches::send(Batch batch) {
   const auto& [ref, witness, staged, failure] = order.items.front();
   order.occasion.follows_loss = order.keep != wire::Keep::kVouch && !warned_.contains(witness);
   sent->is_patient = !ref.is_of_job() || takers_.is_last_resort(witness);
+  sent->sent_at = context_.ticks;
   asked_.insert(witness);
   shares_.describe_to(witness, ref.id.owner);
   pushes_.start(sent->order);
 }
 
+bool Vouches::is_stuck(const Batch& batch) const {
+  if (batch.order->keep == wire::Keep::kVouch) return false;
+  const PeerId taker = batch.order->items.front().to;
+  const Ticks since =
+      std::max(batch.sent_at, progress_at_.contains(taker) ? progress_at_.at(taker) : 0);
+  return context_.ticks - since >= takers_.patience_with(taker);
+}
+
 void Vouches::give_up_on_the_stalled() {
   constexpr Duration kLongestSilence = std::chrono::seconds(2);
   const Duration patience = std::min(context_.length_of(2 * kAskAfter), kLongestSilence);
+  std::set<PeerId> stuck;
   for (auto next = sent_.begin(); next != sent_.end();) {
     const auto batch = next++;
     const PeerId witness = batch->order->items.front().to;
-    if (batch->is_patient || context_.length_of(detector_.overdue(witness)) < patience) continue;
-    takers_.on_stalled(witness);
+    if (!batch->is_patient && context_.length_of(detector_.overdue(witness)) >= patience) {
+      takers_.on_stalled(witness);
+    } else if (is_stuck(*batch)) {
+      stuck.insert(witness);
+    } else {
+      continue;
+    }
     pushes_.cancel(*batch->order);
     for (PushOrder::Item& item : batch->order->items) {
       item.failure = detector_.blame(ErrorCode::kNodeUnreachable, witness);
     }
     answered_.splice(answered_.end(), sent_, batch);
   }
+  for (const PeerId taker : stuck) takers_.on_stuck(taker);
 }
 
 std::vector<Vouches::Answer> Vouches::take_answers() {
@@ -79,14 +96,17 @@ std::vector<Vouches::Answer> Vouches::take_answers() {
       const PushOrder::Item& item = batch.order->items[i];
       answers.push_back({item.ref.id, batch.serials[i], item.to, item.failure});
       if (!item.failure && batch.order->keep != wire::Keep::kVouch) moved_bytes_ += item.ref.size;
-      if (!item.failure && batch.order->occasion.follows_loss) warned_.insert(item.to);
+      const bool has_heard = !item.failure || item.failure.code == ErrorCode::kStoreFull;
+      if (has_heard && batch.order->occasion.follows_loss) warned_.insert(item.to);
     }
   }
   return answers;
 }
 
 void Vouches::on_stored(PeerId peer, const wire::Stored& stored) {
-  if (asked_.contains(peer)) lives_.try_emplace(peer, stored.incarnation);
+  if (!asked_.contains(peer)) return;
+  lives_.try_emplace(peer, stored.incarnation);
+  on_progress(peer);
 }
 
 void Vouches::clear() {

@@ -41,12 +41,14 @@ class Vouches {
   bool may_move_more() const;
   void send();
   // A job's object need not wait a whole timeout for a silent witness, if that was not the last
-  // resort. Its silence counts as a refusal.
+  // resort. Its silence counts as a refusal. So does a taker that answers and yet takes nothing, as
+  // when its disk hangs or its link drops large packets.
   void give_up_on_the_stalled();
   bool has_answers() const { return !answered_.empty(); }
   std::vector<Answer> take_answers();
 
   void on_stored(PeerId peer, const wire::Stored& stored);
+  void on_progress(PeerId taker) { progress_at_[taker] = context_.ticks; }
   // The incarnation in which each witness first answered.
   const std::map<PeerId, std::uint64_t>& lives() const { return lives_; }
   // Takes back all questions, and forgets all witnesses.
@@ -63,9 +65,11 @@ class Vouches {
     std::vector<Serial> serials;
     std::uint64_t bytes = 0;
     bool is_patient = true;
+    Ticks sent_at = 0;
   };
 
   void send(Batch batch);
+  bool is_stuck(const Batch& batch) const;
 
   const Context& context_;
   const Detector& detector_;
@@ -78,8 +82,9 @@ class Vouches {
   std::uint64_t moving_ = 0;
   std::uint64_t moving_bytes_ = 0;
   std::uint64_t moved_bytes_ = 0;
+  Map<PeerId, Ticks> progress_at_;
   Set<PeerId> asked_;
-  Set<PeerId> warned_;  // They have taken a copy whose offer told of a loss.
+  Set<PeerId> warned_;  // They have answered an offer that told of a loss.
   std::map<PeerId, std::uint64_t> lives_;
 };
 

@@ -236,3 +236,25 @@ def test_a_task_that_ends_on_a_draining_node_saves_its_result_elsewhere(start_cl
     if copies == 2:
         cluster.nodes[2].kill()
     assert driver.get_many(refs) == [b"small", data, data]
+
+
+def test_a_rebooted_machines_worker_holds_up_no_drain(start_cluster):
+    cluster = start_cluster(3, timeout=2)
+    with cluster.connect(1) as reader:
+        cache_on(reader, cluster.connect(0).put(b"an input"))
+    cluster.nodes[0].kill()
+    os.unlink(f"{cluster.nodes[0].socket}.lives")
+    cluster.nodes[0].restart()
+    terminate(cluster.nodes[1])
+    assert "event=drained" in cluster.nodes[1].log.read_text()
+
+
+def test_no_drain_command_calls_a_node_safe_while_objects_would_die(start_cluster, command):
+    cluster = start_cluster(1)
+    store, socket = cluster.connect(0), f"--socket={cluster.nodes[0].socket}"
+    assert "No object would die" in command("drain", socket, "--dry-run").stdout
+    ref = store.put(b"a result", detached=True)
+    assert "would die with it: no other member" in command("drain", socket, "--dry-run").stdout
+    store.free(ref)
+    store.put(b"a worker's")
+    assert "ends its workers' objects" in command("drain", socket, "--force").stdout

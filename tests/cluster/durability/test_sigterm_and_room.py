@@ -7,11 +7,13 @@ import pytest
 import plasmid
 from load import primary_bytes
 from support import (
+    IS_SANITIZED,
     MIB,
     PATIENCE_SECONDS,
     random_bytes,
     read_dataset,
     spill_file,
+    switch_to_hang_disk,
     wait_until,
     wait_until_queued,
     write_tree,
@@ -99,3 +101,39 @@ def test_a_drain_of_unreadable_copies_leaves_the_node_answering(start_cluster, s
         assert there.get(in_memory) == b"never on disk"
     finally:
         cluster.nodes[0].kill()
+
+
+def test_copies_in_memory_do_not_wait_behind_those_on_a_hung_disk(start_cluster, scratch, tmp_path):
+    options = {"spill_dir": scratch, "spill_limit": "64MiB", "full_timeout": "1h"}
+    cluster = start_cluster(2, store="16MiB", **options)
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    with cluster.connect(0) as store:
+        *_, newest = [store.put(bytes(MIB), detached=True) for _ in range(20)]
+    switch.touch()
+    cluster.nodes[0].process.terminate()
+    other = cluster.connect(1)
+    wait_until(lambda: other.contains(newest), "the copy in memory has moved")
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer has a heap of its own")
+def test_a_steward_that_is_short_of_heap_blocks_no_drain(start_cluster):
+    cluster = start_cluster(9, store="16MiB", heap="16MiB", timeout=4)
+    driver, *readers = map(cluster.connect, range(8))
+    job = driver.job("cohort", copies=1)
+    for _ in range(35):
+        driver.put_many([b"argument"] * 2000)
+    shared = driver.put_many([b"shared"] * 200, job=job)
+    inputs = driver.scatter([bytes(MIB)] * 21, cluster.names[1:8] * 3, job=job)
+    for order, refs in ((readers, shared[:100]), (readers[::-1], shared[100:])):
+        for store in order:
+            store.get_many(refs)  # The steward records only the first few holders.
+            if store in order[:3]:
+                wait_until(lambda s=store, r=refs[0]: s.node in s.locations(r), "it is recorded")
+    for store in readers:
+        for ref in inputs:
+            store.get(ref).release()
+    driver.put(bytes(8 * MIB))
+    saved = save(cluster, 8, 12, job=job)
+    cluster.nodes[8].process.terminate()
+    assert cluster.nodes[8].process.wait(PATIENCE_SECONDS) == 0
+    assert all(readers[0].get(ref) == data for ref, data in saved.items())

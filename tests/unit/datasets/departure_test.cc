@@ -162,6 +162,23 @@ TEST(Departures, OfTwoNodesMakeOneCopyOfEachObjectBeforeAnySecond) {
   for (std::uint32_t i = 0; i < kCount; ++i) EXPECT_GE(cluster.primaries(key_of(2, i)), 1) << i;
 }
 
+TEST(Departures, PassOverATakerThatAnswersAndTakesNothing) {
+  Cluster cluster(3);
+  for (std::uint32_t i = 0; i < 6; ++i) ASSERT_EQ(cluster.put(0, key_of(1, i)), kSuccess);
+  cluster[1].files().is_stalled = true;
+  Leaver(cluster, 0).leaves_within(kTimeout);
+  EXPECT_EQ(cluster[2].usage().primaries, 6);
+}
+
+TEST(Departures, StayForACachedLastCopyWhoseStewardRefusesConnections) {
+  Cluster cluster(3, {.keeps_view = false});
+  cluster[2].files().is_stalled = true;
+  ASSERT_EQ(cluster.put(1, key_of(1)), kSuccess);
+  ASSERT_EQ(cluster.read(0, key_of(1)), kSuccess);
+  cluster.kill(1);
+  EXPECT_FALSE(Leaver(cluster, 0).leaves_within(kLongAfterUsualTime));
+}
+
 TEST(Departures, MoveOnlyAFewLargeObjectsAtATime) {
   Cluster cluster(7, {.store_bytes = 32 * kMiB});
   for (std::uint32_t i = 0; i < 6; ++i) ASSERT_EQ(cluster.put(0, key_of(1, i), 4 * kMiB), kSuccess);

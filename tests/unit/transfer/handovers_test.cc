@@ -121,6 +121,22 @@ TEST_F(Handover, ADrainKeepsWhatHasMovedUntilItSucceeds) {
   EXPECT_FALSE(is_kept());
 }
 
+TEST_F(Handover, OwnersThatAreDoneTakeNoneOfADrainsWindow) {
+  constexpr std::uint64_t kIdleOwners = 600;
+  const auto idle_owner = [](std::uint64_t i) { return OwnerId{1'000'000 + i}; };
+  for (std::uint64_t i = 0; i < kIdleOwners; ++i) {
+    Ref ref = ref_of(1, 8);
+    ref.id.owner = idle_owner(i);
+    add_copy(ref, true);
+  }
+  for (std::uint64_t number = 2; number <= 1000; ++number) add_copy(ref_of(number, 8));
+  drain(wire::Drain::kStart);
+  for (std::uint64_t i = 0; i < kIdleOwners; ++i) demote({1}, {2}, idle_owner(i));
+  ASSERT_EQ(vouch_for_all(), kIdleOwners);
+  demote();
+  EXPECT_EQ(leaving().size(), kIdleOwners + 1000);
+}
+
 TEST_F(Handover, ADrainAsksAboutCachedCopiesToo) {
   add_copy(ref_of(2, 8));
   drain(wire::Drain::kStart);
