@@ -278,6 +278,7 @@ void Core::flush() {
   if (deadline_of_work() <= now) ++work_done_;
   flush_roster();
   if (ticker_.take_tick(now)) tick();
+  expire_orphans_if_short();
   jobs_->on_time();
   for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
     std::ignore = on_peer_message(held.from, {held.kind, held.body});
@@ -295,6 +296,21 @@ void Core::flush() {
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
   tools_.meters.end_round();
   ticker_.run_if(needs_ticks(), now);
+}
+
+// This is the only loss that silence causes, so it is the last resort before a StoreFull. A node
+// that is out of touch may be the silent one itself.
+void Core::expire_orphans_if_short() {
+  if (context_.now < looks_for_orphans_at_) return;
+  const Duration patience = context_.settings.full_timeout / 16;
+  looks_for_orphans_at_ = context_.now + std::min(patience, context_.length_of(1) / 2);
+  const bool has_refused = std::exchange(context_.has_refused_for_room, false);
+  const bool is_short = heap_.take_shortage() || has_refused ||
+                        admission_.has_waited_in_vain(patience) ||
+                        transfer_.bookings().has_waited_in_vain(patience);
+  if (!is_short || !membership().is_caught_up()) return;
+  transfer_.leases().expire_orphans();
+  jobs_->expire_orphans();
 }
 
 bool Core::needs_ticks() const {

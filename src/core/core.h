@@ -166,6 +166,7 @@ class Core {
   void flush_roster();
   void on_new_roster();
   void tick();
+  void expire_orphans_if_short();
   bool flush_transfers();
   bool on_booking_message(PeerId peer, const wire::Message& message);
   bool on_owner_answer(const wire::Message& message);
@@ -190,6 +191,7 @@ class Core {
   Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.
   std::uint64_t next_owner_;
   std::uint64_t work_done_ = 0;
+  Time looks_for_orphans_at_ = Time::min();
   StableMap<OwnerId, Worker> workers_;
   // Requests that have replied. flush() destroys them, when none of their methods is running.
   std::vector<std::unique_ptr<Request>> answered_;

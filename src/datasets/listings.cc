@@ -31,6 +31,7 @@ std::uint64_t Listings::take_heap(std::uint64_t wanted) const {
 bool Listings::on_request(const RequestId& id) {
   if (std::ranges::count(std::views::values(parts_), id, &Part::id) > 0) return false;
   Cursors cursors;
+  const bool is_first = !between_parts_.contains(id);
   if (auto begun = between_parts_.extract(id)) {
     cursors = std::move(begun.mapped());
   } else {
@@ -43,8 +44,10 @@ bool Listings::on_request(const RequestId& id) {
                    .try_emplace(number, id, std::move(cursors),
                                 site_.core().tools().heap.promised(), kHeapForByte * bytes)
                    .first->second;
+  part.began = site_.now();
   part.page_bytes = static_cast<std::uint32_t>(bytes / members);
   for (const Address& member : std::views::keys(part.cursors)) {
+    if (is_first) part.asked.insert(member);
     part.awaited.emplace(member, site_.beats());
     ask(number, part, member);
   }
@@ -140,13 +143,41 @@ bool Listings::is_silent(const Address& member, Beats news) const {
   return site_.beats() - news >= (has_had_it ? kAnswerWithin : patience);
 }
 
+// Members that this node has come to know of meanwhile are asked too.
+bool Listings::has_heard_cluster(wire::Tag number, Part& part) {
+  if (part.asked.empty()) return true;
+  const membership::Membership& membership = site_.core().membership();
+  if (!(part.awaited.empty() ? membership.has_joined() : membership.is_caught_up())) return false;
+  std::vector<Address> members = site_.whom_to_ask();
+  std::erase_if(members, [&](const Address& member) { return !part.asked.insert(member).second; });
+  if (!members.empty()) part.page_bytes = 1;  // The part's heap has been shared out.
+  for (const Address& member : members) {
+    part.cursors.try_emplace(member);
+    part.awaited.emplace(member, site_.beats());
+    ask(number, part, member);
+  }
+  return members.empty();
+}
+
+bool Listings::fails_for_ignorance(const Part& part) {
+  const membership::Membership& membership = site_.core().membership();
+  const Duration patience =
+      std::min(ticks_length(site_.settings().timeout, kGiveUpAfter), kLongestSilence);
+  if (part.asked.empty() || membership.is_caught_up() || site_.now() < part.began + patience)
+    return false;
+  const Error error = membership.not_caught_up();
+  site_.reply(part.id.first, wire::Rejected{part.id.second, static_cast<std::uint32_t>(error.code)},
+              error.message);
+  return true;
+}
+
 // A silent member is left out of the later parts too, so it costs the listing one wait.
 void Listings::flush() {
   const auto is_in_vain = [this](const auto& at) { return is_silent(at.first, at.second); };
   for (auto next = parts_.begin(); next != parts_.end();) {
     Part& part = next->second;
-    if (!std::ranges::all_of(part.awaited, is_in_vain)) {
-      ++next;
+    if (!std::ranges::all_of(part.awaited, is_in_vain) || !has_heard_cluster(next->first, part)) {
+      next = fails_for_ignorance(part) ? parts_.erase(next) : std::next(next);
       continue;
     }
     for (const Address& member : std::views::keys(part.awaited)) {

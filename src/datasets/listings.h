@@ -45,9 +45,13 @@ class Listings {
     std::uint32_t page_bytes = 0;
     std::map<Address, Beats> awaited;  // Each with the time of its last news.
     Buffer copies;
+    Set<Address> asked;  // Only of a listing's first part.
+    Time began;
   };
 
   std::uint64_t take_heap(std::uint64_t wanted) const;
+  bool has_heard_cluster(wire::Tag number, Part& part);
+  bool fails_for_ignorance(const Part& part);
   bool is_silent(const Address& member, Beats news) const;
   void ask(wire::Tag number, const Part& part, const Address& member) const;
 

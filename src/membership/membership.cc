@@ -80,14 +80,10 @@ void Membership::join(std::vector<Address> seeds) {
   observer_.set_seeds(std::move(seeds));
 }
 
-std::vector<std::uint64_t> Membership::displaced_at(const Address& address) const {
-  const Member* member = view_.find(address);
-  if (member == nullptr || member->restarted_at > now_ - options_.timeout) return {};
-  return view_.displaced_at(address);
-}
-
 bool Membership::remove_displaced(const Address& address) {
-  const std::vector<std::uint64_t> lives = displaced_at(address);
+  const Member* member = view_.find(address);
+  if (member == nullptr || member->restarted_at > now_ - options_.timeout) return false;
+  const std::vector<std::uint64_t> lives = view_.displaced_at(address);
   for (const std::uint64_t life : lives) bury(address, life);
   return !lives.empty();
 }
@@ -115,13 +111,17 @@ CatchUp::Given Membership::given() const {
   return {.has_seeds = has_seeds_,
           .is_named = has_seeds_ ? is_own_seed_ : is_self_listed_,
           .has_unknown_hosts = has_unknown_hosts_,
-          .may_be_awaited = has_seeds_ || (listed_.size() <= 1 && !options_.ended_lives.empty())};
+          .may_be_awaited = has_seeds_ || !options_.ended_lives.empty()};
 }
 
 void Membership::note_joined() {
   if (has_joined()) return;
   catch_up_.note_joined();
   gossip_.vouch();
+}
+
+Time Membership::woke_at() const {
+  return ticker_.deadline() < now_ - ticks_length(options_.timeout, kDownAfter) ? now_ : woke_at_;
 }
 
 Error Membership::not_caught_up() const {
@@ -178,14 +178,15 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
 }
 
 // Another cluster with the same secret may have had a member at this address. A node that was told
-// of no cluster, and has met none, is anybody's.
-bool Membership::is_sought(const Address& caller, std::uint64_t origin) const {
-  return origin == 0 || origin == origin_ || view_.find(caller) != nullptr ||
-         observer_.is_seed(caller) || (view_.members().size() == 1 && !has_seeds_);
+// of no cluster, and has met none, may be any member that has not said that it left.
+bool Membership::is_sought(const Address& caller, const wire::Observe& observe) const {
+  return observe.sought_origin == 0 || observe.sought_origin == origin_ ||
+         view_.find(caller) != nullptr || observer_.is_seed(caller) ||
+         (observe.has_left == 0 && view_.members().size() == 1 && !has_seeds_);
 }
 
 bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) {
-  if (link.is_dialed || !is_sought(link.peer, observe.sought_origin)) return false;
+  if (link.is_dialed || !is_sought(link.peer, observe)) return false;
   callers_[link.peer] = 0;
   must_speak_ = true;
   const Member* caller = view_.find(link.peer);
@@ -315,6 +316,7 @@ void Membership::tick(Duration lateness) {
 Set<Address> Membership::flush() {
   if (has_left_) return {};
   catch_up_.observe(is_alone());
+  woke_at_ = woke_at();
   if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);
   speak_for_self();
   if (view_.has_changed() && !is_alone()) observer_.on_changed();

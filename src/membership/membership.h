@@ -63,11 +63,9 @@ class Membership {
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
   // Declares all the member's incarnations gone. False if the view has no such member.
   bool remove(const Address& address);
-  // The same for those that the present one has displaced. False if there are none.
+  // The same for those that the present one has displaced. False if there are none, or if it has
+  // not had the name for a timeout, since two living nodes keep displacing each other.
   bool remove_displaced(const Address& address);
-  // None until it has had the name for a timeout, since two living nodes keep displacing each
-  // other.
-  std::vector<std::uint64_t> displaced_at(const Address& address) const;
   // Declares this node gone, and queues that at once. REQUIRES: its workers' owners have ended, or
   // will never be heard from again.
   void leave();
@@ -110,6 +108,8 @@ class Membership {
   bool has_joined() const { return catch_up_.has_joined(); }
   bool is_caught_up() const { return catch_up_.is_caught_up(); }
   Time lapsed_at() const { return catch_up_.lapsed_at(); }
+  // When this node last resumed from a pause so long that others may have passed it over.
+  Time woke_at() const;
   // For a call that has waited in vain for this node to catch up.
   Error not_caught_up() const;
   bool is_behind() const { return behind_for_ > 0; }
@@ -139,7 +139,7 @@ class Membership {
 
  private:
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
-  bool is_sought(const Address& caller, std::uint64_t origin) const;
+  bool is_sought(const Address& caller, const wire::Observe& observe) const;
   void note_joined();
   CatchUp::Given given() const;
   void bury(const Address& address, std::uint64_t incarnation);
@@ -165,6 +165,7 @@ class Membership {
   Ticks starved_for_ = 0;        // The same, if that was not the first.
   std::uint8_t late_ticks_ = 0;  // A bit for each of the last eight.
   Time last_round_;
+  Time woke_at_ = Time::min();
   Duration mean_lateness_{};
   Time overloaded_until_ = Time::min();
   Time congested_until_ = Time::min();

@@ -172,7 +172,8 @@ void Observer::dial(const Address& address, Watch& watch) {
   const Member* known = is_seed(address) ? nullptr : view_.find(address);
   const std::uint64_t origin =
       known != nullptr && known->is_heard_of() ? std::max<std::uint64_t>(known->origin, 1) : 0;
-  wire::append(links_.outbox({address, true}), wire::Observe{incarnation_, origin});
+  wire::append(links_.outbox({address, true}),
+               wire::Observe{incarnation_, origin, has_left(known)});
   gossip_.compare({address, true});
   send_heartbeat(address, watch);
 }

@@ -254,8 +254,7 @@ void recognise_self(const status::Member& self, std::vector<status::Member>& pee
 }
 
 bool has_unknown(std::span<const status::Member> peers) {
-  return std::ranges::any_of(
-      peers, [](const status::Member& peer) { return !peer.address && !peer.is_seed; });
+  return std::ranges::any_of(peers, [](const status::Member& peer) { return !peer.address; });
 }
 
 std::vector<Address> addresses_of(std::span<const status::Member> peers, bool are_seeds) {

@@ -4,6 +4,9 @@
 #include <sodium/core.h>
 #include <sodium/randombytes.h>
 
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
 #include "node/cluster_files.h"
 #include "node/log.h"
 #include "node/memory/counted_heap.h"
@@ -60,7 +63,9 @@ Result<> take_limits(const NodeOptions& options, Resources& resources) {
   settings.full_timeout = options.full_timeout;
   settings.orphan_time = options.orphan_time;
   settings.first_grants = 128;  // They fit in the size that docs/memory.md gives for a connection.
-  settings.rack = wire::rack_named(options.rack);
+  // A no-break space, as from a web page, looks like any other.
+  settings.rack =
+      wire::rack_named(boost::trim_copy(boost::replace_all_copy(options.rack, "\xc2\xa0", " ")));
   return {};
 }
 
@@ -283,8 +288,7 @@ Result<> ask_seeds(const NodeOptions& /*options*/, Resources& resources) {
   }
   if (seeds.empty()) return {};
   const std::vector<status::Answer> answers = status::survey(seeds, resources.keyring, {});
-  resources.has_seed_answered = std::ranges::count(answers, "", &status::Answer::failure) > 0;
-  if (resources.has_seed_answered) return {};
+  if (std::ranges::count(answers, "", &status::Answer::failure) > 0) return {};
   if (std::ranges::all_of(answers, &status::Answer::is_mismatch)) {
     return refuse("cannot join {}: {}", seeds.front().name, answers.front().failure);
   }

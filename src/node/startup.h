@@ -18,7 +18,6 @@ struct Resources {
   wire::Keyring keyring;
   status::Member self;
   std::vector<status::Member> peers;  // With the seeds.
-  bool has_seed_answered = false;
   os::Fd listening;
   os::Fd port_claim;
   os::Fd http;  // Empty without --http.

@@ -194,6 +194,10 @@ Result<HostAndPort> split_name(std::string_view name) {
 }
 
 Result<Address> resolve(std::string_view name) {
+  return resolve_all(name).map([](const auto& all) { return all.front(); });
+}
+
+Result<std::vector<Address>> resolve_all(std::string_view name) {
   const Result<HostAndPort> parts = split_name(name);
   if (!parts) return fail(parts.error());
   const auto& [host, port] = *parts;
@@ -204,10 +208,12 @@ Result<Address> resolve(std::string_view name) {
                 fmt::format("cannot find the host of \"{}\": {}", name, gai_strerror(error)));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owned(first, freeaddrinfo);
-  for (const addrinfo* each = first; each != nullptr; each = each->ai_next) {
-    if (each->ai_family == AF_INET) return address_of(*each->ai_addr, port);
-  }
-  return address_of(*first->ai_addr, port);
+  std::vector<Address> all;
+  for (const addrinfo* each = first; each != nullptr; each = each->ai_next)
+    all.push_back(address_of(*each->ai_addr, port));
+  if (std::ranges::any_of(all, &Address::is_ipv4))
+    std::erase_if(all, std::not_fn(&Address::is_ipv4));
+  return all;
 }
 
 std::vector<LocalAddress> local_addresses() {

@@ -29,6 +29,8 @@ Result<HostAndPort> split_name(std::string_view name);
 
 // A name with both kinds of address gives its IPv4 one.
 Result<Address> resolve(std::string_view name);
+// All its addresses of that kind, with that one first.
+Result<std::vector<Address>> resolve_all(std::string_view name);
 
 struct LocalAddress {
   std::string interface;

@@ -291,6 +291,9 @@ class Admission {
   // How often a gate has closed. It wraps around.
   std::uint16_t closings() const { return closings_; }
 
+  // Whether the head of a line has gone so long without progress.
+  bool has_waited_in_vain(Duration length) const;
+
   // What the first worker lacked when its line opened. Pushes are asked to give that much back.
   std::optional<Shortfall> take_shortfall() { return std::exchange(shortfall_, {}); }
 

@@ -31,6 +31,15 @@ void Admission::note_stall_if_due(Line& line) {
   stall_ = Stall{awaits_pins || (stall_ && stall_->awaits_pins)};
 }
 
+bool Admission::has_waited_in_vain(Duration length) const {
+  return std::ranges::any_of(lines_, [&](const Line& line) {
+    if (line.requests.empty() || line.head.is_making_room) return false;
+    // The end of some views may yet let it in.
+    const Duration patience = awaits_pins(line.head) ? std::max(length, full_timeout_ / 2) : length;
+    return now_ - last_progress(line.requests.front(), line) >= patience;
+  });
+}
+
 void Admission::expire() {
   expiry_is_due_ = has_unfinished_;
   if (!expiry_is_due_) fail_expired();

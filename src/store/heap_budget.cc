@@ -21,6 +21,7 @@ bool HeapBudget::take(std::uint64_t bytes, Use use) {
   const std::uint64_t total = std::max(expected_, used()) + bytes;
   if (!fits(total, use)) {
     refused_at_ = now_;
+    is_short_ = is_short_ || (use >= Use::kSaving && bytes < limit() / 2);
     return false;
   }
   expected_ = total;

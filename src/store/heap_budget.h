@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 #include "wire/backlog.h"
@@ -47,6 +48,8 @@ class HeapBudget {
   std::uint64_t& promised() { return promised_; }
 
   bool has_refused_since(Time then) const { return refused_at_ >= then; }
+  // Whether it has refused more than cache since the last call.
+  bool take_shortage() { return std::exchange(is_short_, false); }
   std::uint64_t limit() const { return counter_ != nullptr ? counter_->limit() : UINT64_MAX; }
   std::uint64_t used() const { return counter_ != nullptr ? counter_->used() : 0; }
 
@@ -58,6 +61,7 @@ class HeapBudget {
   std::uint64_t expected_ = 0;  // What used() comes to if this round's estimates are right.
   std::uint64_t promised_ = 0;
   Time refused_at_ = Time::min();
+  bool is_short_ = false;
 };
 
 }  // namespace plasmid

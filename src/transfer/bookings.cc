@@ -202,6 +202,12 @@ std::uint64_t Bookings::waiting() const {
   return std::ranges::count(line_ | std::views::values, State::kWaiting, &Booking::state);
 }
 
+bool Bookings::has_waited_in_vain(Duration length) const {
+  return std::ranges::any_of(line_ | std::views::values, [&](const Booking* booking) {
+    return booking->state == State::kWaiting && context_.now - booking->progress_at >= length;
+  });
+}
+
 // Shares the room out afresh, oldest call first. A revoked call may have begun meanwhile, so its
 // room goes to another only once it has answered.
 void Bookings::serve_line() {

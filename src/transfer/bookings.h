@@ -73,6 +73,7 @@ class Bookings {
   std::vector<Refusal> flush();
   Time deadline() const;
   std::uint64_t waiting() const;
+  bool has_waited_in_vain(Duration length) const;
   bool idle() const { return bookings_.empty(); }
 
  private:

@@ -93,7 +93,8 @@ struct Context {
   Ticks ticks = ticked_at.size();    // Counts only those that the node has lived through.
   Random random;
   ErrorCounts errors;
-  bool draining = false;  // The node takes no new primaries.
+  mutable bool has_refused_for_room = false;  // A primary did not fit. The Core clears this.
+  bool draining = false;                      // The node takes no new primaries.
 };
 
 }  // namespace plasmid

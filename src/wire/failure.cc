@@ -55,6 +55,8 @@ std::string_view explain(Cause cause) {
       return "no member has reached this node by that name, so the owner may be on another "
              "machine that has it too; start the other members, or give this node an --advertise "
              "that they can connect to";
+    case Cause::kNotJoined:
+      return "it has not joined its cluster yet; try again, or check its --join and --peers";
     case Cause::kNone:
       break;
   }
@@ -67,6 +69,7 @@ namespace {
 std::string_view pattern(const Failure& failure) {
   if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
   if (failure.cause == Cause::kNameInDoubt) return "the owner of object {0} is not on {1}: {2}";
+  if (failure.cause == Cause::kNotJoined) return "object {0} cannot be looked for from {1}: {2}";
   switch (failure.code) {
     case ErrorCode::kObjectLost:
       return "object {0} has no copy that can be reached; of its holder {1}: {2}";

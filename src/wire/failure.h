@@ -34,6 +34,7 @@ enum class Cause : std::uint8_t {
   kFull,  // As kCrowded, but the object would not fit at all just now.
   kNameInDoubt,
   kNotBooked,  // The node has no room to spare, and the call has booked none there.
+  kNotJoined,
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The

@@ -59,7 +59,7 @@ struct Recorded {
 struct AskJob {
   static constexpr std::uint32_t kKind = 304;
   Tag tag;
-  JobId job;
+  JobId job;  // Zero for all.
 };
 
 struct NumberRange {
@@ -152,6 +152,13 @@ struct Usages {
   Tag tag;
 };
 
+// So does this. It is of the ids of the living jobs that the sender knows.
+struct JobsDigest {
+  static constexpr std::uint32_t kKind = 207;
+  Tag tag;
+  std::uint64_t digest;
+};
+
 // Answered by RefPage, but only by a steward that knows all the share's objects.
 struct AskRefs {
   static constexpr std::uint32_t kKind = 310;
@@ -209,7 +216,7 @@ struct AskCommit {
 };
 
 using JobPeerKinds = Kinds<Describe, RecordJobs, RecordFrees, Recorded, AskJob, RollCall, Holdings,
-                           HoldingsNoted, AskShares, ShareTotals, Usages, AskRefs, RefPage,
-                           ForgetShare, Seek, Commit, Committed, AskCommit>;
+                           HoldingsNoted, AskShares, ShareTotals, Usages, JobsDigest, AskRefs,
+                           RefPage, ForgetShare, Seek, Commit, Committed, AskCommit>;
 
 }  // namespace plasmid::wire

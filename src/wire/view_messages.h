@@ -45,6 +45,7 @@ struct Observe {
   // Not zero: the dialer is only looking for a member, which had this origin. A node of another
   // cluster that now has the address closes the link.
   std::uint64_t sought_origin = 0;
+  std::uint64_t has_left = 0;  // Not zero: that member is gone.
 };
 
 // From the dialer. `sent` is its clock, and comes back unchanged.

@@ -53,6 +53,13 @@ def wait_until_empty(*stores: plasmid.Store) -> None:
     wait_until(lambda: all(map(is_empty, stores)), "the stores are empty")
 
 
+def demand_all_room(*stores: plasmid.Store) -> None:
+    """Returns once nothing of 1 MiB has room on their nodes, as when orphans have given way."""
+    for store in stores:
+        size = store.stats()["store_capacity_bytes"] - 512 * KIB
+        store.free(store.put(bytes(size), PATIENCE_SECONDS))
+
+
 def wait_until_midway(receiver: plasmid.Store) -> None:
     wait_until(lambda: receiver.stats()["received_bytes"] > MIB, "the transfer is under way")
 

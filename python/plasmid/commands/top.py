@@ -109,7 +109,10 @@ def _datasets(store: plasmid.Store, node: str, overview: dict) -> list[dict]:
     """These never go by way of --http, which has no password: paths often name patients."""
     if not overview["stats"] or not overview["stats"].get("datasets"):
         return []
-    listed = datasets.ls(store, timeout=ANSWER_SECONDS)
+    try:
+        listed = datasets.ls(store, timeout=ANSWER_SECONDS)
+    except NodeUnreachable:  # The states of the nodes show why.
+        return []
     return [each for each in listed if not node or node in each["primaries"] + each["cached"]]
 
 

@@ -40,6 +40,9 @@ void Call::canvass(std::span<const PeerId> nodes) {
 
 void Call::canvass_members() {
   std::vector<PeerId> nodes = cluster_.present();
+  for (const auto& [address, member] : cluster_.roster.view().members()) {
+    if (member.is_heard_of() && !member.is_absent()) nodes.push_back(cluster_.peers.id_of(address));
+  }
   std::erase_if(nodes, [this](PeerId node) { return !canvassed_.insert(node).second; });
   canvass(nodes);
 }
@@ -329,7 +332,27 @@ void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabout
   mark_answered();
 }
 
-void ListJobsCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskShares{number_, {}}); }
+void ListJobsCall::ask(PeerId node) {
+  if (asked_for_records_.contains(node))
+    cluster_.peers.send(node, wire::AskJob{cluster_.next_tag(), {}});
+  cluster_.peers.send(node, wire::AskShares{number_, {}});
+}
+
+// Of the members that know the same jobs, one tells them. False if none is left to ask.
+bool ListJobsCall::asks_for_records() {
+  Set<std::uint64_t> known{jobs_.ledger().digest()};
+  for (const auto& [node, digest] : digests_) {
+    if (asked_for_records_.contains(node)) known.insert(digest);
+  }
+  std::vector<PeerId> nodes;
+  for (const auto& [node, digest] : digests_) {
+    if (known.insert(digest).second) nodes.push_back(node);
+  }
+  for (const PeerId node : nodes) digests_.erase(node);
+  asked_for_records_.insert(nodes.begin(), nodes.end());
+  canvass(nodes);
+  return !nodes.empty();
+}
 
 void ListJobsCall::on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& totals) {
   for (const wire::ShareTotal& total : totals.items) {
@@ -353,7 +376,7 @@ void ListJobsCall::review() {
   const auto is_settled = [this](const wire::ShareTotal& total) {
     return total.is_counted != 0 || jobs_.ledger().living(total.job) == nullptr;
   };
-  if (!has_heard_cluster()) return;
+  if (!has_heard_cluster() || asks_for_records()) return;
   if (age_ < kWaitForHeir && !std::ranges::all_of(std::views::values(totals_), is_settled)) return;
   std::map<JobId, wire::JobTotal> by_job;
   for (const wire::JobInfo& job : jobs_.ledger().all_living()) by_job[job.id].job = job;

@@ -25,6 +25,7 @@ class Call : public Request {
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Located>& /*located*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& /*totals*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Usages>& /*usages*/) {}
+  virtual void on_answer(PeerId /*from*/, const wire::JobsDigest& /*digest*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& /*page*/) {}
   // It is not waited for any longer.
   void excuse(PeerId node);
@@ -37,7 +38,7 @@ class Call : public Request {
   virtual void on_tick() {}
 
   void canvass(std::span<const PeerId> nodes);
-  // Asks each member that is present, once.
+  // Asks each node of the view that is present, once. Guests and delisted nodes hold objects too.
   void canvass_members();
   // Whether what has been heard is the cluster's answer: this node has caught up, and its members
   // have all been asked and have had their time. The call fails here if that takes too long.
@@ -173,12 +174,19 @@ class ListJobsCall final : public Call {
   using Call::on_answer;
   void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
   void on_answer(PeerId from, const wire::In<wire::Usages>& usages) override;
+  void on_answer(PeerId from, const wire::JobsDigest& said) override {
+    digests_[from] = said.digest;
+  }
 
  private:
   void ask(PeerId node) override;
   void review() override;
   void on_tick() override;
 
+  bool asks_for_records();
+
+  std::map<PeerId, std::uint64_t> digests_;
+  Set<PeerId> asked_for_records_;
   std::map<OwnerId, wire::ShareTotal> totals_;
   std::map<std::pair<JobId, PeerId>, wire::Usage> usages_;  // A node may answer twice.
 };

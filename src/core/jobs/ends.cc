@@ -6,22 +6,33 @@
 
 namespace plasmid::jobs {
 
-std::vector<wire::JobInfo> Jobs::remove_member(const Address& node, bool spares_present_life) {
-  membership::Membership& membership = core_.membership();
-  const std::vector<std::uint64_t> earlier = membership.displaced_at(node);
+// The driver of a job that has outlasted its node's life may have gone on anywhere.
+std::vector<wire::JobInfo> Jobs::ended_by_removal_of(const Address& node) const {
+  const membership::Member* member = cluster_.roster.view().find(node);
+  if (member == nullptr || member->state() == membership::State::kGone) return {};
   std::vector<wire::JobInfo> jobs = ledger_.made_on(node);
   std::erase_if(jobs, [&](const wire::JobInfo& job) {
-    const auto made_it = [&](std::uint64_t life) {
-      return membership::could_own(life, job.creator);
-    };
-    return spares_present_life && std::ranges::none_of(earlier, made_it);
+    return !membership::could_own(member->record.incarnation, job.creator);
   });
+  return jobs;
+}
+
+std::vector<wire::JobInfo> Jobs::remove_member(const Address& node) {
+  std::vector<wire::JobInfo> jobs = ended_by_removal_of(node);
   for (const wire::JobInfo& job : jobs) {
     ledger_.end(job.id);
     for (const PeerId member : cluster_.present()) tell_of(job.id, member);
   }
-  spares_present_life ? membership.remove_displaced(node) : membership.remove(node);
+  core_.membership().remove(node);
   return jobs;
+}
+
+void Jobs::expire_orphans() {
+  if (!orphaned_.empty()) return;
+  follow_view();
+  for (const auto& [id, share] : cluster_.shares.all()) {
+    if (ledger_.is_orphaned(share->job) && cluster_.store.holds_any_of(id)) orphaned_.push_back(id);
+  }
 }
 
 void Jobs::on_worker_ended(OwnerId worker) {

@@ -23,6 +23,7 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
       rounds_(round_length(tools.context.settings), kTicksPerTimeout) {}
 
 ObjectId Jobs::reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count) {
+  ledger_.on_put(job);
   const auto [entry, is_new] = own_.try_emplace({job.id, copies});
   const bool has_images = job.id == wire::kDatasetJob;
   if (is_new ||
@@ -160,7 +161,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
         on_answer(from, recorded);
       },
       [&](const wire::AskJob& ask) {
-        tell_of(ask.job, from);
+        ask.job == JobId{} ? ledger_.tell_all(from) : tell_of(ask.job, from);
         cluster_.peers.send(from, wire::Recorded{ask.tag});
       },
       [&](const wire::RollCall& call) { return on_roll_call(from, call); },
@@ -169,6 +170,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::AskShares& ask) { on_ask_shares(from, ask); },
       [&](const wire::In<wire::ShareTotals>& totals) { on_answer(from, totals); },
       [&](const wire::In<wire::Usages>& usages) { on_answer(from, usages); },
+      [&](const wire::JobsDigest& digest) { on_answer(from, digest); },
       [&](const wire::AskRefs& ask) {
         Steward* steward = steward_for(cluster_.shares.learn(ask.share));
         if (steward != nullptr) steward->on_ask_refs(from, ask);
@@ -179,6 +181,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::Commit>& commit) {
         const Share* share = cluster_.shares.find(commit.share);
         if (share != nullptr && share->has_ended) tell_of(*share, from);
+        if (share != nullptr) ledger_.on_put(share->job);
         provisionals_.on_commit(from, commit);
       },
       [&](const wire::Committed& committed) {
@@ -243,14 +246,14 @@ void Jobs::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
 }
 
 void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
-  ask.job == JobId{} ? ledger_.tell_news(from) : tell_of(ask.job, from);
+  ask.job == JobId{} ? cluster_.peers.send(from, wire::JobsDigest{ask.tag, ledger_.digest()})
+                     : tell_of(ask.job, from);
   std::vector<wire::ShareTotal> totals;
   for (const auto& [id, share] : cluster_.shares.all()) {
     if (share->has_ended || (ask.job != JobId{} && ask.job != share->job.id)) continue;
     const auto steward = stewards_.find(id);
     if (steward != stewards_.end() && steward->second->knows_all()) {
-      const Directory& directory = steward->second->directory();
-      totals.push_back({share->route(), share->job.id, 1, directory.objects(), directory.bytes()});
+      totals.push_back(steward->second->total());
     } else if (cluster_.store.holds_any_of(id)) {
       totals.push_back({share->route(), share->job.id});
     }
@@ -413,14 +416,9 @@ void Jobs::drop_orphans() {
 
 // An offer may wait for room for a --full-timeout, and its share must be known when it gets it.
 bool Jobs::is_forgotten_after_round(Share& share) {
-  const bool is_orphaned = ledger_.is_orphaned(share.job);
   const bool has_copies = cluster_.store.holds_any_of(share.id);
   const auto steward = stewards_.find(share.id);
-  if (is_orphaned) {
-    if (has_copies) orphaned_.push_back(share.id);
-    frees_.forget(share.id);
-    resigning_.push_back(share.id);
-  } else if (steward != stewards_.end() && steward->second->is_spent_after_round()) {
+  if (steward != stewards_.end() && steward->second->is_spent_after_round()) {
     for (const PeerId node : cluster_.present())
       cluster_.peers.send(node, wire::ForgetShare{share.id});
     resigning_.push_back(share.id);

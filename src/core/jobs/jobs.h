@@ -48,8 +48,12 @@ class Jobs {
   // See OwnerPort::on_timed_out().
   void on_timed_out(PeerId node);
   void on_worker_ended(OwnerId worker);
-  // An operator's word: buries the member's lives, and ends the jobs that they made. Returns those.
-  std::vector<wire::JobInfo> remove_member(const Address& node, bool spares_present_life = false);
+  // An operator's word: buries the member's lives, and ends and returns its present life's jobs.
+  std::vector<wire::JobInfo> remove_member(const Address& node);
+  std::vector<wire::JobInfo> ended_by_removal_of(const Address& node) const;
+
+  // Room is short, so the copies of orphaned jobs go.
+  void expire_orphans();
 
   // This begins a round of the Core. flush() may follow several times.
   void on_time();

@@ -16,8 +16,7 @@ const wire::JobInfo* Ledger::living(JobId id) const {
   if (id == kStandingJob) return &standing_;
   if (id == wire::kDatasetJob) return &datasets_;
   const auto found = jobs_.find(id);
-  if (found == jobs_.end() || found->second.ended_at != kNever) return nullptr;
-  return is_orphaned(found->second.job) ? nullptr : &found->second.job;
+  return found == jobs_.end() || found->second.ended_at != kNever ? nullptr : &found->second.job;
 }
 
 std::vector<wire::JobInfo> Ledger::all_living() const {
@@ -43,11 +42,15 @@ bool Ledger::has_ended(JobId id) const {
 }
 
 bool Ledger::is_confirmed(JobId id) const {
-  return !wire::is_made_by_worker(id) || confirmed_.contains(id);
+  if (!wire::is_made_by_worker(id)) return true;
+  const Time lately = cluster_.context.now - cluster_.context.length_of(membership::kDownAfter);
+  const auto found = confirmed_at_.find(id);
+  return found != confirmed_at_.end() &&
+         found->second > std::min(lately, cluster_.roster.membership().lapsed_at());
 }
 
 void Ledger::confirm(JobId id) {
-  if (jobs_.contains(id)) confirmed_.insert(id);
+  if (jobs_.contains(id)) confirmed_at_[id] = cluster_.context.now;
 }
 
 int Ledger::absence_of(const wire::JobInfo& job) const {
@@ -112,9 +115,6 @@ void Ledger::merge(const wire::JobRecord& record) {
     made_here_.emplace(entry.job.creator, id);
   }
   for (Neighbour& neighbour : std::views::values(neighbours_)) neighbour.untold.insert(id);
-  constexpr std::size_t kMostRecent = 16;
-  if (recent_.size() == kMostRecent) recent_.pop_front();
-  recent_.emplace_back(cluster_.context.now, id);
 }
 
 // Or a job could move from one new node to the next for ever. An older node goes by its own count,
@@ -178,16 +178,17 @@ void Ledger::tell(PeerId node, Neighbour& neighbour) {
   cluster_.peers.send(node, wire::RecordJobs{neighbour.tag = cluster_.next_tag()}, records);
 }
 
-void Ledger::tell_news(PeerId node) {
-  std::set<JobId> ids;
-  for (const auto& [heard_at, id] : recent_) {
-    if (heard_at > cluster_.context.now - cluster_.context.settings.timeout) ids.insert(id);
+std::uint64_t Ledger::digest() const {
+  std::uint64_t digest = 0;
+  for (const auto& [id, entry] : jobs_) {
+    if (entry.ended_at == kNever) digest ^= checksum_of(bytes_of(id));
   }
-  if (const auto found = neighbours_.find(cluster_.life_of(node)); found != neighbours_.end()) {
-    ids.insert(found->second.untold.begin(), found->second.untold.end());
-  }
+  return digest;
+}
+
+void Ledger::tell_all(PeerId node) {
   std::vector<wire::JobRecord> records;
-  for (const JobId id : ids) {
+  for (const JobId id : std::views::keys(jobs_)) {
     if (const auto record = record_of(id)) records.push_back(*record);
   }
   for_each_part(records, wire::kMostJobRecords,
@@ -220,18 +221,21 @@ Duration Ledger::memory() const {
   return std::max(settings.orphan_time, 10 * settings.timeout);
 }
 
-// An orphaned job is kept for as long again, or a node that is a round behind would bring it back.
+// A node that is out of touch counts no absence. No view tells of a stranger's return, so it is
+// asked.
 void Ledger::on_round() {
-  std::erase_if(jobs_, [this](const auto& of) {
-    const auto& [job, ended_at] = of.second;
-    if (ended_at != kNever) return ended_at < cluster_.context.now - memory();
-    return absence_of(job) > 2 * kRoundsInOrphanTime;
-  });
-  std::erase_if(confirmed_, [this](JobId id) { return !jobs_.contains(id); });
+  const Time long_ago = cluster_.context.now - memory();
+  std::erase_if(jobs_, [&](const auto& of) { return of.second.ended_at < long_ago; });
+  std::erase_if(confirmed_at_, [this](const auto& of) { return !jobs_.contains(of.first); });
+  const int round = cluster_.is_caught_up() ? 1 : 0;
   std::map<Creator, int> absent;
   for (const auto& [job, ended_at] : std::views::values(jobs_)) {
     const Creator creator{job.creator_node, job.creator};
-    if (is_absent(creator)) absent[creator] = absence_of(job) + 1;
+    if (ended_at != kNever || !is_absent(creator)) continue;
+    absent[creator] = std::min(absence_of(job) + round, kRoundsInOrphanTime + 1);
+    if (cluster_.roster.view().find(job.creator_node) == nullptr)
+      cluster_.peers.send(cluster_.peers.id_of(job.creator_node),
+                          wire::AskJob{cluster_.next_tag(), job.id});
   }
   absent_rounds_ = std::move(absent);
   if (jobs_.empty()) neighbours_.clear();

@@ -3,7 +3,6 @@
 // also retells all that it knows to a few neighbours, until their present lives have confirmed it.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -23,11 +22,12 @@ class Ledger {
   // The living jobs, but for detached ones, that were made there in any life.
   std::vector<wire::JobInfo> made_on(const Address& node) const;
   bool has_ended(JobId id) const;
-  // Its creator has been absent for --orphan-time. That ends nothing for any other node.
+  // Its creator has been absent for --orphan-time. Its copies here then go if room is short.
   bool is_orphaned(const wire::JobInfo& job) const { return absence_of(job) > kRoundsInOrphanTime; }
   std::optional<wire::JobRecord> record_of(JobId id) const;
 
-  // Any other record of its life may come from a node that missed its end.
+  // Any other record of its life may come from a node that missed its end. So may this node have,
+  // if it has been out of touch since.
   bool is_confirmed(JobId id) const;
   void confirm(JobId id);
 
@@ -36,11 +36,14 @@ class Ledger {
   std::vector<JobId> end_jobs_of(OwnerId creator);
   bool take_news_of_ends() { return std::exchange(has_new_ends_, false); }
 
-  // For a node that lists the jobs, and may have joined too lately to have been told.
-  void tell_news(PeerId node);
+  // For a node that lists the jobs, and may not have been told of all.
+  std::uint64_t digest() const;
+  void tell_all(PeerId node);
   void on_recorded(PeerId from, wire::Tag tag);
   // A node that is starved of CPU stays down in the view, but is not silent.
   void on_heard(PeerId node);
+  // A put shows that the job is in use, whatever became of its creator.
+  void on_put(const wire::JobInfo& job) { absent_rounds_.erase({job.creator_node, job.creator}); }
   void on_new_view();
   void tick();
   void on_round();
@@ -74,10 +77,9 @@ class Ledger {
   wire::JobInfo datasets_{wire::kDatasetJob};
   std::map<JobId, Entry> jobs_;
   std::set<std::pair<OwnerId, JobId>> made_here_;  // The living jobs of this node's workers.
-  std::set<JobId> confirmed_;
+  std::map<JobId, Time> confirmed_at_;
   std::map<Creator, int> absent_rounds_;
   std::map<Life, Neighbour> neighbours_;
-  std::deque<std::pair<Time, JobId>> recent_;
   Time first_heard_at_ = kNever;
   bool has_new_ends_ = false;
 };

@@ -151,7 +151,8 @@ void Read::show() {
   }
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, tools.context.settings.self));
   if (publish(tools, *this, whole_at_)) return settle({});
-  if (wait_for_owner(*leases.node_of(ref.id.owner))) leases.await_renewal(*this, ref.id.owner);
+  const std::optional<PeerId> node = leases.node_of(ref.id.owner);
+  if (!node || wait_for_owner(*node)) leases.await_renewal(*this, ref.id.owner);
 }
 
 WaitReason Read::wait_reason() const {
@@ -160,7 +161,7 @@ WaitReason Read::wait_reason() const {
   if (RestoreWaiter::is_linked()) return {kDisk};
   if (Fetcher::Waiter::is_linked()) return reader_->tools().transfer.fetcher().wait_reason(*this);
   if (!Leases::Waiter::is_linked()) return {};
-  return {kOwner, *reader_->tools().transfer.leases().node_of(ref.id.owner)};
+  return {kOwner, reader_->tools().transfer.leases().node_of(ref.id.owner).value_or(kSelf)};
 }
 
 void Read::settle(const Failure& result) {

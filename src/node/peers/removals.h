@@ -32,7 +32,8 @@ class Removals {
 
   void on_probed(Removal removal, bool answers);
   bool decide(const Removal& removal, Time now);
-  void carry_out(const Removal& removal, bool spares_present_life);
+  bool may_be_cut_off_from(const membership::Member& member) const;
+  void carry_out(const Removal& removal);
   void refuse(const Removal& removal, std::string_view why) const;
 
   Core& core_;

@@ -75,7 +75,7 @@ std::optional<PeerId> Leases::node_of(OwnerId owner) const {
 std::vector<Party> Leases::owners() const {
   std::vector<Party> owners;
   for (const auto& [owner, lease] : leases_) {
-    if (store_.holds_any_of(owner)) owners.push_back({lease->node, owner});
+    if (store_.holds_any_of(owner) && !lease->is_orphan) owners.push_back({lease->node, owner});
   }
   return owners;
 }
@@ -97,6 +97,7 @@ bool Leases::report_to(OwnerId owner) {
 }
 
 void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
+  if (!leases_.contains(owner)) return for_shares_.push_back(waiter);
   Lease& lease = *leases_.at(owner);
   lease.waiters.push_back(waiter);
   if (!lease.round) check_by(lease, context_.now);  // Not at once: others may join the round.
@@ -163,8 +164,14 @@ void Leases::add_change(Lease& lease, wire::Reported change) {
   last_switch_ = context_.now;
 }
 
+// Frees have passed a paused node over. Their stewards tell it as soon as they see it back.
+Time Leases::shares_fresh_at() const {
+  return roster_.membership().woke_at() + context_.length_of(kAskAfter);
+}
+
 Time Leases::vouched(const Copy& copy) const {
-  if (shares().is_share(copy.id.owner)) return context_.now;
+  if (shares().is_share(copy.id.owner))
+    return context_.now < shares_fresh_at() ? Time::min() : context_.now;
   const Lease* lease = copy.is_recorded() ? find_stable(leases_, copy.id.owner) : nullptr;
   if (lease == nullptr || (lease->forgotten_from && copy.id.number >= *lease->forgotten_from)) {
     return copy.live_at();
@@ -216,11 +223,33 @@ void Leases::start_round(Lease& lease) {
               changes);
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
-  if (!lease.watch) lease.watch.emplace(detector_, Party{lease.node, lease.owner});
+  if (!lease.watch && !lease.is_orphan)
+    lease.watch.emplace(detector_, Party{lease.node, lease.owner});
 }
 
 void Leases::on_answer(OwnerId owner) {
-  if (Lease* lease = find_stable(leases_, owner)) lease->answered_at = context_.ticks;
+  Lease* lease = find_stable(leases_, owner);
+  if (lease == nullptr) return;
+  lease->answered_at = context_.ticks;
+  lease->ends_at = kNever;
+  if (std::exchange(lease->is_orphan, false)) check_by(*lease, context_.now);
+}
+
+void Leases::expire_orphans() {
+  for (const auto& [owner, lease] : leases_) {
+    if (lease->is_orphan) ask_for_last_time(*lease);
+  }
+}
+
+void Leases::ask_for_last_time(Lease& lease) {
+  constexpr Duration kLongestWait = std::chrono::seconds(2);
+  if (lease.ends_at == kNever) {
+    lease.ends_at = context_.now + std::min({context_.length_of(kAskAfter),
+                                             context_.settings.full_timeout / 4, kLongestWait});
+    abandon_round(lease);
+    start_round(lease);
+  }
+  check_by(lease, lease.ends_at);
 }
 
 void Leases::on_confirm(const wire::Confirm& confirm) {
@@ -271,7 +300,11 @@ void Leases::on_view_changed(PeerId node) {
   List<Lease, AtNode>* leases = find_stable(by_node_, node);
   if (leases == nullptr) return;
   for (Lease& lease : *leases) {
-    if (roster_.has_ended(node, lease.owner)) check_by(lease, context_.now);
+    if (roster_.has_ended(node, lease.owner)) {
+      check_by(lease, lease.ends_at = context_.now);
+    } else if (!lease.is_orphan) {
+      lease.ends_at = kNever;
+    }
   }
 }
 
@@ -306,6 +339,11 @@ void Leases::ask_again(PeerId node) {
   List<Lease, AtNode>* leases = find_stable(by_node_, node);
   if (leases == nullptr) return;
   for (Lease& lease : *leases) {
+    // Most orphans' machines are gone, and must not be dialed without end.
+    if (lease.is_orphan && lease.waiters.empty() && lease.ends_at == kNever) {
+      abandon_round(lease);
+      continue;
+    }
     if (lease.round) {
       abandon_round(lease);
       start_round(lease);
@@ -320,8 +358,8 @@ void Leases::check_by(Lease& lease, Time time) {
   checks_.emplace(lease.check_at = time, lease.owner);
 }
 
-// Ends a lease that is unused, or whose owner has ended or been silent for --orphan-time. Otherwise
-// renews it.
+// Ends a lease that is unused, or whose owner has ended. Otherwise renews it. A copy that comes
+// from a node that is gone suggests that the node has rejoined, so its owner is asked first.
 void Leases::check(Lease& lease) {
   const Duration orphan_time =
       std::max(context_.settings.orphan_time, context_.length_of(Detector::kPatience));
@@ -330,8 +368,14 @@ void Leases::check(Lease& lease) {
       context_.length_of(std::min(overdue, context_.ticks - lease.answered_at));
   const bool is_unused = lease.waiters.empty() && !store_.holds_any_of(lease.owner) &&
                          lease.changes.empty() && !lease.round && !lease.has_dropped_all;
-  const bool is_orphan = silence >= orphan_time || roster_.has_ended(lease.node, lease.owner);
-  if (lease.has_ended || is_unused || is_orphan) return end(lease);
+  if (lease.has_ended || is_unused || lease.ends_at <= context_.now) return end(lease);
+  if (lease.ends_at != kNever || roster_.has_ended(lease.node, lease.owner))
+    return ask_for_last_time(lease);
+  if (silence >= orphan_time) {
+    lease.is_orphan = lease.node != kSelf;
+    lease.watch.reset();
+    return check_by(lease, context_.now + (orphan_time / 4));
+  }
   start_round(lease);
   const Duration left = std::max(orphan_time - silence, context_.length_of(1));
   check_by(lease, context_.now + std::min(orphan_time / 4, left));
@@ -396,10 +440,13 @@ void Leases::flush() {
     check(lease);
   }
   if (report_time() <= context_.now) send_reports();
+  while (!for_shares_.empty() && context_.now >= shares_fresh_at())
+    take_front(for_shares_).on_renewed();
 }
 
 Time Leases::deadline() const {
-  return std::min(report_time(), checks_.empty() ? kNever : checks_.begin()->first);
+  return std::min({report_time(), checks_.empty() ? kNever : checks_.begin()->first,
+                   for_shares_.empty() ? kNever : shares_fresh_at()});
 }
 
 }  // namespace plasmid

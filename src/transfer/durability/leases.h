@@ -7,8 +7,8 @@
 // the copy came from is. That is why a cached copy stops being served within one timeout of a free
 // or of its owner's death, even if no message gets through.
 //
-// Copies are destroyed only on proof that their owner or its node has ended, or once no answer of
-// that owner's has arrived for the whole --orphan-time.
+// Copies are destroyed only on proof that their owner or its node has ended. Those of an owner that
+// has not answered for --orphan-time are *orphans*, which go too, but only when room is short.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
@@ -45,7 +45,8 @@ class Leases {
         store_(store),
         next_round_(context.settings.incarnation) {}
 
-  // A job's share has no lease. The changes of its copies are noted there, and it is always fresh.
+  // A job's share has no lease. The changes of its copies are noted there, and it is fresh
+  // except just after this node has been paused.
   Shares& shares() const { return roster_.shares(); }
 
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
@@ -61,7 +62,7 @@ class Leases {
 
   // Known for as long as a copy of that owner's is visible.
   std::optional<PeerId> node_of(OwnerId owner) const;
-  // All that have a copy here.
+  // All that have a copy here, other than an orphan.
   std::vector<Party> owners() const;
 
   // The nodes on which that owner's objects that have come here were first saved.
@@ -85,6 +86,8 @@ class Leases {
   // owner whose answers are very late is no orphan.
   void on_answer(OwnerId owner);
   void on_owner_gone(PeerId peer, OwnerId owner);
+  // Room is short. Each orphan's owner is asked once more, and its copies go unless it answers.
+  void expire_orphans();
   // If the node is gone, its owners' copies go as orphans do, since it may yet rejoin.
   void on_view_changed(PeerId node);
   // A peer wants one of that owner's objects. If this node has dropped them as orphans, the owner
@@ -129,6 +132,8 @@ class Leases {
     // From this number on, copies have yet to be reported again, and no renewal covers them.
     std::optional<std::uint64_t> forgotten_from;
     Time check_at = kNever;
+    Time ends_at = kNever;  // Unless the owner answers first.
+    bool is_orphan = false;
     bool has_ended = false;  // The owner has ended, and its copies are being dropped in steps.
     bool has_dropped_all = false;  // Or has begun to, and the owner may not know.
     Homes homes;
@@ -145,6 +150,8 @@ class Leases {
   void finish_round(Lease& lease, bool renews);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);
+  void ask_for_last_time(Lease& lease);
+  Time shares_fresh_at() const;
   void end(Lease& lease);
   void remember_orphaned(const Lease& lease);
   static void wake_waiters(Lease& lease);
@@ -165,6 +172,7 @@ class Leases {
   std::deque<OwnerId> orphaned_in_order_;
   Set<PeerId> with_orphans_;  // Of those nodes, the ones that have not pinged since.
   List<Lease, Unreported> unreported_;
+  List<Waiter> for_shares_;
   Time unreported_since_;
   Time next_ration_at_ = Time::min();  // These two: see send_reports().
   bool is_urgent_ = false;

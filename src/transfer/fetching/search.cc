@@ -314,6 +314,9 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
 // list is too old if the owner fell silent right after giving it, since reports of new copies may
 // still have been on their way to the owner.
 Failure Search::verdict(Time since) const {
+  if (ref_.is_of_job() && tools_.roster.nodes().size() <= 1 &&
+      !tools_.roster.membership().has_joined())
+    return {ErrorCode::kNodeUnreachable, Cause::kNotJoined, tools_.context.settings.self};
   if (ref_.is_of_job()) return blame_holders(since);
   const Ticks silence = tools_.detector.overdue(*owner_watch_) + Detector::kProbeAfter;
   const bool is_stale = listed_ < since + grace() && silence >= Detector::kPatience;

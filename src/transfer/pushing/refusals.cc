@@ -86,6 +86,8 @@ Failure Arrivals::why_no_room(const Arrival& arrival, const Copy* copy) const {
   const std::uint64_t room = admission_.obtainable_within_limit();
   if (copy == nullptr && room < room_for(arrival)) {
     const bool is_in_use = offer.keep == wire::Keep::kIfItFits && admission_.fits_unpinned(bytes);
+    context_.has_refused_for_room =
+        context_.has_refused_for_room || !admission_.fits_unpinned(bytes);
     return failure_here(ErrorCode::kStoreFull, is_in_use ? Cause::kCrowded : Cause::kFull);
   }
   if (copy == nullptr && arrival.may_be_for_a_call() &&

@@ -1,9 +1,12 @@
 """A job's objects, frees and end when stewards die, return, restart or are cut off."""
 
+import time
+
 import pytest
 
 import plasmid
 from faults import TIMEOUT
+from plasmid.machine import MIB
 from support import cache_on, frozen, random_buffers, wait_until, wait_until_empty
 
 
@@ -95,14 +98,17 @@ def test_a_job_outlasts_a_crash_of_its_creators_node_until_it_is_ended(start_clu
     assert worker.jobs() == []
 
 
-def test_the_job_of_a_vanished_creator_goes_after_the_orphan_time(start_cluster):
-    cluster = start_cluster(3, timeout=TIMEOUT, orphan_time=2 * TIMEOUT)
+def test_the_job_of_a_vanished_creator_gives_way_after_the_orphan_time(start_cluster):
+    options = {"store": "4MiB", "orphan_time": TIMEOUT, "full_timeout": 32}
+    cluster = start_cluster(3, timeout=TIMEOUT, **options)
     driver, worker, other = (cluster.connect(index) for index in range(3))
-    job, lasting = driver.job("driven"), driver.job("lasting", detached=True)
-    worker.put(b"result", job=job)
+    job, lasting = driver.job("driven", copies=1), driver.job("lasting", detached=True)
+    orphan = worker.put(bytes(2 * MIB), job=job)
     ref = worker.put(b"reference", job=lasting)
     cluster.nodes[0].kill()
-    wait_until(lambda: objects_on([worker, other]) == 2, "the orphans are dropped")
-    with pytest.raises(plasmid.JobEnded):
-        worker.put(b"late", job=job)
+    time.sleep(3 * TIMEOUT)
+    assert worker.refs(job) == [orphan] and worker.contains(orphan)
+    worker.put(bytes(3 * MIB))
+    with pytest.raises(plasmid.ObjectLost):
+        other.get(orphan)
     assert other.get(ref) == b"reference"

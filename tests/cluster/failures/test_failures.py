@@ -19,6 +19,7 @@ from support import (
     MIB,
     PATIENCE_SECONDS,
     cache_on,
+    demand_all_room,
     random_bytes,
     wait_until,
     wait_until_empty,
@@ -304,14 +305,15 @@ def test_a_free_reaches_a_holder_that_missed_it(start_testbed, fault):
 @pytest.mark.parametrize("victim", ["owner", "owner's node"])
 def test_a_silent_owners_copies_last_until_the_orphan_time(start_testbed, start_owner, victim):
     orphan_time = 3 * TIMEOUT
-    testbed = start_testbed(3, orphan_time=orphan_time)
+    testbed = start_testbed(3, orphan_time=orphan_time, store="4MiB", full_timeout=32)
     owner, [ref], _ = start_owner(testbed.nodes[OWNER], testbed.nodes[HOLDER], MIB)
     reader, holder = testbed.connect(READER), testbed.connect(HOLDER)
     reader.get(ref)
     silent_since = time.monotonic()
     recover = strike(testbed, owner, victim, "frozen")
-    wait_until(lambda: not (reader.contains(ref) and holder.contains(ref)), "a copy has gone")
+    demand_all_room(holder)
     assert time.monotonic() - silent_since >= orphan_time - TIMEOUT / 20
+    demand_all_room(reader)
     wait_until_empty(reader, holder)
     recover()
     with raises_in_time(plasmid.ObjectLost, testbed):

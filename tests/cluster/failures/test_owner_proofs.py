@@ -15,6 +15,7 @@ from support import (
     IS_SANITIZED,
     build_preload,
     cache_on,
+    demand_all_room,
     frozen,
     read_dataset,
     restart_under,
@@ -177,10 +178,11 @@ def test_a_second_node_with_a_copied_name_destroys_nothing(start_cluster, copied
 
 
 def test_an_owner_that_resumes_hears_that_its_primary_was_dropped(start_cluster, start_owner):
-    cluster = start_cluster(2, timeout=1, orphan_time=1)
+    cluster = start_cluster(2, timeout=1, orphan_time=1, store="4MiB", full_timeout=32)
     home = cluster.connect(1)
-    owner, [ref], _ = start_owner(cluster.nodes[0], cluster.nodes[1], 1000)
+    owner, [ref], _ = start_owner(cluster.nodes[0], cluster.nodes[1], 1 << 20)
     owner.send_signal(signal.SIGSTOP)
+    demand_all_room(home)
     wait_until(lambda: primary_bytes(home) == 0, "the home has given up on the owner")
     owner.send_signal(signal.SIGCONT)
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import signal
+import time
 
 import pytest
 
@@ -11,7 +12,7 @@ import plasmid
 from faults import TIMEOUT
 from plasmid import launch
 from plasmid.aio import AsyncStore
-from support import PATIENCE_SECONDS, PROGRAM, run, wait_until, wait_until_empty
+from support import PATIENCE_SECONDS, PROGRAM, frozen, run, wait_until, wait_until_empty
 from watching import events, get_json
 
 
@@ -256,3 +257,100 @@ def test_the_page_and_the_metrics_of_a_node_without_workers_follow_the_view(join
     wait_until(lambda: shown() == ({seed.name: "ok", other.name: "down"}, 2, 1), "it is down")
     assert on(seed, "remove", other.name).returncode == 0
     wait_until(lambda: shown() == ({seed.name: "ok"}, 1, 0), "it is gone")
+
+
+def start_with_one_seed(joining, count: int) -> list[plasmid.Store]:
+    nodes = [joining.plan() for _ in range(count)]
+    for node in nodes:
+        node.command.append(f"--join={nodes[0].name}")
+    wait_until_seen(stores := [joining.start(node) for node in nodes], nodes)
+    return stores
+
+
+def when_reachable(call):
+    """What a call gives, once it gives anything. Only a wrong answer fails the test."""
+
+    def attempt():
+        with contextlib.suppress(plasmid.NodeUnreachable):
+            return [call()]
+
+    return wait_until(attempt, "the call is answered")[0]
+
+
+@pytest.mark.parametrize("seed_returns", [True, False])
+def test_a_rolling_restart_keeps_the_job_of_a_running_driver(joining, seed_returns):
+    stores = start_with_one_seed(joining, 4)
+    job = stores[1].job("cohort")
+    refs = [store.put(b"GATTACA", job=job) for store in stores]
+    for index, node in enumerate(joining.nodes):
+        if index == 1:  # The driver stays connected, so SIGTERM would wait for it.
+            stores[1].drain()
+            node.process.send_signal(signal.SIGINT)
+        else:
+            stores[index].close()
+            node.process.terminate()
+        node.process.wait()
+        if index > 0 or seed_returns:
+            with joining.start(node) as store:
+                assert [each.label for each in when_reachable(store.jobs)] == ["cohort"]
+                assert set(when_reachable(lambda: store.refs(job))) == set(refs)
+    assert joining.connect(joining.nodes[1]).get_many(refs) == [b"GATTACA"] * 4
+
+
+def test_a_node_that_has_yet_to_join_gives_no_answer_about_the_cluster(joining, scratch):
+    _, driver = joining.grow_to(2)
+    job = driver.job("cohort")
+    (path := scratch / "data").write_bytes(b"GATTACA")
+    name = plasmid.datasets.put(driver, path)
+    (seed := joining.nodes[0]).kill()
+    early = joining.start(joining.plan(f"--join={seed.name}"))
+    for call in (
+        early.jobs,
+        lambda: early.refs(job),
+        lambda: early.put(b"GATTACA", job=job, copies=1),
+        lambda: early.end_job(job),
+        lambda: plasmid.datasets.ls(early),
+    ):
+        with pytest.raises(plasmid.NodeUnreachable, match=seed.name):
+            call()
+    with pytest.raises(plasmid.NodeUnreachable, match="--join"):
+        plasmid.datasets.open(early, name)
+
+
+def test_a_node_that_was_paused_catches_up_before_it_answers(joining, background):
+    driver, task, other = joining.grow_to(3)
+    living, ended = driver.job("living"), driver.job("ended", copies=1)
+    ref = task.put(b"freed", job=living)
+    task.put(b"early", job=ended)
+    with frozen(joining.nodes[1]):
+        wait_until_seen([driver, other], joining.nodes[::2])
+        driver.free(ref)
+        driver.end_job(ended)
+        time.sleep(TIMEOUT)
+        get, put = background(task.get, ref), background(lambda: task.put(b"late", job=ended))
+    assert isinstance(get.exception(PATIENCE_SECONDS), plasmid.ObjectFreed)
+    assert isinstance(put.exception(PATIENCE_SECONDS), plasmid.JobEnded)
+
+
+def test_a_node_with_another_secret_is_not_removed_and_its_job_is_named(joining, scratch):
+    here, there = joining.grow_to(2)
+    there.job("cohort")
+    (scratch / "secret").write_text("a secret that only the first has read")
+    joining.nodes[0].process.send_signal(signal.SIGHUP)
+    wait_until_seen([here], joining.nodes[:1])
+    with pytest.raises(plasmid.InvalidArgument, match=r'is running.*end job "cohort"'):
+        here.remove_node(there.node)
+    joining.nodes[1].kill()
+    here.remove_node(there.node)
+    assert when_reachable(here.jobs) == []
+
+
+def test_a_paused_worker_keeps_its_objects_on_its_own_node(start_cluster, start_owner):
+    cluster = start_cluster(1, store="4MiB", timeout=1, orphan_time=1, full_timeout=3)
+    [node], store = cluster.nodes, cluster.connect(0)
+    owner, [ref], _ = start_owner(node, node, 2 << 20)
+    owner.send_signal(signal.SIGSTOP)
+    with pytest.raises(plasmid.StoreFull):
+        store.put(bytes(3 << 20))
+    owner.send_signal(signal.SIGCONT)
+    assert store.contains(ref)

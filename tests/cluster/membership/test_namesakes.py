@@ -8,7 +8,7 @@ import time
 import pytest
 
 import plasmid
-from support import build_preload, wait_until
+from support import build_preload, demand_all_room, wait_until
 
 SHARED = "10.0.2.15"
 NAME = f"{SHARED}:7000"
@@ -179,8 +179,8 @@ def test_what_an_earlier_life_left_is_freed(machines, ended_by):
     seed = start(machines, 0, SEED, *orphan_time)
     options = [f"--listen={ONLY_OBSERVER}", f"--timeout={TIMEOUT}s", f"--join={SEED}", *orphan_time]
     first = machines.start(1, *options)
-    [ref] = first.scatter([b"GATTACA"], [SEED])
-    first.scatter([b"GATTACA"], [SEED], job=first.job("run", copies=2))
+    [ref] = first.scatter([bytes(1 << 20)], [SEED])
+    first.scatter([bytes(1 << 20)], [SEED], job=(job := first.job("run", copies=2)))
     machines.process.kill()
     machines.process.wait()
     second = (machines.restart if ended_by == "restart" else machines.start)(1, *options)
@@ -191,9 +191,12 @@ def test_what_an_earlier_life_left_is_freed(machines, ended_by):
             seed.get(ref)
         assert [job.label for job in seed.jobs()] == ["run"]
         seed.remove_node(second.node)
-    elif ended_by == "restart":
-        wait_until(lambda: seed.stats()["objects"] == 1, "only the job's object is left")
-        seed.end_job(*seed.jobs())
+    if ended_by == "orphan time":
+        demand_all_room(seed)
+    else:
+        wait_until(lambda: not seed.contains(ref), "the worker's own object has gone")
+        assert len(seed.refs(job)) == 1
+    seed.end_job(job)
     wait_until(lambda: not seed.jobs() and seed.stats()["store_used_bytes"] == 0, "all is freed")
     assert seed.get(kept) == b"CATTAG"
 

@@ -26,6 +26,9 @@ std::uint64_t least_footprint(const Call& call) {
 }  // namespace
 
 void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& failure) {
+  // A node that has not joined says this in place of ObjectLost, and needs the same cause.
+  if (failure.cause == Cause::kNotJoined)
+    return judge(call, item, {ErrorCode::kObjectLost, Cause::kSilent, failure.node});
   const bool is_lost =
       failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kObjectCorrupt;
   if (item.object.owner.job != nullptr && (!failure || (is_lost && item.object.is_saved)))

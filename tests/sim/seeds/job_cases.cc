@@ -240,10 +240,18 @@ class JobCases : Script {
     run_.advance((run_.scenario.orphan_time / 2) - timeout_);
     require_copies(objects, "silence has ended");
     run_.advance(3 * timeout_);
-    world_.news.on_ended(job, reader_, run_.now());
-    require_none(objects, "the orphan time has not ended");
-    for (Object* object : objects) object->free_news = nullptr;  // Readers hear that it is lost.
-    run_.advance(timeout_ + tick_);
+    require_copies(objects, "there is room, and nobody has");
+    for (const auto& machine : machines_) {
+      if (!machine) continue;
+      machine->core().context().has_refused_for_room = true;
+      machine->wake();
+    }
+    run_.advance(timeout_);
+    JobNews::on_end_asked(job);
+    for (const Object* object : objects) {
+      if (object->count_holders(std::mem_fn(&Presence::is_visible)) > 0)
+        run_.violate("job case", "an orphan has outlasted a shortage of room");
+    }
     worker_on(reader_).jobs().list();
     start_put(job, reader_);
   }

@@ -258,7 +258,7 @@ class LongLeases : public CoreFixture {
   }
 
   void stay_silent_until_the_first_drop() {
-    while (store_.objects() == kObjects) pass(1);
+    for (; store_.objects() == kObjects; pass(1)) transfer_.leases().expire_orphans();
   }
 
   bool is_fresh(std::uint64_t number) {

@@ -209,7 +209,7 @@ TEST_F(Lease, ACallerThatDisownsALivingOwnerLosesItsLink) {
 }
 
 TEST_F(Lease, AnOwnerWhoseCopiesWereDroppedIsToldSoWhenAReaderSearches) {
-  while (is_held()) pass(1);
+  for (; is_held(); pass(1)) transfer_.leases().expire_orphans();
   EXPECT_EQ(next_report().has_dropped_all, 1);
   reset(1);
   ASSERT_TRUE(hear(2, encoded(wire::Query{1}, {ref_.id})));
@@ -222,7 +222,7 @@ TEST_F(Lease, AnOwnerWhoseCopiesWereDroppedIsToldSoWhenAReaderSearches) {
 
 // A pong alone would let the owner count on the copies, and have another node give up its own.
 TEST_F(Lease, AnOwnerWhoseCopiesWereDroppedIsToldSoAheadOfAPongToItsNode) {
-  while (is_held()) pass(1);
+  for (; is_held(); pass(1)) transfer_.leases().expire_orphans();
   pass(1);
   reset(1);
   ASSERT_TRUE(hear(1, encoded(wire::NodePing{1})));
@@ -231,11 +231,31 @@ TEST_F(Lease, AnOwnerWhoseCopiesWereDroppedIsToldSoAheadOfAPongToItsNode) {
   EXPECT_EQ(report->has_dropped_all, 1);
 }
 
-TEST_F(Lease, SilenceForTheWholeOrphanTimeDropsTheCopiesAndLeavesNothingToDo) {
+TEST_F(Lease, OrphansStayWhileThereIsRoomAndKeepNoNodeAwake) {
+  next_report();
+  pass(5 * kOrphanTime / tick_length(kTimeout));
+  EXPECT_TRUE(is_held());
+  EXPECT_FALSE(core_.needs_ticks());
+}
+
+TEST_F(Lease, OrphansStayIfTheirOwnerAnswersTheLastQuestion) {
+  next_report();
+  pass(2 * kOrphanTime / tick_length(kTimeout));
+  sent_to(1).clear();
+  transfer_.leases().expire_orphans();
+  hear(1, encoded(wire::Confirm{{kOwner}, take<wire::Report>(sent_to(1)).at(0).round, 1}));
+  pass(kTicksPerTimeout);
+  EXPECT_TRUE(is_held());
+}
+
+TEST_F(Lease, AShortageAfterTheWholeOrphanTimeDropsTheCopiesAndLeavesNothingToDo) {
   next_report();
   pass(Detector::kProbeAfter + (kOrphanTime / tick_length(kTimeout)) - 1);
+  transfer_.leases().expire_orphans();
+  pass(kAskAfter + 1);
   EXPECT_TRUE(is_held());
-  pass(1);
+  transfer_.leases().expire_orphans();
+  pass(kAskAfter);
   EXPECT_FALSE(is_held());
   pass(1);  // The detector forgets the owner at its next tick.
   EXPECT_EQ(core_.deadline(), kNever);

@@ -93,12 +93,19 @@ TEST_F(Recovery, ALaterCallDoesNotPutOffTheErrorOfAnEarlierOne) {
   EXPECT_EQ(answers[0].tag, 1);
 }
 
-using Orphans = CoreFixture;
+class Orphans : public CoreFixture {
+ protected:
+  void pass_until_just_before_the_drop() {
+    pass(2 * kOrphanTime / tick_length(kTimeout));
+    transfer_.leases().expire_orphans();
+    pass(kAskAfter - 1);
+  }
+};
 
 TEST_F(Orphans, AReadWhoseCopyIsDroppedAsAnOrphanFetchesItAgain) {
   const Ref ref = ref_of(1, kKiB);
   add_copy(ref);
-  pass(kOrphanTime / tick_length(kTimeout) - 1);
+  pass_until_just_before_the_drop();
   hear_worker(encoded(wire::Get{1}, {ref}));
   pass(kAWhile);
   ASSERT_THAT(replies(), IsEmpty());
@@ -107,7 +114,7 @@ TEST_F(Orphans, AReadWhoseCopyIsDroppedAsAnOrphanFetchesItAgain) {
 
 TEST_F(Orphans, APushWhoseCopyIsDroppedAsAnOrphanFetchesItAgain) {
   add_copy(ref_of(1, kKiB));
-  pass(kOrphanTime / tick_length(kTimeout) - 1);
+  pass_until_just_before_the_drop();
   ASSERT_TRUE(hear(2, encoded(wire::Offer{ref_of(2, kKiB), 1, wire::Keep::kCache})));
   ASSERT_THAT(take<wire::Grant>(sent_to(2)), SizeIs(1));
   for (Ticks i = 0; i < kAWhile; ++i, pass(1)) answer_as_holder(2, wire::Holds::kWhole);

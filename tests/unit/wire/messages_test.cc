@@ -55,7 +55,7 @@ const Table kOfNodes{
     {28, {8, 0}},    // DialBack
     {30, {16, 0}},   // OwnerSilent
     {199, {24, 0}},  // NameTaken
-    {200, {16, 0}},  // Observe
+    {200, {24, 0}},  // Observe
     {201, {8, 0}},   // Heartbeat
     {202, {24, 0}},  // HeartbeatAck
     {203, {0, 8}},   // Digests
@@ -188,6 +188,7 @@ const Table kOfJobs{
     {308, {16, 0}},   // AskShares
     {309, {8, 64}},   // ShareTotals
     {81, {8, 80}},    // Usages
+    {207, {16, 0}},   // JobsDigest
     {310, {48, 0}},   // AskRefs
     {311, {32, 72}},  // RefPage
     {312, {8, 0}},    // ForgetShare

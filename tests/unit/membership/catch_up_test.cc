@@ -1,0 +1,81 @@
+// When a node has joined and caught up, and whom members keep dialing.
+#include <gtest/gtest.h>
+
+#include "unit/membership/cluster.h"
+
+namespace plasmid::membership {
+namespace {
+
+class CatchingUp : public testing::Test {
+ protected:
+  static constexpr Duration kLong = 10 * Cluster::kTimeout;
+  static constexpr Duration kSoon = Cluster::kTimeout / 5;
+
+  void start(int node, int seed) { cluster_.start(node).join({Cluster::address(seed)}); }
+  void start_all(int first, int count) {
+    for (int node = first; node < first + count; ++node) start(node, first);
+    cluster_.run(kLong);
+  }
+  Duration until_joined(int node) {
+    return cluster_.run_until([&] { return cluster_[node].has_joined(); }, kLong);
+  }
+
+  Cluster cluster_;
+};
+
+TEST_F(CatchingUp, NodesJoinOnlyOnceTheirSeedHasStarted) {
+  start(1, 0);
+  start(2, 0);
+  EXPECT_EQ(until_joined(1), Duration::max());
+  start(0, 0);
+  EXPECT_LE(until_joined(1), Cluster::kTimeout / 2);
+  EXPECT_EQ(cluster_[1].members().size(), 3);
+}
+
+TEST_F(CatchingUp, AMemberThatHasLeftIsFoundAgainThoughItsSeedIsAway) {
+  start_all(0, 5);
+  cluster_.leave(0);
+  cluster_.leave(1);
+  cluster_.run(kLong);
+  start(1, 0);
+  EXPECT_LE(until_joined(1), kSoon);
+}
+
+TEST_F(CatchingUp, ARestartedSeedKnowsAllMembersAsItJoinsHoweverManyHaveVanished) {
+  start_all(0, 63);
+  cluster_.leave(0);
+  cluster_.run(kLong);
+  for (int node = 3; node < 63; ++node) cluster_.vanish(node);
+  cluster_.run(kLong);
+  start(0, 0);
+  EXPECT_LE(until_joined(0), kSoon);
+  EXPECT_EQ(cluster_[0].members().size(), 63);
+}
+
+TEST_F(CatchingUp, ANodeIsNotCaughtUpWhileOthersAreSilentButIsIfTheyHaveStopped) {
+  start_all(0, 2);
+  EXPECT_TRUE(cluster_[1].is_caught_up());
+  cluster_.pause(0, 2 * kLong);
+  cluster_.run(kLong);
+  EXPECT_FALSE(cluster_[1].is_caught_up());
+  EXPECT_NE(cluster_[1].not_caught_up().message.find("10.0.0.0:7000"), std::string::npos);
+  cluster_.run(2 * kLong);
+  EXPECT_TRUE(cluster_[1].is_caught_up());
+  cluster_.leave(0);
+  cluster_.run(kLong);
+  EXPECT_TRUE(cluster_[1].is_caught_up());
+}
+
+TEST_F(CatchingUp, AnotherClustersNodeAtADeadMembersAddressIsOnlySilence) {
+  start_all(0, 3);
+  start_all(10, 2);
+  cluster_.vanish(2);
+  start(2, 10);
+  cluster_.run(kLong);
+  EXPECT_EQ(cluster_.state(0, 2), State::kDown);
+  EXPECT_EQ(cluster_[0].members().size(), 3);
+  EXPECT_EQ(cluster_[10].members().size(), 3);
+}
+
+}  // namespace
+}  // namespace plasmid::membership
