@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** Locks and attributes belong to an inode, and the copy is another. An empty file got no mount of its own, but still came with a directory that was covered whole.
 
 **Fix.** A file stays the master's if it is empty, locked, known to be open for writing, or has `user.*` attributes. In a whole cover the master's own file is mounted back over its copy.
-A file that is locked later is uncovered before the next program starts, or at the next check. If its copy has a conflicting lock by then, the command fails. [Briefer locks](covers-brief-locks-go-unseen.md) are still missed.
+A file that is locked later is uncovered before the next program starts, or at the next check. A command fails if a check finds a conflicting lock on the copy, or an exclusive one, which other machines would never see. [Briefer locks](covers-brief-locks-go-unseen.md) are still missed.
 
 **Test.** `test_a_lock_on_the_master_keeps_a_program_out`, `test_a_program_whose_lock_has_kept_nobody_out_is_ended`, `test_a_file_that_is_being_written_is_followed_in_its_master`, `test_tools_get_the_same_results_from_a_seeded_tree`.
 

@@ -18,6 +18,7 @@
 #include "os/dataset_home.h"
 #include "os/temporary_directory.h"
 #include "plasmid/cover.h"
+#include "wire/dataset_names.h"
 
 namespace plasmid::python {
 namespace {
@@ -251,6 +252,13 @@ void bind_datasets(nb::module_& module) {
   module.def(
       "is_dataset_name",
       [](const std::filesystem::path& text) { return is_dataset_name(text.native()); }, "text"_a);
+  module.def(
+      "seems_mistyped",
+      [](std::string_view name) {
+        const auto key = wire::DatasetKey::parse(name);
+        return key && wire::named_by(*key).seems_mistyped();
+      },
+      "name"_a);
   module.def("inode_if_own", &os::inode_if_own, "path"_a);
   module.def("stands_for_many_users", &os::stands_for_many_users, "user"_a);
   module.def(

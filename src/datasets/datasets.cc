@@ -158,6 +158,8 @@ bool Datasets::on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open) 
   use.asked_at = site_.now();
   use.shape = std::move(shape);
   use.verify = open.verify != 0;
+  use.batch = open.batch;
+  use.has_more = open.has_more != 0;
   if (!must_wait_its_turn(use)) wait_for_dataset(use);
   return true;
 }
@@ -221,6 +223,35 @@ std::optional<Error> Datasets::objection_to_put(const Use& use) const {
                            format_size(need.quota), site_.self().to_string(),
                            format_size(ledger_.totals().quota_bytes),
                            format_size(site_.settings().quota_bytes))};
+}
+
+// A drain saves whatever is sealed on other nodes for good, so nothing is sealed before the whole
+// batch is here. The worker then gets the answer to a seal, and goes on as usual.
+void Datasets::on_put_loaded(Use& last) {
+  if (std::exchange(last.is_loaded, true)) return;
+  if (last.has_more) return site_.reply(last.worker, wire::Done{last.tag});
+  std::vector<NamedDataset*> batch;
+  const OwnerId share = wire::named_by(last.key).share.owner;
+  const auto first = uses_.lower_bound({last.worker, last.batch != 0 ? 0 : last.tag});
+  for (auto& [id, use] : std::ranges::subrange(first, uses_.upper_bound({last.worker, last.tag}))) {
+    if (use.batch != last.batch) continue;
+    auto* named = batch.emplace_back(find_as<NamedDataset>(use.key));
+    if (named == nullptr || named->loaded_put() != &use || batch.size() > wire::kMostItems ||
+        wire::named_by(use.key).share.owner != share) {
+      last.unlink();
+      changed_.insert(last.key);
+      return site_.reject(last.worker, last.tag,
+                          {ErrorCode::kSystem, "it cannot be saved together with the others"});
+    }
+  }
+  std::vector<Ref> refs(batch.size());
+  std::vector<Pin> copies(batch.size());
+  for (std::size_t i = 0; i < batch.size(); ++i) std::tie(refs[i], copies[i]) = batch[i]->seal();
+  Worker& worker = *site_.core().workers().at(last.worker);
+  if (worker.owner() != nullptr && worker.record_or_refuse(last.tag, refs)) {
+    worker.save_here(last.tag, copies);
+  }
+  for (NamedDataset* named : batch) named->touch();
 }
 
 // It is the free of a job's object.
@@ -319,6 +350,8 @@ void Datasets::advance(const Key& key) {
   if (const auto found = datasets_.find(key); found != datasets_.end()) {
     Dataset& dataset = *found->second;
     dataset.advance();
+    auto* named = dynamic_cast<NamedDataset*>(&dataset);
+    if (Use* put = named != nullptr ? named->loaded_put() : nullptr) on_put_loaded(*put);
     if (dataset.is_gone()) {
       datasets_.erase(found);
     } else {

@@ -62,6 +62,7 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   void end_turns();
   void wait_for_dataset(Use& use);
   std::optional<Error> objection_to_put(const Use& use) const;
+  void on_put_loaded(Use& last);
   bool on_free(OwnerId worker, const wire::FreeDataset& free);
   void end_use(std::map<RequestId, Use>::iterator use);
 

@@ -28,7 +28,7 @@ void NamedDataset::advance() {
   take_verdicts();
   judge_orders();
   if (put() != nullptr) {
-    is_whole() ? seal(waiters_.front()) : load(waiters_.front());
+    if (!is_whole()) load(waiters_.front());
   } else if (is_whole()) {
     if (!waiters_.empty() && !is_visible()) {
       shares().learn(named_.share);
@@ -83,17 +83,13 @@ void NamedDataset::load(Use& put) {
   if (image_->is_writable() && !put.is_loading) begin_load(put);
 }
 
-// From here on it is a put into a job. The worker gets the answer to a seal, and goes on as usual.
-void NamedDataset::seal(Use& put) {
+std::pair<Ref, Pin> NamedDataset::seal() {
+  Use& put = waiters_.front();
   source_ = Source{image_->ref(), image_->shape()};
   images_.note_change(key_);
   put.unlink();
   put.image = image_;
-  Worker& worker = *site_.core().workers().at(put.worker);
-  if (worker.owner() != nullptr && worker.record_or_refuse(put.tag, std::array{ref()})) {
-    worker.save_here(put.tag, std::span(&image_->copy(), 1));
-  }
-  touch();
+  return {ref(), image_->copy()};
 }
 
 // Fetching.

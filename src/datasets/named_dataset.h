@@ -15,6 +15,14 @@ class NamedDataset final : public Dataset {
  public:
   using Dataset::Dataset;
 
+  // The put whose image is whole, and that has yet to be sealed.
+  Use* loaded_put() {
+    return put() != nullptr && is_whole() && !is_damaged() && !is_freed() ? &waiters_.front()
+                                                                          : nullptr;
+  }
+  // From here on it is a put into a job. REQUIRES: loaded_put()
+  std::pair<Ref, Pin> seal();
+
   void add_order(ImageOrder& order);
   // After a reset, what has landed waits a while for the same offer.
   void linger(const ImageOrder& interrupted);
@@ -42,7 +50,6 @@ class NamedDataset final : public Dataset {
 
   void drop_if_unfit();
   void load(Use& put);
-  void seal(Use& put);
   void obtain();
   void prepare_image();
   void take_verdicts();

@@ -30,7 +30,8 @@ FileLocks::FileLocks() {
       if (!fields || (type != "POSIX" && type != "OFDLCK" && type != "FLOCK")) continue;
       by_inode_.emplace(inode, Lock{.device = makedev(high, low),
                                     .kind = access == "READ" ? Kind::kShared : Kind::kExclusive,
-                                    .record_holder = type == "POSIX" ? holder : 0});
+                                    .holder = holder,
+                                    .is_record = type == "POSIX"});
     }
   }
 }
@@ -47,9 +48,18 @@ FileLocks::Kind FileLocks::on(const std::filesystem::path& path, dev_t device, i
   return strongest;
 }
 
+pid_t FileLocks::excluder_of(dev_t device, ino_t inode) const {
+  for (auto [next, end] = by_inode_.equal_range(inode); next != end; ++next) {
+    const Lock& lock = next->second;
+    if (lock.device == device && lock.kind == Kind::kExclusive) return lock.holder;
+  }
+  return 0;
+}
+
 bool FileLocks::has_record_locks(pid_t process) const {
-  return std::ranges::any_of(
-      by_inode_, [&](const auto& each) { return each.second.record_holder == process; });
+  return std::ranges::any_of(by_inode_, [&](const auto& each) {
+    return each.second.is_record && each.second.holder == process;
+  });
 }
 
 }  // namespace plasmid::os

@@ -133,6 +133,10 @@ struct OpenDataset {
   DatasetKey key;
   std::uint64_t unpacked_bytes = 0;
   std::uint64_t verify = 0;  // Not zero: a copy that is here already is hashed first.
+  // A worker's puts with one `batch`, unless that is zero, are sealed together. One that `has_more`
+  // is answered by an empty Done once it is loaded, and the last has an outcome for each.
+  std::uint32_t batch = 0;
+  std::uint32_t has_more = 0;
 };
 
 // "Write the image's parts into the files 0, 1, ... of this directory." Items: its path.

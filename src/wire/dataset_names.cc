@@ -5,7 +5,7 @@
 namespace plasmid::wire {
 namespace {
 
-// The halves of a Feistel network of two rounds. A change to either changes all of `share`.
+// The halves of a Feistel network of three rounds. A change to either changes all of both.
 struct Halves {
   std::uint64_t rest = 0;
   std::uint64_t share = 0;  // Seven bytes.
@@ -19,8 +19,9 @@ DatasetKey name_of(const ObjectId& id, const Address& founder) {
   const auto share = static_cast<std::uint64_t>(id.owner);
   Halves halves{(id.number << 32) | digest_of(founder), share >> 8};
   halves.share ^= mixed(halves.rest) >> 8;
-  halves.rest ^= mixed(halves.share);
   DatasetKey key{static_cast<std::uint8_t>(share)};
+  halves.rest ^= mixed((halves.share << 8) | key.copies);
+  halves.share ^= mixed(halves.rest) >> 8;
   std::memcpy(key.digest.data(), &halves, key.digest.size());
   return key;
 }
@@ -28,7 +29,8 @@ DatasetKey name_of(const ObjectId& id, const Address& founder) {
 Named named_by(const DatasetKey& key) {
   Halves halves;
   std::memcpy(static_cast<void*>(&halves), key.digest.data(), key.digest.size());
-  halves.rest ^= mixed(halves.share);
+  halves.share ^= mixed(halves.rest) >> 8;
+  halves.rest ^= mixed((halves.share << 8) | key.copies);
   halves.share ^= mixed(halves.rest) >> 8;
   const OwnerId share{kImageShareBit | (halves.share << 8) | key.copies};
   return {{share, stand_in_for(static_cast<std::uint32_t>(halves.rest)), RefKind::kOfJob},

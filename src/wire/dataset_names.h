@@ -14,6 +14,8 @@ inline constexpr std::uint64_t kLastImageNumber = UINT32_MAX;
 // What a name says. Any name says something, and its share is always one of images.
 struct Named {
   ObjectId id() const { return {share.owner, number}; }
+  // Numbers count a node's puts, whereas a wrong digit gives any at all.
+  bool seems_mistyped() const { return number >= 1 << 18; }
 
   Route share;  // Its node is a stand-in.
   std::uint64_t number;

@@ -74,6 +74,8 @@ struct Manifest {
     std::string name;                  // One component of a path.
     std::uint32_t parent = kNoParent;  // An earlier entry.
     Kind kind = Kind::kFile;
+    // A put's private entry has only its group's bits. A node without --group makes them its
+    // user's.
     std::uint16_t mode = 0;
     std::uint64_t size = 0;
     std::int64_t modified_ns = 0;

@@ -40,6 +40,11 @@ extern "C" ssize_t send(int socket, const void* bytes, size_t count, int flags) 
   return REAL(send)(socket, bytes, count, flags);
 }
 
+extern "C" int fsync(int file) { return is_refused("fsync", EIO) ? -1 : REAL(fsync)(file); }
+extern "C" int syncfs(int file) noexcept {
+  return is_refused("syncfs", EIO) ? -1 : REAL(syncfs)(file);
+}
+
 extern "C" int fdatasync(int file) {
   return is_refused("fdatasync", EIO) ? -1 : REAL(fdatasync)(file);
 }

@@ -254,7 +254,8 @@ class Scene : ClusterScene {
       return;
     }
     const auto done = message.as<wire::Done>();
-    if (done && !done->items.front().failure && !std::exchange(open.is_sealed, true)) {
+    if (done && done->items.empty()) return;  // It waits for the last of its batch.
+    if (done && !done->items.back().failure && !std::exchange(open.is_sealed, true)) {
       auto [share, number] = wire::named_by(open.key);
       share.node = machine.node.address();
       return machine.say(wire::Replicate{share, done->tag, open.key.copies}, std::array{number});
@@ -278,7 +279,10 @@ class Scene : ClusterScene {
   void open(Machine& machine, const Key& key, const wire::Shape& shape) {
     machine.opens[machine.next_tag] = {key};
     const wire::Tag tag = machine.next_tag++;
-    machine.say(wire::OpenDataset{tag, key, shape.unpacked_bytes, tag % 2}, shape.parts);
+    const std::uint32_t batch = tag % 5 < 2 ? 1 : 0;
+    machine.say(
+        wire::OpenDataset{tag, key, shape.unpacked_bytes, tag % 2, batch, tag % 5 == 0 ? 1U : 0U},
+        shape.parts);
   }
 
   Key any_put() { return puts_.empty() ? key_of(1, 0) : input_.pick(puts_); }

@@ -10,11 +10,12 @@ from pathlib import Path
 
 import plasmid
 from plasmid import datasets
-from plasmid._native import format_size, sweep_datasets
+from plasmid._native import format_size, seems_mistyped, sweep_datasets
 from plasmid.commands.common import copy_count, node_parser, progress, put_into, utf8
 from plasmid.commands.files import (
     CHUNK_BYTES,
     chunks_of,
+    confirm_written,
     open_output,
     spool_path,
     staged,
@@ -88,6 +89,8 @@ def _spool_input(store: plasmid.Store, cleanup: ExitStack) -> str:
             if (size := file.tell() + len(chunk)) // CHUNK_BYTES > file.tell() // CHUNK_BYTES:
                 _wait_for_room(store, size)
             file.write(chunk)
+        file.flush()
+        confirm_written(file.fileno())
     return file.name
 
 
@@ -157,7 +160,7 @@ def _open_output(path: str) -> AbstractContextManager[int]:
 
 
 def _get_file(original: int, path: str) -> None:
-    """A new file gets the original's time and executable bit, and is writable."""
+    """A new file gets the original's time, executable bit and privacy, and is writable."""
     is_new = path != "-" and not os.path.lexists(path)
     status = os.fstat(original)
     with _open_output(path) as copy:
@@ -165,8 +168,11 @@ def _get_file(original: int, path: str) -> None:
             write_all(copy, chunk)
         if is_new:
             mode = os.fstat(copy).st_mode
-            if status.st_mode & stat.S_IXUSR:
-                os.fchmod(copy, mode | (mode & 0o444) >> 2)
+            wanted = mode | (mode & 0o444) >> 2 if status.st_mode & stat.S_IXUSR else mode
+            if not status.st_mode & stat.S_IROTH:
+                wanted &= ~0o077
+            if wanted != mode:
+                os.fchmod(copy, wanted)
             os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
@@ -187,9 +193,17 @@ def free(argv: list[str]) -> int:
 
     refs = [_parse_ref(text) for text in args.names if not datasets.is_name(text)]
     with plasmid.connect(args.socket) as store:
-        for name in filter(datasets.is_name, args.names):
-            datasets.free(store, name)
+        unknown = {name.lower() for name in args.names if seems_mistyped(name)}
+        if unknown:
+            unknown -= {listed["name"] for listed in datasets.ls(store)}
+        for name in args.names:
+            if datasets.is_name(name) and name.lower() not in unknown:
+                datasets.free(store, name)
         store.free(refs)
+    if unknown:
+        raise plasmid.InvalidArgument(
+            f"no dataset is called {' or '.join(sorted(unknown))}: is it mistyped?"
+        )
     return 0
 
 

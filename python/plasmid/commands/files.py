@@ -67,6 +67,15 @@ def write_and_block_signals(descriptor: int, data: bytes) -> None:
     write_all(descriptor, data[-select.PIPE_BUF :])
 
 
+def confirm_written(descriptor: int) -> None:
+    """A disk may refuse a write long after the call, and tells only those who ask."""
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+
+
 def spool_path(command: str) -> Path:
     """A new name for a directory of large temporary files. /tmp is often in memory."""
     return scratch_parent() / f"plasmid-{command}-{secrets.token_hex(8)}"
@@ -83,6 +92,10 @@ def staged(path: Path) -> Iterator[Path]:
             raise OSError(error.errno, error.strerror, os.fspath(path.parent)) from None
         yield directory / "partial"
         (directory / "partial").rename(path)
+        # It is in place by now, and its directory may be unreadable.
+        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            held.callback(os.close, parent := os.open(path.parent, os.O_RDONLY))
+            os.fsync(parent)
 
 
 @contextlib.contextmanager
@@ -110,7 +123,7 @@ def open_output(path: str) -> Iterator[int]:
         yield file.fileno()
         if former:
             _copy_permissions(place, former, file.fileno())
-            os.fsync(file.fileno())
+        confirm_written(file.fileno())
 
 
 def _copy_permissions(path: str, former: os.stat_result, file: int) -> None:

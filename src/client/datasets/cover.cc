@@ -51,7 +51,8 @@ Result<> Cover::State::update_verdict(const SourceStep& step) {
   Result<> found;
   const auto look = [&](const SourceStep& own) {
     found = find_change(own);
-    return Result<>();
+    const bool is_unknown = !found && found.error().code == ErrorCode::kNodeUnreachable;
+    return is_unknown ? fail(ErrorCode::kSystem, found.error().message) : Result<>();
   };
   return run_apart(mounts ? mounts->root() : -1, step, look).map([&] { verdict = found; });
 }
@@ -61,7 +62,7 @@ void Cover::State::uncover_locked() {
   const os::FileLocks locks;
   for (const CoveredInput& input : inputs) {
     if (!verdict || !input.master) continue;
-    verdict = input.master->mounts_over(locks).map([&](const std::vector<std::string>& locked) {
+    verdict = input.master->mounts_over(locks, *mounts).map([&](const std::vector<std::string>& locked) {
       for (const std::string& path : locked) mounts->unbind(path);
     });
   }

@@ -18,13 +18,20 @@ using Kind = wire::Manifest::Kind;
 using LockKind = os::FileLocks::Kind;
 
 tl::unexpected<Error> master_changed(const fs::path& path) {
-  return fail(ErrorCode::kInvalidArgument,
-              path.string() + " changed while the command ran, which may have seen it as it was");
+  return fail(
+      ErrorCode::kInvalidArgument,
+      path.string() + " changed while the command ran, so what it has made may be out of date");
 }
 
 tl::unexpected<Error> copy_changed(std::string_view name, std::string_view where = "/dev/shm") {
   return fail(ErrorCode::kSystem,
               fmt::format("something changed {} in {} while it was in use", name, where));
+}
+
+tl::unexpected<Error> vain_lock(const fs::path& path) {
+  return fail(ErrorCode::kInvalidArgument,
+              path.string() +
+                  " was locked under a cover, which keeps nobody else out: name it as writable");
 }
 
 bool has_same_bytes(const fs::path& path, Filesystem::Kind kind, const os::Fd& copy,
@@ -82,10 +89,19 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
   std::ranges::reverse(hidden_);  // So that an error names a file, and not just its directory.
 }
 
+Result<SourceTree::Version> PathCheck::look_again(std::size_t entry) const {
+  const SourceTree::Version now = master_.present_version(entry);
+  if (now.mode != 0 || errno == ENOENT || errno == ENOTDIR || errno == ESTALE) return now;
+  return fail(ErrorCode::kNodeUnreachable,
+              os::last_error("check " + master_.master_path(entry).string()).value().message);
+}
+
 Result<> PathCheck::check(int root, const SourceStep& step) {
   master_.refresh_names();
   for (const std::size_t file : spared_) {
-    if (master_.present_version(file).inode() != master_.version(file).inode()) {
+    const Result<SourceTree::Version> now = look_again(file);
+    if (!now) return fail(now.error());
+    if (now->inode() != master_.version(file).inode()) {
       return master_changed(master_.master_path(file));
     }
   }
@@ -96,11 +112,12 @@ Result<> PathCheck::check(int root, const SourceStep& step) {
       if (auto checked = check_file(hidden, root, step); !checked) return checked;
       continue;
     }
-    const SourceTree::Version now = master_.present_version(hidden.entry);
-    if (now.status == hidden.master) continue;
+    const Result<SourceTree::Version> now = look_again(hidden.entry);
+    if (!now) return fail(now.error());
+    if (now->status == hidden.master) continue;
     const fs::path path = master_.master_path(hidden.entry);
     std::error_code error;
-    if (!now.looks_like(master_.version(hidden.entry)) || has_attributes(path) ||
+    if (!now->looks_like(master_.version(hidden.entry)) || has_attributes(path) ||
         (entry.kind == Kind::kLink ? fs::read_symlink(path, error) != entry.link
                                    : !has_same_entries(hidden.entry))) {
       return master_changed(path);
@@ -129,35 +146,38 @@ Result<> PathCheck::check_file(Hidden& file, int root, const SourceStep& step) c
     send_writes(os::Fd(open(path.c_str(), kToReadMaster)).get());
   }
   const CopyStamp copy = CopyStamp::of(root, path.relative_path());
-  const SourceTree::Version now = master_.present_version(file.entry);
-  const bool is_master_touched = now.status != file.master;
+  const Result<SourceTree::Version> now = look_again(file.entry);
+  if (!now) return fail(now.error());
+  const bool is_master_touched = now->status != file.master;
   if (!is_master_touched && copy == file.copy) return {};
-  if (!now.looks_like(then) || has_attributes(path)) return master_changed(path);
+  if (!now->looks_like(then) || has_attributes(path)) return master_changed(path);
   const os::Fd shown(openat(root, path.relative_path().c_str(), kToReadMaster));
   if (copy.size_and_mtime != file.copy.size_and_mtime ||
       !has_same_bytes(path, then.kind, shown, step)) {
     return is_master_touched ? master_changed(path)
                              : copy_changed(master_.manifest().paths()[file.entry]);
   }
-  file.master = now.status;
+  file.master = now->status;
   file.copy = copy;
   return {};
 }
 
-Result<std::vector<std::string>> PathCheck::mounts_over(const os::FileLocks& locks) const {
+Result<std::vector<std::string>> PathCheck::mounts_over(const os::FileLocks& locks,
+                                                        const os::MountNamespace& cover) const {
   std::vector<std::string> mounts;
   for (const Hidden& hidden : hidden_) {
     const SourceTree::Version master{.status = hidden.master};
-    if (!locks.may_have(master.inode()) || hidden.copy.device == master.device()) continue;
+    const pid_t excluder = locks.excluder_of(hidden.copy.device, hidden.copy.inode);
+    if ((excluder == 0 && !locks.may_have(master.inode())) || hidden.copy.device == master.device())
+      continue;
     const fs::path path = master_.master_path(hidden.entry);
+    if (excluder != 0 && std::ranges::count(cover.processes(), excluder) > 0)
+      return vain_lock(path);
     const LockKind outside = locks.on(path, master.device(), master.inode());
     if (outside == LockKind::kNone) continue;
     const LockKind inside = locks.on({}, hidden.copy.device, hidden.copy.inode);
     if (inside != LockKind::kNone && std::max(inside, outside) == LockKind::kExclusive) {
-      return fail(ErrorCode::kInvalidArgument,
-                  path.string() +
-                      " was locked both under a cover and outside it, and neither "
-                      "lock kept the other out: name it as writable");
+      return vain_lock(path);
     }
     mounts.push_back(master_.master_path(hidden.mount));
   }

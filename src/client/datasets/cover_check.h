@@ -7,6 +7,7 @@
 
 #include "client/datasets/source_tree.h"
 #include "os/file_locks.h"
+#include "os/mount_namespace.h"
 
 namespace plasmid {
 
@@ -31,12 +32,14 @@ class PathCheck {
   PathCheck(const SourceTree& master, int tree, const std::vector<std::size_t>& mounts,
             const std::vector<std::size_t>& spared);
 
+  // Fails with kNodeUnreachable if the master's filesystem gives no answer either way.
   // `root` is the namespace's. REQUIRES: this runs apart, and keeps `root`.
   Result<> check(int root, const SourceStep& step);
 
-  // The mounts that hide a file which is locked by now. Fails if its copy is locked too, and one of
-  // the two locks should have had to wait.
-  Result<std::vector<std::string>> mounts_over(const os::FileLocks& locks) const;
+  // The mounts that hide a file which is locked by now. Fails if a lock on its copy should have had
+  // to wait, or if a process in `cover` counts on one to keep others out.
+  Result<std::vector<std::string>> mounts_over(const os::FileLocks& locks,
+                                               const os::MountNamespace& cover) const;
 
  private:
   struct Hidden {
@@ -47,6 +50,7 @@ class PathCheck {
     CopyStamp copy;
   };
 
+  Result<SourceTree::Version> look_again(std::size_t entry) const;
   Result<> check_file(Hidden& file, int root, const SourceStep& step) const;
   bool has_same_entries(std::size_t directory) const;
 

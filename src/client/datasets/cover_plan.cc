@@ -61,10 +61,11 @@ bool must_stay_the_masters(const SourceTree& master, std::size_t i, const std::s
                            const os::FileLocks& locks) {
   const Entry& entry = master.manifest().entries[i];
   const SourceTree::Version& version = master.version(i);
-  if (entry.kind != Kind::kFile) return entry.kind == Kind::kDirectory && has_attributes(path);
-  return entry.size == 0 || has_attributes(path) ||
+  if (entry.kind == Kind::kLink) return false;
+  return has_attributes(path) ||
          locks.on(path, version.device(), version.inode()) != os::FileLocks::Kind::kNone ||
-         is_in_use(path, is_on_this_machine(version.kind));
+         (entry.kind == Kind::kFile &&
+          (entry.size == 0 || is_in_use(path, is_on_this_machine(version.kind))));
 }
 
 // A program or a library could not be run from a /dev/shm that is mounted with noexec.

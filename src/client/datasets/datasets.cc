@@ -45,6 +45,13 @@ bool can_mount() {
   return has_mounted = static_cast<bool>(os::read_only_view(shm.get()));
 }
 
+// Puts that are sealed together.
+struct PutBatch {
+  std::uint32_t number = os::unpredictable<std::uint32_t>() | 1;
+  bool has_more = false;
+  std::vector<wire::Outcome> outcomes;  // Once the last has been sealed.
+};
+
 // One call's requests for a dataset, and its loads.
 class Opener {
  public:
@@ -64,7 +71,8 @@ class Opener {
   }
 
   // Makes the first copy, and fills in the id of `ref`.
-  Result<Opened> put(Ref& ref, const Saving& saving, Unclaimed& unclaimed) {
+  Result<Opened> put(Ref& ref, const Saving& saving, Unclaimed& unclaimed, PutBatch& batch) {
+    batch_ = &batch;
     for (int load = 0; load < kMostLoads; ++load) {
       Result<SourceTree> tree = scan(Purpose::kPut);
       if (!tree) return fail(tree.error());
@@ -139,20 +147,18 @@ class Opener {
     if (tree != nullptr && !shape.is_sound()) {
       return fail(ErrorCode::kStoreFull, source_ + " is larger than any store");
     }
-    call.send(wire::OpenDataset{0, key, shape.unpacked_bytes, verify_ ? 1U : 0U}, shape.parts);
+    wire::OpenDataset request{0, key, shape.unpacked_bytes, verify_ ? 1U : 0U};
+    if (batch_ != nullptr) {
+      request.batch = batch_->number;
+      request.has_more = batch_->has_more ? 1 : 0;
+    }
+    call.send(request, shape.parts);
     while (true) {
       const Result<wire::Message> reply = call.wait(deadline_);
       if (!reply) return fail(about(source_, reply.error()));
-      if (const auto sealed = reply->as<wire::Done>(); sealed && sealed->items.size() == 1) {
-        const Failure& failure = sealed->items.front().failure;
-        if (!failure) return dataset;
-        const ObjectId id = wire::named_by(key).id();
-        Error error = about(source_, wire::about_dataset(describe(failure, id), id));
-        // A draining node has tried to pass it on, and may stop before it can take that back.
-        if (failure.code == ErrorCode::kNodeUnreachable) {
-          error.message += fmt::format("; if `plasmid ls` shows {}, free it", key.to_string());
-        }
-        return fail(error);
+      if (const auto sealed = reply->as<wire::Done>(); sealed && batch_ != nullptr) {
+        batch_->outcomes.assign(sealed->items.begin(), sealed->items.end());
+        return dataset;
       }
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
         dataset->root = std::string(opened->items.begin(), opened->items.end());
@@ -214,7 +220,21 @@ class Opener {
   std::string source_;
   Deadline& deadline_;
   bool verify_;
+  PutBatch* batch_ = nullptr;
 };
+
+Result<> check_put(const Session& session, std::size_t paths, const DatasetOptions& options) {
+  if (options.label.size() > wire::kLongestLabel) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("a label has at most {} bytes", wire::kLongestLabel));
+  }
+  if (paths > wire::kMostItems) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("at most {} datasets are saved together; put their directory instead",
+                            wire::kMostItems));
+  }
+  return check_copies(session, options.copies);
+}
 
 void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
   if (!copy.key.is_path()) info.name = copy.key.to_string();
@@ -248,15 +268,11 @@ Result<std::string> Client::put_dataset(const std::string& path, const DatasetOp
   return put_datasets(std::span(&path, 1), options).map([](auto names) { return names.front(); });
 }
 
-// The further copies of all are made and committed together, once each has its first.
+// All are loaded first, and then sealed, copied and committed together.
 Result<std::vector<std::string>> Client::put_datasets(std::span<const std::string> paths,
                                                       const DatasetOptions& options) {
-  if (auto possible = check_copies(*state_->session, options.copies); !possible) {
+  if (auto possible = check_put(*state_->session, paths.size(), options); !possible) {
     return fail(possible.error());
-  }
-  if (options.label.size() > wire::kLongestLabel) {
-    return fail(ErrorCode::kInvalidArgument,
-                fmt::format("a label has at most {} bytes", wire::kLongestLabel));
   }
   Session& session = *state_->session;
   const Saving saving{wire::kDatasetJob, options.copies, options.label};
@@ -265,24 +281,41 @@ Result<std::vector<std::string>> Client::put_datasets(std::span<const std::strin
   std::vector<Result<Ref>> made;
   std::vector<ObjectId> ids;
   std::vector<std::string> names;
+  std::vector<Opened> loaded;
+  PutBatch batch;
+  // The node's success may have been on its way, and a node that has stopped cannot take it back.
+  const auto fail_with_names = [&](Error error, bool may_stop = false) {
+    if (!batch.has_more && (may_stop || !session.check_usable())) {
+      error.message += fmt::format("; if `plasmid ls` shows {}, free it", fmt::join(names, " or "));
+    }
+    return fail(error);
+  };
   for (const std::string& path : paths) {
     Ref& ref = *made.emplace_back(Ref());
-    const auto sealed = Opener(state_->session, path, deadline).put(ref, saving, unclaimed);
-    if (!sealed) return fail(sealed.error());
+    batch.has_more = made.size() < paths.size();
+    Result<Opened> one = Opener(state_->session, path, deadline).put(ref, saving, unclaimed, batch);
+    if (!one && ref.id == ObjectId{}) return fail(one.error());
     ids.push_back(ref.id);
     names.push_back(wire::name_of(ref.id, ref.owner_node).to_string());
+    if (!one) return fail_with_names(one.error());
+    loaded.push_back(std::move(*one));
   }
+  if (batch.outcomes.size() != ids.size())
+    return fail(ErrorCode::kSystem, "the node's reply does not fit");
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    if (const Failure& failure = batch.outcomes[i].failure) {
+      return fail_with_names(
+          about(paths[i], wire::about_dataset(describe(failure, ids[i]), ids[i])),
+          failure.code == ErrorCode::kNodeUnreachable);
+    }
+  }
+  loaded.clear();
   make_copies(session, made, saving, deadline);
   // If one has failed, the caller gets no name, so `unclaimed` must free the others.
   if (std::ranges::all_of(made, &Result<Ref>::has_value)) unclaimed.claim(made);
   for (std::size_t i = 0; i < made.size(); ++i) {
-    if (made[i]) continue;
-    Error error = about(paths[i], wire::about_dataset(made[i].error(), ids[i]));
-    // The node's success may have been on its way, and a node that has died cannot take it back.
-    if (options.copies > 1 && !session.check_usable()) {
-      error.message += fmt::format("; if `plasmid ls` shows {}, free it", fmt::join(names, " or "));
-    }
-    return fail(error);
+    if (!made[i])
+      return fail_with_names(about(paths[i], wire::about_dataset(made[i].error(), ids[i])));
   }
   return names;
 }

@@ -28,9 +28,33 @@ Result<> copy_contents(const os::Fd& from, const os::Fd& to, const fs::path& pat
   return close(dup(to.get())) == 0 ? Result<>() : os::last_error("write " + path.string());
 }
 
+mode_t mode_for_copy(const struct stat& original) {
+  const mode_t for_all = (original.st_mode & S_IXUSR) != 0 ? 0777 : 0666;
+  return (original.st_mode & S_IROTH) != 0 ? for_all : for_all & S_IRWXU;
+}
+
+// A disk may refuse a write long after the call, and tells only those who ask. Each question waits
+// for the disk, so it is put once for the whole filesystem if there are many files.
+class DiskConfirmation {
+ public:
+  bool add(os::Fd file) {
+    if (++files_ <= kMostSingly) return fsync(file.get()) == 0 || errno == EINVAL;
+    if (!first_of_rest_) first_of_rest_ = std::move(file);
+    return true;
+  }
+
+  bool finish() const { return !first_of_rest_ || syncfs(first_of_rest_.get()) == 0; }
+
+ private:
+  static constexpr std::size_t kMostSingly = 100;
+
+  std::size_t files_ = 0;
+  os::Fd first_of_rest_;  // It hears of all errors since it was opened.
+};
+
 Result<> finish_copy(const fs::path& path, const struct stat& original, NodeTree::Modes modes) {
   const std::array times{original.st_atim, original.st_mtim};
-  if (modes == NodeTree::Modes::kReadOnly) chmod(path.c_str(), original.st_mode & 0555);
+  if (modes == NodeTree::Modes::kReadOnly) chmod(path.c_str(), mode_for_copy(original) & 0555);
   if (utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0) return {};
   return os::last_error("set the time of " + path.string());
 }
@@ -97,6 +121,7 @@ Result<> NodeTree::copy(const std::string& from, const fs::path& to, Modes modes
   const Result<std::vector<std::string>> paths = list();
   if (!paths) return fail(paths.error());
   std::vector<std::pair<fs::path, struct stat>> directories;
+  DiskConfirmation disk;
   for (const std::string& path : *paths) {
     if (path != from && !path.starts_with(from + '/')) continue;
     const fs::path copy = to.native() + path.substr(from.size());
@@ -106,17 +131,18 @@ Result<> NodeTree::copy(const std::string& from, const fs::path& to, Modes modes
       return errno == ENOENT ? fail(cleaned()) : os::last_error("read " + path);
     }
     if (S_ISDIR(status.st_mode)) {
-      if (mkdir(copy.c_str(), 0777) != 0) return os::last_error("make " + copy.string());
+      if (mkdir(copy.c_str(), mode_for_copy(status)) != 0)
+        return os::last_error("make " + copy.string());
       directories.emplace_back(copy, status);
       continue;
     }
-    const mode_t mode = (status.st_mode & S_IXUSR) != 0 ? 0777 : 0666;
-    const os::Fd file(open(copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+    os::Fd file(open(copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode_for_copy(status)));
     if (!file) return os::last_error("make " + copy.string());
     Result<> copied = copy_contents(original, file, copy, deadline).and_then([&] {
       return finish_copy(copy, status, modes);
     });
     if (!copied) return copied;
+    if (!disk.add(std::move(file))) return os::last_error("write " + copy.string());
     if (!is_finished_file(status) || fstat(original.get(), &status) != 0 ||
         !is_finished_file(status)) {
       return fail(ErrorCode::kSystem,
@@ -125,8 +151,11 @@ Result<> NodeTree::copy(const std::string& from, const fs::path& to, Modes modes
   }
   for (const auto& [copy, status] : std::views::reverse(directories)) {
     if (auto finished = finish_copy(copy, status, modes); !finished) return finished;
+    if (!disk.add(os::Fd(open(copy.c_str(), O_RDONLY | O_CLOEXEC)))) {
+      return os::last_error("write " + copy.string());
+    }
   }
-  return check();
+  return disk.finish() ? check() : os::last_error("write " + to.string());
 }
 
 bool NodeTree::matches(const fs::path& directory) {

@@ -105,7 +105,8 @@ Result<> DatasetTree::make(std::uint32_t i, const std::function<Result<>()>& mak
 mode_t DatasetTree::mode_of(const Entry& entry) const {
   if (entry.kind == Kind::kLink) return ACCESSPERMS;
   const mode_t needed = entry.kind == Kind::kFile ? S_IRUSR : S_IRUSR | S_IXUSR;
-  return (entry.mode | needed) & ~(group_ ? S_IWGRP | S_IWOTH : 0);
+  if (!group_ && (entry.mode & S_IRUSR) == 0) return ((entry.mode & S_IRWXG) << 3) | needed;
+  return (entry.mode | needed | ((entry.mode & S_IXGRP) << 3)) & ~(group_ ? S_IWGRP | S_IWOTH : 0);
 }
 
 bool DatasetTree::is_finished(std::uint32_t i) const {

@@ -93,12 +93,18 @@ def test_a_lock_on_the_master_keeps_a_program_out(here, master, many, name, is_l
             assert cover.run(["flock", "-ns", master / name, "true"]).returncode == 1
 
 
-def test_a_program_whose_lock_has_kept_nobody_out_is_ended(master):
-    command = [PROGRAM, "run", "-i", master, "flock", master / "status", "sh", "-c", "echo; cat"]
+@pytest.mark.parametrize(("inside", "outside"), [("-s", fcntl.LOCK_EX), ("-x", fcntl.LOCK_UN)])
+def test_a_program_whose_lock_has_kept_nobody_out_is_ended(master, inside, outside):
+    command = [PROGRAM, "run", "-i", master, "flock", inside, master / "status", "-c", "echo; cat"]
     with subprocess.Popen(command, **PIPES) as job, (master / "status").open() as file:
         job.stdout.readline()
-        fcntl.flock(file, fcntl.LOCK_SH)
-        assert job.wait(PATIENCE_SECONDS) == 125 and "was locked both" in job.stderr.read()
+        fcntl.flock(file, outside)
+        assert job.wait(PATIENCE_SECONDS) == 125 and "keeps nobody else out" in job.stderr.read()
+
+
+def test_a_directory_that_is_locked_is_not_covered_whole(master):
+    lock = ["flock", "-n", write_tree(master, MANY)]
+    assert run(*lock, PROGRAM, "run", "-i", master, *lock, "true").returncode == 1
 
 
 @pytest.mark.xfail(reason="journal/bugs/covers-brief-locks-go-unseen.md", strict=False)
@@ -110,6 +116,17 @@ def test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once(master):
         fcntl.flock(file, fcntl.LOCK_EX)
         job.communicate("\n")
     assert job.returncode != 0
+
+
+@pytest.mark.xfail(reason="journal/bugs/covers-engine-keeps-stale-results.md", strict=False)
+def test_what_a_failed_run_made_from_an_old_input_is_not_newer_than_that_input(master, scratch):
+    script = f"echo; read _; cp {master}/status {scratch}/made"
+    with subprocess.Popen([PROGRAM, "run", "-i", master, "sh", "-c", script], **PIPES) as job:
+        job.stdout.readline()
+        (master / "status").write_text("done\n")
+        job.communicate("\n")
+    run("cp", "--update", master / "status", scratch / "made", check=True)
+    assert (scratch / "made").read_text() == "done\n"
 
 
 def test_a_file_that_is_being_written_is_followed_in_its_master(master):

@@ -139,6 +139,16 @@ def test_a_command_fails_if_a_covered_file_has_changed_under_it(site, fill, chan
     assert ("small changed" in said, "OUT=" in said) == (bool(status), not status)
 
 
+def test_a_master_that_cannot_be_looked_at_for_a_while_has_not_changed(site):
+    script = """import os, plasmid
+with plasmid.datasets.cover(plasmid.connect(), "ref/genome.fa") as cover:
+    os.chmod("ref", 0)
+    program = cover.popen(["true"])
+    os.chmod("ref", 0o755)
+    program.wait(), cover.check()"""
+    site.output('python3 -c "$1"', script)
+
+
 def test_without_mounts_a_command_reads_the_master_and_is_told_so(site):
     """No further user namespace can be made in this one."""
     closed = 'echo 0 >/proc/sys/user/max_user_namespaces; exec setpriv --bounding-set=-all "$@"'

@@ -70,6 +70,7 @@ def test_a_put_has_read_only_files_in_the_place_of_links(here, there, master):
         for path in master.rglob("*"):
             copy, original = (dataset._copy / path.relative_to(master)).lstat(), path.stat()
             mode = 0o555 if original.st_mode & 0o111 else 0o444
+            mode &= 0o777 if original.st_mode & stat.S_IROTH else 0o700
             assert copy.st_mode == stat.S_IFMT(original.st_mode) | mode
             assert copy.st_mtime_ns == original.st_mtime_ns
 

@@ -79,6 +79,19 @@ with plasmid.datasets.open(plasmid.connect(), "in") as dataset:
     assert (where == "tmpfs\n") == (group == LAB)
 
 
+def test_what_was_private_stays_so_through_a_put(site):
+    script = """mkdir -p in/own; echo 1 | tee in/own/a in/b in/c in/d >/dev/null
+        chmod 700 in/own in/d; chmod 640 in/b; name=$(plasmid put in)
+        plasmid get $name -o got; plasmid get $(plasmid put in/b) -o b; stat -c%a b
+        plasmid run -i P=$name -- cp -r {P} mounted
+        plasmid run --no-mount -i P=$name -- cp -r {P} copied
+        for it in got mounted copied; do (cd $it; chmod -R u+w .; stat -c%a . own b c d); done"""
+    private = ["755", "700", "600", "644", "700"]
+    is_member = "PLASMID_NODE_UID" in site.options["env"]  # Whose primary group is private.
+    mounted = ["755", "750", "640", "644", "750"] if is_member else private
+    assert site.output(script).split() == ["600", *private, *mounted, *private]
+
+
 @pytest.mark.xfail(reason="journal/bugs/covers-user-namespace-hides-groups.md", strict=True)
 @pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
 def test_a_copy_of_a_groups_file_that_is_no_input_keeps_its_group(site):

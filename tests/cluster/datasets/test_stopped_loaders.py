@@ -1,6 +1,7 @@
 """Promises 10c, 10f and 10g, when a process or a node fails halfway."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
@@ -8,6 +9,9 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+
+import plasmid
 from faults import TIMEOUT
 from plasmid import datasets
 from support import (
@@ -17,7 +21,9 @@ from support import (
     acts_as_others,
     is_running,
     link_of,
+    read_dataset,
     run,
+    total_of,
     wait_until,
     wait_until_empty,
     wait_until_queued,
@@ -107,6 +113,36 @@ def test_a_node_that_dies_for_good_between_two_outputs_leaves_neither(start_clus
         cluster.nodes[0].kill()
     time.sleep(0.5)
     assert there.stats()["dataset_primaries"] == 0
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+@pytest.mark.parametrize("drains_first", [True, False])
+def test_a_drain_saves_no_output_before_all_are_loaded(
+    start_cluster, scratch, background, drains_first, copies
+):
+    cluster = start_cluster(3, store="8MiB", timeout="10m")
+    here, there = cluster.connect(0), cluster.connect(1)
+    outputs = sorted(write_tree(scratch, {"a": b"GATTACA", "b": b"CATTAG"}).iterdir())
+    if drains_first:
+        here.drain()
+    with outputs[1].open("r+") as leased:  # The loader waits for it.
+        fcntl.fcntl(leased, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        put = background(plasmid._native.put_datasets, cluster.connect(0), outputs, copies, b"")
+        wait_until(lambda: fcntl.fcntl(leased, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "it is recalled")
+        here.drain()
+        cluster.nodes[0].kill()
+    assert isinstance(put.exception(PATIENCE_SECONDS), plasmid.NodeUnreachable)
+    assert total_of("dataset_primaries", [there, cluster.connect(2)]) == 0
+
+
+def test_a_draining_node_saves_all_outputs_on_others(start_cluster, scratch):
+    cluster = start_cluster(3, store="8MiB", timeout="10m")
+    (here := cluster.connect(0)).drain()
+    outputs = sorted(write_tree(scratch, {"a/x": b"1", "b/x": b"2"}).iterdir())
+    names = plasmid._native.put_datasets(here, outputs, 2, b"")
+    cluster.nodes[0].kill()
+    assert [read_dataset(cluster.connect(1), name)["x"] for name in names] == [b"1", b"2"]
 
 
 @acts_as_others

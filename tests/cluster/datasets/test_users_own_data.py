@@ -9,7 +9,15 @@ import pytest
 import plasmid
 from plasmid import datasets
 from sites import KINDS, site_of
-from support import PROGRAM, read_dataset, run, with_own_shm, write_tree
+from support import (
+    IS_SANITIZED,
+    PROGRAM,
+    build_preload,
+    read_dataset,
+    run,
+    with_own_shm,
+    write_tree,
+)
 
 NO_MOUNTS = (
     "echo 0 >/proc/sys/user/max_user_namespaces; "
@@ -70,6 +78,29 @@ for source in (plasmid.datasets.put(store, "counts"), "counts"):
     with site_of(kind, scratch) as site:
         printed = site.output('seq 9999 >counts; "$@"', *before, "python3", "-c", script)
     assert printed.splitlines() == [f"1 1 {'dac_override' not in rights}"] * 2
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
+@pytest.mark.parametrize("source", ["-", "few/0", "few", "many"])
+def test_no_command_succeeds_with_bytes_that_the_disk_has_refused(here, scratch, source):
+    write_tree(scratch, {"few/0": b"1"} | {f"many/{number}": b"1" for number in range(110)})
+    (scratch / ("syncfs" if source == "many" else "fsync")).touch()
+    refusing = [f"LD_PRELOAD={build_preload('refuse_calls.cc', scratch)}", f"REFUSE_IN={scratch}"]
+    words = ["put", "-"]
+    if source != "-":
+        words = ["get", datasets.put(here, scratch / source), "-o", scratch / "copy"]
+    done = run("env", *refusing, PROGRAM, *words, input="GATTACA")
+    assert (done.returncode, done.stdout) == (1, "") and "Input/output error" in done.stderr
+    assert not (scratch / "copy").exists()
+
+
+def test_a_free_of_a_mistyped_name_is_refused(here):
+    """One in 16,000 passes for a name."""
+    name = datasets.put(here, __file__)
+    wrong = [name[:at] + "34"[name[at] == "3"] + name[at + 1 :] for at in range(8, len(name))]
+    done = run(PROGRAM, "free", *wrong)
+    assert done.returncode == 1 and done.stderr.count("dataset-") >= len(wrong) - 2
+    assert [run(PROGRAM, "free", name).returncode for _ in range(2)] == [0, 0]
 
 
 def test_the_path_of_a_put_that_nobody_closes_lasts_until_the_exit(here, scratch):

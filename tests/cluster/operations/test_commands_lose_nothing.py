@@ -193,10 +193,11 @@ def test_a_signal_between_two_outputs_leaves_neither(start, here, number):
     script = "echo GATTACA >a; truncate -s 20M b"
     runner = start("run", "-o", "A=a", "-o", "B=b", "sh", "-c", script)
     wait_until_queued(here)
-    assert len(datasets.ls(here)) == 1
+    assert here.stats()["dataset_bytes"] > 0
     os.killpg(runner.pid, number)
     assert runner.wait() == -number
-    wait_until(lambda: datasets.ls(here) == [], "the first output has been freed")
+    wait_until(lambda: here.stats()["dataset_bytes"] == 0, "the first output has been freed")
+    assert datasets.ls(here) == []
 
 
 def test_a_signal_after_the_names_were_given_frees_no_output(here):

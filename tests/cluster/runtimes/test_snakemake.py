@@ -166,3 +166,11 @@ def test_a_missing_put_costs_no_old_output(flow):
     (flow.work / "out").write_text("old")
     assert run(*SNAKEMAKE, "out", "--forceall", cwd=flow.work).returncode != 0
     assert flow.read("out") == b"old"
+
+
+def test_a_put_that_was_fetched_and_then_freed_survives_a_forced_run(flow):
+    flow.rule([flow.put(flow.master)], "out", "cat {input}/* >{output}")
+    flow.make("out")
+    datasets.free(flow.cluster.connect(1), flow.name)
+    flow.make("out", "--forceall")
+    assert flow.read("out") == BOTH

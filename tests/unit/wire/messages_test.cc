@@ -169,7 +169,7 @@ const Table kOfDatasets{
     {225, {32, 0}},   // ListDatasets
     {226, {64, 1}},   // DatasetCopy
     {227, {16, 1}},   // DatasetList
-    {228, {40, 8}},   // OpenDataset
+    {228, {48, 8}},   // OpenDataset
     {229, {8, 1}},    // LoadDataset
     {230, {24, 0}},   // DatasetProgress
     {231, {16, 1}},   // DatasetOpened

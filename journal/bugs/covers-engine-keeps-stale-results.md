@@ -1,0 +1,15 @@
+# An engine that runs under one cover can keep results of an old input
+
+Status: open.
+
+**How it shows.** An independent tester (a model) ran `plasmid run --input refs -- snakemake`, as the manual suggested, and overwrote the reference between two jobs. The second job read the old bytes. The run failed with 125,
+but that job's output was newer than the reference, so the next run had nothing to do. `make` does the same.
+
+**Cause.** A change is noticed only at the next check, and the engine has recorded its jobs as done by then. Plasmid does not know which files those wrote.
+
+**What was done.** The manual now warns against this, and keeps the recipe with `plasmid run` in each rule, where the failed job's own output is removed. [Checks in mid-run](covers-command-waited-for-a-change.md) cut the window from the rest of the workflow to about a minute, and the error says that results may be out of date.
+To close it, each open of a covered file would have to ask the master first, which takes [FUSE](../covers.md#how-a-tool-reaches-the-nodes-copy). inotify would shorten it only on local disks. To touch the changed input again would make the engine rerun, but Plasmid never writes to a master copy.
+
+**Test.** `test_what_a_failed_run_made_from_an_old_input_is_not_newer_than_that_input`, expected to fail.
+
+**Cost.** None.
