@@ -6,8 +6,10 @@ Status: fixed.
 
 **Cause.** An output's path was passed on as it was typed, whereas an input's was absolute.
 
-**Fix.** Both are absolute.
+**Fix.** Both are absolute, unless the placeholder follows a slash. If a shell would split the working directory's name, the output stays as it was typed, and is refused unless the command has written it.
 
-**Test.** `test_an_outputs_path_works_from_any_directory`.
+**Test.** `test_an_outputs_path_works_from_any_directory`, `test_an_outputs_path_may_be_a_part_of_another`, `test_a_shell_is_given_no_directorys_name_to_split`.
 
-**Cost.** A command that used `{OUT}` as a part of another path must spell the name out.
+**Cost.** A container that has the working directory under another name must be given the output's name itself.
+
+**What failed.** The first fix (00c7ef5a) made every output absolute. In a directory `cohort 2`, an independent tester (a model) saw `>{OUT}` overwrite the file `cohort` beside it.

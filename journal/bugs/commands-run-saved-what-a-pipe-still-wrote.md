@@ -6,10 +6,12 @@ Status: fixed.
 
 **Cause.** `plasmid run` kept the pipe open while it saved, so the next stage could not finish first.
 
-**Fix.** It closes its standard output, and waits for the later stages, which it finds in `/proc`. A stage whose pipe another process holds cannot end. If that stage names an output, or any process has an output open for writing, the run fails. Files that the run's own callers have open are exempt, as with `>FILE`.
+**Fix.** The run finds the later stages of its pipes in `/proc`, and refuses an output that one of them has open or names, before the command starts. Afterwards it refuses one that any outsider has open.
+It also closes its pipes and gives the stages 3 s. An output that changes meanwhile is refused, and so is one that the command never wrote, if a stage is still running. Files that the run's own callers have open are exempt, as with `>FILE`.
 
-**Test.** `test_an_output_is_saved_once_the_later_stages_of_its_pipe_have_ended`, `test_an_output_is_refused_if_its_pipe_cannot_end_before_the_run`, `test_a_process_that_writes_no_output_any_more_holds_up_nothing`.
+**Test.** `test_an_output_that_a_later_stage_writes_is_refused`, `test_a_process_that_writes_no_output_any_more_holds_up_nothing`.
 
-**Cost.** A look at all descriptors on the machine before each saving. `| less` delays the saving until it is left. `2>&1 | tee out/log` inside an output is now refused. Other users' processes are seen only by root.
+**Cost.** Up to three looks at all descriptors on the machine for a run with outputs. `| tee out/log` inside an output is refused. Other users' processes are seen only by root, and nothing gives away a script that opens an output only after the run has ended.
 
-**What failed.** Looking for open files alone misses `samtools sort -o`, which opens its output last. And looking for the stages after closing the pipe lost the third stage, since the second had ended by then.
+**What failed.** The first fix (00c7ef5a) waited for the stages and then saved. An independent tester (a model) showed that it saved the file of a `gzip` that had failed, since only a parent learns a status, and that it hung beside a stage that waited for the names.
+It also took any argument with an output's last name for that output.

@@ -14,3 +14,6 @@ A file that is locked later is uncovered before the next program starts, or at t
 **Cost.** Each cover reads `/proc/locks`, and opens each master once to ask for its locks. On a network filesystem that is about three more requests for each file.
 
 **What failed.** The first version did not cover a directory whole if it had an empty file, as the manual said. One `_SUCCESS` or `__init__.py` then cost a large input its cover, and four existing tests showed that.
+
+**Review.** An independent tester (a model) found three faults in the first fix (00c7ef5a). To uncover one file it detached a whole directory, where a program then lost `..`. It forgot a copy's locks once the file was uncovered. And two runs could lock two copies.
+`test_a_lock_on_one_file_leaves_a_program_in_its_directory` and `test_a_lock_on_a_copy_that_has_been_uncovered_fails_too` show the first two.

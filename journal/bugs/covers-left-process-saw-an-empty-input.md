@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `test_a_process_that_is_left_in_a_directory_keeps_its_files`, `test_a_process_that_is_left_behind_finds_no_empty_put`.
 
 **Cost.** One `sh` for each such cover. A daemon that stays in an input keeps that input's room.
+
+**Review.** An independent tester (a model) found that the first fix missed a process in a namespace of its own. `plasmid run` now adopts what its command leaves, and looks at those processes' mounts. A directory that is in use is no longer detached: the master is mounted over it, so `..` still works.
+`test_what_a_command_leaves_running_keeps_its_files_and_its_way_up` shows both.

@@ -15,3 +15,6 @@ No user namespace is made for a user who has several groups and a shared primary
 **Cost.** Those users read master copies, and are told so, until they set `PLASMID_HIDE_GROUPS=1`. On a site where everyone's primary group is `users`, that is everyone with a second group. Each cover lists the attributes of each file.
 
 **Wrong guess.** Leaving the file uncovered looked like enough. The namespace hides the master's group just the same.
+
+**Review.** An independent tester (a model) found that the first fix missed directories, and lists that only deny: `test_a_copy_of_public_files_keeps_what_else_closes_them`.
+It also pointed out that a user with a shared primary group loses covers even if the only further group is the node's. That stays, since the node's group may be the lab's own, with private files.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `test_the_path_of_a_put_that_nobody_closes_lasts_until_the_exit`.
 
-**Cost.** A program that closes no dataset keeps one copy on disk, and one descriptor, for each put whose `path` it has used.
+**Cost.** A program that closes no dataset keeps one copy on disk, for each put whose `path` it has used. The first fix also kept a descriptor for each, and a tester ran out of those, so a mapping now holds the lock.

@@ -73,7 +73,7 @@ Result<LockKeeper> LockKeeper::start(int mount_namespace, std::span<const int> l
 }
 
 void LockKeeper::leave_for(std::span<const pid_t> processes) {
-  say_last(fmt::format("{}", fmt::join(processes, " ")));
+  say_last(fmt::format("stay {}", fmt::join(processes, " ")));
 }
 
 void LockKeeper::say_last(std::string words) {

@@ -12,6 +12,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 #include <ranges>
 
 #include "base/units.h"
@@ -25,6 +26,7 @@ constexpr long kOpenTree = 428;
 constexpr long kMoveMount = 429;
 constexpr long kMountSetattr = 442;
 constexpr unsigned kCloneTree = 1;
+constexpr unsigned kWithAllBelow = 0x8000;
 constexpr unsigned kFromDescriptor = 4;
 constexpr std::array<std::uint64_t, 4> kReadOnly{1};
 
@@ -97,9 +99,9 @@ bool make_read_only(int directory, const char* path) {
                  sizeof kReadOnly) == 0;
 }
 
-Fd clone_mount(int directory, const char* path) {
+Fd clone_mount(int directory, const char* path, unsigned more_flags = 0) {
   constexpr unsigned kFlags = kCloneTree | AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | O_CLOEXEC;
-  return Fd(static_cast<int>(syscall(kOpenTree, directory, path, kFlags)));
+  return Fd(static_cast<int>(syscall(kOpenTree, directory, path, kFlags | more_flags)));
 }
 
 bool attach(const Fd& tree, const std::string& to) {
@@ -111,35 +113,40 @@ Fd clone_read_only(int directory, const char* path) {
   return tree && make_read_only(tree.get(), "") ? std::move(tree) : Fd();
 }
 
-// A descriptor from outside the namespace cannot be mounted in it, so the name is opened anew.
-bool bind_read_only(const MountNamespace::Bind& bind) {
-  const Fd directory(open(bind.directory_name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  if (!directory) return false;
-  errno = ESTALE;
-  if (!is_same_file(directory.get(), bind.directory)) return false;
-  const Fd hidden(open(bind.to.c_str(), O_PATH | O_CLOEXEC));
-  if (!attach(clone_read_only(directory.get(), bind.from.c_str()), bind.to)) return false;
-  const auto put_back = [&](const std::string& path) {
-    return attach(clone_mount(hidden.get(), &path[bind.to.size() + 1]), path);
-  };
-  if (std::ranges::all_of(bind.spared, put_back)) return true;
-  umount2(bind.to.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
-  return false;
+// A program that resolves /dev/fd/N gets a path from the mount's root. So that is the directory's
+// parent, and the path leads to no other file.
+Fd view_through_parent(int directory, const char* name) {
+  const Fd parent = clone_read_only(directory, "..");
+  Fd view(openat(parent.get(), name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  return is_same_file(view.get(), directory) ? std::move(view) : Fd();
+}
+
+bool is_in_namespace(pid_t process, const struct stat& mount_namespace) {
+  struct stat its{};
+  return stat(("/proc/" + std::to_string(process) + "/ns/mnt").c_str(), &its) == 0 &&
+         is_same_file(its, mount_namespace);
 }
 
 }  // namespace
 
 // A working directory goes along into a new namespace, and the mount outlasts that namespace.
-Fd read_only_view(int directory) {
-  Fd view = clone_read_only(directory, "");
+Fd read_only_view(int directory, const std::string& name) {
+  Fd view = view_through_parent(directory, name.c_str());
   if (view) return view;
   std::ignore = in_helper([&]() -> Failure {
     if (fchdir(directory) == 0 && unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0) {
-      view = clone_read_only(AT_FDCWD, "");
+      view = view_through_parent(AT_FDCWD, name.c_str());
     }
     return nullptr;
   });
   return view;
+}
+
+bool can_make_views() {
+  const auto try_one = [] { return static_cast<bool>(clone_read_only(AT_FDCWD, "/dev/null")); };
+  return try_one() || in_helper([&]() -> Failure {
+           return unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0 && try_one() ? nullptr : "mount";
+         });
 }
 
 Result<MountNamespace> MountNamespace::create() {
@@ -201,7 +208,30 @@ Result<> MountNamespace::add_mount_points(const std::string& directory,
   });
 }
 
+// A descriptor from outside the namespace cannot be mounted in it, so the name is opened anew.
+bool MountNamespace::bind_read_only(const Bind& bind) {
+  const Fd directory(open(bind.directory_name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) return false;
+  errno = ESTALE;
+  if (!is_same_file(directory.get(), bind.directory)) return false;
+  Hidden* hidden = bind.hides_directory ? &hidden_.at(bind.to) : nullptr;
+  if (hidden != nullptr && !hidden->directory) {
+    hidden->directory = Fd(open(bind.to.c_str(), O_PATH | O_CLOEXEC));
+    hidden->mounts = clone_mount(hidden->directory.get(), "", kWithAllBelow);
+  }
+  if (!attach(clone_read_only(directory.get(), bind.from.c_str()), bind.to)) return false;
+  const auto put_back = [&](const std::string& path) {
+    return attach(clone_mount(hidden->directory.get(), &path[bind.to.size() + 1]), path);
+  };
+  if (hidden == nullptr || std::ranges::all_of(bind.spared, put_back)) return true;
+  umount2(bind.to.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+  return false;
+}
+
 Result<> MountNamespace::bind(std::span<Bind> binds) {
+  for (const Bind& bind : binds) {
+    if (bind.hides_directory) hidden_.try_emplace(bind.to);
+  }
   const Result<> ran = in_helper([&]() -> Failure {
     if (!join()) return "enter a mount namespace";
     for (Bind& bind : binds) bind.error = bind_read_only(bind) ? 0 : errno;
@@ -215,34 +245,57 @@ Result<> MountNamespace::bind(std::span<Bind> binds) {
   return ran;
 }
 
-// Only an unmount that is not lazy tells whether the mount is in use.
-void MountNamespace::unmount(std::span<const std::string> paths) {
+// A directory's mount stays: a process inside it would lose its way to "..".
+void MountNamespace::uncover(const std::string& path) {
+  const auto above = std::ranges::find_if(
+      hidden_, [&](const auto& each) { return (path + '/').starts_with(each.first + '/'); });
+  const std::string below = above == hidden_.end() ? "" : '.' + path.substr(above->first.size());
+  const Result<> done = in_helper([&]() -> Failure {
+    const bool is_shown =
+        join() &&
+        (below.empty() ? umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0
+                       : attach(clone_mount(above->second.directory.get(), below.c_str()), path));
+    return is_shown ? nullptr : "uncover a file";
+  });
+  if (done && !below.empty()) bound_.push_back(path);
+}
+
+// Each unmount waits for the kernel's readers, whereas the end of a namespace waits only once. Only
+// an unmount that is not lazy tells whether the mount is in use.
+bool MountNamespace::unbind_all() {
+  if (processes_inside().empty()) return false;
+  bool is_any_busy = false;
   const Result<> ran = in_helper([&]() -> Failure {
     if (!join()) return "enter a mount namespace";
-    for (const std::string& path : std::views::reverse(paths)) {
+    for (const std::string& path : std::views::reverse(bound_)) {
       if (umount2(path.c_str(), UMOUNT_NOFOLLOW) == 0) continue;
-      was_any_busy_ |= static_cast<bool>(Fd(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)));
-      umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+      is_any_busy |= static_cast<bool>(Fd(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)));
+      const auto hidden = hidden_.find(path);
+      if (hidden == hidden_.end() || !attach(hidden->second.mounts, path)) {
+        umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+      }
     }
     return nullptr;
   });
-  was_any_busy_ |= !ran;
+  bound_.clear();
+  return is_any_busy || !ran;
 }
 
-void MountNamespace::unbind(const std::string& path) {
-  const auto gone = std::ranges::stable_partition(
-      bound_, [&](const std::string& other) { return !(other + '/').starts_with(path + '/'); });
-  if (!gone.empty()) unmount(gone);
-  bound_.erase(gone.begin(), gone.end());
-}
-
-// Each unmount waits for the kernel's readers, whereas the end of a namespace waits only once.
-std::vector<pid_t> MountNamespace::unbind_all() {
-  const std::vector<pid_t> inside = processes_inside();
-  if (inside.empty()) return {};
-  unmount(std::exchange(bound_, {}));
-  std::vector<pid_t> all = with_descendants(inside);
-  return was_any_busy_ || all.size() > inside.size() ? all : std::vector<pid_t>();
+std::vector<pid_t> MountNamespace::processes_with_copies(std::span<const std::string> names) const {
+  std::vector<pid_t> found = processes_inside();
+  found.push_back(getpid());
+  found = with_descendants(found);
+  std::array<struct stat, 2> known{};
+  fstat(mounts_.get(), known.data());
+  stat("/proc/self/ns/mnt", &known[1]);
+  std::erase_if(found, [&](pid_t process) {
+    if (is_in_namespace(process, known[0]) || is_in_namespace(process, known[1])) return true;
+    std::string mounts;
+    std::getline(std::ifstream("/proc/" + std::to_string(process) + "/mountinfo"), mounts, '\0');
+    return std::ranges::none_of(
+        names, [&](const std::string& name) { return mounts.find(name) != std::string::npos; });
+  });
+  return found;
 }
 
 std::vector<pid_t> MountNamespace::processes() const {
@@ -253,11 +306,7 @@ std::vector<pid_t> MountNamespace::processes_inside() const {
   struct stat own{};
   fstat(mounts_.get(), &own);
   std::vector<pid_t> inside = numbers_in("/proc");
-  std::erase_if(inside, [&](pid_t process) {
-    struct stat its{};
-    const std::string path = "/proc/" + std::to_string(process) + "/ns/mnt";
-    return stat(path.c_str(), &its) != 0 || !is_same_file(own, its);
-  });
+  std::erase_if(inside, [&](pid_t process) { return !is_in_namespace(process, own); });
   return inside;
 }
 

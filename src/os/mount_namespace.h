@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,7 +22,8 @@ class MountNamespace {
     std::string from;
     std::string to;
     std::vector<std::string> spared{};  // Files under the directory `to` that stay as they are.
-    int error = 0;                      // Set if it could not be mounted.
+    bool hides_directory = false;  // One that uncover() or unbind_all() may have to show again.
+    int error = 0;                 // Set if it could not be mounted.
   };
 
   // It starts with the caller's mounts. Later ones, such as automounts, come in, and none go out.
@@ -33,11 +35,14 @@ class MountNamespace {
   // ends with a slash is a directory, and any other is an empty file.
   Result<> add_mount_points(const std::string& directory, std::span<const std::string> names);
   Result<> bind(std::span<Bind> binds);
-  // Takes one bind away. Processes keep the files and directories that they have open in it.
-  void unbind(const std::string& path);
-  // Takes all away, if a process is still inside to see them. Gives processes() if any of those may
-  // still be in a directory that was bound.
-  std::vector<pid_t> unbind_all();
+  // Shows again the file or directory that a bind hides at this path, or above it.
+  void uncover(const std::string& path);
+  // Shows all again, if a process is still inside to see it. True if one of them is still in a
+  // directory that was bound.
+  bool unbind_all();
+  // The descendants of those inside, and of this process, that have gone on to namespaces with a
+  // mount from one of the directories that have these last names.
+  std::vector<pid_t> processes_with_copies(std::span<const std::string> names) const;
 
   // Those that are inside, and their descendants, which may have copies of the mounts.
   std::vector<pid_t> processes() const;
@@ -54,7 +59,7 @@ class MountNamespace {
   const char* set_up() noexcept;
   bool join() const noexcept;
   std::vector<pid_t> processes_inside() const;
-  void unmount(std::span<const std::string> paths);
+  bool bind_read_only(const Bind& bind);
 
   Fd users_;  // Empty if the caller may mount without one.
   Fd mounts_;
@@ -62,12 +67,18 @@ class MountNamespace {
   Fd root_;
   Fd working_directory_;
   std::vector<std::string> bound_;
-  bool was_any_busy_ = false;  // Of the directories that have been unmounted.
+
+  struct Hidden {
+    Fd directory;
+    Fd mounts;  // A copy of its own and all under it, which is attached nowhere.
+  };
+  std::map<std::string, Hidden> hidden_;  // By path.
 };
 
 // The open directory again, through a read-only mount that is attached nowhere. A file that is
 // opened from it cannot be written under its name in /dev/fd either. Empty if nothing can be
-// mounted here.
-Fd read_only_view(int directory);
+// mounted here. REQUIRES: nobody could guess `name`, which is the directory's last.
+Fd read_only_view(int directory, const std::string& name);
+bool can_make_views();
 
 }  // namespace plasmid::os

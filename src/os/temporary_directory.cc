@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <cstdlib>
@@ -16,6 +17,13 @@ namespace fs = std::filesystem;
 // With the number's digest in it, this is no name that a user would give a directory.
 std::string file_name_of(std::uint64_t number) {
   return fmt::format("plasmid-files-{:08x}-{:016x}", checksum_of(bytes_of(number)) >> 32, number);
+}
+
+constexpr const char* kLeftLock = "left";
+
+bool is_left_in_use(const fs::path& directory) {
+  const Fd file(open((directory / kLeftLock).c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  return file ? flock(file.get(), LOCK_EX | LOCK_NB) != 0 : errno != ENOENT;
 }
 
 bool is_own_directory(const fs::path& path) {
@@ -68,10 +76,20 @@ void TemporaryDirectory::sweep(const fs::path& parent) {
     const std::string name = next->path().filename();
     const char* digits = name.c_str() + name.rfind('-') + 1;
     if (name == file_name_of(std::strtoull(digits, nullptr, 16)) &&
-        is_own_directory(next->path())) {
+        is_own_directory(next->path()) && !is_kept(next->path()) && !is_left_in_use(next->path())) {
       remove_unless_kept(next->path());
     }
   }
+}
+
+// A mapping keeps a file open, and so keeps its lock.
+void TemporaryDirectory::leave() && {
+  const Fd file(openat(lock_.get(), kLeftLock, O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (flock(file.get(), LOCK_SH) != 0 ||
+      mmap(nullptr, 1, PROT_NONE, MAP_SHARED, file.get(), 0) == MAP_FAILED) {
+    fcntl(lock_.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  }
+  lock_ = {};
 }
 
 TemporaryDirectory::~TemporaryDirectory() {

@@ -33,6 +33,8 @@ class TemporaryDirectory {
   const std::filesystem::path& path() const { return path_; }
   // False once something has removed it.
   bool is_in_place() const;
+  // Keeps the directory until this process ends, which takes no descriptor. The caller removes it.
+  void leave() &&;
 
  private:
   TemporaryDirectory(std::filesystem::path path, Fd lock, pid_t owner)

@@ -1,8 +1,22 @@
-"""The outputs of `plasmid run` that link to its inputs. A put follows links, so it needs those."""
+"""What the outputs of `plasmid run` consist of. A put follows links, which may lead to inputs."""
 
 import contextlib
 import os
+import stat
 from pathlib import Path
+
+
+def times_under(path: str) -> dict[str, tuple[int, int]]:
+    """The size and ctime of it and of each entry. Empty if it does not exist."""
+    times = {}
+    unseen = [os.path.realpath(path)]
+    while unseen:
+        with contextlib.suppress(OSError):
+            status = os.lstat(entry := unseen.pop())
+            times[entry] = status.st_size, status.st_ctime_ns
+            if stat.S_ISDIR(status.st_mode):
+                unseen += (os.path.join(entry, name) for name in os.listdir(entry))
+    return times
 
 
 def link_targets(path: str) -> set[str]:

@@ -5,6 +5,7 @@ import contextlib
 import os
 import re
 import resource
+import shlex
 import shutil
 import signal
 import sys
@@ -18,7 +19,7 @@ from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
 from plasmid.commands.outputs import link_targets
 from plasmid.commands.supervise import OUR_FAILURE, complain, exit_as, run_undoably, supervise
-from plasmid.commands.writers import end_standard_output, wait_for_writers
+from plasmid.commands.writers import Writers
 from plasmid.cover_watch import watching
 from plasmid.janitor import janitor
 
@@ -38,6 +39,7 @@ def run(argv: list[str]) -> int:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
             if args.output:
                 _check_copies(store, args.copies)
+                writers = Writers([path for _, path in args.output])
             open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
             resource.setrlimit(resource.RLIMIT_NOFILE, (open_files[1],) * 2)  # Each input has one.
             has_puts = any(datasets.is_name(source) for _, source in args.input)
@@ -46,7 +48,7 @@ def run(argv: list[str]) -> int:
             held.callback(cover.close)
             status = _run_command(args, cover, open_files)
             if status == 0 and args.output:
-                status = _release_and_save(args, cover, spool)
+                status = _release_and_save(args, cover, spool, writers)
     except (plasmid.Error, OSError) as error:
         return complain(describe(error))
     exit_as(status)
@@ -96,11 +98,9 @@ def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -
 
 def _run_command(args: argparse.Namespace, cover: Cover, open_files: tuple[int, int]) -> int:
     named = zip((name for name, _ in args.input), cover.paths, strict=True)
-    paths = {
-        name: os.path.join(Path(path).anchor or os.getcwd(), path) for name, path in args.output
-    }
-    paths |= {name: path for name, path in named if name}
-    command = [_fill_in(word, paths) for word in args.command]
+    typed = dict(args.output) | {name: path for name, path in named if name}
+    paths = {name: _from_anywhere(path) for name, path in typed.items()}
+    command = [_fill_in(word, paths, typed) for word in args.command]
 
     variables = dict(paths)
     if args.input and args.mount and os.geteuid() != 0:  # A user namespace hides whose the node is.
@@ -238,8 +238,19 @@ def _named(text: str) -> tuple[str, str]:
     return name, value
 
 
-def _fill_in(word: str, paths: dict[str, str]) -> str:
-    return PLACEHOLDER.sub(lambda found: paths.get(found[1], found[0]), word)
+def _from_anywhere(path: str) -> str:
+    """Absolute, unless that would add words that a shell splits, and the user has never typed."""
+    if os.path.isabs(path) or shlex.quote(os.getcwd()) != os.getcwd():
+        return path
+    return os.path.join(os.getcwd(), path)
+
+
+def _fill_in(word: str, paths: dict[str, str], typed: dict[str, str]) -> str:
+    def path_for(found: re.Match[str]) -> str:
+        is_a_part = word.endswith("/", 0, found.start())  # As in $PWD/{OUT}.
+        return (typed if is_a_part else paths).get(found[1], found[0])
+
+    return PLACEHOLDER.sub(path_for, word)
 
 
 def _environment(variables: dict[str, str]) -> dict[bytes, bytes]:
@@ -250,10 +261,12 @@ def _environment(variables: dict[str, str]) -> dict[bytes, bytes]:
     return environment | {name.encode(): os.fsencode(value) for name, value in variables.items()}
 
 
-def _release_and_save(args: argparse.Namespace, cover: Cover, spool: Path | None) -> int:
+def _release_and_save(
+    args: argparse.Namespace, cover: Cover, spool: Path | None, writers: Writers
+) -> int:
     """The outputs may need the inputs' room."""
-    stages = end_standard_output(args.names)
-    if status := run_undoably(lambda: _wait_for_writers(args, stages)):
+    writers.end_pipes(args.names)
+    if status := run_undoably(lambda: _check_outputs(args, writers)):
         return status
     if spool and (status := run_undoably(lambda: _copy_linked(args, cover, spool))):
         return status
@@ -261,9 +274,15 @@ def _release_and_save(args: argparse.Namespace, cover: Cover, spool: Path | None
     return run_undoably(lambda: _save_outputs(args))
 
 
-def _wait_for_writers(args: argparse.Namespace, stages: set[int]) -> int:
+def _check_outputs(args: argparse.Namespace, writers: Writers) -> int:
+    relative = {path for _, path in args.output if not os.path.isabs(_from_anywhere(path))}
+    if stale := relative and relative.intersection(writers.untouched()):
+        return complain(
+            f"the command did not write {min(stale)}. If it changes its directory, or need not "
+            "write it, give the output's absolute path"
+        )
     try:
-        wait_for_writers([path for _, path in args.output], stages)
+        writers.check()
     except plasmid.Error as error:
         return complain(str(error))
     return 0

@@ -49,6 +49,7 @@ def supervise(
     """
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, WATCHED)
+    _prctl(PR_SET_CHILD_SUBREAPER, 1)  # So that what the command leaves running can be found.
     runner = os.getpid()
     (hears_pid, tells_pid), (gate, opens_gate) = os.pipe(), os.pipe()
 
@@ -225,17 +226,16 @@ def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) ->
         if not has_ended.poll(0):
             with contextlib.suppress(ProcessLookupError, PermissionError):
                 _pass_on(info, command, pidfd)
-            if waits_for_all and info.si_signo in _fatal_signals():
+            if waits_for_all and not cut_short_by and info.si_signo in _fatal_signals():
                 cut_short_by = info.si_signo
+                complain(f"no output will be saved, since signal {cut_short_by} may cut it short")
         elif waits_for_all and info.si_signo in _fatal_signals():
             os.kill(guard, ORPHANED)
             status = _wait_for(guard)
             return -info.si_signo if status in (0, -signal.SIGKILL) else status
         if info.si_signo == signal.SIGTSTP:
             _stop_until_continued(None if has_ended.poll(0) else command)
-    if (status := _wait_for(guard)) == 0 and cut_short_by:
-        complain(f"no output is saved, since signal {cut_short_by} may have cut the command short")
-    return status or -cut_short_by
+    return _wait_for(guard) or -cut_short_by
 
 
 def _stop_until_continued(command: int | None) -> None:

@@ -1,136 +1,157 @@
-"""Processes that the command of `plasmid run` did not start, and that may still write its outputs.
+"""Processes that write an output of `plasmid run`, though its command did not start them.
 
-The usual one is the next stage of a pipe, which cannot finish before its input ends.
+The usual one is a later stage of its pipe. Only a process's parent learns whether it succeeded, so
+such an output is refused, and if possible before the command has run.
 """
 
 import contextlib
 import os
-import re
 import stat
 import time
+from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
-from plasmid.commands.outputs import link_targets
-from plasmid.commands.supervise import QUIET_SECONDS, complain, parent_of, processes
+from plasmid.commands.outputs import link_targets, times_under
+from plasmid.commands.supervise import parent_of, processes
 from plasmid.errors import InvalidArgument
 
-GRACE_SECONDS = 2  # For a writer that is not known to be about to end.
+STAGE_SECONDS = 3  # For a stage to finish once its input has ended.
 
 
 class Descriptor(NamedTuple):
     process: int
     number: int
     target: str  # A path, or a name such as pipe:[12].
-    is_pipe: bool
     writes: bool
 
-    @property
-    def is_input(self) -> bool:
-        return self.is_pipe and self.number == 0
 
+class Writers:
+    """Made before the command starts. It and check() raise InvalidArgument if they find one."""
 
-def end_standard_output(names: str | None) -> set[int]:
-    """Gives the later stages of its pipe. They see its end, unless `names` are yet to go there."""
-    if not os.path.exists("/proc/self/fd/1") or not stat.S_ISFIFO(os.fstat(1).st_mode):
-        return set()
-    stages = _later_stages(_descriptors(set()), {os.readlink("/proc/self/fd/1")}, set())
-    if not (names and os.path.exists(names) and os.path.samestat(os.stat(names), os.fstat(1))):
-        with open(os.devnull, "wb") as nowhere:
-            os.dup2(nowhere.fileno(), 1)
-    return stages
+    def __init__(self, outputs: list[str]) -> None:
+        self._outputs = outputs
+        self._before = list(map(times_under, outputs))
+        self._callers = {process := os.getpid()}
+        while process := parent_of(process):
+            self._callers.add(process)
+        self._stages: set[int] = set()
+        self._at_end: list[dict[str, tuple[int, int]]] = []
+        if pipes := _pipes_written(_descriptors([os.getpid()])):
+            held = _descriptors(processes())
+            self._add_stages(held, pipes)
+            self._refuse_writers(held, self._stages)
 
+    def untouched(self) -> list[str]:
+        """The outputs that are just as they were before the command."""
+        pairs = zip(self._outputs, self._before, strict=True)
+        return [output for output, times in pairs if times and times == times_under(output)]
 
-def wait_for_writers(outputs: list[str], stages: set[int]) -> None:
-    """Waits for those `stages` that can end. Raises InvalidArgument if another writer stays."""
-    places = set().union(*map(link_targets, outputs))
-    callers = _with_ancestors(os.getpid())
-    give_up = time.monotonic() + GRACE_SECONDS
-    while True:
-        held = _descriptors(places)
-        stages = _later_stages(held, set(), stages)
-        if ending := _with_ended_input(held, stages, callers):
-            _wait_for_end(ending)
-            stages -= ending
-            give_up = time.monotonic() + GRACE_SECONDS
-        elif not (why := _open_output(held, callers) or _named_output(stages, outputs)):
-            return
-        elif time.monotonic() >= give_up:
-            raise InvalidArgument(
-                f"no output is saved, since {why}. Run all that writes an output inside the "
-                "command, as in: sh -c 'tool | gzip >{OUT}'"
+    def end_pipes(self, names: str | None) -> None:
+        """Lets the stages see the end of their input, unless the `names` are yet to go there."""
+        own = _descriptors([os.getpid()])
+        if pipes := _pipes_written(own):
+            self._add_stages(_descriptors(processes()), pipes)
+        if self._stages:
+            self._at_end = list(map(times_under, self._outputs))
+        for number in (it.number for it in own if it.target in pipes and it.number != 2):
+            has_names = names and os.path.exists(names) and os.path.samefile(names, number)
+            if os.get_inheritable(number) and not has_names:
+                with open(os.devnull, "wb") as nowhere:
+                    os.dup2(nowhere.fileno(), number)
+
+    def check(self) -> None:
+        """A stage such as `samtools sort -o FILE` opens its file only once its input has ended."""
+        held = _descriptors(processes())
+        self._refuse_writers(held, {it.process for it in held} - self._callers - {os.getpid()})
+        unended = {it.target for it in held if it.writes and it.process not in self._stages}
+        ending = self._stages - _readers([it for it in held if it.process in self._stages], unended)
+        give_up = time.monotonic() + STAGE_SECONDS
+        while (ending := set(filter(_is_alive, ending))) and time.monotonic() < give_up:
+            time.sleep(0.02)
+        for output, times in zip(self._outputs, self._at_end, strict=False):
+            if times != times_under(output):
+                _refuse(f"{output} was still written after the command's end")
+        for output in self.untouched() if ending else ():
+            _refuse(f"the command did not write {output}, and pid {min(ending)} still may")
+
+    def _add_stages(self, held: list[Descriptor], pipes: set[str]) -> None:
+        pipes = pipes | _pipes_written(it for it in held if it.process in self._stages)
+        self._stages |= _readers([it for it in held if it.process not in self._callers], pipes)
+
+    def _refuse_writers(self, held: list[Descriptor], suspects: set[int]) -> None:
+        """A caller may have opened a file for this run, as with `>FILE`, and others inherit it."""
+        places = set().union(*map(link_targets, self._outputs))
+        prefixes = tuple(f"{place}/" for place in places)
+        files = [it for it in held if it.writes and f"{it.target}/".startswith(prefixes)]
+        given = {it.target for it in files if it.process in self._callers}
+        for it in files:
+            is_inherited = it.target in given and not (
+                it.process in self._stages and it.number == 1
             )
-        else:
-            time.sleep(0.1)
+            if it.process in suspects and not is_inherited and os.path.isfile(it.target):
+                _refuse(f"pid {it.process} writes {it.target}")
+        own_words = set(map(_words_of, self._callers))  # A subshell has its script's.
+        for process in (it for it in self._stages if _words_of(it) not in own_words):
+            for place in places & _paths_named_by(process):
+                _refuse(f"pid {process} reads this run's pipe, and may write {place}")
 
 
-def _with_ancestors(process: int) -> set[int]:
-    found = {process}
-    while process := parent_of(process):
-        found.add(process)
-    return found
+def _refuse(why: str) -> NoReturn:
+    raise InvalidArgument(
+        f"no output is saved, since {why}. Run all that writes an output inside the command, "
+        """as in: bash -o pipefail -c 'tool | gzip >"$OUT"'"""
+    )
 
 
-def _descriptors(places: set[str]) -> list[Descriptor]:
-    """Those of pipes, and those that write in `places`, of all processes that can be seen."""
-    prefixes = tuple(f"{place}/" for place in places)
+def _descriptors(of: list[int]) -> list[Descriptor]:
     found = []
-    for process in processes():
+    for process in of:
         with contextlib.suppress(OSError):
             for number in os.listdir(f"/proc/{process}/fd"):
-                entry = f"/proc/{process}/fd/{number}"
                 with contextlib.suppress(OSError):
-                    target = os.readlink(entry)
-                    is_pipe = target.startswith("pipe:")
-                    if is_pipe or (f"{target}/".startswith(prefixes) and os.path.isfile(target)):
+                    target = os.readlink(entry := f"/proc/{process}/fd/{number}")
+                    if target.startswith(("/", "pipe:")):
                         writes = bool(os.lstat(entry).st_mode & stat.S_IWUSR)
-                        found.append(Descriptor(process, int(number), target, is_pipe, writes))
+                        found.append(Descriptor(process, int(number), target, writes))
     return found
 
 
-def _later_stages(held: list[Descriptor], pipes: set[str], known: set[int]) -> set[int]:
-    """Adds those whose standard input is one of `pipes`, or is written by another stage."""
-    callers = _with_ancestors(os.getpid())
-    while True:
-        pipes = pipes | {it.target for it in held if it.writes and it.process in known}
-        readers = {it.process for it in held if it.is_input and it.target in pipes} - callers
-        if readers <= known:
-            return known
-        known = known | readers
-
-
-def _with_ended_input(held: list[Descriptor], stages: set[int], callers: set[int]) -> set[int]:
-    """A caller inside the pipeline, such as `sudo`, may hold the pipe open without being seen."""
-    unended = {it.target for it in held if it.writes}
-    unseen = {process for process in callers if not os.path.exists(f"/proc/{process}/cwd")}
-    waiting = {it.process for it in held if it.is_input and it.target in unended}
-    return {stage for stage in stages - waiting if unseen <= _with_ancestors(stage)}
-
-
-def _wait_for_end(stages: set[int]) -> None:
-    explain_at = time.monotonic() + QUIET_SECONDS
-    for process in stages:
-        while os.path.exists(f"/proc/{process}/cwd"):  # A zombie has none.
-            if time.monotonic() >= explain_at:
-                explain_at = float("inf")
-                complain(f"outputs are saved once pid {process}, which reads this pipe, has ended")
-            time.sleep(0.02)
-
-
-def _open_output(held: list[Descriptor], callers: set[int]) -> str:
-    """A caller waits for this run, and may have opened the file for it, as with `>FILE`."""
-    files = [it for it in held if it.writes and not it.is_pipe]
-    given = {it.target for it in files if it.process in callers}
-    others = (it for it in files if it.target not in given)
-    return next((f"pid {it.process} still writes {it.target}" for it in others), "")
-
-
-def _named_output(stages: set[int], outputs: list[str]) -> str:
-    """A stage such as `samtools sort -o FILE` opens its file only once its input has ended."""
-    names = "|".join(re.escape(Path(output).resolve().name) for output in outputs)
-    for process in stages:
+def _pipes_written(held: Iterable[Descriptor]) -> set[str]:
+    """Of this process, only those that it was given."""
+    pipes = set()
+    for it in held:
         with contextlib.suppress(OSError):
-            words = os.fsdecode(Path(f"/proc/{process}/cmdline").read_bytes())
-            if found := re.search(rf"[\0/=]({names})/?\0", words):
-                return f"pid {process} reads this pipe, and may yet write {found[1]}"
-    return ""
+            is_given = it.process != os.getpid() or os.get_inheritable(it.number)
+            if it.writes and is_given and Path(f"/proc/{it.process}/fd/{it.number}").is_fifo():
+                pipes.add(it.target)
+    return pipes
+
+
+def _readers(held: list[Descriptor], pipes: set[str]) -> set[int]:
+    """Those whose standard input is one of `pipes`, or is written by another such reader."""
+    found: set[int] = set()
+    while new := {it.process for it in held if it.number == 0 and it.target in pipes} - found:
+        found |= new
+        pipes = _pipes_written(it for it in held if it.process in new)
+    return found
+
+
+def _is_alive(process: int) -> bool:
+    return os.path.exists(f"/proc/{process}/cwd")  # A zombie has none.
+
+
+def _words_of(process: int) -> tuple[str, ...]:
+    try:
+        return tuple(os.fsdecode(Path(f"/proc/{process}/cmdline").read_bytes()).split("\0"))
+    except OSError:
+        return ()
+
+
+def _paths_named_by(process: int) -> set[str]:
+    names = filter(None, (word.rpartition("=")[2] for word in _words_of(process)[1:]))
+    try:
+        directory = os.readlink(f"/proc/{process}/cwd")
+    except OSError:
+        return set()
+    return {os.path.realpath(os.path.join(directory, name)) for name in names}

@@ -60,11 +60,12 @@ Result<> Cover::State::update_verdict(const SourceStep& step) {
 void Cover::State::uncover_locked() {
   if (!verdict || !mounts || inputs.size() == puts.size()) return;
   const os::FileLocks locks;
-  for (const CoveredInput& input : inputs) {
+  for (CoveredInput& input : inputs) {
     if (!verdict || !input.master) continue;
-    verdict = input.master->mounts_over(locks, *mounts).map([&](const std::vector<std::string>& locked) {
-      for (const std::string& path : locked) mounts->unbind(path);
-    });
+    verdict =
+        input.master->newly_locked(locks, *mounts).map([&](const std::vector<std::string>& locked) {
+          for (const std::string& path : locked) mounts->uncover(path);
+        });
   }
 }
 
@@ -120,8 +121,16 @@ Result<> Cover::copy_out(const std::string& path, const Wait& wait) {
 
 void Cover::release() {
   if (state_->mounts && getpid() == state_->creator) {
-    const std::vector<pid_t> left_inside = state_->mounts->unbind_all();
-    if (state_->keeper) state_->keeper->leave_for(left_inside);
+    const bool is_in_use = state_->mounts->unbind_all();
+    std::vector<std::string> trees;
+    for (const CoveredInput& input : state_->inputs) {
+      if (input.has_whole_directory)
+        trees.push_back(input.dataset.state().root.parent_path().filename());
+    }
+    if (state_->keeper) {
+      const std::vector<pid_t> others = state_->mounts->processes_with_copies(trees);
+      if (is_in_use || !others.empty()) state_->keeper->leave_for(others);
+    }
   }
   state_->keeper.reset();
   state_->mounts.reset();

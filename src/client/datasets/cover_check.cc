@@ -69,19 +69,19 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
                      const std::vector<std::size_t>& spared)
     : master_(master), children_(master.manifest().entries.size()) {
   const std::vector<std::string> copies = master.manifest().paths();
-  std::vector<std::optional<std::size_t>> mount_above(copies.size());
-  for (const std::size_t mount : mounts) mount_above[mount] = mount;
+  std::vector<bool> is_hidden(copies.size());
+  for (const std::size_t mount : mounts) is_hidden[mount] = true;
   for (std::size_t i = 0; i < copies.size(); ++i) {
     const wire::Manifest::Entry& entry = master.manifest().entries[i];
     if (!entry.is_root()) ++children_[entry.parent];
-    if (!entry.is_root() && !mount_above[i]) mount_above[i] = mount_above[entry.parent];
-    const std::optional<std::size_t> mount = mount_above[i];
-    if (!mount) continue;
+    if (!entry.is_root() && is_hidden[entry.parent]) is_hidden[i] = true;
+    if (!is_hidden[i]) continue;
     if (std::ranges::binary_search(spared, i)) {
       spared_.push_back(i);
       continue;
     }
-    hidden_.push_back({i, *mount, master.version(i).status, CopyStamp::of(tree, copies[i])});
+    const CopyStamp copy = CopyStamp::of(tree, copies[i]);
+    hidden_.push_back({i, {copy.device, copy.inode}, master.version(i).status, copy});
     const timespec time = os::timespec_of_mtime(entry.modified_ns);
     hidden_.back().copy.size_and_mtime = {static_cast<std::int64_t>(entry.size), time.tv_sec,
                                           time.tv_nsec};
@@ -162,26 +162,25 @@ Result<> PathCheck::check_file(Hidden& file, int root, const SourceStep& step) c
   return {};
 }
 
-Result<std::vector<std::string>> PathCheck::mounts_over(const os::FileLocks& locks,
-                                                        const os::MountNamespace& cover) const {
-  std::vector<std::string> mounts;
-  for (const Hidden& hidden : hidden_) {
+Result<std::vector<std::string>> PathCheck::newly_locked(const os::FileLocks& locks,
+                                                         const os::MountNamespace& cover) {
+  std::vector<std::string> locked;
+  for (Hidden& hidden : hidden_) {
     const SourceTree::Version master{.status = hidden.master};
-    const pid_t excluder = locks.excluder_of(hidden.copy.device, hidden.copy.inode);
-    if ((excluder == 0 && !locks.may_have(master.inode())) || hidden.copy.device == master.device())
-      continue;
+    const auto [device, inode] = hidden.mounted;
+    const pid_t excluder = locks.excluder_of(device, inode);
+    if (excluder == 0 && !locks.may_have(master.inode())) continue;
     const fs::path path = master_.master_path(hidden.entry);
-    if (excluder != 0 && std::ranges::count(cover.processes(), excluder) > 0)
-      return vain_lock(path);
     const LockKind outside = locks.on(path, master.device(), master.inode());
-    if (outside == LockKind::kNone) continue;
-    const LockKind inside = locks.on({}, hidden.copy.device, hidden.copy.inode);
-    if (inside != LockKind::kNone && std::max(inside, outside) == LockKind::kExclusive) {
+    const auto [weaker, stronger] = std::minmax({outside, locks.on({}, device, inode)});
+    if ((weaker != LockKind::kNone && stronger == LockKind::kExclusive) ||
+        (excluder != 0 && std::ranges::count(cover.processes(), excluder) > 0)) {
       return vain_lock(path);
     }
-    mounts.push_back(master_.master_path(hidden.mount));
+    if (outside != LockKind::kNone && !std::exchange(hidden.was_locked, true))
+      locked.push_back(path);
   }
-  return mounts;
+  return locked;
 }
 
 PutCheck::PutCheck(int directory, const std::vector<std::string>& names, bool is_in_memory)

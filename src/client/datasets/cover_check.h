@@ -36,18 +36,19 @@ class PathCheck {
   // `root` is the namespace's. REQUIRES: this runs apart, and keeps `root`.
   Result<> check(int root, const SourceStep& step);
 
-  // The mounts that hide a file which is locked by now. Fails if a lock on its copy should have had
-  // to wait, or if a process in `cover` counts on one to keep others out.
-  Result<std::vector<std::string>> mounts_over(const os::FileLocks& locks,
-                                               const os::MountNamespace& cover) const;
+  // The hidden files that have been locked since the last call. Fails if a lock on its copy should
+  // have had to wait, or if a process in `cover` counts on one to keep others out.
+  Result<std::vector<std::string>> newly_locked(const os::FileLocks& locks,
+                                                const os::MountNamespace& cover);
 
  private:
   struct Hidden {
     std::size_t entry = 0;
-    std::size_t mount = 0;
+    std::pair<dev_t, ino_t> mounted;  // Programs may have it open even once it is uncovered.
     // These two are the last that were found to have the same bytes.
     SourceTree::Status master{};
     CopyStamp copy;
+    bool was_locked = false;
   };
 
   Result<SourceTree::Version> look_again(std::size_t entry) const;

@@ -190,6 +190,7 @@ Result<> Cover::State::Maker::mount_over_master(CoveredInput& input) {
   for (const std::size_t i : plan.mounts) {
     Bind& bind = binds.emplace_back(input.bind(copies[i], master.master_path(i)));
     if (master.manifest().entries[i].kind != Kind::kDirectory) continue;
+    bind.hides_directory = true;
     for (const std::size_t file : plan.spared) bind.spared.push_back(master.master_path(file));
     std::erase_if(bind.spared, [&](const std::string& path) { return !is_within(path, bind.to); });
   }

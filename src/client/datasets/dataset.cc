@@ -8,6 +8,7 @@
 
 #include "client/datasets/dataset_state.h"
 #include "client/datasets/node_tree.h"
+#include "os/accounts.h"
 #include "os/dataset_home.h"
 #include "os/mount_namespace.h"
 
@@ -31,25 +32,30 @@ class LeftCopies {
 
   void add(const Dataset::State& dataset, os::TemporaryDirectory copy) {
     const std::scoped_lock lock(mutex_);
-    copies_.emplace(std::pair(getpid(), dataset.name), std::move(copy));
+    copies_.emplace(std::pair(dataset.copy_name.owner, dataset.name), copy.path());
+    std::move(copy).leave();
   }
 
   // The newest. Empty if there is none.
   fs::path find(const Dataset::State& dataset) {
     const std::scoped_lock lock(mutex_);
     const auto [first, end] = copies_.equal_range({getpid(), dataset.name});
-    if (first == end || !std::prev(end)->second.is_in_place()) return {};
-    return std::prev(end)->second.path();
+    if (first == end || !os::inode_if_own(std::prev(end)->second)) return {};
+    return std::prev(end)->second;
   }
 
  private:
   // A child may have been forked while another thread had the mutex.
   void remove_all() {
-    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) copies_.clear();
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return;
+    for (const auto& [key, path] : copies_) {
+      if (key.first == getpid() && os::inode_if_own(path)) os::remove_tree(path);
+    }
   }
 
   std::mutex mutex_;
-  std::multimap<std::pair<pid_t, wire::DatasetKey>, os::TemporaryDirectory> copies_;
+  std::multimap<std::pair<pid_t, wire::DatasetKey>, fs::path> copies_;
 };
 
 int tree_to_open(const Dataset::State& dataset) {
@@ -59,7 +65,7 @@ int tree_to_open(const Dataset::State& dataset) {
 Dataset::State& indexed(Dataset::State& dataset) {
   std::call_once(dataset.is_indexed, [&] {
     if (dataset.lock && !dataset.is_only_read)
-      dataset.view = os::read_only_view(dataset.lock.get());
+      dataset.view = os::read_only_view(dataset.lock.get(), dataset.root.parent_path().filename());
     if (dataset.given.empty()) {
       dataset.listing = NodeTree(dataset).list().value_or(std::vector<std::string>());
       std::ranges::sort(dataset.listing);
@@ -84,7 +90,8 @@ int open_in_put(const Dataset::State& dataset, const std::string& copy) {
 }
 
 // Processes that share the directory take turns, so that only the first makes the copy.
-Result<> copy_once(const Dataset::State& dataset, const fs::path& whole, Deadline& deadline) {
+Result<> copy_once(const fs::path& whole, Deadline& deadline,
+                   const std::function<Result<>(const fs::path&)>& fill) {
   const fs::path partial = whole.parent_path() / "partial";
   const os::Fd turn(
       open((whole.parent_path() / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
@@ -94,10 +101,9 @@ Result<> copy_once(const Dataset::State& dataset, const fs::path& whole, Deadlin
   }
   Result<> copied;
   if (access(whole.c_str(), F_OK) != 0) {
-    const std::string root = dataset.root.filename();
     os::remove_tree(partial);
     mkdir(partial.c_str(), 0700);
-    copied = NodeTree(dataset).copy(root, partial / root, NodeTree::Modes::kReadOnly, deadline);
+    copied = fill(partial);
     if (copied && rename(partial.c_str(), whole.c_str()) != 0)
       copied = os::last_error("make " + whole.string());
     if (!copied) os::remove_tree(partial);
@@ -106,12 +112,47 @@ Result<> copy_once(const Dataset::State& dataset, const fs::path& whole, Deadlin
   return copied;
 }
 
+// REQUIRES: the dataset's mutex.
+Result<fs::path> own_directory(Dataset::State& dataset) {
+  if (dataset.own_copy && dataset.own_copy->is_in_place()) return dataset.own_copy->path();
+  return os::TemporaryDirectory::create(os::TemporaryDirectory::default_parent(), dataset.copy_name)
+      .map([&](os::TemporaryDirectory made) {
+        return dataset.own_copy.emplace(std::move(made)).path();
+      });
+}
+
+// Gives `file` itself, unless it is the node's and could be opened again for writing.
+int safe_to_hand_on(Dataset::State& dataset, int file) {
+  struct stat status{};
+  struct stat tree{};
+  if (file < 0 || dataset.view || !dataset.lock || dataset.is_only_read ||
+      fstat(file, &status) != 0 || fstat(dataset.lock.get(), &tree) != 0 ||
+      status.st_dev != tree.st_dev || !S_ISREG(status.st_mode) ||
+      faccessat(AT_FDCWD, ("/proc/self/fd/" + std::to_string(file)).c_str(), W_OK, AT_EACCESS) !=
+          0) {
+    return file;
+  }
+  const os::Fd original(file);
+  const Wait wait;
+  Deadline deadline(wait);
+  const auto fill = [&](const fs::path& partial) {
+    return copy_file(original, partial / "file", deadline);
+  };
+  const std::scoped_lock lock(dataset.making);
+  const Result<fs::path> own = own_directory(dataset);
+  const fs::path whole = own.value_or("") / std::to_string(status.st_ino);
+  if (own && copy_once(whole, deadline, fill))
+    return open((whole / "file").c_str(), O_RDONLY | O_CLOEXEC);
+  errno = EIO;
+  return -1;
+}
+
 }  // namespace
 
 Dataset::State::~State() {
   const bool was_kept = static_cast<bool>(std::exchange(lock, {}));
   call.cancel();
-  if (was_kept && given.empty() && !own_copy) {
+  if (was_kept && !own_copy) {
     os::TemporaryDirectory::remove(os::TemporaryDirectory::default_parent(), copy_name);
   }
   if (own_copy && leaves_copy) LeftCopies::all().add(*this, std::move(*own_copy));
@@ -132,15 +173,16 @@ Result<std::string> Dataset::make_path(const Wait& wait) const {
       state_->left_copy = left;
       return (left / "put" / state_->root.filename()).string();
     }
-    auto made =
-        os::TemporaryDirectory::create(os::TemporaryDirectory::default_parent(), state_->copy_name);
-    if (!made) return fail(made.error());
-    state_->own_copy.emplace(std::move(*made));
   }
+  const Result<fs::path> own = own_directory(*state_);
+  if (!own) return fail(own.error());
   Deadline deadline(wait);
-  const fs::path whole = state_->own_copy->path() / "put";
-  return copy_once(*state_, whole, deadline).map([&] {
-    return (whole / state_->root.filename()).string();
+  const std::string root = state_->root.filename();
+  const auto fill = [&](const fs::path& partial) {
+    return NodeTree(*state_).copy(root, partial / root, NodeTree::Modes::kReadOnly, deadline);
+  };
+  return copy_once(*own / "put", deadline, fill).map([&] {
+    return (*own / "put" / root).string();
   });
 }
 
@@ -161,16 +203,11 @@ int Dataset::open(const std::string& name) const {
     errno = EINVAL;
     return -1;
   }
-  const State& dataset = indexed(*state_);
-  if (dataset.snapshot) return dataset.snapshot->open(name);
-  const std::string below = normal.empty() ? "" : '/' + normal.string();
-  const std::string copy = dataset.root.filename().string() + below;
-  if (dataset.is_only_read || !could_be_written(tree_to_open(dataset), copy)) {
-    return open_in_put(dataset, copy);
-  }
-  const Result<std::string> own = make_path();
-  errno = EIO;
-  return own ? ::open((*own + below).c_str(), O_RDONLY | O_CLOEXEC) : -1;
+  State& dataset = indexed(*state_);
+  const fs::path root = dataset.root.filename();
+  return safe_to_hand_on(
+      dataset, dataset.snapshot ? dataset.snapshot->open(name)
+                                : open_in_put(dataset, normal.empty() ? root : root / normal));
 }
 
 Result<std::vector<std::string>> Dataset::files() const {

@@ -41,8 +41,7 @@ Result<wire::DatasetKey> parse_name(std::string_view name) {
 bool can_mount() {
   static std::atomic<bool> has_mounted = false;
   if (has_mounted) return true;
-  const os::Fd shm(open("/dev/shm", O_PATH | O_CLOEXEC));
-  return has_mounted = static_cast<bool>(os::read_only_view(shm.get()));
+  return has_mounted = os::can_make_views();
 }
 
 // Puts that are sealed together.

@@ -37,8 +37,9 @@ std::string why_input_needs_groups(const SourceTree& input, gid_t node_group) {
   std::erase(hidden, node_group);
   for (std::size_t i = 0; i < input.manifest().entries.size(); ++i) {
     const SourceTree::Version& file = input.version(i);
-    if (!S_ISREG(file.mode) || !depends_on_group(file.mode)) continue;
-    if (std::ranges::count(hidden, file.group) > 0 || has_access_list(input.master_path(i))) {
+    if (!S_ISREG(file.mode) && !S_ISDIR(file.mode)) continue;
+    if ((depends_on_group(file.mode) && std::ranges::count(hidden, file.group) > 0) ||
+        has_access_list(input.master_path(i))) {
       return with_way_out("in a user namespace, a copy of " + input.master_path(i).string() +
                           " would lose the group or access list that says who may read it");
     }

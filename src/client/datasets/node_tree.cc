@@ -65,6 +65,15 @@ bool is_finished_file(const struct stat& status) {
   return (status.st_mode & S_IWUSR) == 0 && !is_same_time(status.st_mtim, status.st_ctim);
 }
 
+Result<> copy_file(const os::Fd& original, const fs::path& to, Deadline& deadline) {
+  struct stat status{};
+  os::Fd file(open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file || fstat(original.get(), &status) != 0) return os::last_error("make " + to.string());
+  if (auto copied = copy_contents(original, file, to, deadline); !copied) return copied;
+  if (!DiskConfirmation().add(std::move(file))) return os::last_error("write " + to.string());
+  return finish_copy(to, status, NodeTree::Modes::kReadOnly);
+}
+
 NodeTree::NodeTree(const Dataset::State& dataset) : dataset_(dataset) {
   plasmid::check(static_cast<bool>(dataset.lock), "a tree is read only while it is kept");
 }

@@ -17,10 +17,8 @@ namespace plasmid {
 // write gives it the time of its last change.
 bool is_finished_file(const struct stat& status);
 
-// Whether a program that is handed this file of a `tree` could open it again for writing.
-inline bool could_be_written(int tree, const std::string& copy) {
-  return faccessat(tree, copy.c_str(), W_OK, AT_EACCESS) == 0;
-}
+// Copies one open file of a tree to a new place, with its times and no write bits.
+Result<> copy_file(const os::Fd& original, const std::filesystem::path& to, Deadline& deadline);
 
 // All paths here begin at the directory that has the dataset's root.
 class NodeTree {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "client/datasets/node_tree.h"
 #include "os/file_times.h"
 #include "os/paths.h"
 
@@ -84,7 +83,7 @@ int Snapshot::open(const std::string& name) const {
   if (path != real && kind != Kind::kOther) {
     return refuse_open(kind == Kind::kDirectory ? ENOENT : ENOTDIR);
   }
-  if (kind == Kind::kFile && !could_be_written(tree_, known.copy)) {
+  if (kind == Kind::kFile) {
     const int file = openat(tree_, known.copy.c_str(), kToRead | O_NOFOLLOW);
     if (file < 0 && os::is_out_of_descriptors()) return -1;
     struct stat status{};

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import mmap
 import os
 import subprocess
 import sys
@@ -102,12 +103,64 @@ def test_a_program_whose_lock_has_kept_nobody_out_is_ended(master, inside, outsi
         assert job.wait(PATIENCE_SECONDS) == 125 and "keeps nobody else out" in job.stderr.read()
 
 
+def test_a_lock_on_one_file_leaves_a_program_in_its_directory(here, master):
+    script = "echo; read _; flock -n status true; echo $?; stat -fc%T ../master/many/0"
+    with (
+        datasets.cover(here, write_tree(master, MANY)) as cover,
+        (master / "status").open() as file,
+    ):
+        program = cover.popen(script, shell=True, cwd=master, **PIPES)
+        program.stdout.readline()
+        fcntl.flock(file, fcntl.LOCK_SH)
+        cover._native.refresh()
+        assert program.communicate("\n")[0].split() == ["1", "tmpfs"]
+        cover.check()
+
+
+def test_a_lock_on_a_copy_that_has_been_uncovered_fails_too(here, master):
+    script = f"exec 3<{master}/status; echo; read _; flock -s 3; echo; read _"
+    with (
+        datasets.cover(here, master) as cover,
+        (master / "status").open() as file,
+        cover.popen(script, shell=True, **PIPES) as program,
+    ):
+        program.stdout.readline()
+        fcntl.flock(file, fcntl.LOCK_EX)
+        cover._native.refresh()
+        print(file=program.stdin, flush=True)
+        program.stdout.readline()
+        with pytest.raises(plasmid.Error, match="keeps nobody else out"):
+            cover._native.refresh()
+
+
+@pytest.mark.parametrize("way", ["", "unshare -rm"], ids=["as it is", "in a container"])
+def test_what_a_command_leaves_running_keeps_its_files_and_its_way_up(cluster, master, way):
+    script = """mkfifo ../in; exec 3<&0
+        $0 sh -c "echo >../in; read _ <&3; cat status ../*/status" & cat ../in"""
+    command = [PROGRAM, "run", "-i", write_tree(master, MANY), "env", "-C", master]
+    with subprocess.Popen([*command, "sh", "-c", script, way], **PIPES) as job:
+        assert job.wait() == 0
+        cluster.nodes[0].restart()  # It removes all that nobody keeps.
+        assert job.communicate("\n")[0].split() == ["running"] * 2
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/covers-mapped-write-to-a-copy-goes-unseen.md", raises=pytest.fail.Exception
+)
+def test_a_write_to_the_nodes_copy_through_a_mapping_is_noticed(here, master):
+    with datasets.open(here, master) as dataset, datasets.cover(here, master) as cover:
+        with (dataset._copy / "status").open("r+") as file, mmap.mmap(file.fileno(), 1) as memory:
+            memory[0] += 1
+        with pytest.raises(plasmid.SystemFailure):
+            cover.check()
+
+
 def test_a_directory_that_is_locked_is_not_covered_whole(master):
     lock = ["flock", "-n", write_tree(master, MANY)]
     assert run(*lock, PROGRAM, "run", "-i", master, *lock, "true").returncode == 1
 
 
-@pytest.mark.xfail(reason="journal/bugs/covers-brief-locks-go-unseen.md", strict=False)
+@pytest.mark.xfail(reason="journal/bugs/covers-brief-locks-go-unseen.md", raises=AssertionError)
 def test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once(master):
     script = f"echo; read _; flock -ns {master}/status true"
     command = [PROGRAM, "run", "-i", master, "sh", "-c", script]
@@ -118,7 +171,9 @@ def test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once(master):
     assert job.returncode != 0
 
 
-@pytest.mark.xfail(reason="journal/bugs/covers-engine-keeps-stale-results.md", strict=False)
+@pytest.mark.xfail(
+    reason="journal/bugs/covers-engine-keeps-stale-results.md", raises=AssertionError
+)
 def test_what_a_failed_run_made_from_an_old_input_is_not_newer_than_that_input(master, scratch):
     script = f"echo; read _; cp {master}/status {scratch}/made"
     with subprocess.Popen([PROGRAM, "run", "-i", master, "sh", "-c", script], **PIPES) as job:

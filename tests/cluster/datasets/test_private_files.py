@@ -47,6 +47,22 @@ def test_a_copy_of_a_file_keeps_its_access_list(site):
     assert_same_readers(site)
 
 
+@pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
+@pytest.mark.parametrize(
+    "closing",
+    [
+        f"chmod 700 in; setfacl -m u:{FRIEND}:rx in",
+        f"setfacl -m u:{FRIEND}:- in/data",
+        f"chgrp {STUDY} in; chmod 750 in",
+    ],
+    ids=["a directory's list", "a list that denies", "a directory's group"],
+)
+def test_a_copy_of_public_files_keeps_what_else_closes_them(site, closing):
+    make_input(site, USER, USER, 0o644)
+    site.output(closing)
+    assert_same_readers(site)
+
+
 @pytest.mark.parametrize("site", ["this user"], indirect=True)
 def test_roots_copy_of_a_private_file_keeps_its_owner_and_the_rest_comes_from_memory(site):
     make_input(site, USER, 0, 0o600)
@@ -92,7 +108,9 @@ def test_what_was_private_stays_so_through_a_put(site):
     assert site.output(script).split() == ["600", *private, *mounted, *private]
 
 
-@pytest.mark.xfail(reason="journal/bugs/covers-user-namespace-hides-groups.md", strict=True)
+@pytest.mark.xfail(
+    reason="journal/bugs/covers-user-namespace-hides-groups.md", raises=AssertionError
+)
 @pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
 def test_a_copy_of_a_groups_file_that_is_no_input_keeps_its_group(site):
     make_input(site, USER, STUDY, 0o640)

@@ -75,7 +75,6 @@ def test_open_refuses_what_is_no_file_of_the_dataset(here, source):
         dataset.open("genome")
 
 
-@needs_mounts
 def test_open_follows_links_as_the_master_does_and_keeps_one_version(here, master, scratch):
     write_tree(scratch / "far", {"file": b"far"})
     (master / "far").symlink_to("../far")

@@ -109,7 +109,7 @@ def test_tools_get_the_same_results_from_a_seeded_tree(site, seed):
         pytest.param(
             "sh tools",
             marks=pytest.mark.xfail(
-                reason="journal/bugs/covers-mounts-can-be-seen.md", strict=True
+                reason="journal/bugs/covers-mounts-can-be-seen.md", raises=AssertionError
             ),
         ),
     ],

@@ -32,6 +32,20 @@ def test_an_outputs_path_works_from_any_directory(here):
     assert saved(here) == b"today\ntoo\n"
 
 
+def test_an_outputs_path_may_be_a_part_of_another(here):
+    run(*RUN.split(), "sh", "-c", "echo today >$PWD/{OUT}", check=True)
+    assert saved(here) == b"today\n"
+
+
+def test_a_shell_is_given_no_directorys_name_to_split(here, scratch, monkeypatch):
+    write_tree(scratch, {"cohort": b"precious", "cohort 2/work": None})
+    monkeypatch.chdir("cohort 2")
+    run(*RUN.split(), "sh", "-c", "echo today >{OUT}", check=True)
+    assert (saved(here), (scratch / "cohort").read_text()) == (b"today\n", "precious")
+    done = run(*RUN.split(), "sh", "-c", "cd work; echo tomorrow >{OUT}")
+    assert done.returncode == 125 and "did not write out" in done.stderr
+
+
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGUSR1])
 def test_a_command_that_stops_gracefully_at_a_signal_saves_nothing(here, number):
     script = f"trap 'exit 0' {number}; echo half | tee out; while :; do sleep 0.01; done"
@@ -42,19 +56,29 @@ def test_a_command_that_stops_gracefully_at_a_signal_saves_nothing(here, number)
     assert runner.returncode == -number and datasets.ls(here) == []
 
 
-LATE = """sh -c 'text=$(cat); sleep 0.3; echo "$text" >$0' out"""
+# The command ends only once the shell has started the last stage.
+FEED = "sh -c 'seq 3 >$0; until test -e up; do sleep 0.01; done'"
+FIRST = f"{RUN} {FEED} /dev/stdout"
+FILTER = "sh -c 'read _; touch up; exec sort'"
+LATE = """sh -c 'read -r first; touch up; rest=$(cat); echo "$first $rest" >$0' out"""
+UNNAMED = LATE.replace(">$0' out", ">out'")
 
 
-@pytest.mark.parametrize("stages", ["sort -n >out", "tac | tac >out", LATE, f"cat | {LATE}"])
-def test_an_output_is_saved_once_the_later_stages_of_its_pipe_have_ended(here, stages):
-    run("bash", "-o", "pipefail", "-c", f"{RUN} seq 3 | {stages}", check=True)
-    assert saved(here) == b"1\n2\n3\n"
-
-
-@pytest.mark.parametrize("stages", ["sort -n >out", LATE])
-@pytest.mark.parametrize("first", [f"{RUN} seq 3 2>&1", f"timeout 1h {RUN} seq 3"], ids=["2", "1"])
-def test_an_output_is_refused_if_its_pipe_cannot_end_before_the_run(here, first, stages):
-    done = run("bash", "-o", "pipefail", "-c", f"{first} | {stages}")
+@pytest.mark.parametrize(
+    "line",
+    [
+        f"{FIRST} | {FILTER} >out",
+        f"{FIRST} | {UNNAMED}",
+        f"{FIRST} | cat | {UNNAMED}",
+        f"{FIRST} 2>&1 | {LATE}",
+        f"timeout 1h {FIRST} | {LATE}",
+        f"(timeout 1h {FIRST} | {FILTER}) >out",
+        f"{RUN} {FEED} >({LATE})",
+    ],
+    ids=["open", "late", "third", "with errors", "under timeout", "inherited", "substituted"],
+)
+def test_an_output_that_a_later_stage_writes_is_refused(here, line):
+    done = run("bash", "-o", "pipefail", "-c", line)
     assert done.returncode == 125 and datasets.ls(here) == []
     assert "inside the command" in done.stderr + Path("out").read_text()
 
@@ -63,10 +87,11 @@ def test_an_output_is_refused_if_its_pipe_cannot_end_before_the_run(here, first,
     "line",
     [
         f"timeout 1h {RUN} seq 3 >out",
-        f"({RUN} sh -c 'seq 3 >out'; echo done) 2>&1 | tee log",
+        f"({RUN} sh -c 'seq 3 >out'; echo done) 2>&1 | tee work/out",
+        f"{RUN} sh -c 'seq 3 >out' | until test -s names; do sleep 0.01; done",
         f"{RUN.replace('names --', '/dev/stdout --')} sh -c 'seq 3 >out' | cat >names",
     ],
-    ids=["redirected", "logged", "names in the pipe"],
+    ids=["redirected", "logged", "awaits the names", "names in the pipe"],
 )
 def test_a_process_that_writes_no_output_any_more_holds_up_nothing(here, line):
     run("bash", "-o", "pipefail", "-c", line, check=True)

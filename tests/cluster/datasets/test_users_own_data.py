@@ -69,7 +69,10 @@ def test_no_write_through_an_open_files_name_reaches_the_nodes_copy(scratch, kin
 store = plasmid.connect()
 for source in (plasmid.datasets.put(store, "counts"), "counts"):
     with plasmid.datasets.open(store, source) as dataset, dataset.open() as file:
+        with open("counts", "r+") as master:
+            master.write("2" if source == "counts" else "1")
         first = file.read(1)
+        assert os.path.realpath(f"/dev/fd/{file.fileno()}") != "/counts"
         with contextlib.suppress(OSError), open(f"/dev/fd/{file.fileno()}", "r+") as again:
             again.write("9")
         is_shared = os.path.samestat(os.fstat(file.fileno()), dataset._copy.stat())
@@ -108,7 +111,9 @@ def test_the_path_of_a_put_that_nobody_closes_lasts_until_the_exit(here, scratch
     script = """import os, sys, plasmid
 store = plasmid.connect()
 paths = {plasmid.datasets.open(store, sys.argv[1]).path for _ in range(3)}
+plasmid._native.sweep_datasets()
 print(*(os.listdir(path) for path in paths))
+assert "plasmid-files" not in os.popen(f"ls -l /proc/{os.getpid()}/fd 2>&1").read()
 (changed := paths.pop() / "1.vcf").chmod(0o644)
 changed.write_text("2")
 print((plasmid.datasets.open(store, sys.argv[1]).path / "1.vcf").read_text())"""
