@@ -59,7 +59,7 @@ SIDEBAR = {
     "Explanations": "docs/architecture docs/membership docs/failures docs/performance "
     "docs/testing journal/README",
     "Reference": "docs/guarantees docs/reference/python docs/reference/cpp docs/reference/command "
-    "docs/known-issues docs/protocol docs/queues docs/fault-test SECURITY",
+    "docs/protocol docs/queues docs/fault-test SECURITY",
     "Project": "CHANGELOG CONTRIBUTING",
 }
 

@@ -23,7 +23,7 @@ A healthy cluster under load still gave 144,000 false errors. [One failure detec
 **Version 2.0 removes causes.** Seven bugs of datasets came from giving tools a second name for their files, so commands now get [a mount over the master copy](covers.md). Each call used to find out for itself who was alive,
 and nodes now share [one view of the cluster](membership.md). The objects of [jobs](jobs.md) outlive any machine.
 
-**What is still open:** [some cases break a promise](../docs/known-issues.md), `make soak` fails on [rare seeds](simulator.md), the job has never run on 600 real machines, most [goals for speed](../docs/performance.md) are missed, and the C++ is [a third over its goal](runs/cold-review-2.0.md).
+**What is still open:** [some cases break a promise](../README.md#known-issues), `make soak` fails on [rare seeds](simulator.md), the job has never run on 600 real machines, most [goals for speed](../docs/performance.md) are missed, and the C++ is [a third over its goal](runs/cold-review-2.0.md).
 
 ## The records
 ### The shape
@@ -72,7 +72,6 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [One failure detector decides who is alive, with a second connection for probes](failure-detector.md) | Stands |
 | [Every node keeps a view of the cluster, by five observers and flooding](membership.md) | Stands |
 | [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Stands |
-| [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Stands |
 | [A congested node gets no further connections](congestion.md) | Stands |
 | [The owner makes extra copies, repairs them and drains nodes, all as one job](durability.md) | Stands, but [a draining node moves a job's objects itself](drains.md) |
 | [Further copies go to eight partners on one ring](placement.md) | Stands |
@@ -80,6 +79,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [A dataset that was put is a job's object, and has no protocol of its own](one-durability-protocol.md) | Stands |
 | [Reading through a wave: the ref names two holders, and the steward only gives verdicts](reading-through-a-wave.md) | Stands |
 | [A holder gives up a primary by pushing it, and SIGTERM drains](drains.md) | Stands |
+| [A node never leaves by choice with a last copy](last-copies-in-drains.md) | Stands |
 
 ### Using it
 | Decision | Does it stand? |

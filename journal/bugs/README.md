@@ -5,32 +5,38 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [Gets can fail while two running nodes have one name](node-two-namesakes-fail-gets.md)
+- [Under a user namespace, a copy of a group's file can get another group](covers-user-namespace-hides-groups.md)
+- [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
+- [`du -x` and `find -xdev` in a script pass over covered files](covers-mounts-can-be-seen.md)
+- [A write to the node's copy through a mapping fails no command](covers-mapped-write-to-a-copy-goes-unseen.md)
+- [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
-- [A job's scatter calls its home unreachable when only the copy there is damaged](jobs-damaged-home-is-called-unreachable.md)
+- [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
+- [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
+- [On a link that loses a third of its large packets, a get can raise `ObjectLost` though bytes arrive](transfer-lossy-get-counts-as-a-stall.md)
+- [Gets can fail while two running nodes have one name](node-two-namesakes-fail-gets.md)
+- [A draft makes its node wait for every core of the machine](store-new-pages-wait-for-every-core.md)
+- [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
 - [A get is refused if other calls fill the heap for over half a timeout](store-full-heap-refuses-gets.md)
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
-- [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
-- [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
-- [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
-- [A draft makes its node wait for every core of the machine](store-new-pages-wait-for-every-core.md)
-- [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
-- [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
+- [A job's scatter calls its home unreachable when only the copy there is damaged](jobs-damaged-home-is-called-unreachable.md)
+- [A tensor that is read in place cannot grow](client-large-tensors-cannot-grow.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
-- [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
-- [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
-- [A push hears late of its owner's death if a cut has delayed its offer](pushes-delayed-offer-restarts-the-timeout.md)
 - [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
-- [With stripes, a destination that TCP disfavours can briefly fall behind the others](pushes-stripes-skew-shares.md)
-- [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
-- [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
+- [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
-- [On a link that loses a third of its large packets, a get can raise `ObjectLost` though bytes arrive](transfer-lossy-get-counts-as-a-stall.md)
-- [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
+- [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
+- [A push hears late of its owner's death if a cut has delayed its offer](pushes-delayed-offer-restarts-the-timeout.md)
 - [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
-- [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
+- [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
+- [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
+- [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
+- [With stripes, a destination that TCP disfavours can briefly fall behind the others](pushes-stripes-skew-shares.md)
+- [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
+- [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
+- [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 
 ## Datasets
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
@@ -125,6 +131,23 @@ with which an independent review first showed the bug. The README's [known issue
 - [A write through a page that had outlasted its mapping went unseen](datasets-write-through-a-pinned-page.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A failed put of several datasets left the others behind](datasets-failed-put-of-several-left-the-rest.md)
+- [A command passed though its copy of an input had been changed](covers-changed-copy-went-unnoticed.md)
+- [The check of a cover passed after changes that tools can see](covers-check-missed-changes.md)
+- [A command that waited for its input to change never ended](covers-command-waited-for-a-change.md)
+- [A cover hid a file's locks and extended attributes](covers-hid-locks-and-attributes.md)
+- [A process that a command left running found its input empty](covers-left-process-saw-an-empty-input.md)
+- [Under a cover, `cp -p` and `gzip` opened private files to other users](covers-opened-private-files.md)
+- [`plasmid run` waited for the room that its own inputs held](covers-waited-for-their-own-room.md)
+- [On GlusterFS, a path gave old bytes](datasets-fuse-gave-old-bytes.md)
+- [Loading a dataset ended its caller's locks, and SQLite lost a commit](datasets-load-ended-its-callers-locks.md)
+- [A write to `/dev/fd/N` of a dataset's open file destroyed a put](datasets-open-file-could-be-written.md)
+- [An open dataset gave files of a later version](datasets-open-mixed-in-later-files.md)
+- [`datasets.open(store, name).path` led to nothing](datasets-path-of-a-collected-put-was-empty.md)
+- [A put from tmpfs saved files as they never were together](datasets-put-mixed-a-mapped-writers-bytes.md)
+- [An open failed if another job removed its directory in the input](datasets-removed-directory-failed-an-open.md)
+- [A sweep removed a user's directory for its name](datasets-sweep-removed-a-users-directory.md)
+- [The free of a mistyped name succeeded](datasets-free-of-a-mistyped-name-succeeded.md)
+- [Private files came back from a put readable by all](datasets-put-made-private-files-public.md)
 
 ## Commands and Snakemake
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
@@ -180,6 +203,16 @@ with which an independent review first showed the bug. The README's [known issue
 - [`snakemake --touch` failed because a put was missing, though it reads no input](snakemake-touch-failed-for-a-missing-put.md)
 - [Snakemake compared a changed input with a killed run's copy, and kept old results](snakemake-trusted-a-killed-runs-link.md)
 - [`plasmid run` reported success for a command whose inputs had been cleaned away](tools-run-after-cleaning.md)
+- [`plasmid put -` freed a dataset whose name it had printed](commands-put-freed-what-it-had-named.md)
+- [`plasmid run` saved an earlier run's output if the command changed its directory](commands-run-saved-a-stale-output.md)
+- [`plasmid run` saved half an output if the command caught SIGTERM](commands-run-saved-after-a-caught-signal.md)
+- [`plasmid run ... | gzip >out.gz` saved a cut-off output](commands-run-saved-what-a-pipe-still-wrote.md)
+- [`plasmid slurm` ignored the secret in its `--config`](commands-slurm-ignored-a-configured-secret.md)
+- [Under Slurm, the nodes left before the command could save its results](commands-slurm-nodes-left-before-the-command.md)
+- [`plasmid status` crashed in a locale that is not UTF-8](commands-status-crashed-in-other-locales.md)
+- [On a draining node, a failed `plasmid run` left its first output saved](commands-run-left-one-output-on-a-draining-node.md)
+- [`plasmid get` and `plasmid put -` succeeded with bytes that the disk had refused](commands-trusted-unconfirmed-writes.md)
+- [The Snakemake recipe let `--forceall` remove the last copy of a freed put](snakemake-recipe-removed-a-puts-last-copy.md)
 
 ## Copies, repair and drains
 - [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
@@ -264,6 +297,23 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free could pass over a copy whose reports never reached the steward](jobs-free-passed-over-an-unreported-copy.md)
 - [A get raised `ObjectLost` though a provisional copy was in reach](jobs-heir-hid-a-provisional-copy.md)
 - [An owner whose answers were very late lost its copies as orphans](owners-late-answers-counted-as-silence.md)
+- [SIGTERM lost last copies at its deadline, and exited with status 0](drains-deadline-lost-last-copies.md)
+- [`plasmid drain` called a node safe although objects would die with it](drains-dry-run-called-a-node-safe.md)
+- [A drain did not wait for the repair of a primary that it found damaged](drains-ended-before-a-damaged-primary-was-repaired.md)
+- [A drain succeeded with a job's last copies on the node](drains-excused-a-jobs-last-copies.md)
+- [Idle jobs slowed a drain](drains-idle-jobs-took-the-window.md)
+- [The last node of a rolling restart gave up, though the others were running](drains-last-node-gave-up-beside-restarted-ones.md)
+- [A drain that was cut off had moved half of every large object](drains-moved-all-large-objects-at-once.md)
+- [A quota, or the room for reading back, lost last copies](drains-quota-and-headroom-lost-last-copies.md)
+- [Second copies took the room that last copies needed](drains-second-copies-took-the-room.md)
+- [A drain sent objects twice, and the extra copy could evict a last one](drains-sent-objects-twice.md)
+- [Last copies waited at a node that could not take them, beside nodes that could](drains-waited-at-a-full-node.md)
+- [A drain never ended if the node cached an object of a rebooted machine's worker](drains-waited-for-a-rebooted-nodes-worker.md)
+- [A steward that was short of heap kept every drain from evicting its job's cache](drains-were-blocked-by-a-steward-short-of-heap.md)
+- [`refs` listed puts that had not ended, and left out lost objects that `jobs` counted](jobs-lists-had-open-puts-and-hid-losses.md)
+- [A drain beside a failing disk made the node spin for ever](jobs-unreadable-copies-hung-a-draining-node.md)
+- [A repair evicted the last copies of an owner that was cut off for long](owners-repair-took-a-cut-off-owners-last-copies.md)
+- [One silent worker's cache stopped other jobs' repairs and drains](owners-silent-workers-cache-stopped-repairs.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
@@ -400,6 +450,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [Kept views, or many connections, still got a node killed in its cgroup](store-views-and-connections-take-heap-unasked.md)
 - [A wait for room was renewed by other calls' progress, and not by its own](store-waits-count-the-wrong-progress.md)
 - [Three puts or one adoption near the spill limit left a spilled object unreadable](store-whole-objects-wasted-the-spill-file.md)
+- [After a disk had hung, objects counted as spilled before they were written](store-abandoned-write-confirmed-later-ones.md)
+- [`StoreFull` left out the room that was booked](store-full-left-out-booked-room.md)
+- [Just after a crash, readers and second copies evicted last copies](store-last-copies-were-evicted-after-a-crash.md)
+- [On an overlay, a failed spill counted as written](store-spill-on-an-overlay-was-unconfirmed.md)
+- [A worker's own objects used up the quota of its put into a job](store-workers-quota-refused-a-jobs-put.md)
 
 ## Transfers and failure detection
 - [After a cut, pongs put off an error while the answer that it needed was stuck](transfer-answer-stuck-after-a-cut.md)
@@ -457,6 +512,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
 - [A dead node cost every later call a timeout](transfer-dead-node-was-never-remembered.md)
 - [A gather whose objects had all failed waited for heap](transfer-failed-gather-waited-for-heap.md)
+- [A get hung for ever after a brief error of the spill disk](transfer-refetched-copy-had-no-lease.md)
+- [`ObjectLost` was planned for the last tick but one, and came late on a busy machine](transfer-verdict-left-one-tick.md)
 
 ## The client and Python
 - [A call sleeps for 50 ms though its reply has come](client-spin-misses-its-reply.md)
@@ -544,6 +601,26 @@ with which an independent review first showed the bug. The README's [known issue
 - [A valid view could not be loaded as writable after `close()` or in a forked child](client-writable-load-needed-the-connection.md)
 - [Writable values shared their writes, or were read-only](client-writable-values.md)
 - [An asyncio write that outlasted an inner scope escaped the enclosing one too](client-write-outlasted-its-inner-scope.md)
+- [An asyncio get raised for a pause that was long over](client-async-get-had-an-old-failure.md)
+- [A plain asyncio program hung for ever within a few dozen calls](client-asyncio-call-rang-for-a-thread-that-had-gone.md)
+- [A cancelled `end_job` left the job if its store then closed](client-cancelled-end-job-left-the-job.md)
+- [A read of one Polars column fetched every column of categories](client-column-read-fetched-all-categories.md)
+- [A driver freed results that were still in use](client-driver-freed-results-in-use.md)
+- [After one task failed, a driver kept the other results](client-failed-task-kept-other-results.md)
+- [A large draft began with the bytes of freed objects](client-large-draft-had-old-bytes.md)
+- [A small graph as an argument hung a task](client-linked-argument-hung-a-task.md)
+- [A NUL in a Polars column's name made `put_value` panic](client-nul-in-a-polars-name-panicked.md)
+- [A column of nulls came back as zeros](client-null-column-became-zeros.md)
+- [A put_many at the end of the store aborted its worker](client-put-many-wrote-across-the-stores-end.md)
+- [Scopes freed what another task or thread had put](client-scopes-freed-what-they-did-not-put.md)
+- [A script's own tasks failed on Parsl, and its own classes on Ray](client-scripts-tasks-failed-on-parsl-and-ray.md)
+- [A split task saved the last result's bytes under every ref](client-split-list-had-the-last-bytes.md)
+- [A gather that named a stranded object twice raised `StoreFull`](client-stranded-object-named-twice.md)
+- [A task computed with a handle, a ref or a future in place of its value](client-task-took-a-handle-for-its-value.md)
+- [Tasks did not wait 30 s for their node](client-tasks-did-not-wait-for-their-node.md)
+- [Four kinds of value came back changed](client-values-came-back-changed.md)
+- [SciPy crashed on a value's read-only array](client-write-to-a-read-only-value-crashed.md)
+- [A tensor with no memory crashed its writer](client-zero-gradient-crashed-its-writer.md)
 
 ## Dask and ProxyStore
 - [A Dask worker paused for good with no data in memory](dask-checked-pages-stayed-resident.md)
@@ -560,6 +637,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A deferred ProxyStore key could be set twice, come back after an evict, or stop being done](proxystore-key-was-set-twice.md)
 - [A pause of its node made a ProxyStore connector close its connection, and end its objects](proxystore-pause-closed-a-live-connection.md)
 - [ProxyStore's `put_batch` took two timeouts if its node fell silent](proxystore-put-batch-took-two-timeouts.md)
+- [Under Dask, a late reader got a result as it was first sent](dask-late-reader-got-an-old-snapshot.md)
 
 ## The node and its security
 - [Data crossed the network in clear text by default, even beside Dask's TLS](node-clear-text-by-default.md)
@@ -603,6 +681,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node without a secret believed another user's program in a survey](node-survey-of-another-user.md)
 - [Each survey made a node take a new snapshot](node-surveys-bypass-the-cache.md)
 - [In a user namespace, another user passed for root](node-user-namespace-hid-the-stranger.md)
+- [The sample configuration showed the labels of jobs to the network](node-sample-showed-labels-to-the-network.md)
+- [A strict policy for OpenSSL looked like tampering](node-strict-openssl-policy-looked-like-tampering.md)
 
 ## The tests themselves
 - [The test of a cancelled Dask transfer raced with the fallback to Dask's sockets](check-cancelled-transfer-raced-a-fallback.md)

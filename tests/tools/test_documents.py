@@ -125,12 +125,20 @@ def test_every_page_is_in_its_index(index, directory):
     assert {page.name for page in (ROOT / directory).glob("*.md")} - linked <= {"README.md"}
 
 
-def test_the_known_issues_are_the_open_bugs():
-    issues = (ROOT / "docs/known-issues.md").read_text()
+def open_bugs() -> list[str]:
     entries = ROOT.glob("journal/bugs/*.md")
-    still_open = {entry.name for entry in entries if "\nStatus: open." in entry.read_text()}
-    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", issues)) == still_open
-    assert f"There are {len(still_open)} [known issues]" in (ROOT / "README.md").read_text()
+    return sorted(entry.name for entry in entries if "\nStatus: open." in entry.read_text())
+
+
+def section_of(document: str, heading: str) -> str:
+    return (ROOT / document).read_text().partition(f"## {heading}\n")[2].partition("\n## ")[0]
+
+
+def test_the_known_issues_are_the_open_bugs():
+    issues = section_of("README.md", "Known issues")
+    assert sorted(re.findall(r"journal/bugs/([\w-]+\.md)", issues)) == open_bugs()
+    index = section_of("journal/bugs/README.md", "Still open")
+    assert sorted(re.findall(r"([\w-]+\.md)\)", index)) == open_bugs()
 
 
 def test_the_changelog_has_this_version_and_a_patch_release_keeps_its_protocol():

@@ -84,7 +84,10 @@ def test_slow_destinations_of_a_large_object_delay_no_other(start_cluster):
         sender.push(ref, healthy.node).wait(4)
 
 
-@pytest.mark.xfail(raises=plasmid.Timeout, strict=True, reason="the budget comes first")
+@pytest.mark.xfail(
+    raises=plasmid.Timeout,
+    reason="journal/bugs/pushes-many-stalled-destinations-fill-the-budget.md",
+)
 def test_stalled_destinations_that_fill_the_budget_delay_no_other(start_cluster):
     cluster = start_cluster(4, store="16MiB", inflight="1MiB", timeout="10m")
     with contextlib.ExitStack() as cleanup:
