@@ -14,7 +14,7 @@ Four irreversible steps rested on a dial: an observer's burial, the successor's 
 ## The rules
 1. **A life is gone only by its own word, an operator's, or a lock.** Each life writes its incarnation into `SOCKET.lives`, and holds a lock on that file. The kernel lets go of the lock only when the process ends.
    So whoever gets it, in the same boot and under the same name, buries those that it finds there, as it starts. No dial buries anything.
-2. **Without proof, the old life is silent.** The new one takes the name by outbidding its record, which can be undone. The old one's owners raise `OwnerDied` within `T`, and their copies and jobs go after `--orphan-time`, or at `plasmid remove`.
+2. **Without proof, the old life is silent.** The new one takes the name by outbidding its record, which can be undone. The old one's owners raise `OwnerDied` within `T`, and their copies [become orphans](catching-up.md#expiry), or go at `plasmid remove`.
    A node that does not know an owner says so, and that is only silence too.
 3. **Only a newcomer gives way.** Told that its name leads to another node, a node gives way if it is the younger and none of its connected workers has made anything, or if nobody has dialed it and its first connection is under `4 T` old.
    Otherwise it stays. Ages are durations, so no clocks need agree.
@@ -42,7 +42,7 @@ The file can still be fooled by copying it by hand, within one boot, to the sock
 - Until a newcomer has handed its copies back, a get of one can raise `ObjectLost`.
 
 ## Gains
-A restart ends the old life's jobs at once, [whoever is down](bugs/jobs-unobserved-life-outlasts-a-restart.md), and even if nobody can dial the node.
+A restart frees what the old life's workers owned at once, [whoever is down](bugs/jobs-unobserved-life-outlasts-a-restart.md), and even if nobody can dial the node.
 
 ## Wrong guesses
 - **That a node knows when its last word is lost.** Files piled up under Slurm, so a node kept its own only if it knew itself cut off. One that stopped in the first ticks of a cut then left no proof, and four runs of the promise check found its objects left over. Now only Slurm's nodes remove the file.

@@ -7,8 +7,8 @@ That life's jobs then last until no member has been accused for `2 T`. A member 
 
 **Cause.** The new life cannot tell this from being a hidden namesake that is cut off from the members that still reach the rightful node.
 
-**Fix.** The new life has [proof of its own](../lives.md), and buries the old one as it starts.
+**Fix.** The new life has [proof of its own](../lives.md), and buries the old one as it starts. That frees its workers' objects. Its jobs [now outlast it on purpose](jobs-ended-with-their-drivers-node.md).
 
-**Test.** `test_the_job_of_a_life_that_no_observer_reached_ends_when_its_node_restarts[True]`.
+**Test.** `test_the_objects_of_a_life_that_no_observer_reached_end_when_its_node_restarts[True]`.
 
 **Cost.** The node must keep its `--socket`.

@@ -22,7 +22,7 @@ bool CatchUp::may_found(const Given& given) {
   const Duration age = now_ - started_at_;
   if (given.may_be_awaited && age < std::min(timeout_ / 2, kUntilDialed)) return false;
   if (!observer_.has_tried_all()) return false;
-  const bool is_any_silent = given.has_unknown_hosts || !observer_.silent().empty();
+  const bool is_any_silent = given.has_unknown_hosts || !missing().empty();
   if (!observer_.hears_anybody()) return given.is_named && !is_any_silent;
   return !is_any_silent || !given.has_seeds || age >= ticks_length(timeout_, kDownAfter);
 }
@@ -51,8 +51,8 @@ std::vector<Address> CatchUp::missing() const {
   std::vector<Address> silent = observer_.silent();
   std::erase_if(silent, [this](const Address& address) {
     const Member* member = view_.find(address);
-    return has_joined_ &&
-           (member == nullptr || !member->counts() || member->state() == State::kGone);
+    if (member != nullptr && member->state() == State::kGone) return true;
+    return has_joined_ && (member == nullptr || !member->counts());
   });
   return silent;
 }

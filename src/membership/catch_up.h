@@ -17,7 +17,7 @@ class CatchUp {
   // What the node was told of its cluster.
   struct Given {
     bool has_seeds = false;
-    bool is_named = true;  // It is among its own seeds or peers, or has none.
+    bool is_named = true;  // It is among its own seeds or peers, or has none left.
     bool has_unknown_hosts = false;
     bool may_be_awaited = false;  // Members that it was not told of may be about to dial it.
   };

@@ -108,8 +108,13 @@ bool Membership::may_leave_unheard() const {
 }
 
 CatchUp::Given Membership::given() const {
+  const auto is_gone = [this](const Address& seed) {
+    const Member* member = view_.find(seed);
+    return member != nullptr && member->state() == State::kGone;
+  };
   return {.has_seeds = has_seeds_,
-          .is_named = has_seeds_ ? is_own_seed_ : is_self_listed_,
+          .is_named = has_seeds_ ? is_own_seed_ || std::ranges::all_of(observer_.seeds(), is_gone)
+                                 : is_self_listed_,
           .has_unknown_hosts = has_unknown_hosts_,
           .may_be_awaited = has_seeds_ || !options_.ended_lives.empty()};
 }

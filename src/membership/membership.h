@@ -61,6 +61,10 @@ class Membership {
   // promptly.
   void note_crowd();
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
+  // Puts a seed in the view though it has never answered, so that it can be removed.
+  void expect_if_seed(const Address& address) {
+    if (observer_.is_seed(address)) gossip_.say({.address = address});
+  }
   // Declares all the member's incarnations gone. False if the view has no such member.
   bool remove(const Address& address);
   // The same for those that the present one has displaced. False if there are none, or if it has

@@ -159,9 +159,29 @@ void look_up(status::Member& member, std::span<const status::Member> earlier) {
             {{"peer", member.name}, {"error", address.error().message}});
 }
 
-// A seed that does not answer may have been replaced by another machine under its name.
-bool needs_look_up(bool has_joined, const status::Member& peer) {
-  return !peer.address || (peer.is_seed && !has_joined && peer.name != peer.address->to_string());
+bool needs_look_up(const std::set<Address>& missing, const status::Member& peer) {
+  return !peer.address || missing.contains(*peer.address);
+}
+
+// A name in --join may stand for many nodes, and the resolver puts this machine's own address
+// first.
+void add_other_addresses(std::vector<status::Member>& peers, const std::string& seed) {
+  const std::vector<os::LocalAddress> locals = os::local_addresses();
+  for (const Address& address : os::resolve_all(seed).value_or(std::vector<Address>())) {
+    const auto has_it = [&](const os::LocalAddress& local) { return local.host.ip == address.ip; };
+    if (!address.is_loopback() && std::ranges::none_of(locals, has_it))
+      peers.push_back({seed, address, true});
+  }
+  drop_repeats(peers);
+}
+
+std::set<std::string> names_of_seeds(std::span<const status::Member> peers) {
+  std::set<std::string> names;
+  for (const status::Member& peer : peers) {
+    if (peer.is_seed && peer.address && peer.name != peer.address->to_string())
+      names.insert(peer.name);
+  }
+  return names;
 }
 
 // A pipe, as from a shell's <(...), would now be empty or would block.
@@ -222,6 +242,7 @@ Result<std::vector<status::Member>> read_peers(const NodeOptions& options,
     }
   }
   for (status::Member& peer : peers) look_up(peer, earlier);
+  for (const std::string& seed : names_of_seeds(peers)) add_other_addresses(peers, seed);
   drop_repeats(peers);
   return peers;
 }
@@ -292,8 +313,17 @@ void Reloader::on_ready(bool /*readable*/, bool /*writable*/) {
 void Reloader::on_time(Time now) {
   if (now >= reload_at_) reload();
   if (now < look_up_at_) return;
-  const auto job = [this, has_joined = host_.has_joined()] { look_up_unknown(has_joined); };
-  look_up_at_ = peers_thread_.submit(job) ? kNever : now + backoff_;
+  is_looking_up_ =
+      peers_thread_.submit([this, missing = missing_] { look_up_again(missing); }).has_value();
+  look_up_at_ = is_looking_up_ ? kNever : now + backoff_;
+}
+
+void Reloader::set_missing(std::set<Address> missing) {
+  const bool has_more = !std::ranges::includes(missing_, missing);
+  missing_ = std::move(missing);
+  if (!has_more) return;
+  backoff_ = kShortestRetry;
+  if (!is_looking_up_) look_up_at_ = std::min(look_up_at_, os::now() + backoff_);
 }
 
 void Reloader::reload() {
@@ -354,18 +384,18 @@ void Reloader::reload_peers() {
 }
 
 void Reloader::plan_look_up(std::span<const status::Member> peers) {
-  const auto is_wanted = std::bind_front(needs_look_up, host_.has_joined());
+  const auto is_wanted = std::bind_front(needs_look_up, std::cref(missing_));
   look_up_at_ = std::ranges::any_of(peers, is_wanted) ? os::now() + backoff_ : kNever;
   backoff_ = std::min(2 * backoff_, kLongestRetry);
 }
 
-void Reloader::look_up_unknown(bool has_joined) {
+void Reloader::look_up_again(const std::set<Address>& missing) {
   std::size_t found = 0;
   for (status::Member& peer : peers_) {
-    if (!needs_look_up(has_joined, peer)) continue;
-    const Result<Address> address = os::resolve(peer.name);
-    if (!address || *address == peer.address) continue;
-    const status::Member known{peer.name, *address, peer.is_seed};
+    if (!needs_look_up(missing, peer)) continue;
+    const Result<std::vector<Address>> all = os::resolve_all(peer.name);
+    if (!all || std::ranges::count(*all, peer.address) > 0) continue;
+    const status::Member known{peer.name, all->front(), peer.is_seed};
     if (const Result<> reachable = check_reachable(self_, {&known, 1}); !reachable) {
       log::warn("peer_unknown", "it is left out", {{"error", reachable.error().message}});
       continue;
@@ -373,8 +403,12 @@ void Reloader::look_up_unknown(bool has_joined) {
     peer = known;
     ++found;
   }
+  const std::size_t before = peers_.size();
+  for (const std::string& seed : names_of_seeds(peers_)) add_other_addresses(peers_, seed);
+  found += peers_.size() - std::min(before, peers_.size());
   recognise_self(self_, peers_);
   peers_thread_.hand_back([this, found, peers = peers_] {
+    is_looking_up_ = false;
     plan_look_up(peers);
     if (found == 0) return;
     host_.on_peers(peers);

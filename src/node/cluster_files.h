@@ -40,8 +40,8 @@ bool has_unknown(std::span<const status::Member> peers);
 // own, since a file system or DNS may hang. So neither a mistake in --peers, nor look-ups that an
 // earlier SIGHUP is still waiting for, keep a secret from being withdrawn.
 //
-// Hosts that were not found are looked up again until they are, with no SIGHUP. So are seeds, until
-// the node has joined.
+// Hosts that were not found are looked up again until they are, with no SIGHUP. So are those at
+// whose address no member is up, since a machine may come back with another.
 class Reloader final : private os::Poller::Handler {
  public:
   // Called as events of the node, and only for a file that is good.
@@ -49,7 +49,6 @@ class Reloader final : private os::Poller::Handler {
    public:
     virtual void on_secrets(std::vector<wire::Key> keys) = 0;
     virtual void on_peers(std::vector<status::Member> peers) = 0;
-    virtual bool has_joined() const = 0;
 
    protected:
     ~Host() = default;
@@ -59,6 +58,8 @@ class Reloader final : private os::Poller::Handler {
   Reloader(const NodeOptions& options, status::Member self, std::vector<status::Member> peers,
            os::Poller& poller, os::Fd hangups, Host& host);
 
+  // The addresses of the hosts at which no member is up.
+  void set_missing(std::set<Address> missing);
   void on_time(Time now);
   Time deadline() const { return std::min(reload_at_, look_up_at_); }
 
@@ -72,7 +73,7 @@ class Reloader final : private os::Poller::Handler {
   void reload_secrets();
   void reload_peers();
   void plan_look_up(std::span<const status::Member> peers);
-  void look_up_unknown(bool has_joined);
+  void look_up_again(const std::set<Address>& missing);
 
   const NodeOptions& options_;
   const status::Member self_;
@@ -82,6 +83,8 @@ class Reloader final : private os::Poller::Handler {
   Host& host_;
   Time reload_at_ = kNever;  // Of a reload that could not get its thread.
   Time look_up_at_ = kNever;
+  std::set<Address> missing_;
+  bool is_looking_up_ = false;
   Duration backoff_;
   os::PolledFd hangups_;
   JobThread secrets_thread_;

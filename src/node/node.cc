@@ -153,7 +153,6 @@ class Node final : private IoThreads::Host,
     announce_();
   }
 
-  bool has_joined() const override { return members_.has_joined(); }
   void make_room() override { network_.find_descriptor(); }
 
   bool prepare_for_worker() override {
@@ -223,6 +222,7 @@ class Node final : private IoThreads::Host,
     if (departure_) depart(*departure_);
     core_.flush();
     become_ready_if_due(now);
+    if (auto missing = members_.take_missing_hosts()) reloader_.set_missing(std::move(*missing));
     members_.notice_join(now, network_.was_dialed());
     // It takes a pass over the members, which a node with nobody to tell is spared.
     if (workers_.has_workers() || status_.serves_http()) publish_members();

@@ -180,19 +180,20 @@ void Store::let_go(const ObjectId& id) {
   note_change(*copy);
 }
 
-void Store::drop(Copy& copy, ErrorCode why) {
+void Store::drop(Copy& copy, ErrorCode why, Proof proof) {
   if (copy.is_dropped()) return;
+  if (copy.primary && auditor_) auditor_(copy.id, proof);
   if (why == ErrorCode::kObjectFreed && copy.is_whole()) tombstones_.add(copy.id);
   const Pin last(*this, copy, Pin::NoUse{});
   remove_from_table(copy, why);
 }
 
-bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
+bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why, Proof proof) {
   while (count > 0 && holds_any_of(owner)) {
     for (const std::uint64_t number : owners_.at(owner).copies.lowest(count)) {
       --count;
       // Dropping an adopted copy may already have removed the copy that it was adopted from.
-      if (Copy* copy = find({owner, number})) drop(*copy, why);
+      if (Copy* copy = find({owner, number})) drop(*copy, why, proof);
     }
   }
   return holds_any_of(owner);

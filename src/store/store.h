@@ -16,6 +16,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 #include <optional>
@@ -33,6 +34,7 @@
 #include "store/handles.h"
 #include "store/heap_budget.h"
 #include "store/pager.h"
+#include "store/proof.h"
 #include "store/tombstones.h"
 
 namespace plasmid {
@@ -181,9 +183,13 @@ class Store {
   }
 
   // Takes a copy out of the table at once, and out of memory when its last pin has gone.
-  void drop(Copy& copy, ErrorCode why);
+  // REQUIRES: a proof, if it is a primary.
+  void drop(Copy& copy, ErrorCode why, Proof proof = Proof::kNone);
   // Drops an owner's oldest copies first, which keeps the holes few. True if any are left.
-  bool drop_up_to(std::size_t count, OwnerId owner, ErrorCode why);
+  bool drop_up_to(std::size_t count, OwnerId owner, ErrorCode why, Proof proof = Proof::kNone);
+  // It is told of each primary that is dropped.
+  using Auditor = std::function<void(const ObjectId&, Proof)>;
+  void set_auditor(Auditor auditor) { auditor_ = std::move(auditor); }
 
   // The next primary to spill, if any: the one least recently used. One with a footprint of over
   // `longest` is passed over, if a shorter one is not far behind.
@@ -362,6 +368,7 @@ class Store {
   // Maps each copy that fetch_anew() made to the unreadable copy that it replaces. The new copy
   // counts as an adopter of the old, which keeps the old one alive.
   Map<const Copy*, Copy*> fallbacks_;
+  Auditor auditor_;
   Tombstones tombstones_;
   std::vector<ObjectId> evicted_;
   std::vector<ObjectId> changed_images_;

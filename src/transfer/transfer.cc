@@ -323,7 +323,8 @@ bool Transfer::is_in_use(PeerId link) const {
 void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers) {
   for (const std::uint64_t number : numbers) {
     fetcher_.on_freed({owner, number});
-    if (Copy* copy = store_.find({owner, number})) store_.drop(*copy, ErrorCode::kObjectFreed);
+    if (Copy* copy = store_.find({owner, number}))
+      store_.drop(*copy, ErrorCode::kObjectFreed, Proof::kFreed);
   }
 }
 

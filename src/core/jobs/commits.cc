@@ -224,7 +224,8 @@ void Provisionals::drop_some() {
     doomed_.pop_back();
     Share* share = cluster_.shares.find(id.owner);
     if (share == nullptr || share->provisional.erase(id.number) == 0) continue;
-    if (Copy* copy = cluster_.store.find(id)) cluster_.store.drop(*copy, ErrorCode::kObjectLost);
+    if (Copy* copy = cluster_.store.find(id))
+      cluster_.store.drop(*copy, ErrorCode::kObjectLost, Proof::kUncommitted);
     cluster_.shares.note_change(id);
   }
   if (!has_work()) doomed_.shrink_to_fit();

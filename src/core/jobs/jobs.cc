@@ -408,7 +408,7 @@ void Jobs::drop_orphans() {
       id, 0, 1, [&](const Copy& copy) { ids.push_back(copy.id); });
   for (const ObjectId& object : ids) {
     if (Copy* copy = cluster_.store.find(object))
-      cluster_.store.drop(*copy, ErrorCode::kObjectLost);
+      cluster_.store.drop(*copy, ErrorCode::kObjectLost, Proof::kExpired);
     cluster_.shares.note_change(object);
   }
   if (!next) orphaned_.pop_back();

@@ -59,6 +59,19 @@ void MemberList::notice_join(Time now, bool was_dialed) {
             {{"members", std::to_string(core_.membership().members().size())}});
 }
 
+std::optional<std::set<Address>> MemberList::take_missing_hosts() {
+  if (std::exchange(missing_version_, core_.roster_version()) == core_.roster_version())
+    return std::nullopt;
+  std::set<Address> missing;
+  for (const status::Member& peer : peers_) {
+    if (!peer.address) continue;
+    const membership::Member* member = core_.membership().view().find(*peer.address);
+    if ((member == nullptr || member->is_absent()) && peer.name != peer.address->to_string())
+      missing.insert(*peer.address);
+  }
+  return missing;
+}
+
 std::optional<std::vector<status::Member>> MemberList::take_if_changed() {
   if (std::exchange(version_, core_.roster_version()) == version_) return std::nullopt;
   return list();

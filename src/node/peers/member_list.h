@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,9 @@ class MemberList {
 
   // Logs the join, and if no observer then dials this node. To be called at each flush.
   void notice_join(Time now, bool was_dialed);
-  // It has heard of another member, or was given none to join.
-  bool has_joined() const { return has_joined_; }
+  // The addresses, of those given by a host's name, at which no member is up. Nothing if the view
+  // is as at the last call.
+  std::optional<std::set<Address>> take_missing_hosts();
 
  private:
   std::vector<status::Member> list() const;
@@ -36,7 +38,8 @@ class MemberList {
   const status::Member self_;
   std::vector<status::Member> peers_;  // With the seeds.
   const Core& core_;
-  bool has_joined_;
+  bool has_joined_;  // It has heard of another member, or was given none to join.
+  std::uint64_t missing_version_ = 0;
   Time expects_dial_by_ = kNever;
   std::optional<std::uint64_t> version_;  // Of the Core's roster, at the last list.
 };

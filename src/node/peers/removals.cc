@@ -20,6 +20,7 @@ std::string names_of_jobs(std::span<const wire::JobInfo> jobs) {
 }  // namespace
 
 void Removals::begin(const Address& node, bool is_forced, Reply reply) {
+  core_.membership().expect_if_seed(node);
   const membership::Member* member = core_.membership().view().find(node);
   if (member == nullptr || node == core_.context().settings.self) {
     return reply(fail(ErrorCode::kInvalidArgument,

@@ -121,7 +121,7 @@ void Leases::drop_as_corrupt(Copy& copy) {
   if (copy.is_dropped()) return;
   if (context_.draining && (copy.primary || copy.retained)) damaged_in_drain_.push_back(copy.id);
   note_gone(copy.id, wire::Change::kDamaged);
-  store_.drop(copy, ErrorCode::kObjectCorrupt);
+  store_.drop(copy, ErrorCode::kObjectCorrupt, Proof::kDamaged);
 }
 
 bool Leases::is_reporting_damage(const ObjectId& id) const {
@@ -387,8 +387,10 @@ void Leases::end(Lease& lease) {
   const OwnerId owner = lease.owner;
   const bool is_orphaned =
       !lease.has_ended && (store_.holds_any_of(owner) || lease.has_dropped_all);
+  const bool is_proved = lease.has_ended || roster_.has_ended(lease.node, owner);
   const bool has_more =
-      store_.drop_up_to(context_.settings.drops_in_step, owner, ErrorCode::kOwnerDied);
+      store_.drop_up_to(context_.settings.drops_in_step, owner, ErrorCode::kOwnerDied,
+                        is_proved ? Proof::kOwnerEnded : Proof::kExpired);
   if (is_orphaned) {
     // Each such report costs the owner a pass over its objects, so not every step sends one.
     if (!has_more || lease.round || !lease.has_dropped_all) remember_orphaned(lease);

@@ -51,6 +51,12 @@ def test_copies_go_to_different_racks(start_cluster, racks):
         assert len(set(racked.racks_of(owner.locations(ref)))) == 2
 
 
+def test_a_no_break_space_makes_no_other_rack(start_cluster):
+    racked = RackedCluster(start_cluster, ["a", "a\xa0", "a\xa0\xa0", "a ", "b"])
+    for store in racked.stores:
+        assert "b" in racked.racks_of(store.locations(store.put(b"x", copies=2)))
+
+
 def test_with_more_copies_than_racks_each_rack_has_one(start_cluster):
     racked = RackedCluster(start_cluster, "aaaab")
     owner = racked.stores[0]

@@ -272,6 +272,29 @@ def test_a_worker_follows_a_peer_to_its_new_address(start_cluster, scratch):
             store.push(ref, name).wait()
 
 
+def test_the_name_of_a_peer_that_is_down_is_looked_up_again(start_cluster, scratch):
+    cluster = start_cluster(1, timeout=TIMEOUT)
+    node = cluster.nodes[0]
+    write_lines(cluster.directory / "peers", [node.name, "other:1"])
+    hosts = restart_with_hosts(node, scratch, "127.0.0.2 other\n")
+    hosts.write_text("127.0.0.3 other\n")
+    wait_until(lambda: "event=peers_found" in node.log.read_text(), "it has looked again")
+    store = cluster.connect(0)
+    with pytest.raises(plasmid.NodeUnreachable, match=r"127\.0\.0\.3:1"):
+        store.push(store.put(b"GATTACA"), "other:1").wait()
+
+
+def test_a_name_in_join_stands_for_all_its_addresses(machines, scratch):
+    other = machines.start(0, "--listen=10.99.0.1:7000")
+    options = ["--store=16MiB", f"--secret-file={machines.secret}", "--join=all:7000"]
+    node = launch.Node(scratch, 0, "10.99.0.2:7000", options)
+    with machines.inside(1), contextlib.ExitStack() as cleanup:
+        node.start()
+        cleanup.callback(node.kill)
+        restart_with_hosts(node, scratch, "10.99.0.2 all\n10.99.0.1 all\n")
+        wait_until(lambda: node.name in other.nodes(), "it has joined")
+
+
 def test_a_node_knows_its_own_host_name_though_that_resolves_to_loopback(start_cluster, scratch):
     cluster = start_cluster(1)
     node = cluster.nodes[0]

@@ -24,6 +24,9 @@ class Views {
   void on_removed(NodeId node, std::uint64_t incarnation) { removed_.emplace(node, incarnation); }
   // And it has yet to hear of that.
   bool is_removed(NodeId node) const { return removed_.contains({node, nodes_[node].incarnation}); }
+  bool was_removed(NodeId node) const {
+    return std::ranges::count(removed_, node, &Life::first) > 0;
+  }
   // Whether, at some time since then, it had a seed to join and had heard of no other node.
   bool was_unjoined(NodeId node, Time since) const { return nodes_[node].joined_at >= since; }
   // After each of a node's rounds.

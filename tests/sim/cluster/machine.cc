@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/status/report.h"
+#include "sim/checks/proofs.h"
 #include "sim/engine/costs.h"
 #include "sim/engine/describe.h"
 
@@ -84,11 +85,14 @@ Machine::Machine(World& world, NodeId id)
       if (copy != nullptr && copy->storage().is_spilled()) presence->was_damaged = true;
     }
   };
+  if (!run_.scenario.is_experiment)
+    core_.store().set_auditor(std::bind_front(judge_proof, std::ref(world), id));
   world.views.on_started(id, core_.membership());
   wake();
 }
 
 Machine::~Machine() {
+  core_.store().set_auditor({});
   for (const auto& client : clients_) on_owner_ended(*client, true);
   world_.primaries.on_node_died(id_);
   world_.census.on_node_died(id_);

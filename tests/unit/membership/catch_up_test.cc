@@ -32,6 +32,24 @@ TEST_F(CatchingUp, NodesJoinOnlyOnceTheirSeedHasStarted) {
   EXPECT_EQ(cluster_[1].members().size(), 3);
 }
 
+TEST_F(CatchingUp, ANodeWhoseOnlySeedIsRemovedFoundsTheCluster) {
+  start_all(0, 1);
+  cluster_.vanish(0);
+  start(1, 0);
+  EXPECT_EQ(until_joined(1), Duration::max());
+  cluster_[1].expect_if_seed(Cluster::address(0));
+  cluster_[1].remove(Cluster::address(0));
+  EXPECT_LE(until_joined(1), kSoon);
+}
+
+TEST_F(CatchingUp, ANewClustersFirstNodeIsNotTakenForAMemberThatLeft) {
+  start_all(0, 3);
+  cluster_.leave(2);
+  cluster_.start(2);
+  cluster_.run(kLong);
+  EXPECT_TRUE(cluster_[2].members().empty());
+}
+
 TEST_F(CatchingUp, AMemberThatHasLeftIsFoundAgainThoughItsSeedIsAway) {
   start_all(0, 5);
   cluster_.leave(0);
