@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import signal
 import subprocess
 from pathlib import Path
 
@@ -61,6 +62,7 @@ class Machines:
         command += ["--store=16MiB", "--secret-file", self.secret, *options]
         with self.inside(host), log.open("w") as output:
             process = self._cleanup.enter_context(running(*command, stderr=output))
+        self._cleanup.callback(process.send_signal, signal.SIGINT)  # SIGTERM waits for last copies.
         wait_until(
             lambda: process.poll() is not None or "event=ready" in log.read_text(), "it has started"
         )

@@ -138,15 +138,15 @@ def test_a_node_that_has_not_joined_does_not_take_a_job_for_ended(machines):
 
 def test_a_life_that_left_during_a_cut_is_buried_by_the_next(machines):
     seed, first = start(machines, 0, SEED), start(machines, 1, ONLY_OBSERVER)
-    first.job("run", copies=1)
-    assert seed.jobs()
+    [ref] = first.scatter([b"GATTACA"], [SEED])
+    assert seed.contains(ref)
     machines.ip(1, "link set eth0 down")
     wait_until(lambda: SEED not in first.nodes(), "it is cut off")
     machines.process.send_signal(signal.SIGINT)
     machines.process.wait()
     machines.restart(1, f"--listen={ONLY_OBSERVER}", f"--timeout={TIMEOUT}s", f"--join={SEED}")
     machines.ip(1, "link set eth0 up")
-    wait_until(lambda: not seed.jobs(), "the job has ended")
+    wait_until(lambda: not seed.contains(ref), "the earlier life is buried")
 
 
 def lives_of_last(machines):

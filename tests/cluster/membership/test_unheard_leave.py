@@ -12,7 +12,9 @@ from support import wait_until, wait_until_empty
 SEED = "10.99.0.1:7000"
 
 
-@pytest.mark.xfail(reason="journal/bugs/members-own-seed-restarts-in-a-cut.md")
+@pytest.mark.xfail(
+    reason="journal/bugs/members-own-seed-restarts-in-a-cut.md", raises=AssertionError
+)
 def test_a_node_that_is_its_only_seed_and_restarts_in_a_cut_lists_no_jobs_wrongly(machines):
     options = ["--timeout=2s", f"--join={SEED}"]
     member = machines.start(1, "--listen=10.99.0.2:7000", *options)
