@@ -49,7 +49,7 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
 Core::~Core() = default;
 
 Time Core::deadline_of_work() const {
-  if (tools_.pace.has_work()) return context_.now;
+  if (tools_.pace.has_work() || is_round_unfinished_) return context_.now;
   return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
                    transfer_.bookings().deadline(), tools_.call_bookings.deadline(),
                    jobs_->deadline(), layer_ ? layer_->deadline() : kNever});
@@ -286,7 +286,12 @@ void Core::flush() {
   heap_.end_round();
   admission_.begin_round();
   tools_.pace.begin_round();
+  // The parts of a node answer each other here, and must not keep it from its sockets for good.
+  constexpr int kMostPasses = 1000;
+  int passes = 0;
   do {
+    is_round_unfinished_ = ++passes > kMostPasses;
+    if (is_round_unfinished_) break;
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
     jobs_->flush();

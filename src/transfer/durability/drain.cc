@@ -32,7 +32,7 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
 void Drain::start_for_good() {
   is_for_good_ = true;
   handovers_.takers().let_last_copies_take_headroom();
-  if (!is_open_) start();
+  start();  // The witnesses of a drain that is open may have begun to drain since.
 }
 
 void Drain::start() {

@@ -82,9 +82,10 @@ void Handovers::on_demote(const wire::In<wire::Demote>& hint) {
   for (const std::uint64_t number : hint.items) {
     const ObjectId id{line->owner, number};
     const Copy* copy = store_.find(id);
-    // A steward repeats its hint until it hears why that is not followed.
+    // A steward repeats its hint until it hears why that is not followed. A mere answer needs no
+    // report, which would only bring another try at a promotion.
     const bool stays = line->is_share && copy != nullptr && shares_.stays_at_home(*copy);
-    if (stays || copy == nullptr || !copy->primary) shares_.note_change(id);
+    if (is_surplus && (stays || copy == nullptr || !copy->primary)) shares_.note_change(id);
     if (stays) continue;
     // It may have vouched since an earlier handover began, so that one's answers are void.
     if (is_surplus && demote(id) && !is_draining_) {
@@ -122,9 +123,11 @@ void Handovers::retain_until_saved(const ObjectId& id) {
   if (!is_draining_ && !std::exchange(line->confirmed, {}).empty()) line->must_scan = true;
   const Handover* handover = find_in(line->open, id.number);
   line->has_kept_copies = true;
-  if (takes_part(*line, *copy) && (handover == nullptr || !handover->awaits_witnesses())) {
-    add(*line, id.number);
-  }
+  if (!takes_part(*line, *copy)) return;
+  // To begin again would void the answer of a taker that is still fetching.
+  if (handover != nullptr && (handover->awaits_witnesses() || handover->makes_first_copy())) return;
+  add(*line, id.number);
+  line->may_repeat = true;
 }
 
 // Not at once, since the node that it came from may still ask for a vouch.
@@ -251,6 +254,10 @@ bool Handovers::advance(Line& line) {
   if (stage_ >= Stage::kSpilled) move_to_back(line.spilled, line.waiting);
   if (stage_ >= Stage::kUnaskedCache) move_to_back(line.unasked, line.waiting);
   if (line.ask_again_at <= context_.now) {
+    if (std::exchange(line.may_repeat, false)) {
+      std::ranges::sort(line.stranded);
+      line.stranded.erase(std::ranges::unique(line.stranded).begin(), line.stranded.end());
+    }
     move_to_back(line.stranded, line.waiting);
     move_to_back(line.refused_by_all, line.put_off);
     requeue_unanswered(line, context_.now - owners_time_to_answer());

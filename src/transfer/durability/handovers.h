@@ -105,6 +105,7 @@ class Handovers {
   struct Handover {
     bool awaits_witnesses() const { return copies == 0; }
     bool is_last() const { return backer == kSelf; }
+    bool makes_first_copy() const { return is_last() && tried && tried->has_turn; }
 
     Vouches::Serial serial = 0;
     Time began{};
@@ -141,6 +142,7 @@ class Handovers {
     std::deque<Backed> put_off;          // Until Stage::kFurtherCopies.
     std::deque<Backed> refused_by_all;   // Until ask_again_at.
     std::deque<Backed> short_of_nodes;   // Until the view changes.
+    bool may_repeat = false;             // A number may be in `stranded` twice.
     Time moved_at{};                     // When its worker last answered, or moved bytes.
     bool is_steward_late = false;        // So nothing waits for its hints.
     Time remind_at = Time::min();

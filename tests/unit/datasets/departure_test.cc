@@ -179,6 +179,30 @@ TEST(Departures, StayForACachedLastCopyWhoseStewardRefusesConnections) {
   EXPECT_FALSE(Leaver(cluster, 0).leaves_within(kLongAfterUsualTime));
 }
 
+TEST(Departures, DoNotRestOnTheVouchesOfAnEarlierDrain) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  cluster[0].set_draining(true);
+  cluster.pass_until(kTimeout / 2, [&] { return cluster[0].poll_drain(false); });
+  ASSERT_TRUE(cluster[1].has_primary(key_of(1)));
+  cluster[1].set_draining(true);
+  EXPECT_FALSE(Leaver(cluster, 0).leaves_within(kLongAfterUsualTime));
+}
+
+TEST(Departures, AndAStewardDoNotTalkWithoutEndAboutACachedLastCopy) {
+  Cluster cluster(3);
+  cluster[2].set_draining(true);
+  ASSERT_EQ(cluster.put(2, key_of(1)), kSuccess);
+  const int reader = cluster[0].has_primary(key_of(1)) ? 1 : 0;
+  ASSERT_EQ(cluster.read(reader, key_of(1)), kSuccess);
+  cluster.pass(kTimeout);
+  cluster[1 - reader].is_paused = true;
+  cluster.offers = 0;
+  cluster.is_stalled = [&](int /*from*/, int /*to*/) { return cluster.offers >= 1000; };
+  EXPECT_FALSE(Leaver(cluster, reader).leaves_within(4 * kTimeout));
+  EXPECT_LT(cluster.offers, 100);
+}
+
 TEST(Departures, MoveOnlyAFewLargeObjectsAtATime) {
   Cluster cluster(7, {.store_bytes = 32 * kMiB});
   for (std::uint32_t i = 0; i < 6; ++i) ASSERT_EQ(cluster.put(0, key_of(1, i), 4 * kMiB), kSuccess);
