@@ -160,9 +160,19 @@ class _Runner:
             with runtimes.sharing_classes(classes):
                 read = _on_node(lambda store: store.get_values(refs.found, writable=self.writable))
             arguments.update(refs.replaced_by(read))
-        for name, each in given.items():
-            if type(each) in _LAZY or (type(each).__module__ == "itertools"):
-                arguments[name] = _CheckedItems(each)
+        for name in given:
+            match self.signature.parameters[name].kind:
+                case inspect.Parameter.VAR_POSITIONAL:
+                    arguments[name] = tuple(map(_checked, arguments[name]))
+                case inspect.Parameter.VAR_KEYWORD:
+                    arguments[name] = {key: _checked(each) for key, each in arguments[name].items()}
+                case _:
+                    arguments[name] = _checked(arguments[name])
+
+
+def _checked(argument: Any) -> Any:
+    is_lazy = type(argument) in _LAZY or type(argument).__module__ == "itertools"
+    return _CheckedItems(argument) if is_lazy else argument
 
 
 class _CheckedItems:

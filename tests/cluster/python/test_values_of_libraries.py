@@ -319,7 +319,7 @@ def test_a_tensor_that_has_no_memory_is_left_to_pickle(torch):
 
 
 IN_PLACE = pytest.mark.xfail(
-    reason="journal/bugs/client-large-tensors-cannot-grow.md", strict=False
+    reason="journal/bugs/client-large-tensors-cannot-grow.md", raises=RuntimeError
 )
 
 

@@ -103,7 +103,17 @@ def test_a_handle_that_an_iterator_makes_later_is_refused(driver):
     for lazy in handles(), enumerate(map(driver.put, [False])), itertools.chain(handles()):
         with pytest.raises(TypeError, match="cannot be read"):
             list(as_given(driver, lazy))
+    with pytest.raises(TypeError, match="cannot be read"):
+        plasmid.task(lambda *lazy: all(lazy[0]))(handles(), job=driver.job)
     assert list(as_given(driver, map(abs, [-1, 2]))) == [1, 2]
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/client-handles-from-a-nested-iterator.md", raises=pytest.fail.Exception
+)
+def test_a_handle_from_an_iterator_inside_a_list_is_refused(driver):
+    with pytest.raises(TypeError):
+        all(as_given(driver, [map(driver.put, [False])])[0])
 
 
 def test_a_dict_may_change_while_a_task_is_given_it(driver):
