@@ -72,7 +72,7 @@ struct PutOptions {
 
 struct JobOptions {
   Wait wait{};
-  std::optional<std::uint32_t> copies{};  // The default is 2, or 1 in a cluster of one node.
+  std::optional<std::uint32_t> copies{};  // The default is 2, or 1 until there is a second node.
   std::uint64_t quota = 0;                // As in Job.
   // The job lasts until it is ended, and not only as long as this Client.
   //
@@ -102,8 +102,9 @@ struct Owned {
 
 struct DatasetOptions {
   Wait wait{};
-  std::uint32_t copies = 1;  // It is kept on this many nodes, and a lost copy is made again.
-  std::string label{};       // For listings. The default is the path.
+  // It is kept on this many nodes, and a lost copy is made again. Nothing means a job's default.
+  std::optional<std::uint32_t> copies = 1;
+  std::string label{};  // For listings. The default is the path.
 };
 
 // A dataset, wherever it is held.

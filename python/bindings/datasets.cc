@@ -129,11 +129,13 @@ PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeou
 }
 
 std::vector<std::string> put(nb::handle store, const std::vector<std::filesystem::path>& paths,
-                             std::int64_t copies, const nb::bytes& label, Timeout timeout) {
+                             std::optional<std::int64_t> copies, const nb::bytes& label,
+                             Timeout timeout) {
   Client& client = client_of(store);
-  DatasetOptions options{
-      .copies = std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
-      .label = from_bytes(label)};
+  DatasetOptions options{.copies = std::nullopt, .label = from_bytes(label)};
+  if (copies)
+    options.copies =
+        static_cast<std::uint32_t>(std::in_range<std::uint32_t>(*copies) ? *copies : 0);
   const std::vector<std::string> texts(paths.begin(), paths.end());
   auto names = blocking(timeout, [&](const Wait& wait) {
     options.wait = wait;
@@ -246,7 +248,7 @@ void bind_datasets(nb::module_& module) {
   bind_cover(module);
   const auto timeout = "timeout"_a = nb::none();
   module.def("open_dataset", &open, "store"_a, "source"_a, timeout, "verify"_a = true);
-  module.def("put_datasets", &put, "store"_a, "paths"_a, "copies"_a, "label"_a, timeout);
+  module.def("put_datasets", &put, "store"_a, "paths"_a, "copies"_a.none(), "label"_a, timeout);
   module.def("free_dataset", &free, "store"_a, "name"_a, timeout);
   module.def("list_datasets", &list, "store"_a, timeout);
   module.def(

@@ -498,7 +498,7 @@ def open_dataset(
 def put_datasets(
     store: Store,
     paths: Sequence[str | PathLike],
-    copies: int,
+    copies: int | None,
     label: bytes,
     timeout: float | None = None,
 ) -> list[str]: ...

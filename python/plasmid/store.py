@@ -35,7 +35,7 @@ class Store(_native.Store):
         """Makes a job. What any worker puts with `job=` outlives that worker and its node.
 
         The job ends on leaving `with`, at end_job, or with this connection unless it is `detached`.
-        `copies` defaults to 2, or to 1 in a cluster of one node. `quota` is for each node.
+        `copies` defaults to 2, or to 1 until there is a second node. `quota` is for each node.
         """
         fields = _native.make_job(
             self, label_text(label), copies, quota_bytes(quota), detached, timeout

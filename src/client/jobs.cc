@@ -22,14 +22,16 @@ Result<> check_job_label(std::string_view label) {
               fmt::format("a job's label has at most {} bytes, and no NUL", Job::kLongestLabel));
 }
 
-Job to_job(const wire::JobTotal& total) {
+Job to_job(const Session& session, const wire::JobTotal& total) {
+  const bool has_one_for_now =
+      total.job.has_default_copies != 0 && !check_copies(session, kDefaultCopies);
   std::map<std::string, Duration> waited;
   for (std::size_t i = 0; i < wire::kReasons.size(); ++i) {
     if (total.usage.waited_ns[i] > 0) waited.emplace(wire::kReasons[i], total.usage.waited_ns[i]);
   }
   return {.id = total.job.id,
           .label = std::string(total.job.label_text()),
-          .copies = total.job.copies,
+          .copies = has_one_for_now ? 1U : total.job.copies,
           .quota = total.job.quota,
           .detached = total.job.creator == OwnerId{},
           .objects = total.objects,
@@ -52,8 +54,9 @@ void Session::set_own_job(JobId job, bool lives) {
 
 Result<Job> Client::job(std::string_view label, const JobOptions& options) {
   Session& session = *state_->session;
-  const std::uint32_t copies = options.copies.value_or(check_copies(session, 2) ? 2 : 1);
-  const auto valid = check_job_label(label).and_then([&] { return check_copies(session, copies); });
+  const std::uint32_t copies = options.copies.value_or(kDefaultCopies);
+  const auto valid = check_job_label(label).and_then(
+      [&] { return check_copies(session, options.copies.value_or(1)); });
   if (!valid) return fail(valid.error());
 
   wire::JobInfo job{.id = draw_job_id(),
@@ -61,6 +64,7 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
                     .creator = options.detached ? OwnerId{} : session.owner(),
                     .creator_node = session.address(),
                     .copies = static_cast<std::uint16_t>(copies),
+                    .has_default_copies = options.copies ? 0U : 1U,
                     .made_at_ns = os::wall_clock_ns()};
   std::ranges::copy(label, job.label.begin());
   Deadline deadline(options.wait);
@@ -68,7 +72,7 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
   call.send(wire::MakeJob{0, job});
   const auto done = call.wait_for<wire::Done>(deadline, 0);
   if (done && !options.detached) session.set_own_job(job.id, true);
-  if (done) return to_job({job});
+  if (done) return to_job(session, {job});
   Call undo(session);
   undo.detach();
   undo.send(wire::EndJob{0, job.id});
@@ -92,9 +96,10 @@ Result<std::vector<Job>> Client::jobs(const Wait& wait) {
   Deadline deadline(wait);
   Call call(*state_->session);
   call.send(wire::ListJobs{});
-  return call.wait_for<wire::JobList>(deadline, std::nullopt).map([](auto totals) {
+  return call.wait_for<wire::JobList>(deadline, std::nullopt).map([this](auto totals) {
     std::vector<Job> jobs(totals.size());
-    std::ranges::transform(totals, jobs.begin(), to_job);
+    std::ranges::transform(totals, jobs.begin(),
+                           [&](const auto& total) { return to_job(*state_->session, total); });
     std::ranges::sort(jobs, {}, [](const Job& job) { return std::tie(job.label, job.id); });
     return jobs;
   });

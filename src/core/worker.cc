@@ -328,7 +328,8 @@ void Worker::pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& sh
     tools_.transfer.peers().send(kSelf, wire::Leaving{.route = share.route(), .is_in_service = 1},
                                  part);
   });
-  const wire::In<wire::Replicate> request{{share.route(), tag, copies_of(share.id)}, numbers};
+  const wire::In<wire::Replicate> request{
+      {.route = share.route(), .tag = tag, .copies = copies_of(share.id), .enough = 1}, numbers};
   handling_ = {wire::Replicate::kKind, {}};  // The worker's own message may be long gone.
   start<ReplicateRequest>(tag, request, copies);
 }

@@ -126,6 +126,7 @@ class Holders {
     const bool was_given = location.may_be_primary() || location.may_be_surplus();
     return (location.is_home() && was_given) || is_listed(location.holder());
   }
+  bool knows_other_nodes() const { return holders_.size() > 1; }
   bool any_down() const { return down_count_ > 0; }
   // Some node is taken for dead that has not yet been away for a timeout.
   bool any_may_return() const;

@@ -103,6 +103,8 @@ void RepairQueue::resume_postponed() {
 }
 
 void RepairQueue::retry_stuck() {
+  // On a lone node, every object with the default copies waits here for a second.
+  if (!holders_.knows_other_nodes() && stuck_.are_all_for(Cause::kTooFewNodes)) return;
   if (stuck_.size() <= step_for(stuck_.size())) {
     for (const auto number : std::exchange(stuck_, {}).numbers())
       look_at(number, records_.at(number));

@@ -22,6 +22,7 @@ void Replications::add(const wire::In<wire::Replicate>& request, Ticks age) {
   if (std::ranges::any_of(calls_, is_the_same)) return;  // A node repeats its call after a reset.
   calls_.push_back({{request.route, request.tag},
                     {request.items.begin(), request.items.end()},
+                    request.enough,
                     age,
                     holders_.next_probe()});
 }
@@ -51,6 +52,11 @@ void Replications::flush() {
     forget_stale_successes(call);
     if (!collect_outcomes(call)) return false;
     wire::append(outbox_, call.answer, call.outcomes);
+    // A copy that is still missing is a repair's, and so needs no commit.
+    for (std::size_t i = 0; call.enough > 0 && i < call.numbers.size(); ++i) {
+      Record* record = call.outcomes[i] ? nullptr : records_.find(call.numbers[i]);
+      if (record != nullptr) record->is_being_put = false;
+    }
     return true;
   });
 }
@@ -92,7 +98,7 @@ bool Replications::collect_outcomes(Waiting& call) const {
 void Replications::forget_stale_successes(Waiting& call) const {
   for (std::size_t i = 0; i < call.outcomes.size(); ++i) {
     const Record* record = records_.find(call.numbers[i]);
-    if (!call.outcomes[i] && record != nullptr && !record->is_saved()) call.outcomes.resize(i);
+    if (!call.outcomes[i] && record != nullptr && !call.is_met_by(*record)) call.outcomes.resize(i);
   }
 }
 
@@ -101,7 +107,7 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, Waiting& c
   if (record == nullptr) {
     return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
   }
-  if (record->is_saved()) return success_of(*record, holders_);
+  if (call.is_met_by(*record)) return success_of(*record, holders_);
   const bool is_stuck = !repairs_.is_working_on(number);
   call.awaits_nobody =
       is_stuck && (call.awaits_nobody || holders_.confirm_the_dead(call.first_probe));

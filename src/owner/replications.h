@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <list>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "owner/holders.h"
@@ -15,7 +16,7 @@ namespace plasmid {
 
 class Replications {
  public:
-  Replications(const Records& records, Holders& holders, const Repairs& repairs, Buffer& outbox)
+  Replications(Records& records, Holders& holders, const Repairs& repairs, Buffer& outbox)
       : records_(records), holders_(holders), repairs_(repairs), outbox_(outbox) {}
 
   // `age` is that of the put or scatter, in beats.
@@ -29,8 +30,13 @@ class Replications {
 
  private:
   struct Waiting {
+    bool is_met_by(const Record& record) const {
+      return record.is_saved() || (enough > 0 && std::cmp_greater_equal(record.kept(), enough));
+    }
+
     wire::Replicated answer;
     std::vector<std::uint64_t> numbers;
+    std::uint64_t enough;
     Ticks age;                         // Of the put or scatter when this request came, in beats.
     Holders::Serial first_probe;       // Since then.
     std::vector<Failure> outcomes{};   // Of the first of `numbers`.
@@ -52,7 +58,7 @@ class Replications {
   void forget_stale_successes(Waiting& call) const;
   std::optional<Failure> outcome_of(std::uint64_t number, Waiting& call) const;
 
-  const Records& records_;
+  Records& records_;
   Holders& holders_;
   const Repairs& repairs_;
   Buffer& outbox_;

@@ -21,6 +21,9 @@ class Stuck {
     const std::uint32_t* reason = reason_of_.find(number);
     return reason == nullptr ? nullptr : &reasons_[*reason];
   }
+  bool are_all_for(Cause cause) const {
+    return std::ranges::all_of(reasons_, [=](const Failure& why) { return why.cause == cause; });
+  }
   std::vector<std::uint64_t> numbers() const { return reason_of_.some(size()); }
 
   void add(std::uint64_t number, const Failure& why) {

@@ -13,6 +13,13 @@
 #include "wire/codec.h"
 #include "wire/route.h"
 
+namespace plasmid {
+
+// The last byte of a share's id, so that whoever has a copy knows it.
+inline std::uint8_t copies_of(OwnerId share) { return static_cast<std::uint8_t>(share); }
+
+}  // namespace plasmid
+
 namespace plasmid::wire {
 
 // The job of all datasets that were put. Like the standing job, it is known everywhere and never
@@ -28,7 +35,7 @@ struct JobInfo {
   OwnerId creator{};        // The connection that it ends with. Zero: it is detached.
   Address creator_node{};
   std::uint16_t copies = 1;
-  std::uint32_t unused = 0;
+  std::uint32_t has_default_copies = 0;          // Nobody asked for that number. See Replicate.
   std::int64_t made_at_ns = 0;                   // As in Book.
   std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
 

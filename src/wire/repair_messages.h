@@ -172,6 +172,9 @@ struct Replicate {
   Tag tag;
   std::uint32_t copies;
   std::uint32_t age_ms = 0;  // Of the put or scatter.
+  // One, if the call itself has asked for no more. Its node passes that on only if `copies` is a
+  // default, and there is no second member. The owner then answers once it has one primary.
+  std::uint64_t enough = 0;
 };
 
 // From the node of a put whose stores are crowded: where the put has booked room for each home's

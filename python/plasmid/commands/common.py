@@ -74,7 +74,9 @@ def progress(label: str, total: int | None, done: Callable[[], int]) -> Iterator
         reporter.join(TERMINAL_SECONDS)  # It may be waiting for a node that does not answer.
 
 
-def put_into(saved: list[str], store: Store, paths: list[str], copies: int, label: str) -> None:
+def put_into(
+    saved: list[str], store: Store, paths: list[str], copies: int | None, label: str
+) -> None:
     """Puts all these datasets or none, and adds their names to `saved`.
 
     No line of Python runs between the put's return and their entry there, so no signal's exception

@@ -39,7 +39,7 @@ def put(argv: list[str]) -> int:
         "--copies",
         type=copy_count,
         metavar="K",
-        help="keep it on K nodes; default: 2, or 1 if no other node is up",
+        help="keep it on K nodes; default: 2, or 1 until there is a second node",
     )
     parser.add_argument("--label", default="", metavar="TEXT", help="for `plasmid ls`")
     args = parser.parse_args(argv)
@@ -59,7 +59,7 @@ def put(argv: list[str]) -> int:
                 if path == "-":
                     path, label = _spool_input(store, cleanup), label or "standard input"
                 with _progress("Reading", store, "dataset_read_bytes"):
-                    put_into(saved, store, [path], args.copies or _default_copies(store), label)
+                    put_into(saved, store, [path], args.copies, label)
                 write_and_block_signals(output, f"{saved[0]}\n".encode())
                 saved.clear()  # A name that was given must stay good.
         except BaseException:
@@ -72,10 +72,6 @@ def put(argv: list[str]) -> int:
 def _progress(label: str, store: plasmid.Store, counter: str) -> AbstractContextManager:
     before = store.stats()[counter]
     return progress(label, None, lambda: store.stats()[counter] - before)
-
-
-def _default_copies(store: plasmid.Store) -> int:
-    return 2 if set(store.nodes()) - {store.node} else 1
 
 
 def _spool_input(store: plasmid.Store, cleanup: ExitStack) -> str:

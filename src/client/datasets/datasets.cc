@@ -232,7 +232,7 @@ Result<> check_put(const Session& session, std::size_t paths, const DatasetOptio
                 fmt::format("at most {} datasets are saved together; put their directory instead",
                             wire::kMostItems));
   }
-  return check_copies(session, options.copies);
+  return check_copies(session, options.copies.value_or(1));
 }
 
 void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
@@ -274,7 +274,8 @@ Result<std::vector<std::string>> Client::put_datasets(std::span<const std::strin
     return fail(possible.error());
   }
   Session& session = *state_->session;
-  const Saving saving{wire::kDatasetJob, options.copies, options.label};
+  const Saving saving{wire::kDatasetJob, options.copies.value_or(kDefaultCopies), options.label,
+                      options.copies.value_or(1)};
   Deadline deadline(options.wait);
   Unclaimed unclaimed(session);
   std::vector<Result<Ref>> made;

@@ -88,9 +88,9 @@ NewObjects::~NewObjects() {
 
 Saving Saving::of(const PutOptions& options) {
   if (const auto& job = options.job) {
-    return {job->id, std::max(options.copies, job->copies), job->label};
+    return {job->id, std::max(options.copies, job->copies), job->label, options.copies};
   }
-  return {options.detached ? kStandingJob : JobId{}, options.copies};
+  return {options.detached ? kStandingJob : JobId{}, options.copies, {}, options.copies};
 }
 
 Error Saving::describe(const Failure& failure, const ObjectId& object) const {
@@ -113,7 +113,9 @@ Error Saving::describe(const Failure& failure, const ObjectId& object) const {
 Result<> name_in_job(Session& session, std::span<Ref> refs, const Saving& saving,
                      Deadline& deadline) {
   Call call(session);
-  call.send(wire::AskShare{0, saving.job, saving.copies, refs.size()});
+  // A Job from a cluster of one node says one copy, whatever the job itself has.
+  const bool is_up_to_job = wire::is_made_by_worker(saving.job) && saving.copies == 1;
+  call.send(wire::AskShare{0, saving.job, is_up_to_job ? 0 : saving.copies, refs.size()});
   return call.wait_for<wire::ShareNumbers>(deadline).map([&](auto numbers) {
     for (std::uint64_t number = numbers.first; Ref & ref : refs) {
       ref.id = {numbers.share, number++};
@@ -207,7 +209,7 @@ Result<> check_options(const Session& session, const PutOptions& options) {
   if (options.job && options.job->id == JobId{}) {
     return fail(ErrorCode::kInvalidArgument, "that Job is empty; Client::job makes one");
   }
-  return check_copies(session, options.copies == 0 ? 0 : Saving::of(options).copies);
+  return check_copies(session, options.copies);
 }
 
 Replicator::~Replicator() {
@@ -215,7 +217,8 @@ Replicator::~Replicator() {
 }
 
 Call* Replicator::ask_for_more() {
-  while (saving_.copies > 1 && !unasked_.empty() && asked_.size() < kMostBatchesAsked)
+  while ((saving_.copies > 1 || saving_.is_in_job()) && !unasked_.empty() &&
+         asked_.size() < kMostBatchesAsked)
     ask_for_batch();
   if (!asked_.empty()) return &asked_.front().call;
   if (!session_.is_inherited()) abandon(session_, std::exchange(failed_, {}));
@@ -235,12 +238,15 @@ void Replicator::ask_for_batch() {
     objects.push_back(&object);
     numbers.push_back(object->id.number);
   }
-  if (objects.empty()) return;
+  const std::uint32_t copies = saving_.is_in_job() ? copies_of(owner) : saving_.copies;
+  if (objects.empty() || copies <= 1) return;
   Batch& batch = asked_.emplace_back(session_);
   batch.objects = std::move(objects);
+  batch.copies = copies;
   const Duration age = std::min<Duration>(os::now() - deadline_.began(), std::chrono::days(1));
   const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
-  batch.call.send(wire::Replicate{route_to(session_, owner), 0, saving_.copies, age_ms}, numbers);
+  batch.call.send(wire::Replicate{route_to(session_, owner), 0, copies, age_ms, saving_.asked_for},
+                  numbers);
 }
 
 // After a failure that later batches would only wait for again, no more are asked for.
@@ -254,7 +260,7 @@ void Replicator::settle_oldest() {
       undo(object, fail_for(*object, outcomes.error()).value());
     } else if (const Failure& failure = (*outcomes)[i].failure) {
       Error error = saving_.describe(failure, object->id);
-      error.message = fmt::format("cannot make {} copies: {}", saving_.copies, error.message);
+      error.message = fmt::format("cannot make {} copies: {}", batch.copies, error.message);
       if (failure.cause == Cause::kTooFewNodes || failure.cause == Cause::kNoRoom) {
         stopped_ = error;
       }

@@ -22,7 +22,10 @@ struct Saving {
   JobId job{};
   std::uint32_t copies = 1;
   std::string label{};
+  std::uint32_t asked_for = copies;  // By this call itself, and not by its job or a default.
 };
+
+inline constexpr std::uint32_t kDefaultCopies = 2;  // Of a job or a dataset.
 
 Result<> check_copies(const Session& session, std::uint32_t copies);
 Result<> check_options(const Session& session, const PutOptions& options);
@@ -123,6 +126,7 @@ class Replicator {
 
     Call call;
     std::vector<Result<Ref>*> objects;
+    std::uint32_t copies = 0;
   };
 
   void ask_for_batch();

@@ -76,9 +76,27 @@ void LocateRequest::on_answer(const wire::In<wire::Located>& located) {
   mark_answered();
 }
 
+bool ReplicateRequest::may_do_with_fewer() const {
+  const Share* share = transfer_.roster().shares().find(route_.owner);
+  if (share == nullptr || request_.enough != 1) return false;
+  return (share->job.has_default_copies != 0 || wire::has_images(share->id)) &&
+         transfer_.roster().has_no_second_member();
+}
+
 void ReplicateRequest::ask() {
-  transfer_.peers().send(owner_node_, wire::Replicate{{route_.owner}, number_, copies_, age_ms_},
-                         objects_);
+  wire::Replicate request{{route_.owner}, number_, request_.copies, request_.age_ms};
+  if (may_do_with_fewer()) request.enough = request_.enough;
+  transfer_.peers().send(owner_node_, request, objects_);
+}
+
+// The last other member may have begun to leave during the put.
+void ReplicateRequest::on_answer(const wire::In<wire::Replicated>& replicated) {
+  const auto has_failed = [](const Failure& failure) { return static_cast<bool>(failure); };
+  if (std::ranges::any_of(replicated.items, has_failed) && may_do_with_fewer() &&
+      !std::exchange(has_asked_again_, true)) {
+    return ask();
+  }
+  answer(replicated.items);
 }
 
 void ReplicateRequest::answer(std::span<const Failure> failures) {

@@ -74,24 +74,22 @@ class ReplicateRequest final : public OwnerRequest {
                    std::span<const Pin> sources = {})
       : OwnerRequest(worker, tag, request.route),
         sources_(sources.begin(), sources.end()),
-        copies_(request.copies),
-        age_ms_(request.age_ms),
+        request_(request),
         objects_(request.items.begin(), request.items.end()) {}
 
-  void on_answer(const wire::In<wire::Replicated>& replicated) override {
-    answer(replicated.items);
-  }
+  void on_answer(const wire::In<wire::Replicated>& replicated) override;
   void on_party_failed(const Failure& failure) override {
     answer(std::vector(objects_.size(), failure));
   }
 
  private:
   void ask() override;
+  bool may_do_with_fewer() const;
   void answer(std::span<const Failure> failures);
 
   std::vector<Pin> sources_;  // Of a put on a draining node, which has no primary yet.
-  std::uint32_t copies_;
-  std::uint32_t age_ms_;
+  wire::Replicate request_;
+  bool has_asked_again_ = false;
   std::vector<std::uint64_t> objects_;
 };
 

@@ -20,9 +20,6 @@
 
 namespace plasmid {
 
-// The last byte of a share's id, so that whoever has a copy knows it.
-inline std::uint8_t copies_of(OwnerId share) { return static_cast<std::uint8_t>(share); }
-
 struct Share {
   // A copy here has come or gone, or has changed its role.
   struct Change {

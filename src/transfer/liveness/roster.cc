@@ -53,6 +53,17 @@ bool Roster::is_absent(const Address& node) const {
   return member != nullptr && member->is_absent();
 }
 
+bool Roster::has_no_second_member() const {
+  int staying = context_.draining ? 0 : 1;
+  for (const auto& [address, member] : view().members()) {
+    if (address == context_.settings.self || !member.counts()) continue;
+    const bool leaves =
+        member.record.has(membership::Record::kDraining | membership::Record::kGone);
+    if (!leaves && ++staying == 2) return false;
+  }
+  return membership_.has_joined() && !context_.has_unknown_peers;
+}
+
 // A refresh sorts all members, and each owner is then sent them. So a burst of changes in a large
 // cluster shares one.
 Roster::News Roster::flush(std::uint64_t free_bytes) {

@@ -46,6 +46,9 @@ class Roster final : private membership::ViewLinks {
   std::uint32_t take_first_partner() { return first_partner_++; }
   // Rises with each change of the members or of their states.
   std::uint64_t version() const { return version_; }
+  // All members but at most one have left, or have said that they are leaving. Silence, or a view
+  // that is not whole yet, never makes this true.
+  bool has_no_second_member() const;
   // Whether the view has the node down or gone.
   bool is_absent(const Address& node) const;
 

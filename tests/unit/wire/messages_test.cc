@@ -95,7 +95,7 @@ const Table kOfOwners{
     {126, {8, 32}},   // Placed
     {127, {40, 8}},   // Demote
     {128, {56, 8}},   // Leaving
-    {129, {48, 8}},   // Replicate
+    {129, {56, 8}},   // Replicate
     {130, {40, 24}},  // Replicated
     {131, {40, 0}},   // AskCensus
     {132, {56, 72}},  // Census
