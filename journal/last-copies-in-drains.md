@@ -24,7 +24,8 @@ Only the last of the rejected options was built. The others were rejected by rea
 
 ## Costs
 - A stop can take until the platform's SIGKILL. So does that of a cluster's last node, if the others left more than a timeout earlier, or if one vanished within 60 timeouts. SIGINT ends it.
-- A paused worker keeps every node that has a copy of its objects.
+- A paused worker keeps every node that has a copy for which no home vouches. If the worker's whole node is silent, its objects keep nobody, since spot machines vanish all the time. They are then lost, with status 3.
+- The objects of a node's own workers end with their connections, and do not count towards its status.
 - An object with several copies takes two passes, and its first witness hashes it twice. The time was not measured.
 - A job can exceed its quota on a node. An object that has taken the room for reading back stays there, and only a dataset moves on.
 - Leavers do not wait for each other. One's second copies can take room that another's last copies need, and that other node then stays.

@@ -32,6 +32,10 @@ void Departure::flush() {
   if (deadline() > now) return;
   poll_at_ = std::min(now + wire::Drain::kBetweenPolls, now < ends_at_ ? ends_at_ : kNever);
   Drain& drain = core_.transfer().drain();
+  // Workers that never stop reading must not keep the node, nor have it admit a loss.
+  const bool is_nearly_over =
+      now >= ends_at_ - std::min(kWaitForNewMembers, (ends_at_ - began_) / 4);
+  core_.transfer().handovers().add_new_copies(is_nearly_over || !has_workers());
   left_ = drain.take_step(wire::Drain::kPoll).objects;
   const bool is_safe = left_ == 0 || drain.has_saved_last_copies();
 
@@ -87,9 +91,14 @@ Departure::Company Departure::company() {
       may_come_back = may_come_back || was_lately_up;
     }
   }
+  // A member that stops much later may only be restarted, to make room for this node's copies.
+  if (core_.context().now <= began_ + std::max(settings.timeout, kWaitForNewMembers) ||
+      !stops_with_others_)
+    stops_with_others_ = has_any_said_so;
   if (is_any_in_service) return Company::kInService;
   if (!has_had_any) return Company::kNone;
-  return has_any_said_so && !may_come_back ? Company::kStopping : Company::kAway;
+  return has_any_said_so && *stops_with_others_ && !may_come_back ? Company::kStopping
+                                                                  : Company::kAway;
 }
 
 // A node that has restarted while its seed is away knows of no member until one dials it.

@@ -57,6 +57,7 @@ class Departure {
   Time poll_at_;
   Time hopeless_since_ = kNever;
   Time stopping_since_ = kNever;
+  std::optional<bool> stops_with_others_;  // As of a timeout after the signal.
   Set<Address> silent_;  // Members that were lately up, and have gone down without a word.
   std::vector<Address> to_look_for_;
   Time look_at_ = Time::min();

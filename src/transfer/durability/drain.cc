@@ -31,7 +31,7 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
 
 void Drain::start_for_good() {
   is_for_good_ = true;
-  handovers_.takers().let_last_copies_take_headroom();
+  handovers_.prepare_to_exit();
   start();  // The witnesses of a drain that is open may have begun to drain since.
 }
 

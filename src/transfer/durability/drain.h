@@ -30,7 +30,7 @@ class Drain {
   // None is left but absent workers', and the nodes that have vouched have just answered.
   bool has_saved_last_copies() const;
   // Every other member is draining or gone.
-  bool is_last_node() const { return handovers_.takers().count() == 0; }
+  bool is_last_node() const { return handovers_.takers() == 0; }
   // All that stands in the way is that the cluster has fewer members than objects have copies.
   bool lacks_only_nodes() const {
     const std::uint64_t lacking = handovers_.short_of_nodes();

@@ -304,9 +304,10 @@ void Handovers::scan(Line& line) {
 
 // A worker goes on saving them. Meanwhile they make way, since some may have nowhere to go.
 void Handovers::requeue_unanswered(Line& line, Time begun_by) {
-  boost::unordered::erase_if(line.open, [&](const auto& entry) {
-    const auto& [number, handover] = entry;
+  boost::unordered::erase_if(line.open, [&](auto& entry) {
+    auto& [number, handover] = entry;
     if (!handover.awaits_witnesses() || handover.began > begun_by) return false;
+    if (ask_homes(line, number, handover)) return false;
     handover.is_last() ? enqueue(line, number) : line.put_off.push_back({number, handover.backer});
     line.is_steward_late = true;
     return true;
@@ -382,6 +383,12 @@ void Handovers::take_answers() {
     const Copy* copy = store_.find(id);
     if (copy == nullptr || !takes_part(line, *copy)) {
       line.open.erase(id.number);
+    } else if (handover->is_guess) {
+      if (!handover->is_last()) {
+        set_aside(line, id.number);
+      } else if (--handover->asked == 0) {
+        add(line, id.number);
+      }
     } else if (refusal && handover->tried) {
       takers_.on_refused(*handover->tried, witness);
       find_takers(line, *copy);

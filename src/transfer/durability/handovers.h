@@ -67,8 +67,13 @@ class Handovers {
   void begin_drain();
   // Without success, each retained copy gets a new handover, as on a node in service.
   void end_drain(bool has_succeeded);
-  // A copy that is read during a drain needs no handover, unless it replaces a damaged primary.
+  // The node will exit by itself, with nobody to look at it first.
+  void prepare_to_exit();
+  // A copy that is read during a drain by hand needs no handover, unless it replaces a damaged
+  // primary.
   void follow_damage();
+  // After prepare_to_exit() it does, until this is called with `is_last`.
+  void add_new_copies(bool is_last);
   // An upper bound on the copies that a drain still waits for.
   std::uint64_t unconfirmed() const;
   // Those of them that every other member has taken, and that still have too few primaries.
@@ -78,7 +83,7 @@ class Handovers {
   LastCopies last_copies() const;
   // Why a member last refused to take a last copy.
   const Failure& last_refusal() const { return last_refusal_; }
-  Takers& takers() { return takers_; }
+  std::size_t takers() const { return takers_.count(); }
   // Grows with each handover that its witnesses confirm.
   std::uint64_t successes() const { return successes_; }
   // Grows whenever a copy ceases to be a last copy.
@@ -103,7 +108,7 @@ class Handovers {
   };
 
   struct Handover {
-    bool awaits_witnesses() const { return copies == 0; }
+    bool awaits_witnesses() const { return copies == 0 && !is_guess; }
     bool is_last() const { return backer == kSelf; }
     bool makes_first_copy() const { return is_last() && tried && tried->has_turn; }
 
@@ -111,8 +116,9 @@ class Handovers {
     Time began{};
     std::uint8_t copies = 0;
     std::uint8_t vouches = 0;  // Each is from another node.
-    std::uint8_t asked = 0;    // The witnesses that a worker has named.
+    std::uint8_t asked = 0;    // The witnesses of a worker's object.
     bool is_for_further_copies = false;
+    bool is_guess = false;                   // It has asked the homes, in place of a silent worker.
     bool is_queued = false;                  // See queued_.
     PeerId backer = kSelf;                   // A node that has vouched in this drain.
     std::unique_ptr<Takers::Tried> tried{};  // If it makes the primaries itself.
@@ -179,6 +185,8 @@ class Handovers {
   // These are in handovers_in_drain.cc.
   bool has_lost_its_node(const Line& line) const;
   bool is_excused(const Line& line) const;
+  bool has_stalled(const Line& line) const;
+  bool ask_homes(Line& line, std::uint64_t number, Handover& handover);
   void remind_steward(Line& line);
   void move(Line& line, std::uint64_t number, const Nodes* hints);
   void find_takers(Line& line, const Copy& copy);
@@ -202,6 +210,7 @@ class Handovers {
   std::map<OwnerId, Line> lines_;
   std::pair<OwnerId, Nodes> witnesses_;  // For that owner's next Demote.
   bool is_draining_ = false;             // From begin_drain() to end_drain().
+  bool will_exit_ = false;
   Stage stage_ = Stage::kFurtherCopies;
   std::deque<ObjectId> queued_;  // Open handovers that wait for their turn to move bytes.
   Delayed to_pass_on_;

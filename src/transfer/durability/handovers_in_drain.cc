@@ -31,7 +31,8 @@ LastCopies Handovers::last_copies() const {
         !line.is_share && (roster_.view().find(node) != nullptr
                                ? roster_.is_absent(node) || has_lost_its_node(line)
                                : detector_.overdue(line.node()) >= Detector::kPatience);
-    if (is_excused(line) || (is_absent && !line.has_kept_copies)) continue;
+    if (is_excused(line) || (is_absent && !line.has_kept_copies && leases_.are_homes_with(owner)))
+      continue;
     std::uint64_t count =
         line.waiting.size() + line.spilled.size() + line.unasked.size() + line.stranded.size();
     last.refused += line.stranded.size();
@@ -90,9 +91,50 @@ void Handovers::on_advanced(OwnerId owner) {
   }
 }
 
+void Handovers::prepare_to_exit() {
+  will_exit_ = true;
+  takers_.let_last_copies_take_headroom();
+  leases_.new_copies().emplace();
+}
+
+// The source of a put that this node passes on is left to that put.
+void Handovers::add_new_copies(bool is_last) {
+  std::optional<std::vector<ObjectId>>& copies = leases_.new_copies();
+  if (!copies) return;
+  for (const ObjectId& id : std::exchange(*copies, {})) {
+    const Share* share = shares_.find(id.owner);
+    if (share != nullptr && share->owner_node == context_.settings.self) continue;
+    if (Line* line = line_of(id.owner)) line->waiting.push_back(id.number);
+  }
+  if (is_last) copies.reset();
+}
+
+bool Handovers::has_stalled(const Line& line) const {
+  return !line.is_share && line.moved_at <= context_.now - (2 * owners_time_to_answer());
+}
+
+// Only the worker can make a copy, but any node that has a primary shows that this is not the last.
+bool Handovers::ask_homes(Line& line, std::uint64_t number, Handover& handover) {
+  constexpr std::size_t kMostHomes = 4;
+  if (!will_exit_ || !handover.is_last() || !has_stalled(line)) return false;
+  const Copy* copy = store_.find({line.owner, number});
+  const Leases::Homes homes = leases_.homes_of(line.owner);
+  if (copy == nullptr || homes.empty()) return false;
+  const std::uint64_t turn = context_.now.time_since_epoch() / owners_time_to_answer() / 2;
+  for (std::size_t i = 0; i < std::min(homes.size(), kMostHomes); ++i) {
+    const PeerId home = *homes.nth(((turn * kMostHomes) + i) % homes.size());
+    if (home == kSelf || takers_.is_last_resort(home) || roster_.is_absent(peers_.address(home)))
+      continue;
+    vouches_.ask(home, ref_of(line, *copy), handover.serial);
+    ++handover.asked;
+  }
+  handover.is_guess = handover.asked > 0;
+  return handover.is_guess;
+}
+
 // A worker that is silent, or can find no room, holds up nobody else.
 bool Handovers::moves_last_copies(const Line& line) const {
-  if (!line.is_share && line.moved_at <= context_.now - (2 * owners_time_to_answer())) return false;
+  if (has_stalled(line)) return false;
   if (line.is_scanning() || (line.open.empty() && !line.waiting.empty())) return true;
   return std::ranges::any_of(std::views::values(line.open), [](const Handover& handover) {
     return handover.is_last() && !(handover.tried && handover.tried->is_last_try());

@@ -104,6 +104,7 @@ void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
 }
 
 void Leases::publish(const Pin& copy, const Address& owner_node, const Address& home) {
+  if (new_copies_ && !copy->is_visible()) new_copies_->push_back(copy->id);
   if (shares().note_change(copy->id, copy->primary && !copy->is_visible())) {
     shares().commit(copy->id);
     return copy->mark_visible();

@@ -51,6 +51,8 @@ class Leases {
 
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
   void publish(const Pin& copy, const Address& owner_node, const Address& home);
+  // The copies that are published, for as long as this has a value.
+  std::optional<std::vector<ObjectId>>& new_copies() { return new_copies_; }
   // Drops a copy that this node has seen to fail its checksum, and tells the owner.
   void drop_as_corrupt(Copy& copy);
   // Those of them that were primaries or retained, while the node was draining.
@@ -164,6 +166,7 @@ class Leases {
   Detector& detector_;
   Store& store_;
   std::vector<ObjectId> damaged_in_drain_;
+  std::optional<std::vector<ObjectId>> new_copies_;
   std::uint64_t next_round_;  // Starts at random, so an answer to an earlier life matches nothing.
   StableMap<OwnerId, Lease> leases_;
   StableMap<PeerId, List<Lease, AtNode>> by_node_;

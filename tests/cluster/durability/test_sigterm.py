@@ -258,3 +258,23 @@ def test_no_drain_command_calls_a_node_safe_while_objects_would_die(start_cluste
     store.free(ref)
     store.put(b"a worker's")
     assert "ends its workers' objects" in command("drain", socket, "--force").stdout
+
+
+def test_a_home_vouches_for_the_cache_of_a_paused_worker(start_cluster, start_owner):
+    cluster = start_cluster(3)
+    owner, refs, _ = start_owner(cluster.nodes[0], cluster.nodes[2], 1000)
+    with cluster.connect(1) as reader:
+        cache_on(reader, *refs)
+    owner.send_signal(signal.SIGSTOP)
+    terminate(cluster.nodes[1])
+
+
+def test_it_admits_leaving_a_cached_last_copy_of_a_silent_nodes_worker(start_cluster):
+    cluster = start_cluster(3, timeout=2, drain_time="4s")
+    refs = cluster.connect(0).scatter([b"an input"], [cluster.names[2]])
+    with cluster.connect(1) as reader:
+        cache_on(reader, *refs)
+    with frozen(cluster.nodes[0]):
+        cluster.nodes[2].kill()
+        terminate(cluster.nodes[1], status=LEFT_LAST_COPIES)
+    cluster.nodes[1].restart()

@@ -203,6 +203,31 @@ TEST(Departures, AndAStewardDoNotTalkWithoutEndAboutACachedLastCopy) {
   EXPECT_LT(cluster.offers, 100);
 }
 
+TEST(Departures, StayWhileAFullMemberIsRestartedToMakeRoom) {
+  Cluster cluster(2);
+  cluster[1].fill();
+  ASSERT_EQ(cluster.put(0, key_of(1), 256 * kKiB), kSuccess);
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+  ASSERT_TRUE(Leaver(cluster, 1).leaves_within(kLongAfterUsualTime));
+  ASSERT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+  cluster.restart(1);
+  ASSERT_TRUE(leaver.leaves_within(2 * kTimeout));
+  EXPECT_TRUE(cluster[1].has_primary(key_of(1)));
+}
+
+TEST(Departures, SaveACopyThatWasReadAfterTheSignalAndHasBecomeTheLast) {
+  Cluster cluster(3);
+  ASSERT_EQ(cluster.put(1, key_of(1)), kSuccess);
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(Cluster::kBeat));
+  ASSERT_EQ(cluster.read(0, key_of(1)), kSuccess);
+  ASSERT_FALSE(leaver.leaves_within(Departure::kUsualTime - (kTimeout / 3)));
+  cluster[1].is_paused = true;
+  ASSERT_TRUE(leaver.leaves_within(kLongAfterUsualTime));
+  EXPECT_TRUE(cluster[2].has_primary(key_of(1)));
+}
+
 TEST(Departures, MoveOnlyAFewLargeObjectsAtATime) {
   Cluster cluster(7, {.store_bytes = 32 * kMiB});
   for (std::uint32_t i = 0; i < 6; ++i) ASSERT_EQ(cluster.put(0, key_of(1, i), 4 * kMiB), kSuccess);
