@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/jobs/jobs.h"
+#include "core/jobs/list_calls.h"
 #include "core/long_calls.h"
 #include "core/owners/owner_request.h"
 #include "core/reading/gather.h"

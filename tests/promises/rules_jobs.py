@@ -49,6 +49,8 @@ class JobRules(Verdict):
         return not knowing
 
     def jobs(self, call):
+        if call.error == "NodeUnreachable" and self.may_miss_a_member(call):
+            return  # It raises rather than give counts that may be short.
         self.usual_error(call, call.error, "job_call_cause")
         if call.error:
             return

@@ -27,8 +27,8 @@ class Call : public Request {
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Usages>& /*usages*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::JobsDigest& /*digest*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& /*page*/) {}
-  // It is not waited for any longer.
-  void excuse(PeerId node);
+  // Nothing listens there, or a firewall says so.
+  virtual void on_refused(PeerId node) { excuse(node); }
   void tick();
 
  protected:
@@ -37,6 +37,8 @@ class Call : public Request {
   virtual void review() = 0;
   virtual void on_tick() {}
 
+  // It is not waited for any longer.
+  void excuse(PeerId node);
   void canvass(std::span<const PeerId> nodes);
   // Asks each node of the view that is present, once. Guests and delisted nodes hold objects too.
   void canvass_members();
@@ -52,7 +54,6 @@ class Call : public Request {
   void finish(const Failure& failure);
   void finish();
   void fail(const Error& error);
-  void fail_for_silence(PeerId node);
   void fail_as_ended();
   void on_answered() final;
 
@@ -61,6 +62,7 @@ class Call : public Request {
   const wire::Tag number_;  // The tag on the wire: a worker's own would not be unique there.
   std::map<PeerId, Time> awaited_;
   Set<PeerId> canvassed_;
+  Set<PeerId> answered_;
   std::size_t witnesses_ = 0;
   Ticks age_ = 0;
   bool awaits_the_down_ = false;
@@ -162,56 +164,6 @@ class LocateCall final : public Call {
   wire::Route share_;
   std::vector<std::uint64_t> numbers_;
   Map<PeerId, std::vector<std::uint16_t>> claims_;  // Indexes in `numbers_`.
-};
-
-// Both listings first ask the members which shares there are. The holders of a share name it too,
-// so one whose steward has just died is waited for, and not left out.
-class ListJobsCall final : public Call {
- public:
-  using Call::Call;
-
-  void start() override { canvass_members(); }
-  using Call::on_answer;
-  void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
-  void on_answer(PeerId from, const wire::In<wire::Usages>& usages) override;
-  void on_answer(PeerId from, const wire::JobsDigest& said) override {
-    digests_[from] = said.digest;
-  }
-
- private:
-  void ask(PeerId node) override;
-  void review() override;
-  void on_tick() override;
-
-  bool asks_for_records();
-
-  std::map<PeerId, std::uint64_t> digests_;
-  Set<PeerId> asked_for_records_;
-  std::map<OwnerId, wire::ShareTotal> totals_;
-  std::map<std::pair<JobId, PeerId>, wire::Usage> usages_;  // A node may answer twice.
-};
-
-class ListRefsCall final : public Call {
- public:
-  ListRefsCall(Worker& worker, wire::Tag tag, const wire::ListRefs& list)
-      : Call(worker, tag), job_(list.job), next_(list.from) {}
-
-  void start() override;
-  using Call::on_answer;
-  void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
-  void on_answer(PeerId from, const wire::In<wire::RefPage>& page) override;
-
- private:
-  void ask(PeerId node) override;
-  void review() override;
-  void on_tick() override;
-  void ask_for_page();
-
-  JobId job_;
-  ObjectId next_;
-  bool is_paging_ = false;
-  std::map<OwnerId, wire::Route> shares_;  // Those that are left.
-  std::vector<Ref> refs_;
 };
 
 }  // namespace plasmid::jobs

@@ -53,6 +53,8 @@ void Jobs::apply_ends() {
 // Only a steward knows of the holders that are no members.
 void Jobs::end(Share& share) {
   share.has_ended = true;
+  const auto record = ledger_.record_of(share.job.id);
+  share.ended_at = cluster_.context.now - std::chrono::seconds(record ? record->age_s : 0);
   share.idle_rounds = 0;
   share.damaged.clear();
   share.provisional.clear();

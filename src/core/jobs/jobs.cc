@@ -104,7 +104,7 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   if (const auto gone = message.as<wire::OwnerGone>()) {
     const Share* share = shares.find(gone->owner);
     if (share == nullptr || from == kSelf) return std::nullopt;
-    cluster_.peers.send(from, wire::Describe{share->route(), share->job});
+    shares.send_description(from, *share);
     return true;
   }
   const bool is_answer = wire::Kinds<wire::Freed, wire::Located>::dispatch(
@@ -202,15 +202,8 @@ void Jobs::tell_of(JobId job, PeerId node) {
   }
 }
 
-// A share may outlast the record of its job's end.
 void Jobs::tell_of(const Share& share, PeerId node) {
-  if (share.job.id == JobId{}) return;
-  if (share.has_ended) {
-    const wire::JobRecord end =
-        ledger_.record_of(share.job.id).value_or(wire::JobRecord{share.job, 1});
-    cluster_.peers.send(node, wire::RecordJobs{0}, std::span(&end, 1));
-  }
-  cluster_.peers.send(node, wire::Describe{share.route(), share.job});
+  if (share.job.id != JobId{}) cluster_.shares.send_description(node, share);
 }
 
 bool Jobs::on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees) {
@@ -281,7 +274,7 @@ void Jobs::on_reset(PeerId node, Cause cause) {
   reports_.on_reset(node, cause);
   if (cause != Cause::kRefused) return;
   refused_at_[cluster_.peers.address(node)] = cluster_.context.now;
-  for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->excuse(node);
+  for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->on_refused(node);
 }
 
 void Jobs::on_timed_out(PeerId node) {

@@ -155,7 +155,7 @@ void Reports::on_roll_call(PeerId from, const wire::RollCall& call) {
     feed->is_anew = held.has_had_copies;
     feed->is_to_heir = call.is_founder == 0;
     const Share& share = *cluster_.shares.find(id);
-    if (feed->is_anew) cluster_.peers.send(from, wire::Describe{share.route(), share.job});
+    if (feed->is_anew) cluster_.shares.send_description(from, share);
   }
   feed->call = call.call;
   feed->must_speak = true;

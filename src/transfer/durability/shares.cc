@@ -130,6 +130,17 @@ void Shares::describe_to(PeerId peer, const Share& share) {
     describe_again_at_ = context_.now + context_.settings.timeout;
   }
   if (share.job.id == JobId{} || !described_.emplace(peer, share.id).second) return;
+  send_description(peer, share);
+}
+
+// A share outlasts the record of its job's end, and a description alone would revive that job.
+void Shares::send_description(PeerId peer, const Share& share) {
+  if (share.has_ended) {
+    const auto age =
+        static_cast<std::uint32_t>((context_.now - share.ended_at) / std::chrono::seconds(1));
+    peers_.send(peer, wire::RecordJobs{0},
+                std::array{wire::JobRecord{.job = share.job, .has_ended = 1, .age_s = age}});
+  }
   peers_.send(peer, wire::Describe{share.route(), share.job});
 }
 

@@ -36,6 +36,7 @@ struct Share {
   Address owner_node;   // It changes only from a stand-in to the real address.
   wire::JobInfo job{};  // Its id is zero until some node has described the share.
   bool has_ended = false;
+  Time ended_at{};
   NumberSet freed;  // All of them on a recorder. Elsewhere, those that were heard of lately.
   std::vector<Change> changes;
   Set<std::uint64_t> damaged;      // Copies that were dropped as such, until a steward has heard.
@@ -142,6 +143,8 @@ class Shares {
   void describe_to(PeerId peer, OwnerId id) {
     if (const Share* share = find(id)) describe_to(peer, *share);
   }
+  // The same, even if that peer has lately been told.
+  void send_description(PeerId peer, const Share& share);
   void on_reset() { described_.clear(); }
 
   // Whether other nodes have confirmed all that this one knows of frees and jobs.

@@ -1,9 +1,13 @@
 """What `refs` and `jobs` say of a job is whole and true, or they raise."""
 
+import contextlib
+
 import pytest
 
 import plasmid
-from support import KIB, wait_until
+from faults import raises_in_time
+from machines import Machines
+from support import KIB, run, wait_until
 
 
 def test_a_put_that_waits_for_its_second_copy_is_not_listed(start_cluster, background):
@@ -36,3 +40,34 @@ def test_lost_objects_are_listed_until_they_are_freed(start_cluster):
         cluster.connect(2).get(listed[0])
     store.free(listed)
     wait_until(lambda: store.jobs() == [], "the standing job is empty")
+
+
+@pytest.mark.parametrize("call", ["jobs", "refs"])
+def test_a_listing_raises_in_time_if_one_link_to_a_steward_is_cut(start_testbed, call):
+    testbed = start_testbed(4)
+    driver = testbed.connect(0)
+    job = driver.job("cohort")
+    testbed.connect(1).put_many([b"GATTACA"] * 100, job=job)
+    testbed.separate(0, [1])
+    with raises_in_time(plasmid.NodeUnreachable, testbed) as raised:
+        driver.jobs() if call == "jobs" else driver.refs(job)
+    assert testbed.nodes[1].name in str(raised.value)
+
+
+def test_a_listing_leaves_out_no_member_whose_dials_a_firewall_rejects(scratch):
+    rule = "ip daddr 10.99.0.2 ip protocol tcp reject with tcp reset"
+    table = f"table ip wall {{ chain out {{ type filter hook output priority 0; {rule}; }}; }}"
+    with contextlib.ExitStack() as cleanup:
+        machines = Machines(4, scratch, cleanup)
+        names = [f"10.99.0.{host + 1}:7000" for host in range(4)]
+        options = [machines.peers(*names), "--timeout=4"]
+        driver, task, *_ = (
+            machines.start(host, f"--listen={name}", *options) for host, name in enumerate(names)
+        )
+        wait_until(lambda: len(driver.nodes()) == len(task.nodes()) == 4, "all are up")
+        job = driver.job("cohort", copies=1)
+        saved = task.put(b"GATTACA", job=job)
+        with machines.inside(0):
+            run("nft", table, check=True)
+        with contextlib.suppress(plasmid.NodeUnreachable):
+            assert driver.refs(job) == [saved]

@@ -79,6 +79,14 @@ bool JobChecks::is_alone(NodeId node, Time start) const {
   return true;
 }
 
+bool JobChecks::misses_a_running_node(NodeId node, Time start) const {
+  for (NodeId other = 0; other < run_.scenario.nodes; ++other) {
+    const Duration away = outages_.longest_break({node, other}, start);
+    if (is_running(other) && away >= run_.scenario.timeout / 2) return true;
+  }
+  return false;
+}
+
 bool JobChecks::lacks_nodes(const Call& call, const Call::Item& item) const {
   if (call.kind == Call::Kind::kFree) return is_alone(call.node, call.start);
   if (call.kind != Call::Kind::kSeal) return false;

@@ -23,6 +23,8 @@ class JobChecks {
 
   // These are for a call that began on `node` at `start`.
   void judge_put(const Object& object, NodeId node, Time start);
+  // A listing may raise if a running node has been out of its reach for half a timeout.
+  bool misses_a_running_node(NodeId node, Time start) const;
   // `job` is the one that the call needed to be living, if any.
   void judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start);
   void judge_jobs(const std::set<JobId>& listed, NodeId node, Time start);

@@ -10,7 +10,12 @@ wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::I
     const auto rejected = reply.as<wire::Rejected>();
     if (!rejected) return on_answer(reply.as<M>().value());
     const auto code = static_cast<ErrorCode>(rejected->code);
-    if (code != ErrorCode::kNodeUnreachable || !world_.views.was_unjoined(client_.node(), start))
+    constexpr bool kIsListing =
+        std::is_same_v<M, wire::JobList> || std::is_same_v<M, wire::RefList>;
+    const bool may_be_unheard =
+        world_.views.was_unjoined(client_.node(), start) ||
+        (kIsListing && world_.jobs.misses_a_running_node(client_.node(), start));
+    if (code != ErrorCode::kNodeUnreachable || !may_be_unheard)
       world_.jobs.judge_refusal(job, code, client_.node(), start);
   };
   return tags_.emplace_back(client_.expect({.on_any_reply = on_reply}));
