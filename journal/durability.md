@@ -129,9 +129,10 @@ A worker's own silent node need not list its own: they have ended with the worke
 | It yields after `T` | Not built. A pause of `4 T` beside one crash would lose last copies, which `test_a_repair_spares_the_last_copies_of_an_owner_that_is_silent_for_long` forbids |
 | Members list their primaries, object by object | Chosen. What stays in doubt then has no primary within reach |
 
-That remainder can still fill a store, if a worker vanishes together with its homes. If no other node has room, it gives way once its node refuses connections, and to a put also after `3 T` of silence.
-The cost is the last copies of a worker whose node then returns, if their primaries died meanwhile.
-In 991dc85d it gave way to repairs too after `3 T`. An independent tester (a model) then lost 9 of 20 objects to a cut of 18 s, for the second copy of an object that was safe. So a repair now waits.
+That remainder can still fill a store, if a worker vanishes together with its homes. If no other node has room, it gives way once its node refuses connections. Silence is not enough.
+In 991dc85d `3 T` of silence was, and an independent tester (a model) lost 9 of 20 objects to a cut of 18 s: first to a repair, and after aae9d774 to a put's second copy. Those now wait, or fail.
+
+A stopping node's last copy outranks that cache, since it is lost for sure if the node is killed. Taking the room at once lost 3 of 20 objects to a pause of `2.5 T`, so it first waits 12 s. A longer pause can still lose them.
 
 ## Wrong guesses
 - **That the next node would have room.** In the first rolling drain, replicas filled 62 of its 64 MiB, its readers got `StoreFull`, and one drain stalled for its whole minute. A node now declines a copy that would leave under a quarter of its store, and the owner insists only after several have.

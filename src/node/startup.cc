@@ -195,9 +195,16 @@ Result<> size_heap(const NodeOptions& options, Resources& resources) {
   if (options.heap_bytes != 0 && options.heap_bytes < CountedHeap::kSmallest)
     return refuse("--heap must be at least {}", format_size(CountedHeap::kSmallest));
   const std::uint64_t page_tables = options.store_bytes / 256;
-  const std::uint64_t rest = options.store_bytes + page_tables + options.inflight_bytes +
-                             kProcessBytes + (2 * resources.settings.spill_buffer_bytes);
+  std::uint64_t rest = options.store_bytes + page_tables + options.inflight_bytes + kProcessBytes +
+                       (2 * resources.settings.spill_buffer_bytes);
   const std::uint64_t free = os::free_memory().value_or(UINT64_MAX);
+  if (resources.spill_file && os::is_in_memory(resources.spill_file.get())) {
+    const std::uint64_t spare =
+        free - std::min(free, rest + std::max(options.heap_bytes, CountedHeap::kSmallest));
+    std::uint64_t& limit = resources.settings.spill_bytes;
+    if (options.spill_bytes == 0) limit = std::min(limit, spare / 2);
+    rest += std::min(limit, UINT64_MAX / 2);
+  }
   const std::uint64_t left = free - std::min(free, rest - kTakenAtStart);
   const std::uint64_t usual = std::max(4 * kGiB, options.store_bytes / 8);
   resources.bytes_beside_heap = rest;

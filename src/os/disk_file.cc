@@ -1,6 +1,8 @@
 #include "os/disk_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
@@ -28,6 +30,12 @@ Fd open_nameless_file(const std::string& directory) {
 std::uint64_t free_space(int file) {
   struct statvfs status{};
   return fstatvfs(file, &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+}
+
+bool is_in_memory(int file) {
+  struct statfs status{};
+  return fstatfs(file, &status) == 0 &&
+         (status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC);
 }
 
 DiskFile::DiskFile(Fd file, MutableBytes memory) : file_(std::move(file)), memory_(memory) {

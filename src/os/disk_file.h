@@ -16,6 +16,8 @@ namespace plasmid::os {
 // Makes the directory if need be. Empty, with errno, if that or the file cannot be made.
 Fd open_nameless_file(const std::string& directory);
 std::uint64_t free_space(int file);
+// Whether its bytes count as its writer's memory, as on tmpfs.
+bool is_in_memory(int file);
 
 class DiskFile {
  public:

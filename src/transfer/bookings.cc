@@ -133,17 +133,24 @@ bool Bookings::take(PeerId peer, wire::CallNumber call, wire::Tenant tenant, std
 bool Bookings::take_for_copy(OwnerId owner, std::uint64_t bytes) {
   if (booked_ < bytes) return false;
   const wire::Tenant tenant = tenants_.tenant_of(owner);
+  // An offer does not name its call. A draft is one object, so its booking is for that size alone,
+  // and for the last of that size to come.
+  Booking* chosen = nullptr;
   for (Booking& booking : bookings_ | std::views::values) {
-    wire::Book& left = booking.asked;
-    if (booking.state != State::kBegun || left.tenant != tenant || left.copy_bytes < bytes)
+    const wire::Book& left = booking.asked;
+    if (booking.state != State::kBegun || left.tenant != tenant || left.copy_bytes < bytes ||
+        (left.is_for_draft != 0 && left.largest != bytes)) {
       continue;
-    left.copy_bytes -= bytes;
-    count_booked(booking, -static_cast<std::int64_t>(bytes));
-    tenants_.note_save(tenant, booking.whole_share);
-    if (booking.has_passed) tenants_.note_pass(tenant, bytes);
-    return true;
+    }
+    chosen = &booking;
+    if (left.is_for_draft == 0) break;
   }
-  return false;
+  if (chosen == nullptr) return false;
+  chosen->asked.copy_bytes -= bytes;
+  count_booked(*chosen, -static_cast<std::int64_t>(bytes));
+  tenants_.note_save(tenant, chosen->whole_share);
+  if (chosen->has_passed) tenants_.note_pass(tenant, bytes);
+  return true;
 }
 
 // While the store is three quarters empty, no call that is small enough to go without a booking

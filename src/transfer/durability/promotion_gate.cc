@@ -11,11 +11,9 @@ namespace {
 // An owner has its verdict on a silent holder within this time.
 constexpr Ticks kLongestWait = kTicksPerTimeout * 3 / 2;
 
-// A machine that has vanished never says so, and its workers' cache must not fail puts for
-// --orphan-time. A repair can wait, since its object still has a copy.
-Duration longest_absence(const Settings& settings) {
-  return std::max<Duration>(3 * settings.timeout, std::chrono::seconds(10));
-}
+// A stopping node does not know when it will be killed. A spot machine's shortest notice is 30 s,
+// which leaves so long for a silent owner to come back.
+constexpr Duration kLastCopyWaits = std::chrono::seconds(12);
 
 }  // namespace
 
@@ -40,6 +38,7 @@ void PromotionGate::follow_view() {
     on_loss(context_.now);
     has_seen_loss_ = true;
   }
+  std::erase_if(stopping_since_, [&](const auto& of) { return !lives.contains(of.first); });
   sound_lives_ = std::move(lives);
   have_reset_.clear();
 }
@@ -97,22 +96,20 @@ bool PromotionGate::gives_way(OwnerId owner, Need need) const {
   if (leases_.shares().is_share(owner)) return false;
   const std::optional<PeerId> node = leases_.node_of(owner);
   if (!node || need == Need::kLastCopy) return true;
-  const membership::Member* member = member_at(*node);
-  if (member == nullptr || !detector_.is_absent(*node)) return false;
-  const bool has_crashed = detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused;
-  const bool is_long_gone =
-      context_.now - member->absent_since >= longest_absence(context_.settings);
-  return need != Need::kCanGoElsewhere &&
-         (has_crashed || (need == Need::kFailsACall && is_long_gone));
+  return need == Need::kNoOtherRoom && detector_.is_absent(*node) &&
+         detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused;
 }
 
 // A drain by hand can fail instead, which loses nothing.
-PromotionGate::Need PromotionGate::need_of(PeerId sender, const wire::Offer& offer) const {
-  if (offer.keep == wire::Keep::kIfRoomy) return Need::kCanGoElsewhere;
-  if (offer.is_for_put != 0) return Need::kFailsACall;
+PromotionGate::Need PromotionGate::need_of(PeerId sender, const wire::Offer& offer) {
   const membership::Member* member = member_at(sender);
-  const bool is_stopping = member != nullptr && member->record.has(membership::Record::kStopping);
-  return is_stopping && offer.resort != wire::Resort::kNone ? Need::kLastCopy : Need::kNoOtherRoom;
+  if (member != nullptr && member->record.has(membership::Record::kStopping)) {
+    const Time since =
+        stopping_since_.try_emplace(member->record.incarnation, context_.now).first->second;
+    if (offer.resort != wire::Resort::kNone && context_.now - since >= kLastCopyWaits)
+      return Need::kLastCopy;
+  }
+  return offer.keep == wire::Keep::kIfRoomy ? Need::kCanGoElsewhere : Need::kNoOtherRoom;
 }
 
 // Pinned memory may be cache too: a copy that is in use, or a dataset.

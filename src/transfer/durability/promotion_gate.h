@@ -28,8 +28,7 @@ class PromotionGate {
   enum class Need : std::uint8_t {
     kCanGoElsewhere,
     kNoOtherRoom,
-    kFailsACall,  // It has no other room, and a put waits for it.
-    kLastCopy,    // It has no other room either, and its only holder is stopping.
+    kLastCopy,  // It has no other room either, and its only holder may soon be killed.
   };
 
   PromotionGate(const Context& context, Peers& peers, const Roster& roster, Detector& detector,
@@ -51,7 +50,7 @@ class PromotionGate {
   void on_ask_primaries(PeerId asker, const wire::AskPrimaries& request);
   void on_primaries(PeerId holder, const wire::In<wire::Primaries>& primaries);
 
-  Need need_of(PeerId sender, const wire::Offer& offer) const;
+  Need need_of(PeerId sender, const wire::Offer& offer);
   // For a new copy of so many bytes that was ordered at `since`. If this is in the future, it must
   // ask again then. Otherwise it may take its room, evicting none in doubt.
   Time closed_until(std::uint64_t bytes, Time since, Need need);
@@ -98,6 +97,7 @@ class PromotionGate {
   std::uint64_t view_seen_ = 0;
   Set<std::uint64_t> sound_lives_;  // The incarnations that nothing in that view spoke against.
   Set<PeerId> have_reset_;          // Since that view.
+  std::map<std::uint64_t, Time> stopping_since_;  // For such lives, their first offer.
 
   // The latest round.
   std::uint64_t round_ = context_.settings.incarnation;  // No earlier life's answer matches.

@@ -146,17 +146,19 @@ def test_the_cache_of_a_node_that_has_crashed_gives_way_to_a_repair(start_cluste
     wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
 
 
-def test_the_cache_of_a_node_that_stays_silent_gives_way_only_to_a_put(start_cluster, tmp_path):
+def test_the_cache_of_a_node_that_is_only_silent_gives_way_to_no_second_copy(
+    start_cluster, tmp_path
+):
     cluster = start_cluster(5, store="64MiB", timeout=1)
     reader, refs = crowd(cluster, tmp_path, "object", home=1)
     cluster.connect(4).put(bytes(30 * MIB))
     reader.put(bytes(20 * MIB))
     cluster.nodes[3].freeze()
     cluster.nodes[1].kill()
-    time.sleep(13)  # Beyond the time after which a put takes that room.
+    time.sleep(13)  # Over a dozen timeouts.
+    with pytest.raises(plasmid.Error):
+        cluster.connect(0).put(bytes(24 * MIB), copies=2, timeout=2)
     assert all(map(reader.contains, refs))
-    keeper = cluster.connect(0)
-    assert reader.node in keeper.locations(keeper.put(bytes(24 * MIB), copies=2))
 
 
 def test_a_stopping_nodes_last_copy_outranks_cache_in_doubt(start_cluster, start_owner):
@@ -168,7 +170,9 @@ def test_a_stopping_nodes_last_copy_outranks_cache_in_doubt(start_cluster, start
     cache_on(reader, *refs)
     worker.send_signal(signal.SIGSTOP)
     cluster.nodes[2].freeze()
+    began = time.monotonic()
     cluster.nodes[0].process.terminate()
     wait_until(lambda: primary_bytes(reader) >= len(data), "the last copy has moved")
+    assert time.monotonic() - began > 10, "the owner had no time to come back"
     cluster.nodes[0].process.wait()
     assert reader.get(result) == data

@@ -179,3 +179,14 @@ def test_an_open_draft_keeps_its_copys_room_and_gives_it_back(start_cluster):
         there.put(bytes(20 * MIB))
     draft.discard()
     there.put_many([bytes(10 * MIB)] * 2)
+
+
+def test_a_jobs_other_puts_leave_its_open_draft_its_booking(start_cluster):
+    cluster = start_cluster(2, store="32MiB", timeout=20, full_timeout=0.5)
+    here, there = cluster.connect(0), cluster.connect(1)
+    draft = here.create(20 * MIB, job=(job := here.job("drafts")))
+    for _ in range(200):
+        here.free(here.put(bytes(100_000), job=job))
+    with pytest.raises(plasmid.StoreFull):
+        there.put(bytes(20 * MIB))
+    draft.seal()

@@ -41,6 +41,20 @@ def test_a_node_that_does_not_fit_its_cgroup_refuses_with_the_figures(cgroup, sc
     assert all(part in refused.stderr for part in ("100", "128", "MiB", cgroup.name))
 
 
+@measures_memory
+def test_what_spills_to_tmpfs_counts_as_the_nodes_memory(cgroup, start_cluster, scratch):
+    options = "--spill-dir=/dev/shm", "--spill-limit=100MiB"
+    refused = run(*inside(cgroup), "timeout", 20, *node_command(scratch, "16MiB"), *options)
+    assert cgroup.name in refused.stderr and refused.returncode == 1
+    cluster = start_cluster(
+        1, store="16MiB", inflight="8MiB", full_timeout=0.5, spill_dir="/dev/shm"
+    )
+    restart_under(cluster.nodes[0], *inside(cgroup))
+    with pytest.raises(plasmid.StoreFull), cluster.connect() as store:
+        for _ in range(200):
+            store.put(bytes(MIB))
+
+
 def test_a_heap_that_is_too_small_or_does_not_fit_is_refused(cgroup, scratch):
     for heap, why in (("1MiB", "at least 8"), ("100MiB", cgroup.name), ("0", "--heap")):
         refused = run(*inside(cgroup), *node_command(scratch, "32MiB"), f"--heap={heap}")
