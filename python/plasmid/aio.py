@@ -414,6 +414,8 @@ class NewJob:
         if self._job.detached or not self._store.store._has_ended():  # As in Job.__exit__.
             with contextlib.suppress(Error) if kind else contextlib.nullcontext():
                 await self._store.end_job(self._job)
+        else:
+            await asyncio.to_thread(self._store.store._end_job_anew, self._job)
 
 
 class AsyncStream:

@@ -71,8 +71,10 @@ class Job:
 
     def __exit__(self, kind: object, *exception: object) -> None:
         store = self._store
-        # A closed connection has ended its own jobs, and a forked child must not end its parent's.
-        if store is None or (store._has_ended() and not self.detached):
+        if store is None:
+            return
+        if store._has_ended() and not self.detached:
+            store._end_job_anew(self)
             return
         try:
             store.end_job(self)

@@ -1,12 +1,14 @@
 """The calls of a Store that are written in Python. The rest are in python/bindings/store.cc."""
 
+import contextlib
+import os
 import time
 from collections.abc import Iterable
 from typing import Any
 
 from plasmid import _native, values
 from plasmid._native import Ref
-from plasmid.errors import InvalidArgument
+from plasmid.errors import InvalidArgument, NodeUnreachable
 from plasmid.jobs import Job, label_text, quota_bytes
 from plasmid.values.columns import read as read_columns
 
@@ -21,6 +23,14 @@ class Store(_native.Store):
         except UnicodeEncodeError:
             raise InvalidArgument(f"the socket's path is not UTF-8: {socket_path!r}") from None
         super().__init__(socket_path, timeout)
+        self._opened = os.getpid(), os.path.abspath(socket_path)
+
+    def _end_job_anew(self, job: Job) -> None:
+        """A job outlasts its node. So if that has restarted, a new connection ends the job."""
+        pid, path = self._opened
+        if pid == os.getpid():  # A forked child must not end its parent's.
+            with contextlib.suppress(NodeUnreachable), Store(path) as store:
+                store.end_job(job)
 
     # JobOptions in plasmid/client.h says why `detached` is off, and when to turn it on.
     def job(

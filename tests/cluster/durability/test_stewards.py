@@ -98,6 +98,16 @@ def test_a_job_outlasts_a_crash_of_its_creators_node_until_it_is_ended(start_clu
     assert worker.jobs() == []
 
 
+def test_leaving_a_job_ends_it_though_its_node_has_restarted(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    driver, worker, other = (cluster.connect(index) for index in range(3))
+    with driver.job("driven") as job:
+        worker.put(b"result", job=job)
+        cluster.nodes[0].restart()
+    assert worker.jobs() == []
+    wait_until_empty(worker, other)
+
+
 def test_the_job_of_a_vanished_creator_gives_way_after_the_orphan_time(start_cluster):
     options = {"store": "4MiB", "orphan_time": TIMEOUT, "full_timeout": 32}
     cluster = start_cluster(3, timeout=TIMEOUT, **options)

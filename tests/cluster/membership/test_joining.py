@@ -196,6 +196,19 @@ def test_removing_a_frozen_node_fails_what_waits_for_it(start_cluster, backgroun
     wait_until_seen([store, cluster.connect(1), cluster.connect(2)], cluster.nodes)
 
 
+def test_a_frozen_node_is_removed_without_force_once_it_is_down(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store, node = cluster.connect(0), cluster.nodes[2]
+    [ref] = cluster.connect(2).scatter([b"GATTACA"], [store.node])
+    with frozen(node):
+        asyncio.run(AsyncStore(store).remove_node(node.name))
+        assert store.nodes(all=True) == cluster.names[:2]
+        wait_until_empty(store)
+        with pytest.raises(plasmid.OwnerDied):
+            store.get(ref)
+    wait_until_seen([store, cluster.connect(1), cluster.connect(2)], cluster.nodes)
+
+
 def test_a_mistaken_removal_is_refused_and_loses_nothing(joining):
     here, there = joining.grow_to(2)
     first, second = joining.nodes
