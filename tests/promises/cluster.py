@@ -144,18 +144,19 @@ class Process:
             how = "stuck"
         self._record(how, begun, early)
 
-    def await_exit(self, earliest, deadline):
+    def await_exit(self, earliest, deadline, admits_loss):
         """After SIGTERM. An exit at the deadline counts as a crash of the machine would."""
         try:
             self.popen.wait(deadline + 30 - now())
         except subprocess.TimeoutExpired:
             return self.end("stuck", self.popen.kill)
         how = "drained" if now() < deadline else "expired"
-        self._record(how, now() - EXIT_TIME, self.left_early or now() < earliest)
+        status = 3 if how == "expired" and admits_loss() else 0
+        self._record(how, now() - EXIT_TIME, self.left_early or now() < earliest, status)
 
-    def _record(self, how, begun, early):
-        expected = {"kill": [-signal.SIGKILL], "expired": [0, 3]}.get(how, [0])  # 3: last copies.
-        crashed = early or self.popen.returncode not in expected
+    def _record(self, how, begun, early, status=0):
+        expected = -signal.SIGKILL if how == "kill" else status
+        crashed = early or self.popen.returncode != expected
         times = [self.times[0], self.times[-1], begun, now()]
         self.events.write(
             **self.facts, t=times, how=how, status=self.popen.returncode, crashed=crashed

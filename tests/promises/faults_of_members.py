@@ -39,10 +39,13 @@ class FaultsOfMembers(FaultsWithWitnesses):
                 worker.end("close", worker.popen.stdin.close)
             earliest = now()
             host.caller.store.close()
-        node.await_exit(earliest, deadline)
+
+        def said():
+            return host.log.read_text().rpartition("event=draining")[2]
+
+        node.await_exit(earliest, deadline, lambda: "may be lost" in said())
         times = [start, start, now(), now()]
-        said = host.log.read_text().rpartition("event=draining")[2]
-        awaited_owners = bool(re.search(r" objects=(\d+) of_silent_owners=\1\b", said))
+        awaited_owners = bool(re.search(r" objects=(\d+) of_silent_owners=\1\b", said()))
         self.events.write(
             kind="drain",
             host=host.number,

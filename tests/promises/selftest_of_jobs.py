@@ -29,6 +29,14 @@ def outlives_its_node(s, bad):
     s.call("get", 2, 21, 21.1, "OwnerDied")
 
 
+def exit_at_the_deadline(s, bad):
+    job(s)
+    s.event("drain", 20, 21, host=1, ok=True)
+    s.restart(1, 21, "expired")
+    s.nodes[1].update(status=0 if bad else 3)
+    s.call("get", 2, 30, 30.1, "ObjectLost")
+
+
 def node_stops_during_the_get(s, bad):
     job(s)
     s.event("drain", 20, 21, host=1, ok=True)
@@ -107,6 +115,7 @@ def members(s, when, *hosts):
 JOB_CASES = [
     ("owner_died_cause", outlives_its_node),
     ("lost_cause", node_stops_during_the_get),
+    ("lost_cause", exit_at_the_deadline),
     (
         "lost_in_time",
         lambda s, bad: (

@@ -325,18 +325,20 @@ class Verdict:
         # Losses add up only within one storm, since each calm leaves time to repair them. Damage
         # may go unnoticed.
         kills = Counter({self.storm_at(call.end): 0})
+        stops = [life for host in h.hosts for life in h.stops(host, thing.put.start, call.end)]
+        stops = [life for life in stops if life.how != "drained"]
+        kills.update(self.storm_at(life.t[2]) for life in stops)
         for host in h.hosts:
-            kills.update(
-                self.storm_at(life.t[2])
-                for life in h.stops(host, thing.put.start, call.end)
-                if life.how != "drained"
-            )
             if thing.job and self.has_only_drained(call, host, reader):
                 continue
             kills[self.storm_at(call.end)] += h.seems_dead(call, host, a=reader) and not touching(
                 h.down(host, MAYBE), call.start, call.start
             )
-        losses = max(kills.values()) + sum(h.damaged(thing, host, end=call.end) for host in h.hosts)
+        damaged = sum(h.damaged(thing, host, end=call.end) for host in h.hosts)
+        orderly = sum(life.how == "expired" and life.status == 0 for life in stops)
+        if thing.job and 0 < orderly == kills.total() + damaged:
+            return "though each node that left at its deadline had status 0"
+        losses = max(kills.values()) + damaged
         return (
             f"though only {losses} nodes had failed with no time for a repair between them"
             if losses < thing.copies
