@@ -14,4 +14,4 @@ It did not show with room for both paths, nor in 300 opens on a fast link. It is
 - To prefer a copy that a job has open needs that fact in `DatasetStatus`, and the copies of short jobs are open too. The keeper would have to prefer the one that has been open longest. This is the most promising.
 - To count a peer's fetch as a use would let one slow reader keep the room from the jobs of every node that it reads from.
 
-**Test.** `test_a_reader_that_loses_many_sources_does_not_read_a_master_that_is_open`, expected to fail. Its holder opens the path halfway through the search, to be the last source. It showed the bug in 19 of 20 runs.
+**Test.** `test_a_reader_that_loses_many_sources_does_not_read_a_master_that_is_open`, expected to fail. Its holder opens the path halfway through the search, and answers 0.2 s late, to be the last source.

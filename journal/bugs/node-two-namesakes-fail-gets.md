@@ -8,4 +8,4 @@ Status: open.
 
 **What is done.** [The newcomer drains and stops](../lives.md), and gets then succeed. If its own workers have made objects or jobs, stopping would end those, so it stays until they have left or an operator drains it.
 
-**Test.** None for the error. `test_a_namesake_hands_back_what_a_drain_gave_it_before_it_stops` shows that nothing is lost.
+**Test.** `test_the_objects_of_two_nodes_with_one_name_can_be_read`, expected to fail. `test_a_namesake_hands_back_what_a_drain_gave_it_before_it_stops` shows that nothing is lost.

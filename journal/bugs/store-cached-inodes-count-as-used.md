@@ -12,7 +12,7 @@ That would stall the node, hold the cgroup at its limit and evict its jobs' page
 Now that [the node is the OOM killer's last choice](../oom-killer.md), subtracting all kernel memory would kill a job instead, where a put now only fails. So that was not built either.
 Two other sources of the figure were looked at. `memory.kmem.slabinfo` was empty. The whole machine's unreclaimable kernel memory bounds the cgroup's, but it was over 400 MiB, against the trial's 25 MiB of inodes.
 
-**Test.** `CgroupTwo.CachedInodesDoNotCountButThoseOfTmpfsDo`, on imitations of the files. `test_cached_inodes_leave_the_heap_its_room` is expected to fail under version 1, and has passed under version 2 on Linux 6.1.
+**Test.** `CgroupTwo.CachedInodesDoNotCountButThoseOfTmpfsDo`, on imitations of the files. `test_cached_inodes_leave_its_room_to_a_heap_of_no_given_size` is expected to fail under version 1. One turn of it has passed under version 2 on Linux 6.1.
 
 **Cost.** None.
 

@@ -10,6 +10,6 @@ In those storms live owners are reported dead too, and rightly: a plain TCP clie
 
 **Fix.** None. The reader waits, because [not waiting gave false errors](transfer-short-cut-on-a-long-path.md) in 12 of 14 such cuts. Handshakes add at most `T` to a silence, however many there are. A quick pong from the node ends the wait within 2 ticks. Its second slow one does so within 4, or two of its round trips if those are longer. A live owner's pong comes after its node's, so a node that is back only in the last 2 ticks leaves no time to tell. A node that vouched for its owners within the handshake would save up to two round trips. That was not tried, and a second dial would still end close to `T`.
 
-**Test.** `test_a_frozen_owner_is_reported_in_time_though_the_first_dial_was_cut` and `test_a_frozen_owner_is_reported_in_time_though_its_node_is_back_only_just_before`, which are expected to fail.
+**Test.** `test_a_frozen_owner_is_reported_in_time_though_the_first_dial_was_cut`, expected to fail. A second test ran seed 163627. That seed and 857098 pass at f3d78f63, so it was removed.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ Reproducer: `known_overlapping_faults_make_an_error_late`
 
 **Fix.** None is possible while both promises stand, so the answer stays right and the error is late, by the length of the first pause. Giving a late-named holder only 12 ticks would meet 3a for pauses of up to 0.35 `T`, but would leave a cut holder no time to reconnect, so it was not done. The reproducer's second case [is fixed](transfer-error-waited-behind-payload.md).
 
-**Test.** `test_an_error_is_in_time_though_the_owner_was_away_when_holders_had_to_be_named`, which is expected to fail.
+**Test.** `test_an_error_is_in_time_though_the_owner_was_away_when_holders_had_to_be_named`, which is expected to fail. The view now tells of frozen holders in time, so the test cuts them off from the reader alone.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@ Status: open.
 
 **Cause.** Traced only in part, as below. Both runs shared their machine with builds and tests. Seed 5701 ran before the spare probe link was removed, so that removal is not the only cause.
 
-**Test.** None but the promise check, which does not repeat a run exactly.
+**Test.** `test_short_cuts_that_follow_each_other_closely_give_no_error`, expected to fail. Its cuts are `0.02 T` apart. Cuts of `0.4 T` that were `0.05 T` or `0.1 T` apart gave no error, in one run each. Only the promise check has the resets.
 
 ## What was traced since
 **The scatters' `NodeUnreachable`** was reproduced, and [is fixed](jobs-refusal-fails-a-scatter.md). The first records were lost, so that they had the same cause is an inference. **`OwnerDied` is still open.**

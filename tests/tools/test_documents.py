@@ -141,6 +141,13 @@ def test_the_known_issues_are_the_open_bugs():
     assert sorted(re.findall(r"([\w-]+\.md)\)", index)) == open_bugs()
 
 
+def test_the_tests_that_are_expected_to_fail_are_those_of_the_open_bugs():
+    marks = re.findall(
+        r'mark\.xfail\([^"]*reason="(?:journal/bugs/)?([^"]*)"', sources("test_*.py")
+    )
+    assert sorted(set(marks)) == open_bugs()
+
+
 def test_the_changelog_has_this_version_and_a_patch_release_keeps_its_protocol():
     changelog = (ROOT / "CHANGELOG.md").read_text()
     releases = re.findall(r"^## (\d+\.\d+)\.(\d+)\nProtocol (\d+)\.", changelog, re.M)

@@ -301,6 +301,8 @@ def test_a_reader_that_loses_many_sources_does_not_read_a_master_that_is_open(
     for index, cache in enumerate(caches, 2):
         datasets.open(cache, wanted).close()
         testbed.wires[index][0].bytes_a_second = MIB
+    # After twelve failures the reader asks all nodes itself, and tries them as they answer.
+    testbed.wires[1][0].tamper = lambda chunk, _: time.sleep(0.2 * (len(chunk) < 1000)) or chunk
     sent_before = {cache: cache.stats()["sent_bytes"] for cache in caches}
 
     def evict_sources_until(copies_left: int) -> bool:

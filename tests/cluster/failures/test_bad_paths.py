@@ -46,12 +46,12 @@ def test_a_scatter_serves_its_other_nodes_while_one_is_frozen(cluster, here):
 
 @pytest.mark.xfail(reason="journal/bugs/transfer-holder-named-late.md", strict=False)
 def test_an_error_is_in_time_though_the_owner_was_away_when_holders_had_to_be_named(start_testbed):
-    testbed = start_testbed(4)
+    testbed = start_testbed(5)
     owner, reader = testbed.connect(0), testbed.connect(3)
     [ref] = owner.scatter([b"ACGT"], [testbed.nodes[1].name])
     cache_on(testbed.connect(2), ref)
-    for node in testbed.nodes[:3]:
-        node.freeze()
+    testbed.separate(3, [1, 2])  # The view would tell of holders that were frozen.
+    testbed.nodes[0].freeze()
     thaw = threading.Timer(0.45 * TIMEOUT, testbed.nodes[0].thaw)
     thaw.start()
     with raises_in_time(plasmid.ObjectLost, testbed):

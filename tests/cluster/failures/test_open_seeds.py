@@ -8,10 +8,6 @@ import pytest
 from support import ROOT
 
 
-def is_open(name):
-    return pytest.mark.xfail(reason=f"journal/bugs/{name}.md", raises=AssertionError, strict=False)
-
-
 def simulate(seed):
     command = [ROOT / "build/release/simulate", "--seed", str(seed)]
     ended = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -24,9 +20,35 @@ def test_a_broadcast_from_a_very_slow_source_gives_no_error():
     run_experiment("slow-source", "--timeout", "2", "--seed", "1")
 
 
-@is_open("transfer-frozen-owner-behind-a-cut-dial")
-def test_a_frozen_owner_is_reported_in_time_though_its_node_is_back_only_just_before():
-    simulate(163627)
+def simulate_kind(kind: str, seeds: int) -> None:
+    command = [ROOT / "build/release/simulate", f"--kind={kind}", f"--seeds={seeds}"]
+    ended = subprocess.run(
+        [*command, "--most-failures=1"], capture_output=True, text=True, check=False
+    )
+    assert ended.returncode == 0, ended.stdout
+
+
+@pytest.mark.xfail(reason="journal/bugs/pushes-fail-on-very-long-paths.md", raises=AssertionError)
+def test_very_long_paths_give_no_false_or_late_error():
+    simulate_kind("far", 400)
+
+
+@pytest.mark.soak
+@pytest.mark.timeout(0)
+@pytest.mark.xfail(
+    reason="journal/bugs/transfer-starved-node-is-taken-for-dead.md", raises=AssertionError
+)
+@pytest.mark.parametrize(("kind", "seeds"), [("busy", 20_000), ("overload", 200)])
+def test_a_node_that_is_short_of_cpu_is_not_taken_for_dead(kind, seeds):
+    simulate_kind(kind, seeds)
+
+
+@pytest.mark.soak
+@pytest.mark.timeout(0)
+@pytest.mark.xfail(reason="journal/bugs/jobs-rare-seeds-fail.md", raises=AssertionError)
+@pytest.mark.parametrize("kind", ["jobs", "dataset-waves"])
+def test_jobs_keep_their_promises_in_many_seeds(kind):
+    simulate_kind(kind, 10_000)
 
 
 def test_a_gather_that_fits_outlasts_an_error_of_the_disk():
@@ -44,10 +66,11 @@ def test_a_push_whose_offer_was_delayed_fails_in_time():
     subprocess.run(command, check=True)
 
 
-@is_open("pushes-stripes-skew-shares")
+@pytest.mark.soak
+@pytest.mark.timeout(0)
+@pytest.mark.xfail(reason="journal/bugs/pushes-stripes-skew-shares.md", raises=AssertionError)
 def test_destinations_get_equal_shares_though_they_have_stripes():
-    simulate(7000001368)
-    simulate(7000002030)
+    simulate_kind("unfair-tcp", 15_000)
 
 
 def run_experiment(name: str, *options: str) -> None:
@@ -67,7 +90,9 @@ def run_disabled_unit_test(name: str) -> None:
     assert ended.returncode == 0, ended.stdout
 
 
-@is_open("pushes-behind-thousands-miss-a-loss")
+@pytest.mark.xfail(
+    reason="journal/bugs/pushes-behind-thousands-miss-a-loss.md", raises=AssertionError
+)
 def test_a_push_behind_thousands_of_others_hears_of_a_loss():
     run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")
 
@@ -83,7 +108,9 @@ def test_an_overloaded_node_notices_a_partial_cut_in_time():
     run_experiment("cut-under-load")
 
 
-@is_open("transfer-overload-hides-a-partial-cut")
+@pytest.mark.xfail(
+    reason="journal/bugs/transfer-overload-hides-a-partial-cut.md", raises=AssertionError
+)
 def test_an_overloaded_node_notices_a_partial_cut_within_a_short_timeout():
     run_experiment("cut-under-load", "--timeout", "2")
 

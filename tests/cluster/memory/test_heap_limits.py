@@ -125,14 +125,8 @@ def test_a_node_outlives_files_in_memory_that_a_job_has_left(confine, cgroup, he
         assert store.get(refs[0]) == b"x" and len(refs) >= (100_000 if heap else 30_000)
 
 
-UNCOMMITTED = pytest.mark.xfail(
-    reason="journal/bugs/store-cached-inodes-count-as-used.md", strict=False
-)
-
-
-@pytest.mark.parametrize("heap", [8 * MIB + 170 * 100_000, pytest.param(None, marks=UNCOMMITTED)])
-def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch, heap):
-    store = confine(170 * 100_000, heap=heap).connect()
+def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):
+    store = confine(170 * 100_000, heap=8 * MIB + 170 * 100_000).connect()
     touch = f"for name in range(20_000): open('{scratch}/%d' % name, 'w').close()"
     run("choom", "-n", "1000", "--", *inside(cgroup), sys.executable, "-S", "-c", touch)
     for _ in range(20):

@@ -1,0 +1,13 @@
+# A node that is starved of CPU can be taken for dead
+
+Status: open.
+
+**Who found it.** The simulator's kinds `busy` and `overload`.
+
+**How it shows.** A call raises `OwnerDied` or `NodeUnreachable` for a node that runs, but very slowly. That breaks promise 2b. At f3d78f63, seed 9000003598 is the one of the first 4,000 `busy` seeds that shows it.
+
+**Cause.** Until a starved node has said that it cannot keep up, its peers cannot tell it from a frozen one. Not every seed was traced.
+
+**What was tried.** [Rationed probes, discounted ticks and that notice](../failure-detector.md) each made it rarer.
+
+**Test.** `test_a_node_that_is_short_of_cpu_is_not_taken_for_dead`, expected to fail, in `make soak`.

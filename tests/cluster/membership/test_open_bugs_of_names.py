@@ -1,0 +1,29 @@
+"""Open bugs of membership. `pytest --runxfail` shows how each fails."""
+
+import signal
+import time
+
+import pytest
+from test_namesakes import NAME, ONLY_OBSERVER, SEED, TIMEOUT, hide_name, machines, start
+
+import plasmid
+from support import wait_until
+
+__all__ = ["machines"]
+
+
+@pytest.mark.xfail(reason="journal/bugs/node-two-namesakes-fail-gets.md", raises=plasmid.Error)
+def test_the_objects_of_two_nodes_with_one_name_can_be_read(machines):
+    seed = start(machines, 0, SEED)
+    rightful, paused = start(machines, 0, NAME), machines.process
+    refs = [rightful.put(b"GATTACA")]
+    paused.send_signal(signal.SIGSTOP)
+    try:
+        wait_until(lambda: NAME not in seed.nodes(), "it is down")
+        hide_name(machines)
+        start(machines, 1, ONLY_OBSERVER)
+        refs.append(start(machines, 1, NAME).put(b"GATTACA"))
+    finally:
+        paused.send_signal(signal.SIGCONT)
+    time.sleep(TIMEOUT)
+    assert seed.get_many(refs) == [b"GATTACA"] * 2
