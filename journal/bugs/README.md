@@ -5,15 +5,29 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
 - [Under a user namespace, a copy of a group's file can get another group](covers-user-namespace-hides-groups.md)
+- [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
+- [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
+- [A node that is its own only seed, and restarts during a cut, takes itself for the whole cluster](members-own-seed-restarts-in-a-cut.md)
+- [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [`du -x` and `find -xdev` in a script pass over covered files](covers-mounts-can-be-seen.md)
 - [A write to the node's copy through a mapping fails no command](covers-mapped-write-to-a-copy-goes-unseen.md)
 - [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
+- [A put from tmpfs can mix two moments of a writer that it cannot see](datasets-put-misses-a-hidden-writer.md)
+- [A task on threads can still get handles from an iterator inside an argument](client-handles-from-a-nested-iterator.md)
+- [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
+- [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
+- [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
+- [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
+- [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
+- [A node that is starved of CPU can be taken for dead](transfer-starved-node-is-taken-for-dead.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 - [On a link that loses a third of its large packets, a get can raise `ObjectLost` though bytes arrive](transfer-lossy-get-counts-as-a-stall.md)
+- [On very long paths, pushes get false and late errors](pushes-fail-on-very-long-paths.md)
 - [Gets can fail while two running nodes have one name](node-two-namesakes-fail-gets.md)
 - [A draft makes its node wait for every core of the machine](store-new-pages-wait-for-every-core.md)
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
@@ -314,6 +328,16 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain beside a failing disk made the node spin for ever](jobs-unreadable-copies-hung-a-draining-node.md)
 - [A repair evicted the last copies of an owner that was cut off for long](owners-repair-took-a-cut-off-owners-last-copies.md)
 - [One silent worker's cache stopped other jobs' repairs and drains](owners-silent-workers-cache-stopped-repairs.md)
+- [SIGTERM went on with the vouches of an earlier drain](drains-sigterm-rested-on-old-vouches.md)
+- [A steward and a draining holder talked without end about a cached last copy](drains-steward-and-holder-talked-without-end.md)
+- [A job or a put that was made during a cut or a restart had one copy for life](jobs-default-copies-followed-a-wrong-view.md)
+- [A job ended when its driver's node was restarted](jobs-ended-with-their-drivers-node.md)
+- [Silence destroyed a living owner's objects, though there was room](owners-silence-emptied-a-living-job.md)
+- [A node gave up when its full partner was restarted to make room](drains-gave-up-when-a-full-partner-restarted.md)
+- [A leaving node misjudged the cache of a silent worker](drains-misjudged-a-silent-workers-cache.md)
+- [A node left with last copies that it had read after its SIGTERM](drains-missed-copies-read-after-sigterm.md)
+- [A late get brought an ended job back to life](jobs-late-get-revived-an-ended-job.md)
+- [With one link cut or rejected, `jobs` counted zero and `refs` was short](jobs-listing-passed-over-a-running-member.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
@@ -455,6 +479,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Just after a crash, readers and second copies evicted last copies](store-last-copies-were-evicted-after-a-crash.md)
 - [On an overlay, a failed spill counted as written](store-spill-on-an-overlay-was-unconfirmed.md)
 - [A worker's own objects used up the quota of its put into a job](store-workers-quota-refused-a-jobs-put.md)
+- [A job's small puts used up the booking of its open draft](store-small-puts-used-a-drafts-booking.md)
 
 ## Transfers and failure detection
 - [After a cut, pongs put off an error while the answer that it needed was stuck](transfer-answer-stuck-after-a-cut.md)
@@ -683,6 +708,14 @@ with which an independent review first showed the bug. The README's [known issue
 - [In a user namespace, another user passed for root](node-user-namespace-hid-the-stranger.md)
 - [The sample configuration showed the labels of jobs to the network](node-sample-showed-labels-to-the-network.md)
 - [A strict policy for OpenSSL looked like tampering](node-strict-openssl-policy-looked-like-tampering.md)
+- [A node that had just started, thawed or been cut off answered for the cluster](members-answered-before-catching-up.md)
+- [An unforced removal ended a living node's jobs](members-remove-ended-a-living-nodes-jobs.md)
+- [Two clusters with one secret merged over a reused port](members-reused-port-merged-two-clusters.md)
+- [A rolling restart left each node alone, and lost everything](members-rolling-restart-left-each-node-alone.md)
+- [A stale view ended the new job of a node that had rejoined](members-stale-view-ended-a-new-job.md)
+- [A host's name stood for one address, for good](node-host-names-were-looked-up-once.md)
+- [A no-break space in a rack's name made another rack](node-no-break-space-made-another-rack.md)
+- [A node that spilled to tmpfs was killed for its memory](node-spilling-to-tmpfs-was-killed.md)
 
 ## The tests themselves
 - [The test of a cancelled Dask transfer raced with the fallback to Dask's sockets](check-cancelled-transfer-raced-a-fallback.md)

@@ -2,7 +2,7 @@
 
 Status: open.
 
-**Who found it.** The simulator's kinds `busy` and `overload`.
+**Who found it.** The simulator's kind `busy`.
 
 **How it shows.** A call raises `OwnerDied` or `NodeUnreachable` for a node that runs, but very slowly. That breaks promise 2b. At f3d78f63, seed 9000003598 is the one of the first 4,000 `busy` seeds that shows it.
 

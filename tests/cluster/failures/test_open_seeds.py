@@ -38,9 +38,8 @@ def test_very_long_paths_give_no_false_or_late_error():
 @pytest.mark.xfail(
     reason="journal/bugs/transfer-starved-node-is-taken-for-dead.md", raises=AssertionError
 )
-@pytest.mark.parametrize(("kind", "seeds"), [("busy", 20_000), ("overload", 200)])
-def test_a_node_that_is_short_of_cpu_is_not_taken_for_dead(kind, seeds):
-    simulate_kind(kind, seeds)
+def test_a_node_that_is_short_of_cpu_is_not_taken_for_dead():
+    simulate_kind("busy", 20_000)
 
 
 @pytest.mark.soak

@@ -1,0 +1,52 @@
+# Suspected in version 2.1
+
+None of these has been traced, or has a test that shows it. Each was seen in a run that does not repeat, or was found by reading, mostly in version 2.0.
+A later fix may have removed some. The confirmed bugs are the README's [known issues](../../README.md#known-issues), and [some leads of version 1.1](leads-1.1.md) are unsettled too.
+
+## Could be a loss or a wrong answer
+| What | Evidence |
+|---|---|
+| A thawed home lacked its copy, though three others remained | [The promise check](promise-check-2.0.md), `scarce` with seed 5601 |
+| A frozen owner was reported as ended, which drops its copies | [Once](../membership.md), and not in 530 further runs |
+| SIGTERM drains reached their deadline with 2 and 6 objects left | The promise check, seeds 5304 and 5401. A node [now stays for last copies](../last-copies-in-drains.md) |
+| A false `ObjectLost` in a rolling restart, if a steward hears of a holder's exit before it hears of the new node that took the copy | [By reasoning](../jobs.md) |
+| A false `ObjectLost` if a roll call names no down member during another object's call | By reading, after [a like bug](../bugs/jobs-false-loss-just-after-a-heal.md) |
+| One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
+| `locations` was empty for a living object, or named one of two holders | The promise check, `jobs` 5507 and `heirs` 5907. Also on a cut-off node |
+| Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage |
+| A namesake may replace a member's connection, and deny that member's copies | [By reading](../bugs/node-namesake-denies-a-copy.md) |
+| Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | [Not tried](../master-copies.md) |
+| With `--no-mount`, a file that is removed from a put's copy may go unnoticed | An independent tester, with no script |
+
+## Could be a hang
+| What | Evidence |
+|---|---|
+| A put with two copies never ended on a node that ran 256 times slower | [Seed 9000001977](../bugs/owners-late-answers-counted-as-silence.md), which passes at f3d78f63 |
+| Drains and puts took up to 37 s, and copies were late | The promise check on starved hosts, seeds 5501, 5502, 5903 and 5906 |
+| A seed of 1,000 nodes never finished | [Seed 10999](../simulator.md) |
+| Readers of a silent source waited over `5 T` on shared cores | [A reproducer](promise-check-2.0.md) |
+
+## Could be a false or late error, or a leftover
+| What | Evidence |
+|---|---|
+| Nodes stood still for up to 7 s, which gave 610 violations | The promise check, seed 5901. Probably [a draft's wait for every core](../bugs/store-new-pages-wait-for-every-core.md) |
+| Storms of resets gave false errors on starved hosts | The promise check, seeds 5201 and 5505 |
+| A scatter failed within 49 ms, just after its destination had restarted behind a cut | The promise check, `drains` 5907. Probably the check's fault |
+| Freed objects gave `ObjectLost` after most nodes had died | The promise check, `waves` 5503 and 5507. Probably the check's fault |
+| During rotating drains, a put with two copies raised "it no longer has a copy" | An independent tester, in 8 runs |
+| A job's first scatter failed for healthy destinations when one was silent | An independent tester, 3 times |
+| 134 of 56,007 errors were late. Scatters took up to `1.64 T` under overlapping cuts | An independent tester's record |
+| Among 16 nodes or more, a cut of nearly `T/2` on a long path may fail calls | [By reasoning](../congestion.md) |
+| A repair may be late if a proxy swallows the bytes of one of over 128 holders, or if all of a holder's pongs are slow | By reasoning, after [two](../bugs/owners-many-holders-hide-a-partial-cut.md) [fixes](../bugs/owners-late-pong-hid-a-cut.md) |
+| The death of a tenth of 2,000 nodes took `1.08 T` to be known | [A benchmark](../membership.md) |
+| Gossip grows after a pause under overload | [The experiment `storm`](../simulator.md) |
+| Three tests failed under TSan, and two of them under ASan | [The long runs](soak-2.0.md). Probably the sanitizers' cost |
+
+## Tried, and not shown
+Each had one set-up on real nodes, at c688f438 or f3d78f63, so none is ruled out.
+
+| What | The set-up |
+|---|---|
+| [A get whose only holder is down takes over `T/5`](../membership.md) | Four gets from a frozen holder were all in time |
+| [Two stewards undo each other's work under a lasting partial cut](../jobs.md) | With the founder cut off from two of three nodes, no byte moved after `3 T` |
+| [A scope leaks behind 2 million unfinished frees](../bugs/client-clogged-connection-dropped-a-scopes-free.md) | Behind 3 million, on a paused node, its object was freed |
