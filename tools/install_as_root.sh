@@ -19,7 +19,7 @@ done
 export DEBIAN_FRONTEND=noninteractive
 apt-get update
 # Slim container images leave out /usr/share/doc, where bowtie2 keeps its sample reads.
-apt-get install -y --no-install-recommends \
+apt-get install -y --no-install-recommends -o DPkg::Lock::Timeout=600 \
   -o 'Dpkg::Options::=--path-include=/usr/share/doc/bowtie2/*' "$@"
 
 for service in "${new_services[@]}"; do
