@@ -163,6 +163,7 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   if (!sender.on_message(message)) return false;
   using Making = wire::Kinds<wire::Put, wire::Seal, wire::Scatter, wire::Adopt, wire::MakeJob>;
   if (Making::include(message)) sender.note_making();
+  jobs_->on_request(message);
   if (message.kind == wire::Close::kKind) jobs_->on_worker_ended(worker);
   // Nothing holds back an owner's drops for its own node, so one round could gather megabytes of
   // them from each worker.

@@ -182,7 +182,9 @@ void Store::let_go(const ObjectId& id) {
 
 void Store::drop(Copy& copy, ErrorCode why, Proof proof) {
   if (copy.is_dropped()) return;
-  if (copy.primary && auditor_) auditor_(copy.id, proof);
+  // An unreadable primary comes back in the place of a replacement that has not arrived.
+  if (copy.primary && auditor_ && (copy.is_visible() || !is_fetched_anew(copy)))
+    auditor_(copy.id, proof);
   if (why == ErrorCode::kObjectFreed && copy.is_whole()) tombstones_.add(copy.id);
   const Pin last(*this, copy, Pin::NoUse{});
   remove_from_table(copy, why);

@@ -27,6 +27,23 @@ std::vector<wire::JobInfo> Jobs::remove_member(const Address& node) {
   return jobs;
 }
 
+void Jobs::on_request(const wire::Message& message) {
+  if (!ledger_.has_absent_creators()) return;
+  wire::Kinds<wire::Get, wire::GetRange, wire::Stream>::dispatch(message, [this](const auto& read) {
+    OwnerId last{};
+    for (const Ref& ref : read.items) {
+      if (std::exchange(last, ref.id.owner) == ref.id.owner) continue;
+      if (const Share* share = cluster_.shares.find(last)) ledger_.on_call(share->job);
+    }
+  });
+}
+
+void Jobs::on_ask_job(PeerId from, const wire::AskJob& ask) {
+  if (ask.tag == 0) return ledger_.on_use(ask.job);
+  ask.job == JobId{} ? ledger_.tell_all(from) : tell_of(ask.job, from);
+  cluster_.peers.send(from, wire::Recorded{ask.tag});
+}
+
 void Jobs::expire_orphans() {
   if (!orphaned_.empty()) return;
   follow_view();

@@ -23,7 +23,7 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
       rounds_(round_length(tools.context.settings), kTicksPerTimeout) {}
 
 ObjectId Jobs::reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count) {
-  ledger_.on_put(job);
+  ledger_.on_call(job);
   const auto [entry, is_new] = own_.try_emplace({job.id, copies});
   const bool has_images = job.id == wire::kDatasetJob;
   if (is_new ||
@@ -160,10 +160,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
         seeks_.on_recorded(from, recorded.tag);
         on_answer(from, recorded);
       },
-      [&](const wire::AskJob& ask) {
-        ask.job == JobId{} ? ledger_.tell_all(from) : tell_of(ask.job, from);
-        cluster_.peers.send(from, wire::Recorded{ask.tag});
-      },
+      [&](const wire::AskJob& ask) { on_ask_job(from, ask); },
       [&](const wire::RollCall& call) { return on_roll_call(from, call); },
       [&](const wire::In<wire::Holdings>& report) { on_holdings(from, report); },
       [&](const wire::In<wire::HoldingsNoted>& noted) { reports_.on_noted(from, noted); },
@@ -181,7 +178,6 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::Commit>& commit) {
         const Share* share = cluster_.shares.find(commit.share);
         if (share != nullptr && share->has_ended) tell_of(*share, from);
-        if (share != nullptr) ledger_.on_put(share->job);
         provisionals_.on_commit(from, commit);
       },
       [&](const wire::Committed& committed) {

@@ -47,6 +47,8 @@ class Jobs {
   bool has_refused(const Address& node, Time since);
   // See OwnerPort::on_timed_out().
   void on_timed_out(PeerId node);
+  // Any request of a worker's. A read shows that its job is in use.
+  void on_request(const wire::Message& message);
   void on_worker_ended(OwnerId worker);
   // An operator's word: buries the member's lives, and ends and returns its present life's jobs.
   std::vector<wire::JobInfo> remove_member(const Address& node);
@@ -70,6 +72,7 @@ class Jobs {
   bool on_roll_call(PeerId from, const wire::RollCall& call);
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   std::vector<wire::JobUsage> list_usages();
+  void on_ask_job(PeerId from, const wire::AskJob& ask);
   void on_ask_shares(PeerId from, const wire::AskShares& ask);
   void tell_of(JobId job, PeerId node);
   void tell_of(const Share& share, PeerId node);

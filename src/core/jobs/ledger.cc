@@ -72,6 +72,18 @@ bool Ledger::is_absent(const Creator& creator) const {
          (cluster_.shares.is_absent(creator.first) || is_displaced(creator));
 }
 
+// Nodes' rounds are out of step, so a count of one may be only a moment old.
+void Ledger::on_call(const wire::JobInfo& job) {
+  if (absence_of(job) < 2) return;
+  absent_rounds_.erase({job.creator_node, job.creator});
+  for (const PeerId node : cluster_.present()) cluster_.peers.send(node, wire::AskJob{0, job.id});
+}
+
+void Ledger::on_use(JobId id) {
+  if (const wire::JobInfo* job = living(id))
+    absent_rounds_.erase({job->creator_node, job->creator});
+}
+
 void Ledger::on_heard(PeerId node) {
   if (absent_rounds_.empty()) return;
   const Address& address = cluster_.peers.address(node);

@@ -42,8 +42,11 @@ class Ledger {
   void on_recorded(PeerId from, wire::Tag tag);
   // A node that is starved of CPU stays down in the view, but is not silent.
   void on_heard(PeerId node);
-  // A put shows that the job is in use, whatever became of its creator.
-  void on_put(const wire::JobInfo& job) { absent_rounds_.erase({job.creator_node, job.creator}); }
+  // A job that is in use is no orphan, whatever became of its creator. The first is for a call of a
+  // worker here, and tells the members now and then.
+  void on_call(const wire::JobInfo& job);
+  void on_use(JobId id);
+  bool has_absent_creators() const { return !absent_rounds_.empty(); }
   void on_new_view();
   void tick();
   void on_round();

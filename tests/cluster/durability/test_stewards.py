@@ -108,6 +108,20 @@ def test_leaving_a_job_ends_it_though_its_node_has_restarted(start_cluster):
     wait_until_empty(worker, other)
 
 
+@pytest.mark.parametrize("use", ["put", "get"])
+def test_a_job_in_use_is_no_orphan_on_any_node(start_cluster, background, use):
+    cluster = start_cluster(3, store="4MiB", timeout=TIMEOUT, orphan_time=8, full_timeout=12)
+    driver, holder, user = (cluster.connect(index) for index in range(3))
+    job = driver.job("driven", copies=1)
+    result, argument = holder.put(bytes(2 * MIB), job=job), user.put(b"GATTACA", job=job)
+    cluster.nodes[0].restart()
+    rival = background(holder.put, bytes(3 * MIB))
+    while not rival.done():
+        user.put(b"GATTACA", job=job) if use == "put" else user.get(argument).release()
+        time.sleep(0.05)
+    assert isinstance(rival.exception(), plasmid.StoreFull) and holder.contains(result)
+
+
 def test_the_job_of_a_vanished_creator_gives_way_after_the_orphan_time(start_cluster):
     options = {"store": "4MiB", "orphan_time": TIMEOUT, "full_timeout": 32}
     cluster = start_cluster(3, timeout=TIMEOUT, **options)
