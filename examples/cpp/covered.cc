@@ -30,7 +30,8 @@ int main(int argc, char** argv) {
     _exit(127);
   }
   int status = 0;
-  if (child < 0 || waitpid(child, &status, 0) != child || status != 0) return 1;
+  if (child < 0 || waitpid(child, &status, 0) != child) return 1;
   const plasmid::Result<> checked = cover->check();
-  return checked ? 0 : complain(checked.error());
+  if (!checked) return complain(checked.error());
+  return status == 0 ? 0 : 1;
 }

@@ -64,6 +64,7 @@ class Cover {
   // that a link to it works in this process too, until the Cover is destroyed.
   [[nodiscard]] Result<> copy_out(const std::string& path, const Wait& wait = {});
   // Gives the datasets' room back, and leaves only what copy_out() has copied.
+  // REQUIRES: no other thread is using the Cover.
   void release();
 
  private:

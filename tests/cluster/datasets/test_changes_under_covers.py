@@ -251,8 +251,9 @@ def test_a_process_that_is_left_in_a_directory_keeps_its_files(
 
 def test_a_process_that_is_left_behind_finds_no_empty_put(here, master):
     with datasets.cover(here, datasets.put(here, master)) as cover:
-        left = cover.popen(f"read _; ls {cover.paths[0]}", shell=True, **PIPES)
-        cover._native.release()
+        script = f"read _; ls {cover.paths[0]}"
+        left = subprocess.Popen(script, shell=True, preexec_fn=cover._native.enter, **PIPES)
+        cover._native.release()  # No watching thread may run beside this.
         assert "No such file" in left.communicate("\n")[1]
 
 
