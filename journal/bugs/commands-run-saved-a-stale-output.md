@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** An output's path was passed on as it was typed, whereas an input's was absolute.
 
-**Fix.** Both are absolute, unless the placeholder follows a slash. If a shell would split the working directory's name, the output stays as it was typed, and is refused unless the command has written it.
+**Fix.** Both are absolute, unless the placeholder follows a slash, or a shell would split the working directory's name. The output then stays as it was typed, and is refused unless the command has written it.
 
 **Test.** `test_an_outputs_path_works_from_any_directory`, `test_an_outputs_path_may_be_a_part_of_another`, `test_a_shell_is_given_no_directorys_name_to_split`.
 

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** `plasmid run` kept the pipe open while it saved, so the next stage could not finish first.
 
-**Fix.** The run finds the later stages of its pipes in `/proc`, and refuses an output that one of them has open or names, before the command starts. Afterwards it refuses one that any outsider has open.
+**Fix.** The run finds the later stages of its pipes in `/proc`, and refuses an output that one of them has open or names after `-o`, before the command starts. Afterwards it refuses one that any outsider has open.
 It also closes its pipes and gives the stages 3 s. An output that changes meanwhile is refused, and so is one that the command never wrote, if a stage is still running. Files that the run's own callers have open are exempt, as with `>FILE`.
 
 **Test.** `test_an_output_that_a_later_stage_writes_is_refused`, `test_a_process_that_writes_no_output_any_more_holds_up_nothing`.

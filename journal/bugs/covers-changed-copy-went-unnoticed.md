@@ -12,3 +12,5 @@ Two suspicions of the same kind proved true. With `--no-mount`, a file could be 
 **Test.** `test_a_write_to_the_nodes_copy_is_noticed_though_the_node_mends_it`, `test_a_change_to_a_puts_copy_on_disk_fails_the_command`, `test_no_copy_is_made_of_a_file_that_the_node_is_making_again`.
 
 **Cost.** Three `stat` calls for each file of a put.
+
+**What failed.** A master that is replaced takes its mount with it, so the first fix (00c7ef5a) compared the new file with itself. One of the same size and time passed. The tests on NFS showed that, and `test_a_command_fails_if_a_covered_file_has_changed_under_it` now has the case.

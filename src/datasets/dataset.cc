@@ -76,6 +76,7 @@ void Dataset::serve_waiters() {
 void Dataset::reject(Use& use, const Error& error) {
   use.unlink();
   use.waiter.stop_waiting();
+  if (use.is_loaded && use.has_more) return;  // The last of its batch fails in its stead.
   if (!std::exchange(use.is_loading, false)) site_.reject(use.worker, use.tag, error);
 }
 

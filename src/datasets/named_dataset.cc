@@ -79,6 +79,7 @@ void NamedDataset::take_verdicts() {
 // Putting.
 
 void NamedDataset::load(Use& put) {
+  if (put.is_loaded) return reject(put, {ErrorCode::kObjectCorrupt, "its copy has been changed"});
   if (!image_) make_image(put.shape);
   if (image_->is_writable() && !put.is_loading) begin_load(put);
 }

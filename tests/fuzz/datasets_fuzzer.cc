@@ -109,6 +109,7 @@ struct Machine {
     bool is_answered = false;
     bool is_loading = false;
     bool is_sealed = false;
+    bool has_more = false;
     std::optional<Extent> held{};
   };
 
@@ -211,6 +212,7 @@ class Scene : ClusterScene {
     bool any = false;
     for (auto& machine : machines_) {
       any = finish_loads(*machine) || any;
+      any = end_batches(*machine) || any;
       any = machine->files.finish_job(true) || any;
       flush(*machine);
 
@@ -230,6 +232,18 @@ class Scene : ClusterScene {
       any = true;
     }
     return any;
+  }
+
+  // As the client does, it cancels a batch's first put once the last is over.
+  static bool end_batches(Machine& machine) {
+    return std::erase_if(machine.opens, [&](const auto& first) {
+             const auto last = machine.opens.find(first.first + 1);
+             if (!first.second.has_more ||
+                 (last != machine.opens.end() && !last->second.is_answered))
+               return false;
+             machine.say(wire::Cancel{first.first});
+             return true;
+           }) > 0;
   }
 
   // A loader writes at once, since a real one's files are never used again if it is given up.
@@ -254,11 +268,13 @@ class Scene : ClusterScene {
       return;
     }
     const auto done = message.as<wire::Done>();
-    if (done && done->items.empty()) return;  // It waits for the last of its batch.
-    if (done && !done->items.back().failure && !std::exchange(open.is_sealed, true)) {
+    if (done && !done->items.empty() && !done->items.back().failure &&
+        !std::exchange(open.is_sealed, true)) {
       auto [share, number] = wire::named_by(open.key);
       share.node = machine.node.address();
-      return machine.say(wire::Replicate{share, done->tag, open.key.copies}, std::array{number});
+      std::vector numbers{number};
+      if (done->items.size() == 2 && !done->items.front().failure) numbers = {number - 1, number};
+      return machine.say(wire::Replicate{share, done->tag, open.key.copies}, numbers);
     }
     open.is_answered = true;
     if (const auto opened = message.as<wire::DatasetOpened>()) open.held = image_at(opened->items);
@@ -276,13 +292,12 @@ class Scene : ClusterScene {
     }
   }
 
-  void open(Machine& machine, const Key& key, const wire::Shape& shape) {
-    machine.opens[machine.next_tag] = {key};
+  void open(Machine& machine, const Key& key, const wire::Shape& shape, std::uint32_t batch = 0,
+            std::uint32_t has_more = 0) {
+    machine.opens[machine.next_tag] = {.key = key, .has_more = has_more != 0};
     const wire::Tag tag = machine.next_tag++;
-    const std::uint32_t batch = tag % 5 < 2 ? 1 : 0;
-    machine.say(
-        wire::OpenDataset{tag, key, shape.unpacked_bytes, tag % 2, batch, tag % 5 == 0 ? 1U : 0U},
-        shape.parts);
+    machine.say(wire::OpenDataset{tag, key, shape.unpacked_bytes, tag % 2, batch, has_more},
+                shape.parts);
   }
 
   Key any_put() { return puts_.empty() ? key_of(1, 0) : input_.pick(puts_); }
@@ -294,9 +309,12 @@ class Scene : ClusterScene {
 
   void put(Machine& machine) {
     const auto copies = static_cast<std::uint8_t>(1 + input_.below(3));
-    const ObjectId id = machine.node.core().tools().jobs->reserve({wire::kDatasetJob}, copies, 1);
-    const Key& key = puts_.emplace_back(wire::name_of(id, machine.node.address()));
-    open(machine, key, shape_of(key));
+    const auto batch = static_cast<std::uint32_t>(machine.next_tag % 3 == 0 ? machine.next_tag : 0);
+    for (std::uint32_t left = batch != 0 ? 2 : 1; left-- > 0;) {
+      const ObjectId id = machine.node.core().tools().jobs->reserve({wire::kDatasetJob}, copies, 1);
+      const Key& key = puts_.emplace_back(wire::name_of(id, machine.node.address()));
+      open(machine, key, shape_of(key), batch, left);
+    }
   }
 
   void open_name(Machine& machine) { open(machine, any_put(), {}); }

@@ -275,7 +275,11 @@ def _release_and_save(
 
 
 def _check_outputs(args: argparse.Namespace, writers: Writers) -> int:
-    relative = {path for _, path in args.output if not os.path.isabs(_from_anywhere(path))}
+    words = " ".join(args.command)
+    given = (
+        path if f"/{{{name}}}" in words else _from_anywhere(path) for name, path in args.output
+    )
+    relative = {path for path in given if not os.path.isabs(path)}
     if stale := relative and relative.intersection(writers.untouched()):
         return complain(
             f"the command did not write {min(stale)}. If it changes its directory, or need not "

@@ -5,6 +5,7 @@ such an output is refused, and if possible before the command has run.
 """
 
 import contextlib
+import itertools
 import os
 import stat
 import time
@@ -41,6 +42,7 @@ class Writers:
             held = _descriptors(processes())
             self._add_stages(held, pipes)
             self._refuse_writers(held, self._stages)
+            self._refuse_named([])
 
     def untouched(self) -> list[str]:
         """The outputs that are just as they were before the command."""
@@ -64,6 +66,7 @@ class Writers:
         """A stage such as `samtools sort -o FILE` opens its file only once its input has ended."""
         held = _descriptors(processes())
         self._refuse_writers(held, {it.process for it in held} - self._callers - {os.getpid()})
+        self._refuse_named(self.untouched() if self._stages else [])
         unended = {it.target for it in held if it.writes and it.process not in self._stages}
         ending = self._stages - _readers([it for it in held if it.process in self._stages], unended)
         give_up = time.monotonic() + STAGE_SECONDS
@@ -91,10 +94,15 @@ class Writers:
             )
             if it.process in suspects and not is_inherited and os.path.isfile(it.target):
                 _refuse(f"pid {it.process} writes {it.target}")
+
+    def _refuse_named(self, undone: list[str]) -> None:
+        """A word may be no path at all, so it counts only after -o, or for an `undone` output."""
         own_words = set(map(_words_of, self._callers))  # A subshell has its script's.
         for process in (it for it in self._stages if _words_of(it) not in own_words):
-            for place in places & _paths_named_by(process):
-                _refuse(f"pid {process} reads this run's pipe, and may write {place}")
+            for option, place in _paths_named_by(process):
+                outputs = self._outputs if option == "-o" or option.startswith("--out") else undone
+                if place in map(os.path.realpath, outputs):
+                    _refuse(f"pid {process} reads this run's pipe, and may write {place}")
 
 
 def _refuse(why: str) -> NoReturn:
@@ -148,10 +156,12 @@ def _words_of(process: int) -> tuple[str, ...]:
         return ()
 
 
-def _paths_named_by(process: int) -> set[str]:
-    names = filter(None, (word.rpartition("=")[2] for word in _words_of(process)[1:]))
+def _paths_named_by(process: int) -> list[tuple[str, str]]:
+    """Each with the word before it."""
+    words = [part for word in _words_of(process) for part in word.rsplit("=", 1) if part]
     try:
         directory = os.readlink(f"/proc/{process}/cwd")
     except OSError:
-        return set()
-    return {os.path.realpath(os.path.join(directory, name)) for name in names}
+        return []
+    pairs = itertools.pairwise(words)
+    return [(before, os.path.realpath(os.path.join(directory, name))) for before, name in pairs]

@@ -67,11 +67,13 @@ CopyStamp CopyStamp::of(int directory, const std::string& name) {
 
 PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::size_t>& mounts,
                      const std::vector<std::size_t>& spared)
-    : master_(master), children_(master.manifest().entries.size()) {
-  const std::vector<std::string> copies = master.manifest().paths();
-  std::vector<bool> is_hidden(copies.size());
+    : master_(master),
+      tree_(fmt::format("/proc/self/fd/{}/", tree)),
+      copies_(master.manifest().paths()),
+      children_(master.manifest().entries.size()) {
+  std::vector<bool> is_hidden(copies_.size());
   for (const std::size_t mount : mounts) is_hidden[mount] = true;
-  for (std::size_t i = 0; i < copies.size(); ++i) {
+  for (std::size_t i = 0; i < copies_.size(); ++i) {
     const wire::Manifest::Entry& entry = master.manifest().entries[i];
     if (!entry.is_root()) ++children_[entry.parent];
     if (!entry.is_root() && is_hidden[entry.parent]) is_hidden[i] = true;
@@ -80,7 +82,7 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
       spared_.push_back(i);
       continue;
     }
-    const CopyStamp copy = CopyStamp::of(tree, copies[i]);
+    const CopyStamp copy = CopyStamp::of(tree, copies_[i]);
     hidden_.push_back({i, {copy.device, copy.inode}, master.version(i).status, copy});
     const timespec time = os::timespec_of_mtime(entry.modified_ns);
     hidden_.back().copy.size_and_mtime = {static_cast<std::int64_t>(entry.size), time.tv_sec,
@@ -138,6 +140,7 @@ bool PathCheck::has_same_entries(std::size_t directory) const {
 }
 
 // The copy is looked up through its mount, since the node may have given its name to a new file.
+// A master that is replaced takes the mount with it, and the name is then all that is left.
 // A new hard link or the node's mending changes a ctime and no result, so the bytes then decide.
 Result<> PathCheck::check_file(Hidden& file, int root, const SourceStep& step) const {
   const fs::path path = master_.master_path(file.entry);
@@ -149,13 +152,15 @@ Result<> PathCheck::check_file(Hidden& file, int root, const SourceStep& step) c
   const Result<SourceTree::Version> now = look_again(file.entry);
   if (!now) return fail(now.error());
   const bool is_master_touched = now->status != file.master;
-  if (!is_master_touched && copy == file.copy) return {};
+  const bool shows_master = copy.device == now->device();
+  if (!is_master_touched && (shows_master || copy == file.copy)) return {};
   if (!now->looks_like(then) || has_attributes(path)) return master_changed(path);
-  const os::Fd shown(openat(root, path.relative_path().c_str(), kToReadMaster));
+  const std::string way =
+      shows_master ? tree_ + copies_[file.entry] : path.relative_path().string();
+  const os::Fd shown(openat(root, way.c_str(), kToReadMaster));
   if (copy.size_and_mtime != file.copy.size_and_mtime ||
       !has_same_bytes(path, then.kind, shown, step)) {
-    return is_master_touched ? master_changed(path)
-                             : copy_changed(master_.manifest().paths()[file.entry]);
+    return is_master_touched ? master_changed(path) : copy_changed(copies_[file.entry]);
   }
   file.master = now->status;
   file.copy = copy;

@@ -56,6 +56,8 @@ class PathCheck {
   bool has_same_entries(std::size_t directory) const;
 
   const SourceTree& master_;
+  std::string tree_;  // A way to the node's copy that works on any thread.
+  std::vector<std::string> copies_;
   std::vector<Hidden> hidden_;
   std::vector<std::size_t> spared_;
   std::vector<std::size_t> children_;  // How many each entry has.

@@ -125,9 +125,19 @@ def test_a_tool_that_stays_on_one_filesystem_finds_every_file(site):
             "s=ref/sub/deep/small; touch -r $s t; echo SMALL >$s; touch -r t $s",
             125,
         ),
+        ("s=ref/sub/deep/small; echo SMALL >new; touch -r $s new; mv new $s", 125),
         ("ln ref/genome.fa backup; echo 1 >ref/lock", 0),
     ],
-    ids=["written", "replaced", "removed", "touched", "closed", "with its old time", "linked"],
+    ids=[
+        "written",
+        "replaced",
+        "removed",
+        "touched",
+        "closed",
+        "with its old time",
+        "replaced with its old time",
+        "linked",
+    ],
 )
 def test_a_command_fails_if_a_covered_file_has_changed_under_it(site, fill, change, status):
     site.output(fill)

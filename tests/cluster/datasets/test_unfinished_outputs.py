@@ -35,6 +35,7 @@ def test_an_outputs_path_works_from_any_directory(here):
 def test_an_outputs_path_may_be_a_part_of_another(here):
     run(*RUN.split(), "sh", "-c", "echo today >$PWD/{OUT}", check=True)
     assert saved(here) == b"today\n"
+    assert run(*RUN.split(), "sh", "-c", "cd work; echo tomorrow >./{OUT}").returncode == 125
 
 
 def test_a_shell_is_given_no_directorys_name_to_split(here, scratch, monkeypatch):
@@ -87,7 +88,7 @@ def test_an_output_that_a_later_stage_writes_is_refused(here, line):
     "line",
     [
         f"timeout 1h {RUN} seq 3 >out",
-        f"({RUN} sh -c 'seq 3 >out'; echo done) 2>&1 | tee work/out",
+        f"({RUN} sh -c 'seq 3 >out'; echo done) 2>&1 | tee work/out | grep --label=out .",
         f"{RUN} sh -c 'seq 3 >out' | until test -s names; do sleep 0.01; done",
         f"{RUN.replace('names --', '/dev/stdout --')} sh -c 'seq 3 >out' | cat >names",
     ],
