@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Only the exact types `list`, `tuple` and `dict` were searched, and all else was passed on. A runtime's future was passed whatever runtime the launch belonged to.
 
-**Fix.** Named tuples and the standard dicts are read. Any other argument is searched through the collector's view of it, which runs none of its code, and a ref or handle there raises `TypeError`. The search stops at functions, and at the objects of the standard library and of the runtimes, such as pools. An argument that is a lazy iterator has its items checked as they come. A future goes only to a launch that is known to be of its runtime.
+**Fix.** Named tuples and the standard dicts are read. Any other argument is searched through the collector's view of it, which runs none of its code, and a ref or handle there raises `TypeError`. The search stops at functions, and at the objects of the standard library and of the runtimes, such as pools. An argument that is a lazy iterator has its items checked as they come, [by a proxy](client-task-was-given-a-stand-in.md). A future goes only to a launch that is known to be of its runtime.
 
 **Test.** `tests/cluster/runtimes/test_task_arguments.py`, and `test_only_its_own_runtime_is_given_a_future`.
 

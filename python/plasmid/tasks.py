@@ -1,13 +1,15 @@
 """`plasmid.task`: a plain function that takes refs and gives refs, under any task runtime."""
 
 import contextlib
+import copy
 import functools
 import inspect
+import itertools
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, GeneratorType
-from typing import Any, Self, TypeVar, overload
+from typing import Any, Self, SupportsIndex, TypeVar, overload
 
 from plasmid import _native, layout, runtimes, values
 from plasmid._native import Ref
@@ -27,6 +29,9 @@ _MOST_BATCHED_BYTES = 1 << 20
 _BATCH_BYTES = 32 << 20
 _MOST_SECONDS_TO_RESTART = 30
 _LAZY = (GeneratorType, enumerate, filter, map, zip)
+# Their items come from code. Other built-in iterators only pass on what they hold.
+_MAKERS: set[type] = {GeneratorType, map, type(iter(int, 0))}
+_MAKERS |= {itertools.accumulate, itertools.groupby, itertools.starmap}
 _ADVICE = "use a list, a tuple or a dict's values, or name the parameter in `unread`"
 
 # By process, since a forked child can use neither its parent's connection nor its lock.
@@ -171,18 +176,42 @@ class _Runner:
 
 
 def _checked(argument: Any) -> Any:
-    is_lazy = type(argument) in _LAZY or type(argument).__module__ == "itertools"
-    return _CheckedItems(argument) if is_lazy else argument
+    if type(argument) not in _LAZY and type(argument).__module__ != "itertools":
+        return argument
+    may_make_refs = any(
+        kind in _MAKERS or kind.__module__ not in ("builtins", "itertools")
+        for kind in refuse_hidden(argument, (Handle, Ref), _ADVICE)
+    )
+    return _CheckedItems(argument) if may_make_refs else argument
 
 
 class _CheckedItems:
-    """Stands for a lazy iterator, whose items cannot be seen beforehand."""
+    """A proxy of an iterator whose items cannot be seen beforehand. Only type() and `is` tell."""
 
     def __init__(self, items: Iterator[Any]) -> None:
         self._items = items
 
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "_items"), name)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        return type(self._items)
+
+    def __copy__(self) -> "_CheckedItems":
+        return _CheckedItems(copy.copy(self._items))
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        return iter, (self._items,)
+
+    def __eq__(self, other: object) -> bool:
+        return self._items == other
+
+    def __hash__(self) -> int:
+        return hash(self._items)
+
+    def __repr__(self) -> str:
+        return repr(self._items)
 
     def __iter__(self) -> Self:
         return self

@@ -11,7 +11,6 @@ refs that come from someone you trust. The checksum guards against damage, not a
 import copyreg
 import functools
 import importlib
-import math
 import pickle
 import struct
 import sys
@@ -31,7 +30,6 @@ __all__ = ["dumps", "loads", "register"]
 _MAGIC = b"\x89value1\n"
 _HEADER = struct.Struct("<8sQ")
 _ALIGNMENT = 64
-_SPARE_BYTES = 16 << 20  # For copies that are made only in case a buffer is refilled.
 
 T = TypeVar("T")
 _Reduce = Callable[[Any], Any]
@@ -66,26 +64,27 @@ def _built_in_reduce(kind: type) -> _Reduce | None:
 @functools.lru_cache(maxsize=1024)
 def _has_own_pickling(kind: type) -> bool:
     """Whether to pickle one runs code that is not known to leave all buffers as they are."""
-    return any(
-        base in copyreg.dispatch_table or not _PICKLING.isdisjoint(vars(base))
-        for base in kind.__mro__
-        if str(base.__module__).partition(".")[0] not in _KNOWN_LIBRARIES
+    bases = [base for base in kind.__mro__ if not _is_known(base)]
+    # Those of a named tuple or a dataclass are in the user's class, but are not the user's code.
+    methods = [vars(base)[name] for base in bases for name in _PICKLING & vars(base).keys()]
+    return any(base in copyreg.dispatch_table for base in bases) or not all(
+        type(method) is types.FunctionType and _is_known(method) for method in methods
     )
+
+
+def _is_known(code: object) -> bool:
+    return str(getattr(code, "__module__", None)).partition(".")[0] in _KNOWN_LIBRARIES
 
 
 class _Pickler(pickle.Pickler):
     """Keeps large buffers out of the pickle, so that they are read in place."""
 
-    def __init__(self, reduce_code: _Reduce | None, spare_bytes: float) -> None:
+    def __init__(self, reduce_code: _Reduce | None) -> None:
         self.stream: list[Any] = []  # It is handed large bytes and bytearrays as they are.
         self.buffers: list[Buffer] = []
-        self._reduce_code, self._spare_bytes = reduce_code, spare_bytes
-        self._watched: list[memoryview] = []
-        self._checksums: list[int] = []
+        self._reduce_code = reduce_code
         self._stood_in_for: dict[pickle.PickleBuffer, pickle.PickleBuffer] = {}
-        self._safe: tuple[int, int] | None = (
-            None  # How much of the two lists needs no more guarding.
-        )
+        self._safe: tuple[int, int] | None = None  # How much of the two lists needs no copy.
         buffers, stood_in_for = self.buffers, self._stood_in_for  # `self` would make a cycle.
         super().__init__(
             types.SimpleNamespace(write=self.stream.append),
@@ -96,7 +95,7 @@ class _Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         kind: type = type(value)
         if kind in _registered or _has_own_pickling(kind):
-            self._guard_lent_buffers()
+            self._copy_lent_buffers()
         reduce = _registered.get(kind) or _built_in_reduce(kind)
         if reduce is None and issubclass(kind, type | types.FunctionType):
             reduce = self._reduce_code
@@ -106,26 +105,15 @@ class _Pickler(pickle.Pickler):
                 return rebuild, tuple(map(self._as_if_writable, arguments)), *rest
         return reduced
 
-    def _guard_lent_buffers(self) -> None:
-        """An object that pickles itself may refill the buffer that the one before it gave.
-
-        Few do, so beyond the spare bytes a buffer is only hashed.
-        """
+    def _copy_lent_buffers(self) -> None:
+        """An object that pickles itself may refill the buffer that the one before it gave."""
         ends = len(self.stream), len(self.buffers)
         lists: tuple[list[Any], ...] = self.stream, self.buffers
         for parts, start in zip(lists, self._safe or ends, strict=True):
             for index in range(start, len(parts)):
-                data = _bytes_of(parts[index])
-                if len(data) <= self._spare_bytes:
-                    self._spare_bytes -= len(data)
-                    parts[index] = bytes(data)
-                else:
-                    self._watched.append(data)
-                    self._checksums += _native.checksums([data])
+                if type(parts[index]) is not bytes:
+                    parts[index] = bytes(_bytes_of(parts[index]))
         self._safe = ends
-
-    def has_lost_bytes(self) -> bool:
-        return bool(self._watched) and _native.checksums(self._watched) != self._checksums
 
     def _as_if_writable(self, argument: Any) -> Any:
         """Pickle would mark a read-only buffer as such for good, even if loaded as writable."""
@@ -149,11 +137,8 @@ def to_parts(value: object, reduce_code: _Reduce | None = None) -> list["Buffer"
 
     `reduce_code` is asked about classes and functions, which pickle itself only names.
     """
-    for spare_bytes in (_SPARE_BYTES, math.inf):
-        pickler = _Pickler(reduce_code, spare_bytes)
-        pickler.dump(value)
-        if not pickler.has_lost_bytes():
-            break
+    pickler = _Pickler(reduce_code)
+    pickler.dump(value)
     return join_sections([pickler.stream, *([_bytes_of(buffer)] for buffer in pickler.buffers)])
 
 

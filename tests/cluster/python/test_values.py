@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import ctypes
+import dataclasses
 import os
 import pickle
 import random
@@ -264,6 +265,38 @@ def test_objects_may_pickle_themselves_through_one_buffer(here, size):
     got = here.get_value(here.put_value([Refilled(scratch, number) for number in range(3)]))
     assert [each.numbers.mean() for each in got] == [0, 1, 2]
     assert all(is_in_store(each.numbers.ctypes.data) for each in got)
+
+
+class NextPart(Refilled):
+    def __getstate__(self):
+        return Refilled(self.scratch, next(self.number)).__getstate__()
+
+
+def test_a_value_is_pickled_only_once(here):
+    scratch, stream = np.empty(10 * MIB, np.uint8), iter(range(9))
+    got = here.get_value(here.put_value([NextPart(scratch, stream) for _ in range(3)]))
+    assert [each.numbers.mean() for each in got] == [0, 1, 2]
+    assert next(stream) == 3
+
+
+Lane = collections.namedtuple("Lane", "depths")
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Track:
+    depths: np.ndarray
+
+
+@pytest.mark.parametrize("kind", [Lane, Track])
+def test_what_the_standard_library_pickles_is_not_copied_by_its_writer(here, kind):
+    value = [kind(np.full(4 * MIB, number, np.uint8)) for number in range(3)]
+    tracemalloc.start()
+    try:
+        ref = here.put_value(value)
+        assert tracemalloc.get_traced_memory()[1] < 4 * MIB
+    finally:
+        tracemalloc.stop()
+    assert [each.depths.mean() for each in here.get_value(ref)] == [0, 1, 2]
 
 
 def test_many_values_can_be_scattered_and_gathered(here, there):

@@ -2,14 +2,17 @@
 
 import argparse
 import collections
+import copy
 import dataclasses
 import functools
+import inspect
 import itertools
 import logging
 import pickle
 import random
 import sys
 import types
+from collections.abc import Generator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -106,6 +109,32 @@ def test_a_handle_that_an_iterator_makes_later_is_refused(driver):
     with pytest.raises(TypeError, match="cannot be read"):
         plasmid.task(lambda *lazy: all(lazy[0]))(handles(), job=driver.job)
     assert list(as_given(driver, map(abs, [-1, 2]))) == [1, 2]
+
+
+def test_an_iterator_that_can_make_no_ref_is_given_as_it_is(driver):
+    for items in itertools.count(), enumerate("AC"), itertools.chain([1], itertools.repeat(2)):
+        assert as_given(driver, items) is items
+
+
+def test_an_iterator_whose_items_are_checked_behaves_as_itself(driver):
+    reads = (read for read in "ACGT")
+    given = as_given(driver, reads)
+    assert isinstance(given, Generator)
+    assert inspect.isgenerator(given)
+    assert given in {reads}
+    assert (next(given), given.send(None)) == ("A", "C")
+    del given
+    assert next(reads) == "G"
+
+    given = as_given(driver, itertools.tee(read for read in "AC")[0])
+    assert list(copy.copy(given)) == list(given) == ["A", "C"]
+    assert type(pickle.loads(pickle.dumps(as_given(driver, map(abs, [-1]))))) is map
+
+
+def test_a_ref_that_a_pool_gives_later_is_refused(driver):
+    check = functools.partial(plasmid.task(lambda depth: depth > 30), job=driver.job)
+    with ThreadPoolExecutor(1) as pool, pytest.raises(TypeError, match="cannot be read"):
+        list(as_given(driver, enumerate(pool.map(check, [12]))))
 
 
 @pytest.mark.xfail(
