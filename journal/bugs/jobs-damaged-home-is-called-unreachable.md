@@ -7,4 +7,4 @@ The scatter raised `NodeUnreachable`, with "it no longer has a copy", though the
 
 **Cause.** The damage is found after the second copy is made, so the object survives, and another node takes the home's place. `Commits::loss_of_home` then finds no record of the home. In a put that has lasted `T/2`, it takes that for a copy dropped in a silence.
 
-**Test.** `test_a_scatter_does_not_call_a_home_with_a_damaged_copy_unreachable`, expected to fail. No fix was tried.
+**Test.** `test_a_scatter_does_not_call_a_home_with_a_damaged_copy_unreachable`, expected to fail. It shows the bug in most runs. No fix was tried.

@@ -9,7 +9,7 @@ import plasmid
 from faults import TIMEOUT
 from plasmid import datasets
 from plasmid.proxystore import Connector
-from support import MIB, flip_bit, frozen, in_parallel, random_bytes, wait_until
+from support import MIB, flip_bit, frozen, in_parallel, random_bytes, total_of, wait_until
 
 # With a short timeout, a stalled machine may also fail a call of the set-up.
 WRONG = (AssertionError, plasmid.Error)
@@ -96,6 +96,8 @@ def test_a_scatter_does_not_call_a_home_with_a_damaged_copy_unreachable(start_te
     takers = wait_until(lambda: [s for s in others if s.stats()["received_bytes"]], "copying began")
     testbed.wires[1][others.index(takers[0]) + 2].bytes_a_second = None
     wait_until(lambda: takers[0].stats()["store_primary_bytes"], "there is a second copy")
+    rest = [store for store in others if store is not takers[0]]
+    wait_until(lambda: total_of("received_bytes", rest), "the third is under way")
     time.sleep(0.2 * TIMEOUT)
     flip_bit(testbed.nodes[1], data, len(data) - 1)
     with contextlib.suppress(plasmid.ObjectCorrupt):

@@ -57,7 +57,9 @@ def test_single_puts_leave_room_for_their_readers(start_cluster):
     in_parallel(lambda: program(*stores), lambda: program(*reversed(stores)))
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-every-reader-retains.md", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="journal/bugs/datasets-every-reader-retains.md", raises=(AssertionError, plasmid.Error)
+)
 def test_not_every_reader_keeps_a_dataset_whose_primary_no_node_can_take(start_cluster, scratch):
     cluster = start_cluster(4, store="16MiB", quota="12MiB", full_timeout=1, timeout=2)
     home, *readers = map(cluster.connect, range(4))

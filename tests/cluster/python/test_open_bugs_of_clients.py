@@ -1,5 +1,7 @@
 """Open bugs of the client. `pytest --runxfail` shows how each fails."""
 
+import signal
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -36,3 +38,18 @@ def test_a_put_whose_unseen_writer_keeps_step_is_of_one_moment(cluster, here, sc
             "env", preload, PROGRAM, "put", "--socket", cluster.nodes[0].socket, ".", cwd=master
         )
     assert put.returncode != 0 or read_dataset(here, put.stdout.strip()) != {"a": b"0", "b": b"1"}
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/commands-harmless-signal-discards-outputs.md", raises=AssertionError
+)
+def test_a_signal_that_only_asks_for_progress_costs_no_output(cluster, scratch):
+    script = "trap 'echo busy' USR1; echo; until test -e go; do sleep 0.1; done; echo GATTACA >out"
+    options = ["--socket", cluster.nodes[0].socket, "--output", "OUT=out"]
+    command = [PROGRAM, "run", *options, "sh", "-c", script]
+    with subprocess.Popen(command, cwd=scratch, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        process.send_signal(signal.SIGUSR1)
+        process.stdout.readline()
+        (scratch / "go").touch()
+    assert process.returncode == 0

@@ -1,0 +1,13 @@
+# A signal that only asks for progress costs a run its outputs
+
+Status: open.
+
+**Who found it.** An independent tester (a model).
+
+**How it shows.** `plasmid run` passes SIGUSR1 on to `dd`, which prints its progress and later finishes. The run saves no output, and dies by that signal.
+
+**Cause.** It is the price of [saving nothing after a caught signal](commands-run-saved-after-a-caught-signal.md). Slurm's `--signal=USR1` can mean "stop early", and nothing tells the two uses apart.
+
+**What was tried.** The run now says at once that it will save nothing. A signal that is sent to the command itself does no harm.
+
+**Test.** `test_a_signal_that_only_asks_for_progress_costs_no_output`, expected to fail.
