@@ -5,20 +5,27 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [SIGTERM loses the objects of a worker whose node is paused](drains-leave-a-paused-owners-primaries.md)
+- [A drain evicts the last copies of an owner that is paused for long](drains-evict-a-paused-owners-last-copies.md)
+- [A departed seed's address merges two clusters that share a secret](members-seeds-address-merges-clusters.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
 - [Under a user namespace, a copy of a group's file can get another group](covers-user-namespace-hides-groups.md)
 - [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
 - [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
 - [A node that is its own only seed, and restarts during a cut, takes itself for the whole cluster](members-own-seed-restarts-in-a-cut.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
+- [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [`du -x` and `find -xdev` in a script pass over covered files](covers-mounts-can-be-seen.md)
 - [A write to the node's copy through a mapping fails no command](covers-mapped-write-to-a-copy-goes-unseen.md)
 - [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
 - [A put from tmpfs can mix two moments of a writer that it cannot see](datasets-put-misses-a-hidden-writer.md)
 - [A task on threads can still get handles from an iterator inside an argument](client-handles-from-a-nested-iterator.md)
+- [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
+- [A lone node cannot be drained to the node that replaces it](drains-lone-node-cannot-be-replaced.md)
+- [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
 - [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
@@ -646,6 +653,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Four kinds of value came back changed](client-values-came-back-changed.md)
 - [SciPy crashed on a value's read-only array](client-write-to-a-read-only-value-crashed.md)
 - [A tensor with no memory crashed its writer](client-zero-gradient-crashed-its-writer.md)
+- [A value that was pickled twice was saved with the wrong bytes](client-second-pickling-saved-wrong-bytes.md)
+- [A task was given a stand-in that did not behave as its iterator](client-task-was-given-a-stand-in.md)
 
 ## Dask and ProxyStore
 - [A Dask worker paused for good with no data in memory](dask-checked-pages-stayed-resident.md)
