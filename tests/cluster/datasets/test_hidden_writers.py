@@ -127,3 +127,14 @@ def test_a_put_is_refused_while_a_process_that_could_write_unseen_keeps_running(
     (writer := start_worker(script, master / "a")).stdout.readline()
     with pytest.raises(plasmid.InvalidArgument, match=f"pid {writer.pid} has it mapped"):
         datasets.put(here, master)
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/datasets-put-misses-an-unseen-writer.md", raises=AssertionError
+)
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
+def test_a_put_whose_unseen_writer_keeps_step_is_of_one_moment(cluster, here, master, scratch):
+    write_tree(master, {"a": b"0", "b": b"0"})
+    preload = f"LD_PRELOAD={build_preload('unlucky_hasher.cc', scratch)}"
+    done = run("env", preload, PROGRAM, "put", "--socket", cluster.nodes[0].socket, ".", cwd=master)
+    assert done.returncode or read_dataset(here, done.stdout.strip()) != {"a": b"0", "b": b"1"}

@@ -97,3 +97,11 @@ def test_an_output_that_a_later_stage_writes_is_refused(here, line):
 def test_a_process_that_writes_no_output_any_more_holds_up_nothing(here, line):
     run("bash", "-o", "pipefail", "-c", line, check=True)
     assert saved(here) == b"1\n2\n3\n"
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/commands-run-misses-a-late-writer.md", raises=AssertionError
+)
+def test_an_output_that_a_script_opens_only_after_the_run_is_refused(here):
+    run("bash", "-c", f"timeout 1h {FIRST} | {UNNAMED}")
+    assert datasets.ls(here) == []
