@@ -59,7 +59,7 @@ def test_while_one_of_two_drains_a_default_has_one_copy_and_then_gets_its_second
     wait_until(lambda: has_primary(back), "the second copy is made")
 
 
-def test_a_default_on_a_lone_node_gets_its_second_copy_when_another_joins(start_cluster, maker_on):
+def put_alone_and_grow(start_cluster, maker_on):
     cluster = start_cluster(2, timeout=2)
     first, second = cluster.nodes
     for node in cluster.nodes:
@@ -69,7 +69,11 @@ def test_a_default_on_a_lone_node_gets_its_second_copy_when_another_joins(start_
     maker_on(first).put()
     second.command.append(f"--join={first.name}")
     second.restart()
-    joined = cluster.connect(1)
+    return cluster
+
+
+def test_a_default_on_a_lone_node_gets_its_second_copy_when_another_joins(start_cluster, maker_on):
+    joined = put_alone_and_grow(start_cluster, maker_on).connect(1)
     wait_until(lambda: has_primary(joined), "the second copy is made")
 
 
@@ -83,3 +87,10 @@ def test_a_silent_member_does_not_lower_a_default(start_cluster, maker_on):
         with pytest.raises(plasmid.Error):
             maker.put()
     wait_until(lambda: not has_primary(here), "the failed put has left nothing")
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/drain-of-two-nodes-wants-a-default-copy.md", raises=plasmid.Error
+)
+def test_what_was_put_on_a_lone_node_can_be_drained_to_its_successor(start_cluster, maker_on):
+    put_alone_and_grow(start_cluster, maker_on).connect(0).drain(timeout=2)
