@@ -129,8 +129,15 @@ A worker's own silent node need not list its own: they have ended with the worke
 | It yields after `T` | Not built. A pause of `4 T` beside one crash would lose last copies, which `test_a_repair_spares_the_last_copies_of_an_owner_that_is_silent_for_long` forbids |
 | Members list their primaries, object by object | Chosen. What stays in doubt then has no primary within reach |
 
-That remainder can still fill a store, if a worker vanishes together with its homes. If no other node has room, it gives way once its node refuses connections. Silence is not enough.
-In 991dc85d `3 T` of silence was, and an independent tester (a model) lost 9 of 20 objects to a cut of 18 s: first to a repair, and after aae9d774 to a put's second copy. Those now wait, or fail.
+That remainder can still fill a store, if a worker vanishes together with its homes. If no other node has room, it gives way once its node refuses connections. For silence, three limits were built, and independent testers (models) lost data with the first two:
+
+| Silence that is enough | Commit | What was lost |
+|---|---|---|
+| `3 T`, at least 10 s | 991dc85d | 9 of 20 objects of an owner that was cut off for 18 s |
+| None | c9e5427a | A job's result with two copies, whose repair was still waiting at a second crash `30 T` later |
+| `4 T`, at least 30 s | Chosen | [The first kind, after a longer cut](bugs/store-silent-workers-last-copies-give-way.md), and the second within that time |
+
+Spot machines vanish more often than they return, and the silent worker's objects have already lost every copy that was asked for.
 
 A stopping node's last copy outranks that cache, since it is lost for sure if the node is killed. Taking the room at once lost 3 of 20 objects to a pause of `2.5 T`, so it first waits 12 s. A longer pause can still lose them.
 

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** [The fix for a silent worker's cache](owners-silent-workers-cache-stopped-repairs.md) ended every doubt after `3 T` of silence.
 
-**Fix.** Silence makes that cache give way to no repair, and to no put's further copy. A stopping node's last copy, which took it at once, first waits 12 s.
+**Fix.** That cache gives way only to a copy with no other room, and only after `4 T` and at least 30 s. A stopping node's last copy, which took it at once, first waits 12 s. [A longer cut still loses it](store-silent-workers-last-copies-give-way.md).
 
-**Test.** `test_the_cache_of_a_node_that_is_only_silent_gives_way_to_no_second_copy` and `test_a_stopping_nodes_last_copy_outranks_cache_in_doubt`.
+**Test.** `test_the_cache_of_a_node_that_is_only_silent_gives_way_late` and `test_a_stopping_nodes_last_copy_outranks_cache_in_doubt`.
 
-**Cost.** If a worker's machine vanishes together with its objects' primaries, and their cache is all the room that the cluster has, repairs wait and puts with two copies raise `StoreFull`, until readers evict it or the node is removed.
+**Cost.** Repairs and puts that need that room wait for as long.

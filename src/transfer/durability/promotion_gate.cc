@@ -11,6 +11,12 @@ namespace {
 // An owner has its verdict on a silent holder within this time.
 constexpr Ticks kLongestWait = kTicksPerTimeout * 3 / 2;
 
+// A machine that has vanished never says so, and its workers' cache must not stop other jobs'
+// repairs for --orphan-time. This outlasts the usual pause, or cut.
+Duration longest_absence(const Settings& settings) {
+  return std::max<Duration>(4 * settings.timeout, std::chrono::seconds(30));
+}
+
 // A stopping node does not know when it will be killed. A spot machine's shortest notice is 30 s,
 // which leaves so long for a silent owner to come back.
 constexpr Duration kLastCopyWaits = std::chrono::seconds(12);
@@ -96,8 +102,11 @@ bool PromotionGate::gives_way(OwnerId owner, Need need) const {
   if (leases_.shares().is_share(owner)) return false;
   const std::optional<PeerId> node = leases_.node_of(owner);
   if (!node || need == Need::kLastCopy) return true;
-  return need == Need::kNoOtherRoom && detector_.is_absent(*node) &&
-         detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused;
+  const membership::Member* member = member_at(*node);
+  if (need == Need::kCanGoElsewhere || member == nullptr || !detector_.is_absent(*node))
+    return false;
+  return detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused ||
+         context_.now - member->absent_since >= longest_absence(context_.settings);
 }
 
 // A drain by hand can fail instead, which loses nothing.

@@ -146,22 +146,22 @@ def test_the_cache_of_a_node_that_has_crashed_gives_way_to_a_repair(start_cluste
     wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
 
 
-def test_the_cache_of_a_node_that_is_only_silent_gives_way_to_no_second_copy(
-    start_cluster, tmp_path
-):
+def test_the_cache_of_a_node_that_is_only_silent_gives_way_late(start_cluster, tmp_path):
     cluster = start_cluster(5, store="64MiB", timeout=1)
     reader, refs = crowd(cluster, tmp_path, "object", home=1)
     cluster.connect(4).put(bytes(30 * MIB))
-    reader.put(bytes(20 * MIB))
     cluster.nodes[3].freeze()
     cluster.nodes[1].kill()
     time.sleep(13)  # Over a dozen timeouts.
+    filler = reader.put(bytes(20 * MIB))
     with pytest.raises(plasmid.Error):
         cluster.connect(0).put(bytes(24 * MIB), copies=2, timeout=2)
     assert all(map(reader.contains, refs))
+    reader.free(filler)
+    wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
 
 
-def test_a_stopping_nodes_last_copy_outranks_cache_in_doubt(start_cluster, start_owner):
+def stop_beside_cache_in_doubt(start_cluster, start_owner):
     cluster = start_cluster(3, store="32MiB", timeout=2)
     reader = cluster.connect(1)
     with plasmid.Store(cluster.nodes[0].socket) as loader:
@@ -175,4 +175,17 @@ def test_a_stopping_nodes_last_copy_outranks_cache_in_doubt(start_cluster, start
     wait_until(lambda: primary_bytes(reader) >= len(data), "the last copy has moved")
     assert time.monotonic() - began > 10, "the owner had no time to come back"
     cluster.nodes[0].process.wait()
-    assert reader.get(result) == data
+    return reader.get(result) == data, all(map(reader.contains, refs))
+
+
+def test_a_stopping_nodes_last_copy_outranks_cache_in_doubt(start_cluster, start_owner):
+    is_saved, _ = stop_beside_cache_in_doubt(start_cluster, start_owner)
+    assert is_saved
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/store-silent-workers-last-copies-give-way.md", raises=AssertionError
+)
+def test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy(start_cluster, start_owner):
+    _, is_spared = stop_beside_cache_in_doubt(start_cluster, start_owner)
+    assert is_spared
