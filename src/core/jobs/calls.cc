@@ -191,6 +191,9 @@ void NumbersCall::review() {
     ++context_.errors.refusals_for_room;
     return fail(no_heap(cluster_.tools));
   }
+  static constexpr wire::JobInfo kDefaultDatasets{
+      .id = wire::kDatasetJob, .copies = 2, .has_default_copies = 1};
+  if (job->id == wire::kDatasetJob && ask_.copies == 0) job = &kDefaultDatasets;
   const auto copies = static_cast<std::uint8_t>(ask_.copies == 0 ? job->copies : ask_.copies);
   const ObjectId first = jobs_.reserve(*job, copies, ask_.count);
   wire::append(outbox(), wire::ShareNumbers{tag_, first.owner, first.number, copies});

@@ -24,7 +24,9 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
 
 ObjectId Jobs::reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count) {
   ledger_.on_call(job);
-  const auto [entry, is_new] = own_.try_emplace({job.id, copies});
+  // A drain may make do with fewer default copies, so those have a share of their own.
+  const bool is_default = job.has_default_copies != 0 && copies == job.copies;
+  const auto [entry, is_new] = own_.try_emplace({job.id, is_default ? std::uint8_t{0} : copies});
   const bool has_images = job.id == wire::kDatasetJob;
   if (is_new ||
       (has_images && directory_of(entry->second).has_reserved(wire::kLastImageNumber - count))) {

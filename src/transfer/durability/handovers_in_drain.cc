@@ -207,6 +207,12 @@ void Handovers::move(Line& line, std::uint64_t number, const Nodes* hints) {
   }
   Handover& handover = line.open.at(number);
   handover.copies = std::max<std::uint8_t>(copies_of(line.owner), 1);
+  // The default makes do with one copy where only one member stays, as it does for a put.
+  const wire::JobInfo& job = shares_.find(line.owner)->job;
+  if (job.has_default_copies != 0 && handover.copies == job.copies && takers_seen_ == 1 &&
+      roster_.has_no_second_member()) {
+    handover.copies = 1;
+  }
   handover.tried = std::make_unique<Takers::Tried>();
   Nodes& counted = handover.tried->counted;
   const auto ask = [&](PeerId node) {

@@ -9,7 +9,17 @@ import pytest
 import plasmid
 from load import primary_bytes
 from plasmid import launch
-from support import MIB, cache_on, flip_bit, frozen, random_bytes, spill_file, wait_until
+from support import (
+    MIB,
+    cache_on,
+    flip_bit,
+    frozen,
+    random_bytes,
+    read_dataset,
+    spill_file,
+    wait_until,
+    write_tree,
+)
 
 
 @pytest.mark.parametrize("spilled", [False, True])
@@ -99,6 +109,21 @@ def test_a_drain_waits_for_the_repair_of_a_primary_that_it_finds_damaged(start_c
     spare.free(filler)
     leaving.drain()
     assert spare.contains(ref)
+
+
+def test_a_drain_to_the_only_other_member_makes_do_with_one_default_copy(start_cluster, scratch):
+    cluster = start_cluster(2)
+    leaving, other = map(cluster.connect, range(2))
+    path = write_tree(scratch / "tree", tree := {"calls": b"GATTACA"})
+    name = plasmid.datasets.put(leaving, path)
+    ref = leaving.put(b"a result", job=leaving.job("results", detached=True))
+    explicit = plasmid.datasets.put(leaving, path, copies=2)
+    with pytest.raises(plasmid.Timeout):
+        leaving.drain(patience=0.5)
+    plasmid.datasets.free(leaving, explicit)
+    leaving.drain()
+    cluster.nodes[0].kill()
+    assert (read_dataset(other, name), other.get(ref)) == (tree, b"a result")
 
 
 def test_a_drain_sends_each_of_a_jobs_objects_once(start_cluster):

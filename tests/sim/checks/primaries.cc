@@ -67,14 +67,28 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   }
 }
 
-// Only a job's object may, and only if it came while another of its holders was draining.
+// Only a job's object may, and only if it came while another of its holders was draining, and could
+// count on no primary in service.
 bool Primaries::may_pass_quota(Object& object, NodeId node) {
   if (object.owner.job == nullptr) return false;
   const auto is_kept_here = [&](const Presence& holder) {
     return holder.node == node && holder.primary_until == kNever;
   };
   const auto is_leaving = [&](const Presence& holder) {
-    return holder.node != node && was_draining(holder.node, run_.now() - run_.scenario.timeout);
+    const Time lately = run_.now() - run_.scenario.timeout;
+    if (holder.node == node || !was_draining(holder.node, lately)) return false;
+    const Time began = drains_.contains(holder.node) ? drains_.at(holder.node).first : lately;
+    const auto is_sound = [&](NodeId other) {
+      return outages_.longest_break({holder.node, other}, lately - run_.scenario.timeout) ==
+                 Duration{} &&
+             !outages_.was_short_of_heap(other, lately);
+    };
+    const auto could_vouch = [&](const Presence& other) {
+      return other.node != node && other.primary_until == kNever && other.is_visible() &&
+             other.stays.back().begin < began - run_.scenario.tick() && !other.was_damaged &&
+             !was_draining(other.node, lately) && is_sound(other.node);
+    };
+    return !is_sound(object.owner.node) || object.count_holders(could_vouch) == 0;
   };
   bool& may = past_quota_[{&object, node}];
   if (object.count_holders(is_kept_here) == 0) may = object.count_holders(is_leaving) > 0;
