@@ -18,7 +18,8 @@ bool must_be_passed_on(const Call& call, const Call::Item& item) {
 }  // namespace
 
 Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
-             Durability& durability, Spread& spread, JobNews& news, JobChecks& jobs)
+             Durability& durability, Spread& spread, JobNews& news, JobChecks& jobs,
+             const Views& views)
     : run_(run),
       outages_(outages),
       catalog_(catalog),
@@ -27,7 +28,7 @@ Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& prim
       spread_(spread),
       news_(news),
       crowding_(run.scenario.nodes),
-      verdicts_(run, outages, crowding_, jobs),
+      verdicts_(run, outages, crowding_, jobs, views),
       deadlines_(run, outages, crowding_),
       push_order_(run) {}
 

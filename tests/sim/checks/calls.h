@@ -18,7 +18,7 @@ namespace plasmid::sim {
 class Calls {
  public:
   Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
-        Durability& durability, Spread& spread, JobNews& news, JobChecks& jobs);
+        Durability& durability, Spread& spread, JobNews& news, JobChecks& jobs, const Views& views);
 
   // As the node reads or writes them.
   void on_request(NodeId node, OwnerId worker, const wire::Message& message);

@@ -99,9 +99,8 @@ bool JobChecks::lacks_nodes(const Call& call, const Call::Item& item) const {
   return willing < item.object.copies;
 }
 
-bool JobChecks::must_be_known(const JobRecord& job, NodeId node, Time start) const {
+bool JobChecks::must_be_known(const JobRecord& job, Time start) const {
   if (job.may_have_ended || job.made == nullptr || job.made->recorders == 0) return false;
-  if (job.creator != nullptr && outages_.may_have_orphaned({node, job.creator->node})) return false;
   return !was_hindered_anywhere(start - run_.scenario.timeout);
 }
 
@@ -109,7 +108,7 @@ void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node,
   const bool is_unheard = code == ErrorCode::kNodeUnreachable;
   if (is_unheard && is_alone(node, start)) return;
   const bool may_be_unknown =
-      job != nullptr && job->id != kStandingJob && !must_be_known(*job, node, start);
+      job != nullptr && job->id != kStandingJob && !must_be_known(*job, start);
   if (may_be_unknown && (is_unheard || code == ErrorCode::kJobEnded)) return;
   run_.violate("job lives", "a call on n{} at {:.6f} gave {}, without cause", node, seconds(start),
                name_of(code));
@@ -141,7 +140,7 @@ void JobChecks::judge_jobs(const std::set<JobId>& listed, NodeId node, Time star
   for (const JobRecord& job : catalog_.jobs()) {
     if (listed.contains(job.id) && news_.has_spread(job.ended, start)) {
       run_.violate("listing", "n{} lists job {:x}, which has ended", node, fmt::underlying(job.id));
-    } else if (!listed.contains(job.id) && must_be_known(job, node, start) &&
+    } else if (!listed.contains(job.id) && must_be_known(job, start) &&
                job.made->returned < start) {
       run_.violate("listing", "n{} leaves out job {:x}, which lives", node,
                    fmt::underlying(job.id));

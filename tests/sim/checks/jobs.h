@@ -39,7 +39,7 @@ class JobChecks {
   bool is_alone(NodeId node, Time start) const;
   bool was_in_reach_throughout(const Call& call, const Call::Item& item) const;
   bool was_hindered_anywhere(Time since) const;
-  bool must_be_known(const JobRecord& job, NodeId node, Time start) const;
+  bool must_be_known(const JobRecord& job, Time start) const;
   bool is_running(NodeId node) const { return outages_.broken_since({node, node}) == kNever; }
 
   Run& run_;

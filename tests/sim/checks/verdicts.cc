@@ -27,7 +27,7 @@ std::uint64_t least_footprint(const Call& call) {
 
 void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& failure) {
   // A node that has not joined says this in place of ObjectLost, and needs the same cause.
-  if (failure.cause == Cause::kNotJoined)
+  if (failure.cause == Cause::kNotJoined && views_.knew_nobody(node_at(failure.node), call.start))
     return judge(call, item, {ErrorCode::kObjectLost, Cause::kSilent, failure.node});
   const bool is_lost =
       failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kObjectCorrupt;

@@ -3,14 +3,16 @@
 #pragma once
 
 #include "sim/checks/jobs.h"
+#include "sim/checks/views.h"
 #include "wire/failure.h"
 
 namespace plasmid::sim {
 
 class Verdicts {
  public:
-  Verdicts(Run& run, const Outages& outages, const Crowding& crowding, JobChecks& jobs)
-      : run_(run), outages_(outages), crowding_(crowding), jobs_(jobs) {}
+  Verdicts(Run& run, const Outages& outages, const Crowding& crowding, JobChecks& jobs,
+           const Views& views)
+      : run_(run), outages_(outages), crowding_(crowding), jobs_(jobs), views_(views) {}
 
   void judge(const Call& call, const Call::Item& item, const Failure& failure);
   void judge_allocation(const Call& call, const Failure& failure);
@@ -29,6 +31,7 @@ class Verdicts {
   const Outages& outages_;
   const Crowding& crowding_;
   JobChecks& jobs_;
+  const Views& views_;
 };
 
 }  // namespace plasmid::sim

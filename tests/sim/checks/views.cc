@@ -22,8 +22,10 @@ void Views::take(NodeId node) {
   const auto is_another = [node](const auto& entry) {
     return entry.first != address_of(node) && entry.second.is_heard_of();
   };
-  if (own.joined_at == kNever && std::ranges::any_of(own.membership->view().members(), is_another))
-    own.joined_at = run_.now();
+  if (own.met_another_at == kNever &&
+      std::ranges::any_of(own.membership->view().members(), is_another))
+    own.met_another_at = run_.now();
+  own.joined_at = std::min(own.joined_at, own.met_another_at);
   if (run_.now() < own.next_look) return;
   const Duration period = run_.scenario.tick() * run_.scenario.nodes / 25;
   const Time last_look = run_.now() - period;

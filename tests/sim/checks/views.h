@@ -28,6 +28,10 @@ class Views {
     return std::ranges::count(removed_, node, &Life::first) > 0;
   }
   // Whether, at some time since then, it had a seed to join and had heard of no other node.
+  bool knew_nobody(NodeId node, Time since) const {
+    return run_.scenario.joins && nodes_[node].met_another_at >= since;
+  }
+  // The same, but not of the seed.
   bool was_unjoined(NodeId node, Time since) const { return nodes_[node].joined_at >= since; }
   // After each of a node's rounds.
   void take(NodeId node);
@@ -45,6 +49,7 @@ class Views {
     std::uint64_t incarnation = 0;
     Time next_look{};
     Time joined_at = kNever;
+    Time met_another_at = kNever;
     std::set<Life> gone{};  // As it has shown them.
   };
 

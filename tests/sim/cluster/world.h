@@ -35,7 +35,7 @@ struct World {
   Wiretap wiretap{run, catalog};
   JobNews news{run, outages, catalog, primaries};
   JobChecks jobs{run, outages, catalog, primaries, news};
-  Calls calls{run, outages, catalog, primaries, durability, spread, news, jobs};
+  Calls calls{run, outages, catalog, primaries, durability, spread, news, jobs, views};
 };
 
 }  // namespace plasmid::sim

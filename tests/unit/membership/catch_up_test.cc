@@ -43,6 +43,7 @@ TEST_F(CatchingUp, ANodeWhoseOnlySeedIsRemovedFoundsTheCluster) {
 }
 
 TEST_F(CatchingUp, ANewClustersFirstNodeIsNotTakenForAMemberThatLeft) {
+  cluster_.has_strangers = true;
   start_all(0, 3);
   cluster_.leave(2);
   cluster_.start(2);
@@ -85,6 +86,7 @@ TEST_F(CatchingUp, ANodeIsNotCaughtUpWhileOthersAreSilentButIsIfTheyHaveStopped)
 }
 
 TEST_F(CatchingUp, AnotherClustersNodeAtADeadMembersAddressIsOnlySilence) {
+  cluster_.has_strangers = true;
   start_all(0, 3);
   start_all(10, 2);
   cluster_.vanish(2);

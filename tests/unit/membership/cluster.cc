@@ -229,7 +229,8 @@ void Cluster::deliver(const std::shared_ptr<Connection>& connection, int to) {
   const Buffer bytes = std::exchange(connection->unread[to], {});
   for (Bytes unread = bytes; const auto message = wire::take_message(unread);) {
     if (node.membership.on_message(link, *message)) continue;
-    check(wire::Kinds<wire::HeartbeatAck, wire::Observe>::include(*message),
+    check(message->kind == wire::HeartbeatAck::kKind ||
+              (has_strangers && message->kind == wire::Observe::kKind),
           "members understand each other");
     drop(node, link, true);
     node.membership.on_reset(link);

@@ -43,6 +43,9 @@ class Cluster {
   // Whether packets from one node reach another.
   std::function<bool(int from, int to)> reaches = [](int, int) { return true; };
 
+  // Whether some nodes are of another cluster, and so may refuse to be observed.
+  bool has_strangers = false;
+
   // Wakes the node too, for what the caller may tell it.
   Membership& operator[](int node);
   std::optional<State> state(int in_view_of, int member) const;
