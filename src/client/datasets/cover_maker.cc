@@ -282,8 +282,8 @@ Result<> Cover::State::Maker::start_keeper() {
     if (input.has_whole_directory) locks.push_back(input.dataset.state().lock.get());
   }
   if (locks.empty()) return {};
-  return os::LockKeeper::start(cover_.mounts->descriptor(), locks).map([&](os::LockKeeper keeper) {
-    cover_.keeper.emplace(std::move(keeper));
+  return os::LockKeeper::start(cover_.mounts->descriptor(), locks).map([&](os::LockKeeper made) {
+    cover_.keeper.emplace(std::move(made));
   });
 }
 
