@@ -68,6 +68,11 @@ class Scene : ClusterScene {
       if (now_ >= soon && std::ranges::any_of(nodes_, knows_jobs)) return;
       check(rounds < kMostRoundsToRest, "nodes without workers come to rest");
       if (exchange()) continue;
+      for (auto& node : nodes_) {  // Orphans go only when room is short.
+        node->core().transfer().leases().expire_orphans();
+        node->flush();
+      }
+      if (exchange()) continue;
       Time next = kNever;
       for (auto& node : nodes_) next = std::min(next, node->core().deadline());
       if (next == kNever) break;

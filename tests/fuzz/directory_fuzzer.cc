@@ -93,8 +93,18 @@ class Owner {
       const auto lacks_copy = [](const auto& item) { return item.failure.cause == Cause::kNoCopy; };
       if (std::ranges::any_of(placed->items, lacks_copy)) unsure_.merge(promotions_[placed->tag]);
     } else if (const auto leaving = message.as<wire::Leaving>()) {
-      note_copies(leaving->route.node, leaving->items);
+      if (leaving->has_no_copies == 0) note_leaving(*leaving);
     }
+  }
+
+  // A holder that wants only one witness is not recorded for asking, if there is one already.
+  void note_leaving(const wire::In<wire::Leaving>& leaving) {
+    const Address& holder = leaving.route.node;
+    for (const std::uint64_t number : leaving.items) {
+      const bool is_new = holders_.contains(number) && !holders_[number].contains(holder);
+      if (is_new && leaving.wants_one != 0) unsure_.emplace(number, holder);
+    }
+    note_copies(holder, leaving.items);
   }
 
   void doubt(const Address& holder) {

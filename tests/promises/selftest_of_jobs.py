@@ -84,8 +84,14 @@ def killed_creator(s, bad):
 
 def silent_creator(s, bad):
     job(s, detached=False)
-    s.freeze(3) if bad else s.restart(3, 20)
+    s.freeze(3) if bad else s.workers[3].update(t=[0, 0, 20, 20], how="kill")
     put(s, 25, JOB_ENDED)
+
+
+def restarted_creator(s, bad):
+    job(s, detached=False)
+    s.restart(3, 20)
+    put(s, 25, JOB_ENDED if bad else None)
 
 
 def lonely_end(s, bad):
@@ -144,6 +150,7 @@ JOB_CASES = [
     ),
     ("job_call_cause", lonely_end),
     ("job_lives", silent_creator),
+    ("job_lives", restarted_creator),
     (
         "job_lives",
         lambda s, bad: (job(s), s.call("jobs", 2, 20, 21, objs=[], labels=["j"] * (not bad))),
