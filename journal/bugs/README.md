@@ -58,6 +58,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
+- [`plasmid run` saves an old output that a script in its pipe is about to replace](commands-run-misses-a-late-writer.md)
+- [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
+- [What was put on a lone node cannot be drained by hand to its one successor](drain-of-two-nodes-wants-a-default-copy.md)
+- [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
 
 ## Datasets
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
@@ -345,6 +349,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node left with last copies that it had read after its SIGTERM](drains-missed-copies-read-after-sigterm.md)
 - [A late get brought an ended job back to life](jobs-late-get-revived-an-ended-job.md)
 - [With one link cut or rejected, `jobs` counted zero and `refs` was short](jobs-listing-passed-over-a-running-member.md)
+- [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)

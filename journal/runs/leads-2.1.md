@@ -16,12 +16,17 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage |
 | A namesake may replace a member's connection, and deny that member's copies | [By reading](../bugs/node-namesake-denies-a-copy.md) |
 | Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | [Not tried](../master-copies.md) |
+| In its first moments, a thawed node may serve a freed object to a peer, or to a read of a range | By reading |
+| A reader may evict possible last copies before it spills, or evicts unused datasets. So may a node with no link to a dead holder, for `0.15 T` | [By reading](../bugs/store-last-copies-were-evicted-after-a-crash.md) |
+| A home did not keep its primary (2a) | Seed 17000000116, just before bdb08c49. It has passed since |
 | With `--no-mount`, a file that is removed from a put's copy may go unnoticed | An independent tester, with no script |
 
 ## Could be a hang
 | What | Evidence |
 |---|---|
 | A put with two copies never ended on a node that ran 256 times slower | [Seed 9000001977](../bugs/owners-late-answers-counted-as-silence.md), which passes at f3d78f63 |
+| A put's further copies hung on a draining node | Seed 17000003182, at a commit that was not recorded |
+| After SIGTERM, a node may stay for a worker's last copy that every quota refuses | By reading |
 | Drains and puts took up to 37 s, and copies were late | The promise check on starved hosts, seeds 5501, 5502, 5903 and 5906 |
 | A seed of 1,000 nodes never finished | [Seed 10999](../simulator.md) |
 | Readers of a silent source waited over `5 T` on shared cores | [A reproducer](promise-check-2.0.md) |
@@ -39,6 +44,7 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | Among 16 nodes or more, a cut of nearly `T/2` on a long path may fail calls | [By reasoning](../congestion.md) |
 | A repair may be late if a proxy swallows the bytes of one of over 128 holders, or if all of a holder's pongs are slow | By reasoning, after [two](../bugs/owners-many-holders-hide-a-partial-cut.md) [fixes](../bugs/owners-late-pong-hid-a-cut.md) |
 | The death of a tenth of 2,000 nodes took `1.08 T` to be known | [A benchmark](../membership.md) |
+| A node took no second copies for about 5 s after a scatter | The set-up of a tester's script |
 | Gossip grows after a pause under overload | [The experiment `storm`](../simulator.md) |
 | Three tests failed under TSan, and two of them under ASan | [The long runs](soak-2.0.md). Probably the sanitizers' cost |
 

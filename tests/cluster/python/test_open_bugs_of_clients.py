@@ -2,13 +2,11 @@
 
 import signal
 import subprocess
-import tempfile
-from pathlib import Path
 
 import numpy as np
 import pytest
 
-from support import IS_SANITIZED, PROGRAM, build_preload, read_dataset, run, write_tree
+from support import PROGRAM
 
 
 @pytest.mark.xfail(reason="journal/bugs/client-stray-write-can-crash.md", raises=AssertionError)
@@ -23,21 +21,6 @@ def test_a_library_may_ignore_the_read_only_flag_under_a_limit_on_memory(
         ctypes.memset(array.ctypes.data, 1, 1)
     """
     assert start_worker(script, cluster.nodes[0].socket, here.put_value(np.arange(9))).wait() == 0
-
-
-@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
-@pytest.mark.xfail(
-    reason="journal/bugs/datasets-put-misses-a-hidden-writer.md", raises=AssertionError
-)
-def test_a_put_whose_unseen_writer_keeps_step_is_of_one_moment(cluster, here, scratch):
-    """The writer sets `b` to 1 only while `a` is 1."""
-    preload = f"LD_PRELOAD={build_preload('unlucky_hasher.cc', scratch)}"
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as master:
-        write_tree(Path(master), {"a": b"0", "b": b"0"})
-        put = run(
-            "env", preload, PROGRAM, "put", "--socket", cluster.nodes[0].socket, ".", cwd=master
-        )
-    assert put.returncode != 0 or read_dataset(here, put.stdout.strip()) != {"a": b"0", "b": b"1"}
 
 
 @pytest.mark.xfail(
