@@ -6,7 +6,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Still open
 - [SIGTERM loses the objects of a worker whose node is paused](drains-leave-a-paused-owners-primaries.md)
-- [A drain evicts the last copies of an owner that is paused for long](drains-evict-a-paused-owners-last-copies.md)
+- [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
 - [A departed seed's address merges two clusters that share a secret](members-seeds-address-merges-clusters.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
 - [Under a user namespace, a copy of a group's file can get another group](covers-user-namespace-hides-groups.md)
@@ -16,15 +16,16 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
+- [`plasmid run` saves an old output that a script in its pipe is about to replace](commands-run-misses-a-late-writer.md)
 - [`du -x` and `find -xdev` in a script pass over covered files](covers-mounts-can-be-seen.md)
 - [A write to the node's copy through a mapping fails no command](covers-mapped-write-to-a-copy-goes-unseen.md)
 - [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
-- [A put from tmpfs can mix two moments of a writer that it cannot see](datasets-put-misses-a-hidden-writer.md)
+- [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
 - [A task on threads can still get handles from an iterator inside an argument](client-handles-from-a-nested-iterator.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
-- [A lone node cannot be drained to the node that replaces it](drains-lone-node-cannot-be-replaced.md)
+- [What was put on a lone node cannot be drained by hand to its one successor](drain-of-two-nodes-wants-a-default-copy.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
 - [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
@@ -58,10 +59,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
-- [`plasmid run` saves an old output that a script in its pipe is about to replace](commands-run-misses-a-late-writer.md)
-- [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
-- [What was put on a lone node cannot be drained by hand to its one successor](drain-of-two-nodes-wants-a-default-copy.md)
-- [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
 
 ## Datasets
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
