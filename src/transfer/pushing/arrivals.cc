@@ -453,7 +453,11 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   const bool is_provisional =
       has_commit && (!arrival.copy->is_visible() || shares.is_provisional(ref.id));
   if (!is_provisional) shares.commit(ref.id);
-  if (arrival.offer.keep == wire::Keep::kVouch) return {};
+  // A home that confirms its primary has no news. A report could overtake the answer and void it,
+  // and the steward would then ask for ever.
+  const bool is_home_confirming = arrival.offer.keep == wire::Keep::kPromoted && !is_provisional &&
+                                  shares.stays_at_home(*arrival.copy);
+  if (arrival.offer.keep == wire::Keep::kVouch || is_home_confirming) return {};
   // publish() does not report a primary. The owner has recorded a scattered object already, but
   // must be told of a placed one. So it must of a repeat, since it may have heard by now that the
   // first copy is gone.

@@ -187,5 +187,23 @@ TEST_F(Gated, NobodyIsAskedWithoutALoss) {
   EXPECT_FALSE(is_cache_here());
 }
 
+using Promotion = CoreFixture;
+
+TEST_F(Promotion, OfAHomesOwnPrimaryIsAnsweredWithoutAReport) {
+  Ref ref = ref_of(1, 8);
+  ref.checksum = checksum_of(Buffer(8));
+  ref.kind = RefKind::kOfJob;
+  transfer_.roster().shares().learn(ref);
+  add_copy(ref, true)->set_at_home(true);
+  pass(kAskAfter);
+  for (const auto& report : take<wire::Holdings>(sent_to(1)))
+    hear(1, encoded(wire::HoldingsNoted{kOwner, report.tag, 1}, {}));
+
+  hear(1, encoded(wire::Offer{ref, 1, wire::Keep::kPromoted, wire::QueueId{1}}));
+  pass(kAskAfter);
+  EXPECT_THAT(take<wire::Stored>(sent_to(1)), SizeIs(1));
+  EXPECT_THAT(take<wire::Holdings>(sent_to(1)), IsEmpty());
+}
+
 }  // namespace
 }  // namespace plasmid
