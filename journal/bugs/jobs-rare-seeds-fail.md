@@ -9,7 +9,7 @@ Status: open.
 | Seed | What the simulator says |
 |---|---|
 | 17000503322 | A get raised `ObjectLost` for an object that another node had |
-| 17000502280 | A livelock: one node offers another a copy that it holds, is told that it is stored, and offers it again at once |
+| 17000502280 | A livelock, which [is fixed](jobs-home-was-promoted-for-ever.md) |
 | 16000000668 | A put's further copies are never made, and the put hangs |
 | 17000501701 | A call raised `NodeUnreachable` without cause |
 | 20000502628, 20000504985 | Two primaries share a rack, though another would take one (6e) |
@@ -19,7 +19,7 @@ Status: open.
 | 18000001927 | An orphan outlasts a shortage of room |
 | 20000501086, 10000000006 | A node never comes to rest (4c) |
 
-**Cause.** Not traced, so a check may be at fault in some. Any change shifts the seeds.
+**Cause.** The others were not traced, so a check may be at fault in some. Any change shifts the seeds.
 
 **What was tried.** No fix was built.
 

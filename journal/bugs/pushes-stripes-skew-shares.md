@@ -16,6 +16,6 @@ Starting the first sample when the first destination joins makes seed 7000002030
 **Why it is open.** That change has run on only three seeds. On a long path it underestimates the rate, so a slow destination might hold the others for longer. It needs 15,000 seeds of `unfair-tcp`, and the ordinary ones.
 The seeds' links carry about 0.1 to 1.5 Gbit/s, at which only the simulator opens stripes. On real nodes at 20 Gbit/s, four destinations got 93 to 105% of the mean.
 
-**Test.** `test_destinations_get_equal_shares_though_they_have_stripes` is expected to fail. Both seeds above have shifted, so it looks through 15,000.
+**Test.** `test_destinations_get_equal_shares_though_they_have_stripes` is expected to fail. Both seeds above have shifted, so it looks through 15,000. Only the first 3,000 have been run, at f3d78f63, and they passed.
 
 **Cost.** None.

@@ -89,8 +89,5 @@ def test_a_silent_member_does_not_lower_a_default(start_cluster, maker_on):
     wait_until(lambda: not has_primary(here), "the failed put has left nothing")
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/drain-of-two-nodes-wants-a-default-copy.md", raises=plasmid.Error
-)
 def test_what_was_put_on_a_lone_node_can_be_drained_to_its_successor(start_cluster, maker_on):
-    put_alone_and_grow(start_cluster, maker_on).connect(0).drain(timeout=2)
+    put_alone_and_grow(start_cluster, maker_on).connect(0).drain()
