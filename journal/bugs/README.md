@@ -7,6 +7,7 @@ with which an independent review first showed the bug. The README's [known issue
 ## Still open
 - [SIGTERM loses the objects of a worker whose node is paused](drains-leave-a-paused-owners-primaries.md)
 - [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
+- [A vanished worker's cache delays other objects' repairs](owners-vanished-workers-cache-delays-repairs.md)
 - [A departed seed's address merges two clusters that share a secret](members-seeds-address-merges-clusters.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
 - [Under a user namespace, a copy of a group's file can get another group](covers-user-namespace-hides-groups.md)
@@ -25,7 +26,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
-- [What was put on a lone node cannot be drained by hand to its one successor](drain-of-two-nodes-wants-a-default-copy.md)
+- [`plasmid jobs --end` fails while any job cannot be counted](commands-end-needs-a-whole-list.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
 - [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
@@ -347,6 +348,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A late get brought an ended job back to life](jobs-late-get-revived-an-ended-job.md)
 - [With one link cut or rejected, `jobs` counted zero and `refs` was short](jobs-listing-passed-over-a-running-member.md)
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
+- [A steward promoted a home's primary again and again](jobs-home-was-promoted-for-ever.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
