@@ -9,8 +9,7 @@ from test_last_copies import crowd
 
 import plasmid
 from load import primary_bytes
-from support import MIB
-from support import frozen
+from support import MIB, frozen
 
 # With a short timeout, a stalled machine may also fail a call of the set-up.
 WRONG = (AssertionError, plasmid.Error)

@@ -39,7 +39,14 @@ def test_very_long_paths_give_no_false_or_late_error():
     reason="journal/bugs/transfer-starved-node-is-taken-for-dead.md", raises=AssertionError
 )
 def test_a_node_that_is_short_of_cpu_is_not_taken_for_dead():
-    simulate_kind("busy", 20_000)
+    command = [
+        ROOT / "build/release/simulate",
+        "--kind=busy",
+        "--seeds=20000",
+        "--most-failures=99",
+    ]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "[2b no false error]" not in ended.stdout
 
 
 @pytest.mark.soak
