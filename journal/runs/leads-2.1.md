@@ -45,6 +45,7 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | A repair may be late if a proxy swallows the bytes of one of over 128 holders, or if all of a holder's pongs are slow | By reasoning, after [two](../bugs/owners-many-holders-hide-a-partial-cut.md) [fixes](../bugs/owners-late-pong-hid-a-cut.md) |
 | The death of a tenth of 2,000 nodes took `1.08 T` to be known | [A benchmark](../membership.md) |
 | A node took no second copies for about 5 s after a scatter | The set-up of a tester's script |
+| Second copies of a new cluster did not go to the next node on the ring | The set-ups of three reproducers of earlier bugs, which so could not run at 8815c0d1 |
 | Gossip grows after a pause under overload | [The experiment `storm`](../simulator.md) |
 | Three tests failed under TSan, and two of them under ASan | [The long runs](soak-2.0.md). Probably the sanitizers' cost |
 
