@@ -29,7 +29,7 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | After SIGTERM, a node may stay for a worker's last copy that every quota refuses | By reading |
 | Drains and puts took up to 37 s, and copies were late | The promise check on starved hosts, seeds 5501, 5502, 5903 and 5906 |
 | A seed of 1,000 nodes never finished | [Seed 10999](../simulator.md) |
-| Readers of a silent source waited over `5 T` on shared cores | [A reproducer](promise-check-2.0.md) |
+| Readers of a silent source waited over `5 T` on shared cores | [A reproducer](promise-check-2.0.md), and again at 8815c0d1 |
 
 ## Could be a false or late error, or a leftover
 | What | Evidence |

@@ -71,3 +71,14 @@ def test_a_vanished_workers_cache_costs_no_other_object_its_repair(start_cluster
     cluster.nodes[1].kill()
     time.sleep(10)
     assert primary_bytes(reader) >= 46 * MIB
+
+
+@pytest.mark.xfail(reason="journal/bugs/drains-halve-an-explicit-two-copies.md", raises=WRONG)
+def test_a_drain_keeps_the_copies_that_a_put_asked_for(start_cluster):
+    cluster = start_cluster(2, timeout=2)
+    staying, leaving = map(cluster.connect, range(2))
+    job = staying.job("cohort")
+    staying.put(b"irreplaceable", job=job, copies=2)
+    with contextlib.suppress(plasmid.Error):
+        leaving.drain(timeout=4)
+        raise AssertionError("the drain has left one copy")

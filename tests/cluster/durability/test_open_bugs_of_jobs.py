@@ -10,6 +10,7 @@ from faults import TIMEOUT
 from plasmid import datasets
 from plasmid.proxystore import Connector
 from support import (
+    KIB,
     MIB,
     PROGRAM,
     flip_bit,
@@ -141,3 +142,71 @@ def test_the_command_ends_a_job_though_the_list_of_jobs_is_incomplete(start_test
     testbed.separate(0, [3])
     ended = run(PROGRAM, "jobs", "--socket", testbed.nodes[0].socket, "--end", job.id)
     assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-in-use-can-pass-for-orphans.md", raises=WRONG)
+def test_a_job_that_a_stream_reads_is_no_orphan(start_cluster):
+    cluster = start_cluster(3, store="4MiB", timeout=2, orphan_time=8, full_timeout=2)
+    driver, holder, reader = map(cluster.connect, range(3))
+    refs = holder.put_many([bytes(20 * KIB)] * 150, job=driver.job("driven", copies=1))
+    cluster.nodes[0].restart()
+    items = iter(reader.stream(refs))
+    for _ in range(55):
+        next(items)
+        time.sleep(0.2)
+    with contextlib.suppress(plasmid.StoreFull):
+        holder.put(bytes(3 * MIB))
+    assert sum(1 for _ in items) == 95
+
+
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/jobs-in-use-can-pass-for-orphans.md", raises=WRONG)
+def test_a_nodes_first_get_restarts_the_orphan_time(start_cluster):
+    cluster = start_cluster(3, store="4MiB", timeout=2, orphan_time=16, full_timeout=2)
+    driver, holder, reader = map(cluster.connect, range(3))
+    job = driver.job("driven", copies=1)
+    summary, result = holder.put_many([b"GATTACA", bytes(2 * MIB)], job=job)
+    cluster.nodes[0].restart()
+    time.sleep(15)
+    reader.get(summary).release()
+    time.sleep(5)  # Under a third of the orphan time.
+    with contextlib.suppress(plasmid.StoreFull):
+        holder.put(bytes(3 * MIB))
+    assert reader.get(result) == bytes(2 * MIB)
+
+
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/jobs-in-use-can-pass-for-orphans.md", raises=WRONG)
+def test_a_holder_that_was_paused_learns_that_a_job_is_in_use(start_cluster):
+    cluster = start_cluster(3, store="4MiB", timeout=2, orphan_time=16, full_timeout=2)
+    driver, holder, user = map(cluster.connect, range(3))
+    job = driver.job("driven", copies=1)
+    result = holder.put(bytes(2 * MIB), job=job)
+    cluster.nodes[0].restart()
+    time.sleep(11)
+    with frozen(cluster.nodes[1]):
+        time.sleep(3)
+        user.put(b"GATTACA", job=job)
+    time.sleep(9)
+    with contextlib.suppress(plasmid.StoreFull):
+        holder.put(bytes(3 * MIB))
+    assert user.get(result) == bytes(2 * MIB)
+
+
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/jobs-in-use-can-pass-for-orphans.md", raises=WRONG)
+def test_a_put_from_a_node_that_was_away_restarts_the_orphan_time(start_cluster):
+    cluster = start_cluster(4, store="4MiB", timeout=2, orphan_time=32, full_timeout=1)
+    driver, user, *holders = map(cluster.connect, range(4))
+    job = driver.job("driven")
+    cluster.nodes[0].kill()
+    with frozen(cluster.nodes[1]):
+        time.sleep(40)
+    wait_until(lambda: all(len(each.nodes()) == 3 for each in [user, *holders]), "it is back")
+    result = user.put(bytes(MIB // 2), job=job)
+    time.sleep(0.5)
+    for holder in holders:
+        with contextlib.suppress(plasmid.StoreFull):
+            holder.put(bytes(15 * MIB // 4))
+    cluster.nodes[1].kill()  # One crash, and the put has confirmed two copies.
+    assert any(holder.contains(result) for holder in holders)
