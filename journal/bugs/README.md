@@ -6,6 +6,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Still open
 - [SIGTERM loses the objects of a worker whose node is paused](drains-leave-a-paused-owners-primaries.md)
+- [A job that is in use can be dropped as an orphan](jobs-in-use-can-pass-for-orphans.md)
 - [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
 - [A vanished worker's cache delays other objects' repairs](owners-vanished-workers-cache-delays-repairs.md)
 - [A departed seed's address merges two clusters that share a secret](members-seeds-address-merges-clusters.md)
@@ -16,7 +17,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that is its own only seed, and restarts during a cut, takes itself for the whole cluster](members-own-seed-restarts-in-a-cut.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
+- [A drain leaves one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
+- [An input that is replaced and put back fails no run](covers-swapped-master-goes-unseen.md)
+- [`plasmid run` saves a directory that a later stage of its pipe has yet to fill](commands-run-saves-an-unfinished-directory.md)
 - [`plasmid run` saves an old output that a script in its pipe is about to replace](commands-run-misses-a-late-writer.md)
 - [`du -x` and `find -xdev` in a script pass over covered files](covers-mounts-can-be-seen.md)
 - [A write to the node's copy through a mapping fails no command](covers-mapped-write-to-a-copy-goes-unseen.md)
@@ -60,6 +64,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
+- [A task takes refs from a pool's `imap` for their values](client-refs-from-imap-pass-for-values.md)
 
 ## Datasets
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
