@@ -31,7 +31,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
-- [`plasmid jobs --end` fails while any job cannot be counted](commands-end-needs-a-whole-list.md)
+- [`plasmid jobs --end LABEL` fails while any job cannot be counted](commands-end-needs-a-whole-list.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
 - [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)

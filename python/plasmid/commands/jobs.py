@@ -1,9 +1,11 @@
 """`plasmid jobs`: lists the cluster's jobs, or ends one."""
 
 import json
+import re
+import sys
 
 import plasmid
-from plasmid import InvalidArgument, Job
+from plasmid import InvalidArgument, Job, NodeUnreachable
 from plasmid._native import format_size
 from plasmid.commands.common import node_parser, utf8
 
@@ -19,7 +21,16 @@ def jobs(argv: list[str]) -> int:
     )
     args = parser.parse_args(argv)
     with plasmid.connect(args.socket) as store:
-        found = store.jobs()
+        try:
+            found = store.jobs()
+        except NodeUnreachable as error:
+            if not re.fullmatch("[0-9a-f]{16}", args.end or ""):
+                raise
+            store.end_job(Job(int(args.end, 16), "", 1, None, False, 0, 0, 0, {}))
+            print(f"Any job with the id {args.end} has ended, uncounted: {error}", file=sys.stderr)
+            if args.json:
+                print(json.dumps([{"id": args.end}]))
+            return 0
         if args.end is not None:
             found = [_named(args.end, found)]
             store.end_job(found[0])

@@ -14,10 +14,10 @@ constexpr std::size_t kMostRefsInReply = 32'768;
 
 }  // namespace
 
-// A member that its observers reach is running, whatever a dial from here meets.
+// A firewall may refuse for a running member, so that is only silence.
 void ListCall::on_refused(PeerId node) {
   const bool is_unheard_of = cluster_.life_of(node).incarnation == 0;
-  if (is_unheard_of || cluster_.is_suspect(node) || cluster_.is_absent(node)) excuse(node);
+  if (is_unheard_of || cluster_.is_absent(node)) excuse(node);
 }
 
 bool ListCall::has_heard_all() {

@@ -1,13 +1,14 @@
 """What `refs` and `jobs` say of a job is whole and true, or they raise."""
 
 import contextlib
+import time
 
 import pytest
 
 import plasmid
 from faults import raises_in_time
 from machines import Machines
-from support import KIB, run, wait_until
+from support import KIB, PROGRAM, run, wait_until
 
 
 def test_a_put_that_waits_for_its_second_copy_is_not_listed(start_cluster, background):
@@ -71,3 +72,35 @@ def test_a_listing_leaves_out_no_member_whose_dials_a_firewall_rejects(scratch):
             run("nft", table, check=True)
         with contextlib.suppress(plasmid.NodeUnreachable):
             assert driver.refs(job) == [saved]
+
+
+def test_refs_leaves_out_no_object_of_a_member_whose_firewall_rejects(machines, background):
+    names = [*(f"10.99.0.1:{port}" for port in range(7000, 7005)), "10.99.0.2:7000"]
+    driver, *_, far = (
+        machines.start(index // 5, f"--listen={name}", f"--join={names[0]}")
+        for index, name in enumerate(names)
+    )
+    wait_until(lambda: len(driver.nodes()) == 6, "all have joined")
+    ref = far.put(b"GATTACA", job=(job := driver.job("cohort", copies=1)))
+    chain = "type filter hook input priority 0; ip protocol tcp reject with tcp reset;"
+    with machines.inside(1):
+        run("nft", f"table ip wall {{ chain in {{ {chain} }}; }}", check=True)
+    lists = []
+    for _ in range(10):  # Long enough to be suspect, and too short to be down.
+        lists.append(background(driver.refs, job))
+        time.sleep(0.25)
+    with machines.inside(1):
+        run("nft", "flush ruleset", check=True)
+    assert [each.result() for each in lists] == [[ref]] * 10
+
+
+def test_the_command_ends_a_job_though_the_list_of_jobs_is_incomplete(start_testbed):
+    testbed = start_testbed(4)
+    driver = testbed.connect(0)
+    wait_until(lambda: len(driver.nodes()) == 4, "all have joined")
+    job = driver.job("cohort", detached=True)
+    testbed.separate(0, [3])
+    ended = run(PROGRAM, "jobs", "--socket", testbed.nodes[0].socket, "--end", job.id)
+    assert ended.returncode == 0, ended.stderr
+    with pytest.raises(plasmid.JobEnded):
+        driver.put(b"late", job=job)

@@ -115,32 +115,14 @@ def test_a_scatter_does_not_call_a_home_with_a_damaged_copy_unreachable(start_te
         scatter.result()
 
 
-@pytest.mark.xfail(reason="journal/bugs/jobs-lists-omit-a-silent-node.md", raises=WRONG)
-def test_refs_leaves_out_no_object_of_a_member_whose_firewall_rejects(machines):
-    names = [*(f"10.99.0.1:{port}" for port in range(7000, 7005)), "10.99.0.2:7000"]
-    driver, *_, far = (
-        machines.start(index // 5, f"--listen={name}", f"--join={names[0]}")
-        for index, name in enumerate(names)
-    )
-    wait_until(lambda: len(driver.nodes()) == 6, "all have joined")
-    ref = far.put(b"GATTACA", job=(job := driver.job("cohort", copies=1)))
-    chain = "type filter hook input priority 0; ip protocol tcp reject with tcp reset;"
-    with machines.inside(1):
-        run("nft", f"table ip wall {{ chain in {{ {chain} }}; }}", check=True)
-    with contextlib.suppress(plasmid.NodeUnreachable):
-        for _ in range(14):
-            assert driver.refs(job) == [ref]
-            time.sleep(0.25)
-
-
 @pytest.mark.xfail(reason="journal/bugs/commands-end-needs-a-whole-list.md", raises=WRONG)
-def test_the_command_ends_a_job_though_the_list_of_jobs_is_incomplete(start_testbed):
+def test_the_command_ends_a_job_by_its_label_though_the_list_is_incomplete(start_testbed):
     testbed = start_testbed(4)
     driver = testbed.connect(0)
     wait_until(lambda: len(driver.nodes()) == 4, "all have joined")
-    job = driver.job("cohort", detached=True)
+    driver.job("cohort", detached=True)
     testbed.separate(0, [3])
-    ended = run(PROGRAM, "jobs", "--socket", testbed.nodes[0].socket, "--end", job.id)
+    ended = run(PROGRAM, "jobs", "--socket", testbed.nodes[0].socket, "--end", "cohort")
     assert ended.returncode == 0, ended.stderr
 
 

@@ -1,0 +1,12 @@
+# What the fixes of version 2.1 cost the main job
+
+**No loss of speed shows in three profiles.** 7a9034e6 and 8815c0d1 ran in turn, three times each, on an otherwise idle AMD EPYC with 32 cores. Each run was `plasmid bench job --profile NAME --mode cold --runs 1`.
+
+| Seconds | 7a9034e6 | 8815c0d1 |
+|---|---|---|
+| `rack` | 3.13, 2.95, 2.94 | 2.91, 2.84, 2.87 |
+| `dense` | 1.55, 1.48, 1.52 | 1.51, 1.50, 1.57 |
+| `crumbs` | 10.37, 9.82, 10.17 | 9.99, 9.85, 9.88 |
+
+The later commit also has the last speed work of version 2.0, in 023853f0, which could hide a small cost. In the first run of 7a9034e6, the cores waited for their host's over eight times as long as in any other.
+`wave` was not run. Nor were the paths that the fixes slow on purpose: clearing a draft, confirming a spill, checking a cover, and mapping a value.
