@@ -15,13 +15,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
 - [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
 - [A node that is its own only seed, and restarts during a cut, takes itself for the whole cluster](members-own-seed-restarts-in-a-cut.md)
-- [A task takes refs from a pool's `imap` for their values](client-refs-from-imap-pass-for-values.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
 - [A drain leaves one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [An input that is replaced and put back fails no run](covers-swapped-master-goes-unseen.md)
-- [`plasmid run` saves a directory that a later stage of its pipe has yet to fill](commands-run-saves-an-unfinished-directory.md)
 - [`plasmid run` saves an old output that a script in its pipe is about to replace](commands-run-misses-a-late-writer.md)
 - [`du -x` and `find -xdev` in a script pass over covered files](covers-mounts-can-be-seen.md)
 - [A write to the node's copy through a mapping fails no command](covers-mapped-write-to-a-copy-goes-unseen.md)
@@ -178,6 +176,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Private files came back from a put readable by all](datasets-put-made-private-files-public.md)
 
 ## Commands and Snakemake
+- [`plasmid run` saves a directory that a later stage of its pipe has yet to fill](commands-run-saves-an-unfinished-directory.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
@@ -557,6 +556,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`ObjectLost` was planned for the last tick but one, and came late on a busy machine](transfer-verdict-left-one-tick.md)
 
 ## The client and Python
+- [A task takes refs from a pool's `imap` for their values](client-refs-from-imap-pass-for-values.md)
 - [A call sleeps for 50 ms though its reply has come](client-spin-misses-its-reply.md)
 - [A slice stored its whole table, and some arrays were copied for each reader](client-slices-and-foreign-arrays.md)
 - [A dropped connection that owned nothing was never closed](client-dropped-connections.md)

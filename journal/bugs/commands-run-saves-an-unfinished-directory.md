@@ -1,13 +1,15 @@
 # `plasmid run` saves a directory that a later stage of its pipe has yet to fill
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model).
 
-**How it shows.** In `plasmid run -o OUT=results -- tool | sorter results`, the tool writes a log in `results`, and the sorter takes over 3 s to open its file. The run saves the sorter's old file, with status 0 (10g).
+**How it showed.** In `plasmid run -o OUT=results -- tool | sorter results`, the tool writes a log in `results`, and the sorter takes over 3 s to open its file. The run saves the sorter's old file, with status 0 (10g).
 
 **Cause.** Since 7d94eefe a stage that names an output, or outlives the wait, counts only if the command has not touched that output.
 
-**What was tried.** Before that commit the run was refused, but so was one whose log filter only named a sample. A stage that both names the output and outlives the wait could be refused. That was not built.
+**Fix.** A stage that both names an output and outlives the wait is refused. To refuse each stage that names one had failed runs whose log filter only named a sample.
 
-**Test.** `test_an_output_that_a_later_stage_names_is_refused_or_whole`, expected to fail.
+**Cost.** A harmless stage that does both fails the run.
+
+**Test.** `test_an_output_that_a_later_stage_names_is_refused_or_whole`.

@@ -87,6 +87,7 @@ def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> list[type
     Returns the classes that it has met.
     """
     seen: dict[tuple[int, bool], Any] = {}
+    met: dict[int, type] = {}
     unvisited: list[tuple[Any, str]] = [([value], "")]
     while unvisited:
         holder, place = unvisited.pop()
@@ -99,12 +100,13 @@ def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> list[type
         for items, where in groups:
             for item in items:
                 kind: type = type(item)
+                met[id(kind)] = kind
                 if where and kind in kinds:
                     raise TypeError(f"a {kind.__name__} in {where} cannot be read; {advice}")
                 if _may_hold_data(kind) and (id(item), bool(where)) not in seen:
                     seen[id(item), bool(where)] = item
                     unvisited.append((item, where))
-    return list({id(type(item)): type(item) for item in seen.values()}.values())
+    return list(met.values())
 
 
 def _can_rebuild(value: Any) -> bool:

@@ -75,6 +75,7 @@ class Writers:
         for output, times in zip(self._outputs, self._at_end, strict=False):
             if times != times_under(output):
                 _refuse(f"{output} was still written after the command's end")
+        self._refuse_named(self._outputs if ending else [])
         for output in self.untouched() if ending else ():
             _refuse(f"the command did not write {output}, and pid {min(ending)} still may")
 

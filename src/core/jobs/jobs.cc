@@ -180,6 +180,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::Commit>& commit) {
         const Share* share = cluster_.shares.find(commit.share);
         if (share != nullptr && share->has_ended) tell_of(*share, from);
+        if (share != nullptr) ledger_.on_use(share->job.id);  // Its founder may have been away.
         provisionals_.on_commit(from, commit);
       },
       [&](const wire::Committed& committed) {

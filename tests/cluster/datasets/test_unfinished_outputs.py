@@ -8,7 +8,7 @@ import pytest
 
 import plasmid
 from plasmid import datasets
-from support import PROGRAM, run, write_tree
+from support import PROGRAM, read_dataset, run, write_tree
 
 RUN = f"{PROGRAM} run -o OUT=out --names names --"
 
@@ -105,3 +105,14 @@ def test_a_process_that_writes_no_output_any_more_holds_up_nothing(here, line):
 def test_an_output_that_a_script_opens_only_after_the_run_is_refused(here):
     run("bash", "-c", f"timeout 1h {FIRST} | {UNNAMED}")
     assert datasets.ls(here) == []
+
+
+def test_an_output_that_a_later_stage_names_is_refused_or_whole(cluster, here, scratch):
+    write_tree(scratch, {"results/sorted": b"yesterday\n"})
+    tool = "sh -c 'echo done >$OUT/log; seq 3; sleep 0.3'"
+    sorter = """sh -c 'all=$(sort); sleep 5; echo "$all" >$0/sorted' results"""
+    options = f"--socket {cluster.nodes[0].socket} -o OUT=results --names names"
+    line = f"{PROGRAM} run {options} -- {tool} | {sorter}"
+    if run("bash", "-o", "pipefail", "-c", line, cwd=scratch).returncode != 125:
+        name = (scratch / "names").read_text().strip().removeprefix("OUT=")
+        assert read_dataset(here, name) == {"log": b"done\n", "sorted": b"1\n2\n3\n"}

@@ -176,7 +176,6 @@ def test_a_holder_that_was_paused_learns_that_a_job_is_in_use(start_cluster):
 
 
 @pytest.mark.soak
-@pytest.mark.xfail(reason="journal/bugs/jobs-in-use-can-pass-for-orphans.md", raises=WRONG)
 def test_a_put_from_a_node_that_was_away_restarts_the_orphan_time(start_cluster):
     cluster = start_cluster(4, store="4MiB", timeout=2, orphan_time=32, full_timeout=1)
     driver, user, *holders = map(cluster.connect, range(4))

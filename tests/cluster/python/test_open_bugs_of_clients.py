@@ -1,16 +1,13 @@
 """Open bugs of the client. `pytest --runxfail` shows how each fails."""
 
-import contextlib
-import functools
 import signal
 import subprocess
-from multiprocessing.pool import ThreadPool
 
 import numpy as np
 import pytest
 
 import plasmid
-from support import PROGRAM, read_dataset, run, write_tree
+from support import PROGRAM, write_tree
 
 WRONG = (AssertionError, plasmid.Error)
 
@@ -45,20 +42,6 @@ def test_a_signal_that_only_asks_for_progress_costs_no_output(cluster, scratch):
 
 
 @pytest.mark.xfail(
-    reason="journal/bugs/commands-run-saves-an-unfinished-directory.md", raises=WRONG
-)
-def test_an_output_that_a_later_stage_names_is_refused_or_whole(cluster, here, scratch):
-    write_tree(scratch, {"results/sorted": b"yesterday\n"})
-    tool = "sh -c 'echo done >$OUT/log; seq 3; sleep 0.3'"
-    sorter = """sh -c 'all=$(sort); sleep 5; echo "$all" >$0/sorted' results"""
-    options = f"--socket {cluster.nodes[0].socket} -o OUT=results --names names"
-    line = f"{PROGRAM} run {options} -- {tool} | {sorter}"
-    if run("bash", "-o", "pipefail", "-c", line, cwd=scratch).returncode != 125:
-        name = (scratch / "names").read_text().strip().removeprefix("OUT=")
-        assert read_dataset(here, name) == {"log": b"done\n", "sorted": b"1\n2\n3\n"}
-
-
-@pytest.mark.xfail(
     reason="journal/bugs/covers-swapped-master-goes-unseen.md", raises=(*WRONG, BrokenPipeError)
 )
 def test_a_run_that_read_a_replaced_master_fails(cluster, scratch):
@@ -75,14 +58,3 @@ def test_a_run_that_read_a_replaced_master_fails(cluster, scratch):
         (scratch / "aside").rename(scratch / "ref")
         runner.communicate()
     assert runner.returncode == 125 or (scratch / "out").read_text() == "hg38\nhg38\n"
-
-
-@pytest.mark.xfail(reason="journal/bugs/client-refs-from-imap-pass-for-values.md", raises=WRONG)
-def test_a_ref_from_imap_is_read_or_refused(cluster, here, monkeypatch):
-    monkeypatch.setenv("PLASMID_SOCKET", str(cluster.nodes[0].socket))
-    with here.job("qc") as job, ThreadPool(1) as pool:
-        passes = functools.partial(plasmid.task(lambda depth: depth > 30), job=job)
-        select = plasmid.task(lambda verdicts: [sample for sample, ok in verdicts if ok])
-        verdicts = enumerate(pool.imap(passes, [12, 45, 7]))
-        with contextlib.suppress(TypeError):
-            assert here.get_value(select(verdicts, job=job)) == [1]

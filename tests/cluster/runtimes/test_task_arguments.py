@@ -2,6 +2,7 @@
 
 import argparse
 import collections
+import contextlib
 import copy
 import dataclasses
 import functools
@@ -14,6 +15,7 @@ import sys
 import types
 from collections.abc import Generator
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import numpy as np
 import pandas as pd
@@ -194,3 +196,13 @@ def test_a_deep_graph_with_many_paths_is_read_at_once(driver, kind):
     for _ in range(5000):
         site = site[1]
     assert site == "end"
+
+
+def test_a_ref_from_imap_is_read_or_refused(cluster, here, monkeypatch):
+    monkeypatch.setenv("PLASMID_SOCKET", str(cluster.nodes[0].socket))
+    with here.job("qc") as job, ThreadPool(1) as pool:
+        passes = functools.partial(plasmid.task(lambda depth: depth > 30), job=job)
+        select = plasmid.task(lambda verdicts: [sample for sample, ok in verdicts if ok])
+        verdicts = enumerate(pool.imap(passes, [12, 45, 7]))
+        with contextlib.suppress(TypeError):
+            assert here.get_value(select(verdicts, job=job)) == [1]
