@@ -18,6 +18,7 @@
 #include "plasmid/address.h"
 #include "plasmid/error.h"
 #include "plasmid/job.h"
+#include "plasmid/listing.h"
 #include "plasmid/ref.h"
 
 namespace plasmid {
@@ -105,18 +106,6 @@ struct DatasetOptions {
   // It is kept on this many nodes, and a lost copy is made again. Nothing means a job's default.
   std::optional<std::uint32_t> copies = 1;
   std::string label{};  // For listings. The default is the path.
-};
-
-// A dataset, wherever it is held.
-struct DatasetInfo {
-  std::string name;   // Empty for the dataset of a path.
-  std::string label;  // Or that path.
-  std::uint64_t bytes = 0;
-  std::uint32_t user = 0;  // Who read its files.
-  std::uint32_t wanted_copies = 0;
-  std::vector<Address> primaries;
-  std::vector<Address> cached;
-  std::chrono::nanoseconds idle = std::chrono::nanoseconds::max();  // Since its last use anywhere.
 };
 
 struct GetOptions {
@@ -424,7 +413,8 @@ class Client {
 
   // Makes a job, which any worker can then name in PutOptions. Labels need not be unique.
   [[nodiscard]] Result<Job> job(std::string_view label, const JobOptions& options = {});
-  // The cluster's jobs, by label.
+  // The cluster's jobs, by label. If a silent node may have more, this, refs() and datasets() give
+  // kNodeUnreachable, with what they found in the error's `results`.
   [[nodiscard]] Result<std::vector<Job>> jobs(const Wait& wait = {});
   // All that the job has saved.
   [[nodiscard]] Result<std::vector<Ref>> refs(const Job& job, const Wait& wait = {});
@@ -471,7 +461,7 @@ class Client {
                                                               const DatasetOptions& options = {});
   // Removes a dataset that was put from every node. Freeing twice is not an error.
   [[nodiscard]] Result<> free_dataset(std::string_view name, const Wait& wait = {});
-  // The datasets of all the members that answer.
+  // The cluster's datasets.
   [[nodiscard]] Result<std::vector<DatasetInfo>> datasets(const Wait& wait = {});
 
   // This node's counters, by name.

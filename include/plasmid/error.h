@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
@@ -15,7 +16,7 @@ enum class ErrorCode : std::uint8_t {
   kObjectFreed,      // Someone freed the object.
   kObjectCorrupt,    // Every copy that can be reached fails its checksum.
   kStoreFull,        // It can never fit, or nothing made room in time.
-  kNodeUnreachable,  // The worker's own node, or the destination of a push.
+  kNodeUnreachable,  // The worker's own node, a push's destination, or one that a list needs.
   kTimeout,          // The caller's own limit passed.
   kCancelled,        // The caller cancelled or interrupted the call.
   kInvalidArgument,  // The call makes no sense as it was made.
@@ -26,9 +27,12 @@ enum class ErrorCode : std::uint8_t {
 // "ObjectLost", "OwnerDied" and so on.
 std::string_view name_of(ErrorCode code);
 
+struct PartialList;
+
 struct Error {
   ErrorCode code;
-  std::string message;  // Names the object, the node and the cause.
+  std::string message;                           // Names the object, the node and the cause.
+  std::shared_ptr<const PartialList> results{};  // Only of a listing that may be incomplete.
 };
 
 template <class T = void>

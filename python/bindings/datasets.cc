@@ -155,13 +155,17 @@ nb::list list(nb::handle store, Timeout timeout) {
   const Countdown countdown(timeout);
   nb::list rows;
   const auto ask = [&](const Wait& wait) { return client.datasets(wait); };
-  for (const DatasetInfo& info : unwrap(blocking(timeout, ask))) {
+  const auto listed = blocking(timeout, ask);
+  raise_if_interrupted();
+  if (!listed && !listed.error().results) raise(listed.error());
+  for (const DatasetInfo& info : listed ? *listed : listed.error().results->datasets) {
     rows.append(nb::make_tuple(info.name, nb::bytes(info.label.data(), info.label.size()),
                                info.bytes, info.user, info.wanted_copies,
                                names_of(client, info.primaries, countdown),
                                names_of(client, info.cached, countdown),
                                std::chrono::duration<double>(info.idle).count()));
   }
+  if (!listed) raise(listed.error(), rows);
   return rows;
 }
 

@@ -1,7 +1,10 @@
 #include "bindings/errors.h"
 
+#include <nanobind/stl/vector.h>
+
 #include <string>
 
+#include "bindings/bindings.h"
 #include "bindings/interpreter.h"
 
 namespace plasmid::python {
@@ -37,7 +40,18 @@ nb::object to_exception(const Error& error) {
   return call_python(nb::object(error_types[name.c_str()]), message);
 }
 
-void raise(const Error& error) { raise_object(to_exception(error)); }
+void raise(const Error& error) {
+  const PartialList* found = error.results.get();
+  if (found == nullptr) raise_object(to_exception(error));
+  raise(error, found->jobs.empty() ? nb::cast(found->refs) : fields_of_each(found->jobs));
+}
+
+void raise(const Error& error, const nb::object& found) {
+  const nb::object exception = to_exception(error);
+  exception.attr("_results") = found;
+  exception.attr("_has_all_jobs") = error.results->has_all_jobs;
+  raise_object(exception);
+}
 
 void raise(Failures failures, const nb::list& results) {
   const Error& first = failures.by_place.front().second;

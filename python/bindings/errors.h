@@ -18,6 +18,8 @@ namespace nb = nanobind;
 nb::object to_exception(const Error& error);
 
 [[noreturn]] void raise(const Error& error);
+// For a listing's error, whose `results` have been converted.
+[[noreturn]] void raise(const Error& error, const nb::object& found);
 
 // The errors of a call on many inputs, by place. They become exceptions only if the caller looks at
 // its `results`: when a node fails, one event loop may have a million of them to report.

@@ -16,8 +16,8 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 import plasmid
 from plasmid import Draft, Job, Push, Ref, Scope, Store, datasets, values
 from plasmid._native import Dataset, Queue
-from plasmid.errors import Error, NodeUnreachable
-from plasmid.jobs import label_text, quota_bytes
+from plasmid.errors import Error, NodeUnreachable, results_as
+from plasmid.jobs import label_text, quota_bytes, to_jobs
 from plasmid.values.columns import read as read_columns
 from plasmid.waiting import Listener, copy_of, for_each_of, time_limit
 
@@ -246,7 +246,8 @@ class AsyncStore:
 
     async def jobs(self, timeout: float | None = None) -> list[Job]:
         """The cluster's jobs, by label."""
-        return [Job(*fields) for fields in await self._ask(timeout, Queue.jobs)]
+        with results_as(to_jobs):
+            return to_jobs(await self._ask(timeout, Queue.jobs))
 
     async def refs(self, job: Job, timeout: float | None = None) -> list[Ref]:
         """All that the job has saved."""

@@ -21,7 +21,7 @@ from typing import Any, Self
 from plasmid import _native
 from plasmid._native import Dataset, Store
 from plasmid.cover_watch import watch_while_running, watching
-from plasmid.errors import InvalidArgument
+from plasmid.errors import InvalidArgument, results_as
 
 __all__ = ["Cover", "cover", "free", "is_name", "ls", "open", "put"]
 
@@ -158,12 +158,17 @@ def free(store: Store, name: str, timeout: float | None = None) -> None:
 
 
 def ls(store: Store, timeout: float | None = None) -> list[dict[str, Any]]:
-    """The datasets on all the nodes that answer, the most recently used first.
+    """The cluster's datasets, the most recently used first.
 
     Each has a `name` and a `label` if it was put, and otherwise a `path`. `copies` counts the nodes
     in `primaries` and `cached`. The other keys are `size`, `user`, `wanted_copies`, and
     `idle_seconds`, which is the time since its last use on any node.
     """
+    with results_as(_to_datasets):
+        return _to_datasets(_native.list_datasets(store, timeout))
+
+
+def _to_datasets(rows: list) -> list[dict[str, Any]]:
     listed = [
         {
             "name": name or None,
@@ -177,9 +182,7 @@ def ls(store: Store, timeout: float | None = None) -> list[dict[str, Any]]:
             "cached": sorted(cached),
             "idle_seconds": idle,
         }
-        for name, label, size, user, wanted, primaries, cached, idle in _native.list_datasets(
-            store, timeout
-        )
+        for name, label, size, user, wanted, primaries, cached, idle in rows
     ]
     return sorted(listed, key=lambda dataset: dataset["idle_seconds"])
 

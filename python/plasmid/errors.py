@@ -1,5 +1,7 @@
 """What calls raise. Every message names the object, the node and the cause."""
 
+import contextlib
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -11,6 +13,7 @@ class Error(Exception):
 
     When part of a `put_many`, `scatter` or `get_many` fails, `results` has a value or an error for
     each input. Views cannot leave their process, so a pickled error has None in their place.
+    When `jobs`, `refs` or `datasets.ls` may be incomplete, `results` is what it found.
     """
 
     _results: list | None = None
@@ -60,7 +63,9 @@ class StoreFull(Error):
 
 
 class NodeUnreachable(Error):
-    """The worker's own node, or the destination of a push or a scatter, does not answer."""
+    """The worker's own node, a destination, or a node that a listing needs does not answer."""
+
+    _has_all_jobs = False
 
 
 class Timeout(Error, TimeoutError):
@@ -81,3 +86,14 @@ class SystemFailure(Error):
 
 class ClusterError(Error):
     """A cluster on this machine could not be started or found."""
+
+
+@contextlib.contextmanager
+def results_as(convert: Callable[[list], list]) -> Iterator[None]:
+    """Gives what a listing has found the form that it would have returned."""
+    try:
+        yield
+    except NodeUnreachable as error:
+        if error.results is not None:
+            error.results = convert(error.results)
+        raise

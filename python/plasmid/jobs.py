@@ -83,6 +83,11 @@ class Job:
                 raise
 
 
+def to_jobs(rows: list) -> list[Job]:
+    """From what the native calls give."""
+    return [Job(*fields) for fields in rows]
+
+
 def label_text(label: str) -> str:
     """What the native calls take."""
     if not isinstance(label, str):

@@ -8,8 +8,8 @@ from typing import Any
 
 from plasmid import _native, values
 from plasmid._native import Ref
-from plasmid.errors import InvalidArgument, NodeUnreachable
-from plasmid.jobs import Job, label_text, quota_bytes
+from plasmid.errors import InvalidArgument, NodeUnreachable, results_as
+from plasmid.jobs import Job, label_text, quota_bytes, to_jobs
 from plasmid.values.columns import read as read_columns
 
 
@@ -54,7 +54,8 @@ class Store(_native.Store):
 
     def jobs(self, timeout: float | None = None) -> list[Job]:
         """The cluster's jobs, by label, each with its `objects` and `bytes`."""
-        return [Job(*fields) for fields in _native.list_jobs(self, timeout)]
+        with results_as(to_jobs):
+            return to_jobs(_native.list_jobs(self, timeout))
 
     def refs(self, job: Job, timeout: float | None = None) -> list[Ref]:
         """All that the job has saved, whoever put it."""

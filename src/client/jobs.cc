@@ -96,27 +96,31 @@ Result<std::vector<Job>> Client::jobs(const Wait& wait) {
   Deadline deadline(wait);
   Call call(*state_->session);
   call.send(wire::ListJobs{});
-  return call.wait_for<wire::JobList>(deadline, std::nullopt).map([this](auto totals) {
-    std::vector<Job> jobs(totals.size());
-    std::ranges::transform(totals, jobs.begin(),
-                           [&](const auto& total) { return to_job(*state_->session, total); });
-    std::ranges::sort(jobs, {}, [](const Job& job) { return std::tie(job.label, job.id); });
-    return jobs;
-  });
+  const auto list = call.wait_for_whole<wire::JobList>(deadline);
+  if (!list) return fail(list.error());
+  std::vector<Job> jobs(list->items.size());
+  std::ranges::transform(list->items, jobs.begin(),
+                         [&](const auto& total) { return to_job(*state_->session, total); });
+  std::ranges::sort(jobs, {}, [](const Job& job) { return std::tie(job.label, job.id); });
+  if (!list->gap) return jobs;
+  return fail(list->gap.error({.jobs = std::move(jobs), .has_all_jobs = list->has_all_jobs != 0}));
 }
 
 Result<std::vector<Ref>> Client::refs(const Job& job, const Wait& wait) {
   Deadline deadline(wait);
   std::vector<Ref> refs;
   ObjectId from;
+  wire::Gap gap;
   do {
     Call call(*state_->session);
-    call.send(wire::ListRefs{0, job.id, from});
+    call.send(wire::ListRefs{0, job.id, from, gap ? 1U : 0U});
     const auto part = call.wait_for_whole<wire::RefList>(deadline);
     if (!part) return fail(part.error());
     refs.insert(refs.end(), part->items.begin(), part->items.end());
     from = part->next;
+    if (!gap) gap = part->gap;
   } while (from != ObjectId{});
+  if (gap) return fail(gap.error({.refs = std::move(refs)}));
   return refs;
 }
 

@@ -110,12 +110,13 @@ struct DatasetCopy {
   std::uint8_t unused = 0;
 };
 
-// Items: DatasetCopy messages.
+// Items: DatasetCopy messages, and a Rejected if the list may be incomplete.
 struct DatasetList {
   static constexpr std::uint32_t kKind = 227;
   using Item = std::byte;
   Tag tag;
   std::uint64_t has_more = 0;
+  std::uint64_t lives = 0;  // Of a member: its Roster::lives().
 };
 
 using DatasetPeerKinds = Kinds<DatasetStatus, DatasetPoll, DatasetAdvice, AskForLeads, DatasetLeads,

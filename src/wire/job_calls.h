@@ -11,6 +11,7 @@
 #include "plasmid/job.h"
 #include "plasmid/ref.h"
 #include "wire/codec.h"
+#include "wire/gap.h"
 #include "wire/route.h"
 
 namespace plasmid {
@@ -37,6 +38,7 @@ struct JobInfo {
   std::uint16_t copies = 1;
   std::uint32_t has_default_copies = 0;          // Nobody asked for that number. See Replicate.
   std::int64_t made_at_ns = 0;                   // As in Book.
+  std::uint64_t stamp = 0;                       // See membership::stamp_of_new_job().
   std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
 
   std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }
@@ -94,6 +96,8 @@ struct JobList {
   static constexpr std::uint32_t kKind = 243;
   using Item = JobTotal;
   Tag tag;
+  Gap gap{};
+  std::uint64_t has_all_jobs = 1;  // Even with a gap, which is then in their totals.
 };
 
 struct ListRefs {
@@ -101,6 +105,7 @@ struct ListRefs {
   Tag tag;
   JobId job;
   ObjectId from{};
+  std::uint64_t has_gap = 0;  // An earlier part had one, so this is to wait for no silent node.
 };
 
 // Answers ListRefs. Items: the job's objects with ids of at least `from` and under `next`.
@@ -109,6 +114,7 @@ struct RefList {
   using Item = Ref;
   Tag tag;
   ObjectId next{};  // Zero: there are no more.
+  Gap gap{};
 };
 
 // "Let me seal this many objects in this job." The seal, or an Adopt, is followed by a Replicate

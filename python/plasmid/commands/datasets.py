@@ -204,18 +204,26 @@ def free(argv: list[str]) -> int:
 
 
 def ls(argv: list[str]) -> int:
-    parser = node_parser("ls", "Lists the datasets of all the nodes that answer.")
+    parser = node_parser("ls", "Lists the cluster's datasets.")
     parser.add_argument("--json", action="store_true", help="print JSON, with each copy's node")
     args = parser.parse_args(argv)
 
     with plasmid.connect(args.socket) as store:
-        listed = datasets.ls(store)
-    if args.json:
+        try:
+            _print_datasets(datasets.ls(store), args.json)
+        except plasmid.NodeUnreachable as error:
+            if error.results is not None:
+                _print_datasets(error.results, args.json)
+            raise
+    return 0
+
+
+def _print_datasets(listed: list[dict], as_json: bool) -> None:
+    if as_json:
         print(json.dumps(listed, indent=2))
     else:
         for line in dataset_table(listed, sys.maxsize):
             print(printable("".join(text for text, _ in line)).rstrip())
-    return 0
 
 
 def sweep(argv: list[str]) -> int:

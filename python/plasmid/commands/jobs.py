@@ -21,27 +21,50 @@ def jobs(argv: list[str]) -> int:
     )
     args = parser.parse_args(argv)
     with plasmid.connect(args.socket) as store:
-        try:
-            found = store.jobs()
-        except NodeUnreachable as error:
-            if not re.fullmatch("[0-9a-f]{16}", args.end or ""):
-                raise
-            store.end_job(Job(int(args.end, 16), "", 1, None, False, 0, 0, 0, {}))
-            print(f"Any job with the id {args.end} has ended, uncounted: {error}", file=sys.stderr)
-            if args.json:
-                print(json.dumps([{"id": args.end}]))
-            return 0
         if args.end is not None:
-            found = [_named(args.end, found)]
-            store.end_job(found[0])
-    if args.json:
-        print(json.dumps([{key: getattr(job, key) for key in _KEYS} for job in found], indent=2))
-    elif args.end is not None:
-        job = found[0]
-        print(f"Ended {job.label!r}, and freed {job.objects:,} objects, {format_size(job.bytes)}.")
-    else:
-        _print_table(found)
+            _end(store, args.end, args.json)
+            return 0
+        show = _print_json if args.json else _print_table
+        try:
+            show(store.jobs())
+        except NodeUnreachable as error:
+            if error.results is not None:
+                show(error.results)
+            raise
     return 0
+
+
+def _end(store: plasmid.Store, name: str, as_json: bool) -> None:
+    try:
+        job = _named(name, store.jobs())
+    except NodeUnreachable as error:
+        job = _named_despite(error, name)
+        store.end_job(job)
+        print(f"Any job with the id {job.id} has ended, uncounted: {error}", file=sys.stderr)
+        if as_json:
+            print(json.dumps([{"id": job.id}]))
+        return
+    store.end_job(job)
+    if as_json:
+        _print_json([job])
+    else:
+        print(f"Ended {job.label!r}, and freed {job.objects:,} objects, {format_size(job.bytes)}.")
+
+
+def _named_despite(error: NodeUnreachable, name: str) -> Job:
+    """A label will do only if no job that was not found can have the same."""
+    is_id = re.fullmatch("[0-9a-f]{16}", name)
+    found = error.results or []
+    if error._has_all_jobs:
+        return _named(name, found)
+    if is_id and all(job.label != name or job.id == name for job in found):
+        return Job(int(name, 16), "", 1, None, False, 0, 0, 0, {})
+    ids = ", ".join(job.id for job in found if job.label == name) or "none was found"
+    raise NodeUnreachable(f"name the job labelled {name!r} by its id ({ids}), since {error}")
+
+
+def _print_json(living: list[Job]) -> None:
+    print(json.dumps([{key: getattr(job, key) for key in _KEYS} for job in living], indent=2))
 
 
 def _named(name: str, living: list[Job]) -> Job:

@@ -342,6 +342,7 @@ Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
   Deadline deadline(wait);
   Call call(*state_->session);
   std::map<wire::DatasetKey, DatasetInfo> by_key;
+  wire::Gap gap;
   for (bool has_more = true; has_more;) {
     call.send(wire::ListDatasets{});
     const auto part = call.wait_for_whole<wire::DatasetList>(deadline);
@@ -352,11 +353,14 @@ Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
     has_more = part->has_more != 0;
     for (Bytes rest = part->items; const auto message = wire::take_message(rest);) {
       if (const auto copy = message->as<wire::DatasetCopy>()) add_copy(by_key[copy->key], *copy);
+      if (const auto why = message->as<wire::Rejected>(); why && !gap)
+        gap = wire::Gap::saying({why->items.data(), why->items.size()});
     }
   }
   std::vector<DatasetInfo> all;
   all.reserve(by_key.size());
   for (auto& [key, info] : by_key) all.push_back(std::move(info));
+  if (gap) return fail(gap.error({.datasets = std::move(all)}));
   return all;
 }
 

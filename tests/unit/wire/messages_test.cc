@@ -114,50 +114,50 @@ const Table kOfOwners{
 };
 
 const Table kOfWorkers{
-    {64, {80, 1}},    // Welcome
-    {65, {48, 8}},    // Allocate
-    {66, {8, 72}},    // Seal
-    {67, {24, 72}},   // Get
-    {68, {0, 8}},     // Release
-    {69, {32, 72}},   // Push
-    {70, {8, 0}},     // Cancel
-    {71, {24, 0}},    // AskPresence
-    {72, {8, 0}},     // AskStats
-    {73, {0, 0}},     // Close
-    {74, {8, 32}},    // Done
-    {75, {16, 1}},    // Rejected
-    {76, {16, 20}},   // Holders
-    {77, {8, 40}},    // Stats
-    {78, {8, 32}},    // Got
-    {80, {24, 72}},   // GetRange
-    {100, {16, 72}},  // Stream
-    {101, {8, 0}},    // Next
-    {104, {8, 0}},    // NextFailures
-    {105, {8, 0}},    // Widen
-    {106, {0, 0}},    // Recall
-    {107, {8, 8}},    // Return
-    {102, {8, 40}},   // Streamed
-    {171, {64, 32}},  // Scatter
-    {103, {96, 0}},   // Adopt
-    {109, {0, 0}},    // Forking
-    {170, {80, 1}},   // Put
-    {176, {8, 72}},   // Verify
-    {180, {8, 1}},    // AskOverview
-    {181, {8, 1}},    // Overview
-    {182, {0, 1}},    // Members
-    {205, {32, 0}},   // Remove
-    {191, {24, 0}},   // Presence
-    {192, {32, 0}},   // Undrained
-    {193, {8, 8}},    // Owners
-    {240, {192, 0}},  // MakeJob
-    {241, {16, 0}},   // EndJob
-    {242, {8, 0}},    // ListJobs
-    {243, {8, 272}},  // JobList
-    {244, {32, 0}},   // ListRefs
-    {245, {24, 72}},  // RefList
-    {246, {32, 0}},   // AskShare
-    {247, {32, 0}},   // ShareNumbers
-    {90, {16, 16}},   // Paged
+    {64, {80, 1}},       // Welcome
+    {65, {48, 8}},       // Allocate
+    {66, {8, 72}},       // Seal
+    {67, {24, 72}},      // Get
+    {68, {0, 8}},        // Release
+    {69, {32, 72}},      // Push
+    {70, {8, 0}},        // Cancel
+    {71, {24, 0}},       // AskPresence
+    {72, {8, 0}},        // AskStats
+    {73, {0, 0}},        // Close
+    {74, {8, 32}},       // Done
+    {75, {16, 1}},       // Rejected
+    {76, {16, 20}},      // Holders
+    {77, {8, 40}},       // Stats
+    {78, {8, 32}},       // Got
+    {80, {24, 72}},      // GetRange
+    {100, {16, 72}},     // Stream
+    {101, {8, 0}},       // Next
+    {104, {8, 0}},       // NextFailures
+    {105, {8, 0}},       // Widen
+    {106, {0, 0}},       // Recall
+    {107, {8, 8}},       // Return
+    {102, {8, 40}},      // Streamed
+    {171, {64, 32}},     // Scatter
+    {103, {96, 0}},      // Adopt
+    {109, {0, 0}},       // Forking
+    {170, {80, 1}},      // Put
+    {176, {8, 72}},      // Verify
+    {180, {8, 1}},       // AskOverview
+    {181, {8, 1}},       // Overview
+    {182, {0, 1}},       // Members
+    {205, {32, 0}},      // Remove
+    {191, {24, 0}},      // Presence
+    {192, {32, 0}},      // Undrained
+    {193, {8, 8}},       // Owners
+    {240, {200, 0}},     // MakeJob
+    {241, {16, 0}},      // EndJob
+    {242, {8, 0}},       // ListJobs
+    {243, {1552, 280}},  // JobList
+    {244, {40, 0}},      // ListRefs
+    {245, {1560, 72}},   // RefList
+    {246, {32, 0}},      // AskShare
+    {247, {32, 0}},      // ShareNumbers
+    {90, {16, 16}},      // Paged
 };
 
 const Table kOfDatasets{
@@ -168,7 +168,7 @@ const Table kOfDatasets{
     {222, {104, 8}},  // DatasetAdvice
     {225, {32, 0}},   // ListDatasets
     {226, {64, 1}},   // DatasetCopy
-    {227, {16, 1}},   // DatasetList
+    {227, {24, 1}},   // DatasetList
     {228, {48, 8}},   // OpenDataset
     {229, {8, 1}},    // LoadDataset
     {230, {24, 0}},   // DatasetProgress
@@ -177,8 +177,8 @@ const Table kOfDatasets{
 };
 
 const Table kOfJobs{
-    {300, {216, 0}},  // Describe
-    {301, {8, 192}},  // RecordJobs
+    {300, {224, 0}},  // Describe
+    {301, {8, 200}},  // RecordJobs
     {302, {56, 24}},  // RecordFrees
     {303, {16, 0}},   // Recorded
     {304, {16, 0}},   // AskJob

@@ -1,0 +1,35 @@
+// What the listings of the whole cluster give.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "plasmid/address.h"
+#include "plasmid/job.h"
+#include "plasmid/ref.h"
+
+namespace plasmid {
+
+// A dataset, wherever it is held.
+struct DatasetInfo {
+  std::string name;   // Empty for the dataset of a path.
+  std::string label;  // Or that path.
+  std::uint64_t bytes = 0;
+  std::uint32_t user = 0;  // Who read its files.
+  std::uint32_t wanted_copies = 0;
+  std::vector<Address> primaries;
+  std::vector<Address> cached;
+  std::chrono::nanoseconds idle = std::chrono::nanoseconds::max();  // Since its last use anywhere.
+};
+
+// Error::results: what jobs(), refs() or datasets() had found when it gave kNodeUnreachable.
+struct PartialList {
+  std::vector<Job> jobs{};
+  bool has_all_jobs = false;  // Only their counts may be too low.
+  std::vector<Ref> refs{};
+  std::vector<DatasetInfo> datasets{};
+};
+
+}  // namespace plasmid
