@@ -9,12 +9,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A job that is in use can be dropped as an orphan](jobs-in-use-can-pass-for-orphans.md)
 - [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
 - [A vanished worker's cache delays other objects' repairs](owners-vanished-workers-cache-delays-repairs.md)
-- [A departed seed's address merges two clusters that share a secret](members-seeds-address-merges-clusters.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
 - [Under a user namespace, a copy of a group's file can get another group](covers-user-namespace-hides-groups.md)
 - [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
 - [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
-- [A node that is its own only seed, and restarts during a cut, takes itself for the whole cluster](members-own-seed-restarts-in-a-cut.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
 - [A drain leaves one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)
@@ -731,6 +729,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Two clusters with one secret merged over a reused port](members-reused-port-merged-two-clusters.md)
 - [A rolling restart left each node alone, and lost everything](members-rolling-restart-left-each-node-alone.md)
 - [A stale view ended the new job of a node that had rejoined](members-stale-view-ended-a-new-job.md)
+- [A departed seed's address merged two clusters that share a secret](members-seeds-address-merges-clusters.md)
+- [A node that was its own only seed, and restarted during a cut, took itself for the whole cluster](members-own-seed-restarts-in-a-cut.md)
 - [A host's name stood for one address, for good](node-host-names-were-looked-up-once.md)
 - [A no-break space in a rack's name made another rack](node-no-break-space-made-another-rack.md)
 - [A node that spilled to tmpfs was killed for its memory](node-spilling-to-tmpfs-was-killed.md)

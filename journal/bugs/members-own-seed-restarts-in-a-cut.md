@@ -1,13 +1,18 @@
-# A node that is its own only seed, and restarts during a cut, takes itself for the whole cluster
+# A node that was its own only seed, and restarted during a cut, took itself for the whole cluster
 
-Status: open.
+Status: fixed.
 
-**How it showed.** An independent tester (a model) found it. Until the cut heals, `jobs` and `ls` there are empty, and `refs` raises `JobEnded` for a living job. A first node with no `--join` does the same for a moment after a reboot.
+**Who found it.** An independent tester (a model).
 
-**Cause.** It was told of no other node, so it cannot tell a restart from a new cluster.
+**How it showed.** Until the cut healed, `jobs` and `ls` there were empty, and `refs` raised `JobEnded` for a living job.
 
-**Tried.** It waits up to 2.5 s for members, which dial it twice a second. That covers a restart without a cut. Members' addresses in `SOCKET.lives` would cover a cut but no reboot, and were not tried. A second name in `--join` avoids it.
+**Cause.** It was told of no other node, so it could not tell a restart from a new cluster. To wait 2.5 s for members to dial it covered only a restart without a cut.
 
-**Test.** `test_a_node_that_is_its_only_seed_and_restarts_in_a_cut_lists_no_jobs_wrongly`, which is expected to fail.
+**Fix.** Such a node notes up to eight members in its [file of lives](../lives.md). Its next life, if it has the same options, founds no cluster alone until each of those refuses connections or has been removed. Under systemd the file is in the unit's `StateDirectory`, so it outlasts a reboot. A thread writes it, so a hung disk stops nothing.
 
-**Cost.** None.
+**Weighed.** To put the remembered members back in the view would take less code. But a new, smaller cluster on the same sockets would inherit dead members, and a lone node's puts would wait for a second copy.
+To wait for them even when another node has joined would stop every cold start on spot machines. So nodes that restart together behind a cut, their seed among them, still found a cluster, as does a seed whose file is lost. They see exactly what a new cluster sees.
+
+**Test.** `test_a_node_that_is_its_only_seed_and_restarts_in_a_cut_lists_no_jobs_wrongly`, `ALoneSeed.ThatRestartsInACutJoinsOnlyAfterTheHeal` and the two after it.
+
+**Cost.** A first node that is started alone, while the machines of its last cluster are switched off, raises for calls about the cluster until a node joins or those are removed. The error names them. A seed has one more thread.

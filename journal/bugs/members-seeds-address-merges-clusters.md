@@ -1,13 +1,17 @@
-# A departed seed's address merges two clusters that share a secret
+# A departed seed's address merged two clusters that share a secret
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model).
 
-**How it shows.** A cluster's seed leaves, and its address goes to a member of another cluster with the same secret. The two clusters merge. Objects then get all their copies on the other cluster's nodes, and are lost when that is discarded. The first dial of an address in `--peers` can do the same.
+**How it showed.** A cluster's seed left, and its address went to a member of another cluster with the same secret. The two clusters merged. Objects then got all their copies on the other cluster's nodes, and were lost when that was discarded.
 
-**Cause.** A node accepts any cluster at an address that it was configured with, since that is how it joins.
+**Cause.** A node accepted any cluster at an address in its `--join`, however long it had been in one. bdb08c49 had closed this only for the addresses of other members, on the guess that a seed cannot be checked because it may restart with other options.
 
-**What was tried.** bdb08c49 closed this for the addresses of other members. No fix was built for seeds. A secret for each cluster avoids it.
+**Fix.** Once a node has heard of the member at a seed's address, it looks for that member there, as at any other address. A seed with new options is still found if they name no other node, or name its own address, or lead it to a member. Tombstones now pass on the digest of a member's options, so a node that came later can look for it too.
 
-**Test.** `test_a_departed_seeds_address_does_not_merge_two_clusters`, expected to fail.
+A node that *starts* joins whatever runs at the addresses that it is given. Nothing else tells it which cluster was meant, so only a secret for each cluster guards against a wrong `--join`.
+
+**Test.** `test_a_departed_seeds_address_does_not_merge_two_clusters`, `CatchingUp.AnotherClustersNodeAtADepartedSeedsAddressIsOnlySilence`, `CatchingUp.ASeedIsFoundAgainThoughItsOptionsHaveChanged`, `CatchingUp.AMemberIsFoundAgainByNodesThatCameAfterItLeft`.
+
+**Cost.** A seed that restarts with a new `--join`, which names only nodes that are away, stays outside until one of those returns.

@@ -122,7 +122,26 @@ CatchUp::Given Membership::given() const {
 void Membership::note_joined() {
   if (has_joined()) return;
   catch_up_.note_joined();
+  observer_.set_acquaintances({});
   gossip_.vouch();
+}
+
+// Only a node that could found a cluster alone needs any. Those that were up last come first.
+Acquaintances Membership::acquaintances() const {
+  if (!has_joined()) return recalled_;
+  if (has_seeds_ && !is_own_seed_) return {};
+  std::vector<Member> others = members();
+  std::erase_if(others, [this](const Member& member) {
+    const Address& address = member.record.address;
+    return member.is_listed || member.state() == State::kGone || observer_.is_seed(address);
+  });
+  std::ranges::sort(others, std::greater(), [](const Member& member) {
+    return std::pair(member.is_absent() ? member.absent_since : kNever, member.hash);
+  });
+  Acquaintances known{.origin = others.empty() ? 0 : origin_};
+  for (std::size_t i = 0; i < std::min(others.size(), Acquaintances::kMost); ++i)
+    known.members.push_back(others[i].record.address);
+  return known;
 }
 
 Time Membership::woke_at() const {
@@ -139,8 +158,9 @@ Error Membership::not_caught_up() const {
     text += (i == 0 ? "; it has no answer from " : ", ") + missing[i].to_string();
   if (missing.size() > kMostNamed)
     text += " and " + std::to_string(missing.size() - kMostNamed) + " more";
-  text += has_joined() ? "; try again, or `plasmid remove` the nodes that will not return"
-                       : "; try again, or check its --join and --peers";
+  text += has_joined() || !observer_.acquaintances().empty()
+              ? "; try again, or `plasmid remove` the nodes that will not return"
+              : "; try again, or check its --join and --peers";
   return {ErrorCode::kNodeUnreachable, text};
 }
 
@@ -183,8 +203,11 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
 }
 
 // Another cluster with the same secret may have had a member at this address. A node that was told
-// of no cluster, and has met none, may be any member that has not said that it left.
+// of no cluster may be a seed. Until it meets one, it may also be any member that has not said that
+// it left.
 bool Membership::is_sought(const Address& caller, const wire::Observe& observe) const {
+  const bool was_told_of_none = !has_seeds_ && listed_.size() <= 1 && is_self_listed_;
+  if (observe.is_seed != 0 && (is_own_seed_ || was_told_of_none)) return true;
   return observe.sought_origin == 0 || observe.sought_origin == origin_ ||
          view_.find(caller) != nullptr || observer_.is_seed(caller) ||
          (observe.has_left == 0 && view_.members().size() == 1 && !has_seeds_);
@@ -320,6 +343,7 @@ void Membership::tick(Duration lateness) {
 
 Set<Address> Membership::flush() {
   if (has_left_) return {};
+  if (!has_joined() && recalled_.origin == origin_) observer_.set_acquaintances(recalled_.members);
   catch_up_.observe(is_alone());
   woke_at_ = woke_at();
   if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);

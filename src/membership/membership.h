@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "membership/acquaintances.h"
 #include "membership/catch_up.h"
 #include "plasmid/error.h"
 
@@ -39,6 +40,10 @@ class Membership {
   void expect(std::span<const Address> listed);
   // Any members, through which to find the others, which is --join.
   void join(std::vector<Address> seeds);
+  // What its last life knew. It founds no cluster alone while one of those members is silent.
+  void recall(Acquaintances acquaintances) { recalled_ = std::move(acquaintances); }
+  // What its next life should recall.
+  Acquaintances acquaintances() const;
   // Some hosts in those options were not found, and so are in neither list.
   void set_has_unknown_hosts(bool has);
   // What this node says of itself.
@@ -61,9 +66,11 @@ class Membership {
   // promptly.
   void note_crowd();
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
-  // Puts a seed in the view though it has never answered, so that it can be removed.
+  // Puts a seed or an acquaintance in the view though it has never answered, so that it can be
+  // removed.
   void expect_if_seed(const Address& address) {
-    if (observer_.is_seed(address)) gossip_.say({.address = address});
+    if (observer_.is_seed(address) || observer_.is_acquaintance(address))
+      gossip_.say({.address = address});
   }
   // Declares all the member's incarnations gone. False if the view has no such member.
   bool remove(const Address& address);
@@ -152,7 +159,8 @@ class Membership {
   void tick(Duration lateness);
   void speak_for_self();
   bool is_alone() const {
-    return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty());
+    return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty() &&
+                                 observer_.acquaintances().empty());
   }
 
   const Options options_;
@@ -177,6 +185,7 @@ class Membership {
   Ticks silent_owner_for_ = 0;        // Counts down.
   std::map<Address, Ticks> callers_;  // Who has dialed this node, and for how long it is silent.
   std::vector<Address> listed_;
+  Acquaintances recalled_;
   std::uint64_t origin_ = 0;  // As in a record.
   bool has_seeds_ = false;
   bool is_own_seed_ = false;

@@ -16,6 +16,7 @@ constexpr std::size_t kMostDialsToAbsent = 4;
 constexpr int kDialsInAbsence = 64;
 // Views that keep changing are compared in full after this many answers, even so.
 constexpr Ticks kLongestDifference = 30;
+constexpr std::uint64_t kUnknownOrigin = 1;
 
 // Where a member stands on a ring. This is SplitMix64.
 std::uint64_t place_on(std::size_t ring, std::uint64_t hash) {
@@ -111,6 +112,7 @@ void Observer::choose_seeds() {
     const Member* member = view_.find(seed);
     if (member == nullptr || member->is_absent()) watches_[seed].is_wanted = true;
   }
+  for (const Address& address : acquaintances_) watches_[address].is_wanted = true;
 }
 
 Observer::Lane Observer::lane_of(const Address& address, const Member* member) const {
@@ -168,14 +170,20 @@ void Observer::dial(const Address& address, Watch& watch) {
   watch.stage = Stage::kDialing;
   watch.dialed_at = now_;
   watch.link_silent_for = watch.differed_for = watch.digests = 0;
-  // Of a member that had left before this node came, only the tombstone is known.
-  const Member* known = is_seed(address) ? nullptr : view_.find(address);
-  const std::uint64_t origin =
-      known != nullptr && known->is_heard_of() ? std::max<std::uint64_t>(known->origin, 1) : 0;
-  wire::append(links_.outbox({address, true}),
-               wire::Observe{incarnation_, origin, has_left(known)});
+  wire::append(links_.outbox({address, true}), greeting_for(address));
   gossip_.compare({address, true});
   send_heartbeat(address, watch);
+}
+
+// Only at a configured address that has never had a member is any cluster welcome.
+wire::Observe Observer::greeting_for(const Address& address) const {
+  const Member* known = view_.find(address);
+  if (known != nullptr && known->is_heard_of()) {
+    return {incarnation_, std::max(known->origin, kUnknownOrigin), has_left(known),
+            is_seed(address)};
+  }
+  if (is_acquaintance(address)) return {incarnation_, kUnknownOrigin, 1};
+  return {incarnation_};
 }
 
 void Observer::send_heartbeat(const Address& address, Watch& watch) {

@@ -27,6 +27,14 @@ class Observer {
   void set_seeds(std::vector<Address> seeds);
   const std::vector<Address>& seeds() const { return seeds_; }
   bool is_seed(const Address& address) const { return std::ranges::binary_search(seeds_, address); }
+  // Each is dialed like a seed, to see whether anything may still run there.
+  void set_acquaintances(const std::vector<Address>& members) {
+    if (std::exchange(acquaintances_, members) != members) on_changed();
+  }
+  const std::vector<Address>& acquaintances() const { return acquaintances_; }
+  bool is_acquaintance(const Address& address) const {
+    return std::ranges::count(acquaintances_, address) > 0;
+  }
   // Dials an address at which the view has another incarnation than the one that has just spoken.
   void dial_back(const Address& address);
   // Dials out of turn, unless there is a link already. The link closes after a few ticks.
@@ -94,6 +102,7 @@ class Observer {
   Lane lane_of(const Address& address, const Member* member) const;
   void dial_some();
   void dial(const Address& address, Watch& watch);
+  wire::Observe greeting_for(const Address& address) const;
   void send_heartbeat(const Address& address, Watch& watch);
   void count_silence(const Address& address, Watch& watch);
   void close(const Address& address, Watch& watch);
@@ -107,6 +116,7 @@ class Observer {
   Gossip& gossip_;
   ViewLinks& links_;
   std::vector<Address> seeds_;
+  std::vector<Address> acquaintances_;
   std::map<Address, Watch> watches_;
   bool must_choose_ = false;
   Time plan_at_ = kNever;

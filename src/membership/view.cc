@@ -91,6 +91,7 @@ View::News View::bury(const Record& tombstone) {
   if (is_new) changed_.insert(address);
   displaced_.erase(entry->first);
   Member& member = member_at(address);
+  if (member.origin == 0) member.origin = tombstone.origin;
   if (!member.is_heard_of() || member.record.incarnation == kept.incarnation) replace(member, kept);
   forget_oldest();
   return is_news && is_gone(address, kept.incarnation) ? News::kMajor : News::kNone;
@@ -206,8 +207,9 @@ std::vector<Record> View::records_unlike(const Digests& theirs) const {
     return digests_[hash % kParts] != theirs[hash % kParts];
   };
   for (const auto& [life, stamp] : tombstones_) {
-    if (differs(hash_of(life.first)))
-      records.push_back(tombstone_of(life.first, life.second, stamp));
+    if (!differs(hash_of(life.first))) continue;
+    records.push_back(tombstone_of(life.first, life.second, stamp));
+    if (const Member* member = find(life.first)) records.back().origin = member->origin;
   }
   for (const auto& [address, member] : members_) {
     if (differs(member.hash) && member.state() != State::kGone) records.push_back(member.record);

@@ -15,6 +15,7 @@
 #include "node/log.h"
 #include "node/memory/counted_heap.h"
 #include "node/memory/oom_guard.h"
+#include "node/peers/acquaintance_writer.h"
 #include "node/peers/lives_file.h"
 #include "node/peers/member_list.h"
 #include "node/peers/name_check.h"
@@ -64,7 +65,8 @@ class Node final : private IoThreads::Host,
                    private WorkerServer::Host,
                    private os::Poller::Handler {
  public:
-  Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers)
+  Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers,
+       const LivesFile& lives)
       : self_(resources.self),
         is_slurm_task_(options.is_slurm_task),
         drain_time_(options.drain_time),
@@ -94,7 +96,9 @@ class Node final : private IoThreads::Host,
         heap_(resources.heap_bytes, resources.bytes_beside_heap, options.heap_bytes != 0),
         core_(resources.settings, resources.store.bytes().first(resources.store.size), network_,
               workers_, disk_.get(), &heap_),
-        datasets_(core_, dataset_files_) {
+        datasets_(core_, dataset_files_),
+        acquaintances_(poller_, lives) {
+    core_.membership().recall(lives.recalled());
     core_.store().allow_paging(mapper_.space());
   }
 
@@ -107,7 +111,9 @@ class Node final : private IoThreads::Host,
   bool is_name_taken() const { return name_check_.must_stop(); }
   bool may_lose_objects() const { return departure_ && departure_->may_lose_objects(); }
   bool may_leave_unheard() { return core_.membership().may_leave_unheard(); }
-  bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
+  bool has_blocking_job() {
+    return (disk_ && disk_->is_busy()) || reloader_.is_busy() || acquaintances_.is_busy();
+  }
   void stop() {
     const std::lock_guard lock(threads_.core_lock());
     dataset_files_.close();
@@ -223,6 +229,7 @@ class Node final : private IoThreads::Host,
     core_.flush();
     become_ready_if_due(now);
     if (auto missing = members_.take_missing_hosts()) reloader_.set_missing(std::move(*missing));
+    acquaintances_.flush(core_);
     members_.notice_join(now, network_.was_dialed());
     // It takes a pass over the members, which a node with nobody to tell is spared.
     if (workers_.has_workers() || status_.serves_http()) publish_members();
@@ -257,6 +264,7 @@ class Node final : private IoThreads::Host,
   CountedHeap heap_;
   Core core_;  // After the links, since its requests may still say something as they are destroyed.
   datasets::Datasets datasets_;
+  AcquaintanceWriter acquaintances_;
   std::optional<Departure> departure_;
   DepartureLog departure_log_;
   HashThreads hash_threads_{poller_, core_.checks()};
@@ -288,11 +296,11 @@ Result<int> serve(const NodeOptions& options) {
       socket_file.listen(options.group, ticks_length(options.timeout, kGiveUpAfter));
   if (!for_workers) return fail(for_workers.error());
   Settings& settings = resources->settings;
-  LivesFile lives(options.socket + ".lives", settings.self, settings.incarnation);
+  LivesFile lives(options.socket, settings.self, settings.incarnation);
   settings.ended_lives = lives.ended();
   settings.started_at = os::now();
 
-  Node node(options, *resources, std::move(signals), std::move(*for_workers));
+  Node node(options, *resources, std::move(signals), std::move(*for_workers), lives);
   node.run([&] { announce(options, *resources); });
   os::notify_supervisor("STOPPING=1");
   node.stop();

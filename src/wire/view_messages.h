@@ -45,7 +45,8 @@ struct Observe {
   // Not zero: the dialer is only looking for a member, which had this origin. A node of another
   // cluster that now has the address closes the link.
   std::uint64_t sought_origin = 0;
-  std::uint64_t has_left = 0;  // Not zero: that member is gone.
+  std::uint32_t has_left = 0;  // Not zero: that member is gone.
+  std::uint32_t is_seed = 0;   // Not zero: the dialer's --join names the address.
 };
 
 // From the dialer. `sent` is its clock, and comes back unchanged.

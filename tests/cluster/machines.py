@@ -23,6 +23,7 @@ class Machines:
             pytest.skip("network namespaces need root")
         self._network = cleanup.enter_context(network.Network([None] * count))
         self._scratch, self._cleanup, self._started = scratch, cleanup, 0
+        self.wrapper = []  # The words before each node's command.
         self.inside = self._network.inside
         self.secret = scratch / "secret"
         self.secret.touch(0o600)
@@ -61,7 +62,7 @@ class Machines:
         command = [machine.native_binary(), "node", f"--socket={log.with_suffix('.sock')}"]
         command += ["--store=16MiB", "--secret-file", self.secret, *options]
         with self.inside(host), log.open("w") as output:
-            process = self._cleanup.enter_context(running(*command, stderr=output))
+            process = self._cleanup.enter_context(running(*self.wrapper, *command, stderr=output))
         self._cleanup.callback(process.send_signal, signal.SIGINT)  # SIGTERM waits for last copies.
         wait_until(
             lambda: process.poll() is not None or "event=ready" in log.read_text(), "it has started"

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 
@@ -17,17 +19,37 @@ struct WrittenLives {
   std::array<std::uint64_t, 63> latest_first{};
 };
 
+// It follows the lives, if the node has ever had any.
+struct WrittenAcquaintances {
+  std::uint64_t origin = 0;
+  Address name{};
+  std::array<Address, membership::Acquaintances::kMost> members{};
+  std::array<std::uint8_t, 6> unused{};
+};
+
 bool is_own_private_file(int file) {
   struct stat status{};
   return fstat(file, &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == geteuid() &&
          status.st_nlink == 1 && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0 &&
-         (status.st_size == 0 || status.st_size == sizeof(WrittenLives));
+         (status.st_size == 0 || status.st_size == sizeof(WrittenLives) ||
+          status.st_size == sizeof(WrittenLives) + sizeof(WrittenAcquaintances));
+}
+
+// Any child of a service inherits these variables, such as a LocalCluster under Jupyter.
+std::string path_of_lives(const std::string& socket) {
+  const std::filesystem::path beside_socket = socket + ".lives";
+  const char* directory = secure_getenv("STATE_DIRECTORY");
+  const char* service = secure_getenv("SYSTEMD_EXEC_PID");
+  if (directory == nullptr || service == nullptr || service != std::to_string(getpid()))
+    return beside_socket;
+  const std::string_view directories = directory;
+  return directories.substr(0, directories.find(':')) / beside_socket.filename();
 }
 
 }  // namespace
 
-LivesFile::LivesFile(std::string path, const Address& name, std::uint64_t incarnation)
-    : path_(std::move(path)) {
+LivesFile::LivesFile(const std::string& socket, const Address& name, std::uint64_t incarnation)
+    : path_(path_of_lives(socket)), name_(name) {
   std::string place;
   if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> place)) return;
   place += name.to_string();
@@ -45,6 +67,21 @@ LivesFile::LivesFile(std::string path, const Address& name, std::uint64_t incarn
                 after.latest_first.begin() + 1);
   }
   os::write_all(locked_.get(), bytes_of(after));
+
+  WrittenAcquaintances known;
+  if (pread(locked_.get(), &known, sizeof known, sizeof after) == sizeof known &&
+      known.name == name) {
+    recalled_.origin = known.origin;
+    std::ranges::remove_copy(known.members, std::back_inserter(recalled_.members), Address{});
+  }
+}
+
+void LivesFile::write(const membership::Acquaintances& acquaintances) const {
+  WrittenAcquaintances known{acquaintances.origin, name_};
+  std::ranges::copy(acquaintances.members, known.members.begin());
+  const Bytes bytes = bytes_of(known);
+  if (locked_ && pwrite(locked_.get(), bytes.data(), bytes.size(), sizeof(WrittenLives)) > 0)
+    fdatasync(locked_.get());
 }
 
 void LivesFile::remove() {

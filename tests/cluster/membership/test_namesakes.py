@@ -309,3 +309,18 @@ def test_news_of_a_node_that_could_take_its_copies_does_not_stop_a_namesake(
     namesake.send_signal(signal.SIGCONT)
     assert_gives_way(namesake)
     assert_come_back(refs, seed)
+
+
+def test_a_departed_seeds_address_does_not_merge_two_clusters(machines):
+    start(machines, 0, SEED).close()
+    seed, old = machines.process, start(machines, 0, "10.99.0.1:7001")
+    wait_until(lambda: SEED in old.nodes(), "it has joined")
+    seed.terminate()
+    seed.wait()
+    names = ["10.99.0.2:7000", "10.99.0.2:7001", SEED]
+    for host, name in zip([1, 1, 0], names, strict=True):
+        new = machines.start(
+            host, f"--listen={name}", f"--timeout={TIMEOUT}s", f"--join={names[0]}"
+        )
+    time.sleep(2 * TIMEOUT)
+    assert old.node not in new.nodes()

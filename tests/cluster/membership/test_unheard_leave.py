@@ -1,7 +1,7 @@
 """A node whose last word is lost must not leave its objects on others once it has restarted."""
 
-import contextlib
 import signal
+import socket
 import time
 
 import pytest
@@ -12,19 +12,34 @@ from support import wait_until, wait_until_empty
 SEED = "10.99.0.1:7000"
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/members-own-seed-restarts-in-a-cut.md", raises=AssertionError
-)
-def test_a_node_that_is_its_only_seed_and_restarts_in_a_cut_lists_no_jobs_wrongly(machines):
-    options = ["--timeout=2s", f"--join={SEED}"]
-    member = machines.start(1, "--listen=10.99.0.2:7000", *options)
-    machines.start(0, f"--listen={SEED}", *options)
+# As systemd starts a service. The first word after this is its StateDirectory.
+AS_A_SERVICE = ["sh", "-c", 'STATE_DIRECTORY=$0 SYSTEMD_EXEC_PID=$$ exec "$@"']
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+@pytest.mark.parametrize("own_join", [[f"--join={SEED}"], []])
+def test_a_node_that_is_its_only_seed_and_restarts_in_a_cut_lists_no_jobs_wrongly(
+    machines, tmp_path, own_join, reboots
+):
+    member = machines.start(1, "--listen=10.99.0.2:7000", "--timeout=2s", f"--join={SEED}")
+    options = [f"--listen={SEED}", "--timeout=2s", *own_join]
+    if reboots:
+        machines.wrapper = [*AS_A_SERVICE, tmp_path]
+    machines.start(0, *options)
     wait_until(lambda: SEED in member.nodes(), "it has joined")
     job = member.job("cohort", copies=1)
+    beside_socket = machines.log.with_suffix(".sock.lives")
+    lives = tmp_path / beside_socket.name if reboots else beside_socket
+    wait_until(lambda: socket.inet_aton("10.99.0.2") in lives.read_bytes(), "it has taken note")
     machines.ip(1, "link set eth0 down")
-    seed = machines.restart(0, f"--listen={SEED}", *options)
-    with contextlib.suppress(plasmid.NodeUnreachable):
-        assert seed.jobs() == [job]
+    if reboots:
+        beside_socket.unlink(missing_ok=True)
+    seed = machines.restart(0, *options)
+    with pytest.raises(plasmid.NodeUnreachable, match=r"10\.99\.0\.2:7000"):
+        seed.jobs()
+    machines.ip(1, "link set eth0 up")
+    wait_until(lambda: member.node in seed.nodes(), "it has joined again")
+    assert seed.jobs() == [job]
 
 
 @pytest.mark.parametrize("ended_by", [signal.SIGKILL, signal.SIGINT])

@@ -97,5 +97,79 @@ TEST_F(CatchingUp, AnotherClustersNodeAtADeadMembersAddressIsOnlySilence) {
   EXPECT_EQ(cluster_[10].members().size(), 3);
 }
 
+TEST_F(CatchingUp, AnotherClustersNodeAtADepartedSeedsAddressIsOnlySilence) {
+  cluster_.has_strangers = true;
+  start_all(0, 3);
+  start_all(10, 2);
+  cluster_.leave(0);
+  start(0, 10);
+  cluster_.run(kLong);
+  EXPECT_EQ(cluster_.state(1, 0), State::kGone);
+  EXPECT_EQ(cluster_[1].members().size(), 3);
+  EXPECT_EQ(cluster_[10].members().size(), 3);
+}
+
+TEST_F(CatchingUp, ASeedIsFoundAgainThoughItsOptionsHaveChanged) {
+  start_all(0, 3);
+  for (const std::vector<Address>& seeds :
+       {std::vector<Address>{}, {Cluster::address(0), Cluster::address(9)}}) {
+    cluster_.leave(0);
+    cluster_.run(kLong);
+    cluster_.start(0).join(seeds);
+    cluster_.run(kSoon);
+    EXPECT_EQ(cluster_.state(0, 2), State::kUp);
+  }
+}
+
+TEST_F(CatchingUp, AMemberIsFoundAgainByNodesThatCameAfterItLeft) {
+  start_all(0, 2);
+  cluster_.leave(1);
+  start(2, 0);
+  cluster_.run(kLong);
+  cluster_.leave(0);
+  start(1, 0);
+  EXPECT_LE(until_joined(1), kSoon);
+}
+
+class ALoneSeed : public CatchingUp {
+ protected:
+  void restart_in_a_cut() {
+    start_all(0, 2);
+    const Acquaintances known = cluster_[0].acquaintances();
+    cluster_.reaches = [](int, int) { return false; };
+    cluster_.kill(0);
+    start(0, 0);
+    cluster_[0].recall(known);
+    ASSERT_EQ(until_joined(0), Duration::max());
+  }
+};
+
+TEST_F(ALoneSeed, ThatRestartsInACutJoinsOnlyAfterTheHeal) {
+  restart_in_a_cut();
+  EXPECT_NE(cluster_[0].not_caught_up().message.find("10.0.0.1:7000"), std::string::npos);
+  cluster_.reaches = [](int, int) { return true; };
+  EXPECT_LE(until_joined(0), kSoon);
+  EXPECT_EQ(cluster_[0].members().size(), 2);
+}
+
+TEST_F(ALoneSeed, AnswersAloneOnceItsAcquaintancesAreRemoved) {
+  restart_in_a_cut();
+  cluster_[0].expect_if_seed(Cluster::address(1));
+  EXPECT_TRUE(cluster_[0].remove(Cluster::address(1)));
+  cluster_.run(kLong);
+  EXPECT_TRUE(cluster_[0].is_caught_up());
+  EXPECT_TRUE(cluster_[0].acquaintances().members.empty());
+}
+
+TEST_F(ALoneSeed, FoundsANewClusterIfNoAcquaintanceRuns) {
+  start_all(0, 20);
+  const Acquaintances known = cluster_[0].acquaintances();
+  for (int node = 0; node < 20; ++node) cluster_.kill(node);
+  start(0, 0);
+  cluster_[0].recall(known);
+  EXPECT_LE(until_joined(0), Cluster::kTimeout / 2);
+  EXPECT_EQ(cluster_[0].members().size(), 1);
+}
+
 }  // namespace
 }  // namespace plasmid::membership

@@ -193,11 +193,11 @@ void Cluster::carry(const std::shared_ptr<Connection>& connection, int to) {
   const auto again = [&](Duration wait) {
     after(wait, [this, connection, to] { carry(connection, to); });
   };
-  const auto reset = [&](int end) {
+  const auto reset = [&](int end, bool is_vacant = false) {
     const auto node = connection->nodes[end].lock();
     if (!node || connection->is_closed[end]) return;
     drop(*node, connection->links[end], false);
-    node->membership.on_reset(connection->links[end]);
+    node->membership.on_reset(connection->links[end], is_vacant);
     wake(*node, now_);
   };
   Time& stuck_since = connection->stuck_since[to];
@@ -210,7 +210,7 @@ void Cluster::carry(const std::shared_ptr<Connection>& connection, int to) {
   if (!connection->is_accepted && nodes_.contains(acceptor))
     connection->nodes[1] = nodes_[acceptor];
   const auto node = connection->nodes[to].lock();
-  if (!node || connection->is_closed[to]) return reset(1 - to);
+  if (!node || connection->is_closed[to]) return reset(1 - to, !node && !connection->is_accepted);
   if (node->paused_until > now_) return again(node->paused_until - now_);
   deliver(connection, to);
   if (connection->is_closed[1 - to]) reset(to);

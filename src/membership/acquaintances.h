@@ -1,0 +1,21 @@
+// What one life of a node leaves to the next: a few members that its options do not name. A node
+// that is its own only seed has nothing else by which to tell a cut from a new cluster.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "plasmid/address.h"
+
+namespace plasmid::membership {
+
+struct Acquaintances {
+  static constexpr std::size_t kMost = 8;
+
+  bool operator==(const Acquaintances&) const = default;
+
+  std::uint64_t origin = 0;  // Of the life that knew them. Other options mean another cluster.
+  std::vector<Address> members;
+};
+
+}  // namespace plasmid::membership
