@@ -493,6 +493,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [On an overlay, a failed spill counted as written](store-spill-on-an-overlay-was-unconfirmed.md)
 - [A worker's own objects used up the quota of its put into a job](store-workers-quota-refused-a-jobs-put.md)
 - [A job's small puts used up the booking of its open draft](store-small-puts-used-a-drafts-booking.md)
+- [Pages that a device held were counted twice against the heap](store-held-pages-counted-twice.md)
 
 ## Transfers and failure detection
 - [After a cut, pongs put off an error while the answer that it needed was stuck](transfer-answer-stuck-after-a-cut.md)

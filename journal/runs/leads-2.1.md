@@ -57,12 +57,3 @@ Each had one set-up on real nodes, at c688f438 or f3d78f63, so none is ruled out
 | [A get whose only holder is down takes over `T/5`](../membership.md) | Four gets from a frozen holder were all in time |
 | [Two stewards undo each other's work under a lasting partial cut](../jobs.md) | With the founder cut off from two of three nodes, no byte moved after `3 T` |
 | [A scope leaks behind 2 million unfinished frees](../bugs/client-clogged-connection-dropped-a-scopes-free.md) | Behind 3 million, on a paused node, its object was freed |
-
-## A false `StoreFull` beside a draft that a device holds
-At 5d0873f6, `test_a_draft_that_waits_for_memory_takes_none_of_small_files` failed in one of two full runs. The dataset's put was refused for want of heap, with 149 KiB of about 30 MiB in use. The test is unchanged, and the cause is not known.
-
-It passed 48 runs by itself, sixteen at a time. So did 32 runs with a delay of up to 0.3 s between the discard and the put, after each of which the cgroup had 20 MiB or more free.
-
-There are two guesses, from reading:
-- `DraftRecycler::replace` can take its second reading of the spare memory while a dataset's debt is far too high, and then withholds too much of the heap.
-- `CountedHeap::can_grow_to` reads the free memory at a moment when it is briefly low.

@@ -10,7 +10,7 @@ bool HeapBudget::fits(std::uint64_t total, Use use) const {
   const std::uint64_t later_uses =
       static_cast<std::size_t>(Use::kCalls) - static_cast<std::size_t>(use);
   if (!counter_->can_grow_to(total + promised_ + (later_uses * kMiB))) return false;
-  const std::uint64_t all = limit();
+  const std::uint64_t all = limit() - std::min(limit(), withheld_);
   const std::uint64_t by_saving = std::min(all / 4, (4 * kMiB) + (all / 32));
   const std::array<std::uint64_t, 5> left_by{all / 2, all / 4, by_saving, by_saving / 2, 0};
   return total + promised_ + left_by[static_cast<std::size_t>(use)] <= all;

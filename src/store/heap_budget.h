@@ -46,6 +46,8 @@ class HeapBudget {
   // The account for a wire::BacklogShare of memory that work which has been let in will allocate
   // in later rounds.
   std::uint64_t& promised() { return promised_; }
+  // Makes the heap that much smaller, since something else already has that memory.
+  void set_withheld(std::uint64_t bytes) { withheld_ = bytes; }
 
   bool has_refused_since(Time then) const { return refused_at_ >= then; }
   // Whether it has refused more than cache since the last call.
@@ -60,6 +62,7 @@ class HeapBudget {
   const Time& now_;
   std::uint64_t expected_ = 0;  // What used() comes to if this round's estimates are right.
   std::uint64_t promised_ = 0;
+  std::uint64_t withheld_ = 0;
   Time refused_at_ = Time::min();
   bool is_short_ = false;
 };

@@ -79,9 +79,8 @@ std::int64_t DraftRecycler::unused_heap() const {
 
 // Nothing tells when a device lets go, so this is asked again for as long as any is withheld.
 void DraftRecycler::withhold_heap(std::int64_t newly_held, std::int64_t spare) {
-  const std::int64_t bytes =
-      std::clamp<std::int64_t>(unused_heap() - spare, 0, withheld_ + newly_held);
-  core_.tools().heap.promised() += bytes - std::exchange(withheld_, bytes);
+  withheld_ = std::clamp<std::int64_t>(unused_heap() - spare, 0, withheld_ + newly_held);
+  core_.tools().heap.set_withheld(withheld_);
   review_at_ = withheld_ > 0 ? os::now() + kReviewAfter : kNever;
 }
 

@@ -225,6 +225,21 @@ def test_pages_that_a_device_holds_do_not_overfill_the_nodes_cgroup(confine, end
     wait_until_empty(store)
 
 
+@pytest.mark.usefixtures("closed_rings")
+def test_pages_that_a_device_holds_leave_the_heap_what_is_free(confine, cgroup):
+    cluster = confine(60 * MIB, store=128 * MIB)
+    store = cluster.connect()
+    usage = next(cgroup.glob("memory.usage_in_bytes"), cgroup / "memory.current")
+    before = int(usage.read_text())
+    draft = store.create(80 * MIB)
+    pinned = PinnedPages(draft.buffer)
+    draft.discard()
+    wait_until(lambda: int(usage.read_text()) > before + 36 * MIB, "it has taken new pages")
+    assert len(fill(store)) >= 5000
+    assert cluster.nodes[0].running
+    pinned.write_zeros_and_let_go()
+
+
 @pytest.fixture
 def held_draft_and_file(confine, closed_rings):  # noqa: F811
     """A store, a draft in it that a device holds, and a file that fits beside that."""
