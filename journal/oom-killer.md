@@ -30,8 +30,8 @@ The rule is kept narrow: without a limit only workers change, and a small node m
 
 What it costs:
 - If the whole machine runs out, the raised processes go before others of their size. The scores outlive the node, since children have inherited them and cannot be told from processes that chose theirs.
-- The thread polls. `inotify` on `cgroup.procs` would miss `CLONE_INTO_CGROUP`, and Slurm sets a task's score to 0 after it has joined. The pause grows with the number of processes, and an idle node took 1.2, 1.2 and 1.0% of a core beside 1, 64 and 1,000 of them.
-- A process that enters from outside and fills the memory within one pause is not ranked. `plasmid slurm` closes that gap for a job's steps by lowering their default limit.
+- The thread polls, and since 2.1 [inotify also wakes it](bugs/node-killed-for-a-neighbours-overrun.md). That alone would miss `CLONE_INTO_CGROUP`, and Slurm sets a task's score to 0 after it has joined. The pause grows with the number of processes, and an idle node took 1.2, 1.2 and 1.0% of a core beside 1, 64 and 1,000 of them.
+- A process that enters from outside and fills the memory before the thread has run is not ranked. `plasmid slurm` closes that gap for a job's steps by lowering their default limit.
 
 ## What each part does alone
 Twelve processes of 64 MiB overran a Slurm job of 600 MiB, whose node had a store of 256 MiB. The `touch` row is the case above, repeated for 80 s.

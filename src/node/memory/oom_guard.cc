@@ -5,15 +5,14 @@
 
 #include <algorithm>
 #include <array>
-#include <condition_variable>
 #include <filesystem>
 #include <fstream>
 #include <functional>
-#include <mutex>
 #include <system_error>
-#include <vector>
 
+#include "base/containers.h"
 #include "node/log.h"
+#include "os/cgroup_arrivals.h"
 #include "os/mapping.h"
 #include "os/process.h"
 
@@ -80,19 +79,19 @@ bool keeps_objects_alive(pid_t pid) {
 
 // A score below the node's own is an administrator's choice, and stays. Another user's cannot be
 // changed.
-void raise_score(pid_t pid, int own, int wanted) {
+bool raise_score(pid_t pid, int own, int wanted) {
+  wanted = std::min(wanted, kHighestScore);
   const auto score = score_of(pid);
-  if (score && *score >= own && *score < wanted && !keeps_objects_alive(pid))
-    set_score(pid, std::min(wanted, kHighestScore));
+  return score && *score >= own && *score < wanted && !keeps_objects_alive(pid) &&
+         set_score(pid, wanted);
 }
 
-void list_processes(const fs::path& group, std::vector<pid_t>& processes) {
-  std::ifstream members(group / "cgroup.procs");
-  for (pid_t pid = 0; members >> pid;) processes.push_back(pid);
+void for_each_group(const fs::path& group, const std::function<void(const fs::path&)>& act) {
+  act(group);
   std::error_code error;  // Groups come and go.
   for (fs::directory_iterator each(group, error), end; !error && each != end;
        each.increment(error)) {
-    if (each->is_directory(error)) list_processes(each->path(), processes);
+    if (each->is_directory(error)) for_each_group(each->path(), act);
   }
 }
 
@@ -110,6 +109,23 @@ Watched watched_cgroup() {
     if (share >= kLeastShare) watched = {each.path, std::max(share, watched.share)};
   }
   return watched;
+}
+
+// A newcomer may have forked before it was ranked, so a raise brings another look.
+void rank_newcomers(const Watched& watched, int own, os::CgroupArrivals& arrivals,
+                    Set<pid_t>& seen) {
+  constexpr int kMostLooks = 4;
+  bool has_raised = !watched.path.empty();
+  for (int look = 0; look < kMostLooks && std::exchange(has_raised, false); ++look) {
+    for_each_group(watched.path, [&](const fs::path& group) {
+      if (watched.share >= kShareForLeastPause) arrivals.watch(group);
+      std::ifstream members(group / "cgroup.procs");
+      for (pid_t pid = 0; members >> pid;) {
+        if (seen.insert(pid).second && raise_score(pid, own, own + watched.share))
+          has_raised = true;
+      }
+    });
+  }
 }
 
 }  // namespace
@@ -132,21 +148,19 @@ void OomGuard::rank_worker(pid_t worker) const {
   if (for_workers_ > own_) raise_score(worker, own_, for_workers_);
 }
 
-// Children inherit a score, so only a process that enters from outside goes a pause without one.
+// Children inherit a score, so only a process that enters from outside lacks one for a moment.
 void OomGuard::watch_cgroups(const std::stop_token& stop) const {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopped;
+  os::CgroupArrivals arrivals;
   while (!stop.stop_requested()) {
     // Another node may have seen this process just before it became a node.
     if (score_of(getpid()) > own_) set_score(getpid(), own_);
     const Watched watched = watched_cgroup();
-    std::vector<pid_t> processes;
-    if (!watched.path.empty()) list_processes(watched.path, processes);
-    for (const pid_t pid : processes) raise_score(pid, own_, own_ + watched.share);
-    const Duration pause = kLeastPause + (std::ssize(processes) * kPauseForEachProcess);
+    Set<pid_t> seen;
+    rank_newcomers(watched, own_, arrivals, seen);
+    const Duration pause = kLeastPause + (std::ssize(seen) * kPauseForEachProcess);
     const int slower = std::max(1, kShareForLeastPause / std::max(watched.share, kLeastShare));
-    stopped.wait_for(lock, stop, slower * pause, [] { return false; });
+    const Time until = os::now() + (slower * pause);
+    while (arrivals.wait(until - os::now(), stop)) rank_newcomers(watched, own_, arrivals, seen);
   }
 }
 
