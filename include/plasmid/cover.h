@@ -50,12 +50,12 @@ class Cover {
   [[nodiscard]] bool enter() const noexcept;
 
   // Call this before believing the programs' results, whatever their status. It fails if a covered
-  // master copy has changed, or if something has changed the files that they were given. Once it
-  // has found that, it always fails.
+  // master copy has changed, or if something has changed the files that they were given. It reads
+  // all of those. Once it has found a change, it always fails.
   [[nodiscard]] Result<> check(const Wait& wait = {}) const;
   // Call this before a later program starts, and now and then while programs run. It uncovers files
-  // that have been locked since, and fails as check() does. End the programs then, since they may
-  // be waiting for a change that they cannot see.
+  // that have been locked since, and fails as check() does, but only by the files' times. End the
+  // programs then, since they may be waiting for a change that they cannot see.
   [[nodiscard]] Result<> refresh(const Wait& wait = {});
   // Those that are under the cover, and their descendants.
   std::vector<pid_t> processes() const;

@@ -25,7 +25,7 @@ const std::vector<std::string>& Cover::paths() const { return state_->paths; }
 const std::vector<std::string>& Cover::notes() const { return state_->notes; }
 bool Cover::enter() const noexcept { return !state_->mounts || state_->mounts->enter(); }
 
-Result<> Cover::State::find_change(const SourceStep& step) {
+Result<> Cover::State::find_change(Depth depth, const SourceStep& step) {
   const int root = mounts ? mounts->root() : -1;
   for (CoveredInput& input : inputs) {
     if (!input.master) continue;
@@ -34,11 +34,14 @@ Result<> Cover::State::find_change(const SourceStep& step) {
   for (const auto& [place, put] : puts) {
     if (auto checked = put.check(root, place); !checked) return checked;
   }
-  return {};
+  if (depth == Depth::kTimes) return {};
+  const Result<std::string> changed = bytes.find_changed(root, step);
+  if (!changed) return fail(ErrorCode::kNodeUnreachable, changed.error().message);
+  return changed->empty() ? Result<>() : copy_changed(*changed, mounts ? "/dev/shm" : "$TMPDIR");
 }
 
 // Fails only if it could not look.
-Result<> Cover::State::update_verdict(const SourceStep& step) {
+Result<> Cover::State::update_verdict(Depth depth, const SourceStep& step) {
   if (verdict && scratch && !scratch->is_in_place()) {
     verdict = fail(
         ErrorCode::kSystem,
@@ -50,7 +53,7 @@ Result<> Cover::State::update_verdict(const SourceStep& step) {
   if (!verdict || (inputs.empty() && puts.empty())) return {};
   Result<> found;
   const auto look = [&](const SourceStep& own) {
-    found = find_change(own);
+    found = find_change(depth, own);
     const bool is_unknown = !found && found.error().code == ErrorCode::kNodeUnreachable;
     return is_unknown ? fail(ErrorCode::kSystem, found.error().message) : Result<>();
   };
@@ -85,14 +88,16 @@ Result<> Cover::State::in_turn(const Wait& wait,
 
 Result<> Cover::check(const Wait& wait) const {
   return state_->in_turn(wait, [this](const SourceStep& step) {
-    return state_->update_verdict(step).and_then([this] { return state_->verdict; });
+    return state_->update_verdict(State::Depth::kBytes, step).and_then([this] {
+      return state_->verdict;
+    });
   });
 }
 
 Result<> Cover::refresh(const Wait& wait) {
   return state_->in_turn(wait, [this](const SourceStep& step) {
     state_->uncover_locked();
-    Result<> looked = state_->update_verdict(step);
+    Result<> looked = state_->update_verdict(State::Depth::kTimes, step);
     return looked || looked.error().code == ErrorCode::kSystem ? state_->verdict : looked;
   });
 }
@@ -136,6 +141,7 @@ void Cover::release() {
   state_->mounts.reset();
   state_->inputs.clear();
   state_->puts.clear();
+  state_->bytes = {};
 }
 
 }  // namespace plasmid

@@ -23,11 +23,6 @@ tl::unexpected<Error> master_changed(const fs::path& path) {
       path.string() + " changed while the command ran, so what it has made may be out of date");
 }
 
-tl::unexpected<Error> copy_changed(std::string_view name, std::string_view where = "/dev/shm") {
-  return fail(ErrorCode::kSystem,
-              fmt::format("something changed {} in {} while it was in use", name, where));
-}
-
 tl::unexpected<Error> vain_lock(const fs::path& path) {
   return fail(ErrorCode::kInvalidArgument,
               path.string() +
@@ -53,7 +48,30 @@ bool has_same_bytes(const fs::path& path, Filesystem::Kind kind, const os::Fd& c
   return reader.wait_for_writes(file, step) && reader.read(file, compare);
 }
 
+SourceTree::Version version_at(const fs::path& path) {
+  struct statx status{};
+  look_at(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, status);
+  return SourceTree::version_of(status);
+}
+
+// A rename takes a mount along, and programs find whatever takes its place. Once it is undone, all
+// that shows is a new ctime, and a parent that was written then or later. A link that came and went
+// in a busy directory looks the same.
+bool may_have_been_away(const fs::path& path, const SourceTree::Version& then,
+                        const SourceTree::Version& now) {
+  constexpr Duration kLongestRename = std::chrono::milliseconds(20);
+  const bool is_relinked = now.inode() == then.inode() && now.names != then.names;
+  if (now.changed() == then.changed() || !now.looks_like(then) || is_relinked) return false;
+  const SourceTree::Version parent = version_at(path.parent_path());
+  return std::min(parent.modified(), parent.changed()) >= now.changed() - kLongestRename;
+}
+
 }  // namespace
+
+tl::unexpected<Error> copy_changed(std::string_view name, std::string_view where) {
+  return fail(ErrorCode::kSystem,
+              fmt::format("something changed {} in {} while it was in use", name, where));
+}
 
 CopyStamp CopyStamp::of(int directory, const std::string& name) {
   struct stat status{};
@@ -72,7 +90,13 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
       copies_(master.manifest().paths()),
       children_(master.manifest().entries.size()) {
   std::vector<bool> is_hidden(copies_.size());
-  for (const std::size_t mount : mounts) is_hidden[mount] = true;
+  for (const std::size_t mount : mounts) {
+    is_hidden[mount] = true;
+    for (fs::path above = master.master_path(mount).parent_path();
+         above.has_filename() && !way_.contains(above); above = above.parent_path()) {
+      way_.emplace(above, version_at(above));
+    }
+  }
   for (std::size_t i = 0; i < copies_.size(); ++i) {
     const wire::Manifest::Entry& entry = master.manifest().entries[i];
     if (!entry.is_root()) ++children_[entry.parent];
@@ -83,12 +107,20 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
       continue;
     }
     const CopyStamp copy = CopyStamp::of(tree, copies_[i]);
-    hidden_.push_back({i, {copy.device, copy.inode}, master.version(i).status, copy});
+    hidden_.push_back({i, {copy.device, copy.inode}, master.version(i), copy});
     const timespec time = os::timespec_of_mtime(entry.modified_ns);
     hidden_.back().copy.size_and_mtime = {static_cast<std::int64_t>(entry.size), time.tv_sec,
                                           time.tv_nsec};
   }
   std::ranges::reverse(hidden_);  // So that an error names a file, and not just its directory.
+}
+
+std::vector<ByteCheck::Given> PathCheck::given() const {
+  std::vector<ByteCheck::Given> all;
+  all.reserve(hidden_.size());
+  for (const Hidden& each : hidden_)
+    all.push_back({copies_[each.entry], master_.master_path(each.entry)});
+  return all;
 }
 
 Result<SourceTree::Version> PathCheck::look_again(std::size_t entry) const {
@@ -116,14 +148,24 @@ Result<> PathCheck::check(int root, const SourceStep& step) {
     }
     const Result<SourceTree::Version> now = look_again(hidden.entry);
     if (!now) return fail(now.error());
-    if (now->status == hidden.master) continue;
+    if (now->status == hidden.master.status) continue;
     const fs::path path = master_.master_path(hidden.entry);
     std::error_code error;
     if (!now->looks_like(master_.version(hidden.entry)) || has_attributes(path) ||
+        may_have_been_away(path, hidden.master, *now) ||
         (entry.kind == Kind::kLink ? fs::read_symlink(path, error) != entry.link
                                    : !has_same_entries(hidden.entry))) {
       return master_changed(path);
     }
+    hidden.master = *now;
+  }
+  return check_way();
+}
+
+Result<> PathCheck::check_way() {
+  for (auto& [path, then] : way_) {
+    const SourceTree::Version now = version_at(path);
+    if (may_have_been_away(path, std::exchange(then, now), now)) return master_changed(path);
   }
   return {};
 }
@@ -151,10 +193,13 @@ Result<> PathCheck::check_file(Hidden& file, int root, const SourceStep& step) c
   const CopyStamp copy = CopyStamp::of(root, path.relative_path());
   const Result<SourceTree::Version> now = look_again(file.entry);
   if (!now) return fail(now.error());
-  const bool is_master_touched = now->status != file.master;
+  const bool is_master_touched = now->status != file.master.status;
   const bool shows_master = copy.device == now->device();
   if (!is_master_touched && (shows_master || copy == file.copy)) return {};
-  if (!now->looks_like(then) || has_attributes(path)) return master_changed(path);
+  if (!now->looks_like(then) || has_attributes(path) ||
+      may_have_been_away(path, file.master, *now)) {
+    return master_changed(path);
+  }
   const std::string way =
       shows_master ? tree_ + copies_[file.entry] : path.relative_path().string();
   const os::Fd shown(openat(root, way.c_str(), kToReadMaster));
@@ -162,7 +207,7 @@ Result<> PathCheck::check_file(Hidden& file, int root, const SourceStep& step) c
       !has_same_bytes(path, then.kind, shown, step)) {
     return is_master_touched ? master_changed(path) : copy_changed(copies_[file.entry]);
   }
-  file.master = now->status;
+  file.master = *now;
   file.copy = copy;
   return {};
 }
@@ -171,7 +216,7 @@ Result<std::vector<std::string>> PathCheck::newly_locked(const os::FileLocks& lo
                                                          const os::MountNamespace& cover) {
   std::vector<std::string> locked;
   for (Hidden& hidden : hidden_) {
-    const SourceTree::Version master{.status = hidden.master};
+    const SourceTree::Version& master = hidden.master;
     const auto [device, inode] = hidden.mounted;
     const pid_t excluder = locks.excluder_of(device, inode);
     if (excluder == 0 && !locks.may_have(master.inode())) continue;

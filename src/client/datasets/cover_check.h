@@ -2,14 +2,18 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "client/datasets/byte_check.h"
 #include "client/datasets/source_tree.h"
 #include "os/file_locks.h"
 #include "os/mount_namespace.h"
 
 namespace plasmid {
+
+tl::unexpected<Error> copy_changed(std::string_view name, std::string_view where = "/dev/shm");
 
 // What shows of a change to one of the node's files, or to a put's copy on disk.
 struct CopyStamp {
@@ -32,6 +36,8 @@ class PathCheck {
   PathCheck(const SourceTree& master, int tree, const std::vector<std::size_t>& mounts,
             const std::vector<std::size_t>& spared);
 
+  std::vector<ByteCheck::Given> given() const;
+
   // Fails with kNodeUnreachable if the master's filesystem gives no answer either way.
   // `root` is the namespace's. REQUIRES: this runs apart, and keeps `root`.
   Result<> check(int root, const SourceStep& step);
@@ -46,13 +52,14 @@ class PathCheck {
     std::size_t entry = 0;
     std::pair<dev_t, ino_t> mounted;  // Programs may have it open even once it is uncovered.
     // These two are the last that were found to have the same bytes.
-    SourceTree::Status master{};
+    SourceTree::Version master;
     CopyStamp copy;
     bool was_locked = false;
   };
 
   Result<SourceTree::Version> look_again(std::size_t entry) const;
   Result<> check_file(Hidden& file, int root, const SourceStep& step) const;
+  Result<> check_way();
   bool has_same_entries(std::size_t directory) const;
 
   const SourceTree& master_;
@@ -60,7 +67,8 @@ class PathCheck {
   std::vector<std::string> copies_;
   std::vector<Hidden> hidden_;
   std::vector<std::size_t> spared_;
-  std::vector<std::size_t> children_;  // How many each entry has.
+  std::map<std::string, SourceTree::Version> way_;  // The directories above the mounts.
+  std::vector<std::size_t> children_;               // How many each entry has.
 };
 
 // For the entries of a put.

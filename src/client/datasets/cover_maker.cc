@@ -64,6 +64,7 @@ class Cover::State::Maker {
   std::string object_to(const SourceTree& tree);
   Result<> mount_over_master(CoveredInput& input);
   Result<std::string> add_put(const std::string& name, std::size_t number);
+  Result<> hash(const std::string& directory, std::vector<ByteCheck::Given> given);
   Result<> mount_puts();
   Result<> start_keeper();
 
@@ -217,10 +218,17 @@ Result<> Cover::State::Maker::mount_over_master(CoveredInput& input) {
   }
   if (mounted.empty()) {
     cover_.inputs.pop_back();
-  } else if (held_.insert(master.key()).second) {
-    held_room_ += last_asked_;
+    return {};
   }
-  return {};
+  if (held_.insert(master.key()).second) held_room_ += last_asked_;
+  return hash(dataset.lock.path(), input.master->given());
+}
+
+Result<> Cover::State::Maker::hash(const std::string& directory,
+                                   std::vector<ByteCheck::Given> given) {
+  return run_apart(-1, steps_within(deadline_), [&](const SourceStep& step) {
+    return cover_.bytes.add(directory, std::move(given), step);
+  });
 }
 
 Result<std::string> Cover::State::Maker::add_put(const std::string& name, std::size_t number) {
@@ -238,6 +246,9 @@ Result<std::string> Cover::State::Maker::add_put(const std::string& name, std::s
   const fs::path place = put.place = cover_.scratch->path() / std::to_string(number);
   const Result<std::vector<std::string>> entries = put.tree.list();
   if (!entries) return fail(entries.error());
+  std::vector<ByteCheck::Given> given;
+  for (const std::string& entry : *entries) given.push_back({entry, place / entry});
+  const auto path = [&] { return (place / root).string(); };
   if (cover_.mounts) {
     put.top = entries->front();
     put.has_whole_directory = put.top.ends_with('/');
@@ -245,14 +256,14 @@ Result<std::string> Cover::State::Maker::add_put(const std::string& name, std::s
     if (!check) return fail(check.error());
     if (held_.insert(put.dataset.state().name).second) held_room_ += check->bytes();
     cover_.puts.emplace_back(place, std::move(*check));
-    return place / root;
+    return hash(put.dataset.state().lock.path(), std::move(given)).map(path);
   }
   if (mkdir(place.c_str(), 0700) != 0) return os::last_error("make " + place.string());
   const Result<> copied = put.tree.copy(root, place / root, NodeTree::Modes::kReadOnly, deadline_);
   if (!copied) return fail(copied.error());
   cover_.inputs.pop_back();
   cover_.puts.emplace_back(place, PutCheck::on_disk(place, *entries));
-  return place / root;
+  return hash(place, std::move(given)).map(path);
 }
 
 // The mount points are in the namespace alone. A process outside it finds nothing at their names,

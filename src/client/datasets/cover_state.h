@@ -33,17 +33,19 @@ struct CoveredInput {
 
 struct Cover::State {
   class Maker;
+  enum class Depth : std::uint8_t { kTimes, kBytes };
 
   Result<> in_turn(const Wait& wait, const std::function<Result<>(const SourceStep&)>& work);
   // These three REQUIRE the turn.
-  Result<> update_verdict(const SourceStep& step);
-  Result<> find_change(const SourceStep& step);
+  Result<> update_verdict(Depth depth, const SourceStep& step);
+  Result<> find_change(Depth depth, const SourceStep& step);
   void uncover_locked();
 
   std::vector<std::string> paths;
   std::vector<std::string> notes;
   std::deque<CoveredInput> inputs;
   std::vector<std::pair<std::string, PutCheck>> puts;  // Each with its place.
+  ByteCheck bytes;
   std::optional<os::TemporaryDirectory> scratch;
   std::optional<os::MountNamespace> mounts;
   std::optional<os::LockKeeper> keeper;

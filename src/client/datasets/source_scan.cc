@@ -425,7 +425,8 @@ SourceTree::Version SourceTree::version_of(const struct statx& status) {
   return {.status = status_of(status),
           .mode = status.stx_mode,
           .owner = status.stx_uid,
-          .group = status.stx_gid};
+          .group = status.stx_gid,
+          .names = status.stx_nlink};
 }
 
 void SourceTree::refresh_names() const {

@@ -144,14 +144,55 @@ def test_what_a_command_leaves_running_keeps_its_files_and_its_way_up(cluster, m
         assert job.communicate("\n")[0].split() == ["running"] * 2
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/covers-mapped-write-to-a-copy-goes-unseen.md", raises=pytest.fail.Exception
-)
-def test_a_write_to_the_nodes_copy_through_a_mapping_is_noticed(here, master):
-    with datasets.open(here, master) as dataset, datasets.cover(here, master) as cover:
-        with (dataset._copy / "status").open("r+") as file, mmap.mmap(file.fileno(), 1) as memory:
-            memory[0] += 1
-        with pytest.raises(plasmid.SystemFailure):
+@pytest.mark.parametrize("kind", ["path", "put", "whole", "cleaned", "node killed"])
+@pytest.mark.parametrize("name", ["status", "large"])
+def test_a_write_to_the_nodes_copy_through_a_mapping_is_noticed(cluster, here, master, kind, name):
+    write_tree(master, {"large": bytes(17 * MIB)} | (MANY if kind == "whole" else {}))
+    source = datasets.put(here, master) if kind == "put" else master
+    with datasets.open(here, source) as dataset:
+        copy = dataset._copy / name
+        if not os.access(copy, os.W_OK):
+            pytest.skip("only root can write to it")
+        with datasets.cover(here, source) as cover:
+            with copy.open("r+") as file, mmap.mmap(file.fileno(), 0) as memory:
+                if kind == "cleaned":
+                    copy.unlink()
+                if kind == "node killed":
+                    cluster.nodes[0].kill()
+                cover.check()
+                memory[-1] += 1
+            with pytest.raises(plasmid.SystemFailure, match=f"changed master/{name}"):
+                cover.check()
+
+
+def test_a_run_that_read_a_replaced_master_fails(cluster, scratch):
+    write_tree(scratch, {"ref": b"hg38\n", "other": b"hg19\n"})
+    script = "cat ref >out; echo; read _; cat ref >>out; echo; cat"
+    command = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", "ref", "-o", "OUT=out"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen([*command, "--", "sh", "-c", script], cwd=scratch, **pipes) as runner:
+        runner.stdout.readline()
+        (scratch / "ref").rename(scratch / "aside")
+        (scratch / "other").rename(scratch / "ref")
+        runner.stdin.write(b"\n")
+        runner.stdout.readline()
+        (scratch / "aside").rename(scratch / "ref")
+        runner.communicate()
+    assert runner.returncode == 125 or (scratch / "out").read_text() == "hg38\nhg38\n"
+
+
+@both_ways
+@pytest.mark.parametrize("name", ["master/ref/status", "master/ref", "master"])
+def test_a_directory_that_was_away_for_a_while_fails_the_check_too(here, master, many, name):
+    ref = write_tree(master / "ref", {"status": b"1"} | many)
+    with datasets.cover(here, ref) as cover:
+        made = time.time_ns()
+        wait_until(lambda: time.time_ns() > made + 5e7, "the clock has ticked")
+        run("chmod", "-R", "u+r", ref, check=True)
+        cover.check()
+        wait_until(lambda: time.time_ns() > (ref / "status").stat().st_ctime_ns + 5e7, "a tick")
+        (master.parent / name).rename(master.with_name("aside")).rename(master.parent / name)
+        with pytest.raises(plasmid.Error, match=f"{name} changed"):
             cover.check()
 
 

@@ -6,10 +6,7 @@ import subprocess
 import numpy as np
 import pytest
 
-import plasmid
-from support import PROGRAM, write_tree
-
-WRONG = (AssertionError, plasmid.Error)
+from support import PROGRAM
 
 
 @pytest.mark.xfail(reason="journal/bugs/client-stray-write-can-crash.md", raises=AssertionError)
@@ -39,22 +36,3 @@ def test_a_signal_that_only_asks_for_progress_costs_no_output(cluster, scratch):
         process.stdout.readline()
         (scratch / "go").touch()
     assert process.returncode == 0
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/covers-swapped-master-goes-unseen.md", raises=(*WRONG, BrokenPipeError)
-)
-def test_a_run_that_read_a_replaced_master_fails(cluster, scratch):
-    write_tree(scratch, {"ref": b"hg38\n", "other": b"hg19\n"})
-    script = "cat ref >out; echo; read _; cat ref >>out; echo; cat"
-    command = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", "ref", "-o", "OUT=out"]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-    with subprocess.Popen([*command, "--", "sh", "-c", script], cwd=scratch, **pipes) as runner:
-        runner.stdout.readline()
-        (scratch / "ref").rename(scratch / "aside")
-        (scratch / "other").rename(scratch / "ref")
-        runner.stdin.write(b"\n")
-        runner.stdout.readline()
-        (scratch / "aside").rename(scratch / "ref")
-        runner.communicate()
-    assert runner.returncode == 125 or (scratch / "out").read_text() == "hg38\nhg38\n"
