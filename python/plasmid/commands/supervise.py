@@ -30,6 +30,8 @@ CANNOT_RUN, NOT_FOUND = 126, 127  # As in a shell.
 WATCHED = signal.valid_signals() - {signal.SIGTTIN, signal.SIGTTOU}
 # These end no process unless it has asked for that.
 HARMLESS = {signal.SIGCHLD, signal.SIGCONT, signal.SIGTSTP, signal.SIGURG, signal.SIGWINCH}
+# These print their progress and go on. Any other program may stop early, with status 0.
+ASKS_FOR_PROGRESS = {("dd", signal.SIGUSR1), ("xz", signal.SIGUSR1)}
 QUIET_SECONDS = 5  # A longer wait for the command's descendants is explained.
 
 
@@ -168,6 +170,14 @@ def parent_of(process: int) -> int:
         return 0
 
 
+def program_of(process: int) -> str:
+    """Its last name. Empty if the process has gone."""
+    try:
+        return os.fsdecode(Path(f"/proc/{process}/comm").read_bytes()).removesuffix("\n")
+    except OSError:
+        return ""
+
+
 def _fatal_signals() -> set[int]:
     catchable = WATCHED - HARMLESS - {signal.SIGKILL, signal.SIGSTOP}
     faults = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL}  # They would only recur.
@@ -224,9 +234,11 @@ def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) ->
         if info.si_signo == signal.SIGCHLD:
             continue
         if not has_ended.poll(0):
+            is_harmless = (program_of(command), info.si_signo) in ASKS_FOR_PROGRESS
+            is_harmless |= info.si_signo not in _fatal_signals()
             with contextlib.suppress(ProcessLookupError, PermissionError):
                 _pass_on(info, command, pidfd)
-            if waits_for_all and not cut_short_by and info.si_signo in _fatal_signals():
+            if waits_for_all and not cut_short_by and not is_harmless:
                 cut_short_by = info.si_signo
                 complain(f"no output will be saved, since signal {cut_short_by} may cut it short")
         elif waits_for_all and info.si_signo in _fatal_signals():

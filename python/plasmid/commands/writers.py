@@ -14,10 +14,12 @@ from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from plasmid.commands.outputs import link_targets, times_under
-from plasmid.commands.supervise import parent_of, processes
+from plasmid.commands.supervise import parent_of, processes, program_of
 from plasmid.errors import InvalidArgument
 
 STAGE_SECONDS = 3  # For a stage to finish once its input has ended.
+# These open no file for writing once they have begun to read.
+FILTERS = {"cat", "cut", "grep", "gzip", "head", "less", "logger", "tail", "tee", "tr", "ts", "wc"}
 
 
 class Descriptor(NamedTuple):
@@ -42,7 +44,7 @@ class Writers:
             held = _descriptors(processes())
             self._add_stages(held, pipes)
             self._refuse_writers(held, self._stages)
-            self._refuse_named([])
+            self._refuse_named([], self._stages)
 
     def untouched(self) -> list[str]:
         """The outputs that are just as they were before the command."""
@@ -66,7 +68,7 @@ class Writers:
         """A stage such as `samtools sort -o FILE` opens its file only once its input has ended."""
         held = _descriptors(processes())
         self._refuse_writers(held, {it.process for it in held} - self._callers - {os.getpid()})
-        self._refuse_named(self.untouched() if self._stages else [])
+        self._refuse_named(self.untouched() if self._stages else [], self._stages)
         unended = {it.target for it in held if it.writes and it.process not in self._stages}
         ending = self._stages - _readers([it for it in held if it.process in self._stages], unended)
         give_up = time.monotonic() + STAGE_SECONDS
@@ -75,9 +77,10 @@ class Writers:
         for output, times in zip(self._outputs, self._at_end, strict=False):
             if times != times_under(output):
                 _refuse(f"{output} was still written after the command's end")
-        self._refuse_named(self._outputs if ending else [])
-        for output in self.untouched() if ending else ():
-            _refuse(f"the command did not write {output}, and pid {min(ending)} still may")
+        late = ending | set(filter(_may_open_files, self._stages))  # Another may hold their pipe.
+        self._refuse_named(self._outputs, late)
+        for output in self.untouched() if late else ():
+            _refuse(f"the command did not write {output}, and pid {min(late)} still may")
 
     def _add_stages(self, held: list[Descriptor], pipes: set[str]) -> None:
         pipes = pipes | _pipes_written(it for it in held if it.process in self._stages)
@@ -96,10 +99,10 @@ class Writers:
             if it.process in suspects and not is_inherited and os.path.isfile(it.target):
                 _refuse(f"pid {it.process} writes {it.target}")
 
-    def _refuse_named(self, undone: list[str]) -> None:
+    def _refuse_named(self, undone: list[str], stages: set[int]) -> None:
         """A word may be no path at all, so it counts only after -o, or for an `undone` output."""
         own_words = set(map(_words_of, self._callers))  # A subshell has its script's.
-        for process in (it for it in self._stages if _words_of(it) not in own_words):
+        for process in (it for it in stages if _words_of(it) not in own_words):
             for option, place in _paths_named_by(process):
                 outputs = self._outputs if option == "-o" or option.startswith("--out") else undone
                 if place in map(os.path.realpath, outputs):
@@ -148,6 +151,10 @@ def _readers(held: list[Descriptor], pipes: set[str]) -> set[int]:
 
 def _is_alive(process: int) -> bool:
     return os.path.exists(f"/proc/{process}/cwd")  # A zombie has none.
+
+
+def _may_open_files(process: int) -> bool:
+    return _is_alive(process) and program_of(process) not in FILTERS
 
 
 def _words_of(process: int) -> tuple[str, ...]:

@@ -8,7 +8,7 @@ import pytest
 
 import plasmid
 from plasmid import datasets
-from support import PROGRAM, read_dataset, run, write_tree
+from support import PROGRAM, read_dataset, run, wait_until, write_tree
 
 RUN = f"{PROGRAM} run -o OUT=out --names names --"
 
@@ -57,6 +57,19 @@ def test_a_command_that_stops_gracefully_at_a_signal_saves_nothing(here, number)
     assert runner.returncode == -number and datasets.ls(here) == []
 
 
+def test_dd_may_be_asked_for_its_progress(here):
+    command = ["env", "--default-signal", *RUN.split(), "dd", "bs=1", "of=out"]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0
+    ) as runner:
+        runner.stdin.write(b"A")
+        wait_until(lambda: Path("out").read_text() == "A", "dd has begun")
+        runner.send_signal(signal.SIGUSR1)
+        runner.stderr.readline()
+        runner.communicate(b"C")
+    assert (runner.returncode, saved(here)) == (0, b"AC")
+
+
 # The command ends only once the shell has started the last stage.
 FEED = "sh -c 'seq 3 >$0; until test -e up; do sleep 0.01; done'"
 FIRST = f"{RUN} {FEED} /dev/stdout"
@@ -99,12 +112,15 @@ def test_a_process_that_writes_no_output_any_more_holds_up_nothing(here, line):
     assert saved(here) == b"1\n2\n3\n"
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/commands-run-misses-a-late-writer.md", raises=AssertionError
-)
 def test_an_output_that_a_script_opens_only_after_the_run_is_refused(here):
     run("bash", "-c", f"timeout 1h {FIRST} | {UNNAMED}")
     assert datasets.ls(here) == []
+
+
+def test_an_output_that_is_up_to_date_is_saved_beside_a_log(here):
+    wait = "sh -c 'until test -e log; do sleep 0.01; done'"
+    run("bash", "-o", "pipefail", "-c", f"timeout 1h {RUN} {wait} | tee log", check=True)
+    assert saved(here) == b"yesterday\n"
 
 
 def test_an_output_that_a_later_stage_names_is_refused_or_whole(cluster, here, scratch):
