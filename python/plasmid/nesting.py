@@ -13,6 +13,7 @@ from typing import Any, Generic, TypeVar
 
 T = TypeVar("T")
 
+_PLAIN = (int, float, str, bytes)
 _DICTS = (dict, collections.defaultdict, collections.OrderedDict, collections.Counter)
 _CODE = (type, types.ModuleType, types.FunctionType, types.MethodType, types.BuiltinFunctionType)
 # What a pool, a logger or a future refers to is not data that a task was given.
@@ -81,10 +82,12 @@ def replace_in(value: Any, kind: type[T], replacement: Callable[[T], Any]) -> An
     return nested.replaced_by([replacement(each) for each in nested.found])
 
 
-def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> list[type]:
+def refuse_hidden(
+    value: Any, kinds: tuple[type, ...], advice: str, iterators: list[Any] | None = None
+) -> list[type]:
     """Raises if one of `kinds` is where Nested does not look. It would be taken for its value.
 
-    Returns the classes that it has met.
+    Returns the classes that it has met, and adds the iterators to `iterators`.
     """
     seen: dict[tuple[int, bool], Any] = {}
     met: dict[int, type] = {}
@@ -92,7 +95,7 @@ def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> list[type
     while unvisited:
         holder, place = unvisited.pop()
         if place or not _can_rebuild(holder):
-            groups = [(_data_of(holder), place or f"a {type(holder).__name__}")]
+            groups = [(data_of(holder), place or f"a {type(holder).__name__}")]
         elif isinstance(holder, dict):
             groups = [(list(holder.values()), ""), (list(holder), "the keys of a dict")]
         else:
@@ -103,9 +106,11 @@ def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> list[type
                 met[id(kind)] = kind
                 if where and kind in kinds:
                     raise TypeError(f"a {kind.__name__} in {where} cannot be read; {advice}")
-                if _may_hold_data(kind) and (id(item), bool(where)) not in seen:
+                if may_hold_data(kind) and (id(item), bool(where)) not in seen:
                     seen[id(item), bool(where)] = item
                     unvisited.append((item, where))
+                if iterators is not None and kind not in _PLAIN and hasattr(kind, "__next__"):
+                    iterators.append(item)
     return list(met.values())
 
 
@@ -125,13 +130,13 @@ def _items(container: Any) -> Iterator[tuple[Any, Any]]:
     )
 
 
-def _may_hold_data(kind: type) -> bool:
-    if kind in (int, float, str, bytes) or issubclass(kind, (*_CODE, types.FrameType)):
+def may_hold_data(kind: type) -> bool:
+    if kind in _PLAIN or issubclass(kind, (*_CODE, types.FrameType)):
         return False
     return str(kind.__module__).partition(".")[0] not in _MACHINERY
 
 
-def _data_of(holder: Any) -> Iterable[Any]:
+def data_of(holder: Any) -> Iterable[Any]:
     """It runs none of the holder's code, and takes nothing from an iterator."""
     numpy = sys.modules.get("numpy")
     if numpy and type(holder) is numpy.ndarray and holder.dtype.hasobject:

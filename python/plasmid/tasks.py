@@ -1,22 +1,21 @@
 """`plasmid.task`: a plain function that takes refs and gives refs, under any task runtime."""
 
 import contextlib
-import copy
 import functools
 import inspect
-import itertools
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
-from types import FunctionType, GeneratorType
-from typing import Any, Self, SupportsIndex, TypeVar, overload
+from collections.abc import Callable, Iterable
+from types import FunctionType
+from typing import Any, TypeVar, overload
 
 from plasmid import _native, layout, runtimes, values
 from plasmid._native import Ref
 from plasmid.driver import Handle
 from plasmid.errors import Error, NodeUnreachable
+from plasmid.iterators import checked, refuse_unreadable
 from plasmid.jobs import Job
-from plasmid.nesting import Nested, find_in, refuse_hidden
+from plasmid.nesting import Nested, find_in
 from plasmid.store import Store
 
 __all__ = ["connection", "task"]
@@ -28,11 +27,6 @@ Task = Callable[..., Any]
 _MOST_BATCHED_BYTES = 1 << 20
 _BATCH_BYTES = 32 << 20
 _MOST_SECONDS_TO_RESTART = 30
-_LAZY = (GeneratorType, enumerate, filter, map, zip)
-# Their items come from code. Other built-in iterators only pass on what they hold.
-_MAKERS: set[type] = {GeneratorType, map, type(iter(int, 0))}
-_MAKERS |= {itertools.accumulate, itertools.groupby, itertools.starmap}
-_ADVICE = "use a list, a tuple or a dict's values, or name the parameter in `unread`"
 
 # By process, since a forked child can use neither its parent's connection nor its lock.
 _connections: dict[tuple[int, str], Store] = {}
@@ -160,66 +154,26 @@ class _Runner:
         bound = self.function if isinstance(self.function, functools.partial) else None
         if find_in([given, bound and (bound.args, bound.keywords)], Handle):
             raise TypeError("a task takes a handle only through Driver.submit")
-        classes = refuse_hidden(given, (Handle, Ref), _ADVICE)
+        each_one: list[Any] = []
+        self._map(given, each_one.append)
+        classes = refuse_unreadable(given, each_one)
         if (refs := Nested(given, Ref)).found:
             with runtimes.sharing_classes(classes):
                 read = _on_node(lambda store: store.get_values(refs.found, writable=self.writable))
             arguments.update(refs.replaced_by(read))
-        for name in given:
+        arguments.update(self._map({name: arguments[name] for name in given}, checked))
+
+    def _map(self, arguments: dict[str, Any], change: Callable[[Any], Any]) -> dict[str, Any]:
+        changed: dict[str, Any] = {}
+        for name, given in arguments.items():
             match self.signature.parameters[name].kind:
                 case inspect.Parameter.VAR_POSITIONAL:
-                    arguments[name] = tuple(map(_checked, arguments[name]))
+                    changed[name] = tuple(map(change, given))
                 case inspect.Parameter.VAR_KEYWORD:
-                    arguments[name] = {key: _checked(each) for key, each in arguments[name].items()}
+                    changed[name] = {key: change(each) for key, each in given.items()}
                 case _:
-                    arguments[name] = _checked(arguments[name])
-
-
-def _checked(argument: Any) -> Any:
-    if type(argument) not in _LAZY and type(argument).__module__ != "itertools":
-        return argument
-    may_make_refs = any(
-        kind in _MAKERS or kind.__module__ not in ("builtins", "itertools")
-        for kind in refuse_hidden(argument, (Handle, Ref), _ADVICE)
-    )
-    return _CheckedItems(argument) if may_make_refs else argument
-
-
-class _CheckedItems:
-    """A proxy of an iterator whose items cannot be seen beforehand. Only type() and `is` tell."""
-
-    def __init__(self, items: Iterator[Any]) -> None:
-        self._items = items
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(object.__getattribute__(self, "_items"), name)
-
-    @property  # type: ignore[misc]
-    def __class__(self) -> type:
-        return type(self._items)
-
-    def __copy__(self) -> "_CheckedItems":
-        return _CheckedItems(copy.copy(self._items))
-
-    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
-        return iter, (self._items,)
-
-    def __eq__(self, other: object) -> bool:
-        return self._items == other
-
-    def __hash__(self) -> int:
-        return hash(self._items)
-
-    def __repr__(self) -> str:
-        return repr(self._items)
-
-    def __iter__(self) -> Self:
-        return self
-
-    def __next__(self) -> Any:
-        item = next(self._items)
-        refuse_hidden(iter([item]), (Handle, Ref), _ADVICE)
-        return item
+                    changed[name] = change(given)
+        return changed
 
 
 @overload

@@ -139,12 +139,42 @@ def test_a_ref_that_a_pool_gives_later_is_refused(driver):
         list(as_given(driver, enumerate(pool.map(check, [12]))))
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/client-handles-from-a-nested-iterator.md", raises=pytest.fail.Exception
-)
-def test_a_handle_from_an_iterator_inside_a_list_is_refused(driver):
-    with pytest.raises(TypeError):
-        all(as_given(driver, [map(driver.put, [False])])[0])
+VERDICTS = {}
+
+
+def verdict_of(sample):
+    return VERDICTS[sample]
+
+
+class Verdicts:
+    def __next__(self):
+        return verdict_of("a")
+
+
+def test_a_handle_from_an_iterator_inside_a_list_is_refused(driver, monkeypatch):
+    monkeypatch.setitem(VERDICTS, "a", driver.put(False))
+    check = functools.partial(plasmid.task(abs), job=driver.job)
+    with ThreadPoolExecutor(1) as pool:
+        for lazy in (
+            map(driver.put, [False]),
+            map(driver.store.put, [b""]),
+            map(VERDICTS.get, "a"),
+            map(check, [0]),
+            pool.map(check, [0]),
+            (verdict_of(sample) for sample in "a"),
+            Verdicts(),
+        ):
+            for nested in [lazy], Cohort(lazy), (each for _ in "a" for each in [[lazy]]):
+                with pytest.raises(TypeError, match="cannot be read"):
+                    list(as_given(driver, nested))
+
+
+def test_an_iterator_inside_a_list_that_can_make_no_ref_is_given_as_it_is(driver):
+    with open(__file__) as file:
+        for lazy in map(abs, [1]), (pd.Series(np.arange(n)) for n in [1]), file, iter([1]):
+            assert as_given(driver, nested := [lazy]) is nested
+    groups = as_given(driver, itertools.groupby(0 for _ in "ab"))
+    assert [list(group) for _, group in groups] == [[0, 0]]
 
 
 def test_a_dict_may_change_while_a_task_is_given_it(driver):
