@@ -17,13 +17,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
 - [A drain leaves one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
-- [An input that is replaced and put back fails no run](covers-swapped-master-goes-unseen.md)
-- [`plasmid run` saves an old output that a script in its pipe is about to replace](commands-run-misses-a-late-writer.md)
 - [`du -x` and `find -xdev` in a script pass over covered files](covers-mounts-can-be-seen.md)
-- [A write to the node's copy through a mapping fails no command](covers-mapped-write-to-a-copy-goes-unseen.md)
 - [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
 - [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
-- [A task on threads can still get handles from an iterator inside an argument](client-handles-from-a-nested-iterator.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
@@ -174,6 +170,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [Private files came back from a put readable by all](datasets-put-made-private-files-public.md)
 
 ## Commands and Snakemake
+- [`plasmid run` saved an old output that a script in its pipe was about to replace](commands-run-misses-a-late-writer.md)
+- [A write to the node's copy through a mapping failed no command](covers-mapped-write-to-a-copy-goes-unseen.md)
+- [An input that was replaced and put back failed no run](covers-swapped-master-goes-unseen.md)
 - [`plasmid run` saves a directory that a later stage of its pipe has yet to fill](commands-run-saves-an-unfinished-directory.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
@@ -555,6 +554,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`ObjectLost` was planned for the last tick but one, and came late on a busy machine](transfer-verdict-left-one-tick.md)
 
 ## The client and Python
+- [A task on threads got handles from an iterator inside an argument](client-handles-from-a-nested-iterator.md)
 - [A task takes refs from a pool's `imap` for their values](client-refs-from-imap-pass-for-values.md)
 - [A call sleeps for 50 ms though its reply has come](client-spin-misses-its-reply.md)
 - [A slice stored its whole table, and some arrays were copied for each reader](client-slices-and-foreign-arrays.md)

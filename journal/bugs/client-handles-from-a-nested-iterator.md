@@ -1,13 +1,17 @@
-# A task on threads can still get handles from an iterator inside an argument
+# A task on threads got handles from an iterator inside an argument
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model), in [the fix for unread handles](client-task-took-a-handle-for-its-value.md).
 
-**How it showed.** A task on a pool of threads is given `[map(driver.put, checks)]`. It gets handles in place of values, with no error. Other runtimes refuse that argument, since it does not pickle.
+**How it showed.** A task on a pool of threads was given `[map(driver.put, checks)]`. It got handles in place of values, with no error. So did an iterator of the caller's own class, a bare `imap`, and an iterator that another one yielded.
 
-**Cause.** The handles do not exist until the task runs the iterator. Only an iterator that is itself an argument has its items checked.
+**Cause.** The handles do not exist until the task runs the iterator. Only a built-in iterator that was itself an argument had its items checked.
 
-**Not built.** To wrap one inside a list means copying the list, so a task's changes to it would be lost. To have a handle refuse `bool()` would catch the commonest mistake, but would break `if handle:` in drivers.
+**Fix.** Every other iterator is refused if it could come by a ref. The search follows its data, its functions' closures, and the globals that the caller's code names. It looks for a ref, a handle, a driver, a store, a task or a future.
 
-**Test.** `test_a_handle_from_an_iterator_inside_a_list_is_refused`, which is expected to fail.
+**Test.** `test_a_handle_from_an_iterator_inside_a_list_is_refused`, `test_an_iterator_inside_a_list_that_can_make_no_ref_is_given_as_it_is`.
+
+**Cost.** Such an iterator is refused even if it gives only values, until its parameter is named in `unread`. The search does not enter the globals of other installed packages.
+
+**Not built.** To wrap an iterator inside a list means copying the list, so a task's changes to it would be lost. To refuse them all would refuse every parser that keeps a generator.

@@ -4,10 +4,12 @@ Status: open.
 
 **Who found it.** An independent tester (a model).
 
-**How it shows.** `plasmid run` passes SIGUSR1 on to `dd`, which prints its progress and later finishes. The run saves no output, and dies by that signal.
+**How it shows.** `plasmid run` passes SIGUSR1 on to a script, which prints its progress and later finishes. The run saves no output, and dies by that signal.
 
 **Cause.** It is the price of [saving nothing after a caught signal](commands-run-saved-after-a-caught-signal.md). Slurm's `--signal=USR1` can mean "stop early", and nothing tells the two uses apart.
 
-**What was tried.** The run now says at once that it will save nothing. A signal that is sent to the command itself does no harm.
+**Fixed in part.** `dd`, with which it was found, and `xz` define the signal as a request for progress, so their outputs are saved: `test_dd_may_be_asked_for_its_progress`.
+
+**Why no more is possible.** Take two programs that catch the signal, print a line, write for another minute and exit with 0. One has finished its work, and the other only its present batch. They make the same system calls, and 10g forbids saving the second's output. The run says at once that it will save nothing. A signal that is sent to the command itself does no harm.
 
 **Test.** `test_a_signal_that_only_asks_for_progress_costs_no_output`, expected to fail.

@@ -11,7 +11,7 @@ It also closes its pipes and gives the stages 3 s. An output that changes meanwh
 
 **Test.** `test_an_output_that_a_later_stage_writes_is_refused`, `test_a_process_that_writes_no_output_any_more_holds_up_nothing`.
 
-**Cost.** Up to three looks at all descriptors on the machine for a run with outputs. `| tee out/log` inside an output is refused. Other users' processes are seen only by root, and nothing gives away a script that opens an output only after the run has ended.
+**Cost.** Up to three looks at all descriptors on the machine for a run with outputs. `| tee out/log` inside an output is refused. Other users' processes are seen only by root. [A script that opens an output only after the run](commands-run-misses-a-late-writer.md) was dealt with later.
 
 **What failed.** The first fix (00c7ef5a) waited for the stages and then saved. An independent tester (a model) showed that it saved the file of a `gzip` that had failed, since only a parent learns a status, and that it hung beside a stage that waited for the names.
 It also took any argument with an output's last name for that output.

@@ -19,7 +19,6 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | In its first moments, a thawed node may serve a freed object to a peer, or to a read of a range | By reading |
 | A reader may evict possible last copies before it spills, or evicts unused datasets. So may a node with no link to a dead holder, for `0.15 T` | [By reading](../bugs/store-last-copies-were-evicted-after-a-crash.md) |
 | A home did not keep its primary (2a) | Seed 17000000116, just before bdb08c49. It has passed since |
-| With `--no-mount`, a file that is removed from a put's copy may go unnoticed | An independent tester, with no script |
 
 ## Could be a hang
 | What | Evidence |
