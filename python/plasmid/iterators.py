@@ -16,7 +16,7 @@ from plasmid._native import Ref
 from plasmid.driver import Handle
 from plasmid.nesting import data_of, may_hold_data, refuse_hidden
 
-_LAZY = (GeneratorType, enumerate, filter, map, zip)
+_LAZY = (GeneratorType, enumerate, filter, map, zip, type(iter(int, 0)))
 # Their items come from code. Other built-in iterators only pass on what they hold.
 _MAKERS: set[type] = {GeneratorType, map, type(iter(int, 0))}
 _MAKERS |= {itertools.accumulate, itertools.groupby, itertools.starmap}
@@ -24,7 +24,9 @@ _ADVICE = "use a list, a tuple or a dict's values, or name the parameter in `unr
 # A ref, or what gives one: by package, the ends of their classes' names.
 _SOURCES = {
     "plasmid": ("Driver", "Handle", "Ref", "Store", "_Runner"),
-    "multiprocessing": ("Iterator", "Result"),
+    "multiprocessing": ("Iterator", "Queue", "Result"),
+    "queue": ("Queue",),
+    "_queue": ("Queue",),
     "ray": ("ObjectRef",),
 } | dict.fromkeys(["concurrent", "distributed", "parsl"], ("Future",))
 
@@ -69,7 +71,7 @@ def _source_of_refs(iterators: list[Any]) -> str:
             leads = [*vars(item).values(), *item.__bases__] if _is_callers_code(item, home) else []
         elif kind is MethodType or _package_of(kind) in ("functools", "nanobind"):
             leads = gc.get_referents(item)
-        elif kind is type(len):
+        elif issubclass(kind, type(len)):
             leads = [item.__self__]
         elif may_hold_data(kind):
             leads = [kind, *data_of(item)]

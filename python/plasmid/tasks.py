@@ -154,6 +154,11 @@ class _Runner:
         bound = self.function if isinstance(self.function, functools.partial) else None
         if find_in([given, bound and (bound.args, bound.keywords)], Handle):
             raise TypeError("a task takes a handle only through Driver.submit")
+        if bound:
+            named = [each for name, each in bound.keywords.items() if name not in self.unread]
+            if find_in([bound.args, named], Ref):
+                raise TypeError("a Ref in a task's own partial cannot be read; give it to the task")
+            refuse_unreadable([bound.args, named], ())
         each_one: list[Any] = []
         self._map(given, each_one.append)
         classes = refuse_unreadable(given, each_one)

@@ -10,6 +10,7 @@ import inspect
 import itertools
 import logging
 import pickle
+import queue
 import random
 import sys
 import types
@@ -20,6 +21,7 @@ from multiprocessing.pool import ThreadPool
 import numpy as np
 import pandas as pd
 import pytest
+import tqdm
 
 import plasmid
 
@@ -236,3 +238,19 @@ def test_a_ref_from_imap_is_read_or_refused(cluster, here, monkeypatch):
         verdicts = enumerate(pool.imap(passes, [12, 45, 7]))
         with contextlib.suppress(TypeError):
             assert here.get_value(select(verdicts, job=job)) == [1]
+
+
+def test_a_ref_from_a_bare_imap_a_queue_a_progress_bar_or_a_partial_is_refused(driver):
+    check = functools.partial(plasmid.task(abs), job=driver.job)
+    with ThreadPool(1) as pool:
+        done = queue.SimpleQueue()
+        pool.map(done.put, [check(0), None])
+        bar = tqdm.tqdm(map(check, [0]), disable=True)
+        for lazy in pool.imap(check, [0]), [iter(done.get, None)], iter(done.get, None), bar:
+            with pytest.raises(TypeError, match="cannot be read"):
+                list(as_given(driver, lazy))
+        assert list(as_given(driver, pool.imap(abs, [-1]))) == [1]
+    with pytest.raises(TypeError, match="cannot be read"):
+        plasmid.task(functools.partial(any, [check(0)]))(job=driver.job)
+    bound = functools.partial(lambda given: None, given=check(0))
+    plasmid.task(bound, unread="given")(job=driver.job)
