@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <random>
 
 #include "client/client_state.h"
 #include "client/writing/new_objects.h"
@@ -10,10 +9,10 @@
 namespace plasmid {
 namespace {
 
-JobId draw_job_id() {
-  std::random_device source;
-  const auto least = static_cast<std::uint64_t>(kStandingJob) + 1;
-  return JobId{std::uniform_int_distribution<std::uint64_t>(least)(source)};
+Result<JobId> ask_for_job_id(Session& session, Deadline& deadline) {
+  Call call(session);
+  call.send(wire::AskJobId{});
+  return call.wait_for<wire::Done>(deadline, 1).map([](auto ids) { return JobId{ids[0].value}; });
 }
 
 Result<> check_job_label(std::string_view label) {
@@ -59,7 +58,10 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
       [&] { return check_copies(session, options.copies.value_or(1)); });
   if (!valid) return fail(valid.error());
 
-  wire::JobInfo job{.id = draw_job_id(),
+  Deadline deadline(options.wait);
+  const Result<JobId> id = ask_for_job_id(session, deadline);
+  if (!id) return fail(id.error());
+  wire::JobInfo job{.id = *id,
                     .quota = options.quota,
                     .creator = options.detached ? OwnerId{} : session.owner(),
                     .creator_node = session.address(),
@@ -67,7 +69,6 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
                     .has_default_copies = options.copies ? 0U : 1U,
                     .made_at_ns = os::wall_clock_ns()};
   std::ranges::copy(label, job.label.begin());
-  Deadline deadline(options.wait);
   Call call(session);
   call.send(wire::MakeJob{0, job});
   const auto done = call.wait_for<wire::Done>(deadline, 0);

@@ -48,6 +48,11 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
 
 Core::~Core() = default;
 
+void Core::set_time(Time now) {
+  const Duration passed = now - std::exchange(context_.now, now);
+  if (membership().is_caught_up()) context_.orphan_clock += passed;
+}
+
 Time Core::deadline_of_work() const {
   if (tools_.pace.has_work() || is_round_unfinished_) return context_.now;
   return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
@@ -163,7 +168,6 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   if (!sender.on_message(message)) return false;
   using Making = wire::Kinds<wire::Put, wire::Seal, wire::Scatter, wire::Adopt, wire::MakeJob>;
   if (Making::include(message)) sender.note_making();
-  jobs_->on_request(message);
   if (message.kind == wire::Close::kKind) jobs_->on_worker_ended(worker);
   // Nothing holds back an owner's drops for its own node, so one round could gather megabytes of
   // them from each worker.
@@ -316,7 +320,7 @@ void Core::expire_orphans_if_short() {
                         transfer_.bookings().has_waited_in_vain(patience);
   if (!is_short || !membership().is_caught_up()) return;
   transfer_.leases().expire_orphans();
-  jobs_->expire_orphans();
+  jobs_->orphans().on_shortage();
 }
 
 bool Core::needs_ticks() const {

@@ -96,7 +96,7 @@ class Core {
        Disk* disk = nullptr, HeapCounter* heap = nullptr);
   ~Core();
 
-  void set_time(Time now) { context_.now = now; }
+  void set_time(Time now);
   // Acts on all the events since the last call.
   void flush();
   Time deadline() const { return std::min(deadline_of_work(), transfer_.roster().deadline()); }

@@ -49,6 +49,12 @@ class Request {
     meter_ = WaitMeter::start(all, *this, message);
   }
 
+  // The job that it puts into, and the shares whose objects it names. See jobs::Orphans.
+  struct Uses {
+    JobId job{};
+    std::vector<OwnerId> shares{};
+  } uses;
+
   // The reason to reject the request instead of starting it, if there is one.
   virtual std::optional<Error> objection() const { return std::nullopt; }
   virtual void start() = 0;

@@ -81,6 +81,7 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
   }
   request.charge(backlog, bytes);
   request.meter(tools_.meters, handling_);
+  request.uses = tools_.jobs->orphans().on_request(handling_);
   request.start();
   return true;
 }
@@ -167,6 +168,11 @@ bool Worker::on_repair_request(const wire::Message& message) {
 
 bool Worker::on_job_request(const wire::Message& message) {
   const wire::Cases cases{
+      [&](const wire::AskJobId& ask) {
+        const JobId id = Ends::job_of(tools_.jobs->ledger().take_number());
+        wire::append(outbox(), wire::Done{ask.tag},
+                     std::array{wire::Outcome{static_cast<std::uint64_t>(id)}});
+      },
       [&](const wire::MakeJob& make) { return start<jobs::MakeCall>(make.tag, make.job); },
       [&](const wire::EndJob& end) { return start<jobs::EndCall>(end.tag, end.job); },
       [&](const wire::ListJobs& list) { return start<jobs::ListJobsCall>(list.tag); },
@@ -227,6 +233,7 @@ bool Worker::show_at_once(const wire::In<wire::Get>& get) {
   if (!tools_.admission.idle() || !Views::Booking(views_).raise_to(1, tools_.heap)) return false;
   ReadTarget target{get.items.front(), tools_.store.pin(copy->id)};
   if (!Read::shows_at_once(tools_, target)) return false;
+  if (target.ref.is_of_job()) tools_.jobs->orphans().on_use(target.ref.id.owner);
   const std::array outcomes{wire::Outcome{views_.add(std::move(target.copy))}};
   wire::append(outbox(), wire::Got{get.tag}, outcomes);
   return true;

@@ -89,6 +89,9 @@ struct Context {
   const Settings settings;
   bool has_unknown_peers = settings.has_unknown_peers;  // Replaced when --peers is read again.
   Time now;
+  // What --orphan-time is measured by. It stands still while the node is paused or out of touch,
+  // since the silence may then be its own.
+  Duration orphan_clock{};
   std::array<Time, 32> ticked_at{};  // The latest ticks.
   Ticks ticks = ticked_at.size();    // Counts only those that the node has lived through.
   Random random;

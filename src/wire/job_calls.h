@@ -50,7 +50,13 @@ struct JobInfo {
   }
 };
 
-// The worker draws the id, so that it can end a job whose answer it did not wait for. A creator
+// Answered by Done, whose one value is an id that no job has had.
+struct AskJobId {
+  static constexpr std::uint32_t kKind = 248;
+  Tag tag;
+};
+
+// The worker has the id first, so that it can end a job whose answer it did not wait for. A creator
 // must be this connection. Answered by Done with no items, once the job is recorded.
 struct MakeJob {
   static constexpr std::uint32_t kKind = 240;
@@ -136,7 +142,7 @@ struct ShareNumbers {
   std::uint64_t copies;
 };
 
-using JobCallKinds = Kinds<MakeJob, EndJob, ListJobs, ListRefs, AskShare>;
+using JobCallKinds = Kinds<AskJobId, MakeJob, EndJob, ListJobs, ListRefs, AskShare>;
 using JobReplyKinds = Kinds<JobList, RefList, ShareNumbers>;
 
 }  // namespace plasmid::wire

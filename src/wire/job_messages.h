@@ -12,6 +12,7 @@ namespace plasmid::wire {
 
 // These keep each message inside one frame.
 inline constexpr std::size_t kMostJobRecords = 512;
+inline constexpr std::size_t kMostEndedRuns = 2048;
 inline constexpr std::size_t kMostRefsInPage = 1024;
 inline constexpr std::size_t kMostShareTotals = 1024;
 inline constexpr std::size_t kMostHoldings = 2560;
@@ -26,9 +27,9 @@ struct Describe {
 struct JobRecord {
   JobInfo job;  // Of an ended job, only the id counts.
   std::uint8_t has_ended = 0;
-  std::uint8_t is_new = 0;    // Not zero: it is being made now, so it cannot have ended yet.
-  std::uint16_t absence = 0;  // Of its creator's node, in eighths of --orphan-time.
-  std::uint32_t age_s = 0;    // Of the end.
+  std::uint8_t is_new = 0;  // Not zero: it is being made now, so it cannot have ended yet.
+  std::uint16_t knows_use = 0;
+  std::uint32_t unused_ms = 0;  // If so: since the last use that the sender knows of.
 };
 
 // Answered by Recorded.
@@ -36,6 +37,18 @@ struct RecordJobs {
   static constexpr std::uint32_t kKind = 301;
   using Item = JobRecord;
   Tag tag;
+};
+
+// The numbers of some jobs and shares that have ended. See Ends.
+struct EndedRun {
+  NumberSet::Run run;
+  std::uint64_t stamp;  // Above that of each end that was known when these happened.
+};
+
+// It has no answer of its own. That of a RecordJobs which is sent with it covers both.
+struct RecordEnds {
+  static constexpr std::uint32_t kKind = 335;
+  using Item = EndedRun;
 };
 
 // Items: freed objects. Answered by Recorded.
@@ -46,7 +59,8 @@ struct RecordFrees {
   Tag tag;
   std::uint64_t is_for_recorder;  // Zero: the node need only drop its copies.
   // Not zero: the steward does not answer, so the node is to tell the members. It then sends Freed.
-  std::uint64_t is_to_relay = 0;
+  std::uint32_t is_to_relay = 0;
+  std::uint32_t is_spent = 0;  // As in ShareSpent.
 };
 
 struct Recorded {
@@ -55,7 +69,7 @@ struct Recorded {
   OwnerId share{};  // If it answers RecordFrees.
 };
 
-// Answered by the job's record, if the node has one, and then by Recorded.
+// Answered by the job's record, if the node has one, and then by Recorded if there is a tag.
 struct AskJob {
   static constexpr std::uint32_t kKind = 304;
   Tag tag;
@@ -175,8 +189,8 @@ struct RefPage {
   std::uint64_t next;  // Zero: there are no more.
 };
 
-// A steward to the members: "This share has long been empty, so its frees may be forgotten."
-struct ForgetShare {
+// A steward to the members: "This share has long been empty, so it needs no steward."
+struct ShareSpent {
   static constexpr std::uint32_t kKind = 312;
   OwnerId share;
 };
@@ -215,8 +229,9 @@ struct AskCommit {
   Route share;
 };
 
-using JobPeerKinds = Kinds<Describe, RecordJobs, RecordFrees, Recorded, AskJob, RollCall, Holdings,
-                           HoldingsNoted, AskShares, ShareTotals, Usages, JobsDigest, AskRefs,
-                           RefPage, ForgetShare, Seek, Commit, Committed, AskCommit>;
+using JobPeerKinds =
+    Kinds<Describe, RecordJobs, RecordEnds, RecordFrees, Recorded, AskJob, RollCall, Holdings,
+          HoldingsNoted, AskShares, ShareTotals, Usages, JobsDigest, AskRefs, RefPage, ShareSpent,
+          Seek, Commit, Committed, AskCommit>;
 
 }  // namespace plasmid::wire

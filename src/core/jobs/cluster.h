@@ -66,8 +66,11 @@ class Cluster {
   Map<PeerId, Time> reset_at_;
 };
 
-// Long times are counted in rounds that this node has lived through, so a frozen node drops nothing
-// as it wakes. So many make up --orphan-time.
+// Long times are counted in rounds, so many of which make up --orphan-time.
 inline constexpr int kRoundsInOrphanTime = 8;
+
+inline Duration round_length(const Settings& settings) {
+  return std::max(settings.orphan_time, settings.timeout) / kRoundsInOrphanTime;
+}
 
 }  // namespace plasmid::jobs

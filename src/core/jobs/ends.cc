@@ -27,29 +27,34 @@ std::vector<wire::JobInfo> Jobs::remove_member(const Address& node) {
   return jobs;
 }
 
-void Jobs::on_request(const wire::Message& message) {
-  if (!ledger_.has_absent_creators()) return;
-  wire::Kinds<wire::Get, wire::GetRange, wire::Stream>::dispatch(message, [this](const auto& read) {
-    OwnerId last{};
-    for (const Ref& ref : read.items) {
-      if (std::exchange(last, ref.id.owner) == ref.id.owner) continue;
-      if (const Share* share = cluster_.shares.find(last)) ledger_.on_call(share->job);
-    }
-  });
-}
-
 void Jobs::on_ask_job(PeerId from, const wire::AskJob& ask) {
-  if (ask.tag == 0) return ledger_.on_use(ask.job);
   ask.job == JobId{} ? ledger_.tell_all(from) : tell_of(ask.job, from);
-  cluster_.peers.send(from, wire::Recorded{ask.tag});
+  if (ask.tag != 0) cluster_.peers.send(from, wire::Recorded{ask.tag});
 }
 
-void Jobs::expire_orphans() {
-  if (!orphaned_.empty()) return;
-  follow_view();
-  for (const auto& [id, share] : cluster_.shares.all()) {
-    if (ledger_.is_orphaned(share->job) && cluster_.store.holds_any_of(id)) orphaned_.push_back(id);
+// The sender may be nobody's neighbour, as a guest is.
+void Jobs::on_records(PeerId from, const wire::In<wire::RecordJobs>& records) {
+  for (const wire::JobRecord& record : records.items) {
+    ledger_.merge(record, from);
+    if (record.is_new != 0) ledger_.confirm(record.job.id);
+    if (record.has_ended == 0 && ledger_.has_ended(record.job.id)) tell_of(record.job.id, from);
   }
+  apply_ends();
+  if (records.tag != 0) cluster_.peers.send(from, wire::Recorded{records.tag});
+}
+
+bool Jobs::on_ends(PeerId from, std::span<const wire::EndedRun> ends) {
+  if (!std::ranges::all_of(ends, Ends::is_valid)) return false;
+  for (const wire::EndedRun& ended : ends) ledger_.add_ends(ended, from);
+  apply_ends();
+  return true;
+}
+
+// One that names no job is a question.
+void Jobs::on_description(PeerId from, const wire::Describe& said) {
+  describe(said.share, said.job, from);
+  const Share& share = cluster_.shares.learn(said.share);
+  if (share.has_ended || said.job.id == JobId{}) tell_of(share, from);
 }
 
 void Jobs::on_worker_ended(OwnerId worker) {
@@ -62,24 +67,25 @@ void Jobs::on_worker_ended(OwnerId worker) {
 void Jobs::apply_ends() {
   if (!ledger_.take_news_of_ends()) return;
   for (const auto& [id, share] : cluster_.shares.all()) {
-    if (!share->has_ended && ledger_.has_ended(share->job.id)) end(*share);
+    if (share->has_ended) continue;
+    if (ledger_.has_ended(share->job.id) || cluster_.shares.ends().contains(id)) end(*share);
   }
 }
 
-// The recorders keep the end as a free of all numbers, since a ref names its share and not its job.
-// Only a steward knows of the holders that are no members.
+// A share's end has a record of its own, since a ref names its share and not its job. Only a
+// steward knows of the holders that are no members.
 void Jobs::end(Share& share) {
-  share.has_ended = true;
-  const auto record = ledger_.record_of(share.job.id);
-  share.ended_at = cluster_.context.now - std::chrono::seconds(record ? record->age_s : 0);
+  cluster_.shares.mark_ended(share);
+  ledger_.end_share(share.id);
   share.idle_rounds = 0;
   share.damaged.clear();
   share.provisional.clear();
-  if (stewards_.contains(share.id) || frees_.keeps(share.id)) frees_.keep(share);
+  frees_.forget(share.id);
   frees_.sweep(share.id);
   reports_.forget(share.id);
   const auto steward = stewards_.find(share.id);
   if (steward == stewards_.end()) return;
+  ledger_.tick();  // No other node may know which job it was of.
   for (const PeerId node : steward->second->roll().strangers()) tell_of(share, node);
   resigning_.push_back(share.id);
 }

@@ -6,7 +6,7 @@
 
 namespace plasmid::jobs {
 
-Frees::Runs Frees::add(Share& share, std::span<const NumberSet::Run> runs) {
+Frees::Runs Frees::add(Share& share, std::span<const NumberSet::Run> runs, PeerId from) {
   Runs added;
   if (share.has_ended) return added;
   for (const NumberSet::Run& run : runs) {
@@ -19,6 +19,7 @@ Frees::Runs Frees::add(Share& share, std::span<const NumberSet::Run> runs) {
   } else if (!added.empty()) {
     for (Recorder& recorder : std::views::values(kept->second.others)) {
       for (const NumberSet::Run& run : added) recorder.untold.add(run);
+      if (from == kSelf || !cluster_.context.draining) recorder.debt.incur(cluster_.context.now);
     }
     untold_.insert(share.id);
   }
@@ -58,11 +59,9 @@ void Frees::flush() {
 }
 
 void Frees::keep(Share& share) {
-  if (share.has_ended) share.freed.add({0, NumberSet::kWords, UINT64_MAX});
   if (share.freed.empty() || keeps(share.id)) return;
   heard_at_.erase(share.id);
   choose_recorders(share, kept_[share.id]);
-  if (share.has_ended) tell(share.id);  // No other node may know which job it was of.
 }
 
 void Frees::remember(Share& share) {
@@ -75,7 +74,24 @@ void Frees::forget(OwnerId share) {
   kept_.erase(share);
   untold_.erase(share);
   heard_at_.erase(share);
-  if (Share* known = cluster_.shares.find(share)) known->freed = {};
+  if (Share* known = cluster_.shares.find(share)) {
+    known->freed = {};
+    known->is_spent = false;
+  }
+}
+
+void Frees::on_spent(Share& share) {
+  constexpr std::uint64_t kHeapForShare = 48 * kKiB;  // They take about 1/32 of it.
+  if (!keeps(share.id)) return forget(share.id);
+  if (std::exchange(share.is_spent, true)) return;
+  std::erase(spent_, share.id);
+  spent_.push_back(share.id);
+  const std::size_t most =
+      std::clamp<std::uint64_t>(cluster_.tools.heap.limit() / kHeapForShare, 128, 8192);
+  for (; spent_.size() > most; spent_.pop_front()) {
+    const Share* oldest = cluster_.shares.find(spent_.front());
+    if (oldest != nullptr && oldest->is_spent) forget(oldest->id);
+  }
 }
 
 void Frees::choose_recorders(const Share& share, Kept& kept) {
@@ -87,13 +103,25 @@ void Frees::choose_recorders(const Share& share, Kept& kept) {
   });
   for (const PeerId node : nodes) {
     const auto [entry, is_new] = kept.others.try_emplace(cluster_.life_of(node));
-    if (is_new) entry->second.untold = share.freed;
+    if (is_new) {
+      entry->second.untold = share.freed;
+      entry->second.debt.incur(cluster_.context.now);
+    }
     if (is_new || !kept.is_recorder) untold_.insert(share.id);
   }
 }
 
 void Frees::on_new_view() {
   for (auto& [id, kept] : kept_) choose_recorders(*cluster_.shares.find(id), kept);
+  for (const OwnerId id : std::vector(untold_.begin(), untold_.end())) tell(id);
+}
+
+bool Frees::is_handed_on() const {
+  return std::ranges::all_of(untold_, [this](OwnerId id) {
+    return Debt::are_settled(
+        kept_.at(id).others | std::views::values | std::views::transform(&Recorder::debt),
+        cluster_.context);
+  });
 }
 
 void Frees::tell(OwnerId id) {
@@ -105,12 +133,14 @@ void Frees::tell(OwnerId id) {
     if (recorder.sent.empty()) {
       recorder.sent = recorder.untold.take_runs(wire::kMostItems);
       recorder.tag = cluster_.next_tag();
+      recorder.debt.on_sent(recorder.untold.empty());
     } else if (!cluster_.must_repeat(life.node, recorder.sent_at)) {
       continue;
     }
     recorder.sent_at = cluster_.context.now;
     cluster_.shares.describe_to(life.node, id);  // So that the set goes with the job's end.
-    const wire::RecordFrees record{cluster_.shares.find(id)->route(), recorder.tag, 1};
+    const Share& share = *cluster_.shares.find(id);
+    const wire::RecordFrees record{share.route(), recorder.tag, 1, 0, share.is_spent};
     cluster_.peers.send(life.node, record, recorder.sent);
   }
   if (!is_done) return;
@@ -121,6 +151,7 @@ void Frees::tell(OwnerId id) {
 }
 
 void Frees::on_roll_call(PeerId from, Share& share, bool is_founder) {
+  share.is_spent = false;
   if (const auto taught = remembered_.find(share.id); taught != remembered_.end() && !is_founder) {
     const Life heir = cluster_.life_of(from);
     if (std::exchange(taught->second, heir) != heir) keep(share);
@@ -171,6 +202,7 @@ void Frees::on_recorded(PeerId from, const wire::Recorded& recorded) {
   if (kept == kept_.end()) return;
   const auto found = kept->second.others.find(cluster_.life_of(from));
   if (found == kept->second.others.end() || found->second.tag != recorded.tag) return;
+  found->second.debt.on_confirmed(cluster_.context.now);
   const bool was_full = std::exchange(found->second.sent, {}).size() == wire::kMostItems;
   if (was_full || found->second.untold.empty()) tell(recorded.share);
 }

@@ -4,6 +4,7 @@
 // come and go, and always reaches the steward.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 #include <optional>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "core/jobs/cluster.h"
+#include "core/jobs/debt.h"
 
 namespace plasmid::jobs {
 
@@ -22,7 +24,7 @@ class Frees {
   explicit Frees(Cluster& cluster) : cluster_(cluster) {}
 
   // Adds to the share's set, and drops those copies here. Returns what was new.
-  Runs add(Share& share, std::span<const NumberSet::Run> runs);
+  Runs add(Share& share, std::span<const NumberSet::Run> runs, PeerId from);
   // This node keeps the set while it is a recorder, and until all recorders have it.
   void keep(Share& share);
   // A worker here has freed some. The set then lasts as long as the share is known here, and each
@@ -30,6 +32,8 @@ class Frees {
   void remember(Share& share);
   bool keeps(OwnerId share) const { return kept_.contains(share); }
   void forget(OwnerId share);
+  // A node that is away may still have copies, so the set stays until many newer ones are spent.
+  void on_spent(Share& share);
   // Drops, in steps, all its copies that are freed.
   void sweep(OwnerId share) { sweeps_[share] = 0; }
 
@@ -44,13 +48,14 @@ class Frees {
   void flush();
   bool has_work() const { return !sweeps_.empty(); }
   void tick();
-  bool is_told() const { return untold_.empty(); }
+  bool is_handed_on() const;
   bool needs_ticks() const { return !untold_.empty() || !heard_at_.empty() || !relays_.empty(); }
 
  private:
   struct Recorder {
     NumberSet untold;
     Runs sent;
+    Debt debt;
     wire::Tag tag = 0;
     Time sent_at{};
   };
@@ -76,6 +81,7 @@ class Frees {
   std::map<OwnerId, Kept> kept_;
   std::set<OwnerId> untold_;
   std::map<OwnerId, std::optional<Life>> remembered_;  // With the last heir that was taught.
+  std::deque<OwnerId> spent_;
   std::list<Relay> relays_;
   // The sets that are not kept last a little, for the copies that were on their way here.
   std::map<OwnerId, Time> heard_at_;

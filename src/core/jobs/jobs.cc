@@ -7,13 +7,6 @@
 #include "wire/dataset_names.h"
 
 namespace plasmid::jobs {
-namespace {
-
-Duration round_length(const Settings& settings) {
-  return std::max(settings.orphan_time, settings.timeout) / kRoundsInOrphanTime;
-}
-
-}  // namespace
 
 Jobs::Jobs(Core& core, WorkerTools& tools)
     : core_(core),
@@ -23,15 +16,16 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
       rounds_(round_length(tools.context.settings), kTicksPerTimeout) {}
 
 ObjectId Jobs::reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count) {
-  ledger_.on_call(job);
   // A drain may make do with fewer default copies, so those have a share of their own.
   const bool is_default = job.has_default_copies != 0 && copies == job.copies;
   const auto [entry, is_new] = own_.try_emplace({job.id, is_default ? std::uint8_t{0} : copies});
   const bool has_images = job.id == wire::kDatasetJob;
   if (is_new ||
       (has_images && directory_of(entry->second).has_reserved(wire::kLastImageNumber - count))) {
-    entry->second = OwnerId{(has_images ? wire::kImageShareBit : 0) |
-                            (random_.below(wire::kImageShareBit >> 8) << 8) | copies};
+    // Datasets' shares never end, and a mistyped name must lead to none.
+    const std::uint64_t of_images = Ends::number_of(OwnerId{wire::kImageShareBit});
+    entry->second = Ends::share_of(
+        has_images ? of_images + random_.below(of_images) : ledger_.take_number(), copies);
     const wire::Route route{entry->second, cluster_.context.settings.self};
     describe(route, job);
     appoint(cluster_.shares.learn(route), true);
@@ -51,13 +45,14 @@ bool Jobs::record(std::span<const Ref> refs) {
   return true;
 }
 
-void Jobs::describe(const wire::Route& route, const wire::JobInfo& job) {
+void Jobs::describe(const wire::Route& route, const wire::JobInfo& job, PeerId from) {
   Share& share = cluster_.shares.learn(route);
   if (job.id == JobId{} || share.job.id != JobId{}) return;
   share.job = job;
   cluster_.store.set_job(share.id, job.id, job.quota);
-  ledger_.merge({job});
-  if (ledger_.has_ended(job.id)) end(share);
+  ledger_.merge({job, share.has_ended}, from);
+  orphans_.on_described(share);
+  if (!share.has_ended && ledger_.has_ended(job.id)) end(share);
 }
 
 std::uint64_t Jobs::detached_objects() const {
@@ -94,7 +89,6 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   Shares& shares = cluster_.shares;
   const PeerId from = peer_at(link);
   shares.set_unreachable(from, false);
-  ledger_.on_heard(from);
   provisionals_.on_heard(from);
   if (const auto grant = message.as<wire::Grant>()) {
     shares.describe_to(from, grant->object.owner);
@@ -143,22 +137,14 @@ bool Jobs::on_answer(PeerId from, const Answer& answer) {
 bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
   follow_view();
   const wire::Cases cases{
-      [&](const wire::Describe& said) {
-        describe(said.share, said.job);
-        if (ledger_.has_ended(said.job.id)) tell_of(said.job.id, from);
-      },
-      [&](const wire::In<wire::RecordJobs>& records) {
-        for (const wire::JobRecord& record : records.items) {
-          ledger_.merge(record);
-          if (record.is_new != 0) ledger_.confirm(record.job.id);
-        }
-        apply_ends();
-        if (records.tag != 0) cluster_.peers.send(from, wire::Recorded{records.tag});
-      },
+      [&](const wire::Describe& said) { on_description(from, said); },
+      [&](const wire::In<wire::RecordJobs>& records) { on_records(from, records); },
+      [&](const wire::In<wire::RecordEnds>& ends) { return on_ends(from, ends.items); },
       [&](const wire::In<wire::RecordFrees>& frees) { return on_frees(from, frees); },
       [&](const wire::Recorded& recorded) {
         ledger_.on_recorded(from, recorded.tag);
         frees_.on_recorded(from, recorded);
+        orphans_.on_recorded(from, recorded.tag);
         seeks_.on_recorded(from, recorded.tag);
         on_answer(from, recorded);
       },
@@ -176,11 +162,12 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       },
       [&](const wire::In<wire::RefPage>& page) { on_answer(from, page); },
       [&](const wire::In<wire::Seek>& seek) { seeks_.answer(from, seek); },
-      [&](const wire::ForgetShare& spent) { frees_.forget(spent.share); },
+      [&](const wire::ShareSpent& spent) {
+        if (Share* share = cluster_.shares.find(spent.share)) frees_.on_spent(*share);
+      },
       [&](const wire::In<wire::Commit>& commit) {
         const Share* share = cluster_.shares.find(commit.share);
         if (share != nullptr && share->has_ended) tell_of(*share, from);
-        if (share != nullptr) ledger_.on_use(share->job.id);  // Its founder may have been away.
         provisionals_.on_commit(from, commit);
       },
       [&](const wire::Committed& committed) {
@@ -202,16 +189,18 @@ void Jobs::tell_of(JobId job, PeerId node) {
 }
 
 void Jobs::tell_of(const Share& share, PeerId node) {
-  if (share.job.id != JobId{}) cluster_.shares.send_description(node, share);
+  if (share.is_described()) cluster_.shares.send_description(node, share);
 }
 
 bool Jobs::on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees) {
   if (!std::ranges::all_of(frees.items, &NumberSet::Run::is_valid)) return false;
   Share& share = cluster_.shares.learn(frees.share);
-  const Frees::Runs added = frees_.add(share, frees.items);
-  Steward* steward = steward_for(share);
+  const Frees::Runs added = frees_.add(share, frees.items, from);
+  const bool is_spent = frees.is_spent != 0 && !stewards_.contains(share.id);
+  Steward* steward = is_spent ? nullptr : steward_for(share);
   if (steward != nullptr) steward->on_freed(added);
   if (frees.is_for_recorder != 0 || steward != nullptr) frees_.keep(share);
+  if (is_spent) frees_.on_spent(share);
   if (frees.is_to_relay != 0) frees_.relay(from, frees);
   if (share.has_ended) tell_of(share, from);
   cluster_.peers.send(from, wire::Recorded{frees.tag, share.id});
@@ -321,7 +310,7 @@ void Jobs::on_time() {
   follow_view();
   if (ticks_.take_tick(now)) tick();
   if (rounds_.take_tick(now)) on_round();
-  if (!orphaned_.empty()) drop_orphans();
+  if (orphans_.has_work()) orphans_.drop_some();
   if (provisionals_.has_work()) provisionals_.drop_some();
   has_swept_ = false;
 }
@@ -332,6 +321,7 @@ void Jobs::tick() {
   reports_.tick();
   provisionals_.tick();
   seeks_.tick();
+  orphans_.tick();
   for (auto next = stewards_.begin(); next != stewards_.end();) {
     const OwnerId id = next->first;
     Steward& steward = *(next++)->second;
@@ -351,13 +341,14 @@ void Jobs::flush() {
   while (const auto made_up = cluster_.shares.take_made_up()) {
     if (!cluster_.store.holds_any_of(*made_up)) forget(*made_up);
   }
+  while (const auto ended = cluster_.shares.take_ended(cluster_.store)) forget(*ended);
   take_changes();
   if (frees_.has_work() && !std::exchange(has_swept_, true)) frees_.flush();
   reports_.flush();
   seeks_.flush();
-  const bool is_told = ledger_.is_told();
-  bool needs_ticks = !is_told || !calls_.empty() || seeks_.needs_ticks() || frees_.needs_ticks() ||
-                     reports_.needs_ticks() || provisionals_.needs_ticks();
+  bool needs_ticks = !ledger_.is_told() || orphans_.needs_ticks() || !calls_.empty() ||
+                     seeks_.needs_ticks() || frees_.needs_ticks() || reports_.needs_ticks() ||
+                     provisionals_.needs_ticks();
   for (const auto& steward : std::views::values(stewards_)) {
     steward->flush();
     needs_ticks = needs_ticks || steward->needs_ticks();
@@ -365,7 +356,7 @@ void Jobs::flush() {
   const Time now = cluster_.context.now;
   const bool has_records = !ledger_.empty() || !cluster_.shares.all().empty();
   ticks_.run_if(needs_ticks, now);
-  rounds_.run_if(has_records, now);
+  rounds_.run_if(ledger_.has_living() || !cluster_.shares.all().empty(), now);
   // The recorders that take this node's place are chosen once its own roster has it as draining.
   // A namesake that holds the name in the view has taken that place already.
   const auto closed = cluster_.roster.nodes().last(cluster_.roster.closed());
@@ -373,7 +364,8 @@ void Jobs::flush() {
       !has_records || cluster_.roster.nodes().empty() ||
       std::ranges::binary_search(closed, cluster_.context.settings.self) ||
       (cluster_.context.draining && cluster_.roster.membership().is_displaced());
-  cluster_.shares.set_records_handed_on(is_replaced && is_told && frees_.is_told());
+  cluster_.shares.set_records_handed_on(is_replaced && ledger_.is_handed_on() &&
+                                        frees_.is_handed_on());
 }
 
 bool Jobs::is_flushed() const {
@@ -383,27 +375,11 @@ bool Jobs::is_flushed() const {
 
 Time Jobs::deadline() const {
   const bool has_steps =
-      frees_.has_work() || !orphaned_.empty() || provisionals_.has_work() || seeks_.has_work();
+      frees_.has_work() || orphans_.has_work() || provisionals_.has_work() || seeks_.has_work();
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
   Time deadline = std::min({ticks_.deadline(), rounds_.deadline(), reports_.deadline()});
   for (const auto& [id, steward] : stewards_) deadline = std::min(deadline, steward->deadline());
   return deadline;
-}
-
-// To its stewards this is like a crash of the holder, and not like a free.
-void Jobs::drop_orphans() {
-  const OwnerId id = orphaned_.back();
-  const Share* share = cluster_.shares.find(id);
-  if (share == nullptr || !ledger_.is_orphaned(share->job)) return orphaned_.pop_back();
-  std::vector<ObjectId> ids;
-  const auto next = cluster_.store.for_some_copies_of(
-      id, 0, 1, [&](const Copy& copy) { ids.push_back(copy.id); });
-  for (const ObjectId& object : ids) {
-    if (Copy* copy = cluster_.store.find(object))
-      cluster_.store.drop(*copy, ErrorCode::kObjectLost, Proof::kExpired);
-    cluster_.shares.note_change(object);
-  }
-  if (!next) orphaned_.pop_back();
 }
 
 // An offer may wait for room for a --full-timeout, and its share must be known when it gets it.
@@ -412,10 +388,9 @@ bool Jobs::is_forgotten_after_round(Share& share) {
   const auto steward = stewards_.find(share.id);
   if (steward != stewards_.end() && steward->second->is_spent_after_round()) {
     for (const PeerId node : cluster_.present())
-      cluster_.peers.send(node, wire::ForgetShare{share.id});
+      cluster_.peers.send(node, wire::ShareSpent{share.id});
     resigning_.push_back(share.id);
   }
-  if (share.has_ended && !ledger_.has_ended(share.job.id)) frees_.forget(share.id);
   if (has_copies && round_count_ % 2 == 0) reports_.check_in(share.id);
   const bool is_used = has_copies || steward != stewards_.end() || frees_.keeps(share.id);
   share.idle_rounds = is_used ? 0 : share.idle_rounds + 1;
@@ -426,6 +401,7 @@ bool Jobs::is_forgotten_after_round(Share& share) {
 
 void Jobs::on_round() {
   ++round_count_;
+  orphans_.on_round();
   ledger_.on_round();
   std::vector<OwnerId> forgotten;
   for (const auto& [id, share] : cluster_.shares.all()) {

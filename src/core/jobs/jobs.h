@@ -10,6 +10,7 @@
 #include "core/jobs/calls.h"
 #include "core/jobs/frees.h"
 #include "core/jobs/ledger.h"
+#include "core/jobs/orphans.h"
 #include "core/jobs/reports.h"
 #include "core/jobs/seeks.h"
 #include "core/jobs/steward.h"
@@ -27,6 +28,7 @@ class Jobs {
   Cluster& cluster() { return cluster_; }
   Ledger& ledger() { return ledger_; }
   Frees& frees() { return frees_; }
+  Orphans& orphans() { return orphans_; }
   std::map<wire::Tag, Call*>& calls() { return calls_; }
 
   // The first of `count` new ids in this node's share of the job.
@@ -36,7 +38,7 @@ class Jobs {
   bool record(std::span<const Ref> refs);
   // REQUIRES: this node is its steward.
   Directory& directory_of(OwnerId share) { return stewards_.at(share)->directory(); }
-  void describe(const wire::Route& route, const wire::JobInfo& job);
+  void describe(const wire::Route& route, const wire::JobInfo& job, PeerId from = kSelf);
   // Of the standing job, in this node's directories.
   std::uint64_t detached_objects() const;
 
@@ -47,15 +49,10 @@ class Jobs {
   bool has_refused(const Address& node, Time since);
   // See OwnerPort::on_timed_out().
   void on_timed_out(PeerId node);
-  // Any request of a worker's. A read shows that its job is in use.
-  void on_request(const wire::Message& message);
   void on_worker_ended(OwnerId worker);
   // An operator's word: buries the member's lives, and ends and returns its present life's jobs.
   std::vector<wire::JobInfo> remove_member(const Address& node);
   std::vector<wire::JobInfo> ended_by_removal_of(const Address& node) const;
-
-  // Room is short, so the copies of orphaned jobs go.
-  void expire_orphans();
 
   // This begins a round of the Core. flush() may follow several times.
   void on_time();
@@ -72,6 +69,9 @@ class Jobs {
   bool on_roll_call(PeerId from, const wire::RollCall& call);
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   std::vector<wire::JobUsage> list_usages();
+  void on_records(PeerId from, const wire::In<wire::RecordJobs>& records);
+  bool on_ends(PeerId from, std::span<const wire::EndedRun> ends);
+  void on_description(PeerId from, const wire::Describe& said);
   void on_ask_job(PeerId from, const wire::AskJob& ask);
   void on_ask_shares(PeerId from, const wire::AskShares& ask);
   void tell_of(JobId job, PeerId node);
@@ -87,12 +87,12 @@ class Jobs {
   void tick();
   void on_round();
   bool is_forgotten_after_round(Share& share);
-  void drop_orphans();
 
   Core& core_;
   Cluster cluster_;
   Ledger ledger_{cluster_};
   Frees frees_{cluster_};
+  Orphans orphans_{cluster_, ledger_};
   Reports reports_{cluster_};
   Seeks seeks_{cluster_};
   Provisionals provisionals_{cluster_};
@@ -100,7 +100,6 @@ class Jobs {
   std::map<std::pair<JobId, std::uint8_t>, OwnerId> own_;  // By job and copies.
   std::map<wire::Tag, Call*> calls_;
   std::vector<OwnerId> resigning_;
-  std::vector<OwnerId> orphaned_;  // Their copies are being dropped.
   Map<Address, Time> refused_at_;
   Random random_;
   std::uint64_t view_version_ = 0;

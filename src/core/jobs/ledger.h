@@ -1,6 +1,7 @@
-// The jobs that this node knows of, living or ended. An end overrules a life, so records merge in
-// any order. Whoever makes or ends a job tells every member. For those that missed it, each node
-// also retells all that it knows to a few neighbours, until their present lives have confirmed it.
+// The living jobs that this node knows of, and the spreading of ends. An end overrules a life, so
+// records merge in any order. Whoever makes or ends a job tells every member. For those that missed
+// it, each node also retells all that it knows to a few neighbours, until their present lives have
+// confirmed it.
 #pragma once
 
 #include <map>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "core/jobs/cluster.h"
+#include "core/jobs/debt.h"
 
 namespace plasmid::jobs {
 
@@ -21,69 +23,83 @@ class Ledger {
   std::vector<wire::JobInfo> all_living() const;
   // The living jobs, but for detached ones, that were made there in any life.
   std::vector<wire::JobInfo> made_on(const Address& node) const;
-  bool has_ended(JobId id) const;
-  // Its creator has been absent for --orphan-time. Its copies here then go if room is short.
-  bool is_orphaned(const wire::JobInfo& job) const { return absence_of(job) > kRoundsInOrphanTime; }
+  bool has_ended(JobId id) const { return ends_.contains(id); }
   std::optional<wire::JobRecord> record_of(JobId id) const;
+  // For a new job or share. See Ends.
+  std::uint64_t take_number();
 
   // Any other record of its life may come from a node that missed its end. So may this node have,
   // if it has been out of touch since.
   bool is_confirmed(JobId id) const;
   void confirm(JobId id);
 
-  void merge(const wire::JobRecord& record);
+  void merge(const wire::JobRecord& record, PeerId from = kSelf);
+  void add_ends(const wire::EndedRun& ended, PeerId from);
   void end(JobId id) { merge({{id}, 1}); }
+  // That follows from its job's end.
+  void end_share(OwnerId share);
   std::vector<JobId> end_jobs_of(OwnerId creator);
   bool take_news_of_ends() { return std::exchange(has_new_ends_, false); }
+
+  // A worker here has used it. The records carry that, so it outlasts this node.
+  void on_use(JobId id);
+  // Since the last use that this node knows of, by Context::orphan_clock.
+  Duration unused_for(JobId id) const;
 
   // For a node that lists the jobs, and may not have been told of all.
   std::uint64_t digest() const;
   void tell_all(PeerId node);
   void on_recorded(PeerId from, wire::Tag tag);
-  // A node that is starved of CPU stays down in the view, but is not silent.
-  void on_heard(PeerId node);
-  // A job that is in use is no orphan, whatever became of its creator. The first is for a call of a
-  // worker here, and tells the members now and then.
-  void on_call(const wire::JobInfo& job);
-  void on_use(JobId id);
-  bool has_absent_creators() const { return !absent_rounds_.empty(); }
   void on_new_view();
   void tick();
   void on_round();
   bool is_told() const;
-  bool empty() const { return jobs_.empty(); }
+  bool is_handed_on() const;
+  bool has_living() const { return !jobs_.empty(); }
+  bool empty() const { return jobs_.empty() && ends_.empty(); }
 
  private:
-  using Creator = std::pair<Address, OwnerId>;
   struct Entry {
     wire::JobInfo job;
-    Time ended_at = kNever;
+    Duration used_at;  // This and the next are by Context::orphan_clock.
+    // The use that the neighbours were last told of. None while `used_at` is only when this node
+    // heard of the job.
+    std::optional<Duration> told_use{};
+    Time confirmed_at = Time::min();
+  };
+  struct News {
+    bool empty() const { return jobs.empty() && ends.empty(); }
+
+    std::set<JobId> jobs;
+    Ends::Runs ends;
   };
   struct Neighbour {
-    std::set<JobId> untold;
-    std::vector<JobId> sent;
+    News untold;
+    News sent;
+    Debt debt;
     wire::Tag tag = 0;
     Time sent_at{};
   };
 
-  bool is_displaced(const Creator& creator) const;  // Another incarnation has its node's name.
-  bool is_absent(const Creator& creator) const;     // That, or its node is down.
-  int absence_of(const wire::JobInfo& job) const;
-  void inherit_absence(const wire::JobRecord& record);
-  bool has_lost_creator(const wire::JobInfo& job) const;
-  Duration memory() const;
+  void note_use(Entry& entry, Duration at);
+  void record_ends(const wire::EndedRun& ended, bool is_owed);
+  void forget_living(const NumberSet::Run& ended);
+  bool is_owed(PeerId from) const { return from == kSelf || !cluster_.context.draining; }
+  // None unless it is a worker of this life.
+  std::optional<bool> is_connected(OwnerId creator) const;
   void choose_neighbours();
   void tell(PeerId node, Neighbour& neighbour);
 
   Cluster& cluster_;
+  Ends& ends_ = cluster_.shares.ends();
   wire::JobInfo standing_{kStandingJob};
   wire::JobInfo datasets_{wire::kDatasetJob};
   std::map<JobId, Entry> jobs_;
-  std::set<std::pair<OwnerId, JobId>> made_here_;  // The living jobs of this node's workers.
-  std::map<JobId, Time> confirmed_at_;
-  std::map<Creator, int> absent_rounds_;
+  std::set<std::uint64_t> numbers_;                // Of those.
+  std::set<std::pair<OwnerId, JobId>> made_here_;  // Those of this node's workers.
   std::map<Life, Neighbour> neighbours_;
-  Time first_heard_at_ = kNever;
+  Random random_;
+  std::optional<std::uint64_t> next_number_;
   bool has_new_ends_ = false;
 };
 

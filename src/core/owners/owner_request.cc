@@ -104,10 +104,12 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(failures.size());
   const Share* share = transfer_.roster().shares().find(route_.owner);
+  const bool has_ended =
+      route_.kind == RefKind::kOfJob && transfer_.roster().shares().ends().contains(route_.owner);
   const Failure ended{ErrorCode::kJobEnded, Cause::kNone, route_.node};
   for (const Failure& failure : failures | std::views::take(objects_.size())) {
     if (!failure) worker_.open_puts().end({route_.owner, objects_[outcomes.size()]});
-    outcomes.push_back({0, share != nullptr && share->has_ended ? ended : failure});
+    outcomes.push_back({0, has_ended ? ended : failure});
     if (failure.cause != Cause::kTooFewNodes || !wire::has_images(route_.owner) || !share) continue;
     if (const Failure misfit = find_misfit(transfer_)) outcomes.back().failure = misfit;
   }

@@ -59,10 +59,17 @@ Views::Table& Views::table_for(std::uint64_t offset) {
                        [&](const Table& table) { return table.contains(offset); });
 }
 
+void Views::uncount(const Viewed& viewed) {
+  const auto count = by_owner_.find(viewed.copy->id.owner);
+  if (--count->second == 0) by_owner_.erase(count);
+}
+
 std::uint64_t Views::add(Pin copy) {
   copy->host().count_read();
   const auto [offset, length] = copy->storage().extent;
   Viewed& viewed = table_for(offset)[offset];
+  ++by_owner_[copy->id.owner];
+  if (viewed.copy) uncount(viewed);
   viewed.copy = std::move(copy);
   if (viewed.views++ > 0) return offset;
   viewed.began_at = admission_.closings();
@@ -93,6 +100,7 @@ bool Views::release(std::span<const std::uint64_t> offsets) {
     if (--viewed.views > 0) continue;
     bytes_ -= viewed.length();
     worker_.note_use_of({offset, viewed.length()}, false);
+    uncount(viewed);
     table.erase(found);
   }
   const auto last = tables_.end() - 1;
@@ -112,6 +120,7 @@ bool Views::release_all_but(const std::function<bool(Extent)>& is_read) {
         return false;
       }
       --left;
+      uncount(viewed);
       bytes_ -= viewed.length();
       return true;
     });

@@ -53,6 +53,7 @@ class Views {
   // Null if the worker has no view there.
   const Pin* find(std::uint64_t offset);
   std::uint64_t bytes() const { return bytes_; }
+  const Map<OwnerId, std::uint64_t>& by_owner() const { return by_owner_; }
   template <class Visit>
   void for_each_extent(Visit visit) const {
     for (const Table& table : tables_) {
@@ -76,6 +77,7 @@ class Views {
 
   bool make_room_for(std::size_t more, HeapBudget& heap);
   Table& table_for(std::uint64_t offset);
+  void uncount(const Viewed& viewed);
 
   Worker& worker_;
   Pace& pace_;
@@ -83,6 +85,7 @@ class Views {
   // New views go in the last. A large table is never rehashed, which would take too long: it is
   // left to empty, and a new one has room for more views than all before it.
   std::vector<Table> tables_{1};
+  Map<OwnerId, std::uint64_t> by_owner_;  // How many copies.
   std::uint64_t bytes_ = 0;
   std::size_t booked_ = 0;
 };

@@ -224,14 +224,15 @@ void Leases::start_round(Lease& lease) {
               changes);
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
-  if (!lease.watch && !lease.is_orphan)
-    lease.watch.emplace(detector_, Party{lease.node, lease.owner});
+  if (lease.watch || lease.is_orphan) return;
+  lease.watch.emplace(detector_, Party{lease.node, lease.owner});
+  lease.silent_since = context_.orphan_clock;
 }
 
 void Leases::on_answer(OwnerId owner) {
   Lease* lease = find_stable(leases_, owner);
   if (lease == nullptr) return;
-  lease->answered_at = context_.ticks;
+  lease->silent_since = context_.orphan_clock;
   lease->ends_at = kNever;
   if (std::exchange(lease->is_orphan, false)) check_by(*lease, context_.now);
 }
@@ -366,7 +367,7 @@ void Leases::check(Lease& lease) {
       std::max(context_.settings.orphan_time, context_.length_of(Detector::kPatience));
   const Ticks overdue = lease.watch ? detector_.overdue(*lease.watch) : 0;
   const Duration silence =
-      context_.length_of(std::min(overdue, context_.ticks - lease.answered_at));
+      std::min(context_.length_of(overdue), context_.orphan_clock - lease.silent_since);
   const bool is_unused = lease.waiters.empty() && !store_.holds_any_of(lease.owner) &&
                          lease.changes.empty() && !lease.round && !lease.has_dropped_all;
   if (lease.has_ended || is_unused || lease.ends_at <= context_.now) return end(lease);

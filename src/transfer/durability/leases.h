@@ -129,8 +129,8 @@ class Leases {
     std::size_t distinct_changes = 0;  // The size of `changes` after its last deduplication.
     std::optional<Round> round;
     std::optional<Detector::Watch> watch;  // From a report until an answer.
-    Ticks answered_at = 0;
-    Set<std::uint64_t> damaged;  // Among the changes that the owner has not confirmed.
+    Duration silent_since{};               // By Context::orphan_clock.
+    Set<std::uint64_t> damaged;            // Among the changes that the owner has not confirmed.
     // From this number on, copies have yet to be reported again, and no renewal covers them.
     std::optional<std::uint64_t> forgotten_from;
     Time check_at = kNever;

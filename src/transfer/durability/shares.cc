@@ -19,7 +19,22 @@ Share& Shares::learn(const wire::Route& route) {
   changed_.push_back(route.owner);
   const Address founder = resolve(route.node);
   if (wire::is_stand_in(founder)) of_unknown_founders_.push_back(route.owner);
-  return find_or_make(shares_, route.owner, route.owner, founder);
+  Share& share = find_or_make(shares_, route.owner, route.owner, founder);
+  if (ends_.contains(share.id)) mark_ended(share);
+  return share;
+}
+
+std::optional<OwnerId> Shares::take_ended(const Store& store) {
+  constexpr std::size_t kMost = 128;
+  while (ended_.size() > kMost) {
+    const Share* share = find(ended_.front());
+    ended_.pop_front();
+    if (share == nullptr || !share->has_ended) continue;
+    if (!store.holds_any_of(share->id)) return share->id;
+    ended_.push_back(share->id);
+    break;
+  }
+  return std::nullopt;
 }
 
 std::optional<OwnerId> Shares::take_made_up() {
@@ -125,23 +140,22 @@ bool Shares::note_damage(const ObjectId& id) {
 
 // A peer may forget a share of which it has no copy, so a description counts only for a while.
 void Shares::describe_to(PeerId peer, const Share& share) {
-  if (context_.now >= describe_again_at_) {
+  constexpr std::size_t kMost = 16'384;
+  if (context_.now >= describe_again_at_ ||
+      described_.size() > kMost + (shares_.size() * roster_.nodes().size())) {
     described_ = {};
     describe_again_at_ = context_.now + context_.settings.timeout;
   }
-  if (share.job.id == JobId{} || !described_.emplace(peer, share.id).second) return;
-  send_description(peer, share);
+  if (share.is_described() && described_.emplace(peer, share.id).second)
+    send_description(peer, share);
 }
 
-// A share outlasts the record of its job's end, and a description alone would revive that job.
+// A description alone would tell of an ended job as of a living one.
 void Shares::send_description(PeerId peer, const Share& share) {
-  if (share.has_ended) {
-    const auto age =
-        static_cast<std::uint32_t>((context_.now - share.ended_at) / std::chrono::seconds(1));
-    peers_.send(peer, wire::RecordJobs{0},
-                std::array{wire::JobRecord{.job = share.job, .has_ended = 1, .age_s = age}});
-  }
-  peers_.send(peer, wire::Describe{share.route(), share.job});
+  if (!share.has_ended) return peers_.send(peer, wire::Describe{share.route(), share.job});
+  Ends::Runs ends{ends_.run_for(Ends::number_of(share.id))};
+  if (share.job.id != JobId{}) ends.push_back(ends_.run_for(Ends::number_of(share.job.id)));
+  peers_.send(peer, wire::RecordEnds{}, ends);
 }
 
 }  // namespace plasmid

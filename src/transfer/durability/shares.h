@@ -13,7 +13,8 @@
 #include <vector>
 
 #include "base/number_set.h"
-#include "store/copy.h"
+#include "store/store.h"
+#include "transfer/durability/ends.h"
 #include "transfer/job_usages.h"
 #include "transfer/liveness/roster.h"
 #include "wire/job_calls.h"
@@ -31,19 +32,21 @@ struct Share {
 
   wire::Route route() const { return {id, owner_node, RefKind::kOfJob}; }
   bool is_freed(std::uint64_t number) const { return has_ended || freed.contains(number); }
+  bool is_described() const { return has_ended || job.id != JobId{}; }
 
   const OwnerId id;
   Address owner_node;   // It changes only from a stand-in to the real address.
   wire::JobInfo job{};  // Its id is zero until some node has described the share.
   bool has_ended = false;
-  Time ended_at{};
-  NumberSet freed;  // All of them on a recorder. Elsewhere, those that were heard of lately.
+  bool is_spent = false;  // It has long been empty, and only its frees are kept.
+  NumberSet freed;        // All of them on a recorder. Elsewhere, those that were heard of lately.
   std::vector<Change> changes;
   Set<std::uint64_t> damaged;      // Copies that were dropped as such, until a steward has heard.
   Set<std::uint64_t> provisional;  // Copies of puts that may yet fail. See core/jobs/commits.h.
   std::optional<std::uint64_t> check_round;  // The PromotionGate's, until it is sent.
   int idle_rounds = 0;
-  PeerId unreached = kSelf;  // A silent steward, in whose place this node acts.
+  std::uint64_t last_request = 0;  // That named it, as jobs::Orphans counts them.
+  PeerId unreached = kSelf;        // A silent steward, in whose place this node acts.
 
   // As of a version of the roster.
   PeerId steward{};
@@ -74,6 +77,14 @@ class Shares {
   // Every mistyped name of a dataset is a new share. Once there are many that no node has told of,
   // this gives the oldest, to be forgotten.
   std::optional<OwnerId> take_made_up();
+
+  Ends& ends() { return ends_; }
+  void mark_ended(Share& share) {
+    share.has_ended = true;
+    ended_.push_back(share.id);
+  }
+  // The same for ended shares with no copy left, since ends() has all that is needed of those.
+  std::optional<OwnerId> take_ended(const Store& store);
 
   JobUsages& usages() { return usages_; }
   void count_sent(OwnerId owner, std::uint64_t bytes) {
@@ -161,6 +172,8 @@ class Shares {
   StableMap<OwnerId, Share> shares_;
   JobUsages usages_;
   std::vector<OwnerId> changed_;
+  Ends ends_;
+  std::deque<OwnerId> ended_;
   std::deque<OwnerId> of_unknown_founders_;
   std::vector<ObjectId> sought_;
   std::shared_ptr<SeekRound> round_;

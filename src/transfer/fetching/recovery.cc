@@ -2,6 +2,7 @@
 // they hear, turns to other holders, and gives the verdicts.
 #include <algorithm>
 
+#include "transfer/durability/shares.h"
 #include "transfer/fetching/fetcher.h"
 
 namespace plasmid {
@@ -295,7 +296,9 @@ void Fetcher::lift_old_bars(Fetch& fetch) {
 
 // Fails the waiters whose deadlines have come. The fetch goes on for those whose calls began later.
 void Fetcher::judge(Fetch& fetch) {
-  if (fetch.ref.is_of_job() && downloads_.store.was_lately_freed(fetch.ref.id))
+  const ObjectId& id = fetch.ref.id;
+  if (fetch.ref.is_of_job() &&
+      (downloads_.store.was_lately_freed(id) || leases_.shares().is_freed(id)))
     return end(fetch, {ErrorCode::kObjectFreed});
   lift_old_bars(fetch);
   const std::vector<Bar>& barred = fetch.recovery->barred;

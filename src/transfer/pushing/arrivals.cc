@@ -446,6 +446,7 @@ Failure Arrivals::make_visible(Arrival& arrival) {
     return refusal;
   }
   Shares& shares = leases_.shares();
+  shares.learn(ref);  // It may have ended and been forgotten since the offer.
   const bool is_scattered = arrival.offer.keep == wire::Keep::kScattered;
   // A scatter with one copy is over once it is stored.
   const bool has_commit =

@@ -46,7 +46,8 @@ void JobNews::on_end_asked(JobRecord& job) {
   for (Object* object : job.objects) object->is_free_asked = true;
 }
 
-void JobNews::end(JobRecord& job, const News& news) {
+void JobNews::end(JobRecord& job, News& news) {
+  news.is_an_end = true;
   renew(job.ended, news);
   for (Object* object : job.objects) renew(object->free_news, news);
 }
@@ -90,8 +91,7 @@ bool JobNews::has_spread(const News* news, Time when,
                          const std::function<bool(NodeId)>& matters) const {
   const Duration timeout = run_.scenario.timeout;
   if (news == nullptr || news->recorders == 0 || when <= news->returned + timeout) return false;
-  if (std::max(outages_.calm_since(), news->returned) < when - (3 * timeout) &&
-      !may_be_forgotten(*news)) {
+  if (std::max(outages_.calm_since(), news->returned) < when - (3 * timeout)) {
     return true;
   }
   const Time due = news->returned + timeout;

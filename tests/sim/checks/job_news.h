@@ -32,15 +32,12 @@ class JobNews {
   bool has_spread(const News* news, Time when) const {
     return has_spread(news, when, [](NodeId) { return true; });
   }
-  bool may_be_forgotten(const News& news) const {
-    return run_.now() > news.start + run_.scenario.orphan_time - run_.scenario.timeout;
-  }
 
  private:
   News& record(NodeId from, Time start);
   News& record_alone(NodeId node, Duration delay);
   std::uint64_t recorders_in_reach(NodeId from, Time since) const;
-  static void end(JobRecord& job, const News& news);
+  static void end(JobRecord& job, News& news);
   void restore_after_calm();
 
   Run& run_;

@@ -34,11 +34,11 @@ void JobChecks::judge_loss(const Call& call, const Call::Item& item, const Failu
                         describe(failure), short_name(object.ref.id), holders_of(object));
   }
   // A ref does not name its job, so the end of that need not reach an object that was lost before.
-  const News* end = object.owner.job->ended != nullptr ? object.free_news : nullptr;
+  const News* end =
+      object.free_news != nullptr && object.free_news->is_an_end ? object.free_news : nullptr;
   const auto saw_the_end = [&](const Presence& at) { return at.whole_until >= end->start; };
   if (end != nullptr && object.count_holders(saw_the_end) == 0) return;
   if (news_.has_spread(object.free_news, call.start) &&
-      !news_.may_be_forgotten(*object.free_news) &&
       !was_hindered_anywhere(call.start - run_.scenario.timeout)) {
     run_.violate("3b freed", "{} gave {} for {}, which was freed at {:.6f}", call.name,
                  describe(failure), short_name(object.ref.id), seconds(object.free_news->returned));
@@ -131,7 +131,7 @@ void JobChecks::judge_put(const Object& object, NodeId node, Time start) {
                         outages_.last_broken({end->from, node}, end->returned) < before &&
                         (outages_.last_broken({node, node}, start) < before ||
                          !outages_.was_hindered(node, start - run_.scenario.timeout, run_.now()));
-  if (news_.may_be_forgotten(*end) || (!was_told && !news_.has_spread(end, start))) return;
+  if (!was_told && !news_.has_spread(end, start)) return;
   run_.violate("put after end", "n{} took a put of {}, whose job ended at {:.6f}", node,
                short_name(object.ref.id), seconds(end->returned));
 }

@@ -1,41 +1,102 @@
 #include "sim/checks/proofs.h"
 
 #include "sim/engine/describe.h"
+#include "wire/dataset_names.h"
 
 namespace plasmid::sim {
 namespace {
+
+// A use counts if its node could have been asked, or had the time to tell others.
+bool was_lately_used(const World& world, const JobRecord& job) {
+  const Time now = world.run.now();
+  const Duration timeout = world.run.scenario.timeout;
+  return std::ranges::any_of(job.used_at, [&](const auto& use) {
+    const auto [user, when] = use;
+    if (when <= now - world.run.scenario.orphan_time) return false;
+    return !world.outages.has_lasting_cut() &&
+           world.outages.last_broken({user, user}, when + (timeout / 2)) < when &&
+           !world.outages.was_hindered(user, when, when + (timeout / 2));
+  });
+}
+
+// The Census judges the length of a worker's silence.
+bool may_expire(const World& world, const Presence& holder) {
+  const Run& run = world.run;
+  const Time lately = run.now() - (2 * run.scenario.timeout);
+  const bool may_be_short = !run.scenario.is_roomy() || world.room_demanded_at >= lately ||
+                            world.outages.was_short_of_heap(holder.node, lately);
+  const Owner& owner = holder.object.owner;
+  if (!may_be_short || owner.job == nullptr) return may_be_short && owner.node != holder.node;
+  const Owner* creator = owner.job->creator;
+  if (creator == nullptr || was_lately_used(world, *owner.job)) return false;
+  return creator->ended <= run.now() - run.scenario.orphan_time ||
+         world.outages.longest_break({holder.node, creator->node}, lately) >=
+             run.scenario.orphan_time;
+}
+
+// If its put has returned, that was without this copy, which nobody has read.
+bool is_uncommitted(const World& world, const Presence& holder) {
+  const Object& object = holder.object;
+  const Time since = holder.stays.empty() ? world.run.now() : holder.stays.back().begin;
+  const bool has_lost_founder =
+      world.outages.last_broken({holder.node, object.owner.node}, world.run.now()) >=
+      since - world.run.scenario.timeout;
+  return object.owner.job != nullptr && has_lost_founder &&
+         (!object.is_saved || (holder.is_provisional && !holder.was_viewed));
+}
 
 bool is_true(const World& world, const Presence& holder, Proof proof) {
   const Object& object = holder.object;
   const Owner& owner = object.owner;
   switch (proof) {
-    case Proof::kFreed:
-      return !object.is_live();
+    case Proof::kFreed:  // A node frees the objects of a failed put before its worker hears.
+      return object.is_free_asked || !object.is_saved;
     case Proof::kOwnerEnded:
-      return owner.job == nullptr && (owner.ended != kNever || world.views.was_removed(owner.node));
-    case Proof::kDamaged:
-      return holder.was_damaged;
+      return owner.job == nullptr &&
+             (owner.ended != kNever || world.views.was_removed(owner.node, object.ref.id.owner));
+    case Proof::kDamaged:  // It must be this copy, and not an earlier one on that node.
+      return holder.was_damaged && (holder.stays.size() < 2 || holder.damaged_at == Time::min() ||
+                                    holder.damaged_at >= holder.stays.end()[-2].end);
     case Proof::kUncommitted:
-      return !object.is_saved || holder.is_provisional;
-    case Proof::kExpired:  // The Census judges the length of the silence.
-      return owner.job != nullptr ? owner.job->creator != nullptr : owner.node != holder.node;
+      return is_uncommitted(world, holder);
+    case Proof::kExpired:
+      return may_expire(world, holder);
     case Proof::kNone:
       break;
   }
   return false;
 }
 
+// Nothing damages an image here, and datasets have no owner and never expire. DatasetChecks counts
+// the copies that an uncommitted one leaves.
+bool is_true_of_dataset(World& world, const ObjectId& image, Proof proof) {
+  const auto& records = world.datasets.records();
+  const auto dataset = std::ranges::find_if(records, [&](const DatasetRecord& each) {
+    return !each.key.is_path() && wire::named_by(each.key).id() == image;
+  });
+  if (dataset == records.end()) return false;
+  return proof == Proof::kUncommitted || (proof == Proof::kFreed && !dataset->is_live());
+}
+
 }  // namespace
 
-// The catalog has no datasets, so any proof will do for those.
 void judge_proof(World& world, NodeId node, const ObjectId& id, Proof proof) {
   Object* object = world.catalog.find(id);
-  if (object == nullptr ? proof != Proof::kNone
+  if (object != nullptr && proof == Proof::kFreed) object->was_dropped_as_freed = true;
+  if (object == nullptr ? is_true_of_dataset(world, id, proof)
                         : is_true(world, world.catalog.presence(*object, node), proof)) {
     return;
   }
   world.run.violate("2a proof", "n{} dropped its primary of {}, and proof {} is false", node,
                     short_name(id), static_cast<int>(proof));
+}
+
+void judge_drops_of_open_puts(World& world) {
+  for (const Object& object : world.catalog.objects()) {
+    if (!object.was_dropped_as_freed || !object.is_saved || object.is_free_asked) continue;
+    world.run.violate("2a proof", "{} was dropped as freed, and then its put returned",
+                      short_name(object.ref.id));
+  }
 }
 
 }  // namespace plasmid::sim

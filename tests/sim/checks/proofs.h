@@ -7,5 +7,7 @@
 namespace plasmid::sim {
 
 void judge_proof(World& world, NodeId node, const ObjectId& id, Proof proof);
+// A put whose object was dropped as freed must not have returned since.
+void judge_drops_of_open_puts(World& world);
 
 }  // namespace plasmid::sim

@@ -24,8 +24,11 @@ class Views {
   void on_removed(NodeId node, std::uint64_t incarnation) { removed_.emplace(node, incarnation); }
   // And it has yet to hear of that.
   bool is_removed(NodeId node) const { return removed_.contains({node, nodes_[node].incarnation}); }
-  bool was_removed(NodeId node) const {
-    return std::ranges::count(removed_, node, &Life::first) > 0;
+  // The life in which that worker ran.
+  bool was_removed(NodeId node, OwnerId worker) const {
+    return std::ranges::any_of(removed_, [&](const Life& life) {
+      return life.first == node && membership::could_own(life.second, worker);
+    });
   }
   // Whether, at some time since then, it had a seed to join and had heard of no other node.
   bool knew_nobody(NodeId node, Time since) const {

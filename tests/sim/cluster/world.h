@@ -25,6 +25,7 @@ struct World {
   Outages outages{run};
   Fabric fabric{run, outages};
   Catalog catalog{run.scenario.nodes};
+  Time room_demanded_at = Time::min();  // When a script last told the nodes that room is short.
 
   Primaries primaries{run, outages, catalog};
   Census census{run, outages, catalog, primaries};

@@ -241,12 +241,7 @@ class JobCases : Script {
     require_copies(objects, "silence has ended");
     run_.advance(3 * timeout_);
     require_copies(objects, "there is room, and nobody has");
-    for (const auto& machine : machines_) {
-      if (!machine) continue;
-      machine->core().context().has_refused_for_room = true;
-      machine->wake();
-    }
-    run_.advance(timeout_);
+    demand_room();
     JobNews::on_end_asked(job);
     for (const Object* object : objects) {
       if (object->count_holders(std::mem_fn(&Presence::is_visible)) > 0)
@@ -449,13 +444,15 @@ void play_job_case(const Stage& stage) {
 #define CASE(name) \
   Case { #name, &JobCases::name }
   Run& run = stage.world.run;
+  const bool has_orphans = run.scenario.orphan_time < 100 * run.scenario.timeout;
+  if (has_orphans && run.dice.one_in(2)) return play_long_absence(stage);
   Case chosen = run.dice.among(
       {CASE(two_heirs_at_once), CASE(free_races_a_takeover), CASE(job_ends_across_a_partition),
        CASE(put_races_the_end), CASE(node_returns_after_its_heir),
        CASE(copies_move_during_searches), CASE(copies_move_during_searches), CASE(rolling_restart),
        CASE(cache_leaves_as_the_last_copy), CASE(maker_dies_at_once), CASE(free_overtakes_a_report),
        CASE(new_life_asks_one_that_missed_the_end)});
-  if (run.scenario.orphan_time < 100 * run.scenario.timeout)
+  if (has_orphans)
     chosen = run.dice.among({CASE(drain_to_a_near_orphan), CASE(creators_machine_vanishes)});
   else if (run.dice.one_in(5))
     chosen = run.dice.among({CASE(recorders_leave_together), CASE(put_dies_with_its_node),

@@ -28,6 +28,16 @@ void Script::cache_on(NodeId node, const Objects& objects) {
   reader.close();
 }
 
+void Script::demand_room() {
+  world_.room_demanded_at = run_.now();
+  for (const auto& machine : machines_) {
+    if (!machine) continue;
+    machine->core().context().has_refused_for_room = true;
+    machine->wake();
+  }
+  run_.advance(timeout_);
+}
+
 void Script::silence(NodeId node, Duration length) {
   dice_.one_in(2) ? faults_.pause(node, length) : faults_.isolate(node, length);
 }

@@ -33,6 +33,8 @@ class Script {
     return save(owner, objects, Client::Saving{copies});
   }
   void cache_on(NodeId node, const Objects& objects);
+  // Every node acts as if room were short.
+  void demand_room();
   void silence(NodeId node, Duration length);
   void fail(NodeId node, Duration length);
 
@@ -58,6 +60,8 @@ void endanger_last_copies(const Stage& stage);
 void shake_membership(const Stage& stage);
 // One of the hard cases and counter-examples of journal/jobs.md.
 void play_job_case(const Stage& stage);
+// A job's creator, or its holders, are away for longer than --orphan-time.
+void play_long_absence(const Stage& stage);
 // A coincidence around a change of a job's steward or recorders.
 void lay_job_ambush(const Stage& stage);
 // An all-to-all gather on too few cores.

@@ -5,6 +5,7 @@
 
 #include "sim/checks/fairness.h"
 #include "sim/checks/leftovers.h"
+#include "sim/checks/proofs.h"
 #include "sim/seeds/dataset_workload.h"
 #include "sim/seeds/faults.h"
 #include "sim/seeds/script.h"
@@ -182,6 +183,7 @@ class Simulation {
 
   // Twice, since calls that were still going may bring more views and objects.
   void await_nothing_left() {
+    judge_drops_of_open_puts(world_);
     for (int pass = 0; pass < 2 && run_.violation().empty(); ++pass) {
       workload_.release_views();
       workload_.clean_up();

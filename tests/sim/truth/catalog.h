@@ -102,6 +102,7 @@ struct Object {
   Time replicated = kNever;  // When they were.
   Time first_asked{};        // When they were asked for.
   bool is_free_asked = false;
+  bool was_dropped_as_freed = false;
   Time freed = kNever;              // When the first free returned.
   const News* free_news = nullptr;  // Of a job's object: its free, or its job's end.
   std::map<NodeId, Presence> presences{};

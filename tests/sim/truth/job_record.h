@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "plasmid/job.h"
@@ -20,6 +21,7 @@ struct News {
   // So many nodes have it for sure. Which ones is the system's business, so any crash takes one.
   std::uint64_t recorders;
   bool is_of_a_call = false;  // A call that ends a job has told every member in reach.
+  bool is_an_end = false;
 };
 
 struct JobRecord {
@@ -30,6 +32,7 @@ struct JobRecord {
   const News* made = nullptr;
   const News* ended = nullptr;
   std::vector<Object*> objects{};
+  std::map<NodeId, Time> used_at{};  // When each node last took a put, get or push.
 };
 
 }  // namespace plasmid::sim

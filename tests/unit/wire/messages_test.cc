@@ -157,6 +157,7 @@ const Table kOfWorkers{
     {245, {1560, 72}},   // RefList
     {246, {32, 0}},      // AskShare
     {247, {32, 0}},      // ShareNumbers
+    {248, {8, 0}},       // AskJobId
     {90, {16, 16}},      // Paged
 };
 
@@ -179,6 +180,7 @@ const Table kOfDatasets{
 const Table kOfJobs{
     {300, {224, 0}},  // Describe
     {301, {8, 200}},  // RecordJobs
+    {335, {0, 32}},   // RecordEnds
     {302, {56, 24}},  // RecordFrees
     {303, {16, 0}},   // Recorded
     {304, {16, 0}},   // AskJob
@@ -191,7 +193,7 @@ const Table kOfJobs{
     {207, {16, 0}},   // JobsDigest
     {310, {48, 0}},   // AskRefs
     {311, {32, 72}},  // RefPage
-    {312, {8, 0}},    // ForgetShare
+    {312, {8, 0}},    // ShareSpent
     {313, {16, 16}},  // Seek
     {314, {16, 8}},   // Commit
     {315, {24, 0}},   // Committed
