@@ -44,7 +44,8 @@ struct Adopted {
 Result<Adopted> try_to_adopt(const std::shared_ptr<Session>& session, const Ref& ref,
                              const Saving& saving, bool waits_for_room, Unclaimed& unclaimed,
                              Deadline& deadline) {
-  Getter getter(session, std::span(&ref, 1), true, waits_for_room);
+  using enum Getter::Purpose;
+  Getter getter(session, std::span(&ref, 1), true, waits_for_room ? kAdoptOnceThereIsRoom : kAdopt);
   const Pinned source = std::move(getter.take(getter.wait(deadline)).front());
   if (!source) return fail(source.error());
   Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session->address()};

@@ -41,11 +41,11 @@ Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
 }
 
 Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify,
-               bool will_adopt)
+               Purpose purpose)
     : session_(std::move(session)),
       refs_(refs),
       verify_(verify),
-      will_adopt_(will_adopt),
+      purpose_(purpose),
       places_(refs.size()),
       is_vouched_for_(refs.size()) {
   pinned_.resize(refs.size());
@@ -77,7 +77,7 @@ void Getter::ask() {
   call.throttle();
   // Memory that has just damaged one copy may damage the next, so that is hashed as late as can be.
   const wire::Get get{.verify = watch_tag_,
-                      .will_adopt = will_adopt_ ? 1U : 0U,
+                      .will_adopt = purpose_ == Purpose::kAdoptOnceThereIsRoom ? 1U : 0U,
                       .marks_checked = tries_ == 1 ? 1U : 0U};
   if (refs_.size() == 1 && refs_.front().home == session_->address()) call.mark_local();
   if (places_.size() == refs_.size()) return call.send(get, refs_);
@@ -116,7 +116,7 @@ Result<> Getter::receive(Deadline& deadline) {
   const auto outcomes = get_->wait_for<wire::Got>(deadline, places_.size());
   const bool is_refused = !outcomes && outcomes.error().code == ErrorCode::kStoreFull;
   if (is_refused && may_wait_for_heap()) return ask_again_later(deadline);
-  if (is_refused && !will_adopt_) return copy_from_disk(outcomes.error(), deadline);
+  if (is_refused && purpose_ == Purpose::kRead) return copy_from_disk(outcomes.error(), deadline);
   if (!outcomes) return fail(outcomes.error());
   get_->keep_pins();
   session_->memory().expect_views(places_.size());

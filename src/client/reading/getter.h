@@ -50,9 +50,12 @@ Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
 // it.
 class Getter {
  public:
+  // Only a read can do with a private copy of what cannot be brought back from disk.
+  enum class Purpose : std::uint8_t { kRead, kAdopt, kAdoptOnceThereIsRoom };
+
   // REQUIRES: check_count() allows so many refs.
   Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify,
-         bool will_adopt = false);
+         Purpose purpose = Purpose::kRead);
   // Checks an object that a stream has pinned. `watch` is the tag of the stream's wire::Verify.
   Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, wire::Tag watch);
 
@@ -77,7 +80,7 @@ class Getter {
   std::shared_ptr<Session> session_;
   std::span<const Ref> refs_;
   bool verify_;
-  bool will_adopt_ = false;
+  Purpose purpose_ = Purpose::kRead;
   BlockRange blocks_{0, ~std::uint32_t{0}};
   std::optional<Call> watch_;  // A wire::Verify, so that asking again starts no new timeout.
   wire::Tag watch_tag_ = 0;    // Of `watch_`, or of a stream's.

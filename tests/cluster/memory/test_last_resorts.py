@@ -259,6 +259,16 @@ def test_every_kind_of_read_gets_a_stranded_object(stranded):
     assert view == data
 
 
+def test_adopting_a_stranded_object_costs_its_worker_nothing(stranded):
+    cluster, store, ref, _ = stranded
+    job, other = store.job("cohort", copies=1), cluster.connect(1)
+    result = other.put(b"GATTACA", job=job)
+    for options in ({}, {"job": job}):
+        with pytest.raises(plasmid.StoreFull):
+            store.adopt(ref, **options)
+    assert other.get(result) == b"GATTACA"
+
+
 def test_a_stranded_object_is_not_given_once_its_owner_is_silent(stranded):
     cluster, store, ref, _ = stranded
     with frozen(cluster.nodes[1]):
