@@ -23,6 +23,9 @@ struct CoverOptions {
   bool may_mount = true;
   // Where puts appear. The default is $TMPDIR, or else /var/tmp.
   std::string temporary_directory{};
+  // A user namespace needs the `plasmid` command to keep files' groups. That is $PLASMID_BINARY, or
+  // else this, or else the one in $PATH.
+  std::string plasmid_command{};
 };
 
 class Cover {

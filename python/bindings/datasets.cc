@@ -110,11 +110,13 @@ nb::object open_file(const PythonDataset& self, const std::filesystem::path& nam
 PythonCover make_cover(nb::handle store, const Paths& sources, const Paths& outputs, bool may_mount,
                        Timeout timeout, const std::filesystem::path& program,
                        const std::filesystem::path& temporary_directory) {
+  const auto command =
+      nb::cast<std::filesystem::path>(call_python(import_from("plasmid.machine", "wanted_binary")));
   Client& client = client_of(store);
   return {std::make_shared<Cover>(unwrap(blocking(timeout, [&](const Wait& wait) {
     return Cover::make(
         client, {sources.begin(), sources.end()},
-        {wait, {outputs.begin(), outputs.end()}, program, may_mount, temporary_directory});
+        {wait, {outputs.begin(), outputs.end()}, program, may_mount, temporary_directory, command});
   })))};
 }
 

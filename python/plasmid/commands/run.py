@@ -128,7 +128,8 @@ def _run_command(args: argparse.Namespace, cover: Cover, open_files: tuple[int, 
         cover.check()
     except plasmid.Error as error:
         failure = complain(str(error))
-        return status if status < 0 and not sent else failure  # A status of 1 may be an answer.
+        was_ended_for_it = sent or status == -signal.SIGKILL  # As the warden does.
+        return status if status < 0 and not was_ended_for_it else failure  # 1 may be an answer.
     return status
 
 

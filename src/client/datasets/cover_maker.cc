@@ -24,6 +24,15 @@ using Bind = os::MountNamespace::Bind;
 using Kind = wire::Manifest::Kind;
 
 constexpr Duration kOldestListOfLocks = std::chrono::milliseconds(200);
+constexpr const char* kMountedPuts = "mounted";
+
+// A --group node has a put's private files so. `cp` would open its copies to the caller's group.
+bool is_private_to_a_group(int tree, const std::vector<std::string>& names) {
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    struct stat status{};
+    return fstatat(tree, name.c_str(), &status, 0) == 0 && depends_on_group(status.st_mode);
+  });
+}
 
 bool gains_privileges(const std::string& program) {
   struct stat status{};
@@ -59,6 +68,7 @@ class Cover::State::Maker {
   const std::string& why_no_mounts() const { return why_no_mounts_; }
 
  private:
+  std::string start_warden();
   Wait wait_left() const;
   Result<> add_path(const std::string& source);
   std::string object_to(const SourceTree& tree);
@@ -92,9 +102,17 @@ void Cover::State::Maker::make_namespace() {
   } else if (made->has_user_namespace()) {
     why_no_mounts_ = gains_privileges(options_.program)
                          ? options_.program + " would lose its privileges in a user namespace"
-                         : why_user_needs_groups();
+                         : start_warden();
   }
   if (why_no_mounts_.empty()) cover_.mounts.emplace(std::move(*made));
+}
+
+// Says why the user namespace cannot be used, or else nothing.
+std::string Cover::State::Maker::start_warden() {
+  Result<os::Warden> warden = os::Warden::start(options_.plasmid_command);
+  if (!warden) return why_user_needs_groups(warden.error());
+  cover_.warden.emplace(std::move(*warden));
+  return {};
 }
 
 // Puts come first, since a path that finds no room can be read from its master copy.
@@ -113,7 +131,10 @@ Result<> Cover::State::Maker::add_all(const std::vector<std::string>& sources) {
     std::error_code error;
     cover_.paths[i] = fs::absolute(sources[i], error);
   }
-  if (cover_.inputs.empty()) cover_.mounts.reset();
+  if (cover_.inputs.empty()) {
+    cover_.mounts.reset();
+    cover_.warden.reset();
+  }
   return mount_puts().and_then([this] { return start_keeper(); });
 }
 
@@ -243,13 +264,19 @@ Result<std::string> Cover::State::Maker::add_put(const std::string& name, std::s
   if (!dataset) return fail(dataset.error());
   CoveredInput& put = cover_.inputs.emplace_back(std::move(*dataset));
   const std::string root = put.dataset.state().root.filename();
-  const fs::path place = put.place = cover_.scratch->path() / std::to_string(number);
   const Result<std::vector<std::string>> entries = put.tree.list();
   if (!entries) return fail(entries.error());
+  const bool is_mounted =
+      cover_.mounts && !is_private_to_a_group(put.dataset.state().lock.get(), *entries);
+  if (cover_.mounts && !is_mounted) {
+    cover_.notes.push_back(name + " is read from a copy on disk: it has private files");
+  }
+  const fs::path place = put.place =
+      cover_.scratch->path() / (is_mounted ? kMountedPuts : "") / std::to_string(number);
   std::vector<ByteCheck::Given> given;
   for (const std::string& entry : *entries) given.push_back({entry, place / entry});
   const auto path = [&] { return (place / root).string(); };
-  if (cover_.mounts) {
+  if (is_mounted) {
     put.top = entries->front();
     put.has_whole_directory = put.top.ends_with('/');
     Result<PutCheck> check = PutCheck::in_memory(put.dataset.state().lock.get(), *entries);
@@ -278,7 +305,9 @@ Result<> Cover::State::Maker::mount_puts() {
     binds.push_back(put.bind(put.top, put.place / put.top));
   }
   if (binds.empty()) return {};
-  Result<> bound = cover_.mounts->add_mount_points(cover_.scratch->path(), points).and_then([&] {
+  const fs::path directory = cover_.scratch->path() / kMountedPuts;
+  if (mkdir(directory.c_str(), 0700) != 0) return os::last_error("make " + directory.string());
+  Result<> bound = cover_.mounts->add_mount_points(directory, points).and_then([&] {
     return cover_.mounts->bind(binds);
   });
   for (const Bind& bind : binds) {

@@ -18,16 +18,14 @@ bool may_hide_groups() {
 }
 
 std::string with_way_out(const std::string& why) {
-  return why + "; set PLASMID_HIDE_GROUPS=1 if the command copies and edits no such file";
+  return why + "; set PLASMID_HIDE_GROUPS=1 if the command copies and edits no other group's file";
 }
 
 }  // namespace
 
-std::string why_user_needs_groups() {
-  if (may_hide_groups() || os::further_groups().empty() || os::has_private_group()) return {};
-  return with_way_out(
-      "in a user namespace, `cp -p` or `sed -i` would open a file of one of your other groups to "
-      "all of your primary group");
+std::string why_user_needs_groups(const Error& no_warden) {
+  if (may_hide_groups() || os::further_groups().empty()) return {};
+  return with_way_out(no_warden.message);
 }
 
 // Files of the node's own group are what a node with --group is there to share.

@@ -1,6 +1,5 @@
-// A user namespace shows only its maker's own user and primary group. So `cp -p`, `gzip` and
-// `sed -i` cannot give a result the group or the access list of its original there. They go on
-// without them, and the result is open to whichever group new files get.
+// A user namespace hides groups. The warden makes up for that, but may have to end a program. So
+// where that can be foreseen, or there is no warden, programs get no such namespace.
 #pragma once
 
 #include <string>
@@ -10,7 +9,7 @@
 namespace plasmid {
 
 // Each says why programs are not to run in one, or else nothing.
-std::string why_user_needs_groups();
+std::string why_user_needs_groups(const Error& no_warden);
 std::string why_input_needs_groups(const SourceTree& input, gid_t node_group);
 
 }  // namespace plasmid

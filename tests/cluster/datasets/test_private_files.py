@@ -76,10 +76,17 @@ def test_an_edit_opens_no_file_to_a_shared_primary_group(site):
     site.options["group"] = USERS
     done = site.sh("plasmid run -i in/public -- sed -i s/e/E/ in/data")
     assert (done.returncode, data.stat().st_gid) == (0, STUDY)
-    assert "PLASMID_HIDE_GROUPS=1" in done.stderr
-    look = "plasmid run -i in/public -- stat -fc%T in/public"
+    assert site.output("plasmid run -i in/public -- stat -fc%T in/public") == "tmpfs\n"
+
+
+@pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
+def test_without_a_warden_a_user_with_several_groups_gets_no_namespace(site):
+    make_input(site, USER, STUDY, 0o640)
+    look = "PLASMID_BINARY=false plasmid run -i in/public -- stat -fc%T in/public"
+    done = site.sh(look)
+    assert done.stdout not in ("", "tmpfs\n") and "PLASMID_HIDE_GROUPS=1" in done.stderr
     assert site.output(f"PLASMID_HIDE_GROUPS=1 {look}") == "tmpfs\n"
-    site.options["extra_groups"] = [USERS]
+    site.options["extra_groups"] = []
     assert site.output(look) == "tmpfs\n"
 
 
@@ -103,14 +110,9 @@ def test_what_was_private_stays_so_through_a_put(site):
         plasmid run --no-mount -i P=$name -- cp -r {P} copied
         for it in got mounted copied; do (cd $it; chmod -R u+w .; stat -c%a . own b c d); done"""
     private = ["755", "700", "600", "644", "700"]
-    is_member = "PLASMID_NODE_UID" in site.options["env"]  # Whose primary group is private.
-    mounted = ["755", "750", "640", "644", "750"] if is_member else private
-    assert site.output(script).split() == ["600", *private, *mounted, *private]
+    assert site.sh(script).stdout.split() == ["600", *private * 3]
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/covers-user-namespace-hides-groups.md", raises=AssertionError
-)
 @pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
 def test_a_copy_of_a_groups_file_that_is_no_input_keeps_its_group(site):
     make_input(site, USER, STUDY, 0o640)

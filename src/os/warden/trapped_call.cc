@@ -1,0 +1,204 @@
+#include "os/warden/trapped_call.h"
+
+#include <fmt/core.h>
+#include <linux/audit.h>
+#include <linux/seccomp.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "os/accounts.h"
+
+namespace plasmid::os {
+
+struct TrappedCall::Form {
+  // How its first arguments name a file. With kAtWithFlags, flags follow the `argument`.
+  enum class Names : std::uint8_t { kDescriptor, kPath, kLink, kAt, kAtWithFlags };
+
+  std::uint32_t architecture;
+  std::uint32_t number;
+  Kind kind;
+  Names names;
+  std::uint32_t argument;
+};
+
+namespace {
+
+// The headers that the wheel is built with know nothing of these, from Linux 5.0 to 5.19.
+struct CallNotice {
+  std::uint64_t id;
+  std::uint32_t pid;
+  std::uint32_t flags;
+  seccomp_data data;
+};
+struct CallAnswer {
+  std::uint64_t id;
+  std::int64_t value;
+  std::int32_t error;
+  std::uint32_t goes_on;
+};
+constexpr auto kReceiveCall = _IOWR('!', 0, CallNotice);
+constexpr auto kAnswerCall = _IOWR('!', 1, CallAnswer);
+constexpr auto kIsCallWaiting = _IOW('!', 2, std::uint64_t);
+constexpr std::uint32_t kTrapCall = 0x7fc00000;
+constexpr unsigned kKeepSpeculation = 1U << 2;
+constexpr unsigned kWithListener = 1U << 3;
+constexpr unsigned kNoSignalsOnceReceived = 1U << 5;
+
+#if defined(__x86_64__)
+constexpr std::uint32_t kNative = AUDIT_ARCH_X86_64;
+#elif defined(__aarch64__)
+constexpr std::uint32_t kNative = AUDIT_ARCH_AARCH64;
+#else
+constexpr std::uint32_t kNative = 0;
+#endif
+
+constexpr auto kCallForms = [] {
+  using enum TrappedCall::Kind;
+  using enum TrappedCall::Form::Names;
+  // clang-format off
+  return std::to_array<TrappedCall::Form>({
+      {kNative, SYS_fchown, kSetGroup, kDescriptor, 2},
+      {kNative, SYS_fchownat, kSetGroup, kAtWithFlags, 3},
+      {kNative, SYS_fchmod, kSetMode, kDescriptor, 1},
+      {kNative, SYS_fchmodat, kSetMode, kAt, 2},
+      {kNative, 452, kSetMode, kAtWithFlags, 2},  // fchmodat2
+      {kNative, SYS_setxattr, kSetAttribute, kPath, 3},
+      {kNative, SYS_lsetxattr, kSetAttribute, kLink, 3},
+      {kNative, SYS_fsetxattr, kSetAttribute, kDescriptor, 3},
+#if defined(__x86_64__)
+      {kNative, SYS_chown, kSetGroup, kPath, 2},
+      {kNative, SYS_lchown, kSetGroup, kLink, 2},
+      {kNative, SYS_chmod, kSetMode, kPath, 1},
+      // The same again, for programs of 32 bits.
+      {AUDIT_ARCH_I386, 207, kSetGroup, kDescriptor, 2},
+      {AUDIT_ARCH_I386, 298, kSetGroup, kAtWithFlags, 3},
+      {AUDIT_ARCH_I386, 94, kSetMode, kDescriptor, 1},
+      {AUDIT_ARCH_I386, 306, kSetMode, kAt, 2},
+      {AUDIT_ARCH_I386, 452, kSetMode, kAtWithFlags, 2},
+      {AUDIT_ARCH_I386, 226, kSetAttribute, kPath, 3},
+      {AUDIT_ARCH_I386, 227, kSetAttribute, kLink, 3},
+      {AUDIT_ARCH_I386, 228, kSetAttribute, kDescriptor, 3},
+      {AUDIT_ARCH_I386, 212, kSetGroup, kPath, 2},
+      {AUDIT_ARCH_I386, 198, kSetGroup, kLink, 2},
+      {AUDIT_ARCH_I386, 15, kSetMode, kPath, 1},
+#endif
+  });
+  // clang-format on
+}();
+
+sock_filter load_word(std::size_t offset) {
+  return BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<std::uint32_t>(offset));
+}
+
+// Of the argument that has been loaded. It skips one instruction unless the call is to be trapped.
+std::vector<sock_filter> test_for(TrappedCall::Kind kind, gid_t hidden) {
+  if (kind == TrappedCall::Kind::kSetGroup) return {BPF_JUMP(BPF_JMP | BPF_JEQ, hidden, 0, 1)};
+  if (kind == TrappedCall::Kind::kSetAttribute) {
+    return {BPF_STMT(BPF_ALU | BPF_AND, 7), BPF_JUMP(BPF_JMP | BPF_JEQ, 4, 0, 1)};
+  }
+  return {BPF_STMT(BPF_MISC | BPF_TAX, 0), BPF_STMT(BPF_ALU | BPF_RSH, 3),
+          BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0), BPF_JUMP(BPF_JMP | BPF_JSET, 7, 0, 1)};
+}
+
+}  // namespace
+
+CallFilter::CallFilter() {
+  const gid_t hidden = overflow_group();
+  for (const TrappedCall::Form& form : kCallForms) {
+    const std::vector<sock_filter> test = test_for(form.kind, hidden);
+    const auto skip = [&](std::size_t more) {
+      return static_cast<std::uint8_t>(test.size() + more);
+    };
+    program_.insert(program_.end(), {load_word(offsetof(seccomp_data, arch)),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ, form.architecture, 0, skip(4)),
+                                     load_word(offsetof(seccomp_data, nr)),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ, form.number, 0, skip(2)),
+                                     load_word(offsetof(seccomp_data, args) +
+                                               (form.argument * sizeof(std::uint64_t)))});
+    program_.insert(program_.end(), test.begin(), test.end());
+    program_.push_back(BPF_STMT(BPF_RET, kTrapCall));
+  }
+  program_.push_back(BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW));
+}
+
+Fd CallFilter::install() const noexcept {
+  errno = ENOSYS;
+  if (kNative == 0) return {};
+  const sock_fprog filter{static_cast<std::uint16_t>(program_.size()),
+                          const_cast<sock_filter*>(program_.data())};
+  const auto with = [&](unsigned more) {
+    const unsigned flags = kWithListener | kKeepSpeculation | more;
+    return Fd(static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &filter)));
+  };
+  Fd listener = with(kNoSignalsOnceReceived);
+  return listener || errno != EINVAL ? std::move(listener) : with(0);
+}
+
+std::optional<TrappedCall> TrappedCall::receive(int listener) {
+  CallNotice notice{};
+  if (ioctl(listener, kReceiveCall, &notice) != 0) return std::nullopt;
+  TrappedCall call;
+  call.listener_ = listener;
+  call.id_ = notice.id;
+  call.caller_ = static_cast<pid_t>(notice.pid);
+  std::ranges::copy(notice.data.args, call.arguments_.begin());
+  call.form_ = std::ranges::find_if(kCallForms, [&](const Form& form) {
+    return form.architecture == notice.data.arch && std::cmp_equal(form.number, notice.data.nr);
+  });
+  if (call.form_ != kCallForms.end()) return call;
+  call.answer(std::nullopt);  // The filter is of another version.
+  return std::nullopt;
+}
+
+TrappedCall::Kind TrappedCall::kind() const { return form_->kind; }
+
+std::uint64_t TrappedCall::argument(std::size_t before) const {
+  return arguments_.at(form_->argument - before);
+}
+
+std::string TrappedCall::proc(std::string_view entry) const {
+  return fmt::format("/proc/{}/{}", caller_, entry);
+}
+
+Fd TrappedCall::target() const {
+  using enum Form::Names;
+  constexpr std::string_view kSelf = "/proc/self/";
+  const Form::Names names = form_->names;
+  const bool has_directory = names != kPath && names != kLink;
+  const int directory = has_directory ? static_cast<int>(arguments_[0]) : AT_FDCWD;
+  const std::string name =
+      names == kDescriptor ? "" : text_at(arguments_.at(has_directory ? 1 : 0));
+  std::string path = proc(directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory));
+  if (name.empty()) return Fd(open(path.c_str(), O_PATH | O_CLOEXEC));
+  path = name.starts_with('/') ? proc("root") + name : path + '/' + name;
+  if (name.starts_with(kSelf)) path = proc(name.substr(kSelf.size()));
+  const bool is_of_link =
+      names == kLink ||
+      (names == kAtWithFlags && (arguments_.at(form_->argument + 1) & AT_SYMLINK_NOFOLLOW) != 0);
+  return Fd(open(path.c_str(), O_PATH | O_CLOEXEC | (is_of_link ? O_NOFOLLOW : 0)));
+}
+
+std::string TrappedCall::bytes_at(std::uint64_t address, std::size_t size) const {
+  const Fd memory(open(proc("mem").c_str(), O_RDONLY | O_CLOEXEC));
+  std::string bytes(size, '\0');
+  const ssize_t count = pread(memory.get(), bytes.data(), size, static_cast<off_t>(address));
+  bytes.resize(std::max<ssize_t>(count, 0));
+  return bytes;
+}
+
+std::string TrappedCall::text_at(std::uint64_t address) const {
+  const std::string bytes = bytes_at(address, PATH_MAX);
+  return bytes.substr(0, bytes.find('\0'));
+}
+
+void TrappedCall::answer(std::optional<int> error) const {
+  CallAnswer answer{id_, 0, -error.value_or(0), error ? 0U : 1U};
+  ioctl(listener_, kAnswerCall, &answer);
+}
+
+bool TrappedCall::is_waiting() const { return ioctl(listener_, kIsCallWaiting, &id_) == 0; }
+
+}  // namespace plasmid::os
