@@ -10,7 +10,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
 - [A vanished worker's cache delays other objects' repairs](owners-vanished-workers-cache-delays-repairs.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
-- [Under a user namespace, a copy of a group's file can get another group](covers-user-namespace-hides-groups.md)
 - [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
 - [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
@@ -170,6 +169,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Private files came back from a put readable by all](datasets-put-made-private-files-public.md)
 
 ## Commands and Snakemake
+- [A copy of a put's private file was open to a group](covers-private-put-was-opened-to-a-group.md)
+- [Under a user namespace, a copy of a group's file got another group](covers-user-namespace-hides-groups.md)
 - [`plasmid run` saved an old output that a script in its pipe was about to replace](commands-run-misses-a-late-writer.md)
 - [A write to the node's copy through a mapping failed no command](covers-mapped-write-to-a-copy-goes-unseen.md)
 - [An input that was replaced and put back failed no run](covers-swapped-master-goes-unseen.md)
