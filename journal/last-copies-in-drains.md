@@ -24,7 +24,6 @@ Only the last of the rejected options was built. The others were rejected by rea
 
 ## Costs
 - A stop can take until the platform's SIGKILL. So does that of a cluster's last node, if the others left more than a timeout earlier, or if one vanished within 60 timeouts. SIGINT ends it.
-- A paused worker keeps every node that has a copy for which no home vouches. If the worker's whole node is silent, its objects keep nobody, since spot machines vanish all the time. They are then lost, with status 3.
 - The objects of a node's own workers end with their connections, and do not count towards its status.
 - An object with several copies takes two passes, and its first witness hashes it twice. The time was not measured.
 - A job can exceed its quota on a node. An object that has taken the room for reading back stays there, and only a dataset moves on.
@@ -33,3 +32,17 @@ Only the last of the rejected options was built. The others were rejected by rea
 ## Wrong guesses
 - **That the first copy can go anywhere.** Without the steward's hint it may land in the rack of the other copy (simulator, seed 20000500026). The second pass now discounts it.
 - **That a steward hears of a new primary before it hears of the demotion.** [It often did not](bugs/drains-sent-objects-twice.md).
+
+## A worker that does not move its copies
+At first a worker whose node was down kept nobody, since spot machines vanish all the time. [A pause then lost its objects](bugs/drains-leave-a-paused-owners-primaries.md).
+The leaver now makes one primary itself, with the offers that it uses for jobs. That needs no new message: any holder reports a new copy until its owner answers, and the answer says what has been freed.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| When | The worker has moved nothing for 2 s, whatever the reason | When its node is down: a paused worker, or one whose quota is used up, would still keep the node for ever |
+| In what order | After all other last copies, and before any second copy | With them: most silent workers have vanished, and their objects would take the link from jobs' results |
+| A cached copy | It moves only if no home vouches for it. The homes are asked until the questions have cost as many bytes as the copy has | Moving all cache, which would turn a store of it into primaries elsewhere |
+| No member takes it | The node stays, until the worker has been silent for `--orphan-time` | Leaving after 25 s, which loses it to a pause |
+| In a drain by hand | Nothing moves without the worker | Only the worker knows how many copies there must be, so the drain could not succeed anyway |
+
+An owner used to record every copy that it had not ordered as cache. It now takes one that is reported as kept for a possible primary, or a surplus one would never be demoted.

@@ -5,7 +5,6 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [SIGTERM loses the objects of a worker whose node is paused](drains-leave-a-paused-owners-primaries.md)
 - [A job that is in use can be dropped as an orphan](jobs-in-use-can-pass-for-orphans.md)
 - [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
 - [A vanished worker's cache delays other objects' repairs](owners-vanished-workers-cache-delays-repairs.md)
@@ -350,6 +349,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A late get brought an ended job back to life](jobs-late-get-revived-an-ended-job.md)
 - [With one link cut or rejected, `jobs` counted zero and `refs` was short](jobs-listing-passed-over-a-running-member.md)
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
+- [SIGTERM lost the objects of a worker whose node was paused](drains-leave-a-paused-owners-primaries.md)
 - [A steward promoted a home's primary again and again](jobs-home-was-promoted-for-ever.md)
 
 ## Pushes and scatters

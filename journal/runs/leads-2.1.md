@@ -25,7 +25,6 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 |---|---|
 | A put with two copies never ended on a node that ran 256 times slower | [Seed 9000001977](../bugs/owners-late-answers-counted-as-silence.md), which passes at f3d78f63 |
 | A put's further copies hung on a draining node | Seed 17000003182, at a commit that was not recorded |
-| After SIGTERM, a node may stay for a worker's last copy that every quota refuses | By reading |
 | Drains and puts took up to 37 s, and copies were late | The promise check on starved hosts, seeds 5501, 5502, 5903 and 5906 |
 | A seed of 1,000 nodes never finished | [Seed 10999](../simulator.md) |
 | Readers of a silent source waited over `5 T` on shared cores | [A reproducer](promise-check-2.0.md), and again at 8815c0d1 |

@@ -18,7 +18,6 @@ std::string why_last_copies_stay(Transfer& transfer) {
     return fmt::format("no member has taken them; of {}: {}", refusal.node.to_string(),
                        explain(refusal.cause));
   }
-  if (last.count == last.of_workers) return "the workers that own them have yet to move them";
   return "they are being moved";
 }
 
@@ -46,7 +45,7 @@ void DepartureLog::note(const Departure& departure, Core& core) {
   const Time now = core.context().now;
   if (next_at_ == kNever) next_at_ = now + kFirstReportOfStay;
   const LastCopies& last = core.transfer().drain().last_copies();
-  if (now < next_at_ || last.count == last.of_absent_workers) return;
+  if (now < next_at_ || last.count == last.expired) return;
   next_at_ = now + kBetweenReportsOfStay;
   log::warn("staying", "the node has copies that no other is known to have; SIGINT discards them",
             {{"last_copies", std::to_string(last.count)},

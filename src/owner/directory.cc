@@ -156,7 +156,10 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
     } else if (!wire::is_sound(change)) {
       record->find_or_add(reporter).step_down(false);
     } else {
-      record->find_or_add(reporter).note_copy();
+      Location& location = record->find_or_add(reporter);
+      location.note_copy();
+      // A stopping node has handed it a primary, which is to be counted or else demoted.
+      if (change == wire::Change::kKept && location.role() == Role::kCached) location.doubt();
     }
     const bool is_unreadable = change == wire::Change::kUnreadable;
     if (held) record->find(reporter)->set_unreadable(is_unreadable);

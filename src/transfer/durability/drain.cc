@@ -63,7 +63,7 @@ std::uint64_t Drain::poll() {
   fewest_left_ = std::min(fewest_left_, left + last_copies_.count);
   if (left == 0 && roster_.shares().are_records_handed_on()) {
     keep_calling_roll(&Drain::is_confirmed);
-  } else if (is_for_good_ && last_copies_.count == last_copies_.of_absent_workers) {
+  } else if (is_for_good_ && last_copies_.count == last_copies_.expired) {
     keep_calling_roll(&Drain::has_saved_last_copies);
   }
   if (left > 0) return left;
@@ -84,7 +84,7 @@ void Drain::keep_calling_roll(bool (Drain::*is_enough)() const) {
 
 bool Drain::has_saved_last_copies() const {
   return answered_ && !is_older_than(fresh_for_) && answered_->rescues == handovers_.rescues() &&
-         last_copies_.count == last_copies_.of_absent_workers;
+         last_copies_.count == last_copies_.expired;
 }
 
 bool Drain::is_confirmed() const {
@@ -122,7 +122,7 @@ void Drain::on_advanced(PeerId from, const wire::Advanced& advanced) {
   std::uint64_t& best = advanced_[id];
   if (advanced.bytes <= best) return;
   best = advanced.bytes;
-  handovers_.on_advanced(id.owner);
+  handovers_.on_advanced(id);
   ++gains_;
 }
 

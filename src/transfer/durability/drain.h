@@ -27,7 +27,7 @@ class Drain {
   std::uint64_t of_silent_owners() const { return handovers_.of_silent_owners(); }
   // As of the last poll.
   const LastCopies& last_copies() const { return last_copies_; }
-  // None is left but absent workers', and the nodes that have vouched have just answered.
+  // None is left but expired ones, and the nodes that have vouched have just answered.
   bool has_saved_last_copies() const;
   // Every other member is draining or gone.
   bool is_last_node() const { return handovers_.takers() == 0; }

@@ -307,7 +307,6 @@ void Handovers::requeue_unanswered(Line& line, Time begun_by) {
   boost::unordered::erase_if(line.open, [&](auto& entry) {
     auto& [number, handover] = entry;
     if (!handover.awaits_witnesses() || handover.began > begun_by) return false;
-    if (ask_homes(line, number, handover)) return false;
     handover.is_last() ? enqueue(line, number) : line.put_off.push_back({number, handover.backer});
     line.is_steward_late = true;
     return true;
@@ -349,6 +348,7 @@ void Handovers::open_more(Line& line, bool is_further) {
       if (others.empty()) others.push_back(number);
     } else {
       (copy->primary ? primaries : others).push_back(number);
+      if (will_exit_ && !is_further && has_stalled(line)) do_without_worker(line, *copy);
     }
   }
   if (seen == kCopiesInStep) step_left_ = 0;
@@ -362,6 +362,7 @@ Handovers::Handover& Handovers::begin(Line& line, std::uint64_t number) {
 }
 
 void Handovers::ask_owner(const Line& line, const Numbers& numbers, wire::Leaving question) {
+  if (line.is_share && !shares_.is_share(line.owner)) return;
   question.route = line.is_share ? shares_.find(line.owner)->route() : wire::Route{line.owner};
   question.is_in_service = line.is_share ? !is_draining_ : !context_.draining;
   for_each_part(numbers, wire::kMostItems,
@@ -387,7 +388,7 @@ void Handovers::take_answers() {
       if (!handover->is_last()) {
         set_aside(line, id.number);
       } else if (--handover->asked == 0) {
-        add(line, id.number);
+        do_without_worker(line, *copy);
       }
     } else if (refusal && handover->tried) {
       takers_.on_refused(*handover->tried, witness);

@@ -7,7 +7,8 @@
 //
 // A drain has a handover for every copy on the node, since a cached one may have become the last.
 // A worker makes the new primaries of its own objects. Those of a job's object are made by the
-// handover, which asks the steward only for hints.
+// handover, which asks the steward only for hints. After SIGTERM the handover also makes one for a
+// worker that does not, and the new holder tells that worker.
 //
 // To a drain, a copy is a *last copy* until one node in service has vouched for it. It deals with
 // all of those first, and only then asks for the further copies that their objects should have.
@@ -31,10 +32,10 @@ namespace plasmid {
 // What would die with a draining node. Each count is an upper bound.
 struct LastCopies {
   std::uint64_t count = 0;
-  std::uint64_t of_workers = 0;         // Only their owners can move them.
-  std::uint64_t of_absent_workers = 0;  // Of those: the owner's node is down.
-  std::uint64_t refused = 0;            // No member has taken them.
-  bool is_estimate = false;             // The store is still being scanned.
+  std::uint64_t of_workers = 0;
+  std::uint64_t expired = 0;  // Of those: they are orphans, and the members have refused some.
+  std::uint64_t refused = 0;  // No member has taken them.
+  bool is_estimate = false;   // The store is still being scanned.
 };
 
 class Handovers {
@@ -57,8 +58,8 @@ class Handovers {
   void retain_until_saved(const ObjectId& id);
   // For a last copy that has taken the room for reading. It is let go once another node has room.
   void pass_on(const ObjectId& id);
-  // Bytes of one of that owner's objects have moved.
-  void on_advanced(OwnerId owner);
+  // Bytes of that object have moved.
+  void on_advanced(const ObjectId& id);
   // What was sent to that node's owners may have been lost.
   void ask_again(PeerId node);
   Vouches& vouches() { return vouches_; }
@@ -78,7 +79,7 @@ class Handovers {
   std::uint64_t unconfirmed() const;
   // Those of them that every other member has taken, and that still have too few primaries.
   std::uint64_t short_of_nodes() const;
-  // Those of them that only a worker can move, and that worker's node is silent.
+  // Those of them that are a worker's, and that worker's node is silent.
   std::uint64_t of_silent_owners() const;
   LastCopies last_copies() const;
   // Why a member last refused to take a last copy.
@@ -98,8 +99,15 @@ class Handovers {
   using Nodes = Takers::Nodes;
   using Delayed = std::deque<std::pair<Time, ObjectId>>;
 
-  // The parts of a drain, in order. A disk that hangs must not hold up the copies in memory.
-  enum class Stage : std::uint8_t { kInMemory, kSpilled, kUnaskedCache, kFurtherCopies };
+  // The parts of a drain, in order. A disk that hangs must not hold up the copies in memory, and a
+  // worker that may have vanished must not take the link or the room that others' last copies need.
+  enum class Stage : std::uint8_t {
+    kInMemory,
+    kSpilled,
+    kUnaskedCache,
+    kOfStalledWorkers,
+    kFurtherCopies,
+  };
 
   // A copy that has one primary elsewhere, and is yet to get the rest.
   struct Backed {
@@ -117,6 +125,7 @@ class Handovers {
     std::uint8_t copies = 0;
     std::uint8_t vouches = 0;  // Each is from another node.
     std::uint8_t asked = 0;    // The witnesses of a worker's object.
+    std::uint16_t next_home = 0;
     bool is_for_further_copies = false;
     bool is_guess = false;                   // It has asked the homes, in place of a silent worker.
     bool is_queued = false;                  // See queued_.
@@ -148,6 +157,7 @@ class Handovers {
     std::deque<Backed> put_off;          // Until Stage::kFurtherCopies.
     std::deque<Backed> refused_by_all;   // Until ask_again_at.
     std::deque<Backed> short_of_nodes;   // Until the view changes.
+    bool was_refused = false;            // One of its copies has been stranded.
     bool may_repeat = false;             // A number may be in `stranded` twice.
     Time moved_at{};                     // When its worker last answered, or moved bytes.
     bool is_steward_late = false;        // So nothing waits for its hints.
@@ -186,7 +196,8 @@ class Handovers {
   bool has_lost_its_node(const Line& line) const;
   bool is_excused(const Line& line) const;
   bool has_stalled(const Line& line) const;
-  bool ask_homes(Line& line, std::uint64_t number, Handover& handover);
+  void do_without_worker(Line& line, const Copy& copy);
+  bool ask_homes(Line& line, const Copy& copy);
   void remind_steward(Line& line);
   void move(Line& line, std::uint64_t number, const Nodes* hints);
   void find_takers(Line& line, const Copy& copy);

@@ -26,13 +26,7 @@ LastCopies Handovers::last_copies() const {
     if (line.is_scanning()) {
       return {.count = std::max<std::uint64_t>(store_.objects(), 1), .is_estimate = true};
     }
-    const Address& node = peers_.address(line.node());
-    const bool is_absent =
-        !line.is_share && (roster_.view().find(node) != nullptr
-                               ? roster_.is_absent(node) || has_lost_its_node(line)
-                               : detector_.overdue(line.node()) >= Detector::kPatience);
-    if (is_excused(line) || (is_absent && !line.has_kept_copies && leases_.are_homes_with(owner)))
-      continue;
+    if (is_excused(line)) continue;
     std::uint64_t count =
         line.waiting.size() + line.spilled.size() + line.unasked.size() + line.stranded.size();
     last.refused += line.stranded.size();
@@ -43,7 +37,7 @@ LastCopies Handovers::last_copies() const {
     }
     last.count += count;
     if (!line.is_share) last.of_workers += count;
-    if (is_absent) last.of_absent_workers += count;
+    if (line.was_refused && leases_.is_orphan(owner)) last.expired += count;
   }
   return last;
 }
@@ -85,10 +79,13 @@ bool Handovers::is_excused(const Line& line) const {
 
 // The order of the work
 
-void Handovers::on_advanced(OwnerId owner) {
-  if (const auto found = lines_.find(owner); found != lines_.end()) {
+// The bytes that a handover moves say nothing of the worker.
+void Handovers::on_advanced(const ObjectId& id) {
+  const auto found = lines_.find(id.owner);
+  if (found == lines_.end()) return;
+  const Handover* handover = find_in(found->second.open, id.number);
+  if (handover == nullptr || !(handover->tried || handover->is_guess))
     found->second.moved_at = context_.now;
-  }
 }
 
 void Handovers::prepare_to_exit() {
@@ -113,31 +110,53 @@ bool Handovers::has_stalled(const Line& line) const {
   return !line.is_share && line.moved_at <= context_.now - (2 * owners_time_to_answer());
 }
 
-// Only the worker can make a copy, but any node that has a primary shows that this is not the last.
-bool Handovers::ask_homes(Line& line, std::uint64_t number, Handover& handover) {
-  constexpr std::size_t kMostHomes = 4;
-  if (!will_exit_ || !handover.is_last() || !has_stalled(line)) return false;
-  const Copy* copy = store_.find({line.owner, number});
-  const Leases::Homes homes = leases_.homes_of(line.owner);
-  if (copy == nullptr || homes.empty()) return false;
-  const std::uint64_t turn = context_.now.time_since_epoch() / owners_time_to_answer() / 2;
-  for (std::size_t i = 0; i < std::min(homes.size(), kMostHomes); ++i) {
-    const PeerId home = *homes.nth(((turn * kMostHomes) + i) % homes.size());
-    if (home == kSelf || takers_.is_last_resort(home) || roster_.is_absent(peers_.address(home)))
-      continue;
-    vouches_.ask(home, ref_of(line, *copy), handover.serial);
-    ++handover.asked;
+// Only the worker knows how many copies the object should have, so this makes just one. If it
+// returns with nothing asked, the handover goes on waiting for the worker, and is begun again.
+void Handovers::do_without_worker(Line& line, const Copy& copy) {
+  Handover& handover = line.open.at(copy.id.number);
+  if (copy.is_homed_with_owner && !copy.primary && !copy.retained) {
+    // A primary on the worker's own node has ended with that worker, or will be back with it.
+    if (roster_.is_absent(peers_.address(line.node())) || has_lost_its_node(line) ||
+        detector_.overdue(line.node()) >= Detector::kPatience) {
+      handover.backer = line.node();
+      return set_aside(line, copy.id.number);
+    }
+    handover.is_guess = false;
+    if (detector_.is_suspect(line.node())) return;
   }
-  handover.is_guess = handover.asked > 0;
-  return handover.is_guess;
+  handover.is_guess = !copy.primary && ask_homes(line, copy);
+  if (handover.is_guess || stage_ < Stage::kOfStalledWorkers) return;
+  handover.copies = wire::kMostCopies;
+  handover.tried = std::make_unique<Takers::Tried>();
+  find_takers(line, copy);
 }
 
-// A worker that is silent, or can find no room, holds up nobody else.
+// Any node that has a primary shows that a cached copy is not the last. The homes are asked a few
+// at a time, until the questions have cost as much as to move the copy would.
+bool Handovers::ask_homes(Line& line, const Copy& copy) {
+  constexpr std::uint64_t kAtOnce = 4;
+  Handover& handover = line.open.at(copy.id.number);
+  const Leases::Homes& homes = leases_.homes_of(line.owner);
+  const std::uint64_t most = std::min<std::uint64_t>(
+      {homes.size(), std::max(kAtOnce, copy.size / (2 * sizeof(wire::Offer))), UINT16_MAX});
+  while (handover.asked < kAtOnce && handover.next_home < most) {
+    const PeerId home = *homes.nth(handover.next_home++);
+    if (home == kSelf || takers_.is_last_resort(home) || roster_.is_absent(peers_.address(home)))
+      continue;
+    vouches_.ask(home, ref_of(line, copy), handover.serial);
+    ++handover.asked;
+  }
+  return handover.asked > 0;
+}
+
+// A worker that is silent, or can find no room, holds up nobody else. Its copies do, once this node
+// moves them.
 bool Handovers::moves_last_copies(const Line& line) const {
-  if (has_stalled(line)) return false;
+  const bool is_stalled = has_stalled(line);
+  if (is_stalled && (!will_exit_ || stage_ < Stage::kOfStalledWorkers)) return false;
   if (line.is_scanning() || (line.open.empty() && !line.waiting.empty())) return true;
-  return std::ranges::any_of(std::views::values(line.open), [](const Handover& handover) {
-    return handover.is_last() && !(handover.tried && handover.tried->is_last_try());
+  return std::ranges::any_of(std::views::values(line.open), [&](const Handover& handover) {
+    return handover.is_last() && (handover.tried ? !handover.tried->is_last_try() : !is_stalled);
   });
 }
 
@@ -146,12 +165,16 @@ void Handovers::advance_stage() {
   const auto moves = [this](const Line& line) { return moves_last_copies(line); };
   if (stage_ == Stage::kFurtherCopies || std::ranges::any_of(std::views::values(lines_), moves))
     return;
-  if (stage_ == Stage::kUnaskedCache) {
+  if (stage_ == Stage::kOfStalledWorkers) {
     const LastCopies last = last_copies();
     if (last.count > last.of_workers) return;
   }
   stage_ = static_cast<Stage>(static_cast<int>(stage_) + 1);
   wake_at_ = context_.now;
+  if (!will_exit_ || stage_ != Stage::kOfStalledWorkers) return;
+  for (Line& line : std::views::values(lines_)) {
+    if (has_stalled(line)) requeue_unanswered(line, context_.now);
+  }
 }
 
 void Handovers::note_answer(Handover& handover, const Vouches::Answer& answer) {
@@ -163,7 +186,7 @@ void Handovers::note_answer(Handover& handover, const Vouches::Answer& answer) {
   if (answer.witness == handover.backer) {
     handover.backer = kSelf;
     handover.is_for_further_copies = false;
-    stage_ = std::min(stage_, Stage::kUnaskedCache);
+    stage_ = std::min(stage_, Stage::kOfStalledWorkers);
   }
   if (handover.is_last() && handover.tried) last_refusal_ = answer.refusal;
 }
@@ -173,7 +196,8 @@ void Handovers::set_aside(Line& line, std::uint64_t number) {
   const Handover& handover = line.open.at(number);
   if (handover.is_last()) {
     line.stranded.push_back(number);
-    stage_ = std::min(stage_, Stage::kUnaskedCache);
+    line.was_refused = true;
+    stage_ = std::min(stage_, Stage::kOfStalledWorkers);
   } else if (!line.is_share || !handover.is_for_further_copies) {
     line.put_off.push_back({number, handover.backer});
   } else {

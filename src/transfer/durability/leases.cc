@@ -80,9 +80,15 @@ std::vector<Party> Leases::owners() const {
   return owners;
 }
 
-Leases::Homes Leases::homes_of(OwnerId owner) const {
+bool Leases::is_orphan(OwnerId owner) const {
   const Lease* lease = find_stable(leases_, owner);
-  return lease == nullptr ? Homes() : lease->homes;
+  return lease != nullptr && lease->is_orphan;
+}
+
+const Leases::Homes& Leases::homes_of(OwnerId owner) const {
+  static const Homes none;
+  const Lease* lease = find_stable(leases_, owner);
+  return lease == nullptr ? none : lease->homes;
 }
 
 bool Leases::are_homes_with(OwnerId owner) const {
@@ -116,6 +122,11 @@ void Leases::publish(const Pin& copy, const Address& owner_node, const Address& 
   copy->is_homed_with_owner = home == owner_node;
   lease.homes.insert(home == owner_node ? lease.node : peers_.id_of(home));
   if (!copy->is_recorded()) add_change(lease, {copy->id.number, wire::Change::kHeld});
+}
+
+void Leases::report_handed_over(const ObjectId& id) {
+  Lease* lease = find_stable(leases_, id.owner);
+  if (lease != nullptr) add_change(*lease, {id.number, wire::Change::kKept});
 }
 
 void Leases::drop_as_corrupt(Copy& copy) {
@@ -306,6 +317,8 @@ void Leases::on_view_changed(PeerId node) {
       check_by(lease, lease.ends_at = context_.now);
     } else if (!lease.is_orphan) {
       lease.ends_at = kNever;
+    } else if (!lease.changes.empty() && !roster_.is_absent(peers_.address(node))) {
+      check_by(lease, context_.now);  // It may know of no other copy than those.
     }
   }
 }

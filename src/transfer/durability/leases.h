@@ -51,6 +51,8 @@ class Leases {
 
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
   void publish(const Pin& copy, const Address& owner_node, const Address& home);
+  // Tells a worker of a primary that it has not ordered.
+  void report_handed_over(const ObjectId& id);
   // The copies that are published, for as long as this has a value.
   std::optional<std::vector<ObjectId>>& new_copies() { return new_copies_; }
   // Drops a copy that this node has seen to fail its checksum, and tells the owner.
@@ -64,12 +66,13 @@ class Leases {
 
   // Known for as long as a copy of that owner's is visible.
   std::optional<PeerId> node_of(OwnerId owner) const;
+  bool is_orphan(OwnerId owner) const;
   // All that have a copy here, other than an orphan.
   std::vector<Party> owners() const;
 
   // The nodes on which that owner's objects that have come here were first saved.
   using Homes = boost::container::flat_set<PeerId>;
-  Homes homes_of(OwnerId owner) const;
+  const Homes& homes_of(OwnerId owner) const;
   // Whether that is only the owner's node.
   bool are_homes_with(OwnerId owner) const;
   // Sends that owner its report now. False if some copies are left for a later one.

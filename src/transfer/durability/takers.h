@@ -1,5 +1,5 @@
-// Chooses the nodes to which a draining node gives its copies of jobs' objects. It cannot leave
-// that to a steward, which may be as short of time as this node is, or dead.
+// Chooses the nodes to which a draining node gives its copies. It cannot leave that to a steward or
+// a worker, which may be as short of time as this node is, or dead.
 #pragma once
 
 #include <boost/container/small_vector.hpp>

@@ -47,7 +47,8 @@ void Vouches::send(Batch batch) {
   order.on_done = [this, sent] { answered_.splice(answered_.end(), sent_, sent); };
   const auto& [ref, witness, staged, failure] = order.items.front();
   order.occasion.follows_loss = order.keep != wire::Keep::kVouch && !warned_.contains(witness);
-  sent->is_patient = !ref.is_of_job() || takers_.is_last_resort(witness);
+  sent->is_patient =
+      (!ref.is_of_job() && order.keep == wire::Keep::kVouch) || takers_.is_last_resort(witness);
   sent->sent_at = context_.ticks;
   asked_.insert(witness);
   shares_.describe_to(witness, ref.id.owner);

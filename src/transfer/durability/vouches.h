@@ -40,8 +40,8 @@ class Vouches {
   // halves. Their bytes may grow with those that have arrived.
   bool may_move_more() const;
   void send();
-  // A job's object need not wait a whole timeout for a silent witness, if that was not the last
-  // resort. Its silence counts as a refusal. So does a taker that answers and yet takes nothing, as
+  // A handover that can turn to another node need not wait a whole timeout for a silent one.
+  // Its silence counts as a refusal. So does a taker that answers and yet takes nothing, as
   // when its disk hangs or its link drops large packets.
   void give_up_on_the_stalled();
   bool has_answers() const { return !answered_.empty(); }

@@ -292,12 +292,13 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   return {};
 }
 
-// False if the owner has already failed this offer.
+// False if the owner has already failed this offer. Its silence fails no handover.
 bool Arrivals::wait_for_owner(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   if (ref.is_of_job()) return true;
   const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
-  const Failure failure = detector_.wait(arrival, owner, arrival.since);
+  const Time since = arrival.offer.is_handover != 0 ? kNever : arrival.since;
+  const Failure failure = detector_.wait(arrival, owner, since);
   if (failure) arrival.on_fetched(failure);
   return !failure;
 }
@@ -464,6 +465,8 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   // first copy is gone.
   if (is_scattered && arrival.offer.is_repeat == 0) store_.make_primary(arrival.copy);
   if (!arrival.is_primary()) arrival.copy->mark_pushed();
+  if (arrival.offer.is_handover != 0 && arrival.copy->is_visible())
+    leases_.report_handed_over(ref.id);
   // The ref of a placement names its source instead of its home.
   leases_.publish(arrival.copy, ref.owner_node,
                   arrival.is_primary() ? context_.settings.self : ref.home);

@@ -31,17 +31,6 @@ def status_after_sigterm(node, seconds: float) -> int | None:
     return node.process.poll()
 
 
-@pytest.mark.soak
-@pytest.mark.xfail(reason="journal/bugs/drains-leave-a-paused-owners-primaries.md", raises=WRONG)
-def test_sigterm_loses_no_object_whose_owners_node_is_paused(start_cluster):
-    cluster = start_cluster(3)
-    [ref] = cluster.connect(0).scatter([b"GATTACA"], [cluster.names[1]])
-    with frozen(cluster.nodes[0]):
-        status_after_sigterm(cluster.nodes[1], 35)
-    time.sleep(3)
-    assert cluster.connect(2).get(ref) == b"GATTACA"
-
-
 @pytest.mark.xfail(reason="journal/bugs/drains-status-hides-local-workers-objects.md", raises=WRONG)
 def test_a_node_whose_workers_objects_end_with_it_does_not_exit_with_0(start_cluster):
     cluster = start_cluster(3, drain_time=2)

@@ -67,10 +67,9 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   }
 }
 
-// Only a job's object may, and only if it came while another of its holders was draining, and could
-// count on no primary in service.
+// Only if it came while another of its holders was draining, and could count on no primary in
+// service.
 bool Primaries::may_pass_quota(Object& object, NodeId node) {
-  if (object.owner.job == nullptr) return false;
   const auto is_kept_here = [&](const Presence& holder) {
     return holder.node == node && holder.primary_until == kNever;
   };
