@@ -107,8 +107,18 @@ class JobRules(Verdict):
         )
 
     def may_have_left_objects(self, put, call) -> bool:
-        """A put that gave no ref, if it is recent or its node or worker ended during it."""
+        """A put that gave no ref, if it is recent or its node or worker ended during it.
+
+        A later end of the node counts only if its free of the put may have reached nobody. A put
+        that sends no copy elsewhere leaves nothing when its node ends.
+        """
         assert put.op in MAKES
         if not put.out or put.end > call.start - self.T:
             return True
-        return self.h.own_life(put).t[2] <= put.end + self.T or self.h.closing(put)
+        h, until = self.h, put.end + self.T
+        sends = (
+            put.op == "scatter" or (put.copies or 1) > 1 or h.draining(put.host, put.start, put.end)
+        )
+        if not touching(h.hindrances(put.host), put.start, until):
+            until = put.end + self.T / 10
+        return (sends and h.own_life(put).t[2] <= until) or h.closing(put)

@@ -50,13 +50,25 @@ class ReadingRules(Verdict):
             self.gather_in_time(call, failures)
 
     def is_cut_off_from_a_free(self, call, thing) -> bool:
-        """Only a few nodes record the free of a job's object. To a reader that cannot reach one of
-        them it is lost, as a freed dataset is (10d).
+        """The caller's node and four others record the free of a job's object. To a reader that
+        reaches none of them it is lost, as a freed dataset is (10d).
         """
         h = self.h
-        return bool(thing.job and thing.free_began <= call.end) and any(
-            h.lives_out_of_reach(call, host) for host in h.hosts if host != call.host
-        )
+        out = {host for host in h.hosts if host != call.host and h.lives_out_of_reach(call, host)}
+        if not (out and thing.job and thing.free_began <= call.end):
+            return False
+        for free in thing.frees[:1]:
+            knowing = [
+                host
+                for host in self.heard_of(free)
+                if host not in out and not h.stops(host, free.start, call.end)
+            ]
+            # The node that ends a job need not know which refs are that job's.
+            teller = thing.put.host if free.op == "end_job" else free.host
+            is_told = teller in knowing and not h.stops(teller, thing.put.start, call.end)
+            if free.end < call.start and (is_told or len(knowing) > max(len(h.hosts) - 4, 0)):
+                return False
+        return True
 
     def read_error(self, call, thing, error):
         h = self.h

@@ -58,9 +58,10 @@ def free_missed_by_a_bystander(s, bad):
     s.call("get", 2, 22.2, 22.3, 7)
 
 
-def lost_after_free(s):
+def lost_after_free(s, when=25):
+    """By default the free is under way, so no node is sure to know of it."""
     job(s)
-    s.call("free", 0, 12, 12.1, None)
+    s.call("free", 0, when, when + 0.1, None)
     s.call("get", 2, 25, 26.8, "ObjectLost")
 
 
@@ -74,6 +75,18 @@ def cut_from_a_dead_node(s, bad):
     s.event("cut", 20, 30, pairs=[[3, 2]])
     die(s, 3, 19 if bad else 29, 40)
     lost_after_free(s)
+
+
+def cut_from_one_recorder(s, bad):
+    s.event("cut", 20, 30, pairs=[[3, 2]])
+    lost_after_free(s, 12 if bad else 25)
+
+
+def put_that_raised_before_its_node_died(s, bad):
+    job(s, copies=2)
+    put(s, 12, "NodeUnreachable")
+    die(s, 2, 13 if bad else 12.05, 14)
+    refs(s, 77, 78)
 
 
 def killed_creator(s, bad):
@@ -133,8 +146,10 @@ JOB_CASES = [
     ),
     ("gone_after_free", free_missed_by_a_holder),
     ("gone_after_free", free_missed_by_a_bystander),
-    ("gone_after_free", cut_between_others),
-    ("gone_after_free", cut_from_a_dead_node),
+    ("lost_cause", cut_between_others),
+    ("lost_cause", cut_from_a_dead_node),
+    ("gone_after_free", cut_from_one_recorder),
+    ("failed_put_leaves_nothing", put_that_raised_before_its_node_died),
     ("gone_after_free", lambda s, bad: (end(s), s.call("get", 2, 22.2 if bad else 22, 22.3, 7))),
     ("gone_after_free", lambda s, bad: (end(s), refs(s, *[77] * bad))),
     (

@@ -70,11 +70,13 @@ class Causes:
         return self._outages.allows_error(outage, call.start, call.end)
 
     def _missed_a_member(self, call: Call) -> bool:
-        """Any member may be a detached object's steward, or one of those that record its free."""
-        things = (self._history.objects[name] for name in call.names)
-        asks = call.verb in ("free", "locate") and any(thing.is_detached for thing in things)
-        ways = (self._outages.of_node(call.host, host) for host in self._plan.hosts)
-        return (asks or call.verb == "sweep") and any(self._met(call, way) for way in ways)
+        """A list may need any member. A detached object's free needs only one other node (10d)."""
+        others = (host for host in self._plan.hosts if host != call.host)
+        are_out = (self._met(call, self._outages.of_node(call.host, host)) for host in others)
+        if call.verb not in ("free", "locate"):
+            return call.verb == "sweep" and any(are_out)
+        is_detached = any(self._history.objects[name].is_detached for name in call.names)
+        return is_detached and (all(are_out) if call.verb == "free" else any(are_out))
 
     def _was_draining(self, call: Call, host: int) -> bool:
         return self._outages.had(host, DRAINS, call.start, call.end)

@@ -387,6 +387,13 @@ def a_detached_object_that_dies_with_its_node(record, detached):
     record.call(READER, "get", "c", 12, 12.1, ["OwnerDied"])
 
 
+@story(Promise.JUSTIFIED, OWNER, OTHER)
+def a_detached_objects_free_that_fails_for_one_member(record, cut_off):
+    record.save("c", detached=True)
+    record.fault("cut", cut_off, 10, 20)
+    record.call(OWNER, "free", "c", 12, 13.6, ["NodeUnreachable"])
+
+
 @story(Promise.JUSTIFIED, 2.21, 2.19)
 def a_timeout_before_its_time(record, end):
     record.get(2, end, "Timeout", timeout=0.2)
