@@ -77,6 +77,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [The owner makes extra copies, repairs them and drains nodes, all as one job](durability.md) | Stands, but [a draining node moves a job's objects itself](drains.md) |
 | [Further copies go to eight partners on one ring](placement.md) | Stands |
 | [Jobs: a steward keeps the directory, and only the holders keep the data safe](jobs.md) | Stands |
+| [Ends are kept as ranges, and a holder asks before an orphan gives way](ends-and-orphans.md) | Stands |
 | [A dataset that was put is a job's object, and has no protocol of its own](one-durability-protocol.md) | Stands |
 | [Reading through a wave: the ref names two holders, and the steward only gives verdicts](reading-through-a-wave.md) | Stands |
 | [A holder gives up a primary by pushing it, and SIGTERM drains](drains.md) | Stands |

@@ -11,7 +11,7 @@ There is no consensus, since a cluster of spot machines may have no majority. Ea
 
 ## The protocol
 ### State
-A **share** is the objects that one life of one node has put into one job, with one number of copies. A share has an `OwnerId` of its own, of 56 random bits and that number, and its objects count up from 1.
+A **share** is the objects that one life of one node has put into one job, with one number of copies. A share has an `OwnerId` of its own, made of that number and a counter that starts at random, and its objects count up from 1.
 So a copy and a record need no field for their job, and neither has room for one. `detached=True` puts into the cluster's standing job, which never ends.
 
 | Role | Who | State | Class |
@@ -54,7 +54,7 @@ So all shares of a dead node have one heir, and a restarted node takes its own b
 - **J1.** A node takes a put only into a job that it knows as living. Unless it heard of the job from its maker, it first asks the members, those that are down too if no other knows, and raises unless one knows it as living and none as ended.
 - **J2.** Making and ending a job tell every member. `end_job` returns when each has confirmed or has been silent for `T`. Each node also retells all its records to five neighbours, which reaches the rest.
 - **J3.** A job that is not detached also ends on proof that its creator's connection has ended.
-- **J4.** A node drops its copies of a job that is not detached, and refuses puts, once its view has had the creator's node down for `--orphan-time`, with no message from it. A node that has just started takes over the others' count.
+- **J4.** A node that is short of room drops its copies of a job that is not detached, once [every member agrees](ends-and-orphans.md#orphans) that nobody has used it for `--orphan-time`.
 
 **Drains and reads**
 - **D1.** A draining node takes no primary and vouches for none. It waits for no steward: it orders the missing copies and chooses its witnesses itself.
@@ -64,7 +64,7 @@ So all shares of a dead node have one heir, and a restarted node takes its own b
 - **L3.** A reader's node that hears nothing from the steward for `T/5` asks every member itself. Only those that have a copy, or know of its free, answer. Once the steward has timed out, all must, and the search ends when they have.
 
 No clock bears on I1 to I4, but for J4, which counts as a crash of that holder.
-An end, or the freed set of an empty share, is forgotten after `--orphan-time`, whoever is still down. A holder that was away for longer brings its objects back, where they are listed and can be ended again. That is a leak, and never a loss.
+Ends, and the freed sets of empty shares, are [bounded by their number](ends-and-orphans.md#ends), and not by their age.
 
 ## The invariants, and why they hold
 **I1. Only a crash or damage costs a primary.** After a put has returned, and until somebody frees the object or ends its job, its primaries and those lost to crashes number at least `copies`.

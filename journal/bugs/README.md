@@ -5,12 +5,10 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [A job that is in use can be dropped as an orphan](jobs-in-use-can-pass-for-orphans.md)
 - [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
 - [A vanished worker's cache delays other objects' repairs](owners-vanished-workers-cache-delays-repairs.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
 - [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
-- [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
 - [A drain leaves one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)
@@ -23,7 +21,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
 - [`plasmid jobs --end LABEL` fails while any job cannot be counted](commands-end-needs-a-whole-list.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
-- [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
@@ -351,6 +348,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
 - [SIGTERM lost the objects of a worker whose node was paused](drains-leave-a-paused-owners-primaries.md)
 - [A steward promoted a home's primary again and again](jobs-home-was-promoted-for-ever.md)
+- [A job that is in use can be dropped as an orphan](jobs-in-use-can-pass-for-orphans.md)
+- [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
+- [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
+- [A drain failed while other nodes made jobs or freed objects, or behind one cut link](drains-waited-for-records-that-kept-coming.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)

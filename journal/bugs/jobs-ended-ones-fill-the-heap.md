@@ -1,6 +1,6 @@
 # Ended jobs fill the heap
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model).
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** An ended job keeps over 1 KB on its nodes: its entry for `--orphan-time`, and its shares for up to twice that. Neither has a bound, nor gives way when the heap is short.
 
-**What was tried.** No fix was built. To forget ends sooner would let [a shorter cut bring a job back](jobs-ends-and-frees-are-forgotten.md), so the two need one fix. One lasting job, with frees, avoids it.
+**Fix.** The ends of one node's jobs and shares [join into one range](../ends-and-orphans.md#ends). That answers for an ended share, so only the last 128 keep their other records.
 
-**Test.** `test_any_number_of_short_jobs_can_follow_each_other`, expected to fail.
+**Test.** `test_any_number_of_short_jobs_can_follow_each_other` and `EndedJobs.OfOneNodeTakeAFewRunsHoweverManyTheyAre`.

@@ -1,6 +1,6 @@
 # A job that is in use can be dropped as an orphan
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model).
 
@@ -15,6 +15,12 @@ Status: open.
 | Any, while a holder is paused | The word goes once, to the members that are up |
 | A put from a node that was away | A node tells others only if its own count is high. Only the nodes that take that put's copies start anew |
 
-**What was tried.** 3ab88dcd made a use count on every node. It left these cases, and made the last one worse: the put's own new copy could go at once. A commit now restarts its holder's count again (`test_a_put_from_a_node_that_was_away_restarts_the_orphan_time`). A holder could ask the members before it drops anything. A detached job is never an orphan.
+Held views did not count either, and a put that waited for room could take that of its own job. A worker's silence was also counted while the holder itself was cut off.
 
-**Test.** `test_a_job_that_a_stream_reads_is_no_orphan` and the two after it, expected to fail. Those two are in `make soak`.
+**Fix.** Each node notes its own workers' uses, and once a round all that is still open. A holder asks every member just before it drops anything. Workers and jobs share one clock, which stops while the node is out of touch. [The decision](../ends-and-orphans.md#orphans) has the options.
+
+**What failed.** 3ab88dcd had a node tell all others of a use, if its own count of the creator's absence was high. That left these four cases, and made the last one worse. A second patch let a commit restart its holder's count. Both are gone.
+
+**Test.** `test_orphaned_jobs.py`, and the simulator's `job_is_used_without_its_creator`. The simulator's audit of drops now demands a shortage of room, a creator that has been away for `--orphan-time`, and no use within that time.
+
+**Cost.** An orphan stays for up to 3/16 of `--orphan-time` longer. It also stays while a member that is up does not answer, as behind one cut link, and the call that wanted its room gets `StoreFull`. Each node retells each job that is in use up to 16 times in an `--orphan-time`.
