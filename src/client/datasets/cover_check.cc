@@ -48,12 +48,6 @@ bool has_same_bytes(const fs::path& path, Filesystem::Kind kind, const os::Fd& c
   return reader.wait_for_writes(file, step) && reader.read(file, compare);
 }
 
-SourceTree::Version version_at(const fs::path& path) {
-  struct statx status{};
-  look_at(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, status);
-  return SourceTree::version_of(status);
-}
-
 // A rename takes a mount along, and programs find whatever takes its place. Once it is undone, all
 // that shows is a new ctime, and a parent that was written then or later. A link that came and went
 // in a busy directory looks the same.
@@ -62,7 +56,7 @@ bool may_have_been_away(const fs::path& path, const SourceTree::Version& then,
   constexpr Duration kLongestRename = std::chrono::milliseconds(20);
   const bool is_relinked = now.inode() == then.inode() && now.names != then.names;
   if (now.changed() == then.changed() || !now.looks_like(then) || is_relinked) return false;
-  const SourceTree::Version parent = version_at(path.parent_path());
+  const SourceTree::Version parent = SourceTree::version_at(path.parent_path());
   return std::min(parent.modified(), parent.changed()) >= now.changed() - kLongestRename;
 }
 
@@ -94,7 +88,7 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
     is_hidden[mount] = true;
     for (fs::path above = master.master_path(mount).parent_path();
          above.has_filename() && !way_.contains(above); above = above.parent_path()) {
-      way_.emplace(above, version_at(above));
+      way_.emplace(above, SourceTree::version_at(above));
     }
   }
   for (std::size_t i = 0; i < copies_.size(); ++i) {
@@ -164,7 +158,7 @@ Result<> PathCheck::check(int root, const SourceStep& step) {
 
 Result<> PathCheck::check_way() {
   for (auto& [path, then] : way_) {
-    const SourceTree::Version now = version_at(path);
+    const SourceTree::Version now = SourceTree::version_at(path);
     if (may_have_been_away(path, std::exchange(then, now), now)) return master_changed(path);
   }
   return {};

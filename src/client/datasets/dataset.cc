@@ -70,7 +70,7 @@ Dataset::State& indexed(Dataset::State& dataset) {
       dataset.listing = NodeTree(dataset).list().value_or(std::vector<std::string>());
       std::ranges::sort(dataset.listing);
     } else if (dataset.master && dataset.lock) {
-      dataset.snapshot.emplace(*dataset.master, tree_to_open(dataset));
+      if (!dataset.snapshot) dataset.snapshot.emplace(*dataset.master);
     } else {
       dataset.snapshot.emplace(dataset.given);
     }
@@ -206,7 +206,7 @@ int Dataset::open(const std::string& name) const {
   State& dataset = indexed(*state_);
   const fs::path root = dataset.root.filename();
   return safe_to_hand_on(
-      dataset, dataset.snapshot ? dataset.snapshot->open(name)
+      dataset, dataset.snapshot ? dataset.snapshot->open(tree_to_open(dataset), name)
                                 : open_in_put(dataset, normal.empty() ? root : root / normal));
 }
 

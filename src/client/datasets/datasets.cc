@@ -65,6 +65,9 @@ class Opener {
     return load_path(objection).map([&](Opened opened) {
       std::error_code ignored;  // The scan has made it absolute before.
       opened->given = std::filesystem::absolute(source_, ignored);
+      if (!objection && opened->lock && Snapshot::needs_own_look(*opened->master)) {
+        opened->snapshot.emplace(*opened->master);
+      }
       return Dataset(std::move(opened));
     });
   }

@@ -1,5 +1,5 @@
 // A path's files by name, as they were when it was opened. A file that the node has no copy of is
-// opened in the master copy, unless it is known to have changed.
+// opened in the master copy, unless it may have changed.
 #pragma once
 
 #include <filesystem>
@@ -13,35 +13,40 @@ namespace plasmid {
 
 class Snapshot {
  public:
-  // `tree` is the open directory that has the node's copy. Both outlive this.
-  Snapshot(const SourceTree& master, int tree);
-  // For a path of which the node has no copy.
+  // Whether `master` may lead to files that its scan has passed over. If so, its snapshot must be
+  // taken at once.
+  static bool needs_own_look(const SourceTree& master);
+
+  explicit Snapshot(const SourceTree& master);
+  // For a path of which the node has no copy. It is read as it is now.
   explicit Snapshot(const std::filesystem::path& root);
 
-  // As those of Dataset.
-  int open(const std::string& name) const;
+  // As those of Dataset. `tree` is the open directory that has the node's copy.
+  int open(int tree, const std::string& name) const;
   Result<std::vector<std::string>> files() const;
 
  private:
   struct Known {
-    std::size_t number = 0;  // In the manifest.
-    const wire::Manifest::Entry* entry = nullptr;
-    std::string copy;
-    std::vector<std::string> children;
+    SourceTree::Version version;  // Zeros if there was no such entry.
+    std::string link{};
+    std::string copy{};  // Of a file that has one.
+    std::optional<std::vector<std::string>> children{};
   };
+  using OnUnknown = std::function<void(const std::string&)>;
 
-  const Known* find(const std::string& real, wire::Manifest::Kind kind) const;
-  // The entry that has this path, or else the nearest above it. Null if there is none.
-  const std::pair<const std::string, Known>* nearest(std::filesystem::path real) const;
-  std::string resolve(std::filesystem::path real, const std::filesystem::path& name,
-                      int& links) const;
+  void look_beyond();
+  const Known* find(const std::string& real) const;
+  // The errno for a path that is known to have led nowhere, or else zero.
+  int why_absent(const std::filesystem::path& real) const;
+  bool may_have_changed(const std::string& real) const;
+  std::string resolve(std::filesystem::path real, const std::filesystem::path& name, int& links,
+                      const OnUnknown& on_unknown = {}) const;
   Result<> list(const std::string& real, const std::filesystem::path& name,
                 std::vector<std::string>& above, std::vector<std::string>& names) const;
 
-  const SourceTree* master_ = nullptr;
-  int tree_ = -1;
   std::string root_;
   std::unordered_map<std::string, Known> by_real_path_;
+  Duration taken_at_ = Duration::max();
 };
 
 }  // namespace plasmid

@@ -174,6 +174,12 @@ bool SourceTree::Version::looks_like(const Version& other) const {
          std::tie(other.status[3], other.status[4], other.mode, other.owner, other.group);
 }
 
+SourceTree::Version SourceTree::version_at(const fs::path& path) {
+  struct statx status{};
+  look_at(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, status);
+  return version_of(status);
+}
+
 SourceTree::Version SourceTree::present_version(std::size_t entry) const {
   struct statx status{};
   const int flags = terms_.purpose == Purpose::kPut ? 0 : AT_SYMLINK_NOFOLLOW;

@@ -47,6 +47,7 @@ class SourceTree {
       return makedev(static_cast<unsigned>(status[0]), static_cast<unsigned>(status[1]));
     }
     ino_t inode() const { return status[2]; }
+    std::uint64_t size() const { return status[3]; }
     Duration modified() const { return Duration(static_cast<std::int64_t>(status[4])); }
     Duration changed() const { return Duration(static_cast<std::int64_t>(status[5])); }
     // Whether a reader is shown the same size, time of modification, mode, owner and group.
@@ -59,7 +60,8 @@ class SourceTree {
     gid_t group = 0;
     std::uint32_t names = 0;
   };
-  static Version version_of(const struct statx& status);
+  // Zeros if there is no such entry. It does not follow a link.
+  static Version version_at(const std::filesystem::path& path);
 
   // Fails unless this process can read the root. Further roots are all left out if one cannot be
   // scanned, or if the dataset would take more than its `room` with them.
@@ -94,6 +96,7 @@ class SourceTree {
   class Loader;
 
   static Status status_of(const struct statx& status);
+  static Version version_of(const struct statx& status);
   static Result<os::Fd> open_to_read(const std::filesystem::path& path, const Step& step);
   // These three run apart. The second REQUIRES that `root` is absolute, and as resolved as its
   // purpose needs.

@@ -6,7 +6,9 @@ import mmap
 import os
 import subprocess
 import sys
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
@@ -308,6 +310,30 @@ def test_an_open_dataset_has_no_file_of_a_later_version(here, master):
                 dataset.open(name)
         with pytest.raises(OSError, match="Stale"):
             dataset.open("set-uid")
+
+
+@pytest.mark.parametrize("kind", ["too large", "in memory", "parent"])
+def test_nor_has_it_under_a_link_to_a_directory_that_has_no_copy(here, master, scratch, kind):
+    with tempfile.TemporaryDirectory(dir="/dev/shm" if kind == "in memory" else scratch) as made:
+        shared = write_tree(scratch if kind == "parent" else Path(made), {"a/b": b"1", "c": b"1"})
+        os.truncate(shared / "c", 999 * MIB if kind == "too large" else 1)
+        (scratch / "current").symlink_to(shared)
+        (master / "ref").symlink_to("../current")
+        (master / "dangling").symlink_to(shared / "a/added")
+        with datasets.open(here, master) as before, datasets.open(here, master) as dataset:
+            listed = before.files()
+            write_tree(shared, {"a/b": b"22", "a/added": b"2"})
+            (scratch / "current").unlink()
+            assert dataset.files() == listed and "ref/a/b" in listed
+            with dataset.open("ref/c") as file:
+                assert file.read(1) == b"1"
+            for name, error in [
+                ("ref/a/b", "Stale"),
+                ("ref/a/added", "No such"),
+                ("dangling", "No such"),
+            ]:
+                with pytest.raises(OSError, match=error):
+                    dataset.open(name)
 
 
 def test_a_directory_that_goes_during_a_scan_fails_no_open(here, master):
