@@ -4,9 +4,11 @@ import contextlib
 import contextvars
 import functools
 import importlib
+import os
 import sys
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+import weakref
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
@@ -15,8 +17,11 @@ from plasmid.jobs import Job
 _LAUNCHERS = {"ray": ("ray.remote_function", "ray.actor"), "parsl": ("parsl.app.",)}
 # With these, each runtime sends the classes and functions that its workers cannot import.
 _PICKLERS = {"ray": "ray.cloudpickle", "parsl": "dill", "distributed": "cloudpickle"}
-# The script's classes among the arguments that a task is reading, by name.
+# The script's classes among the arguments that a task is reading, by their outlines.
 _classes: contextvars.ContextVar[dict[str, Any]] = contextvars.ContextVar("plasmid_classes")
+# Dill makes a new class at each load, so each class that it sends has a token too.
+_tokens: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
+_by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
 
 
 def of_future(launched: object) -> str | None:
@@ -48,41 +53,86 @@ class UnrepeatedJob(Job):
 
 
 def reduce_code(code: Any) -> Any:
-    """A class or function that a reader may not find travels as the runtime would send it."""
-    name = code.__module__, code.__qualname__
-    is_scripts_class = name[0] == "__main__" and isinstance(code, type) and "<" not in name[1]
-    if name[0] == "builtins" or (_named(*name) is code and not is_scripts_class):
+    """A class or function that a reader may not find travels as the runtime would send it.
+
+    That a runtime has been imported does not say that it is used, so each gives its own pickle.
+    """
+    module, name = code.__module__, code.__qualname__
+    is_named = _named(module, name) is code
+    if module == "builtins" or (is_named and module != "__main__"):
         return NotImplemented
-    for runtime, pickler in _PICKLERS.items():
-        if runtime in sys.modules:
-            try:
-                library = importlib.import_module(pickler)
-                pickled = library.dumps(code)
-            except Exception:  # Pickle may still do with its name, or else says what is wrong.
-                break
-            if is_scripts_class:
-                return load_class, (name[1], library.loads, pickled)
-            return library.loads, (pickled,)
-    return NotImplemented
+    pickles = {}
+    for runtime in ["distributed"] if _is_in_dask_task() else filter(sys.modules.get, _PICKLERS):
+        with contextlib.suppress(Exception):  # Pickle may do with its name, or says what is wrong.
+            pickles[runtime] = importlib.import_module(_PICKLERS[runtime]).dumps(code)
+    if not pickles:
+        return NotImplemented
+    outline = token = ""
+    if isinstance(code, type):
+        outline = _outline(code)
+        _by_token[token := _tokens.setdefault(code, uuid.uuid4().hex)] = code
+    return load_code, (name, _script() if is_named else None, outline, token, pickles)
 
 
 @contextlib.contextmanager
 def sharing_classes(given: Iterable[type]) -> Iterator[None]:
-    """Has all the arguments of a call use one class for each name. Dill makes one at each load."""
-    token = _classes.set({one.__qualname__: one for one in given if one.__module__ == "__main__"})
+    """Has all the arguments of a call use one class for each of the script's."""
+    token = _classes.set({_outline(one): one for one in given})
     try:
         yield
     finally:
         _classes.reset(token)
 
 
-def load_class(name: str, loads: Callable[[bytes], Any], pickled: bytes) -> Any:
-    """The script's class, as the reader's code knows it. Stored values name this function."""
-    if name not in (classes := _classes.get({})):
-        own = _named("__main__", name)
-        is_same = isinstance(own, type) and own.__module__ in ("__main__", "__mp_main__")
-        classes[name] = own if is_same and not _is_in_dask_task() else loads(pickled)
-    return classes[name]
+def load_code(
+    name: str, script: str | None, outline: str, token: str, pickles: dict[str, bytes]
+) -> Any:
+    """The class or function as the reader's code knows it. Stored values name this function."""
+    own = None if _is_in_dask_task() else _named("__main__", name)
+    if own is not None and (script == _script() or (outline and outline == _outline(own))):
+        return own
+    runtime = max(pickles, key=_how_likely_in_use)
+    loads = importlib.import_module(_PICKLERS[runtime]).loads
+    if runtime != "parsl" or not token:
+        return loads(pickles[runtime])
+    classes = _classes.get({}) if outline else {}
+    if outline not in classes:
+        known = _by_token.get(token)
+        classes[outline] = loads(pickles[runtime]) if known is None else known
+        _tokens.setdefault(_by_token.setdefault(token, classes[outline]), token)
+    return classes[outline]
+
+
+def _script() -> str:
+    return os.path.basename(getattr(sys.modules["__main__"], "__file__", None) or "")
+
+
+def _outline(kind: object) -> str:
+    """Tells apart the script's classes of one name, as from namedtuple(). Empty for any other."""
+    if (
+        not isinstance(kind, type)
+        or kind.__module__ not in ("__main__", "__mp_main__")
+        or "<" in kind.__qualname__
+    ):
+        return ""
+    facts: dict[str, object] = {"": [base.__qualname__ for base in kind.__mro__]}
+    for name, value in vars(kind).items():
+        if name in ("__annotations__", "__dataclass_fields__", "_fields"):
+            facts[name] = list(value)
+        elif not name.startswith("_"):
+            plain = getattr(value, "_value_", value)  # Of an Enum's member.
+            facts[name] = plain if type(plain) in (bool, int, float, str, bytes, tuple) else None
+    return repr(sorted(facts.items()))
+
+
+def _how_likely_in_use(runtime: str) -> int:
+    if runtime not in sys.modules:
+        return 0
+    if runtime == "parsl":
+        return 2
+    if runtime == "ray":
+        return 3 if sys.modules["ray"].is_initialized() else 1
+    return 4 if _is_in_dask_task() else 1
 
 
 def _is_in_dask_task() -> bool:

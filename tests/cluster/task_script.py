@@ -1,7 +1,9 @@
 """Runs a seeded graph of a script's own functions and classes on a runtime, bare and as tasks."""
 
+import collections
 import contextlib
 import dataclasses
+import enum
 import functools
 import multiprocessing
 import random
@@ -15,6 +17,50 @@ from support import wait_until
 @dataclasses.dataclass
 class Variant:
     position: int
+
+
+class Strand(enum.Enum):
+    PLUS = 1
+
+
+def is_plus(strand):
+    return strand == Strand.PLUS
+
+
+def parse(header, line):
+    import collections
+
+    return collections.namedtuple("Row", header)(*line)
+
+
+def total_depth(*rows):
+    return sum(row.depth for row in rows)
+
+
+def count_distinct(*items):
+    return len(set(items))
+
+
+def seven():
+    return 7
+
+
+def look_up(table):
+    return table["missing"]
+
+
+def with_odd_classes(call, put):
+    @dataclasses.dataclass(frozen=True)
+    class Site:
+        position: int
+
+    rows = call(parse, "position depth", (1000, 3)), call(parse, "depth position", (4, 2000))
+    return [
+        call(total_depth, *rows),
+        call(count_distinct, put(Site(1)), put(Site(1))),
+        call(look_up, put(collections.defaultdict(seven))),
+        *([] if "parsl" in sys.modules else [call(is_plus, put(Strand.PLUS))]),
+    ]
 
 
 def merge(one, other, *, step):
@@ -58,6 +104,15 @@ def compare(launcher, wait=lambda future: future.result(), task=None, takes_futu
         assert driver.get([mixed, driver.put(merge)]) == [merge(*first, step=0), merge]
         twins = [start(*first, step=0) for _ in range(2)]
         assert twins[0].result() != twins[1].result()
+        odd = (
+            with_odd_classes(
+                lambda function, *given: driver.submit(launcher(plasmid.task(function)), *given),
+                driver.put,
+            )
+            if {"ray", "parsl", "distributed"} & set(sys.modules)
+            else []
+        )
+        assert driver.get(odd) == [7, 1, 7, True][: len(odd)]
     print("the same")
 
 
@@ -80,6 +135,7 @@ def main(runtime):
             compare(parsl.python_app, takes_futures=True)
     elif runtime == "dask":
         import distributed
+        import ray  # It is not used, and so neither must its pickler be.
 
         with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address=None) as client:
             on_pool(client.get_executor())
