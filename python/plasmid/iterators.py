@@ -31,6 +31,50 @@ _SOURCES = {
 } | dict.fromkeys(["concurrent", "distributed", "parsl"], ("Future",))
 
 
+class _Walks:
+    """Keeps walks from the items of one iterator out of what those share, such as an index.
+
+    To remember all that was met would keep every item alive. So only one long walk is kept, for
+    twice as long each time, and of the rest only what is met again.
+    """
+
+    LONG, MOST_SHARED = 256, 4096
+
+    def __init__(self) -> None:
+        self._met: dict[int, Any] = {}
+        self._kept: dict[int, Any] = {}
+        self._shared: dict[int, Any] = {}
+        self._steps, self._patience, self._waited = 0, 1, 0
+
+    def begin(self) -> None:
+        if self._steps > self.LONG:
+            self._waited += 1
+            if self._waited >= self._patience:
+                self._kept, self._patience, self._waited = self._met, 2 * self._patience, 0
+            # One reference is the dict's, and the other is the call's.
+            self._shared = {
+                key: self._shared[key]
+                for key in list(self._shared)[-self.MOST_SHARED :]
+                if sys.getrefcount(self._shared[key]) > 2
+            }
+        self._met, self._steps = {}, 0
+
+    def is_new(self, item: Any) -> bool:
+        self._steps += 1
+        if type(item) in (int, float, str, bytes) or id(item) in self._met:
+            return False
+        if id(item) in self._kept and id(item) not in self._shared:
+            self._shared[id(item)] = item
+            self._patience, self._waited = max(1, self._patience // 2), self._patience
+        self._met[id(item)] = item
+        return id(item) not in self._shared or (self._steps <= 8 and _is_small(item))
+
+
+def _is_small(item: Any) -> bool:
+    """An iterator may fill one list anew for each of its items."""
+    return type(item) in (list, dict) and len(item) <= 16
+
+
 def refuse_unreadable(value: Any, arguments: Iterable[Any]) -> list[type]:
     """As refuse_hidden, with the iterators in `value`, but for `arguments` that checked() takes."""
     met: list[Iterator[Any]] = []
@@ -40,27 +84,26 @@ def refuse_unreadable(value: Any, arguments: Iterable[Any]) -> list[type]:
         refuse_hidden(list(filter(_is_lazy, arguments)), (), "", proxied)
         refuse_hidden([each for each in met if type(each) is _CheckedItems], (), "", proxied)
     spared = set(map(id, proxied))
-    _refuse_sources([each for each in met if id(each) not in spared])
+    _refuse_sources([each for each in met if id(each) not in spared], _Walks())
     return classes
 
 
-def _refuse_sources(iterators: list[Any]) -> None:
-    if iterators and (source := _source_of_refs(iterators)):
+def _refuse_sources(iterators: list[Any], walks: _Walks) -> None:
+    if iterators and (source := _source_of_refs(iterators, walks)):
         raise TypeError(
             f"an iterator that uses a {source} may give refs, which cannot be read; {_ADVICE}"
         )
 
 
-def _source_of_refs(iterators: list[Any]) -> str:
+def _source_of_refs(iterators: list[Any], walks: _Walks) -> str:
     """Follows their data, and the globals that their code names, but into no other library."""
-    seen: dict[int, Any] = {}
+    walks.begin()
     unvisited: list[tuple[Any, str]] = [(iterators, "")]
     while unvisited:
         item, home = unvisited.pop()
-        if (kind := type(item)) in (int, float, str, bytes) or id(item) in seen:
+        if not walks.is_new(item):
             continue
-        seen[id(item)] = item
-        if kind.__name__.endswith(_SOURCES.get(_package_of(kind), ())):
+        if (kind := type(item)).__name__.endswith(_SOURCES.get(_package_of(kind), ())):
             return kind.__name__
         leads: list[Any] = []
         if kind is FunctionType:
@@ -121,6 +164,7 @@ class _CheckedItems:
 
     def __init__(self, items: Iterator[Any]) -> None:
         self._items = items
+        self._walks = _Walks(), _Walks()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "_items"), name)
@@ -150,6 +194,12 @@ class _CheckedItems:
     def __next__(self) -> Any:
         item = next(self._items)
         met: list[Iterator[Any]] = []
-        refuse_hidden(iter([item]), (Handle, Ref), _ADVICE, met)
-        _refuse_sources(met[1:])
+        (walks := self._walks[0]).begin()
+        unvisited = [item]
+        for each in filter(walks.is_new, unvisited):
+            if (kind := type(each)) in (Handle, Ref):
+                raise TypeError(f"a {kind.__name__} from an iterator cannot be read; {_ADVICE}")
+            met += [each] if hasattr(kind, "__next__") else []
+            unvisited += data_of(each) if may_hold_data(kind) else ()
+        _refuse_sources(met, self._walks[1])
         return item

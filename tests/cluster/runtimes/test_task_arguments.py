@@ -14,6 +14,7 @@ import queue
 import random
 import sys
 import types
+import weakref
 from collections.abc import Generator
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
@@ -24,6 +25,7 @@ import pytest
 import tqdm
 
 import plasmid
+from plasmid.nesting import data_of
 
 Pair = collections.namedtuple("Pair", "tumour normal")
 
@@ -254,3 +256,20 @@ def test_a_ref_from_a_bare_imap_a_queue_a_progress_bar_or_a_partial_is_refused(d
         plasmid.task(functools.partial(any, [check(0)]))(job=driver.job)
     bound = functools.partial(lambda given: None, given=check(0))
     plasmid.task(bound, unread="given")(job=driver.job)
+
+
+@pytest.mark.parametrize("shared", ["source", "index", "each of seven"])
+def test_what_the_items_of_an_iterator_share_is_not_searched_for_each(driver, monkeypatch, shared):
+    tables = [list(range(1000)) for _ in range(7 if shared == "each of seven" else 1)]
+    items = ((at, tables[at % len(tables)]) for at in range(1000))
+    given = as_given(driver, itertools.groupby(tables[0]) if shared == "source" else items)
+    searched = []
+    monkeypatch.setattr(plasmid.iterators, "data_of", lambda it: searched.append(it) or data_of(it))
+    assert len(list(given)) == 1000
+    assert sum(each is tables[0] for each in searched) < 20
+
+
+def test_the_items_of_an_iterator_are_not_kept(driver):
+    batches = (Cohort(list(range(1000))) for _ in range(100))
+    given = as_given(driver, (batch for batch in batches for _ in range(3)))
+    assert sum(each() is not None for each in set(map(weakref.ref, given))) < 5
