@@ -360,7 +360,9 @@ class AsyncStore:
         listener = self._listen()
         async with time_limit(timeout, self.store):
             async with listener.pickling:
-                parts = await listener.on_a_thread(partial(values.to_parts, value), scope)
+                parts = await listener.on_a_thread(
+                    partial(values.to_parts, value, for_later=True), scope
+                )
             try:
                 start = partial(Queue.put_joined, parts=parts, **options)
                 return await self._make(start, scope, None, _lasts(options))

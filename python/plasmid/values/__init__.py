@@ -132,13 +132,18 @@ if not TYPE_CHECKING:  # Or a checker would accept any name.
         raise AttributeError(f"module 'plasmid.values' has no attribute {name!r}")
 
 
-def to_parts(value: object, reduce_code: _Reduce | None = None) -> list["Buffer"]:
+def to_parts(
+    value: object, reduce_code: _Reduce | None = None, *, for_later: bool = False
+) -> list["Buffer"]:
     """The buffers that, one after another, are the value's object. Its own are not copied.
 
-    `reduce_code` is asked about classes and functions, which pickle itself only names.
+    `reduce_code` is asked about classes and functions, which pickle itself only names. Parts that
+    are `for_later` stay good while this thread pickles other values.
     """
     pickler = _Pickler(reduce_code)
     pickler.dump(value)
+    if for_later and pickler._safe:
+        pickler._copy_lent_buffers()
     return join_sections([pickler.stream, *([_bytes_of(buffer)] for buffer in pickler.buffers)])
 
 

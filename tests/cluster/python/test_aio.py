@@ -3,6 +3,8 @@
 import asyncio
 import functools
 import os
+import pickle
+import threading
 
 import numpy as np
 import pytest
@@ -203,3 +205,18 @@ def test_a_store_serves_one_loop_after_another(here, there):
         assert asyncio.run(store.get(there.put(data))) == data
     with pytest.raises(plasmid.InvalidArgument):
         asyncio.run(store.get(there.put(b""), timeout=-1))
+
+
+def test_gathered_values_that_share_a_threads_scratch_buffer_keep_their_own_bytes(here):
+    own = threading.local()
+
+    class Tile(int):
+        def __reduce__(self):
+            scratch = vars(own).setdefault("scratch", bytearray(1))
+            scratch[0] = self
+            return bytes, (pickle.PickleBuffer(scratch),)
+
+    async def put_all():
+        return await asyncio.gather(*map(AsyncStore(here).put_value, map(Tile, range(100))))
+
+    assert b"".join(here.get_values(asyncio.run(put_all()))) == bytes(range(100))

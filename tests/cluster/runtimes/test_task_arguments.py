@@ -6,6 +6,7 @@ import contextlib
 import copy
 import dataclasses
 import functools
+import gc
 import inspect
 import itertools
 import logging
@@ -25,7 +26,6 @@ import pytest
 import tqdm
 
 import plasmid
-from plasmid.nesting import data_of
 
 Pair = collections.namedtuple("Pair", "tumour normal")
 
@@ -263,8 +263,8 @@ def test_what_the_items_of_an_iterator_share_is_not_searched_for_each(driver, mo
     tables = [list(range(1000)) for _ in range(7 if shared == "each of seven" else 1)]
     items = ((at, tables[at % len(tables)]) for at in range(1000))
     given = as_given(driver, itertools.groupby(tables[0]) if shared == "source" else items)
-    searched = []
-    monkeypatch.setattr(plasmid.iterators, "data_of", lambda it: searched.append(it) or data_of(it))
+    searched, look = [], gc.get_referents
+    monkeypatch.setattr(gc, "get_referents", lambda it: searched.append(it) or look(it))
     assert len(list(given)) == 1000
     assert sum(each is tables[0] for each in searched) < 20
 
