@@ -54,6 +54,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 
 ## Datasets
+- [An open dataset gave later files through a link to a directory](datasets-linked-directory-was-read-live.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A dataset's call can fail falsely on a slow link or behind overlapping cuts](datasets-own-clock-gives-false-errors.md)
 - [A dataset's put that `close()` failed went on, and stayed for good](datasets-closed-put-stayed.md)
@@ -556,6 +557,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [`ObjectLost` was planned for the last tick but one, and came late on a busy machine](transfer-verdict-left-one-tick.md)
 
 ## The client and Python
+- [Values that were put together saved each other's bytes](client-gathered-values-shared-a-scratch-buffer.md)
+- [A task took quadratic time over an iterator](client-iterators-check-was-quadratic.md)
+- [A task's arguments were rebuilt with another class](client-tasks-got-the-wrong-class.md)
 - [A task on threads got handles from an iterator inside an argument](client-handles-from-a-nested-iterator.md)
 - [A task takes refs from a pool's `imap` for their values](client-refs-from-imap-pass-for-values.md)
 - [A call sleeps for 50 ms though its reply has come](client-spin-misses-its-reply.md)
