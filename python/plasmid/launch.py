@@ -107,7 +107,11 @@ def refuse_reserved(options: Iterable[str]) -> None:
 
 
 def read_config(path: str | None) -> dict[str, object]:
-    """The options in a --config file, if there is one."""
+    """The options in a --config file, if there is one. Each node will read it again."""
+    if path and (
+        Path(path).is_fifo() or path.startswith(("/dev/stdin", "/dev/fd/", "/proc/self/"))
+    ):
+        raise ClusterError(f"each node reads --config by its name, so save {path} in a file")
     try:
         return tomllib.loads(Path(path).read_text(encoding="utf-8-sig")) if path else {}
     except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:

@@ -95,6 +95,7 @@ NOT_UTF8 = os.fsdecode(b"a\xff")
         (["ls", "--socket", NOT_UTF8], "not UTF-8"),
         (["status", "--http", f"localhost:{10**20}"], "cannot ask"),
         (["up", "--config", "/bin/sh"], "not TOML"),
+        (["up", "--config", "/dev/stdin"], "in a file"),
     ],
 )
 def test_a_bad_argument_gets_a_plain_sentence(command, cluster, monkeypatch, arguments, advice):
