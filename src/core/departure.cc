@@ -6,6 +6,9 @@
 namespace plasmid {
 namespace {
 
+using membership::Member;
+using membership::State;
+
 // In a rolling restart the previous node has only just come back, and the view may not have it yet.
 constexpr Duration kWaitForNewMembers = std::chrono::seconds(2);
 // A member that was up so many timeouts before the signal may only be rebooting, or cut off.
@@ -56,49 +59,92 @@ void Departure::flush() {
                             (is_hopeless && now - hopeless_since_ >= kWaitForNewMembers);
   if (now < ends_at_ && (!has_done_all || (!is_last && has_workers()))) return;
 
-  const bool has_nowhere_to_go = !drain.last_copies().is_estimate &&
-                                 (others == Company::kNone || searched_since_ >= stopping_since_);
+  const bool is_over = searched_since_ >= stopping_since_ && !may_any_have_restarted();
+  const bool has_nowhere_to_go =
+      !drain.last_copies().is_estimate && (others == Company::kNone || is_over);
   if (!is_safe && !has_nowhere_to_go && !(is_firm_ && now >= ends_at_)) return;
   may_lose_objects_ = !is_safe || drain.last_copies().count > 0;
   const Outcome failure = is_hopeless ? Outcome::kTooFewNodes : Outcome::kOutOfTime;
   outcome_ = left_ == 0 ? Outcome::kDrained : failure;
 }
 
-// Silence never shows that the cluster is stopping, and nor does a removal or a drain by hand.
-Departure::Company Departure::company() {
-  using membership::State;
-  const membership::Membership& membership = core_.membership();
-  const Settings& settings = core_.context().settings;
-  bool may_come_back = !membership.has_joined();
-  bool has_had_any = may_come_back || core_.context().has_unknown_peers;
+// A stop of the whole cluster is one run of signals, with no pause of over a timeout.
+Departure::Run Departure::run_of_signals(std::span<const Member> others) const {
+  const Duration pause = std::max(core_.context().settings.timeout, kWaitForNewMembers);
+  std::vector<Time> signals;
+  std::ranges::transform(others, std::back_inserter(signals), &Member::stopping_since);
+  std::ranges::sort(signals);
+  Run run{began_, began_};
+  for (const Time signal : signals) {
+    if (signal <= run.last + pause) run.last = std::max(run.last, signal);
+  }
+  for (const Time signal : std::views::reverse(signals)) {
+    if (signal >= run.first - pause) run.first = std::min(run.first, signal);
+  }
+  return run;
+}
+
+// Silence never shows that the cluster is stopping, and nor does a removal or a drain by hand. A
+// member that stops much later, or much earlier, may only be restarted to make room.
+Departure::Company Departure::company() const {
+  const Duration timeout = core_.context().settings.timeout;
+  const bool has_joined = core_.membership().has_joined();
+  const std::vector<Member> others = other_members();
+  if (others.empty())
+    return has_joined && !core_.context().has_unknown_peers ? Company::kNone : Company::kAway;
+  if (std::ranges::any_of(others,
+                          [](const Member& each) { return each.state() < State::kDraining; }))
+    return Company::kInService;
+
+  const Run run = run_of_signals(others);
   bool has_any_said_so = false;
-  bool is_any_in_service = false;
-  for (const auto& [address, member] : membership.view().members()) {
-    if (address == settings.self || !membership.counts(member)) continue;
-    has_had_any = true;
-    const bool stops = member.record.has(membership::Record::kStopping);
-    if (!member.is_absent()) {
-      silent_.erase(address);
-      (stops ? has_any_said_so : may_come_back) = true;
-      is_any_in_service = is_any_in_service || member.state() != State::kDraining;
-    } else if (stops || member.state() == State::kGone) {
-      const bool is_news = member.absent_since >= began_ - settings.timeout;
-      has_any_said_so = has_any_said_so || (is_news && !silent_.contains(address));
-    } else {
-      silent_.insert(address);
-      const bool was_lately_up =
-          member.is_heard_of() && member.absent_since >= began_ - (kLatelyUp * settings.timeout);
-      may_come_back = may_come_back || was_lately_up;
+  for (const Member& member : others) {
+    const bool has_said_so = member.stopping_since != kNever;
+    if (member.is_absent() && !member.is_heard_of()) continue;
+    if (!member.is_absent() || member.absent_since > began_ + kWaitForNewMembers) {
+      if (member.stopping_since < run.first || member.stopping_since > run.last)
+        return Company::kAway;
+      has_any_said_so = true;
+    } else if (has_said_so) {
+      has_any_said_so = has_any_said_so || member.absent_since >= began_ - timeout;
+    } else if (member.state() == State::kDown && was_lately_up(member)) {
+      return Company::kAway;
     }
   }
-  // A member that stops much later may only be restarted, to make room for this node's copies.
-  if (core_.context().now <= began_ + std::max(settings.timeout, kWaitForNewMembers) ||
-      !stops_with_others_)
-    stops_with_others_ = has_any_said_so;
-  if (is_any_in_service) return Company::kInService;
-  if (!has_had_any) return Company::kNone;
-  return has_any_said_so && *stops_with_others_ && !may_come_back ? Company::kStopping
-                                                                  : Company::kAway;
+  return has_any_said_so && has_joined ? Company::kStopping : Company::kAway;
+}
+
+std::vector<Member> Departure::other_members() const {
+  std::vector<Member> others;
+  for (const auto& [address, member] : core_.membership().view().members()) {
+    if (address != core_.context().settings.self && member.counts()) others.push_back(member);
+  }
+  return others;
+}
+
+bool Departure::was_lately_up(const Member& member) const {
+  return member.absent_since >= began_ - (kLatelyUp * core_.context().settings.timeout);
+}
+
+// The last to go come first.
+std::vector<Member> Departure::the_gone() const {
+  std::vector<Member> gone = other_members();
+  std::erase_if(gone, [](const Member& member) {
+    return member.state() != State::kGone &&
+           (!member.is_absent() || member.stopping_since == kNever);
+  });
+  std::ranges::sort(gone, std::greater(), &Member::absent_since);
+  gone.resize(std::min(gone.size(), kMostLookedFor));
+  return gone;
+}
+
+// In a rolling restart the members that left before the signal run again, perhaps behind a cut or
+// with another secret. Only a refused connection shows that one does not.
+bool Departure::may_any_have_restarted() const {
+  return std::ranges::any_of(the_gone(), [this](const Member& member) {
+    return member.stopping_since != kNever && member.absent_since <= began_ &&
+           was_lately_up(member) && member.vacant_at < stopping_since_;
+  });
 }
 
 // A node that has restarted while its seed is away knows of no member until one dials it.
@@ -108,13 +154,9 @@ void Departure::look_among_the_gone() {
   membership::Membership& membership = core_.membership();
   if (to_look_for_.empty()) {
     searched_since_ = std::exchange(search_began_, now);
-    std::vector<membership::Member> gone = membership.members();
-    std::erase_if(gone,
-                  [](const auto& member) { return member.state() != membership::State::kGone; });
-    std::ranges::sort(gone, std::greater(), &membership::Member::absent_since);
-    for (const auto& member : gone | std::views::take(kMostLookedFor) | std::views::reverse)
+    const std::vector<Member> gone = the_gone();
+    for (const Member& member : std::views::reverse(gone))
       to_look_for_.push_back(member.record.address);
-    std::erase(to_look_for_, core_.context().settings.self);
   }
   for (std::size_t i = 0; i < kLookedForAtOnce && !to_look_for_.empty(); ++i) {
     membership.look_for(to_look_for_.back());

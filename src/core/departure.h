@@ -46,7 +46,17 @@ class Departure {
     kNone,       // This node has never had another member.
   };
 
-  Company company();
+  struct Run {
+    Time first;
+    Time last;
+  };
+
+  Run run_of_signals(std::span<const membership::Member> others) const;
+  Company company() const;
+  std::vector<membership::Member> other_members() const;
+  bool was_lately_up(const membership::Member& member) const;
+  std::vector<membership::Member> the_gone() const;
+  bool may_any_have_restarted() const;
   void look_among_the_gone();
   bool has_workers() const;
 
@@ -57,8 +67,6 @@ class Departure {
   Time poll_at_;
   Time hopeless_since_ = kNever;
   Time stopping_since_ = kNever;
-  std::optional<bool> stops_with_others_;  // As of a timeout after the signal.
-  Set<Address> silent_;  // Members that were lately up, and have gone down without a word.
   std::vector<Address> to_look_for_;
   Time look_at_ = Time::min();
   Time search_began_ = Time::min();

@@ -97,7 +97,7 @@ bool Membership::remove(const Address& address) {
 
 void Membership::leave() {
   has_left_ = true;
-  bury(options_.self, incarnation_);
+  bury(options_.self, incarnation_, Record::kGone | Record::kStopping);
   gossip_.send_news();
 }
 
@@ -164,13 +164,13 @@ Error Membership::not_caught_up() const {
   return {ErrorCode::kNodeUnreachable, text};
 }
 
-void Membership::bury(const Address& address, std::uint64_t incarnation) {
+void Membership::bury(const Address& address, std::uint64_t incarnation, std::uint8_t flags) {
   if (view_.is_gone(address, incarnation)) return;
   must_speak_ = true;
   gossip_.say({.incarnation = incarnation,
                .stamp = view_.next_stamp(),
                .address = address,
-               .flags = Record::kGone});
+               .flags = flags});
 }
 
 bool Membership::on_message(const ViewLink& link, const wire::Message& message) {
@@ -227,6 +227,7 @@ bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) 
 
 void Membership::on_reset(const ViewLink& link, bool is_vacant) {
   gossip_.on_closed(link);
+  if (is_vacant) view_.note_vacant(link.peer);
   link.is_dialed ? observer_.on_reset(link.peer, is_vacant)
                  : static_cast<void>(callers_.erase(link.peer));
 }

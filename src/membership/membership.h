@@ -153,7 +153,7 @@ class Membership {
   bool is_sought(const Address& caller, const wire::Observe& observe) const;
   void note_joined();
   CatchUp::Given given() const;
-  void bury(const Address& address, std::uint64_t incarnation);
+  void bury(const Address& address, std::uint64_t incarnation, std::uint8_t flags = Record::kGone);
   void note_lateness(Duration lateness);
   void say_it_is_slow();
   void tick(Duration lateness);

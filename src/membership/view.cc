@@ -92,6 +92,8 @@ View::News View::bury(const Record& tombstone) {
   displaced_.erase(entry->first);
   Member& member = member_at(address);
   if (member.origin == 0) member.origin = tombstone.origin;
+  if (tombstone.has(Record::kStopping) && member.record.incarnation == kept.incarnation)
+    member.stopping_since = std::min(member.stopping_since, now_);
   if (!member.is_heard_of() || member.record.incarnation == kept.incarnation) replace(member, kept);
   forget_oldest();
   return is_news && is_gone(address, kept.incarnation) ? News::kMajor : News::kNone;
@@ -106,6 +108,9 @@ void View::replace(Member& member, const Record& record) {
   if (!record.has(Record::kGone)) account(record, true);
   const bool is_same_life = before.record.incarnation == record.incarnation;
   if (!is_same_life) note_displaced(before.record, record);
+  if (!is_same_life) member.stopping_since = kNever;
+  if (record.has(Record::kStopping))
+    member.stopping_since = std::min(member.stopping_since, is_same_life ? now_ : Time::min());
   const bool is_counted = has_majority(record) && !member.is_absent();
   if (!is_counted || !is_same_life || before.record.counter != record.counter) {
     suspected_for_.erase(record.address);

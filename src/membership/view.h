@@ -50,6 +50,8 @@ struct Member {
   std::uint64_t origin = 0;         // Of its last record that was no tombstone.
   Time absent_since{};              // When this node found it down or gone.
   Time restarted_at = Time::min();  // When this node last saw a new incarnation replace another.
+  Time stopping_since = kNever;     // When it said so, or left. Time::min() if that is not known.
+  Time vacant_at = Time::min();     // When a dial last found that nothing listens there.
   bool is_listed = false;           // It is in this node's --peers.
   bool was_unlisted = false;        // It has been taken out of them.
 };
@@ -70,6 +72,9 @@ class View {
   std::uint32_t next_stamp() const { return std::max(last_stamp_, last_stamp_ + 1); }
   // Counts a tick against each suspect.
   void tick();
+  void note_vacant(const Address& address) {
+    if (Member* member = find_in(members_, address)) member->vacant_at = now_;
+  }
   // A listed member is never forgotten.
   void set_listed(const Address& address, bool is_listed);
 

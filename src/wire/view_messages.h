@@ -21,7 +21,8 @@ struct MemberRecord {
   // The sender has it down. Only a node that has never heard from the member takes that over.
   static constexpr std::uint8_t kDown = 16;
   static constexpr std::uint8_t kCongested = 32;  // See Membership::note_slow_connection().
-  static constexpr std::uint8_t kStopping = 128;  // It drains after SIGTERM, and will not resume.
+  // It drains after SIGTERM, and will not resume. In a fresh tombstone: that is its own word.
+  static constexpr std::uint8_t kStopping = 128;
 
   std::uint64_t incarnation = 0;  // Zero: somebody expects a node here, and none has been heard.
   std::uint64_t origin = 0;       // A digest of its --join, or else of its --peers.

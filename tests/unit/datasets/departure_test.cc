@@ -132,6 +132,46 @@ TEST(Departures, StayForAMemberThatLeftAWhileAgo) {
   EXPECT_TRUE(cluster[1].has_primary(key_of(1)));
 }
 
+TEST(Departures, GiveUpJustAfterTheOtherMemberHasStopped) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
+  ASSERT_TRUE(Leaver(cluster, 1).leaves_within(kLongAfterUsualTime));
+  EXPECT_TRUE(Leaver(cluster, 0).leaves_within(Departure::kUsualTime / 2));
+}
+
+TEST(Departures, StayForAMemberThatHasRestartedOutOfReach) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
+  ASSERT_TRUE(Leaver(cluster, 1).leaves_within(kLongAfterUsualTime));
+  cluster.is_stalled = [](int, int) { return true; };
+  cluster.restart(1);
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+  cluster.is_stalled = nullptr;
+  ASSERT_TRUE(leaver.leaves_within(2 * kTimeout));
+  EXPECT_TRUE(cluster[1].has_primary(key_of(2)));
+}
+
+TEST(Departures, DoNotTakeARemovalForAStop) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
+  cluster.kill(1);
+  cluster[0].core().membership().remove(node(1));
+  EXPECT_FALSE(Leaver(cluster, 0).leaves_within(kLongAfterUsualTime));
+}
+
+TEST(Departures, OfTwoFullNodesThatBeganFarApartAreNoStopOfTheCluster) {
+  Cluster cluster(3, {.store_bytes = 4 * kMiB});
+  for (const int number : {0, 1})
+    ASSERT_EQ(cluster.put(number, key_of(1, 99 + number), 2800 * kKiB), kSuccess);
+  ASSERT_TRUE(Leaver(cluster, 2).leaves_within(kLongAfterUsualTime));
+  Leaver first(cluster, 0);
+  ASSERT_FALSE(first.leaves_within(4 * kTimeout));
+  Leaver second(cluster, 1);
+  EXPECT_FALSE(cluster.pass_until(kLongAfterUsualTime,
+                                  [&] { return first.has_left() || second.has_left(); }));
+}
+
 TEST(Departures, TakeOnlyALastCopyPastAQuota) {
   Cluster cluster(3, {.store_bytes = 4 * kMiB, .quota_bytes = 300 * kKiB});
   ASSERT_EQ(cluster.put(2, key_of(1, 1), 256 * kKiB), kSuccess);
