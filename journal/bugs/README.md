@@ -234,6 +234,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid status` crashed in a locale that is not UTF-8](commands-status-crashed-in-other-locales.md)
 - [On a draining node, a failed `plasmid run` left its first output saved](commands-run-left-one-output-on-a-draining-node.md)
 - [`plasmid get` and `plasmid put -` succeeded with bytes that the disk had refused](commands-trusted-unconfirmed-writes.md)
+- [`plasmid up` ignored a `--config` from its standard input](commands-up-ignored-a-piped-config.md)
 - [The Snakemake recipe let `--forceall` remove the last copy of a freed put](snakemake-recipe-removed-a-puts-last-copy.md)
 
 ## Copies, repair and drains
@@ -353,6 +354,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
 - [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
 - [A drain failed while other nodes made jobs or freed objects, or behind one cut link](drains-waited-for-records-that-kept-coming.md)
+- [A node took a rolling restart for the end of its cluster, and left with every last copy](drains-took-a-restart-for-the-clusters-end.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)

@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** Since 5c83eaea [a node stays for its last copies](../last-copies-in-drains.md), unless a member has just said that it is stopping too and none is lately silent.
 
-**What was tried.** No fix was built. The node cannot tell this from a rolling restart whose other nodes are slow to return, and to leave then would lose everything. `--drain-time` sets a limit.
+**What was tried.** No fix is possible. The node sees exactly what it sees in a rolling restart whose other nodes are slow to return. Each looser rule that we had [lost everything there](drains-took-a-restart-for-the-clusters-end.md). `--drain-time` sets a limit.
 
 **Test.** `test_the_last_node_stops_though_its_sigterm_comes_late`, expected to fail, in `make soak`.
