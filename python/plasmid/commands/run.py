@@ -18,6 +18,7 @@ from plasmid._native import Cover, make_cover, pidfd_send_signal
 from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
 from plasmid.commands.outputs import link_targets
+from plasmid.commands.scripts import Foreseen
 from plasmid.commands.supervise import OUR_FAILURE, complain, exit_as, run_undoably, supervise
 from plasmid.commands.writers import Writers
 from plasmid.cover_watch import watching
@@ -26,11 +27,6 @@ from plasmid.janitor import janitor
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died before the names were written.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
-# No mount can be hidden from these. In a script's file they go unseen.
-ONE_FILESYSTEM = re.compile(
-    r"--one-file-system|\bfind\s[^;|&\n]*(?<!\S)-(?:xdev|mount)\b"
-    r"|(?<![\w.-])(?:cp|du|rsync)(?=\s)[^;|&\n]*\s-[a-zA-Z]*x"
-)
 
 
 def run(argv: list[str]) -> int:
@@ -87,10 +83,13 @@ def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -
     sources = [source for _, source in args.input]
     writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
     program = shutil.which(args.command[0]) or ""
-    if args.mount and sources and (found := ONE_FILESYSTEM.search(" ".join(args.command))):
-        complain(f"nothing is mounted, since `{found[0]}` would pass over covered files")
+    foreseen = Foreseen(args.command if args.mount and sources else [], sources)
+    if why := foreseen.why_not_to_mount():
+        complain(f"nothing is mounted, since {why}")
         args.mount = False
-    cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")
+    cover = make_cover(
+        store, sources, writable, args.mount, None, program, spool or "", foreseen.paths
+    )
     for note in cover.notes:
         complain(note)
     return cover

@@ -78,7 +78,8 @@ class Writers:
             if times != times_under(output):
                 _refuse(f"{output} was still written after the command's end")
         late = ending | set(filter(_may_open_files, self._stages))  # Another may hold their pipe.
-        self._refuse_named(self._outputs, late)
+        self._refuse_named(self._outputs, ending)
+        self._refuse_named(list(filter(os.path.isdir, self._outputs)), late)
         for output in self.untouched() if late else ():
             _refuse(f"the command did not write {output}, and pid {min(late)} still may")
 
@@ -166,7 +167,8 @@ def _words_of(process: int) -> tuple[str, ...]:
 
 def _paths_named_by(process: int) -> list[tuple[str, str]]:
     """Each with the word before it."""
-    words = [part for word in _words_of(process) for part in word.rsplit("=", 1) if part]
+    parts = (word.rsplit("=", 1) if word.startswith("-") else [word] for word in _words_of(process))
+    words = list(filter(None, itertools.chain.from_iterable(parts)))
     try:
         directory = os.readlink(f"/proc/{process}/cwd")
     except OSError:

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cstring>
+#include <ranges>
 #include <set>
 
 #include "base/units.h"
@@ -46,18 +47,6 @@ bool has_same_bytes(const fs::path& path, Filesystem::Kind kind, const os::Fd& c
   SourceReader reader;
   const SourceReader::File file{path, master.get(), status, kind};
   return reader.wait_for_writes(file, step) && reader.read(file, compare);
-}
-
-// A rename takes a mount along, and programs find whatever takes its place. Once it is undone, all
-// that shows is a new ctime, and a parent that was written then or later. A link that came and went
-// in a busy directory looks the same.
-bool may_have_been_away(const fs::path& path, const SourceTree::Version& then,
-                        const SourceTree::Version& now) {
-  constexpr Duration kLongestRename = std::chrono::milliseconds(20);
-  const bool is_relinked = now.inode() == then.inode() && now.names != then.names;
-  if (now.changed() == then.changed() || !now.looks_like(then) || is_relinked) return false;
-  const SourceTree::Version parent = SourceTree::version_at(path.parent_path());
-  return std::min(parent.modified(), parent.changed()) >= now.changed() - kLongestRename;
 }
 
 }  // namespace
@@ -109,6 +98,16 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
   std::ranges::reverse(hidden_);  // So that an error names a file, and not just its directory.
 }
 
+void PathCheck::watch(const std::vector<std::size_t>& mounts, os::RenameWatch& renames) const {
+  for (const auto& [path, version] : way_) {
+    if (access(path.c_str(), R_OK) == 0) renames.add(path, false);
+  }
+  for (const std::size_t mount : mounts) renames.add(master_.master_path(mount), false);
+  for (const Hidden& each : hidden_) {
+    if (S_ISDIR(each.master.mode)) renames.add(master_.master_path(each.entry), true);
+  }
+}
+
 std::vector<ByteCheck::Given> PathCheck::given() const {
   std::vector<ByteCheck::Given> all;
   all.reserve(hidden_.size());
@@ -124,7 +123,8 @@ Result<SourceTree::Version> PathCheck::look_again(std::size_t entry) const {
               os::last_error("check " + master_.master_path(entry).string()).value().message);
 }
 
-Result<> PathCheck::check(int root, const SourceStep& step) {
+Result<> PathCheck::check(int root, std::optional<bool> was_any_renamed, const SourceStep& step) {
+  was_any_renamed_ = was_any_renamed;
   master_.refresh_names();
   for (const std::size_t file : spared_) {
     const Result<SourceTree::Version> now = look_again(file);
@@ -156,8 +156,21 @@ Result<> PathCheck::check(int root, const SourceStep& step) {
   return check_way();
 }
 
+// A rename takes a mount along, and programs find whatever takes its place. Once it is undone, all
+// that shows is a new ctime, as after a `chmod`. So it takes a rename that was seen, or where
+// none could be, a parent that was written at that very time.
+bool PathCheck::may_have_been_away(const fs::path& path, const SourceTree::Version& then,
+                                   const SourceTree::Version& now) const {
+  constexpr Duration kLongestRename = std::chrono::milliseconds(20);
+  if (now.changed() == then.changed() || now.mode == 0 || was_any_renamed_ == false) return false;
+  if (was_any_renamed_) return true;
+  const SourceTree::Version parent = SourceTree::version_at(path.parent_path());
+  return now.looks_like(then) && now.names == then.names &&
+         std::chrono::abs(parent.modified() - now.changed()) <= kLongestRename;
+}
+
 Result<> PathCheck::check_way() {
-  for (auto& [path, then] : way_) {
+  for (auto& [path, then] : std::views::reverse(way_)) {
     const SourceTree::Version now = SourceTree::version_at(path);
     if (may_have_been_away(path, std::exchange(then, now), now)) return master_changed(path);
   }
@@ -190,7 +203,8 @@ Result<> PathCheck::check_file(Hidden& file, int root, const SourceStep& step) c
   const bool is_master_touched = now->status != file.master.status;
   const bool shows_master = copy.device == now->device();
   if (!is_master_touched && (shows_master || copy == file.copy)) return {};
-  if (!now->looks_like(then) || has_attributes(path) ||
+  const bool has_lost_mount = shows_master && !file.was_locked;
+  if (has_lost_mount || !now->looks_like(then) || has_attributes(path) ||
       may_have_been_away(path, file.master, *now)) {
     return master_changed(path);
   }

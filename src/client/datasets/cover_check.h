@@ -10,6 +10,7 @@
 #include "client/datasets/source_tree.h"
 #include "os/file_locks.h"
 #include "os/mount_namespace.h"
+#include "os/rename_watch.h"
 
 namespace plasmid {
 
@@ -36,11 +37,12 @@ class PathCheck {
   PathCheck(const SourceTree& master, int tree, const std::vector<std::size_t>& mounts,
             const std::vector<std::size_t>& spared);
 
+  void watch(const std::vector<std::size_t>& mounts, os::RenameWatch& renames) const;
   std::vector<ByteCheck::Given> given() const;
 
   // Fails with kNodeUnreachable if the master's filesystem gives no answer either way.
   // `root` is the namespace's. REQUIRES: this runs apart, and keeps `root`.
-  Result<> check(int root, const SourceStep& step);
+  Result<> check(int root, std::optional<bool> was_any_renamed, const SourceStep& step);
 
   // The hidden files that have been locked since the last call. Fails if a lock on its copy should
   // have had to wait, or if a process in `cover` counts on one to keep others out.
@@ -60,6 +62,8 @@ class PathCheck {
   Result<SourceTree::Version> look_again(std::size_t entry) const;
   Result<> check_file(Hidden& file, int root, const SourceStep& step) const;
   Result<> check_way();
+  bool may_have_been_away(const std::filesystem::path& path, const SourceTree::Version& then,
+                          const SourceTree::Version& now) const;
   bool has_same_entries(std::size_t directory) const;
 
   const SourceTree& master_;
@@ -68,7 +72,8 @@ class PathCheck {
   std::vector<Hidden> hidden_;
   std::vector<std::size_t> spared_;
   std::map<std::string, SourceTree::Version> way_;  // The directories above the mounts.
-  std::vector<std::size_t> children_;               // How many each entry has.
+  std::optional<bool> was_any_renamed_;
+  std::vector<std::size_t> children_;  // How many each entry has.
 };
 
 // For the entries of a put.

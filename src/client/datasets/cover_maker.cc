@@ -109,8 +109,11 @@ void Cover::State::Maker::make_namespace() {
 
 // Says why the user namespace cannot be used, or else nothing.
 std::string Cover::State::Maker::start_warden() {
+  std::vector<std::string> places = options_.named_paths;
+  places.insert(places.end(), options_.outputs.begin(), options_.outputs.end());
+  if (std::string why = why_user_needs_groups(std::move(places)); !why.empty()) return why;
   Result<os::Warden> warden = os::Warden::start(options_.plasmid_command);
-  if (!warden) return why_user_needs_groups(warden.error());
+  if (!warden) return why_user_needs_warden(warden.error());
   cover_.warden.emplace(std::move(*warden));
   return {};
 }
@@ -225,6 +228,7 @@ Result<> Cover::State::Maker::mount_over_master(CoveredInput& input) {
         is_mounted && master.manifest().entries[i].kind == Kind::kDirectory;
   }
   input.master.emplace(master, dataset.lock.get(), mounted, plan.spared);
+  input.master->watch(mounted, cover_.renames);
   const auto is_slower = [&](std::size_t i) { return could_be_quicker(master.master_path(i)); };
   if (const auto first = std::ranges::find_if(plan.left_out, is_slower);
       first != plan.left_out.end()) {

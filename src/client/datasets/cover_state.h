@@ -47,6 +47,8 @@ struct Cover::State {
   std::deque<CoveredInput> inputs;
   std::vector<std::pair<std::string, PutCheck>> puts;  // Each with its place.
   ByteCheck bytes;
+  os::RenameWatch renames;
+  std::optional<bool> was_any_renamed;  // For the thread that looks, which lacks the descriptor.
   std::optional<os::TemporaryDirectory> scratch;
   std::optional<os::MountNamespace> mounts;
   std::optional<os::Warden> warden;

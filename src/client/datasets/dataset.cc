@@ -159,11 +159,7 @@ Dataset::State::~State() {
   if (was_kept) os::sweep_datasets(root.parent_path().parent_path());
 }
 
-Dataset::Dataset(std::unique_ptr<State> state) : state_(std::move(state)) {
-  if (state_->master && state_->lock && Snapshot::needs_own_look(*state_->master)) {
-    state_->snapshot.emplace(*state_->master);
-  }
-}
+Dataset::Dataset(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Dataset::Dataset(Dataset&&) noexcept = default;
 Dataset& Dataset::operator=(Dataset&&) noexcept = default;
 Dataset::~Dataset() = default;

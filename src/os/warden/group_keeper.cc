@@ -2,41 +2,113 @@
 
 #include <fmt/core.h>
 #include <linux/limits.h>
+#include <linux/magic.h>
 #include <linux/posix_acl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
+#include <fstream>
 #include <set>
 
+#include "os/process.h"
+#include "os/processes.h"
+
 namespace plasmid::os {
+
+struct GroupKeeper::File {
+  // Its status is zeros if there is no such file.
+  explicit File(Fd opened) : fd(std::move(opened)) { fstat(fd.get(), &status); }
+  explicit File(const std::string& name) : File(Fd(open(name.c_str(), O_PATH | O_CLOEXEC))) {}
+
+  std::filesystem::path path() const {
+    std::error_code error;
+    return std::filesystem::read_symlink(fd.path(), error);
+  }
+
+  // Empty if it has none of that name.
+  std::string attribute(const std::string& name) const {
+    std::string value(XATTR_SIZE_MAX, '\0');
+    const ssize_t size = getxattr(fd.path().c_str(), name.c_str(), value.data(), value.size());
+    return value.substr(0, std::max<ssize_t>(size, 0));
+  }
+
+  // For a covered file, that of its master copy. A put's file has none to keep.
+  gid_t true_group() const {
+    struct statfs about{};
+    fstatfs(fd.get(), &about);
+    if (about.f_type != TMPFS_MAGIC || (about.f_flags & ST_RDONLY) == 0) return status.st_gid;
+    const File master(path());
+    return master.fd && master.status.st_mtime == status.st_mtime ? master.status.st_gid
+                                                                  : ~gid_t{0};
+  }
+
+  Fd fd;
+  struct stat status{};
+};
+
 namespace {
 
-constexpr std::size_t kMostRememberedThreads = 4096;
-constexpr auto kSameUser = static_cast<uid_t>(-1);
-constexpr mode_t kReading = 05;
+using SeenFile = GroupKeeper::File;
 
-// The rights that the group has and others lack, or the reverse.
-mode_t left_to_group(mode_t mode) { return ((mode >> 3) ^ mode) & 07; }
-
+// The program may have been about to close its result to others.
 tl::unexpected<Error> cannot_tell(std::string_view what, const SeenFile& made) {
-  return fail(ErrorCode::kInvalidArgument,
-              fmt::format("its user namespace hides which {} {} is to have", what, made.path()));
+  chmod(made.fd.path().c_str(), made.status.st_mode & S_IRWXU);
+  return fail(
+      ErrorCode::kInvalidArgument,
+      fmt::format("its user namespace hides which {} {} is to have", what, made.path().string()));
 }
 
-bool give_group(const SeenFile& made, gid_t group) {
-  return group == made.status.st_gid ||
-         fchownat(made.fd.get(), "", kSameUser, group, AT_EMPTY_PATH) == 0;
+// The other regular files that the caller has open for reading.
+std::vector<SeenFile> read_beside(const TrappedCall& call, const SeenFile& made) {
+  std::vector<SeenFile> found;
+  for (const int number : numbers_in(call.proc("fd"))) {
+    const std::string link = call.proc("fd/" + std::to_string(number));
+    struct stat access{};
+    if (number <= STDERR_FILENO || lstat(link.c_str(), &access) != 0 ||
+        (access.st_mode & S_IRUSR) == 0)
+      continue;
+    SeenFile file(link);
+    if (S_ISREG(file.status.st_mode) && S_ISREG(made.status.st_mode) &&
+        (file.status.st_ino != made.status.st_ino || file.status.st_dev != made.status.st_dev)) {
+      found.push_back(std::move(file));
+    }
+  }
+  return found;
 }
 
-// A program may have any file open while it sets the mode of another.
-bool is_akin(const SeenFile& made, const SeenFile& original) {
-  const auto name_of = [](const SeenFile& file) {
-    return std::filesystem::path(file.path()).filename().string();
-  };
-  return made.status.st_size == original.status.st_size ||
-         name_of(made).find(name_of(original)) != std::string::npos;
+// Files that are sure to include the original, or else none.
+std::vector<SeenFile> possible_originals(const TrappedCall& call, const SeenFile& made) {
+  const std::string program = process_name(call.caller());
+  if (program == "cp" || program == "mv" || program == "sed" || program == "xz") {
+    return read_beside(call, made);
+  }
+  std::vector<SeenFile> found;
+  if (program == "gzip") {  // It has closed its original by now.
+    std::filesystem::path path = made.path();
+    SeenFile file(path.extension() == ".gz" ? path.replace_extension() : path += ".gz");
+    if (file.fd) found.push_back(std::move(file));
+  }
+  return found;
+}
+
+// These ask for no group if the result seems to have it, and all hidden groups look alike.
+bool copies_with_groups(const TrappedCall& call) {
+  const std::string program = process_name(call.caller());
+  if (program != "cp") return program == "mv";
+  bool keeps = false;
+  std::ifstream words(call.proc("cmdline"));
+  for (std::string word; std::getline(words, word, '\0') && word != "--";) {
+    const bool is_of_groups = word.find("ownership") != std::string::npos || word.ends_with("=all");
+    if (word.starts_with("--no-preserve") && is_of_groups) return false;
+    keeps |= word.starts_with("--")
+                 ? word == "--archive" || word == "--preserve" || is_of_groups
+                 : word.starts_with('-') && word.find_first_of("ap") != std::string::npos;
+  }
+  return keeps;
 }
 
 // As the kernel gives it: a version, and then the entries.
@@ -89,118 +161,63 @@ class AccessList {
 
 }  // namespace
 
-GroupKeeper::Ruling GroupKeeper::judge(const TrappedCall& call) {
-  const SeenFile made(call.target());
+GroupKeeper::Ruling GroupKeeper::judge(const TrappedCall& call) const {
+  const File made(call.target());
   if (!made.fd || made.status.st_uid != geteuid()) return std::nullopt;
-  if (asked_.size() > kMostRememberedThreads) {
-    std::erase_if(asked_, [](const auto& each) { return kill(each.first, 0) != 0; });
-  }
-  Asked& asked = asked_[call.caller()];
-  if (asked.file != made.identity()) asked = {made.identity()};
-  if (call.kind() == TrappedCall::Kind::kSetGroup) return set_group(call, made, asked);
-  if (call.kind() == TrappedCall::Kind::kSetAttribute) return set_attribute(call, made, asked);
-  return set_mode(call, made, static_cast<mode_t>(call.argument()), asked).map([] {
-    return std::optional<int>();
+  if (call.kind() == TrappedCall::Kind::kSetAttribute) return set_attribute(call, made);
+  const auto hidden = static_cast<gid_t>(call.argument());
+  if (hidden == primary_) return std::nullopt;
+  if (hidden != geteuid() && hidden == static_cast<uid_t>(call.argument(1))) return EPERM;
+  return keep_group(call, made).map([](bool is_given) {
+    return std::optional(is_given ? 0 : EPERM);
   });
 }
 
-std::optional<gid_t> GroupKeeper::group_from(const std::vector<SeenFile>& originals,
-                                             const SeenFile& made) const {
-  std::set<std::optional<gid_t>> groups;
-  for (const SeenFile& original : originals) {
-    const std::optional<gid_t> group = original.true_group();
-    const bool is_denied = group && group != primary_ && std::ranges::count(further_, *group) == 0;
-    groups.insert(is_denied ? made.status.st_gid : group);
+// Whether it has given another. To go without is safe if the file has the user's own group, or the
+// only other that it could have been given.
+Result<bool> GroupKeeper::keep_group(const TrappedCall& call, const File& made) const {
+  const gid_t present = made.status.st_gid;
+  std::set<gid_t> groups;
+  for (const File& original : possible_originals(call, made)) {
+    const gid_t group = original.true_group();
+    groups.insert(group == primary_ || std::ranges::count(further_, group) > 0 ? group : present);
   }
-  return groups.size() == 1 ? *groups.begin() : std::nullopt;
-}
-
-// If the kernel has it, it fails. rsync takes that for an error, since it seems to be in the group.
-GroupKeeper::Ruling GroupKeeper::set_group(const TrappedCall& call, const SeenFile& made,
-                                           Asked& asked) const {
-  const auto user = static_cast<uid_t>(call.argument(1));
-  if (static_cast<gid_t>(call.argument()) == primary_) return std::nullopt;
-  if (user != geteuid() && user == static_cast<uid_t>(call.argument()))
-    return EPERM;  // Hidden too.
-  asked.group = true;
-  const mode_t mode = made.status.st_mode;
-  if (asked.mode && left_to_group(mode) != 0) {
-    return set_mode(call, made, mode, asked).map([] { return std::optional(0); });
+  if (groups.size() == 1) {
+    return *groups.begin() != present &&
+           fchownat(made.fd.get(), "", static_cast<uid_t>(-1), *groups.begin(), AT_EMPTY_PATH) == 0;
   }
-  const Fits fits = [&](const SeenFile& file) {
-    return is_hidden(file) &&
-           (left_to_group(mode) == 0 || (mode & ~file.status.st_mode & 077) == 0);
-  };
-  const bool is_from_rsync = is_rsync(call);
-  const std::optional<gid_t> group = group_from(
-      (is_from_rsync || S_ISDIR(mode) ? named_originals : open_originals)(call, made, fits), made);
-  // To hear of a success, `cp -p` would keep a set-gid bit.
-  if (group && give_group(made, *group) && (is_from_rsync || group != made.status.st_gid)) return 0;
-  return is_from_rsync && left_to_group(mode) == 0 ? 0 : EPERM;
-}
-
-// Two hidden groups look alike, so a program may not have asked for the one that it wants.
-Result<> GroupKeeper::set_mode(const TrappedCall& call, const SeenFile& made, mode_t mode,
-                               Asked& asked) const {
-  asked.mode = true;
-  if (left_to_group(mode) == 0 || (!asked.group && !has_shared_group(made))) return {};
-  if (!asked.group && is_hidden(made)) {
-    const std::optional<bool> would_ask = keeps_groups(call);
-    if (would_ask == false) return {};
-    asked.group = would_ask.has_value();
+  if ((present == primary_ && is_private_) || S_ISLNK(made.status.st_mode) ||
+      std::ranges::count(further_, present) == std::ssize(further_)) {
+    return false;
   }
-  const Fits fits = [&](const SeenFile& file) {
-    return ((file.status.st_mode ^ mode) & 0777) == 0 && (is_hidden(file) || !asked.group);
-  };
-  std::vector<SeenFile> originals = open_originals(call, made, fits);
-  const auto is_seen = [this](const SeenFile& file) { return !is_hidden(file); };
-  if (!asked.group && !is_hidden(made)) {
-    // A covered file may show the primary group in place of its master's.
-    const std::optional<gid_t> group = group_from(originals, made);
-    if (group && std::ranges::all_of(originals, is_seen)) give_group(made, *group);
-    return {};
-  }
-  if (!asked.group) {
-    std::erase_if(originals, [&](const SeenFile& file) { return !is_akin(made, file); });
-  }
-  if (originals.empty() && !asked.group && !is_rsync(call)) return {};
-  if (originals.empty()) originals = named_originals(call, made, fits);
-  if (!originals.empty() && std::ranges::all_of(originals, is_seen)) return {};
-  const std::optional<gid_t> group = group_from(originals, made);
-  if (group == made.status.st_gid || (group && asked.group && give_group(made, *group))) return {};
-  const bool has_same_readers = (left_to_group(mode) & kReading) == 0;
-  if (further_.empty() || (has_same_readers && (!asked.group || !has_shared_group(made))))
-    return {};
   return cannot_tell("group", made);
 }
 
-GroupKeeper::Ruling GroupKeeper::set_attribute(const TrappedCall& call, const SeenFile& made,
-                                               Asked& asked) const {
+GroupKeeper::Ruling GroupKeeper::set_attribute(const TrappedCall& call, const File& made) const {
   const std::string name = call.text_at(call.argument(2));
-  if (!name.starts_with("system.posix_acl_") || call.argument() > XATTR_SIZE_MAX)
+  if (!name.starts_with("system.posix_acl_") || call.argument() > XATTR_SIZE_MAX) {
     return std::nullopt;
+  }
   const AccessList list(call.bytes_at(call.argument(1), call.argument()));
-  if (name.ends_with("_access")) {
-    if (auto may = set_mode(call, made, list.mode(), asked); !may) return fail(may.error());
+  const bool has_hidden_group = made.status.st_gid != primary_;
+  if (has_hidden_group && (((list.mode() >> 3) ^ list.mode()) & 07) != 0 &&
+      copies_with_groups(call)) {
+    if (auto kept = keep_group(call, made); !kept) return fail(kept.error());
   }
   if (!list.names_the_hidden()) return std::nullopt;
-  const Fits fits = [&](const SeenFile& file) {
-    return AccessList(file.attribute(name)).looks_like(list);
-  };
-  std::vector<SeenFile> originals = open_originals(call, made, fits);
-  if (originals.empty()) originals = named_originals(call, made, fits);
   std::set<std::string> lists;
-  for (const SeenFile& original : originals) lists.insert(original.attribute(name));
-  if (lists.size() == 1) {
-    const std::string& value = *lists.begin();
-    return setxattr(made.fd.path().c_str(), name.c_str(), value.data(), value.size(), 0) == 0
-               ? 0
-               : errno;
+  for (const File& original : possible_originals(call, made)) {
+    if (const std::string its = original.attribute(name); AccessList(its).looks_like(list))
+      lists.insert(its);
   }
-  const bool has_inherited_it =
-      lists.empty() && AccessList(made.attribute(name)).size() == list.size();
-  const bool changes_nothing =
-      list.lets_everybody_read() && (list.gained_by_group() == 0 || !has_shared_group(made));
+  if (lists.size() == 1) {
+    const std::string& its = *lists.begin();
+    return setxattr(made.fd.path().c_str(), name.c_str(), its.data(), its.size(), 0) == 0 ? 0
+                                                                                          : errno;
+  }
+  const bool has_inherited_it = AccessList(made.attribute(name)).size() == list.size();
+  const bool changes_nothing = list.lets_everybody_read() &&
+                               (list.gained_by_group() == 0 || (!has_hidden_group && is_private_));
   if (has_inherited_it || changes_nothing) return std::nullopt;
   return cannot_tell("access list", made);
 }

@@ -14,8 +14,8 @@
 namespace plasmid::os {
 
 struct TrappedCall::Form {
-  // How its first arguments name a file. With kAtWithFlags, flags follow the `argument`.
-  enum class Names : std::uint8_t { kDescriptor, kPath, kLink, kAt, kAtWithFlags };
+  // How its first arguments name a file. With kAt, flags follow the `argument`.
+  enum class Names : std::uint8_t { kDescriptor, kPath, kLink, kAt };
 
   std::uint32_t architecture;
   std::uint32_t number;
@@ -61,29 +61,21 @@ constexpr auto kCallForms = [] {
   // clang-format off
   return std::to_array<TrappedCall::Form>({
       {kNative, SYS_fchown, kSetGroup, kDescriptor, 2},
-      {kNative, SYS_fchownat, kSetGroup, kAtWithFlags, 3},
-      {kNative, SYS_fchmod, kSetMode, kDescriptor, 1},
-      {kNative, SYS_fchmodat, kSetMode, kAt, 2},
-      {kNative, 452, kSetMode, kAtWithFlags, 2},  // fchmodat2
+      {kNative, SYS_fchownat, kSetGroup, kAt, 3},
       {kNative, SYS_setxattr, kSetAttribute, kPath, 3},
       {kNative, SYS_lsetxattr, kSetAttribute, kLink, 3},
       {kNative, SYS_fsetxattr, kSetAttribute, kDescriptor, 3},
 #if defined(__x86_64__)
       {kNative, SYS_chown, kSetGroup, kPath, 2},
       {kNative, SYS_lchown, kSetGroup, kLink, 2},
-      {kNative, SYS_chmod, kSetMode, kPath, 1},
       // The same again, for programs of 32 bits.
       {AUDIT_ARCH_I386, 207, kSetGroup, kDescriptor, 2},
-      {AUDIT_ARCH_I386, 298, kSetGroup, kAtWithFlags, 3},
-      {AUDIT_ARCH_I386, 94, kSetMode, kDescriptor, 1},
-      {AUDIT_ARCH_I386, 306, kSetMode, kAt, 2},
-      {AUDIT_ARCH_I386, 452, kSetMode, kAtWithFlags, 2},
+      {AUDIT_ARCH_I386, 298, kSetGroup, kAt, 3},
       {AUDIT_ARCH_I386, 226, kSetAttribute, kPath, 3},
       {AUDIT_ARCH_I386, 227, kSetAttribute, kLink, 3},
       {AUDIT_ARCH_I386, 228, kSetAttribute, kDescriptor, 3},
       {AUDIT_ARCH_I386, 212, kSetGroup, kPath, 2},
       {AUDIT_ARCH_I386, 198, kSetGroup, kLink, 2},
-      {AUDIT_ARCH_I386, 15, kSetMode, kPath, 1},
 #endif
   });
   // clang-format on
@@ -96,11 +88,7 @@ sock_filter load_word(std::size_t offset) {
 // Of the argument that has been loaded. It skips one instruction unless the call is to be trapped.
 std::vector<sock_filter> test_for(TrappedCall::Kind kind, gid_t hidden) {
   if (kind == TrappedCall::Kind::kSetGroup) return {BPF_JUMP(BPF_JMP | BPF_JEQ, hidden, 0, 1)};
-  if (kind == TrappedCall::Kind::kSetAttribute) {
-    return {BPF_STMT(BPF_ALU | BPF_AND, 7), BPF_JUMP(BPF_JMP | BPF_JEQ, 4, 0, 1)};
-  }
-  return {BPF_STMT(BPF_MISC | BPF_TAX, 0), BPF_STMT(BPF_ALU | BPF_RSH, 3),
-          BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0), BPF_JUMP(BPF_JMP | BPF_JSET, 7, 0, 1)};
+  return {BPF_STMT(BPF_ALU | BPF_AND, 7), BPF_JUMP(BPF_JMP | BPF_JEQ, 4, 0, 1)};
 }
 
 }  // namespace
@@ -177,7 +165,7 @@ Fd TrappedCall::target() const {
   if (name.starts_with(kSelf)) path = proc(name.substr(kSelf.size()));
   const bool is_of_link =
       names == kLink ||
-      (names == kAtWithFlags && (arguments_.at(form_->argument + 1) & AT_SYMLINK_NOFOLLOW) != 0);
+      (names == kAt && (arguments_.at(form_->argument + 1) & AT_SYMLINK_NOFOLLOW) != 0);
   return Fd(open(path.c_str(), O_PATH | O_CLOEXEC | (is_of_link ? O_NOFOLLOW : 0)));
 }
 

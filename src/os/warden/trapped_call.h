@@ -31,7 +31,6 @@ class TrappedCall {
  public:
   enum class Kind : std::uint8_t {
     kSetGroup,      // To one that a user namespace hides.
-    kSetMode,       // To one in which the group has other rights than everybody.
     kSetAttribute,  // Of a size that an access list can have.
   };
   struct Form;
@@ -41,7 +40,7 @@ class TrappedCall {
 
   Kind kind() const;
   pid_t caller() const { return caller_; }
-  // The group, the mode or the size, or else an argument that comes so many places before it.
+  // The group or the size, or else an argument that comes so many places before it.
   std::uint64_t argument(std::size_t before = 0) const;
   // The file that the call is about, opened with O_PATH.
   Fd target() const;

@@ -198,6 +198,15 @@ def test_a_directory_that_was_away_for_a_while_fails_the_check_too(here, master,
             cover.check()
 
 
+@pytest.mark.parametrize("deed", ["chmod -R u+r ..", "ln status ../staged; rm ../staged"])
+def test_a_new_ctime_in_a_busy_directory_is_no_rename(here, master, deed):
+    if run("stat", "-fc%T", master).stdout == "overlayfs\n":
+        pytest.skip("an overlay may report no renames")
+    with datasets.cover(here, master) as cover:
+        run("sh", "-ec", f"{deed}; touch log ../log", cwd=master, check=True)
+        cover.check()
+
+
 def test_a_directory_that_is_locked_is_not_covered_whole(master):
     lock = ["flock", "-n", write_tree(master, MANY)]
     assert run(*lock, PROGRAM, "run", "-i", master, *lock, "true").returncode == 1

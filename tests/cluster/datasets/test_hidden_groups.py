@@ -1,4 +1,4 @@
-"""In a user namespace, a tool's results get the group and the list that they would without one."""
+"""In a user namespace, a tool's results are open to no more users than without one."""
 
 import os
 
@@ -41,11 +41,11 @@ WHO = """find in out | sort | xargs getfacl -n | grep -v '# group'
     find in out -printf '%p %G %m\\n' | grep -v '\\(.\\)\\1$' | sort"""
 
 
-@pytest.fixture(params=[USER, USERS], ids=["own group", "shared group"])
-def site(request, scratch):
+@pytest.fixture
+def site(scratch):
     with site_of("ordinary user", scratch) as site:
-        site.options |= {"group": request.param, "extra_groups": [LAB, STUDY]}
-        site.output("echo GATTACA >ref")
+        site.options["extra_groups"] = [LAB, STUDY]
+        site.output("echo GATTACA >ref; mkdir empty")
         yield site
 
 
@@ -56,23 +56,77 @@ def make_cases(site, trait: str, is_set_gid: bool, tools: list[str]) -> None:
         run("sh", "-ec", f"{trait}\n{shared}", cwd=site.home / str(number), check=True)
 
 
-def results(site, before: str, trait: str, is_set_gid: bool, tools: list[str]) -> list[str]:
-    """For each tool, its status and who may use its files. Each has a cover to itself."""
+def results(
+    site, before: str, trait: str, is_set_gid: bool, tools: list[str]
+) -> tuple[list[int], set[str]]:
+    """The tools' statuses, and what other users may then read or write."""
     make_cases(site, trait, is_set_gid, tools)
-    script = f'cd $2; {before} sh -ec "$1" 2>said && echo 0 || echo $?; {WHO}'
-    found = [site.output(script, tool, number) for number, tool in enumerate(tools)]
+    statuses = [
+        site.sh(f'cd {n}; {before} sh -ec "$1"', tool).returncode for n, tool in enumerate(tools)
+    ]
+    look = r"find [0-9]* -type f \( -readable -printf '%p r\n' , -writable -printf '%p w\n' \)"
+    rights = set()
+    for user, group in (FRIEND, FRIEND), (STRANGERS, LAB), (STRANGERS, STUDY), (STRANGERS, USERS):
+        found = run("sh", "-c", look, cwd=site.home, user=user, group=group, extra_groups=[])
+        rights |= {f"{group} {line}" for line in found.stdout.splitlines()}
     run("sh", "-c", "rm -r [0-9]*", cwd=site.home, check=True)
-    return found
+    return statuses, rights
 
 
 @pytest.mark.parametrize("is_set_gid", [False, True], ids=["plain", "set-gid"])
+@pytest.mark.parametrize("groups", [[LAB], [LAB, STUDY]], ids=["one group", "two"])
 @pytest.mark.parametrize("trait", TRAITS)
-def test_tools_give_their_results_to_the_same_users(site, trait, is_set_gid):
-    alone, covered = (
-        results(site, before, TRAITS[trait], is_set_gid, TOOLS)
-        for before in ("", "plasmid run -i ../ref --")
-    )
-    assert dict(zip(TOOLS, covered, strict=True)) == dict(zip(TOOLS, alone, strict=True))
+def test_tools_open_their_results_to_nobody_else(site, trait, groups, is_set_gid):
+    site.options["extra_groups"] = groups
+    _, alone = results(site, "", TRAITS[trait], is_set_gid, TOOLS)
+    statuses, covered = results(site, "plasmid run -i ../ref --", TRAITS[trait], is_set_gid, TOOLS)
+    assert not covered - alone
+    assert 125 not in statuses or "setfacl" in TRAITS[trait]
+    lost = {TOOLS[int(each.split()[1].partition("/")[0])] for each in alone - covered}
+    assert not lost & {"cp -p in/data out", "sed -i s/e/E/ in/data", "gzip -k in/data"}
+
+
+# Nothing that the run can see leads to the directory `0`.
+UNFORESEEN = (
+    """cd empty; plasmid run -i ../ref -- sh -c 'cd $(echo Li4vMA== | base64 -d); exec "$@"' sh"""
+)
+
+
+@pytest.mark.parametrize(
+    "tool",
+    [
+        "cp -p",
+        "mv",
+        "rsync -a",
+        pytest.param(
+            "../copier -a",
+            marks=pytest.mark.xfail(
+                reason="journal/bugs/covers-rsync-into-an-unseen-set-gid-directory.md",
+                raises=AssertionError,
+            ),
+        ),
+    ],
+)
+def test_a_set_gid_directory_that_was_not_foreseen_gets_no_groups_file(site, tool):
+    make_cases(site, TRAITS["a study's"], True, [""])
+    assert not site.sh(f"ln -s $(which rsync) copier; {UNFORESEEN} {tool} in/data out").returncode
+    assert (site.home / "0/out/data").stat().st_gid == STUDY
+
+
+def test_a_file_that_a_tool_merely_has_open_lends_no_group(site):
+    make_cases(site, TRAITS["a study's"], False, [""])
+    site.output(f"echo >list; chgrp {LAB} list; plasmid run -i ref -- gzip 0/in/data <list 3<list")
+    assert (site.home / "0/in/data.gz").stat().st_gid == STUDY
+
+
+def test_no_signal_fails_a_chmod(site):
+    script = """import os, signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 1e-3, 1e-3)
+for _ in range(20_000):
+    os.chmod("empty", 0o750)
+signal.alarm(0)"""
+    site.output('plasmid run -i ref -- python3 -c "$1"', script)
 
 
 UNKNOWN_TOOL = """import contextlib, os, sys
@@ -88,7 +142,7 @@ with open("out/copy", "w", opener=lambda *how: os.open(*how, 0o600)) as copy:
 @pytest.mark.parametrize("order", ["gm", "mg"])
 def test_a_program_whose_original_cannot_be_told_is_ended(site, order):
     make_cases(site, TRAITS["a study's"], True, [""])
-    done = site.sh(f'cd 0; plasmid run -i ../ref -- python3 -c "$1" {order}', UNKNOWN_TOOL)
+    done = site.sh(f'{UNFORESEEN} python3 -c "$1" {order}', UNKNOWN_TOOL)
     assert done.returncode == 125 and "hides which group" in done.stderr
     assert (site.home / "0/out/copy").read_text() == ""
 
@@ -99,7 +153,7 @@ def wardens() -> set[tuple[int, str]]:
 
 
 def test_the_warden_lasts_as_long_as_what_a_command_leaves_running(site, scratch):
-    make_cases(site, TRAITS["a study's"], True, [""])
+    make_cases(site, TRAITS["a study's"], False, [""])
     script = "exec 3<&0; (read _ <&3; cp -p 0/in/data 0/out; echo $?) &"
     with site.started(f"plasmid run -i ref -- sh -c '{script}'") as job:
         assert job.wait() == 0
@@ -110,14 +164,14 @@ def test_the_warden_lasts_as_long_as_what_a_command_leaves_running(site, scratch
 
 
 @pytest.mark.parametrize("kind", KINDS[1:])
-@pytest.mark.parametrize(("group", "mode"), [(LAB, 0o640), (STUDY, 0o644), (0, 0o644)])
+@pytest.mark.parametrize(("group", "mode"), [(LAB, 0o640), (0, 0o644)])
 def test_a_copy_of_a_covered_file_gets_its_masters_group_or_none(scratch, kind, group, mode):
     with site_of(kind, scratch) as site:
-        site.options |= {"group": USERS, "extra_groups": [LAB, STUDY]}
+        site.options["extra_groups"] = [LAB, STUDY]
         site.output(f"echo GATTACA >ref; chmod {mode:o} ref")
         os.chown(site.home / "ref", USER, group)
         done = site.sh("cp -p ref a; plasmid run -i ref -- cp -p ref b; stat -c%g a b")
-        assert done.stdout.split() == [str(group or USERS)] * 2
+        assert done.stdout.split() == [str(group or USER)] * 2
 
 
 def test_a_run_inside_a_run_has_the_outer_ones_warden(site):
@@ -126,9 +180,3 @@ def test_a_run_inside_a_run_has_the_outer_ones_warden(site):
     nested = f"echo 1 >other; plasmid run -i ref -- plasmid run -i other -- sh -c '{script}'"
     assert site.sh(nested).stdout.split() == ["tmpfs"] * 2
     assert (site.home / "0/out/data").stat().st_gid == STUDY
-
-
-def test_a_program_may_set_a_mode_while_it_reads_another_groups_file(site):
-    make_cases(site, TRAITS["a study's"], True, [""])
-    site.output("cd 0; touch out/log; plasmid run -i ../ref -- chmod 640 out/log <in/data")
-    assert (site.home / "0/out/log").stat().st_gid == LAB

@@ -76,7 +76,11 @@ def test_an_edit_opens_no_file_to_a_shared_primary_group(site):
     site.options["group"] = USERS
     done = site.sh("plasmid run -i in/public -- sed -i s/e/E/ in/data")
     assert (done.returncode, data.stat().st_gid) == (0, STUDY)
-    assert site.output("plasmid run -i in/public -- stat -fc%T in/public") == "tmpfs\n"
+    assert "PLASMID_HIDE_GROUPS=1" in done.stderr
+    look = "plasmid run -i in/public -- stat -fc%T in/public"
+    assert site.output(f"PLASMID_HIDE_GROUPS=1 {look}") == "tmpfs\n"
+    site.options["extra_groups"] = [USERS]
+    assert site.output(look) == "tmpfs\n"
 
 
 @pytest.mark.parametrize("site", ["ordinary user"], indirect=True)

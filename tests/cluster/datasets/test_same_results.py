@@ -104,19 +104,12 @@ def test_tools_get_the_same_results_from_a_seeded_tree(site, seed):
 @pytest.mark.parametrize("site", KINDS[:1], indirect=True)
 @pytest.mark.parametrize(
     "how",
-    [
-        'sh -c "$(cat tools)"',
-        pytest.param(
-            "sh tools",
-            marks=pytest.mark.xfail(
-                reason="journal/bugs/covers-mounts-can-be-seen.md", raises=AssertionError
-            ),
-        ),
-    ],
-    ids=["in the command", "in a script"],
+    ['sh -c "$(cat tools)"', "sh tools", "make -s"],
+    ids=["in the command", "in a script", "in a script's script"],
 )
 def test_tools_that_stay_on_one_filesystem_get_the_same_results(site, how):
     site.output("mkdir few many; seq 9999 >few/a; cd many; seq 4200 | split -l1 -a3")
+    (site.home / "Makefile").write_text("all:\n\tsh ./tools\n")
     for tool in ("du -sx few", "find . -xdev | wc -l", "tar --one-file-system -c . | wc -c"):
         (site.home / "tools").write_text(tool)
         assert site.sh(f"plasmid run --inputs few many -- {how}").stdout == site.output(tool)

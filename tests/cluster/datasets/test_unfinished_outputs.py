@@ -102,10 +102,11 @@ def test_an_output_that_a_later_stage_writes_is_refused(here, line):
     [
         f"timeout 1h {RUN} seq 3 >out",
         f"({RUN} sh -c 'seq 3 >out'; echo done) 2>&1 | tee work/out | grep --label=out .",
+        f"{RUN} sh -c 'seq 3 >out' 2>&1 | awk -v sample=out 1",
         f"{RUN} sh -c 'seq 3 >out' | until test -s names; do sleep 0.01; done",
         f"{RUN.replace('names --', '/dev/stdout --')} sh -c 'seq 3 >out' | cat >names",
     ],
-    ids=["redirected", "logged", "awaits the names", "names in the pipe"],
+    ids=["redirected", "logged", "labelled", "awaits the names", "names in the pipe"],
 )
 def test_a_process_that_writes_no_output_any_more_holds_up_nothing(here, line):
     run("bash", "-o", "pipefail", "-c", line, check=True)
