@@ -15,8 +15,16 @@ Four open bugs had one root: a cover gives a program another inode, in another u
 | **A seccomp listener for rare calls** | Groups | A process, and 0.1 ms for each such call | Built |
 
 ## The decision
-The filter tests the arguments, so it traps only a `chown` to the hidden group, a `chmod` in which the group matters, and attributes that have the size of an access list.
+The filter tests the arguments, so it traps only a `chown` to the hidden group, which would fail anyway, and attributes that have the size of an access list.
 The warden is a process of its own, since a program that outlives its listener gets `ENOSYS`. It ends with the last of the programs.
 
-A call does not say which file's group is meant. The warden looks among the caller's open files, and then under its arguments, for originals with the mode that is being set. It acts only if they agree.
-A first version, which did not read the options of `cp` and `rsync`, had to end them in 14 of 416 cases. Now all 416 give what they give without Plasmid.
+A call does not say which file's group is meant. So the warden gives one only for five programs whose originals it is sure to find. What can be foreseen of the rest gets no namespace: a shared primary group, `rsync`, and a set-gid directory within about 2,000 directories of the command's paths.
+
+## What failed
+The first warden, 74d1d9a7, also trapped each `chmod` in which the group matters, and looked for originals under the caller's arguments. All 416 cases of our own comparison passed. Within twenty minutes, an independent tester (a model) had shown:
+- **A trapped call can fail with `EINTR`**, until the listener has received it. Python with a handler for `SIGCHLD` died in `shutil.copy` within 100 signals. We had taken that window for too short to matter. No flag closes it.
+- **Guesses were wrong.** `gunzip -r DIR FILE` gave one file the group of another, which was a new leak.
+- **Plain tools were ended**, such as `gzip -r` and `rsync -aR` in a lab's own directory.
+- **`rsync` may make no call at all**, if a directory's mode is right already.
+
+`test_no_signal_fails_a_chmod` and `test_a_file_that_a_tool_merely_has_open_lends_no_group` guard against a return.

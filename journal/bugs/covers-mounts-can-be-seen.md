@@ -1,4 +1,4 @@
-# `du -x` and `find -xdev` in a script pass over covered files
+# A program that stays on one filesystem can pass over covered files
 
 Status: open.
 
@@ -6,10 +6,10 @@ Status: open.
 
 **Cause.** These tools compare devices. A file's device is that of the filesystem that has its pages, and to give it other pages is all that a cover does.
 
-**What was done.** `plasmid run` mounts nothing if the command's words have such an option, which includes `sh -c` and Snakemake's rules. That does not reach a script's file, a program's own calls or `datasets.cover`.
+**What was done.** `plasmid run` mounts nothing if the command's words have such an option, or those of a script or a makefile that they lead to. That does not reach a program's own calls or `datasets.cover`.
 No mount can do better. Between the root and a file in memory, the device must change somewhere, and a tool that starts above that point sees it. An overlay or FUSE only moves the point. Nor can the skip be noticed afterwards, since a `stat` leaves no trace.
 A mount for every file would satisfy all but `du`, but a namespace holds 100,000 mounts at most, and a container doubles them.
 
-**Test.** `test_tools_that_stay_on_one_filesystem_get_the_same_results`, whose case with a script is expected to fail.
+**Test.** `test_tools_that_stay_on_one_filesystem_get_the_same_results`. `test_a_program_that_compares_devices_by_itself_sees_no_mount` is expected to fail.
 
 **Cost.** Commands with such words read the master copies.

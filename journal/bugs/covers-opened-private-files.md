@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** There were two. The node's copy had the master's mode, but not the group and the list that give the mode its meaning. And a user namespace hides every group but the primary one, even on files that are not covered. The tools take a failed `chown` for a lack of rights, and go on.
 
 **Fix.** A file is not covered if it has an access list, or if its readers depend on a group or an owner that the copy lacks. A member of a node's group does not even load such a file, since the whole group could read the copy.
-No user namespace is made for a user who has several groups and a shared primary one, nor if an input is private to a group or a list that it would hide. [A later fix](covers-user-namespace-hides-groups.md) dealt with other files, and lifted the first of those two rules.
+No user namespace is made for a user who has several groups and a shared primary one, nor if an input is private to a group or a list that it would hide. [A later fix](covers-user-namespace-hides-groups.md) dealt with other files.
 
 **Test.** `test_a_copy_of_a_groups_file_keeps_its_group`, `test_a_copy_of_a_file_keeps_its_access_list`, `test_an_edit_opens_no_file_to_a_shared_primary_group`,
 `test_roots_copy_of_a_private_file_keeps_its_owner_and_the_rest_comes_from_memory`, `test_a_nodes_group_gets_no_copy_of_another_groups_file`.

@@ -8,12 +8,13 @@ Status: fixed.
 
 **Cause.** The rename takes the mount away from that name. The check forgave the changed ctime, since the bytes matched again, and it did not look at the directories above a mount.
 
-**Fix.** A file, or any directory on the way to it, counts as changed if only its ctime is new and its parent was written at that time or later. A changed count of links still excuses a file.
+**Fix.** A cover has fanotify report a rename of any covered file, or of a directory on the way to one. A file that has a new ctime and has lost its mount counts too, which is how another machine's rename shows once the command has looked.
+Where there is no fanotify, an entry counts if only its ctime is new, and its parent was written within 20 ms of that.
 
-**Test.** `test_a_run_that_read_a_replaced_master_fails`, `test_a_directory_that_was_away_for_a_while_fails_the_check_too`.
+**Test.** `test_a_run_that_read_a_replaced_master_fails`, `test_a_directory_that_was_away_for_a_while_fails_the_check_too`. Renames on another machine have no test.
 
-**Cost.** A `chmod` to the same mode, or a hard link that comes and goes between two checks, fails the run if an entry is also made beside that file.
+**Cost.** A mark for each mount. A master that is replaced by an equal file now fails the run.
 
-**What it cannot see.** A directory that is put back and then gets a new entry before the next check has the times of one that only got the entry. Its command has read just what it would have read without Plasmid.
+**What failed.** The first fix, bbbee23c, went by the times alone, and took any later write to the parent for proof. An independent tester (a model) showed that a nightly `chmod -R` then failed running jobs: `test_a_new_ctime_in_a_busy_directory_is_no_rename`.
 
-**Not built.** inotify reports a rename exactly, but only one on this machine. A user has 128 instances, which one machine's jobs would use up.
+**Not built.** inotify would do as well, but a user has 128 instances, which one machine's jobs would take from other programs.

@@ -7,14 +7,14 @@ The result got the group of any new file. In a set-gid directory that is the dir
 
 **Cause.** The kernel lets a process without privileges map one group into a user namespace, and without such a namespace it cannot mount.
 
-**Fix.** [A warden](../warden.md) outside the namespace answers the calls that set a hidden group, an access list, or a mode in which the group matters. It gives the result its original's group and list.
-If it cannot tell the original, it ends the program before the file is opened to anyone, and the run fails with 125. A user with a shared primary group no longer needs `PLASMID_HIDE_GROUPS`.
+**Fix.** A user with several groups gets no namespace if a set-gid directory of theirs is near the command's paths, or if it has `rsync`. Elsewhere [a warden](../warden.md) outside the namespace gives the results of `cp`, `mv`, `sed`, `gzip` and `xz` their originals' groups and lists.
+If another program's result would be opened to a group that may be the wrong one, it ends that program, and the run fails with 125. [One case is still open](covers-rsync-into-an-unseen-set-gid-directory.md).
 
-**Test.** `test_a_copy_of_a_groups_file_that_is_no_input_keeps_its_group`. `test_tools_give_their_results_to_the_same_users` compares 13 commands on 8 kinds of file, for both kinds of primary group and of directory.
+**Test.** `test_a_copy_of_a_groups_file_that_is_no_input_keeps_its_group`. `test_tools_open_their_results_to_nobody_else` compares 13 commands on 8 kinds of file, as four other users see the results.
 
-**Cost.** A trapped call takes about 0.1 ms on a busy machine. `cp -a` of 5,000 small files of a group took 1.7 s in place of 0.27. Each cover has one more process. Where no warden can run, a user with several groups reads master copies.
+**Cost.** Those users read master copies. Each cover without root has one more process, and `cp -p` takes about 0.2 ms more for each file. Directories and other programs' results get the user's own group, which closes them to colleagues. A program other than those five is ended if it copies a private file with an access list.
 
-**What it cannot see.** A program that finds two hidden groups equal, and so asks for none, is understood only if it has a file of that size or name open, or is `cp`, `mv`, `xz` or `rsync`. A file whose group has just the rights of everybody may still get another group.
+**What failed.** The first warden, 74d1d9a7, [trapped `chmod` too and guessed at originals](../warden.md#what-failed). It was to give every user covers, with no option.
 
 **Wrong guesses.**
 - We had written that a seccomp filter could only fail the `chown`, or end `cp -p` of every public file. A listener can look at the files first.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `test_nor_has_it_under_a_link_to_a_directory_that_has_no_copy`.
 
-**Cost.** A `stat` for each such entry at each open.
+**Cost.** A `stat` for each such entry at `datasets.open`. Covers pay nothing.

@@ -113,3 +113,10 @@ def test_tools_that_stay_on_one_filesystem_get_the_same_results(site, how):
     for tool in ("du -sx few", "find . -xdev | wc -l", "tar --one-file-system -c . | wc -c"):
         (site.home / "tools").write_text(tool)
         assert site.sh(f"plasmid run --inputs few many -- {how}").stdout == site.output(tool)
+
+
+@pytest.mark.xfail(reason="journal/bugs/covers-mounts-can-be-seen.md", raises=AssertionError)
+@pytest.mark.parametrize("site", KINDS[:1], indirect=True)
+def test_a_program_that_compares_devices_by_itself_sees_no_mount(site):
+    devices = site.output("echo 1 >ref; plasmid run -i ref -- stat -c%d . ref")
+    assert len(set(devices.split())) == 1
