@@ -94,7 +94,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [A Dask result enters the store only when plain Dask would serialize it](dask.md) | Stands |
 | [A dataset is one object mapped over real files, and has no owner](datasets.md) | Partly: [a put is now a job's object](one-durability-protocol.md), and tools get [a mount](covers.md) |
 | [Tools get the master copy's own name, with the node's copy mounted over it](covers.md) | Stands |
-| [A warden answers the few system calls that a cover would make go wrong](warden.md) | Stands |
+| [No warden answers system calls for the programs under a cover](warden.md) | Stands |
 | [A path's copy looks like its master copy, or is not made](master-copies.md) | Stands |
 | [The wheel is linked statically for glibc 2.28, with Zig as its compiler](wheels.md) | Stands |
 | [One node surveys the cluster through the others' ordinary ports](operations.md) | Stands |

@@ -63,9 +63,9 @@ Making 4,096 mounts takes about 0.15 s.
 What it costs:
 - A user who is not root gets a user namespace, where other users show as `nobody` and set-uid programs lose their privileges. `--no-mount` is the way out.
 - A covered file has the node's owner and another inode. So a file stays the master's if that would change [who may read it](bugs/covers-opened-private-files.md), or [its locks or attributes](bugs/covers-hid-locks-and-attributes.md).
-- The namespace hides groups, for which [a warden](warden.md) makes up in part. Where harm can be foreseen, there is no namespace. `PLASMID_HIDE_GROUPS=1` gives such users their covers back. It is off because a leak is worse than a slow read.
+- The namespace hides groups, and [a warden](warden.md) could not make up for that. So a user with any further group but the node's gets none. `PLASMID_HIDE_GROUPS=1` gives such users their covers back. It is off because a leak is worse than a slow read.
 - All that is covered is checked while the command runs, and when it ends. [Any change that a tool could see](bugs/covers-check-missed-changes.md) fails it. If only a ctime has changed, as with a new hard link, the bytes decide.
-- Three differences cannot be hidden: [devices](bugs/covers-mounts-can-be-seen.md), [brief locks](bugs/covers-brief-locks-go-unseen.md) and [further groups](bugs/covers-rsync-into-an-unseen-set-gid-directory.md).
+- Three differences cannot be hidden: [devices](bugs/covers-mounts-can-be-seen.md), [brief locks](bugs/covers-brief-locks-go-unseen.md) and [access lists](bugs/covers-user-namespace-hides-access-lists.md).
 
 `--immutable-datasets` stays. Mounts replace its defence against root's tools, but only it keeps a Slurm epilog from emptying a directory that is covered whole, which would fail the job.
 

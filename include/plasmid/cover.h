@@ -23,12 +23,6 @@ struct CoverOptions {
   bool may_mount = true;
   // Where puts appear. The default is $TMPDIR, or else /var/tmp.
   std::string temporary_directory{};
-  // A user namespace needs the `plasmid` command to keep files' groups. That is $PLASMID_BINARY, or
-  // else this, or else the one in $PATH.
-  std::string plasmid_command{};
-  // Further paths that the programs are known to use. A user with several groups gets no user
-  // namespace if a set-gid directory is near one of these, an output or the working directory.
-  std::vector<std::string> named_paths{};
 };
 
 class Cover {

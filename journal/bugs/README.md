@@ -12,7 +12,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
 - [A drain leaves one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)
-- [An `rsync` that cannot be foreseen can open a group's file to another group](covers-rsync-into-an-unseen-set-gid-directory.md)
+- [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
 - [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)

@@ -109,19 +109,12 @@ nb::object open_file(const PythonDataset& self, const std::filesystem::path& nam
 
 PythonCover make_cover(nb::handle store, const Paths& sources, const Paths& outputs, bool may_mount,
                        Timeout timeout, const std::filesystem::path& program,
-                       const std::filesystem::path& temporary_directory, const Paths& named) {
-  const auto command =
-      nb::cast<std::filesystem::path>(call_python(import_from("plasmid.machine", "wanted_binary")));
+                       const std::filesystem::path& temporary_directory) {
   Client& client = client_of(store);
   return {std::make_shared<Cover>(unwrap(blocking(timeout, [&](const Wait& wait) {
-    return Cover::make(client, {sources.begin(), sources.end()},
-                       {wait,
-                        {outputs.begin(), outputs.end()},
-                        program,
-                        may_mount,
-                        temporary_directory,
-                        command,
-                        {named.begin(), named.end()}});
+    return Cover::make(
+        client, {sources.begin(), sources.end()},
+        {wait, {outputs.begin(), outputs.end()}, program, may_mount, temporary_directory});
   })))};
 }
 
@@ -249,8 +242,7 @@ void bind_cover(nb::module_& module) {
       .def("release", [](const PythonCover& self) { self.opened()->release(); })
       .def("close", &PythonCover::close);
   module.def("make_cover", &make_cover, "store"_a, "sources"_a, "outputs"_a, "may_mount"_a,
-             "timeout"_a = nb::none(), "program"_a = "", "temporary_directory"_a = "",
-             "named_paths"_a = nb::tuple());
+             "timeout"_a = nb::none(), "program"_a = "", "temporary_directory"_a = "");
 }
 
 }  // namespace

@@ -19,17 +19,11 @@ _USUAL_FIRST_EPHEMERAL_PORT = 32_768
 _PORTS_IN_A_BLOCK = 50
 
 
-def wanted_binary() -> str:
-    """$PLASMID_BINARY, or else the `plasmid` program that was installed with this package."""
-    installed = os.path.join(sysconfig.get_path("scripts"), "plasmid")
-    return os.environ.get("PLASMID_BINARY") or (
-        installed if os.path.exists(installed) else "plasmid"
-    )
-
-
 def native_binary() -> str:
-    """The absolute path of that program."""
-    if found := shutil.which(wanted := wanted_binary()):
+    """The `plasmid` program that was installed with this package, or else $PLASMID_BINARY's."""
+    installed = Path(sysconfig.get_path("scripts"), "plasmid")
+    wanted = os.environ.get("PLASMID_BINARY") or (installed if installed.exists() else "plasmid")
+    if found := shutil.which(wanted):
         return os.path.abspath(found)
     raise ClusterError(f"cannot find the program {wanted}: run `make`, or set PLASMID_BINARY")
 

@@ -65,13 +65,18 @@ def site_of(kind: str, scratch: Path, store: str = "64MiB") -> Iterator[Site]:
         "PYTHONPATH": f"{scratch}/lib",
         "PLASMID_SOCKET": f"{scratch}/node/socket",
         "TMPDIR": f"{scratch}/tmp",
-    } | {name: value for name, value in os.environ.items() if name.endswith("SAN_OPTIONS")}
+    } | {
+        name: value
+        for name, value in os.environ.items()
+        if name.endswith(("SAN_OPTIONS", "HIDE_GROUPS"))
+    }
     user, node, options = {}, {}, []
     if kind != "this user":
         if os.geteuid() != 0:
             pytest.skip("only root can act as another user")
-        user = node = {"user": USER, "group": USER, "extra_groups": [LAB]}
+        user = node = {"user": USER, "group": USER, "extra_groups": []}
         if kind != "ordinary user":
+            user = user | {"extra_groups": [LAB]}
             node, options = {"user": SERVICE, "group": LAB, "extra_groups": []}, ["--group=daemon"]
             environment["PLASMID_NODE_UID"] = str(SERVICE)
         for name, owner in (("home", user), ("tmp", user), ("node", node)):

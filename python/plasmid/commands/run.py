@@ -18,7 +18,7 @@ from plasmid._native import Cover, make_cover, pidfd_send_signal
 from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
 from plasmid.commands.outputs import link_targets
-from plasmid.commands.scripts import Foreseen
+from plasmid.commands.scripts import stays_on_one_filesystem
 from plasmid.commands.supervise import OUR_FAILURE, complain, exit_as, run_undoably, supervise
 from plasmid.commands.writers import Writers
 from plasmid.cover_watch import watching
@@ -83,13 +83,10 @@ def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -
     sources = [source for _, source in args.input]
     writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
     program = shutil.which(args.command[0]) or ""
-    foreseen = Foreseen(args.command if args.mount and sources else [], sources)
-    if why := foreseen.why_not_to_mount():
-        complain(f"nothing is mounted, since {why}")
+    if args.mount and sources and (found := stays_on_one_filesystem(args.command, sources)):
+        complain(f"nothing is mounted, since `{found}` would pass over covered files")
         args.mount = False
-    cover = make_cover(
-        store, sources, writable, args.mount, None, program, spool or "", foreseen.paths
-    )
+    cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")
     for note in cover.notes:
         complain(note)
     return cover
@@ -127,8 +124,7 @@ def _run_command(args: argparse.Namespace, cover: Cover, open_files: tuple[int, 
         cover.check()
     except plasmid.Error as error:
         failure = complain(str(error))
-        was_ended_for_it = sent or status == -signal.SIGKILL  # As the warden does.
-        return status if status < 0 and not was_ended_for_it else failure  # 1 may be an answer.
+        return status if status < 0 and not sent else failure  # A status of 1 may be an answer.
     return status
 
 

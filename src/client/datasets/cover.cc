@@ -23,10 +23,7 @@ Cover::~Cover() {
 
 const std::vector<std::string>& Cover::paths() const { return state_->paths; }
 const std::vector<std::string>& Cover::notes() const { return state_->notes; }
-bool Cover::enter() const noexcept {
-  return !state_->mounts ||
-         (state_->mounts->enter() && (!state_->warden || state_->warden->submit()));
-}
+bool Cover::enter() const noexcept { return !state_->mounts || state_->mounts->enter(); }
 
 Result<> Cover::State::find_change(Depth depth, const SourceStep& step) {
   const int root = mounts ? mounts->root() : -1;
@@ -47,7 +44,6 @@ Result<> Cover::State::find_change(Depth depth, const SourceStep& step) {
 
 // Fails only if it could not look.
 Result<> Cover::State::update_verdict(Depth depth, const SourceStep& step) {
-  if (verdict && warden) verdict = warden->check();
   if (verdict && scratch && !scratch->is_in_place()) {
     verdict = fail(
         ErrorCode::kSystem,
@@ -145,7 +141,6 @@ void Cover::release() {
     }
   }
   state_->keeper.reset();
-  state_->warden.reset();
   state_->mounts.reset();
   state_->inputs.clear();
   state_->puts.clear();

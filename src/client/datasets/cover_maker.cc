@@ -68,7 +68,6 @@ class Cover::State::Maker {
   const std::string& why_no_mounts() const { return why_no_mounts_; }
 
  private:
-  std::string start_warden();
   Wait wait_left() const;
   Result<> add_path(const std::string& source);
   std::string object_to(const SourceTree& tree);
@@ -102,20 +101,9 @@ void Cover::State::Maker::make_namespace() {
   } else if (made->has_user_namespace()) {
     why_no_mounts_ = gains_privileges(options_.program)
                          ? options_.program + " would lose its privileges in a user namespace"
-                         : start_warden();
+                         : why_user_needs_groups(session_->node_group());
   }
   if (why_no_mounts_.empty()) cover_.mounts.emplace(std::move(*made));
-}
-
-// Says why the user namespace cannot be used, or else nothing.
-std::string Cover::State::Maker::start_warden() {
-  std::vector<std::string> places = options_.named_paths;
-  places.insert(places.end(), options_.outputs.begin(), options_.outputs.end());
-  if (std::string why = why_user_needs_groups(std::move(places)); !why.empty()) return why;
-  Result<os::Warden> warden = os::Warden::start(options_.plasmid_command);
-  if (!warden) return why_user_needs_warden(warden.error());
-  cover_.warden.emplace(std::move(*warden));
-  return {};
 }
 
 // Puts come first, since a path that finds no room can be read from its master copy.
@@ -134,10 +122,7 @@ Result<> Cover::State::Maker::add_all(const std::vector<std::string>& sources) {
     std::error_code error;
     cover_.paths[i] = fs::absolute(sources[i], error);
   }
-  if (cover_.inputs.empty()) {
-    cover_.mounts.reset();
-    cover_.warden.reset();
-  }
+  if (cover_.inputs.empty()) cover_.mounts.reset();
   return mount_puts().and_then([this] { return start_keeper(); });
 }
 
@@ -150,7 +135,7 @@ Wait Cover::State::Maker::wait_left() const {
 // No wait can give it the room that it holds itself, and it waits for that of others only once.
 std::string Cover::State::Maker::object_to(const SourceTree& tree) {
   if (cover_.mounts->has_user_namespace()) {
-    why_no_mounts_ = why_input_needs_groups(tree, session_->node_group());
+    why_no_mounts_ = why_input_needs_groups(tree);
     if (!why_no_mounts_.empty()) return why_no_mounts_;
   }
   if (held_.contains(tree.key())) return {};

@@ -1,5 +1,6 @@
-// A user namespace hides groups. The warden makes up for that only in part. So where harm can be
-// foreseen, or there is no warden, programs get no such namespace.
+// A user namespace shows only its maker's own user and primary group. So `cp -p`, `gzip` and
+// `sed -i` cannot give a result the group or the access list of its original there. They go on
+// without them, and the result is open to whichever group new files get.
 #pragma once
 
 #include <string>
@@ -9,9 +10,7 @@
 namespace plasmid {
 
 // Each says why programs are not to run in one, or else nothing.
-std::string why_user_needs_warden(const Error& no_warden);
-// `places` are paths near which the programs may write.
-std::string why_user_needs_groups(std::vector<std::string> places);
-std::string why_input_needs_groups(const SourceTree& input, gid_t node_group);
+std::string why_user_needs_groups(gid_t node_group);
+std::string why_input_needs_groups(const SourceTree& input);
 
 }  // namespace plasmid

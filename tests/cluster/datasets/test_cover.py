@@ -200,6 +200,8 @@ def test_a_command_keeps_its_identity_and_gains_no_capability(any_site):
 
 
 def test_results_can_be_written_to_a_directory_of_another_of_the_users_groups(site):
+    site.options["extra_groups"] = [LAB]
+    site.options["env"]["PLASMID_HIDE_GROUPS"] = "1"
     if os.geteuid() != 0:
         pytest.skip("only root can make another user's directory")
     (shared := site.home / "shared").mkdir()

@@ -83,17 +83,6 @@ def test_an_edit_opens_no_file_to_a_shared_primary_group(site):
     assert site.output(look) == "tmpfs\n"
 
 
-@pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
-def test_without_a_warden_a_user_with_several_groups_gets_no_namespace(site):
-    make_input(site, USER, STUDY, 0o640)
-    look = "PLASMID_BINARY=false plasmid run -i in/public -- stat -fc%T in/public"
-    done = site.sh(look)
-    assert done.stdout not in ("", "tmpfs\n") and "PLASMID_HIDE_GROUPS=1" in done.stderr
-    assert site.output(f"PLASMID_HIDE_GROUPS=1 {look}") == "tmpfs\n"
-    site.options["extra_groups"] = []
-    assert site.output(look) == "tmpfs\n"
-
-
 @pytest.mark.parametrize("site", ["member of a service's group"], indirect=True)
 @pytest.mark.parametrize(("group", "copied"), [(LAB, "data public"), (STUDY, "public")])
 def test_a_nodes_group_gets_no_copy_of_another_groups_file(site, group, copied):
@@ -102,6 +91,7 @@ def test_a_nodes_group_gets_no_copy_of_another_groups_file(site, group, copied):
 with plasmid.datasets.open(plasmid.connect(), "in") as dataset:
     print(*sorted(os.listdir(dataset._copy)))"""
     assert site.output('python3 -c "$1"', script).strip() == copied
+    site.options["extra_groups"] = [LAB, group]
     where = site.sh("plasmid run -i in -- stat -fc%T in/data").stdout
     assert (where == "tmpfs\n") == (group == LAB)
 
@@ -120,5 +110,5 @@ def test_what_was_private_stays_so_through_a_put(site):
 @pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
 def test_a_copy_of_a_groups_file_that_is_no_input_keeps_its_group(site):
     make_input(site, USER, STUDY, 0o640)
-    site.output("plasmid run -i in/public -- cp -p in/data copy")
+    assert site.sh("plasmid run -i in/public -- cp -p in/data copy").returncode == 0
     assert (site.home / "copy").stat().st_gid == STUDY

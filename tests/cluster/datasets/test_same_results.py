@@ -81,13 +81,13 @@ def give_traits(path: Path, chance: random.Random, held: contextlib.ExitStack, i
 @pytest.fixture(params=KINDS)
 def site(request, scratch):
     with site_of(request.param, scratch) as site:
-        if os.geteuid() == 0:
-            site.options["extra_groups"] = [LAB, STUDY]
         yield site
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_tools_get_the_same_results_from_a_seeded_tree(site, seed):
+    if os.geteuid() == 0 and seed % 2 == 1:
+        site.options["extra_groups"] = [LAB, STUDY]
     (site.home / "tools").write_text("".join(f"{tool}; echo status $?\n" for tool in TOOLS))
     with contextlib.ExitStack() as held:
         make_tree(site, seed, held)
