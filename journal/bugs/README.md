@@ -53,6 +53,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
+- [A seed that restarts behind a cut can still found a new cluster](members-restart-together-in-a-cut.md)
 
 ## Datasets
 - [An open dataset gave later files through a link to a directory](datasets-linked-directory-was-read-live.md)

@@ -102,6 +102,7 @@ void Membership::leave() {
 }
 
 bool Membership::may_leave_unheard() const {
+  if (!observer_.acquaintances().empty()) return true;
   return std::ranges::any_of(view_.members(), [](const auto& entry) {
     return entry.second.is_heard_of() && entry.second.state() != State::kGone;
   });
@@ -206,8 +207,10 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
 // of no cluster may be a seed. Until it meets one, it may also be any member that has not said that
 // it left.
 bool Membership::is_sought(const Address& caller, const wire::Observe& observe) const {
-  const bool was_told_of_none = !has_seeds_ && listed_.size() <= 1 && is_self_listed_;
-  if (observe.is_seed != 0 && (is_own_seed_ || was_told_of_none)) return true;
+  const bool was_told_of_none = observer_.seeds().empty() && listed_.size() <= 1 && is_self_listed_;
+  const bool knew_caller =
+      (is_own_seed_ || !has_seeds_) && std::ranges::count(recalled_.members, caller) > 0;
+  if (observe.is_seed != 0 && (was_told_of_none || knew_caller)) return true;
   return observe.sought_origin == 0 || observe.sought_origin == origin_ ||
          view_.find(caller) != nullptr || observer_.is_seed(caller) ||
          (observe.has_left == 0 && view_.members().size() == 1 && !has_seeds_);

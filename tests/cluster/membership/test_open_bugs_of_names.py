@@ -1,5 +1,6 @@
 """Open bugs of membership. `pytest --runxfail` shows how each fails."""
 
+import contextlib
 import signal
 import time
 
@@ -29,3 +30,16 @@ def test_the_objects_of_two_nodes_with_one_name_can_be_read(machines):
         paused.send_signal(signal.SIGCONT)
     time.sleep(TIMEOUT)
     assert seed.get_many(refs) == [b"GATTACA"] * 2
+
+
+@pytest.mark.xfail(reason="journal/bugs/members-restart-together-in-a-cut.md", raises=WRONG)
+def test_a_seed_and_a_new_node_behind_a_cut_list_no_jobs_wrongly(machines):
+    member = start(machines, 1, "10.99.0.2:7000")
+    start(machines, 0, SEED)
+    wait_until(lambda: SEED in member.nodes(), "it has joined")
+    job = member.job("cohort", copies=1)
+    machines.ip(1, "link set eth0 down")
+    seed = machines.restart(0, f"--listen={SEED}", f"--timeout={TIMEOUT}s", f"--join={SEED}")
+    start(machines, 0, "10.99.0.1:7001")
+    with contextlib.suppress(plasmid.NodeUnreachable):
+        assert seed.jobs() == [job]

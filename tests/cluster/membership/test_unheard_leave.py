@@ -34,6 +34,9 @@ def test_a_node_that_is_its_only_seed_and_restarts_in_a_cut_lists_no_jobs_wrongl
     machines.ip(1, "link set eth0 down")
     if reboots:
         beside_socket.unlink(missing_ok=True)
+    machines.restart(0, *options).close()
+    machines.process.terminate()
+    machines.process.wait()
     seed = machines.restart(0, *options)
     with pytest.raises(plasmid.NodeUnreachable, match=r"10\.99\.0\.2:7000"):
         seed.jobs()

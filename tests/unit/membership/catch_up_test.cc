@@ -102,7 +102,7 @@ TEST_F(CatchingUp, AnotherClustersNodeAtADepartedSeedsAddressIsOnlySilence) {
   start_all(0, 3);
   start_all(10, 2);
   cluster_.leave(0);
-  start(0, 10);
+  cluster_.start(0).join({Cluster::address(0), Cluster::address(10)});
   cluster_.run(kLong);
   EXPECT_EQ(cluster_.state(1, 0), State::kGone);
   EXPECT_EQ(cluster_[1].members().size(), 3);
@@ -113,12 +113,28 @@ TEST_F(CatchingUp, ASeedIsFoundAgainThoughItsOptionsHaveChanged) {
   start_all(0, 3);
   for (const std::vector<Address>& seeds :
        {std::vector<Address>{}, {Cluster::address(0), Cluster::address(9)}}) {
+    const Acquaintances known = cluster_[0].acquaintances();
     cluster_.leave(0);
     cluster_.run(kLong);
     cluster_.start(0).join(seeds);
+    cluster_[0].recall(known);
     cluster_.run(kSoon);
     EXPECT_EQ(cluster_.state(0, 2), State::kUp);
   }
+}
+
+TEST_F(CatchingUp, ASeedIsFoundAgainThoughItsPeersHaveGrown) {
+  cluster_.has_strangers = true;  // Node 1 is no seed, and refuses it until it has the view.
+  cluster_.start_listed(2);
+  start(5, 0);
+  cluster_.run(kLong);
+  const Acquaintances known = cluster_[0].acquaintances();
+  for (const int node : {0, 1}) cluster_.leave(node);
+  const std::array peers{Cluster::address(0), Cluster::address(1), Cluster::address(2)};
+  for (const int node : {0, 1, 2}) cluster_.start(node).expect(peers);
+  cluster_[0].recall(known);
+  cluster_.run(kLong);
+  EXPECT_EQ(cluster_.state(2, 5), State::kUp);
 }
 
 TEST_F(CatchingUp, AMemberIsFoundAgainByNodesThatCameAfterItLeft) {
