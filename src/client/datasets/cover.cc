@@ -23,7 +23,10 @@ Cover::~Cover() {
 
 const std::vector<std::string>& Cover::paths() const { return state_->paths; }
 const std::vector<std::string>& Cover::notes() const { return state_->notes; }
-bool Cover::enter() const noexcept { return !state_->mounts || state_->mounts->enter(); }
+bool Cover::enter() const noexcept {
+  return !state_->mounts ||
+         (state_->mounts->enter() && (!state_->warden || state_->warden->submit()));
+}
 
 Result<> Cover::State::find_change(Depth depth, const SourceStep& step) {
   const int root = mounts ? mounts->root() : -1;
