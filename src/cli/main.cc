@@ -25,7 +25,6 @@
 #include "node/memory/store_sweeper.h"
 #include "node/node.h"
 #include "os/fd.h"
-#include "os/warden/warden.h"
 
 namespace plasmid::cli {
 namespace {
@@ -336,7 +335,6 @@ int run(Arguments arguments) {
     return 0;
   }
   if (name == StoreSweeper::kArgument) return StoreSweeper::run();
-  if (name == os::Warden::kArgument) return os::Warden::run();
   const auto* command = std::ranges::find(kCommands, name, &Command::name);
   if (command == kCommands.end()) {
     complain("plasmid: '{}' is not a command; `plasmid --help` lists them\n", name);

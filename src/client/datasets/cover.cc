@@ -23,10 +23,7 @@ Cover::~Cover() {
 
 const std::vector<std::string>& Cover::paths() const { return state_->paths; }
 const std::vector<std::string>& Cover::notes() const { return state_->notes; }
-bool Cover::enter() const noexcept {
-  return !state_->mounts ||
-         (state_->mounts->enter() && (!state_->warden || state_->warden->submit()));
-}
+bool Cover::enter() const noexcept { return !state_->mounts || state_->mounts->enter(); }
 
 Result<> Cover::State::find_change(Depth depth, const SourceStep& step) {
   const int root = mounts ? mounts->root() : -1;

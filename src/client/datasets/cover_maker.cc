@@ -104,7 +104,6 @@ void Cover::State::Maker::make_namespace() {
                          : why_user_needs_groups(session_->node_group());
   }
   if (why_no_mounts_.empty()) cover_.mounts.emplace(std::move(*made));
-  if (auto warden = os::Warden::start({})) cover_.warden.emplace(std::move(*warden));
 }
 
 // Puts come first, since a path that finds no room can be read from its master copy.

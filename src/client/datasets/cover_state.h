@@ -10,7 +10,6 @@
 #include "os/lock_keeper.h"
 #include "os/mount_namespace.h"
 #include "os/temporary_directory.h"
-#include "os/warden/warden.h"
 #include "plasmid/cover.h"
 
 namespace plasmid {
@@ -51,7 +50,6 @@ struct Cover::State {
   std::optional<bool> was_any_renamed;  // For the thread that looks, which lacks the descriptor.
   std::optional<os::TemporaryDirectory> scratch;
   std::optional<os::MountNamespace> mounts;
-  std::optional<os::Warden> warden;
   std::optional<os::LockKeeper> keeper;
   pid_t creator = getpid();
   Result<> verdict;                // A change that is undone later may have been seen all the same.
