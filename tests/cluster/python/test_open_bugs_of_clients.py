@@ -9,9 +9,20 @@ import pytest
 from support import PROGRAM
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-stray-write-can-crash.md", raises=AssertionError)
+@pytest.mark.parametrize(
+    "size",
+    [
+        9,
+        pytest.param(
+            9999,
+            marks=pytest.mark.xfail(
+                reason="journal/bugs/client-stray-write-can-crash.md", raises=AssertionError
+            ),
+        ),
+    ],
+)
 def test_a_library_may_ignore_the_read_only_flag_under_a_limit_on_memory(
-    cluster, here, start_worker
+    cluster, here, start_worker, size
 ):
     script = """
         import ctypes, resource
@@ -20,7 +31,9 @@ def test_a_library_may_ignore_the_read_only_flag_under_a_limit_on_memory(
         array = plasmid.connect(sys.argv[1]).get_value(plasmid.Ref.parse(sys.argv[2]))
         ctypes.memset(array.ctypes.data, 1, 1)
     """
-    assert start_worker(script, cluster.nodes[0].socket, here.put_value(np.arange(9))).wait() == 0
+    assert (
+        start_worker(script, cluster.nodes[0].socket, here.put_value(np.arange(size))).wait() == 0
+    )
 
 
 @pytest.mark.xfail(
