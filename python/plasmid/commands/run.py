@@ -18,7 +18,7 @@ from plasmid._native import Cover, make_cover, pidfd_send_signal
 from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
 from plasmid.commands.outputs import link_targets
-from plasmid.commands.scripts import stays_on_one_filesystem
+from plasmid.commands.scripts import why_not_to_mount
 from plasmid.commands.supervise import OUR_FAILURE, complain, exit_as, run_undoably, supervise
 from plasmid.commands.writers import Writers
 from plasmid.cover_watch import watching
@@ -83,8 +83,8 @@ def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -
     sources = [source for _, source in args.input]
     writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
     program = shutil.which(args.command[0]) or ""
-    if args.mount and sources and (found := stays_on_one_filesystem(args.command, sources)):
-        complain(f"nothing is mounted, since `{found}` would pass over covered files")
+    if args.mount and sources and (why := why_not_to_mount(args.command, sources)):
+        complain(f"nothing is mounted, since {why}")
         args.mount = False
     cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")
     for note in cover.notes:

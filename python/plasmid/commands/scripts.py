@@ -10,26 +10,36 @@ MOST_SCRIPTS, MOST_WORDS, LONGEST_SCRIPT = 32, 4000, 1 << 18
 WORD = re.compile(r"[\w./~+@-]+")
 VARIABLE = re.compile(r"\$\{?(\w+)\}?")
 SUFFIXES = (".sh", ".py", ".pl", ".smk", ".mk")
-ENGINES = {"make": "GNUmakefile makefile Makefile", "snakemake": "Snakefile workflow/Snakefile"}
 # No mount can be hidden from these.
 ONE_FILESYSTEM = re.compile(
     r"--one-file-system|\bfind\s[^;|&\n]*(?<!\S)-(?:xdev|mount)\b|\bismount\(|\bis_mount\("
     r"|(?<![\w.-])(?:cp|du|ncdu|rsync|tree)(?=\s)[^;|&\n]*\s-[a-zA-Z]*x"
 )
+LOCKS = re.compile(r"\b(?:flock|lockf)\b")
+# As a command, and not as a word of a comment or of a path such as .snakemake/conda.
+ENGINES = re.compile(
+    r"(?:^|[;|&(]|\s-[cm]\s|\b(?:do|env|exec|nice|nohup|then|time)\s)[ \t]*(?:[\w./-]*/)?"
+    r"(g?make|ninja|snakemake)(?!\S)",
+    re.MULTILINE,
+)
 
 
-def stays_on_one_filesystem(command: list[str], inputs: list[str]) -> str | None:
-    """The words of a tool that would pass over a mount."""
+def why_not_to_mount(command: list[str], inputs: list[str]) -> str | None:
     text = re.sub(r"""\\\n|["',\[\]]""", " ", "\n".join(_texts_of(command, inputs)))
-    found = ONE_FILESYSTEM.search(text)
-    return " ".join(found[0].split()) if found else None
+    if found := ONE_FILESYSTEM.search(text):
+        return f"`{' '.join(found[0].split())}` would pass over covered files"
+    if found := LOCKS.search(text):
+        return f"`{found[0]}` on a covered file would keep nobody out"
+    if found := ENGINES.search(text):
+        return f"`{found[1]}` could keep results of an old input: put `plasmid run` in its rules"
+    return None
 
 
 def _texts_of(command: list[str], inputs: list[str]) -> list[str]:
     unread = tuple(
         os.path.abspath(each) + "/" for each in inputs
     )  # One machine reads them for all.
-    texts = [" ".join(command), *(ENGINES[word] for word in command if word in ENGINES)]
+    texts = [" ".join(command)]
     seen: set[str] = set()
     for number, text in enumerate(texts):
         filled = VARIABLE.sub(lambda found: os.environ.get(found[1], found[0]), text)
@@ -52,5 +62,5 @@ def _text_of(path: str) -> str:
             with open(path, "rb") as file:
                 data = file.read()
             if b"\0" not in data and max(map(len, data.split(b"\n"))) < 4096:
-                return os.fsdecode(data)
+                return re.sub(r"(?m)^[ \t]*#.*", "", os.fsdecode(data))
     return ""

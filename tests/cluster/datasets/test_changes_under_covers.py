@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import mmap
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -35,6 +36,13 @@ def cluster(start_cluster, monkeypatch):
 def master(cluster, scratch, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(scratch))
     return write_tree(scratch / "master", {"status": b"running\n", "lock": b""})
+
+
+@pytest.fixture
+def locker(scratch):
+    """`flock`, under a name that does not give it away."""
+    (scratch / "locker").symlink_to(shutil.which("flock"))
+    return scratch / "locker"
 
 
 @pytest.mark.parametrize("checks", [False, True])
@@ -97,8 +105,8 @@ def test_a_lock_on_the_master_keeps_a_program_out(here, master, many, name, is_l
 
 
 @pytest.mark.parametrize(("inside", "outside"), [("-s", fcntl.LOCK_EX), ("-x", fcntl.LOCK_UN)])
-def test_a_program_whose_lock_has_kept_nobody_out_is_ended(master, inside, outside):
-    command = [PROGRAM, "run", "-i", master, "flock", inside, master / "status", "-c", "echo; cat"]
+def test_a_program_whose_lock_has_kept_nobody_out_is_ended(master, locker, inside, outside):
+    command = [PROGRAM, "run", "-i", master, locker, inside, master / "status", "-c", "echo; cat"]
     with subprocess.Popen(command, **PIPES) as job, (master / "status").open() as file:
         job.stdout.readline()
         fcntl.flock(file, outside)
@@ -207,14 +215,25 @@ def test_a_new_ctime_in_a_busy_directory_is_no_rename(here, master, deed):
         cover.check()
 
 
-def test_a_directory_that_is_locked_is_not_covered_whole(master):
-    lock = ["flock", "-n", write_tree(master, MANY)]
+def test_a_directory_that_is_locked_is_not_covered_whole(master, locker):
+    lock = [locker, "-n", write_tree(master, MANY)]
     assert run(*lock, PROGRAM, "run", "-i", master, *lock, "true").returncode == 1
 
 
-@pytest.mark.xfail(reason="journal/bugs/covers-brief-locks-go-unseen.md", raises=AssertionError)
-def test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once(master):
-    script = f"echo; read _; flock -ns {master}/status true"
+@pytest.mark.parametrize(
+    "is_foreseen",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="journal/bugs/covers-brief-locks-go-unseen.md", raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once(master, locker, is_foreseen):
+    script = f"echo; read _; {'flock' if is_foreseen else locker} -ns {master}/status true"
     command = [PROGRAM, "run", "-i", master, "sh", "-c", script]
     with subprocess.Popen(command, **PIPES) as job, (master / "status").open() as file:
         job.stdout.readline()
@@ -234,6 +253,19 @@ def test_what_a_failed_run_made_from_an_old_input_is_not_newer_than_that_input(m
         job.communicate("\n")
     run("cp", "--update", master / "status", scratch / "made", check=True)
     assert (scratch / "made").read_text() == "done\n"
+
+
+def test_make_is_given_the_master_copy(master, scratch):
+    (scratch / "Makefile").write_text("made: master/status\n\t@cp $< $@\n")
+    (scratch / "job").write_text("echo; read _\nmake\n")
+    command = [PROGRAM, "run", "-i", master, "sh", "job"]
+    with subprocess.Popen(command, cwd=scratch, **PIPES) as job:
+        job.stdout.readline()
+        (master / "status").write_text("done\n")
+        job.communicate("\n")
+    assert ((scratch / "made").read_text(), job.returncode) == ("done\n", 0)
+    (scratch / "job").write_text("# no flock; make sure\n: .snakemake/x; stat -fc%T master/status")
+    assert run(*command, cwd=scratch).stdout == "tmpfs\n"
 
 
 def test_a_file_that_is_being_written_is_followed_in_its_master(master):
