@@ -14,7 +14,7 @@ import os
 import pwd
 import subprocess
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -22,6 +22,7 @@ from plasmid import _native
 from plasmid._native import Dataset, Store
 from plasmid.cover_watch import watch_while_running, watching
 from plasmid.errors import InvalidArgument, results_as
+from plasmid.scripts import why_not_to_mount
 
 __all__ = ["Cover", "cover", "free", "is_name", "ls", "open", "put"]
 
@@ -56,7 +57,8 @@ class Cover:
 
     def run(self, args: Any, **options: Any) -> subprocess.CompletedProcess:
         """As subprocess.run, under the cover. Whatever the program's status, check() follows."""
-        options = self._entering(options)
+        args = list(args) if isinstance(args, Iterator) else args
+        options = self._entering(args, options)
         try:
             with watching(self._native):
                 done = subprocess.run(args, **options)
@@ -68,17 +70,22 @@ class Cover:
 
     def popen(self, args: Any, **options: Any) -> subprocess.Popen:
         """As subprocess.Popen, under the cover. Call check() once the program has ended."""
-        process = subprocess.Popen(args, **self._entering(options))
+        args = list(args) if isinstance(args, Iterator) else args
+        process = subprocess.Popen(args, **self._entering(args, options))
         watch_while_running(self._native, process.pid)
         return process
 
-    def _entering(self, options: dict[str, Any]) -> dict[str, Any]:
+    def _entering(self, args: Any, options: dict[str, Any]) -> dict[str, Any]:
         """subprocess changes the user and the directory before the child can enter."""
         paths, cwd, then = self.paths, options.get("cwd"), options.get("preexec_fn")
         if options.get("user") is not None:
             raise InvalidArgument("a cover is its maker's: change the user inside, as with setpriv")
         self._native.refresh()
         place = Path(os.fsdecode(cwd or "."))
+        why = why_not_to_mount([" ".join(map(os.fsdecode, _listed(args)))])
+        if why and all(map(Path.exists, paths)):  # A mounted put is nowhere else.
+            warnings.warn(f"it reads the master copies, since {why}", RuntimeWarning, stacklevel=3)
+            return options
         is_in_put = any(map(place.is_relative_to, paths)) and not place.exists()
 
         def enter() -> None:

@@ -18,11 +18,11 @@ from plasmid._native import Cover, make_cover, pidfd_send_signal
 from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
 from plasmid.commands.outputs import link_targets
-from plasmid.commands.scripts import why_not_to_mount
 from plasmid.commands.supervise import OUR_FAILURE, complain, exit_as, run_undoably, supervise
 from plasmid.commands.writers import Writers
 from plasmid.cover_watch import watching
 from plasmid.janitor import janitor
+from plasmid.scripts import why_not_to_mount, with_its_scripts
 
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died before the names were written.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
@@ -83,7 +83,8 @@ def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -
     sources = [source for _, source in args.input]
     writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
     program = shutil.which(args.command[0]) or ""
-    if args.mount and sources and (why := why_not_to_mount(args.command, sources)):
+    texts = with_its_scripts(args.command, sources) if args.mount and sources else []
+    if why := why_not_to_mount(texts):
         complain(f"nothing is mounted, since {why}")
         args.mount = False
     cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")

@@ -1,6 +1,7 @@
 """What changes while a dataset is in use gives an error, and never an old or a mixed answer."""
 
 import contextlib
+import ctypes
 import fcntl
 import mmap
 import os
@@ -96,12 +97,14 @@ def test_a_program_that_waits_for_a_change_is_ended(here, master, background, ho
 @pytest.mark.parametrize("name", ["lock", "status"])
 @pytest.mark.parametrize("is_locked_first", [True, False])
 @both_ways
-def test_a_lock_on_the_master_keeps_a_program_out(here, master, many, name, is_locked_first):
+def test_a_lock_on_the_master_keeps_a_program_out(
+    here, master, many, name, is_locked_first, locker
+):
     with (write_tree(master, many) / name).open() as file:
         fcntl.flock(file, fcntl.LOCK_EX if is_locked_first else fcntl.LOCK_UN)
         with datasets.cover(here, master) as cover:
             fcntl.flock(file, fcntl.LOCK_EX)
-            assert cover.run(["flock", "-ns", master / name, "true"]).returncode == 1
+            assert cover.run([locker, "-ns", master / name, "true"]).returncode == 1
 
 
 @pytest.mark.parametrize(("inside", "outside"), [("-s", fcntl.LOCK_EX), ("-x", fcntl.LOCK_UN)])
@@ -113,8 +116,8 @@ def test_a_program_whose_lock_has_kept_nobody_out_is_ended(master, locker, insid
         assert job.wait(PATIENCE_SECONDS) == 125 and "keeps nobody else out" in job.stderr.read()
 
 
-def test_a_lock_on_one_file_leaves_a_program_in_its_directory(here, master):
-    script = "echo; read _; flock -n status true; echo $?; stat -fc%T ../master/many/0"
+def test_a_lock_on_one_file_leaves_a_program_in_its_directory(here, master, locker):
+    script = f"echo; read _; {locker} -n status true; echo $?; stat -fc%T ../master/many/0"
     with (
         datasets.cover(here, write_tree(master, MANY)) as cover,
         (master / "status").open() as file,
@@ -127,8 +130,8 @@ def test_a_lock_on_one_file_leaves_a_program_in_its_directory(here, master):
         cover.check()
 
 
-def test_a_lock_on_a_copy_that_has_been_uncovered_fails_too(here, master):
-    script = f"exec 3<{master}/status; echo; read _; flock -s 3; echo; read _"
+def test_a_lock_on_a_copy_that_has_been_uncovered_fails_too(here, master, locker):
+    script = f"exec 3<{master}/status; echo; read _; {locker} -s 3; echo; read _"
     with (
         datasets.cover(here, master) as cover,
         (master / "status").open() as file,
@@ -208,8 +211,12 @@ def test_a_directory_that_was_away_for_a_while_fails_the_check_too(here, master,
 
 @pytest.mark.parametrize("deed", ["chmod -R u+r ..", "ln status ../staged; rm ../staged"])
 def test_a_new_ctime_in_a_busy_directory_is_no_rename(here, master, deed):
-    if run("stat", "-fc%T", master).stdout == "overlayfs\n":
-        pytest.skip("an overlay may report no renames")
+    libc = ctypes.CDLL(None)
+    events = libc.fanotify_init(0x200, 0)
+    is_watched = libc.fanotify_mark(events, 1, ctypes.c_uint64(0x800), -1, bytes(master)) == 0
+    libc.close(events)
+    if not is_watched:
+        pytest.skip("renames cannot be watched here")
     with datasets.cover(here, master) as cover:
         run("sh", "-ec", f"{deed}; touch log ../log", cwd=master, check=True)
         cover.check()
@@ -266,6 +273,13 @@ def test_make_is_given_the_master_copy(master, scratch):
     assert ((scratch / "made").read_text(), job.returncode) == ("done\n", 0)
     (scratch / "job").write_text("# no flock; make sure\n: .snakemake/x; stat -fc%T master/status")
     assert run(*command, cwd=scratch).stdout == "tmpfs\n"
+
+
+def test_a_covers_program_that_would_pass_over_mounts_reads_the_masters(here, master):
+    options = {"cwd": master.parent, "capture_output": True, "text": True}
+    with datasets.cover(here, master) as cover, pytest.warns(RuntimeWarning, match="du -sx"):
+        covered = cover.run(iter(["du", "-sx", "master"]), **options)
+    assert covered.stdout == run("du", "-sx", "master", cwd=master.parent).stdout
 
 
 def test_a_file_that_is_being_written_is_followed_in_its_master(master):

@@ -24,8 +24,8 @@ ENGINES = re.compile(
 )
 
 
-def why_not_to_mount(command: list[str], inputs: list[str]) -> str | None:
-    text = re.sub(r"""\\\n|["',\[\]]""", " ", "\n".join(_texts_of(command, inputs)))
+def why_not_to_mount(texts: list[str]) -> str | None:
+    text = re.sub(r"""\\\n|["',\[\]]""", " ", "\n".join(texts))
     if found := ONE_FILESYSTEM.search(text):
         return f"`{' '.join(found[0].split())}` would pass over covered files"
     if found := LOCKS.search(text):
@@ -35,10 +35,9 @@ def why_not_to_mount(command: list[str], inputs: list[str]) -> str | None:
     return None
 
 
-def _texts_of(command: list[str], inputs: list[str]) -> list[str]:
-    unread = tuple(
-        os.path.abspath(each) + "/" for each in inputs
-    )  # One machine reads them for all.
+def with_its_scripts(command: list[str], inputs: list[str]) -> list[str]:
+    """Not for a library: to read a file ends this process's locks on it."""
+    unread = tuple(os.path.realpath(each) + "/" for each in inputs)
     texts = [" ".join(command)]
     seen: set[str] = set()
     for number, text in enumerate(texts):
@@ -47,10 +46,13 @@ def _texts_of(command: list[str], inputs: list[str]) -> list[str]:
             if word in seen or len(seen) >= MOST_WORDS or len(texts) >= MOST_SCRIPTS:
                 continue
             seen.add(word)
-            is_command = (number == 0 or word.endswith(SUFFIXES)) and not os.path.exists(word)
-            path = os.path.abspath((is_command and shutil.which(word)) or os.path.expanduser(word))
-            is_data = f"{path}/".startswith(unread) and not path.endswith(SUFFIXES)
-            if not is_data and (script := _text_of(path)):
+            path = os.path.expanduser(word)
+            if (number == 0 or word.endswith(SUFFIXES)) and not os.path.exists(path):
+                path = shutil.which(word) or path
+            if not os.path.isfile(path):
+                continue
+            is_input = f"{os.path.realpath(path)}/".startswith(unread)  # One machine reads those.
+            if (path.endswith(SUFFIXES) or not is_input) and (script := _text_of(path)):
                 texts.append(script)
     return texts
 
