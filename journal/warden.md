@@ -26,5 +26,15 @@ The warden, 74d1d9a7, was a process outside the namespace. It answered each `cho
 
 A second version, b9d210cb, trapped no `chmod`, and acted only for five programs whose originals it was sure to find. It passed the tester's cases of leaks. But it had to search for set-gid directories, still missed an `rsync` that it could not foresee, and ended `shutil.copy2` of a file with a list.
 
+A third, d4bb5b76, answered `stat`, `open` and locks for the master copy. With it the tests of the three other bugs passed. But it is unusable. These are medians of three alternating runs, on four shared cores:
+
+| | Without Plasmid | With it |
+|---|--:|--:|
+| One `stat`, µs | 2 | 87 |
+| `import pandas`, s | 0.63 | 1.02 |
+| Times in 20,000 that `os.path.exists("/etc/passwd")` was false, under a timer of 10 ms | 0 | 41 |
+
+So those bugs stay open where they cannot be foreseen. Where a command's words or scripts show them, it reads the master copies.
+
 ## Wrong guesses
 - We meant to trap only `chown`. But in a set-gid directory, which is the very case that leaks, `cp` and `rsync` make no such call: both groups show as `nogroup`.

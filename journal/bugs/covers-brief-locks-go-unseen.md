@@ -7,11 +7,11 @@ If the outsider changes any covered file, the command still fails. So this matte
 
 **Cause.** The kernel reports no event for a lock, so locks can only be polled. In mid-run only this machine's are seen.
 
-**What was done.** These were weighed, and not built:
+**What was done.** Nothing is mounted for a command whose words or scripts have `flock` or `lockf`. That leaves a program's own calls.
+[A warden that answers such calls for the master](../warden.md#what-failed) was built (d4bb5b76). It passed the test, and gave wrong answers to any program with a signal handler. These were weighed, and not built:
 - To hold a lock on each copy would stop the command's own until the master's had been taken for it. But HDF5 tries for a lock at each open, and fails if it must wait.
 - To hold one on each master would shut out other users for the whole run.
-- A seccomp supervisor could take each lock on the master instead. But it is told of no `close` or exit that ends one, and any process that outlives it would get `ENOSYS` for every lock.
 
-**Test.** `test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once`, expected to fail.
+**Test.** `test_a_lock_that_is_taken_in_mid_run_keeps_a_program_out_at_once`, whose unforeseen case is expected to fail.
 
-**Cost.** None.
+**Cost.** Those commands read the master copies, whatever they lock.

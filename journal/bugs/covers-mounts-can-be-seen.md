@@ -9,6 +9,7 @@ Status: open.
 **What was done.** `plasmid run` mounts nothing if the command's words have such an option, or those of a script or a makefile that they lead to. That does not reach a program's own calls or `datasets.cover`.
 No mount can do better. Between the root and a file in memory, the device must change somewhere, and a tool that starts above that point sees it. An overlay or FUSE only moves the point. Nor can the skip be noticed afterwards, since a `stat` leaves no trace.
 A mount for every file would satisfy all but `du`, but a namespace holds 100,000 mounts at most, and a container doubles them.
+[A warden that answers such calls for the master](../warden.md#what-failed) was built (d4bb5b76). It passed the test, and gave wrong answers to any program with a signal handler.
 
 **Test.** `test_tools_that_stay_on_one_filesystem_get_the_same_results`. `test_a_program_that_compares_devices_by_itself_sees_no_mount` is expected to fail.
 
