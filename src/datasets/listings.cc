@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/jobs/audits.h"
 #include "transfer/durability/shares.h"
 
 namespace plasmid::datasets {
@@ -16,6 +17,15 @@ constexpr std::uint64_t kSmallestPart = 4 * kKiB;
 constexpr std::uint64_t kHeapForByte = 3;
 // `plasmid top` must show something while a node is silent, whatever the timeout.
 constexpr Duration kLongestSilence = std::chrono::seconds(10);
+
+Buffer without(const Set<Address>& members, Bytes copies) {
+  Buffer rest;
+  while (const auto message = wire::take_message(copies)) {
+    const auto copy = message->as<wire::DatasetCopy>();
+    if (copy && !members.contains(copy->node)) wire::append(rest, *copy);
+  }
+  return rest;
+}
 
 }  // namespace
 
@@ -35,7 +45,7 @@ bool Listings::on_request(const RequestId& id) {
   if (auto begun = between_parts_.extract(id)) {
     cursors = std::move(begun.mapped());
   } else {
-    for (const Address& member : site_.whom_to_ask()) cursors.try_emplace(member);
+    for (const Address& member : roster().everyone()) cursors.try_emplace(member);
   }
   const std::uint64_t members = cursors.size();
   const std::uint64_t bytes = take_heap(std::min(kLargestPart, members * kLargestPage));
@@ -44,10 +54,11 @@ bool Listings::on_request(const RequestId& id) {
                    .try_emplace(number, id, std::move(cursors),
                                 site_.core().tools().heap.promised(), kHeapForByte * bytes)
                    .first->second;
-  part.began = site_.now();
+  part.began = site_.beats();
+  if (is_first) part.attendance.emplace(roster());
   part.page_bytes = static_cast<std::uint32_t>(bytes / members);
   for (const Address& member : std::views::keys(part.cursors)) {
-    if (is_first) part.asked.insert(member);
+    if (is_first) part.asked_at.emplace(member, site_.beats());
     part.awaited.emplace(member, site_.beats());
     ask(number, part, member);
   }
@@ -92,7 +103,8 @@ void Listings::send_page(const Address& to, const wire::ListDatasets& request) {
     if (!key.is_path() && shares.is_provisional(wire::named_by(key).id())) continue;
     if (dataset->is_visible()) sent += dataset->send_copy(to, request.tag);
   }
-  site_.send(to, wire::DatasetList{request.tag, next != datasets_.end() ? 1U : 0U});
+  site_.send(to, wire::DatasetList{request.tag, next != datasets_.end() ? 1U : 0U,
+                                   roster().lives_if_current()});
 }
 
 void Listings::on_copy(const Address& from, const wire::In<wire::DatasetCopy>& copy) {
@@ -108,7 +120,6 @@ void Listings::on_copy(const Address& from, const wire::In<wire::DatasetCopy>& c
 
 // The member is not silent toward the parts that were asked for later: their turn has yet to come.
 void Listings::on_end_of_page(const Address& from, const wire::DatasetList& end) {
-  left_out_.erase(from);
   for (auto next = parts_.lower_bound(end.tag); next != parts_.end(); ++next) {
     auto& [number, part] = *next;
     const auto awaited = part.awaited.find(from);
@@ -116,6 +127,8 @@ void Listings::on_end_of_page(const Address& from, const wire::DatasetList& end)
     awaited->second = site_.beats();
     if (number != end.tag) continue;
     part.awaited.erase(awaited);
+    ++part.pages;
+    if (part.attendance) part.attendance->on_answer(from, end.lives);
     if (end.has_more == 0) part.cursors.erase(from);
   }
 }
@@ -123,67 +136,76 @@ void Listings::on_end_of_page(const Address& from, const wire::DatasetList& end)
 void Listings::on_reset(const Address& peer, bool is_refused) {
   for (auto& [number, part] : parts_) {
     if (!part.awaited.contains(peer)) continue;
-    if (is_refused) {
+    if (!is_refused) {
+      ask(number, part, peer);
+    } else if (part.attendance && part.attendance->on_refused(peer)) {
       part.awaited.erase(peer);
       part.cursors.erase(peer);
+      ++part.pages;
     } else {
-      ask(number, part, peer);
+      refused_at_.try_emplace(peer, site_.beats());
     }
   }
 }
 
-// A short pause is waited out. A member that has just been left out has had that time.
-// How long ago that was is told by the clock, since beats stop while the node is idle.
-bool Listings::is_silent(const Address& member, Beats news) const {
-  const Beats patience = std::min<Beats>(site_.patience(), kLongestSilence / site_.beat_length());
-  const auto left_out = left_out_.find(member);
-  const Duration remembered = site_.beat_length() * static_cast<int>(patience + kAnswerWithin);
-  const bool has_had_it =
-      left_out != left_out_.end() && site_.now() < left_out->second + remembered;
-  return site_.beats() - news >= (has_had_it ? kAnswerWithin : patience);
+Beats Listings::patience() const {
+  const Ticks ticks = roster().membership().is_caught_up() ? Detector::kVerdictAfter : kGiveUpAfter;
+  return std::min(ticks_length(site_.settings().timeout, ticks), kLongestSilence) /
+         site_.beat_length();
 }
 
-// Members that this node has come to know of meanwhile are asked too.
-bool Listings::has_heard_cluster(wire::Tag number, Part& part) {
-  if (part.asked.empty()) return true;
-  const membership::Membership& membership = site_.core().membership();
-  if (!(part.awaited.empty() ? membership.has_joined() : membership.is_caught_up())) return false;
-  std::vector<Address> members = site_.whom_to_ask();
-  std::erase_if(members, [&](const Address& member) { return !part.asked.insert(member).second; });
-  if (!members.empty()) part.page_bytes = 1;  // The part's heap has been shared out.
-  for (const Address& member : members) {
-    part.cursors.try_emplace(member);
-    part.awaited.emplace(member, site_.beats());
+// None while the part waits. A member that knew of other members than this node is asked again from
+// the start, since one that it did not know may have handed it copies.
+std::optional<wire::Gap> Listings::conclude(wire::Tag number, Part& part) {
+  const Beats now = site_.beats();
+  std::vector<Address> missing;
+  for (const auto& [member, news] : part.awaited) {
+    const bool is_absent = site_.is_absent(member);
+    if (!is_absent && now - news < patience()) return std::nullopt;
+    if (!is_absent || !part.attendance) missing.push_back(member);
+  }
+  const std::tuple state{now, roster().version(), part.pages};
+  if (std::exchange(part.concluded_at, state) == state) return std::nullopt;
+  const bool has_time = part.attendance && missing.empty() && now - part.began < patience();
+  Set<Address> asked_anew;
+  const Attendance attendance = part.attendance.value_or(Attendance(roster()));
+  for (const Address& member : part.attendance ? attendance.unheard() : std::vector<Address>()) {
+    missing.push_back(member);
+    const auto [asked, is_new] = part.asked_at.try_emplace(member, now);
+    if (!has_time || (std::exchange(asked->second, now) == now && !is_new)) continue;
+    if (is_new) part.page_bytes = 1;  // The part's heap has been shared out.
+    asked_anew.insert(member);
+    part.cursors[member] = std::nullopt;
+    part.awaited[member] = is_new ? part.began : now;
     ask(number, part, member);
   }
-  return members.empty();
-}
-
-bool Listings::fails_for_ignorance(const Part& part) {
-  const membership::Membership& membership = site_.core().membership();
-  const Duration patience =
-      std::min(ticks_length(site_.settings().timeout, kGiveUpAfter), kLongestSilence);
-  if (part.asked.empty() || membership.is_caught_up() || site_.now() < part.began + patience)
-    return false;
-  const Error error = membership.not_caught_up();
-  site_.reply(part.id.first, wire::Rejected{part.id.second, static_cast<std::uint32_t>(error.code)},
-              error.message);
-  return true;
+  if (!asked_anew.empty()) part.copies = without(asked_anew, part.copies);
+  const membership::Subject subject = jobs::subject_of({wire::kDatasetJob});
+  std::ranges::copy(missed(roster().view(), subject), std::back_inserter(missing));
+  const Ticks waited = (now - part.began) * site_.beat_length().count() /
+                       tick_length(site_.settings().timeout).count();
+  const bool may_end_well =
+      !roster().membership().is_caught_up() || attendance.is_worth_waiting(missing, waited);
+  if (has_time && may_end_well) return std::nullopt;
+  return attendance.gap(missing);
 }
 
 // A silent member is left out of the later parts too, so it costs the listing one wait.
 void Listings::flush() {
-  const auto is_in_vain = [this](const auto& at) { return is_silent(at.first, at.second); };
+  std::erase_if(refused_at_, [this](const auto& refusal) {
+    if (refusal.second != site_.beats()) on_reset(refusal.first, false);
+    return refusal.second != site_.beats();
+  });
   for (auto next = parts_.begin(); next != parts_.end();) {
     Part& part = next->second;
-    if (!std::ranges::all_of(part.awaited, is_in_vain) || !has_heard_cluster(next->first, part)) {
-      next = fails_for_ignorance(part) ? parts_.erase(next) : std::next(next);
+    const std::optional<wire::Gap> gap = conclude(next->first, part);
+    if (!gap) {
+      ++next;
       continue;
     }
-    for (const Address& member : std::views::keys(part.awaited)) {
-      part.cursors.erase(member);
-      left_out_[member] = site_.now();
-    }
+    for (const Address& member : std::views::keys(part.awaited)) part.cursors.erase(member);
+    const wire::Rejected incomplete{0, static_cast<std::uint32_t>(ErrorCode::kNodeUnreachable)};
+    if (*gap) wire::append(part.copies, incomplete, gap->text());
     const bool has_more = !part.cursors.empty();
     site_.reply(part.id.first, wire::DatasetList{part.id.second, has_more ? 1U : 0U}, part.copies);
     if (has_more) between_parts_.emplace(part.id, std::move(part.cursors));

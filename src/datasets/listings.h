@@ -5,8 +5,10 @@
 
 #include <map>
 #include <optional>
+#include <tuple>
 
 #include "datasets/dataset.h"
+#include "transfer/liveness/attendance.h"
 #include "wire/backlog.h"
 
 namespace plasmid::datasets {
@@ -45,21 +47,26 @@ class Listings {
     std::uint32_t page_bytes = 0;
     std::map<Address, Beats> awaited;  // Each with the time of its last news.
     Buffer copies;
-    Set<Address> asked;  // Only of a listing's first part.
-    Time began;
+    Beats began = 0;
+    std::uint64_t pages = 0;
+    // The beat, the roster's version and `pages` at the last look at all members.
+    std::tuple<Beats, std::uint64_t, std::uint64_t> concluded_at;
+    // Only of a listing's first part.
+    std::optional<Attendance> attendance;
+    Map<Address, Beats> asked_at;
   };
 
   std::uint64_t take_heap(std::uint64_t wanted) const;
-  bool has_heard_cluster(wire::Tag number, Part& part);
-  bool fails_for_ignorance(const Part& part);
-  bool is_silent(const Address& member, Beats news) const;
+  const Roster& roster() const { return site_.core().transfer().roster(); }
+  Beats patience() const;
+  std::optional<wire::Gap> conclude(wire::Tag number, Part& part);
   void ask(wire::Tag number, const Part& part, const Address& member) const;
 
   Site& site_;
   const ByKey& datasets_;
   std::map<wire::Tag, Part> parts_;  // By number, which is the order in which members answer them.
   std::map<RequestId, Cursors> between_parts_;
-  std::map<Address, Time> left_out_;  // When each last was, if it has not answered since.
+  std::map<Address, Beats> refused_at_;  // They are asked again at the next beat.
   wire::Tag next_number_ = 1;
 };
 

@@ -80,6 +80,18 @@ void Membership::join(std::vector<Address> seeds) {
   observer_.set_seeds(std::move(seeds));
 }
 
+void Membership::set_claim(std::uint8_t claim, bool is_made) {
+  claims_ = is_made ? claims_ | claim : claims_ & ~claim;
+  must_speak_ = true;
+  speak_for_self();
+  gossip_.send_news();
+}
+
+void Membership::say(std::span<const Record> records) {
+  for (const Record& record : records) gossip_.say(record);
+  gossip_.send_news();
+}
+
 bool Membership::remove_displaced(const Address& address) {
   const Member* member = view_.find(address);
   if (member == nullptr || member->restarted_at > now_ - options_.timeout) return false;
@@ -231,6 +243,10 @@ bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) 
 void Membership::on_reset(const ViewLink& link, bool is_vacant) {
   gossip_.on_closed(link);
   if (is_vacant) view_.note_vacant(link.peer);
+  // An expected member that has yet to start holds nothing.
+  if (const Member* member = view_.find(link.peer);
+      is_vacant && member != nullptr && !member->is_heard_of() && member->state() != State::kGone)
+    gossip_.say({.settled_from = 0, .address = link.peer});
   link.is_dialed ? observer_.on_reset(link.peer, is_vacant)
                  : static_cast<void>(callers_.erase(link.peer));
 }
@@ -266,6 +282,7 @@ void Membership::speak_for_self() {
                                                 (congested_until_ > now_ ? Record::kCongested : 0) |
                                                 (is_guest ? Record::kGuest : 0))};
   if (is_stopping_) own.flags |= Record::kStopping;
+  own.claims = claims_;
   if (own == known.record) return;
   own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
   gossip_.say(own);
@@ -352,6 +369,9 @@ Set<Address> Membership::flush() {
   woke_at_ = woke_at();
   if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);
   speak_for_self();
+  for (const Record& stand_in : view_.take_stand_ins()) {
+    if (!view_.is_gone(stand_in.address, stand_in.incarnation)) gossip_.say(stand_in);
+  }
   if (view_.has_changed() && !is_alone()) observer_.on_changed();
   observer_.flush();
   if (!has_joined() && catch_up_.may_found(given())) note_joined();

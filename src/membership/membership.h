@@ -51,6 +51,11 @@ class Membership {
     must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
   }
   void say_it_stops() { must_speak_ = is_stopping_ = true; }
+  // These four are for absences.h. The first two tell the neighbours at once.
+  void set_claim(std::uint8_t claim, bool is_made);
+  void say(std::span<const Record> records);
+  bool has_claimed(std::uint8_t claim) const { return (claims_ & claim) == claim; }
+  void note_job(std::uint32_t stamp) { view_.note_job(stamp); }
   // Dials an address once, since a new life there may know of no member.
   void look_for(const Address& address) {
     if (!options_.is_fixed) observer_.dial_once(address);
@@ -198,6 +203,7 @@ class Membership {
   Rival rival_;
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
+  std::uint8_t claims_ = 0;
   std::uint32_t counter_ = 0;
 };
 

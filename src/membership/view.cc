@@ -9,16 +9,12 @@ namespace {
 
 bool has_majority(const Record& record) { return std::popcount(record.accusers) > int{kRings / 2}; }
 
-Record tombstone_of(const Address& address, std::uint64_t incarnation, std::uint32_t stamp) {
-  return {.incarnation = incarnation, .stamp = stamp, .address = address, .flags = Record::kGone};
-}
-
 std::uint64_t hash_of(const Address& address) { return checksum_of(bytes_of(address)); }
 
 // Any total order would do, as long as each member's own counter comes first.
 auto rank_of(const Record& record) {
   return std::tuple(record.counter, record.incarnation, record.flags & ~Record::kDown, record.rack,
-                    record.room, record.origin);
+                    record.room, record.claims, record.origin);
 }
 
 }  // namespace
@@ -68,29 +64,52 @@ View::News View::merge(Record record) {
   if (known != nullptr && rank_of(record) == rank_of(old)) {
     record.accusers |= old.accusers;
     record.stamp = std::max(record.stamp, old.stamp);
+    record.settled_from = std::min(record.settled_from, old.settled_from);
     record.flags = old.flags;
     if (record == old) return News::kNone;
   }
   if (is_gone(record.address, record.incarnation)) return News::kNone;
   if (is_first && has_majority(record)) record.flags |= Record::kDown;
+  const bool falls =
+      job_stamp_ != 0 && old.incarnation != 0 && !has_majority(old) && has_majority(record);
+  if (falls && record.settled_from == UINT32_MAX)
+    record.stamp = std::max(record.stamp, job_stamp_ + 1);
   replace(member_at(record.address), record);
   forget_oldest();
   const bool is_minor = known != nullptr && record.incarnation == old.incarnation &&
-                        record.accusers == old.accusers && record.flags == old.flags;
+                        record.accusers == old.accusers && record.flags == old.flags &&
+                        record.claims == old.claims && record.settled_from == old.settled_from;
   return is_minor ? News::kMinor : News::kMajor;
+}
+
+Record View::tombstone_of(const Address& address, std::uint64_t incarnation,
+                          std::uint32_t stamp) const {
+  const auto unsettled = unsettled_.find({address, incarnation});
+  return {.incarnation = incarnation,
+          .stamp = stamp,
+          .settled_from = unsettled == unsettled_.end() ? 0 : unsettled->second.settled_from,
+          .address = address,
+          .flags = Record::kGone};
 }
 
 View::News View::bury(const Record& tombstone) {
   const Address& address = tombstone.address;
   const auto [entry, is_new] = tombstones_.try_emplace({address, tombstone.incarnation}, 0);
-  const bool is_news = is_new || entry->second < tombstone.stamp;
-  if (!is_new) account(tombstone_of(address, tombstone.incarnation, entry->second), false);
-  entry->second = std::max(entry->second, tombstone.stamp);
-  const Record kept = tombstone_of(address, tombstone.incarnation, entry->second);
-  account(kept, true);
-  if (is_new) changed_.insert(address);
-  displaced_.erase(entry->first);
+  const Record before = tombstone_of(address, tombstone.incarnation, entry->second);
   Member& member = member_at(address);
+  Record kept = before;
+  kept.stamp = entry->second = std::max(entry->second, tombstone.stamp);
+  kept.settled_from = std::min(tombstone.settled_from, is_new ? UINT32_MAX : before.settled_from);
+  if (member.record.incarnation == kept.incarnation)
+    kept.settled_from = std::min(kept.settled_from, member.record.settled_from);
+  if (kept.incarnation == 0) kept.settled_from = 0;
+  kept.settled_from == 0 ? void(unsettled_.erase(entry->first))
+                         : void(unsettled_[entry->first] = kept);
+  const bool is_news = is_new || kept != before;
+  if (!is_new) account(before, false);
+  account(kept, true);
+  if (is_new || kept.settled_from != before.settled_from) changed_.insert(address);
+  displaced_.erase(entry->first);
   if (member.origin == 0) member.origin = tombstone.origin;
   if (tombstone.has(Record::kStopping) && member.record.incarnation == kept.incarnation)
     member.stopping_since = std::min(member.stopping_since, now_);
@@ -117,11 +136,13 @@ void View::replace(Member& member, const Record& record) {
   }
   if (is_counted) suspected_for_.try_emplace(record.address, 0);
   if (member.is_absent() && !before.is_absent()) member.absent_since = now_;
+  if (is_same_life && before.is_absent() && !member.is_absent()) returned_at_ = now_;
   if (!is_same_life && !member.is_absent() && before.is_heard_of()) {
     member.was_unlisted = false;
     member.restarted_at = now_;
   }
   if (!is_same_life || before.state() != member.state() ||
+      before.record.settled_from != record.settled_from ||
       before.record.has(Record::kGuest) != record.has(Record::kGuest)) {
     changed_.insert(record.address);
   }
@@ -131,6 +152,13 @@ void View::note_displaced(const Record& before, const Record& after) {
   displaced_.erase({after.address, after.incarnation});
   if (before.incarnation == 0 || after.incarnation == 0 || before.has(Record::kGone)) return;
   displaced_.emplace(before.address, before.incarnation);
+  if (before.settled_from != 0) {
+    stand_ins_.push_back({.incarnation = ~before.incarnation + (has_majority(before) ? 1 : 0),
+                          .stamp = last_stamp_,
+                          .settled_from = before.settled_from,
+                          .address = before.address,
+                          .flags = Record::kGone});
+  }
   if (displaced_.size() > most_absent_) displaced_.erase(displaced_.begin());
 }
 
@@ -161,6 +189,7 @@ void View::forget_oldest() {
     if (is_tombstone) {
       tombstones_.erase({address, incarnation});
       account(tombstone_of(address, incarnation, stamp), false);
+      unsettled_.erase({address, incarnation});
     }
     Member* member = find_in(members_, address);
     if (member == nullptr || member->record.incarnation != incarnation) continue;

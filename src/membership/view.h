@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -42,6 +43,8 @@ struct Member {
   bool counts() const {
     return is_listed || (is_heard_of() && !was_unlisted && !record.has(Record::kGuest));
   }
+  // It may hold something, even if it is a guest or delisted, and is not absent.
+  bool may_answer() const { return !is_absent() && (is_heard_of() || is_listed); }
   // Between half of its free bytes and all of them.
   std::uint64_t room() const;
 
@@ -70,6 +73,11 @@ class View {
   News merge(Record record);
   // For a new accusation or tombstone.
   std::uint32_t next_stamp() const { return std::max(last_stamp_, last_stamp_ + 1); }
+  // A member that falls silent from now on may have a part in that job, so it gets a later stamp.
+  void note_job(std::uint32_t stamp) {
+    job_stamp_ = std::max(job_stamp_, std::min(stamp, UINT32_MAX - 1));
+    last_stamp_ = std::max(last_stamp_, job_stamp_);
+  }
   // Counts a tick against each suspect.
   void tick();
   void note_vacant(const Address& address) {
@@ -83,6 +91,12 @@ class View {
   bool is_gone(const Address& address, std::uint64_t incarnation) const {
     return tombstones_.contains({address, incarnation});
   }
+  auto unsettled_tombstones() const { return std::views::values(unsettled_); }
+  // A displaced life has not ended, but its copies are lacking. So it is stood for by the tombstone
+  // of a life that never ran, which is for the caller to say.
+  std::vector<Record> take_stand_ins() { return std::exchange(stand_ins_, {}); }
+  // When a member that was down last came back.
+  Time returned_at() const { return returned_at_; }
   // Whether the owner ran in an incarnation that is gone, and has not rejoined.
   bool has_ended(const Address& node, OwnerId owner) const;
   // The incarnations that another has taken the address from, with no proof that they have ended.
@@ -101,6 +115,7 @@ class View {
   using Life = std::pair<Address, std::uint64_t>;
   using Absence = std::tuple<std::uint32_t, Address, std::uint64_t, bool>;  // Oldest first.
 
+  Record tombstone_of(const Address& address, std::uint64_t incarnation, std::uint32_t stamp) const;
   News bury(const Record& tombstone);
   Member& member_at(const Address& address);
   void replace(Member& member, const Record& record);
@@ -112,12 +127,16 @@ class View {
   const std::size_t most_absent_;
   Map<Address, Member> members_;
   std::map<Life, std::uint32_t> tombstones_;  // With their stamps.
+  std::map<Life, Record> unsettled_;          // Those of them that are not settled for all jobs.
   std::set<Life> displaced_;
   std::set<Absence> absences_;
   Map<Address, Ticks> suspected_for_;  // Of the suspects that are not yet down.
   Digests digests_{};
   std::uint64_t digest_ = 0;
   std::uint32_t last_stamp_ = 0;
+  std::vector<Record> stand_ins_;
+  Time returned_at_ = Time::min();
+  std::uint32_t job_stamp_ = 0;
   Set<Address> changed_;
 };
 

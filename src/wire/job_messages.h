@@ -7,6 +7,7 @@
 #include "base/number_set.h"
 #include "wire/job_calls.h"
 #include "wire/owner_messages.h"
+#include "wire/view_messages.h"
 
 namespace plasmid::wire {
 
@@ -166,11 +167,12 @@ struct Usages {
   Tag tag;
 };
 
-// So does this. It is of the ids of the living jobs that the sender knows.
+// Ends every answer to AskShares, but for its Recorded.
 struct JobsDigest {
   static constexpr std::uint32_t kKind = 207;
   Tag tag;
-  std::uint64_t digest;
+  std::uint64_t digest;     // Of the ids of the living jobs that the sender knows.
+  std::uint64_t lives = 0;  // Its Roster::lives().
 };
 
 // Answered by RefPage, but only by a steward that knows all the share's objects.
@@ -186,7 +188,8 @@ struct RefPage {
   using Item = Ref;
   Tag tag;
   ObjectId from;
-  std::uint64_t next;  // Zero: there are no more.
+  std::uint64_t next;         // Zero: there are no more.
+  std::uint64_t counted = 0;  // From an heir: its Roster::present_lives().
 };
 
 // A steward to the members: "This share has long been empty, so it needs no steward."
@@ -229,9 +232,25 @@ struct AskCommit {
   Route share;
 };
 
+// Answered by Recorded, once the node has the same Roster::lives(), and knows of no lacking copy in
+// the jobs that have at least this stamp.
+struct AskMended {
+  static constexpr std::uint32_t kKind = 340;
+  Tag tag;
+  std::uint64_t lives;
+  std::uint64_t stamp;
+};
+
+// The sender's own record, which some member must have before a put goes on. Answered by Recorded.
+struct RecordClaim {
+  static constexpr std::uint32_t kKind = 341;
+  Tag tag;
+  MemberRecord record;
+};
+
 using JobPeerKinds =
     Kinds<Describe, RecordJobs, RecordEnds, RecordFrees, Recorded, AskJob, RollCall, Holdings,
           HoldingsNoted, AskShares, ShareTotals, Usages, JobsDigest, AskRefs, RefPage, ShareSpent,
-          Seek, Commit, Committed, AskCommit>;
+          Seek, Commit, Committed, AskCommit, AskMended, RecordClaim>;
 
 }  // namespace plasmid::wire

@@ -24,16 +24,24 @@ struct MemberRecord {
   // It drains after SIGTERM, and will not resume. In a fresh tombstone: that is its own word.
   static constexpr std::uint8_t kStopping = 128;
 
+  // Claims: what it may be the only one to have. See membership/absences.h.
+  static constexpr std::uint8_t kSoleObjects = 1;   // Detached ones, with one copy.
+  static constexpr std::uint8_t kSoleDatasets = 2;  // With one copy.
+  static constexpr std::uint8_t kMadeDo = 4;        // Anything: it has lacked a second member.
+
   std::uint64_t incarnation = 0;  // Zero: somebody expects a node here, and none has been heard.
   std::uint64_t origin = 0;       // A digest of its --join, or else of its --peers.
   std::uint32_t counter = 0;      // Only the member itself raises it.
   std::uint32_t stamp = 0;        // Orders accusations and tombstones, so that all forget the same.
+  // Of a silent or ended life: the others lack nothing of the jobs with at least this stamp.
+  std::uint32_t settled_from = UINT32_MAX;
+  std::uint32_t unused = 0;
   Address address{};
   Rack rack{};
   std::uint8_t accusers = 0;  // A bit for each ring whose observer finds it silent.
   std::uint8_t room = 0;      // The number of bits in its count of free bytes.
   std::uint8_t flags = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t claims = 0;
 
   bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
   bool operator==(const MemberRecord&) const = default;

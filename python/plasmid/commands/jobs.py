@@ -40,7 +40,10 @@ def _end(store: plasmid.Store, name: str, as_json: bool) -> None:
     except NodeUnreachable as error:
         job = _named_despite(error, name)
         store.end_job(job)
-        print(f"Any job with the id {job.id} has ended, uncounted: {error}", file=sys.stderr)
+        if job not in (error.results or []):
+            why = f"any job with the id {name} has ended, but none was found: {error}"
+            raise NodeUnreachable(why) from None
+        print(f"Ended {job.label!r}, uncounted: {error}", file=sys.stderr)
         if as_json:
             print(json.dumps([{"id": job.id}]))
         return

@@ -32,10 +32,7 @@ void Call::canvass(std::span<const PeerId> nodes) {
 }
 
 void Call::canvass_members() {
-  std::vector<PeerId> nodes = cluster_.present();
-  for (const auto& [address, member] : cluster_.roster.view().members()) {
-    if (member.is_heard_of() && !member.is_absent()) nodes.push_back(cluster_.peers.id_of(address));
-  }
+  std::vector<PeerId> nodes = cluster_.everyone();
   std::erase_if(nodes, [this](PeerId node) { return !canvassed_.insert(node).second; });
   canvass(nodes);
 }
@@ -107,6 +104,28 @@ bool Call::is_witnessed(bool is_strict) const {
          });
 }
 
+// A single other member that is cut off from this one is not caught up, so it lists nothing. Nobody
+// can know of a node that has not joined.
+bool Call::has_announced() {
+  if (witnesses_ > 0 || !cluster_.membership().has_joined()) return true;
+  std::vector<PeerId> others;
+  for (const auto& [address, member] : cluster_.roster.view().members()) {
+    const bool may_run = member.is_heard_of() && member.state() != membership::State::kGone &&
+                         member.record.settled_from != 0 && !jobs_.has_refused(address, asked_at_);
+    if (may_run && address != context_.settings.self)
+      others.push_back(cluster_.peers.id_of(address));
+  }
+  if (others.size() < 2) return true;
+  if (age_ >= kGiveUpAfter) {
+    fail(cluster_.membership().not_caught_up());
+  } else if ((age_ >= kBriefly || awaited_.size() <= 1) &&
+             std::exchange(asked_all_at_, age_) != age_) {
+    std::ranges::sort(others);
+    canvass(others);
+  }
+  return false;
+}
+
 void Call::finish(const Failure& failure) {
   reply<wire::Done>(std::array{wire::Outcome{0, failure}});
 }
@@ -131,6 +150,7 @@ std::optional<Error> MakeCall::objection() const {
 }
 
 void MakeCall::start() {
+  job_.stamp = membership::stamp_of_new_job(cluster_.roster.view());
   jobs_.ledger().merge({job_});
   canvass(cluster_.present());
 }
@@ -141,7 +161,9 @@ void MakeCall::ask(PeerId node) {
 
 void MakeCall::review() {
   const bool has_enough = witnesses_ >= (age_ < kReportWithin ? Shares::kRecorders - 1 : 1);
-  if (is_over() || has_enough) finish();
+  if (!has_announced() || (!is_over() && !has_enough)) return;
+  if (witnesses_ == 0) jobs_.audits().make_do();
+  finish();
 }
 
 std::optional<Error> EndCall::objection() const {
@@ -172,16 +194,33 @@ void EndCall::review() {
   if (is_over() && age_ == 0 && !std::exchange(has_asked_all_, true)) on_tick();
 }
 
+std::uint8_t NumbersCall::unwitnessed_claim() const {
+  const bool has_one = ask_.copies == 1 || (ask_.copies == 0 && ask_.job == kStandingJob);
+  return has_one ? claim_for(ask_.job, 1) & ~cluster_.witnessed_claims : 0;
+}
+
 void NumbersCall::start() {
+  if (const std::uint8_t claim = unwitnessed_claim()) {
+    cluster_.membership().set_claim(claim, true);
+    if (!context_.settings.has_fixed_roster)
+      canvass(cluster_.shares.recorders_of(context_.settings.self));
+  }
   const bool is_known = jobs_.ledger().is_confirmed(ask_.job) || jobs_.ledger().has_ended(ask_.job);
   is_known ? review() : canvass_members();
 }
 
-void NumbersCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskJob{number_, ask_.job}); }
+void NumbersCall::ask(PeerId node) {
+  if (wire::is_made_by_worker(ask_.job))
+    return cluster_.peers.send(node, wire::AskJob{number_, ask_.job});
+  const membership::Member* self = cluster_.roster.view().find(context_.settings.self);
+  cluster_.peers.send(node, wire::RecordClaim{number_, self->record});
+}
 
 // One member may have missed the end, so all are heard. The records stay on this node even if the
 // objects are scattered to others.
 void NumbersCall::review() {
+  if (unwitnessed_claim() != 0 && !has_announced()) return;
+  cluster_.witnessed_claims |= unwitnessed_claim();
   const wire::JobInfo* job = jobs_.ledger().living(ask_.job);
   const bool has_waited = job != nullptr && age_ >= kAskAfter;
   if (!is_over() && !has_waited && !jobs_.ledger().has_ended(ask_.job)) return;

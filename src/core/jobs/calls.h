@@ -51,6 +51,9 @@ class Call : public Request {
   // Another node has confirmed, or there is none that could. If it `is_strict`, a member that
   // refuses dials may be behind a firewall, and a host that DNS lacks may be a member.
   bool is_witnessed(bool is_strict) const;
+  // For what this node alone would have, and other members must not list without. True once one of
+  // them knows of it. It asks all if none has answered, and the call fails here in the end.
+  bool has_announced();
   void finish(const Failure& failure);
   void finish();
   void fail(const Error& error);
@@ -66,6 +69,7 @@ class Call : public Request {
   std::size_t witnesses_ = 0;
   Ticks age_ = 0;
   bool awaits_the_down_ = false;
+  std::optional<Ticks> asked_all_at_;
 };
 
 class MakeCall final : public Call {
@@ -110,6 +114,7 @@ class NumbersCall final : public Call {
  private:
   void ask(PeerId node) override;
   void review() override;
+  std::uint8_t unwitnessed_claim() const;
 
   wire::AskShare ask_;
 };

@@ -36,17 +36,12 @@ class Cluster {
   bool is_present(const Life& life) const {
     return !is_absent(life.node) && life == life_of(life.node);
   }
+  membership::Membership& membership() const { return tools.transfer.roster().membership(); }
   bool is_caught_up() const { return roster.membership().is_caught_up(); }
   // The members that are neither down nor gone, this node among them.
-  std::vector<PeerId> present() {
-    std::vector<PeerId> nodes{kSelf};
-    for (const Address& node : roster.nodes()) {
-      if (node != context.settings.self && !roster.is_absent(node)) {
-        nodes.push_back(peers.id_of(node));
-      }
-    }
-    return nodes;
-  }
+  std::vector<PeerId> present() { return present_among(roster.nodes()); }
+  // The same, with guests and delisted nodes.
+  std::vector<PeerId> everyone() { return present_among(roster.everyone()); }
 
   void on_reset(PeerId node) { reset_at_[node] = context.now; }
   bool must_repeat(PeerId node, Time sent) {
@@ -61,8 +56,19 @@ class Cluster {
   const Roster& roster = tools.transfer.roster();
   plasmid::Shares& shares = roster.shares();
   Time started_at = kNever;
+  std::uint8_t witnessed_claims = 0;  // Of this node's record.
 
  private:
+  std::vector<PeerId> present_among(std::span<const Address> members) {
+    std::vector<PeerId> nodes{kSelf};
+    for (const Address& node : members) {
+      if (node != context.settings.self && !roster.is_absent(node)) {
+        nodes.push_back(peers.id_of(node));
+      }
+    }
+    return nodes;
+  }
+
   Map<PeerId, Time> reset_at_;
 };
 

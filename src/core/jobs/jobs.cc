@@ -18,6 +18,7 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
 ObjectId Jobs::reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count) {
   // A drain may make do with fewer default copies, so those have a share of their own.
   const bool is_default = job.has_default_copies != 0 && copies == job.copies;
+  if (is_default && cluster_.roster.has_no_second_member()) audits_.make_do();
   const auto [entry, is_new] = own_.try_emplace({job.id, is_default ? std::uint8_t{0} : copies});
   const bool has_images = job.id == wire::kDatasetJob;
   if (is_new ||
@@ -141,13 +142,9 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::RecordJobs>& records) { on_records(from, records); },
       [&](const wire::In<wire::RecordEnds>& ends) { return on_ends(from, ends.items); },
       [&](const wire::In<wire::RecordFrees>& frees) { return on_frees(from, frees); },
-      [&](const wire::Recorded& recorded) {
-        ledger_.on_recorded(from, recorded.tag);
-        frees_.on_recorded(from, recorded);
-        orphans_.on_recorded(from, recorded.tag);
-        seeks_.on_recorded(from, recorded.tag);
-        on_answer(from, recorded);
-      },
+      [&](const wire::Recorded& recorded) { on_recorded(from, recorded); },
+      [&](const wire::AskMended& ask) { audits_.on_ask(from, ask); },
+      [&](const wire::RecordClaim& claim) { audits_.on_claim(from, claim); },
       [&](const wire::AskJob& ask) { on_ask_job(from, ask); },
       [&](const wire::RollCall& call) { return on_roll_call(from, call); },
       [&](const wire::In<wire::Holdings>& report) { on_holdings(from, report); },
@@ -180,6 +177,15 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       },
   };
   return wire::JobPeerKinds::dispatch(message, cases);
+}
+
+void Jobs::on_recorded(PeerId from, const wire::Recorded& recorded) {
+  ledger_.on_recorded(from, recorded.tag);
+  frees_.on_recorded(from, recorded);
+  seeks_.on_recorded(from, recorded.tag);
+  orphans_.on_recorded(from, recorded.tag);
+  audits_.on_recorded(from, recorded.tag);
+  on_answer(from, recorded);
 }
 
 void Jobs::tell_of(JobId job, PeerId node) {
@@ -227,8 +233,7 @@ void Jobs::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
 }
 
 void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
-  ask.job == JobId{} ? cluster_.peers.send(from, wire::JobsDigest{ask.tag, ledger_.digest()})
-                     : tell_of(ask.job, from);
+  tell_of(ask.job, from);
   std::vector<wire::ShareTotal> totals;
   for (const auto& [id, share] : cluster_.shares.all()) {
     if (share->has_ended || (ask.job != JobId{} && ask.job != share->job.id)) continue;
@@ -245,6 +250,8 @@ void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
       ask.job == JobId{} ? list_usages() : std::vector<wire::JobUsage>();
   for_each_part(usages, wire::kMostShareTotals,
                 [&](auto part) { cluster_.peers.send(from, wire::Usages{ask.tag}, part); });
+  const std::uint64_t digest = ask.job == JobId{} ? ledger_.digest() : 0;
+  cluster_.peers.send(from, wire::JobsDigest{ask.tag, digest, cluster_.roster.lives_if_current()});
   cluster_.peers.send(from, wire::Recorded{ask.tag});
 }
 
@@ -285,6 +292,7 @@ void Jobs::follow_view() {
   apply_ends();
   frees_.on_new_view();
   reports_.on_new_view();
+  audits_.on_new_view();
   if (!cluster_.context.draining) return;
   ledger_.tick();
   frees_.tick();
@@ -298,6 +306,7 @@ void Jobs::take_changes() {
       share->changes.clear();
       frees_.sweep(id);
     } else if (!share->changes.empty() || share->check_round) {
+      claim_sole_copies(*share);
       provisionals_.on_changed(*share);
       reports_.on_changed(*share);
     }
@@ -312,6 +321,7 @@ void Jobs::on_time() {
   if (rounds_.take_tick(now)) on_round();
   if (orphans_.has_work()) orphans_.drop_some();
   if (provisionals_.has_work()) provisionals_.drop_some();
+  audits_.on_time();
   has_swept_ = false;
 }
 
@@ -377,7 +387,8 @@ Time Jobs::deadline() const {
   const bool has_steps =
       frees_.has_work() || orphans_.has_work() || provisionals_.has_work() || seeks_.has_work();
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
-  Time deadline = std::min({ticks_.deadline(), rounds_.deadline(), reports_.deadline()});
+  Time deadline =
+      std::min({ticks_.deadline(), rounds_.deadline(), reports_.deadline(), audits_.deadline()});
   for (const auto& [id, steward] : stewards_) deadline = std::min(deadline, steward->deadline());
   return deadline;
 }

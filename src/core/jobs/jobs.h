@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "core/jobs/audits.h"
 #include "core/jobs/calls.h"
 #include "core/jobs/frees.h"
 #include "core/jobs/ledger.h"
@@ -27,6 +28,7 @@ class Jobs {
 
   Cluster& cluster() { return cluster_; }
   Ledger& ledger() { return ledger_; }
+  Audits& audits() { return audits_; }
   Frees& frees() { return frees_; }
   Orphans& orphans() { return orphans_; }
   std::map<wire::Tag, Call*>& calls() { return calls_; }
@@ -65,6 +67,7 @@ class Jobs {
   std::optional<bool> on_steward_message(PeerId link, const wire::Message& message);
   template <class Answer>
   bool on_answer(PeerId from, const Answer& answer);
+  void on_recorded(PeerId from, const wire::Recorded& recorded);
   bool on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees);
   bool on_roll_call(PeerId from, const wire::RollCall& call);
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
@@ -80,7 +83,9 @@ class Jobs {
   Steward& appoint(Share& share, bool is_founder, wire::NumberRange window = {});
   void resign(OwnerId id);
   void forget(OwnerId id);
+  bool is_mended(std::uint32_t stamp);
   void follow_view();
+  void claim_sole_copies(const Share& share);
   void take_changes();
   void apply_ends();
   void end(Share& share);
@@ -96,6 +101,7 @@ class Jobs {
   Reports reports_{cluster_};
   Seeks seeks_{cluster_};
   Provisionals provisionals_{cluster_};
+  Audits audits_{cluster_, std::bind_front(&Jobs::is_mended, this)};
   std::map<OwnerId, std::unique_ptr<Steward>> stewards_;
   std::map<std::pair<JobId, std::uint8_t>, OwnerId> own_;  // By job and copies.
   std::map<wire::Tag, Call*> calls_;

@@ -110,6 +110,7 @@ void Ledger::merge(const wire::JobRecord& record, PeerId from) {
   if (record.knows_use != 0 || record.is_new != 0)
     note_use(found->second, context.orphan_clock - milliseconds(record.unused_ms));
   if (!is_new) return;
+  cluster_.membership().note_job(static_cast<std::uint32_t>(job.stamp));
   numbers_.insert(Ends::number_of(job.id));
   if (job.creator != OwnerId{} && job.creator_node == context.settings.self)
     made_here_.emplace(job.creator, job.id);

@@ -8,37 +8,55 @@
 namespace plasmid::jobs {
 namespace {
 
-// A dead steward must be found down, and its heir must take a census.
-constexpr Ticks kWaitForHeir = 3 * kTicksPerTimeout;
 constexpr std::size_t kMostRefsInReply = 32'768;
 
 }  // namespace
 
-// A firewall may refuse for a running member, so that is only silence.
+void ListCall::on_answer(PeerId from, const wire::JobsDigest& said) {
+  attendance_.on_answer(cluster_.peers.address(from), said.lives);
+}
+
 void ListCall::on_refused(PeerId node) {
-  const bool is_unheard_of = cluster_.life_of(node).incarnation == 0;
-  if (is_unheard_of || cluster_.is_absent(node)) excuse(node);
+  if (attendance_.on_refused(cluster_.peers.address(node))) excuse(node);
 }
 
-bool ListCall::has_heard_all() {
-  if (!has_heard_cluster()) return false;
-  if (awaited_.empty()) return true;
-  gives_up_on(awaited_.begin()->first);
-  return false;
+bool ListCall::is_out_of_time() const {
+  return age_ >= (cluster_.is_caught_up() ? Detector::kVerdictAfter : kGiveUpAfter);
 }
 
-// Only a takeover is worth a longer wait: a suspect may get an heir, and an heir may be counting.
-bool ListCall::gives_up_on(PeerId node) {
-  const bool may_be_takeover = cluster_.is_suspect(node) || answered_.contains(node);
-  if (age_ < kWaitForHeir && (may_be_takeover || age_ != Detector::kVerdictAfter)) return false;
-  fail({ErrorCode::kNodeUnreachable,
-        "the list would be incomplete: " + cluster_.peers.address(node).to_string() +
-            " keeps a part of it, and does not answer, cannot reach every member, or is short of "
-            "memory; try again"});
-  return true;
+bool ListCall::has_heard_members() {
+  if (is_out_of_time()) return true;
+  if (!awaited_.empty()) return false;
+  canvass_members();
+  return cluster_.is_caught_up() && unheard().empty();
+}
+
+void ListCall::ask_the_unheard() {
+  for (const Address& node : attendance_.unheard()) canvass(std::array{cluster_.peers.id_of(node)});
+}
+
+std::vector<Address> ListCall::unheard() const {
+  std::vector<Address> nodes = attendance_.unheard();
+  for (const PeerId node : std::views::keys(awaited_)) {
+    if (!cluster_.is_absent(node)) nodes.push_back(cluster_.peers.address(node));
+  }
+  return nodes;
+}
+
+void ListJobsCall::on_answer(PeerId from, const wire::JobsDigest& said) {
+  ListCall::on_answer(from, said);
+  digests_[from] = said.digest;
+}
+
+void ListJobsCall::on_tick() {
+  ask_the_unheard();
+  canvass(stewards_yet_to_count());
 }
 
 void ListJobsCall::ask(PeerId node) {
+  if (const auto before = counted_by_.extract(node)) {
+    for (const OwnerId share : before.mapped()) totals_.at(share).is_counted = 0;
+  }
   if (asked_for_records_.contains(node))
     cluster_.peers.send(node, wire::AskJob{cluster_.next_tag(), {}});
   cluster_.peers.send(node, wire::AskShares{number_, {}});
@@ -60,10 +78,12 @@ bool ListJobsCall::asks_for_records() {
   return !nodes.empty();
 }
 
-void ListJobsCall::on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& totals) {
+void ListJobsCall::on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) {
   for (const wire::ShareTotal& total : totals.items) {
     wire::ShareTotal& known = totals_.try_emplace(total.share.owner, total).first->second;
-    if (total.is_counted != 0) known = total;
+    if (total.is_counted == 0) continue;
+    known = total;
+    counted_by_[from].push_back(total.share.owner);
   }
 }
 
@@ -83,13 +103,20 @@ std::vector<PeerId> ListJobsCall::stewards_yet_to_count() {
 }
 
 void ListJobsCall::review() {
-  if (!has_heard_all() || asks_for_records()) return;
-  if (const std::vector<PeerId> stewards = stewards_yet_to_count(); !stewards.empty()) {
-    gives_up_on(stewards.front());
-    return;
-  }
+  if (!has_heard_members() || (asks_for_records() && !is_out_of_time())) return;
   std::map<JobId, wire::JobTotal> by_job;
-  for (const wire::JobInfo& job : jobs_.ledger().all_living()) by_job[job.id].job = job;
+  std::set<membership::Subject> subjects;
+  for (const wire::JobInfo& job : jobs_.ledger().all_living()) {
+    by_job[job.id].job = job;
+    subjects.insert(subject_of(job));
+  }
+  const membership::View& view = cluster_.roster.view();
+  std::vector<Address> missing = unheard();
+  const bool has_all_jobs = cluster_.is_caught_up() && missed(view, {}, missing).empty();
+  for (const PeerId node : stewards_yet_to_count()) missing.push_back(cluster_.peers.address(node));
+  for (const membership::Subject& subject : subjects)
+    std::ranges::copy(missed(view, subject), std::back_inserter(missing));
+  if (!is_out_of_time() && attendance_.is_worth_waiting(missing, age_)) return;
   for (const wire::ShareTotal& total : std::views::values(totals_)) {
     const auto job = by_job.find(total.job);
     if (job == by_job.end()) continue;
@@ -101,7 +128,9 @@ void ListJobsCall::review() {
   }
   if (by_job.at(kStandingJob).objects == 0) by_job.erase(kStandingJob);
   const auto list = std::views::values(by_job);
-  reply<wire::JobList>(std::vector<wire::JobTotal>(list.begin(), list.end()));
+  wire::append(outbox(), wire::JobList{tag_, attendance_.gap(missing), has_all_jobs},
+               std::vector<wire::JobTotal>(list.begin(), list.end()));
+  mark_answered();
 }
 
 // The shares that the first page has found are still in this node's table for the later ones.
@@ -118,9 +147,16 @@ void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>&
 void ListRefsCall::review() {
   const wire::JobInfo* job = jobs_.ledger().living(job_);
   if (job != nullptr && age_ >= kAskAfter) awaits_the_down_ = false;
-  if (is_paging_ || !is_over()) return;
-  if (job == nullptr) return settle_unknown(job_);
-  if (next_ == ObjectId{} && !has_heard_all()) return;
+  if (is_paging_) return;
+  if (job == nullptr) return is_over() ? settle_unknown(job_) : void();
+  subject_ = subject_of(*job);
+  if (next_ == ObjectId{}) {
+    if (!has_heard_members()) return;
+    const std::vector<Address> silent = missed(cluster_.roster.view(), subject_);
+    if (!is_out_of_time() && attendance_.is_worth_waiting(silent, age_)) return;
+    missing_ = unheard();
+    missing_.insert(missing_.end(), silent.begin(), silent.end());
+  }
   for (const wire::Route& share : std::views::values(shares_)) jobs_.describe(share, *job);
   for (const auto& [id, share] : cluster_.shares.all()) {
     if (share->job.id != job_) continue;
@@ -128,37 +164,51 @@ void ListRefsCall::review() {
     if (id >= next_.owner) shares_.emplace(id, share->route());
   }
   is_paging_ = true;
-  age_ = 0;
+  give_up_at_ = had_gap_ ? kBriefly : std::max(Detector::kVerdictAfter, age_ + 1);
   ask_for_page();
 }
 
+// A member that is back by the end may have been missed by an earlier page.
+void ListRefsCall::note_the_missed() {
+  if (std::exchange(judged_at_, cluster_.roster.version()) == cluster_.roster.version()) return;
+  std::ranges::copy_if(missed(cluster_.roster.view(), subject_), std::back_inserter(missing_),
+                       [this](const Address& node) { return cluster_.roster.is_absent(node); });
+}
+
 void ListRefsCall::ask_for_page() {
-  if (shares_.empty()) {
-    next_ = {};
-  } else if (next_.owner != shares_.begin()->first) {
-    next_ = {shares_.begin()->first, 0};
+  for (; !shares_.empty(); shares_.erase(shares_.begin())) {
+    if (next_.owner != shares_.begin()->first) next_ = {shares_.begin()->first, 0};
+    if (refs_.size() >= kMostRefsInReply) break;
+    const Share& share = cluster_.shares.learn(shares_.begin()->second);
+    const PeerId steward = cluster_.shares.steward_of(share.id);
+    const Address& address = cluster_.peers.address(steward);
+    const bool is_in_vain =
+        std::ranges::count(missing_, address) > 0 || (is_short() && cluster_.is_suspect(steward));
+    if (!is_in_vain && age_ < give_up_at_)
+      return cluster_.peers.send(steward, wire::AskRefs{share.route(), number_, next_.number});
+    if (!is_in_vain) give_up_at_ = age_ + (is_short() ? 0 : 1);  // One tick for all the rest.
+    missing_.push_back(address);
   }
-  if (shares_.empty() || refs_.size() >= kMostRefsInReply) {
-    wire::append(outbox(), wire::RefList{tag_, next_}, refs_);
-    return mark_answered();
-  }
-  const Share& share = cluster_.shares.learn(shares_.begin()->second);
-  const PeerId steward = cluster_.shares.steward_of(share.id);
-  if (gives_up_on(steward)) return;
-  cluster_.peers.send(steward, wire::AskRefs{share.route(), number_, next_.number});
+  const ObjectId next = shares_.empty() ? ObjectId{} : next_;
+  wire::append(outbox(), wire::RefList{tag_, next, attendance_.gap(missing_)}, refs_);
+  mark_answered();
 }
 
 void ListRefsCall::on_tick() {
-  if (!is_paging_) return;
+  if (!is_paging_) return jobs_.ledger().living(job_) != nullptr ? ask_the_unheard() : void();
   jobs_.ledger().living(job_) == nullptr ? fail_as_ended() : ask_for_page();
 }
 
+// An heir knows only what the members that it has counted hold.
 void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& page) {
   if (!is_paging_ || page.from != next_) return;
+  if (page.counted != 0 && page.counted != cluster_.roster.present_lives() && !is_short()) return;
+  if (page.counted != 0) note_the_missed();
   refs_.insert(refs_.end(), page.items.begin(), page.items.end());
   if (page.next <= next_.number) shares_.erase(next_.owner);
   next_.number = page.next;
-  age_ = 0;
+  if (page.next != 0)
+    give_up_at_ = std::max(give_up_at_, age_ + (is_short() ? kAskAfter : Detector::kVerdictAfter));
   ask_for_page();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/jobs/calls.h"
+#include "transfer/liveness/attendance.h"
 
 namespace plasmid::jobs {
 
@@ -11,13 +12,18 @@ class ListCall : public Call {
  public:
   using Call::Call;
 
+  using Call::on_answer;
+  void on_answer(PeerId from, const wire::JobsDigest& said) override;
   void on_refused(PeerId node) final;
 
  protected:
-  // Whether each member that is present has answered. The call fails here if one will not.
-  bool has_heard_all();
-  // True if the call has failed, since that node has had its time.
-  bool gives_up_on(PeerId node);
+  // False while the members are worth waiting for. It asks those that are new.
+  bool has_heard_members();
+  void ask_the_unheard();
+  std::vector<Address> unheard() const;
+  bool is_out_of_time() const;
+
+  Attendance attendance_{cluster_.roster};
 };
 
 class ListJobsCall final : public ListCall {
@@ -28,14 +34,12 @@ class ListJobsCall final : public ListCall {
   using Call::on_answer;
   void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
   void on_answer(PeerId from, const wire::In<wire::Usages>& usages) override;
-  void on_answer(PeerId from, const wire::JobsDigest& said) override {
-    digests_[from] = said.digest;
-  }
+  void on_answer(PeerId from, const wire::JobsDigest& said) override;
 
  private:
   void ask(PeerId node) override;
   void review() override;
-  void on_tick() override { canvass(stewards_yet_to_count()); }
+  void on_tick() override;
 
   std::vector<PeerId> stewards_yet_to_count();
   bool asks_for_records();
@@ -43,16 +47,17 @@ class ListJobsCall final : public ListCall {
   std::map<PeerId, std::uint64_t> digests_;
   Set<PeerId> asked_for_records_;
   std::map<OwnerId, wire::ShareTotal> totals_;
+  std::map<PeerId, std::vector<OwnerId>> counted_by_;       // Void once that node is asked again.
   std::map<std::pair<JobId, PeerId>, wire::Usage> usages_;  // A node may answer twice.
 };
 
 class ListRefsCall final : public ListCall {
  public:
   ListRefsCall(Worker& worker, wire::Tag tag, const wire::ListRefs& list)
-      : ListCall(worker, tag), job_(list.job), next_(list.from) {}
+      : ListCall(worker, tag), job_(list.job), next_(list.from), had_gap_(list.has_gap != 0) {}
 
   void start() override;
-  using Call::on_answer;
+  using ListCall::on_answer;
   void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
   void on_answer(PeerId from, const wire::In<wire::RefPage>& page) override;
 
@@ -61,10 +66,17 @@ class ListRefsCall final : public ListCall {
   void review() override;
   void on_tick() override;
   void ask_for_page();
+  void note_the_missed();
+  bool is_short() const { return had_gap_ || !missing_.empty(); }
 
   JobId job_;
   ObjectId next_;
+  bool had_gap_;
   bool is_paging_ = false;
+  Ticks give_up_at_ = 0;  // On the page that is awaited.
+  membership::Subject subject_;
+  std::vector<Address> missing_;
+  std::uint64_t judged_at_ = 0;            // The version of the roster that `missing_` covers.
   std::map<OwnerId, wire::Route> shares_;  // Those that are left.
   std::vector<Ref> refs_;
 };

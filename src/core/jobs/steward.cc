@@ -140,7 +140,39 @@ void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
                         RefKind::kOfJob});
         directory_.name_holders(refs.back(), record);
       });
-  cluster_.peers.send(from, wire::RefPage{ask.tag, {share_.id, ask.from}, next.value_or(0)}, refs);
+  const std::uint64_t counted = is_founder_ ? 0 : cluster_.roster.present_lives();
+  cluster_.peers.send(
+      from, wire::RefPage{ask.tag, {share_.id, ask.from}, next.value_or(0), counted}, refs);
+}
+
+bool Steward::is_mended() {
+  constexpr std::size_t kStep = 262'144;
+  if (!knows_all()) return false;
+  if (copies_of(share_.id) <= 1) return true;
+  if (std::exchange(mended_among_, cluster_.roster.lives()) != cluster_.roster.lives())
+    unmended_from_ = 0;
+  if (!unmended_from_) return true;
+  Map<HolderIndex, membership::State> states;
+  const auto state_of = [&](const Location& at) {
+    const auto [known, is_new] = states.try_emplace(at.holder(), membership::State::kUp);
+    const auto* member =
+        is_new ? cluster_.roster.view().find(directory_.holders().address(at.holder())) : nullptr;
+    return member == nullptr ? known->second : known->second = member->state();
+  };
+  std::optional<std::uint64_t> lacking;
+  const auto next = directory_.records().for_some(
+      *unmended_from_, kStep, [&](std::uint64_t number, const Record& record) {
+        if (lacking || record.is_being_put || record.copies < copies_of(share_.id)) return;
+        int kept = 0;
+        bool may_exist = false;
+        for (const Location& at : record.locations) {
+          kept += at.role() == Role::kKept && state_of(at) < membership::State::kDown ? 1 : 0;
+          may_exist = may_exist || (at.has_copy() && state_of(at) != membership::State::kGone);
+        }
+        if (may_exist && kept < record.copies) lacking = number;
+      });
+  unmended_from_ = lacking ? lacking : next;
+  return !unmended_from_;
 }
 
 // An answer is final only if the object is freed, or a roll call has missed it.

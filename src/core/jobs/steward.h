@@ -33,6 +33,9 @@ class Steward {
   // An object is listed and counted from the end of its put until its free, even if it is lost.
   void on_ask_refs(PeerId from, const wire::AskRefs& ask);
   wire::ShareTotal total() const;
+  // Whether each object that was saved, and is not lost for good, has had all its copies on members
+  // that answer since those last changed. A call looks at only so many.
+  bool is_mended();
 
   // Passes messages both ways between the directory and its Worker.
   void flush();
@@ -80,6 +83,8 @@ class Steward {
   std::uint64_t beyond_ = UINT64_MAX;  // The lowest number after the window.
   std::size_t unsaved_ = 0;
   Ticks stuck_for_ = 0;
+  std::uint64_t mended_among_ = 0;  // The Roster::lives() for which the next holds.
+  std::optional<std::uint64_t> unmended_from_ = 0;
 };
 
 }  // namespace plasmid::jobs

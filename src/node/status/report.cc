@@ -179,6 +179,7 @@ constexpr std::array kMetrics{
     Metric{"workers", "Connected workers."},
     Metric{"encrypts", "1 if the node's traffic with other nodes is in TLS."},
     Metric{"members", "Nodes in this one's view that have not left, itself included."},
+    Metric{"members_unsettled", "Silent or ended members whose copies may not be made again."},
     Metric{"members_up", "Members that are neither down nor draining."},
     Metric{"silent_subjects", "Members that this node observes and has no link to."},
     Metric{"members_suspect", "Members that have fallen silent, and are not yet down."},

@@ -80,7 +80,37 @@ Roster::News Roster::flush(std::uint64_t free_bytes) {
   return news;
 }
 
+std::uint64_t Roster::lives_if_current() const {
+  const bool has_just_healed = healed_at_ > context_.now - context_.length_of(kBriefly);
+  return membership_.is_caught_up() && !has_just_healed ? lives() : 0;
+}
+
+bool Roster::awaits_audit() const {
+  return std::ranges::any_of(view().members(), [this](const auto& entry) {
+    const Member& member = entry.second;
+    return member.state() == State::kDown && member.record.settled_from == UINT32_MAX &&
+           member.absent_since > context_.now - context_.length_of(kReportWithin);
+  });
+}
+
+void Roster::count_everyone() {
+  if (view().returned_at() > healed_at_ + context_.length_of(2 * kAskAfter))
+    healed_at_ = view().returned_at();
+  everyone_.assign({context_.settings.self});
+  lives_ = present_lives_ = 0;
+  for (const auto& [address, member] : view().members()) {
+    if (!member.may_answer()) continue;
+    if (address != context_.settings.self) everyone_.push_back(address);
+    if (!member.is_heard_of() || context_.settings.has_fixed_roster) continue;
+    const std::array life{member.hash, member.record.incarnation};
+    present_lives_ ^= checksum_of(bytes_of(life));
+    if (member.state() != State::kSuspect) lives_ ^= checksum_of(bytes_of(life));
+  }
+  std::ranges::sort(everyone_);
+}
+
 bool Roster::refresh() {
+  count_everyone();
   refresh_at_ = kNever;
   refreshed_at_ = context_.now;
   ++version_;

@@ -24,6 +24,7 @@ class Roster final : private membership::ViewLinks {
 
   membership::Membership& membership() { return membership_; }
   const membership::Membership& membership() const { return membership_; }
+  const Address& self() const { return context_.settings.self; }
   const membership::View& view() const { return membership_.view(); }
 
   // False if the link must be reset. REQUIRES: is_view_link(link)
@@ -40,7 +41,18 @@ class Roster final : private membership::ViewLinks {
   // is in order of address.
   std::span<const Address> nodes() const { return nodes_; }
   std::size_t closed() const { return closed_; }
-  // The same members, with their racks and states, for choosing where a copy goes.
+  // All that may hold something and are not absent, by address: guests and delisted nodes too.
+  const std::vector<Address>& everyone() const { return everyone_; }
+  // Digests of their lives. The first leaves out suspects, and so agrees as soon as gossip has
+  // spread. Neither is zero.
+  std::uint64_t lives() const { return lives_ | 1U; }
+  std::uint64_t present_lives() const { return present_lives_ | 1U; }
+  // lives(), for an answer to a listing. Zero while news of frees and ends that this node has
+  // missed may be on its way.
+  std::uint64_t lives_if_current() const;
+  // A member has only just been found down, and is not settled yet.
+  bool awaits_audit() const;
+  // The members, with their racks and states, for choosing where a copy goes.
   const Ring& ring() const { return ring_; }
   // The node's owners begin with different partners, since each may place only one object.
   std::uint32_t take_first_partner() { return first_partner_++; }
@@ -68,6 +80,7 @@ class Roster final : private membership::ViewLinks {
  private:
   Buffer& outbox(const membership::ViewLink& link) override;
   void close(const membership::ViewLink& link) override { peers_.links().disconnect(id_of(link)); }
+  void count_everyone();
   PeerId id_of(const membership::ViewLink& link);
   membership::ViewLink view_link(PeerId link) const {
     return {peers_.address(link), !is_caller_link(link)};
@@ -77,11 +90,15 @@ class Roster final : private membership::ViewLinks {
   Peers& peers_;
   membership::Membership membership_;
   std::vector<Address> nodes_;
+  std::vector<Address> everyone_;
+  std::uint64_t lives_ = 0;
+  std::uint64_t present_lives_ = 0;
   std::size_t closed_ = 0;
   std::size_t gone_ = 0;
   Ring ring_;
   std::uint32_t first_partner_ = 0;
   std::uint64_t version_ = 0;
+  Time healed_at_ = Time::min();  // Members that keep coming back move it only now and then.
   Time refresh_at_ = kNever;
   Time refreshed_at_ = Time::min();
   std::unique_ptr<Shares> shares_;

@@ -15,6 +15,7 @@ import pytest
 
 import plasmid
 from faults import RELAYED_FAULTS, TIMEOUT, raises_in_time
+from listings import found_by
 from plasmid import datasets
 from support import (
     MIB,
@@ -42,7 +43,9 @@ def directory(scratch):
 
 
 def primaries_of(store: plasmid.Store, name: str) -> list[str]:
-    return next((each["primaries"] for each in datasets.ls(store) if each["name"] == name), [])
+    return next(
+        (each["primaries"] for each in found_by(datasets.ls, store) if each["name"] == name), []
+    )
 
 
 def wait_for_primaries(store: plasmid.Store, name: str, count: int) -> list[str]:

@@ -6,6 +6,7 @@ import pytest
 
 import plasmid
 from faults import raises_in_time
+from listings import found_by
 from plasmid import datasets
 from support import in_parallel, read_dataset, wait_until, wait_until_empty, write_tree
 
@@ -29,7 +30,7 @@ def read_all(store: plasmid.Store, sources: list) -> None:
 
 
 def count_primaries(store: plasmid.Store) -> list[int]:
-    return [len(each["primaries"]) for each in datasets.ls(store)]
+    return [len(each["primaries"]) for each in found_by(datasets.ls, store)]
 
 
 def test_a_reader_finds_a_holder_that_its_keeper_cannot_reach(start_testbed, directory):

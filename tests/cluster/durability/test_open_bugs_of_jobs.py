@@ -7,40 +7,17 @@ import pytest
 
 import plasmid
 from faults import TIMEOUT
-from plasmid import datasets
 from plasmid.proxystore import Connector
 from support import (
     MIB,
-    PROGRAM,
     flip_bit,
-    frozen,
     random_bytes,
-    run,
     total_of,
     wait_until,
 )
 
 # With a short timeout, a stalled machine may also fail a call of the set-up.
 WRONG = (AssertionError, plasmid.Error)
-
-
-@pytest.mark.xfail(reason="journal/bugs/jobs-lists-omit-a-silent-node.md", raises=WRONG)
-def test_refs_leaves_out_no_object_of_a_paused_node(start_cluster):
-    cluster = start_cluster(3, timeout=TIMEOUT)
-    store = cluster.connect(0)
-    job = store.job("cohort", copies=1)
-    ref = cluster.connect(2).put(b"GATTACA", job=job)
-    with frozen(cluster.nodes[2]), contextlib.suppress(plasmid.NodeUnreachable):
-        assert store.refs(job) == [ref]
-
-
-@pytest.mark.xfail(reason="journal/bugs/jobs-lists-omit-a-silent-node.md", raises=WRONG)
-def test_ls_leaves_out_no_dataset_of_a_paused_node(start_cluster, scratch):
-    cluster = start_cluster(3, timeout=TIMEOUT)
-    (path := scratch / "calls").write_bytes(b"GATTACA")
-    name = datasets.put(cluster.connect(2), path, copies=1)
-    with frozen(cluster.nodes[2]), contextlib.suppress(plasmid.NodeUnreachable):
-        assert [each["name"] for each in datasets.ls(cluster.connect(0))] == [name]
 
 
 @pytest.mark.xfail(reason="journal/bugs/proxystore-cut-off-node-misses-an-evict.md", raises=WRONG)
@@ -75,14 +52,3 @@ def test_a_scatter_does_not_call_a_home_with_a_damaged_copy_unreachable(start_te
     flip_bit(testbed.nodes[1], data, len(data) - 1)
     with contextlib.suppress(plasmid.ObjectCorrupt):
         scatter.result()
-
-
-@pytest.mark.xfail(reason="journal/bugs/commands-end-needs-a-whole-list.md", raises=WRONG)
-def test_the_command_ends_a_job_by_its_label_though_the_list_is_incomplete(start_testbed):
-    testbed = start_testbed(4)
-    driver = testbed.connect(0)
-    wait_until(lambda: len(driver.nodes()) == 4, "all have joined")
-    driver.job("cohort", detached=True)
-    testbed.separate(0, [3])
-    ended = run(PROGRAM, "jobs", "--socket", testbed.nodes[0].socket, "--end", "cohort")
-    assert ended.returncode == 0, ended.stderr

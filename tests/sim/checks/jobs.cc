@@ -79,14 +79,6 @@ bool JobChecks::is_alone(NodeId node, Time start) const {
   return true;
 }
 
-bool JobChecks::misses_a_running_node(NodeId node, Time start) const {
-  for (NodeId other = 0; other < run_.scenario.nodes; ++other) {
-    const Duration away = outages_.longest_break({node, other}, start);
-    if (is_running(other) && away >= run_.scenario.timeout / 2) return true;
-  }
-  return false;
-}
-
 bool JobChecks::lacks_nodes(const Call& call, const Call::Item& item) const {
   if (call.kind == Call::Kind::kFree) return is_alone(call.node, call.start);
   if (call.kind != Call::Kind::kSeal) return false;
@@ -134,36 +126,6 @@ void JobChecks::judge_put(const Object& object, NodeId node, Time start) {
   if (!was_told && !news_.has_spread(end, start)) return;
   run_.violate("put after end", "n{} took a put of {}, whose job ended at {:.6f}", node,
                short_name(object.ref.id), seconds(end->returned));
-}
-
-void JobChecks::judge_jobs(const std::set<JobId>& listed, NodeId node, Time start) {
-  for (const JobRecord& job : catalog_.jobs()) {
-    if (listed.contains(job.id) && news_.has_spread(job.ended, start)) {
-      run_.violate("listing", "n{} lists job {:x}, which has ended", node, fmt::underlying(job.id));
-    } else if (!listed.contains(job.id) && must_be_known(job, start) &&
-               job.made->returned < start) {
-      run_.violate("listing", "n{} leaves out job {:x}, which lives", node,
-                   fmt::underlying(job.id));
-    }
-  }
-}
-
-void JobChecks::judge_refs(const JobRecord& job, std::span<const Ref> listed, NodeId node,
-                           Time start) {
-  Set<ObjectId> ids;
-  for (const Ref& ref : listed) {
-    const Object* object = catalog_.find(ref.id);
-    if (object == nullptr || object->owner.job != &job || object->ref != ref ||
-        !ids.insert(ref.id).second || news_.has_spread(object->free_news, start)) {
-      run_.violate("listing", "n{} wrongly lists {}", node, short_name(ref.id));
-    }
-  }
-  for (Object* object : job.objects) {
-    if (!object->is_live() || object->saved_at > start || ids.contains(object->ref.id)) continue;
-    const Call as_get{Call::Kind::kGet, node, {}, start, 0, {}};
-    if (!was_in_reach_throughout(as_get, {*object, node})) continue;
-    run_.violate("listing", "n{} leaves out {}", node, short_name(object->ref.id));
-  }
 }
 
 // Across a cut, a steward may reach neither a copy nor a node with room. A full store takes none.

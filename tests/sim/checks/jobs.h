@@ -6,14 +6,21 @@
 #include <string>
 
 #include "sim/checks/job_news.h"
+#include "sim/checks/views.h"
+#include "wire/job_calls.h"
 
 namespace plasmid::sim {
 
 class JobChecks {
  public:
   JobChecks(Run& run, const Outages& outages, Catalog& catalog, const Primaries& primaries,
-            const JobNews& news)
-      : run_(run), outages_(outages), catalog_(catalog), primaries_(primaries), news_(news) {}
+            const JobNews& news, const Views& views)
+      : run_(run),
+        outages_(outages),
+        catalog_(catalog),
+        primaries_(primaries),
+        news_(news),
+        views_(views) {}
 
   // REQUIRES of these three: the item is a job's object.
   void judge_read(const Call& call, const Call::Item& item);
@@ -23,12 +30,13 @@ class JobChecks {
 
   // These are for a call that began on `node` at `start`.
   void judge_put(const Object& object, NodeId node, Time start);
-  // A listing may raise if a running node has been out of its reach for half a timeout.
-  bool misses_a_running_node(NodeId node, Time start) const;
   // `job` is the one that the call needed to be living, if any.
   void judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start);
-  void judge_jobs(const std::set<JobId>& listed, NodeId node, Time start);
-  void judge_refs(const JobRecord& job, std::span<const Ref> listed, NodeId node, Time start);
+  // These are in listings.cc. `copies` is the least of anything that was to be listed.
+  void judge_jobs(const wire::In<wire::JobList>& list, NodeId node, Time start);
+  void judge_refs(const JobRecord& job, std::span<const Ref> listed, const wire::Gap& gap,
+                  NodeId node, Time start);
+  void judge_gap(std::string_view gap, std::uint64_t copies, NodeId node, Time start);
 
   // What is amiss for a cluster at rest, or empty.
   std::string unrepaired() const;
@@ -36,6 +44,7 @@ class JobChecks {
   std::string unfreed() const;
 
  private:
+  bool must_be_listed(const Object& object, Time start) const;
   bool is_alone(NodeId node, Time start) const;
   bool was_in_reach_throughout(const Call& call, const Call::Item& item) const;
   bool was_hindered_anywhere(Time since) const;
@@ -47,6 +56,7 @@ class JobChecks {
   Catalog& catalog_;
   const Primaries& primaries_;
   const JobNews& news_;
+  const Views& views_;
 };
 
 }  // namespace plasmid::sim

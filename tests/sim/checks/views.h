@@ -20,6 +20,13 @@ class Views {
   void on_died(NodeId node) { nodes_[node] = {}; }
   // The incarnations with which it has started, as its LivesFile would have them.
   const std::vector<std::uint64_t>& lives_of(NodeId node) { return lives_[node]; }
+  std::size_t lives_lost(NodeId node) const {
+    const std::size_t lives = lives_.contains(node) ? lives_.at(node).size() : 1;
+    return lives - (nodes_[node].membership != nullptr ? 1 : 0) + (was_ever_removed(node) ? 1 : 0);
+  }
+  bool was_ever_removed(NodeId node) const {
+    return std::ranges::count(removed_, node, &Life::first) > 0;
+  }
   // An operator has declared that incarnation gone.
   void on_removed(NodeId node, std::uint64_t incarnation) { removed_.emplace(node, incarnation); }
   // And it has yet to hear of that.

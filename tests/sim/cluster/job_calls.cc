@@ -10,12 +10,7 @@ wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::I
     const auto rejected = reply.as<wire::Rejected>();
     if (!rejected) return on_answer(reply.as<M>().value());
     const auto code = static_cast<ErrorCode>(rejected->code);
-    constexpr bool kIsListing =
-        std::is_same_v<M, wire::JobList> || std::is_same_v<M, wire::RefList>;
-    const bool may_be_unheard =
-        world_.views.was_unjoined(client_.node(), start) ||
-        (kIsListing && world_.jobs.misses_a_running_node(client_.node(), start));
-    if (code != ErrorCode::kNodeUnreachable || !may_be_unheard)
+    if (code != ErrorCode::kNodeUnreachable || !world_.views.was_unjoined(client_.node(), start))
       world_.jobs.judge_refusal(job, code, client_.node(), start);
   };
   return tags_.emplace_back(client_.expect({.on_any_reply = on_reply}));
@@ -54,9 +49,7 @@ void JobCalls::end(JobRecord& job) {
 
 void JobCalls::list() {
   const auto on_list = [this, start = world_.run.now()](const wire::In<wire::JobList>& list) {
-    std::set<JobId> ids;
-    for (const wire::JobTotal& total : list.items) ids.insert(total.job.id);
-    world_.jobs.judge_jobs(ids, client_.node(), start);
+    world_.jobs.judge_jobs(list, client_.node(), start);
   };
   wire::append(client_.outbox(), wire::ListJobs{await<wire::JobList>(nullptr, on_list)});
 }
@@ -64,8 +57,8 @@ void JobCalls::list() {
 void JobCalls::list_refs(JobRecord& job, ObjectId from, std::vector<Ref> so_far, Time start) {
   const auto on_page = [=, this, &job](const wire::In<wire::RefList>& page) mutable {
     so_far.insert(so_far.end(), page.items.begin(), page.items.end());
-    if (page.next != ObjectId{}) return list_refs(job, page.next, so_far, start);
-    world_.jobs.judge_refs(job, so_far, client_.node(), start);
+    if (page.next != ObjectId{} && !page.gap) return list_refs(job, page.next, so_far, start);
+    world_.jobs.judge_refs(job, so_far, page.gap, client_.node(), start);
   };
   wire::append(client_.outbox(), wire::ListRefs{await<wire::RefList>(&job, on_page), job.id, from});
 }

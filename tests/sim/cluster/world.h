@@ -35,7 +35,7 @@ struct World {
   Views views{run, outages};
   Wiretap wiretap{run, catalog};
   JobNews news{run, outages, catalog, primaries};
-  JobChecks jobs{run, outages, catalog, primaries, news};
+  JobChecks jobs{run, outages, catalog, primaries, news, views};
   Calls calls{run, outages, catalog, primaries, durability, spread, news, jobs, views};
 };
 

@@ -1,4 +1,4 @@
-// A listing comes in parts of a bounded size, and leaves out only the members that are silent.
+// A listing comes in parts of a bounded size, and says so if a silent member may have more.
 #include <set>
 
 #include "unit/datasets/cluster.h"
@@ -24,7 +24,11 @@ class DatasetListing : public testing::Test {
     for (const auto& part : parts) {
       largest_part_ = std::max(largest_part_, part.items.size());
       for (Bytes rest = part.items; const auto message = wire::take_message(rest);) {
-        EXPECT_TRUE(listed_[part.tag].insert(message->as<wire::DatasetCopy>()->key).second);
+        if (const auto gap = message->as<wire::Rejected>()) {
+          gaps_.emplace_back(gap->items.begin(), gap->items.end());
+        } else {
+          EXPECT_TRUE(listed_[part.tag].insert(message->as<wire::DatasetCopy>()->key).second);
+        }
       }
       if (part.has_more != 0) cluster_[0].say(wire::ListDatasets{part.tag});
       if (part.has_more == 0) ++finished_;
@@ -34,6 +38,7 @@ class DatasetListing : public testing::Test {
 
   Cluster cluster_{3, {.store_bytes = 128 * kMiB}};
   std::map<wire::Tag, std::set<Key>> listed_;
+  std::vector<std::string> gaps_;
   std::size_t largest_part_ = 0;
   std::size_t finished_ = 0;
 };
@@ -41,11 +46,20 @@ class DatasetListing : public testing::Test {
 TEST_F(DatasetListing, ComesInSmallPartsAndASilentMemberCostsOneWait) {
   cluster_[2].is_paused = true;
   cluster_[0].say(wire::ListDatasets{1000});
-  cluster_.pass(kTimeout * 3 / 4);
+  cluster_.pass(kTimeout * 9 / 10);
   while (read_parts()) continue;
   EXPECT_EQ(finished_, 1);
+  EXPECT_THAT(gaps_, SizeIs(0));
   EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
   EXPECT_LT(largest_part_, kDatasets * sizeof(wire::DatasetCopy));
+}
+
+TEST_F(DatasetListing, NamesASilentMemberThatHasSoleCopies) {
+  cluster_[1].is_paused = true;
+  cluster_[0].say(wire::ListDatasets{1000});
+  cluster_.pass(kTimeout * 9 / 10);
+  while (read_parts()) continue;
+  EXPECT_THAT(gaps_, testing::ElementsAre(testing::HasSubstr(node(1).to_string())));
 }
 
 TEST_F(DatasetListing, WaitsOutAShortPause) {
@@ -59,7 +73,7 @@ TEST_F(DatasetListing, WaitsOutAShortPause) {
 
 TEST_F(DatasetListing, WaitsOnlyBrieflyForAMemberThatTheLastOneLeftOut) {
   cluster_[2].is_paused = true;
-  for (const Duration wait : {kTimeout * 3 / 4, kTimeout / 4}) {
+  for (const Duration wait : {kTimeout * 9 / 10, kTimeout / 4}) {
     cluster_[0].say(wire::ListDatasets{1000 + finished_});
     cluster_.pass(wait);
     while (read_parts()) continue;
@@ -70,12 +84,13 @@ TEST_F(DatasetListing, WaitsOnlyBrieflyForAMemberThatTheLastOneLeftOut) {
 TEST_F(DatasetListing, WaitsOutAShortPauseOfAMemberThatWasLeftOutLongAgo) {
   cluster_[2].is_paused = cluster_[1].is_paused = true;
   cluster_[0].say(wire::ListDatasets{999});
-  cluster_.pass(kTimeout * 3 / 4);
+  cluster_.pass(kTimeout * 9 / 10);
   while (read_parts()) continue;
   cluster_.pass(5 * kTimeout);
   cluster_[0].say(wire::ListDatasets{1000});
   cluster_.pass(kTimeout / 2);
   cluster_[2].is_paused = cluster_[1].is_paused = false;
+  cluster_.pass(kTimeout * 3 / 10);  // They catch up first.
   while (read_parts()) continue;
   EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
 }

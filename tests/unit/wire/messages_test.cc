@@ -59,7 +59,7 @@ const Table kOfNodes{
     {201, {8, 0}},   // Heartbeat
     {202, {24, 0}},  // HeartbeatAck
     {203, {0, 8}},   // Digests
-    {204, {0, 48}},  // Gossip
+    {204, {0, 56}},  // Gossip
     {206, {0, 0}},   // Joined
 };
 
@@ -190,14 +190,16 @@ const Table kOfJobs{
     {308, {16, 0}},   // AskShares
     {309, {8, 64}},   // ShareTotals
     {81, {8, 80}},    // Usages
-    {207, {16, 0}},   // JobsDigest
+    {207, {24, 0}},   // JobsDigest
     {310, {48, 0}},   // AskRefs
-    {311, {32, 72}},  // RefPage
+    {311, {40, 72}},  // RefPage
     {312, {8, 0}},    // ShareSpent
     {313, {16, 16}},  // Seek
     {314, {16, 8}},   // Commit
     {315, {24, 0}},   // Committed
     {316, {32, 8}},   // AskCommit
+    {340, {24, 0}},   // AskMended
+    {341, {64, 0}},   // RecordClaim
     {370, {80, 0}},   // Book
     {371, {24, 1}},   // Booked
     {372, {40, 48}},  // CopyPlan

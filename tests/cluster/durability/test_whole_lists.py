@@ -1,0 +1,208 @@
+"""A list is whole, or raises in time with the missing nodes' names and what it found."""
+
+import asyncio
+import contextlib
+import json
+import pickle
+
+import pytest
+
+import plasmid
+import plasmid.aio
+from faults import TIMEOUT, raises_in_time
+from listings import wait_until_settled
+from plasmid import datasets
+from support import PROGRAM, frozen, run, wait_until
+
+
+def wait_until_down(store, *nodes):
+    names = {node.name for node in nodes}
+    wait_until(lambda: not names & set(store.nodes()), "they are down")
+
+
+def when_whole(listing):
+    """The first list that is given as whole."""
+    lists = []
+
+    def is_whole():
+        with contextlib.suppress(plasmid.NodeUnreachable):
+            lists.append(listing())
+        return lists
+
+    wait_until(is_whole, "the list is whole")
+    return lists[0]
+
+
+def names_of(listed):
+    return sorted(each["name"] for each in listed)
+
+
+@pytest.fixture
+def path(scratch):
+    (path := scratch / "calls").write_bytes(b"GATTACA")
+    return path
+
+
+def test_refs_and_jobs_raise_for_a_paused_node_with_what_the_others_have(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    job = store.job("cohort", copies=1)
+    near, far = (cluster.connect(index).put(b"GATTACA", job=job) for index in (1, 2))
+
+    async def found_by_asyncio():
+        async with await plasmid.aio.connect(cluster.nodes[0].socket) as other:
+            errors = await asyncio.gather(other.refs(job), other.jobs(), return_exceptions=True)
+        return [error.results for error in errors]
+
+    with frozen(cluster.nodes[2]):
+        with raises_in_time(plasmid.NodeUnreachable, cluster) as raised:
+            store.refs(job)
+        assert cluster.names[2] in str(raised.value)
+        assert pickle.loads(pickle.dumps(raised.value)).results == [near]
+        assert asyncio.run(found_by_asyncio()) == [[near], [job]]
+        shown = run(PROGRAM, "jobs", "--socket", cluster.nodes[0].socket, "--json")
+        assert (shown.returncode, json.loads(shown.stdout)[0]["objects"]) == (1, 1)
+        assert cluster.names[2] in shown.stderr
+    assert set(when_whole(lambda: store.refs(job))) == {near, far}
+
+
+def test_ls_raises_for_a_paused_node_that_has_a_sole_copy(start_cluster, path):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    near, far = (datasets.put(cluster.connect(index), path, copies=1) for index in (1, 2))
+    with frozen(cluster.nodes[2]):
+        with raises_in_time(plasmid.NodeUnreachable, cluster) as raised:
+            datasets.ls(store)
+        assert names_of(raised.value.results) == [near]
+        wait_until_down(store, cluster.nodes[2])
+        shown = run(PROGRAM, "ls", "--socket", cluster.nodes[0].socket, "--json")
+        assert (shown.returncode, names_of(json.loads(shown.stdout))) == (1, [near])
+        assert cluster.names[2] in shown.stderr
+    assert names_of(when_whole(lambda: datasets.ls(store))) == sorted([near, far])
+
+
+def test_a_crashed_node_counts_until_it_is_removed_and_not_for_later_jobs(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    job = store.job("cohort", copies=1)
+    cluster.connect(2).put(b"GATTACA", job=job)
+    cluster.nodes[2].kill()
+    wait_until_down(store, cluster.nodes[2])
+    later = store.job("later", copies=1)
+    assert [store.put(b"ACGT", job=later)] == store.refs(later)
+    with pytest.raises(plasmid.NodeUnreachable, match=cluster.names[2]):
+        store.refs(job)
+    store.remove_node(cluster.names[2])
+    assert store.refs(job) == []
+
+
+def test_jobs_raises_only_for_a_node_that_had_detached_objects(start_cluster):
+    cluster = start_cluster(4, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    cluster.connect(2).put(b"GATTACA", detached=True)
+    with frozen(cluster.nodes[3]):
+        assert [job.objects for job in when_whole(store.jobs)] == [1]
+    wait_until(lambda: len(store.nodes()) == 4, "it is back")
+    with frozen(cluster.nodes[2]):
+        wait_until_down(store, cluster.nodes[2])
+        with pytest.raises(plasmid.NodeUnreachable, match=cluster.names[2]):
+            store.jobs()
+
+
+def test_two_copies_are_listed_while_one_member_after_another_vanishes(start_cluster, path):
+    cluster = start_cluster(6, timeout=TIMEOUT)
+    stores = [cluster.connect(index) for index in range(6)]
+    store = stores[0]
+    job = store.job("cohort", copies=2)
+    saved = {ref for each in stores for ref in each.put_many([b"GATTACA"] * 20, job=job)}
+    names = sorted(datasets.put(each, path, copies=2) for each in stores)
+    for node in cluster.nodes[:2:-1]:
+        node.kill()
+        wait_until_down(store, node)
+        wait_until(lambda: store.stats()["members_unsettled"] == 0, "its copies are made again")
+        assert set(store.refs(job)) == saved
+        assert [each.objects for each in store.jobs()] == [120]
+        assert names_of(datasets.ls(store)) == names
+
+
+def test_a_paused_holder_counts_though_the_other_one_is_removed(start_cluster):
+    cluster = start_cluster(5, timeout=TIMEOUT)
+    job = cluster.connect(0).job("cohort", copies=2, detached=True)
+    ref = cluster.connect(0).put(b"GATTACA", job=job)
+    holders = cluster.connect(0).locations(ref)
+    crashed, paused = (node for node in cluster.nodes if node.name in holders)
+    store = cluster.connect(next(i for i, name in enumerate(cluster.names) if name not in holders))
+    with frozen(paused):
+        crashed.kill()
+        wait_until_down(store, crashed, paused)
+        store.remove_node(crashed.name)
+        with pytest.raises(plasmid.NodeUnreachable, match=paused.name):
+            store.refs(job)
+    assert when_whole(lambda: store.refs(job)) == [ref]
+
+
+def test_nothing_that_is_made_beyond_a_cut_is_left_out_in_silence(start_testbed, path):
+    testbed = start_testbed(5)
+    near, far = testbed.connect(0), testbed.connect(4)
+    wait_until_settled(near)
+    job = near.job("cohort", copies=2, detached=True)
+    for index in (3, 4):
+        testbed.separate(index, [0, 1, 2])
+    wait_until_down(near, *testbed.nodes[3:])
+    wait_until_down(far, *testbed.nodes[:3])
+    far.put(b"GATTACA", job=job)
+    far.job("cohort", detached=True)
+    datasets.put(far, path, copies=2)
+    for listing in (near.jobs, lambda: near.refs(job), lambda: datasets.ls(near)):
+        with pytest.raises(plasmid.NodeUnreachable, match=testbed.nodes[4].name):
+            listing()
+    ended = run(PROGRAM, "jobs", "--socket", testbed.nodes[0].socket, "--end", "cohort")
+    assert ended.returncode == 1
+    assert job.id in ended.stderr
+    near.put(b"it lives", job=job)
+
+
+def test_a_node_that_is_cut_off_makes_nothing_that_others_would_list_without(start_testbed, path):
+    testbed = start_testbed(3)
+    near, far = testbed.connect(0), testbed.connect(2)
+    wait_until_settled(near)
+    testbed.separate(2, [0, 1])
+    for make in (lambda: far.job("cohort"), lambda: datasets.put(far, path, copies=1)):
+        with raises_in_time(plasmid.NodeUnreachable, testbed):
+            make()
+    assert when_whole(near.jobs) == datasets.ls(near) == []
+
+
+def test_ls_raises_behind_one_cut_link(start_testbed, path):
+    testbed = start_testbed(4)
+    datasets.put(testbed.connect(1), path, copies=1)
+    testbed.separate(0, [1])
+    with raises_in_time(plasmid.NodeUnreachable, testbed) as raised:
+        datasets.ls(testbed.connect(0))
+    assert testbed.nodes[1].name in str(raised.value)
+
+
+@pytest.mark.parametrize("label", ["cohort", "0123456789abcdef"])
+def test_the_command_ends_a_job_by_its_label_though_it_cannot_be_counted(start_testbed, label):
+    testbed = start_testbed(4)
+    driver = testbed.connect(0)
+    job = driver.job(label, detached=True)
+    assert driver.jobs() == [job]
+    testbed.separate(0, [3])
+    ended = run(PROGRAM, "jobs", "--socket", testbed.nodes[0].socket, "--end", label)
+    assert ended.returncode == 0, ended.stderr
+    with pytest.raises(plasmid.JobEnded):
+        driver.put(b"late", job=job)
+
+
+def test_a_founder_that_resumes_lists_nothing_that_was_freed_meanwhile(start_cluster):
+    cluster = start_cluster(4, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    job = store.job("cohort", copies=1)
+    refs = cluster.connect(3).put_many([b"GATTACA"] * 10, job=job)
+    with frozen(cluster.nodes[3]):
+        wait_until_down(store, cluster.nodes[3])
+        wait_until(lambda: cluster.connect(1).stats()["members_unsettled"] == 0, "all know")
+        store.free(refs)
+    wait_until(lambda: len(store.nodes()) == 4, "it is back")
+    assert when_whole(lambda: store.refs(job)) == []

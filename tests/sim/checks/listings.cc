@@ -1,0 +1,94 @@
+// The part of JobChecks that judges listings: each is whole, or names silent nodes in time.
+#include <fmt/format.h>
+
+#include "sim/checks/jobs.h"
+#include "sim/engine/describe.h"
+
+namespace plasmid::sim {
+
+// Its holder may be paused or cut off. Only an operator can write that one off.
+bool JobChecks::must_be_listed(const Object& object, Time start) const {
+  const auto keeps_it = [&](const Presence& holder) {
+    return holder.is_visible() && !holder.was_damaged && holder.stays.back().begin <= start &&
+           !holder.is_provisional && !views_.was_ever_removed(holder.node) &&
+           (holder.is_kept() ||
+            !outages_.was_hindered(holder.node, start - run_.scenario.timeout, run_.now()));
+  };
+  return object.is_live() && object.saved_at <= start && object.count_holders(keeps_it) > 0;
+}
+
+void JobChecks::judge_gap(std::string_view gap, std::uint64_t copies, NodeId node, Time start) {
+  const Duration timeout = run_.scenario.timeout;
+  const bool has_stood_still = outages_.last_broken({node, node}, run_.now()) >= start;
+  bool was_any_slow = false;
+  bool was_any_silent = false;
+  bool names_a_running_node = false;
+  std::uint64_t lost_lives = 0;
+  for (NodeId one = 0; one < run_.scenario.nodes; ++one) {
+    was_any_slow = was_any_slow || outages_.last_backlog(one) >= start;
+    was_any_silent = was_any_silent || outages_.was_short_of_heap(one, start - timeout) ||
+                     (is_running(one) && views_.was_unjoined(one, start + (timeout / 2)));
+    for (NodeId other = 0; other <= one && !was_any_silent; ++other)
+      was_any_silent = outages_.longest_break({one, other}, start) >= timeout / 2;
+    for (const char* end : {",", ";"}) {
+      if (gap.find(address_of(one).to_string() + end) != std::string_view::npos && is_running(one))
+        names_a_running_node = true;
+    }
+    lost_lives += views_.lives_lost(one);
+  }
+  if (run_.now() - start > timeout && !has_stood_still && !was_any_slow)
+    run_.violate("listing", "n{} is late with the list that it began at {:.6f}", node,
+                 seconds(start));
+  const bool is_calm = outages_.calm_since() < start - (2 * timeout);
+  const bool is_needless = is_calm && (names_a_running_node || (copies > 1 && lost_lives < 2));
+  if (!gap.empty() && (is_needless || (!was_any_slow && !was_any_silent)))
+    run_.violate("listing", "n{} said without cause: {}", node, gap);
+}
+
+void JobChecks::judge_jobs(const wire::In<wire::JobList>& list, NodeId node, Time start) {
+  judge_gap(list.gap.text(), 1, node, start);
+  for (const JobRecord& job : catalog_.jobs()) {
+    const auto row =
+        std::ranges::find(list.items, job.id, [](const auto& of) { return of.job.id; });
+    const bool is_listed = row != list.items.end();
+    const std::uint64_t least = std::ranges::count_if(job.objects, [&](const Object* object) {
+      return !list.gap && must_be_listed(*object, start);
+    });
+    const std::uint64_t most = std::ranges::count_if(job.objects, [&](const Object* object) {
+      return !news_.has_spread(object->free_news, start);
+    });
+    const std::uint64_t count = is_listed ? row->objects : 0;
+    if (is_listed && news_.has_spread(job.ended, start)) {
+      run_.violate("listing", "n{} lists job {:x}, which has ended", node, fmt::underlying(job.id));
+    } else if (!is_listed && list.has_all_jobs != 0 && must_be_known(job, start) &&
+               job.made->returned < start) {
+      run_.violate("listing", "n{} leaves out job {:x}, which lives", node,
+                   fmt::underlying(job.id));
+    } else if (count < least || count > most) {
+      run_.violate("listing", "n{} counts {} in job {:x}, which has {} to {}", node, count,
+                   fmt::underlying(job.id), least, most);
+    }
+  }
+}
+
+void JobChecks::judge_refs(const JobRecord& job, std::span<const Ref> listed, const wire::Gap& gap,
+                           NodeId node, Time start) {
+  judge_gap(gap.text(), job.copies, node, start);
+  Set<ObjectId> ids;
+  for (const Ref& ref : listed) {
+    const Object* object = catalog_.find(ref.id);
+    if (object == nullptr || object->owner.job != &job || object->ref != ref ||
+        !ids.insert(ref.id).second || news_.has_spread(object->free_news, start)) {
+      run_.violate("listing", "n{} wrongly lists {}", node, short_name(ref.id));
+    }
+  }
+  for (Object* object : job.objects) {
+    if (gap || !object->is_live() || object->saved_at > start || ids.contains(object->ref.id))
+      continue;
+    const Call as_get{Call::Kind::kGet, node, {}, start, 0, {}};
+    if (must_be_listed(*object, start) || was_in_reach_throughout(as_get, {*object, node}))
+      run_.violate("listing", "n{} leaves out {}", node, short_name(object->ref.id));
+  }
+}
+
+}  // namespace plasmid::sim
