@@ -11,10 +11,10 @@ Status: fixed.
 
 **Cause.** The node believed that the whole cluster was stopping on too little evidence. It dialed the members that had left, but counted any dial that had not led to a member after 2 s. It did not know how old another member's signal was, nor who had written a tombstone.
 
-**Fix.** The view notes when a member itself says that it stops, and when a dial finds nothing listening. A stop of the cluster is one run of signals, with no pause of over `T`, which must include every member that was up at this node's signal. Each member that left within `60 T` before that signal must also have refused a new connection.
+**Fix.** The view notes when a member itself says that it stops, and when a dial finds nothing listening. A stop of the cluster is one run of signals, with no pause of over `T`, which must include every member that was up at this node's signal. The last sixteen members to stop within `60 T` before that signal must also have refused a new connection, or answered in their old life.
 
-**Wrong guess.** We had thought that a node which is ready has joined. One that cannot join is ready after 5 s, which is under `T`.
+**Wrong guesses.** The first fix asked that only of members that had left. A tester began the cut just before the leave, and lost everything again. We had thought that a node which is ready has joined. One that cannot join is ready after 5 s, which is under `T`.
 
-**Test.** `Departures.StayForAMemberThatHasRestartedOutOfReach` and the two after it.
+**Test.** `Departures.StayForAMemberThatHasRestartedOutOfReach` and the three after it.
 
 **Cost.** A cluster's last node needs SIGINT if the machines of the others were switched off before its own signal, or if the signals paused for over `T` while a node was staying.

@@ -59,7 +59,7 @@ void Departure::flush() {
                             (is_hopeless && now - hopeless_since_ >= kWaitForNewMembers);
   if (now < ends_at_ && (!has_done_all || (!is_last && has_workers()))) return;
 
-  const bool is_over = searched_since_ >= stopping_since_ && !may_any_have_restarted();
+  const bool is_over = searched_since_ >= stopping_since_ && may_have_restarted().empty();
   const bool has_nowhere_to_go =
       !drain.last_copies().is_estimate && (others == Company::kNone || is_over);
   if (!is_safe && !has_nowhere_to_go && !(is_firm_ && now >= ends_at_)) return;
@@ -126,25 +126,19 @@ bool Departure::was_lately_up(const Member& member) const {
   return member.absent_since >= began_ - (kLatelyUp * core_.context().settings.timeout);
 }
 
-// The last to go come first.
-std::vector<Member> Departure::the_gone() const {
-  std::vector<Member> gone = other_members();
-  std::erase_if(gone, [](const Member& member) {
-    return member.state() != State::kGone &&
-           (!member.is_absent() || member.stopping_since == kNever);
+// The last members to have said that they stop before this node's signal, and that it has not seen
+// leave since. In a rolling restart they run again, perhaps behind a cut or with another secret.
+std::vector<Member> Departure::may_have_restarted() const {
+  std::vector<Member> earlier = other_members();
+  std::erase_if(earlier, [this](const Member& member) {
+    return member.stopping_since > began_ || (member.is_absent() && !was_lately_up(member)) ||
+           (member.state() == State::kGone && member.absent_since > began_);
   });
-  std::ranges::sort(gone, std::greater(), &Member::absent_since);
-  gone.resize(std::min(gone.size(), kMostLookedFor));
-  return gone;
-}
-
-// In a rolling restart the members that left before the signal run again, perhaps behind a cut or
-// with another secret. Only a refused connection shows that one does not.
-bool Departure::may_any_have_restarted() const {
-  return std::ranges::any_of(the_gone(), [this](const Member& member) {
-    return member.stopping_since != kNever && member.absent_since <= began_ &&
-           was_lately_up(member) && member.vacant_at < stopping_since_;
-  });
+  std::ranges::sort(earlier, std::greater(), &Member::stopping_since);
+  earlier.resize(std::min(earlier.size(), kLookedForAtOnce));
+  std::erase_if(earlier,
+                [this](const Member& member) { return member.accounted_at >= stopping_since_; });
+  return earlier;
 }
 
 // A node that has restarted while its seed is away knows of no member until one dials it.
@@ -154,9 +148,12 @@ void Departure::look_among_the_gone() {
   membership::Membership& membership = core_.membership();
   if (to_look_for_.empty()) {
     searched_since_ = std::exchange(search_began_, now);
-    const std::vector<Member> gone = the_gone();
-    for (const Member& member : std::views::reverse(gone))
+    std::vector<Member> gone = other_members();
+    std::erase_if(gone, [](const Member& member) { return member.state() != State::kGone; });
+    std::ranges::sort(gone, std::greater(), &Member::absent_since);
+    for (const Member& member : gone | std::views::take(kMostLookedFor) | std::views::reverse)
       to_look_for_.push_back(member.record.address);
+    for (const Member& member : may_have_restarted()) to_look_for_.push_back(member.record.address);
   }
   for (std::size_t i = 0; i < kLookedForAtOnce && !to_look_for_.empty(); ++i) {
     membership.look_for(to_look_for_.back());

@@ -55,8 +55,7 @@ class Departure {
   Company company() const;
   std::vector<membership::Member> other_members() const;
   bool was_lately_up(const membership::Member& member) const;
-  std::vector<membership::Member> the_gone() const;
-  bool may_any_have_restarted() const;
+  std::vector<membership::Member> may_have_restarted() const;
   void look_among_the_gone();
   bool has_workers() const;
 

@@ -199,6 +199,9 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
         return true;
       },
       [&](const wire::HeartbeatAck& ack) {
+        const Member* member = view_.find(link.peer);
+        if (member != nullptr && member->record.incarnation == ack.incarnation)
+          view_.note_accounted_for(link.peer);
         return link.is_dialed && observer_.on_ack(link.peer, ack);
       },
       [&](const wire::In<wire::Digests>& digests) {
@@ -242,7 +245,7 @@ bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) 
 
 void Membership::on_reset(const ViewLink& link, bool is_vacant) {
   gossip_.on_closed(link);
-  if (is_vacant) view_.note_vacant(link.peer);
+  if (is_vacant) view_.note_accounted_for(link.peer);
   // An expected member that has yet to start holds nothing.
   if (const Member* member = view_.find(link.peer);
       is_vacant && member != nullptr && !member->is_heard_of() && member->state() != State::kGone)

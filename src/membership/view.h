@@ -54,7 +54,7 @@ struct Member {
   Time absent_since{};              // When this node found it down or gone.
   Time restarted_at = Time::min();  // When this node last saw a new incarnation replace another.
   Time stopping_since = kNever;     // When it said so, or left. Time::min() if that is not known.
-  Time vacant_at = Time::min();     // When a dial last found that nothing listens there.
+  Time accounted_at = Time::min();  // When this life last answered, or nothing listened there.
   bool is_listed = false;           // It is in this node's --peers.
   bool was_unlisted = false;        // It has been taken out of them.
 };
@@ -80,8 +80,8 @@ class View {
   }
   // Counts a tick against each suspect.
   void tick();
-  void note_vacant(const Address& address) {
-    if (Member* member = find_in(members_, address)) member->vacant_at = now_;
+  void note_accounted_for(const Address& address) {
+    if (Member* member = find_in(members_, address)) member->accounted_at = now_;
   }
   // A listed member is never forgotten.
   void set_listed(const Address& address, bool is_listed);

@@ -152,6 +152,16 @@ TEST(Departures, StayForAMemberThatHasRestartedOutOfReach) {
   EXPECT_TRUE(cluster[1].has_primary(key_of(2)));
 }
 
+TEST(Departures, StayIfACutHasHiddenTheLeaveOfAMemberThatWasStopping) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  cluster.pass(kTimeout);
+  const Leaver first(cluster, 1);
+  cluster.pass(kTimeout / 4);
+  cluster.is_stalled = [](int, int) { return true; };
+  EXPECT_FALSE(Leaver(cluster, 0).leaves_within(kLongAfterUsualTime));
+}
+
 TEST(Departures, DoNotTakeARemovalForAStop) {
   Cluster cluster(2);
   ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
