@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** `test_a_script_has_the_same_answers_as_on_the_bare_runtime`.
 
 **Cost.** A value with a script's function now has its pickle too.
+
+**What failed.** The first fix, 85ccdd6e, kept each token's class for later tasks, and compared the values of a named class's attributes. A second tester (a model) showed that Parsl's tasks then got old values, or two classes, if the script changed one.

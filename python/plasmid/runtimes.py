@@ -70,14 +70,23 @@ def reduce_code(code: Any) -> Any:
     outline = token = ""
     if isinstance(code, type):
         outline = _outline(code)
-        _by_token[token := _tokens.setdefault(code, uuid.uuid4().hex)] = code
+        if code not in _tokens:  # Another process's class may have changed by its next load.
+            _by_token[_tokens.setdefault(code, uuid.uuid4().hex)] = code
+        token = _tokens[code]
     return load_code, (name, _script() if is_named else None, outline, token, pickles)
 
 
 @contextlib.contextmanager
 def sharing_classes(given: Iterable[type]) -> Iterator[None]:
     """Has all the arguments of a call use one class for each of the script's."""
-    token = _classes.set({_outline(one): one for one in given})
+    token = _classes.set(
+        {
+            key: one
+            for one in given
+            if (outline := _outline(one))
+            for key in (outline, _bare(outline))
+        }
+    )
     try:
         yield
     finally:
@@ -95,12 +104,13 @@ def load_code(
     loads = importlib.import_module(_PICKLERS[runtime]).loads
     if runtime != "parsl" or not token:
         return loads(pickles[runtime])
-    classes = _classes.get({}) if outline else {}
-    if outline not in classes:
-        known = _by_token.get(token)
-        classes[outline] = loads(pickles[runtime]) if known is None else known
-        _tokens.setdefault(_by_token.setdefault(token, classes[outline]), token)
-    return classes[outline]
+    classes = _classes.get({})
+    keys = [key for key in (outline, token, script is not None and _bare(outline)) if key]
+    kind = next((classes[key] for key in keys if key in classes), _by_token.get(token))
+    kind = loads(pickles[runtime]) if kind is None else kind
+    _tokens.setdefault(kind, token)
+    classes.update(dict.fromkeys(keys, kind))
+    return kind
 
 
 def _script() -> str:
@@ -116,13 +126,20 @@ def _outline(kind: object) -> str:
     ):
         return ""
     facts: dict[str, object] = {"": [base.__qualname__ for base in kind.__mro__]}
+    constants = {}
     for name, value in vars(kind).items():
         if name in ("__annotations__", "__dataclass_fields__", "_fields"):
             facts[name] = list(value)
         elif not name.startswith("_"):
-            plain = getattr(value, "_value_", value)  # Of an Enum's member.
-            facts[name] = plain if type(plain) in (bool, int, float, str, bytes, tuple) else None
-    return repr(sorted(facts.items()))
+            facts[name] = getattr(value, "_value_", None)  # Of an Enum's member.
+            if type(value) in (bool, int, float, str, bytes, tuple):
+                constants[name] = value
+    return f"{sorted(facts.items())}\0{sorted(constants.items())}"
+
+
+def _bare(outline: str) -> str:
+    """Without the values of the class's attributes, which a script may change."""
+    return outline.partition("\0")[0]
 
 
 def _how_likely_in_use(runtime: str) -> int:

@@ -49,6 +49,26 @@ def look_up(table):
     return table["missing"]
 
 
+@dataclasses.dataclass
+class Rule:
+    depth = 0
+
+
+def depth_of(rule):
+    return rule.depth
+
+
+def are_equal(one, other):
+    return one == other
+
+
+def with_a_class_that_changes(call, driver):
+    for Rule.depth in (10, 50):
+        assert driver.get(call(depth_of, rule := driver.put(Rule()))) == Rule.depth
+    Rule.depth = 90
+    assert driver.get(call(are_equal, Rule(), rule))
+
+
 def with_odd_classes(call, put):
     @dataclasses.dataclass(frozen=True)
     class Site:
@@ -104,15 +124,14 @@ def compare(launcher, wait=lambda future: future.result(), task=None, takes_futu
         assert driver.get([mixed, driver.put(merge)]) == [merge(*first, step=0), merge]
         twins = [start(*first, step=0) for _ in range(2)]
         assert twins[0].result() != twins[1].result()
-        odd = (
-            with_odd_classes(
-                lambda function, *given: driver.submit(launcher(plasmid.task(function)), *given),
-                driver.put,
-            )
-            if {"ray", "parsl", "distributed"} & set(sys.modules)
-            else []
-        )
-        assert driver.get(odd) == [7, 1, 7, True][: len(odd)]
+
+        def call(function, *given):
+            return driver.submit(launcher(plasmid.task(function)), *given)
+
+        if {"ray", "parsl", "distributed"} & set(sys.modules):
+            odd = with_odd_classes(call, driver.put)
+            assert driver.get(odd) == [7, 1, 7, True][: len(odd)]
+            with_a_class_that_changes(call, driver)
     print("the same")
 
 
