@@ -15,6 +15,7 @@ void Watchlist::add_node(const Address& node) {
 // An owner's pong proves its node alive too. Probing both would double the pongs that a broadcast's
 // source has to send.
 void Watchlist::add_object(const Ref& ref) {
+  has_objects_of_jobs_ = has_objects_of_jobs_ || ref.is_of_job();
   if (ref.is_of_job()) return add_node(ref.home);
   if (ref.home != ref.owner_node) add_node(ref.home);
   const std::pair key(ref.id.owner, ref.owner_node);
@@ -27,6 +28,24 @@ const Detector::Watch& Watchlist::probe(PeerId node) {
   const auto [entry, is_new] = others_.try_emplace(node, transfer_.detector(), Party{node});
   if (is_new) transfer_.detector().probe_now({node});
   return entry->second;
+}
+
+void Watchlist::on_standing_still() {
+  const Roster& roster = transfer_.roster();
+  if (!has_objects_of_jobs_ || roster.membership().is_overloaded()) return;
+  const auto is_late = [this](const auto& at) {
+    return transfer_.detector().overdue(at.second) > 1;
+  };
+  if (!transfer_.fetcher().is_searching() && std::ranges::none_of(nodes_, is_late) &&
+      std::ranges::none_of(owners_, is_late)) {
+    return;
+  }
+  for (const Address& member : roster.nodes()) {
+    if (roster.is_absent(member)) continue;
+    const Party party{transfer_.peers().id_of(member)};
+    if (others_.try_emplace(party.node, transfer_.detector(), party).second)
+      transfer_.detector().probe_now(party, Detector::kMostLate);
+  }
 }
 
 const Detector::Watch& Watchlist::owner_of(const Ref& ref) const {

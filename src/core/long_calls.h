@@ -17,6 +17,9 @@ class Watchlist {
   void add_object(const Ref& ref);
   // Adds a node that the call has only now heard of, and pings it at once.
   const Detector::Watch& probe(PeerId node);
+  // A job's later objects may need any member, as a steward or a holder, and must not give it a new
+  // timeout. So all are probed, if a failure may be why the call stands still.
+  void on_standing_still();
   // REQUIRES: the object has been added, and is not a job's.
   const Detector::Watch& owner_of(const Ref& ref) const;
   bool has_failed(const Detector::Watch& party) const;
@@ -29,6 +32,7 @@ class Watchlist {
  private:
   Transfer& transfer_;
   Time since_;
+  bool has_objects_of_jobs_ = false;
   std::map<PeerId, Detector::Watch> nodes_;
   std::map<PeerId, Detector::Watch> others_;
   std::map<std::pair<OwnerId, Address>, Detector::Watch> owners_;

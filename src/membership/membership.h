@@ -150,6 +150,7 @@ class Membership {
   bool is_large() const { return view_.members().size() >= kLargeCluster; }
   // None of its subjects answers, so its view says nothing of who lives.
   bool is_cut_off() const { return !observer_.hears_anybody(); }
+  Time in_touch_at() const { return observer_.in_touch_at(); }
   std::size_t silent_subjects() const { return observer_.unconnected(); }
   std::uint64_t dials() const { return observer_.dials(); }
 

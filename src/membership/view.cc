@@ -110,6 +110,7 @@ View::News View::bury(const Record& tombstone) {
   account(kept, true);
   if (is_new || kept.settled_from != before.settled_from) changed_.insert(address);
   displaced_.erase(entry->first);
+  if (is_new && tombstone.has(Record::kStopping)) member.handed_on_at = now_;
   if (member.origin == 0) member.origin = tombstone.origin;
   if (tombstone.has(Record::kStopping) && member.record.incarnation == kept.incarnation)
     member.stopping_since = std::min(member.stopping_since, now_);
@@ -126,6 +127,8 @@ void View::replace(Member& member, const Record& record) {
   if (record.origin != 0) member.origin = record.origin;
   if (!record.has(Record::kGone)) account(record, true);
   const bool is_same_life = before.record.incarnation == record.incarnation;
+  if (before.record.has(Record::kDraining) && (!is_same_life || record.has(Record::kGone)))
+    member.handed_on_at = now_;
   if (!is_same_life) note_displaced(before.record, record);
   if (!is_same_life) member.stopping_since = kNever;
   if (record.has(Record::kStopping))

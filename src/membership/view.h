@@ -55,6 +55,8 @@ struct Member {
   Time restarted_at = Time::min();  // When this node last saw a new incarnation replace another.
   Time stopping_since = kNever;     // When it said so, or left. Time::min() if that is not known.
   Time accounted_at = Time::min();  // When this life last answered, or nothing listened there.
+  Time vacant_at = Time::min();     // When a dial last found that nothing listens there.
+  Time handed_on_at = Time::min();  // When it last saw a life here end that had been draining.
   bool is_listed = false;           // It is in this node's --peers.
   bool was_unlisted = false;        // It has been taken out of them.
 };

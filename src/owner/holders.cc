@@ -135,7 +135,7 @@ void Holders::on_restarted(const Address& address) {
 void Holders::take_for_dead(HolderIndex index) {
   if (index == kOwnNode || std::exchange(holders_[index].down, true)) return;
   ++down_count_;
-  holders_[index].down_for = 0;
+  holders_[index].down_for = holders_[index].disputed_for = 0;
   holders_[index].silent_before = holders_[index].probe_age;
   idle_ = false;
   add_news(holders_[index], News::kDown);
@@ -286,6 +286,11 @@ void Holders::beat(bool anything_to_guard) {
     Holder& holder = holders_[index];
     holder.probed = false;
     if (holder.down && ++holder.down_for < kBeatsToGiveUp) idle_ = false;
+    if (!holder.down || !holder.listed || holder.is_absent()) {
+      holder.disputed_for = 0;
+    } else if (holder.disputed_for++ == kBeatsToGiveUp) {
+      has_news_ = true;
+    }
     if (holder.answering_for > 0) --holder.answering_for;
     if (!anything_to_guard && std::exchange(holder.guarded, false) && index != kOwnNode) {
       wire::append(outbox_, wire::Guard{route_to(index), 0});

@@ -106,6 +106,10 @@ class Holders {
   bool lacks_room(HolderIndex index, const Record& record, Beat since) const;
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
+  // It is taken for dead, and yet the view has had it up for a timeout since. Others can reach it.
+  bool is_beyond_cut(HolderIndex index) const {
+    return is_down(index) && holders_[index].disputed_for > kBeatsToGiveUp;
+  }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
   bool is_late(HolderIndex index) const { return holders_[index].late; }
   // One beat of silence may be only a probe that was sent just before it.
@@ -206,6 +210,7 @@ class Holders {
     Ticks answering_for = 0;
     Ticks shunned_for = 0;
     Ticks down_for = 0;
+    Ticks disputed_for = 0;   // It is down, and up in the view.
     Ticks silent_before = 0;  // It was taken for dead.
   };
 

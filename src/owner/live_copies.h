@@ -27,10 +27,19 @@ class LiveCopies {
   // There are too many primaries, or too few and something to make another from.
   bool need_work() const {
     const bool saved = record_.is_saved();
-    if (saved && could_spread()) return true;
+    if (saved ? could_spread() : source_beyond_cut() != nullptr) return true;
     return best([&](const Location& at) {
              return saved ? at.may_be_surplus() : at.role() != Role::kAbsent;
            }) != nullptr;
+  }
+
+  // A copy that the owner cannot reach, and from which another node could make the missing ones.
+  const Location* source_beyond_cut() const {
+    if (record_.copies == 1 || record_.is_being_put || !holders_.any_down()) return nullptr;
+    const Location* found = std::ranges::find_if(record_.locations, [this](const Location& at) {
+      return at.has_copy() && !at.is_unreadable() && holders_.is_beyond_cut(at.holder());
+    });
+    return found == record_.locations.end() ? nullptr : found;
   }
 
   // The primaries are in fewer racks than they could be. See Holders::keep_spread().

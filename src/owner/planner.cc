@@ -57,7 +57,11 @@ Planner::Plan Planner::plan_another_primary() {
   }
   if (existing != nullptr) return promotion_of(*existing);
   const Location* source = copies_.best(&Location::has_copy);
-  return source == nullptr ? NoSource{} : plan_copy_from(source->holder());
+  if (source == nullptr) source = copies_.source_beyond_cut();
+  if (source == nullptr) return NoSource{};
+  if (holders_.is_down(source->holder()) && may_ask(Holders::kOwnNode))
+    task_.refused_by.push_back(Holders::kOwnNode);  // It could not fetch that copy.
+  return plan_copy_from(source->holder());
 }
 
 // Last copies could be evicted while another holder is waited for. Nobody probes a node for its

@@ -319,7 +319,7 @@ void Repairs::unseat_if_unlisted(const Record& record, Location& home) const {
 void Repairs::cancel_placements_with_news() {
   const auto has_news = [this](const Placement& placement) {
     return holders_.news_of(placement.to) != Holders::News::kNone ||
-           holders_.is_down(placement.from);
+           (holders_.is_down(placement.from) && !holders_.is_beyond_cut(placement.from));
   };
   const Set<HolderIndex> earlier = interrupters_;
   for (const auto& [tag, placement] : placements_.cancel_if(has_news)) {

@@ -18,6 +18,9 @@ inline constexpr std::size_t kMostRefsInPage = 1024;
 inline constexpr std::size_t kMostShareTotals = 1024;
 inline constexpr std::size_t kMostHoldings = 2560;
 
+// Of the silent members, and of those that are down, a steward names so many to a reader.
+inline constexpr std::size_t kMostUnheardNamed = 16;
+
 // Goes ahead of a share's objects, so that their holder knows the job.
 struct Describe {
   static constexpr std::uint32_t kKind = 300;

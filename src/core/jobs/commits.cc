@@ -123,8 +123,20 @@ bool Commits::starts_again(Put& put) {
   return true;
 }
 
-void Commits::on_holdings() {
+void Commits::on_holdings(PeerId from, std::span<const wire::Holding> holdings) {
+  if (puts_.empty()) return;
+  Set<std::uint64_t> damaged;
+  for (const wire::Holding& holding : holdings) {
+    if (holding.change == wire::Change::kDamaged) damaged.insert(holding.number);
+  }
   for (Put& put : std::views::values(puts_)) {
+    // The Directory forgets such a home, as it does one that has dropped its copy for silence.
+    for (std::size_t i = 0; i < put.numbers.size() && !damaged.empty(); ++i) {
+      if (damaged.contains(put.numbers[i]) && put.homes[i] &&
+          directory_.holders().address(*put.homes[i]) == cluster_.peers.address(from)) {
+        put.homes[i].reset();
+      }
+    }
     if (put.was_refused) starts_again(put);
   }
 }

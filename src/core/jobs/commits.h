@@ -34,7 +34,7 @@ class Commits {
   void on_committed(PeerId from, const wire::Committed& committed);
   void on_ask(PeerId from, const wire::In<wire::AskCommit>& ask);
   // A holder that has refused goes on to report what it lacks.
-  void on_holdings();
+  void on_holdings(PeerId from, std::span<const wire::Holding> holdings);
   void tick();
   bool needs_ticks() const { return !puts_.empty(); }
 

@@ -242,10 +242,17 @@ void Reports::ask_recorders(const Share& share, Feed& feed) {
   }
 }
 
-// A steward cannot repair a dataset whose holders it does not reach, and the view may have it up.
-// So a holder acts in its place, which is safe. Only a few may, since each calls the roll.
-bool Reports::may_act_for(PeerId node, const Share& share) const {
-  return wire::has_images(share.id) && node == share.steward &&
+// An heir cannot repair what it has never heard of, nor any steward a dataset whose holders it does
+// not reach, and the view may have it up. So a holder acts in its place, which is safe. Only a few
+// may, since each calls the roll.
+bool Reports::may_act_for(const Feed& feed, const Share& share) const {
+  const membership::Membership& membership = cluster_.roster.membership();
+  const bool is_unheard = feed.term == wire::kNoTerm || feed.is_anew || feed.from;
+  const bool is_cut_from_heir = is_unheard && copies_of(share.id) > 1 &&
+                                feed.unanswered_for >= kTicksPerTimeout &&
+                                !membership.is_overloaded() && membership.is_caught_up() &&
+                                !membership.is_congested(cluster_.peers.address(feed.to.node));
+  return (wire::has_images(share.id) || is_cut_from_heir) && feed.to.node == share.steward &&
          (cluster_.store.primary_bytes_of(share.id) > 0 ||
           std::ranges::count(cluster_.shares.recorders_of(share.owner_node), kSelf) > 0);
 }
@@ -257,7 +264,7 @@ void Reports::on_reset(PeerId node, Cause cause) {
     if (!is_stranger && !wire::has_images(id)) continue;
     if (held.feed_to(node) == nullptr || !cluster_.store.holds_any_of(id)) continue;
     Share& share = *cluster_.shares.find(id);
-    const bool may_act = may_act_for(node, share);
+    const bool may_act = may_act_for(*held.feed_to(node), share);
     if (may_act) held.feed_to(node)->must_speak = true;  // An answer ends the acting.
     if (may_act && cause == Cause::kRefused) cluster_.shares.set_unreached(share, node);
     if (may_act || is_stranger) check_in(id);
@@ -274,7 +281,7 @@ void Reports::tick() {
       ask_recorders(*cluster_.shares.find(id), feed);
       if (feed.tag != 0 && ++feed.unanswered_for % kTicksPerTimeout == 0) {
         Share& share = *cluster_.shares.find(id);
-        if (may_act_for(feed.to.node, share)) cluster_.shares.set_unreached(share, feed.to.node);
+        if (may_act_for(feed, share)) cluster_.shares.set_unreached(share, feed.to.node);
       }
       if (feed.tag == 0 || !cluster_.must_repeat(feed.to.node, feed.sent_at)) continue;
       for (const std::uint64_t number : std::exchange(feed.sent, {})) add_change(feed, number);

@@ -70,7 +70,7 @@ class Reports {
 
   Feed& feed_to_steward(OwnerId id, Held& held);
   static void add_change(Feed& feed, std::uint64_t number);
-  bool may_act_for(PeerId node, const Share& share) const;
+  bool may_act_for(const Feed& feed, const Share& share) const;
   void list_some(OwnerId id, Feed& feed);
   void ask_recorders(const Share& share, Feed& feed);
   void send(OwnerId id);

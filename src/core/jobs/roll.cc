@@ -6,7 +6,7 @@
 namespace plasmid::jobs {
 namespace {
 
-constexpr std::size_t kMostNamed = 16;
+constexpr std::size_t kMostNamed = wire::kMostUnheardNamed;
 
 }  // namespace
 
@@ -66,6 +66,7 @@ void Roll::on_report(PeerId from, const wire::In<wire::Holdings>& report, bool i
   if (awaited_.contains(from)) quiet_for_ = 0;
   if (report.call > 0) uncounted_.erase(from);
   if (report.call >= call_) awaited_.erase(from);
+  member(from).answered_call = std::max(member(from).answered_call, report.call);
   silent_.erase(from);
   // Readers try the silent for themselves, so each call need not sit through their silence again.
   if (is_calling_ && std::ranges::includes(silent_, awaited_)) end_call();
@@ -81,7 +82,7 @@ bool Roll::has_missed(std::uint64_t number) {
   constexpr std::size_t kMostSought = 1 << 18;
   unsought_for_ = 0;
   if (const std::uint64_t* call = find_in(sought_, number)) {
-    return *call <= ended_call_ && knows_members();
+    return *call <= ended_call_ && cluster_.is_caught_up();
   }
   if (sought_.size() == kMostSought) return false;
   const bool is_first = sought_.empty() && !is_calling_;
@@ -108,11 +109,16 @@ void Roll::end_call() {
   silent_ = awaited_;
 }
 
-std::vector<PeerId> Roll::unheard() const {
+std::vector<PeerId> Roll::unheard(bool is_for_verdict) const {
   std::vector<PeerId> nodes(unrecorded_.begin(), unrecorded_.end());
   std::ranges::copy(provisional_ | std::views::take(kMostNamed), std::back_inserter(nodes));
-  if (is_calling_ || is_counting()) return nodes;
-  std::ranges::copy(awaited_ | std::views::take(kMostNamed), std::back_inserter(nodes));
+  const bool is_busy = is_calling_ || is_counting();
+  if (is_busy && !is_for_verdict) return nodes;
+  const auto was_silent = [&](PeerId node) {
+    return !is_busy || members_.at(node).answered_call < ended_call_;
+  };
+  std::ranges::copy(awaited_ | std::views::filter(was_silent) | std::views::take(kMostNamed),
+                    std::back_inserter(nodes));
   // Just after a heal, the reader may reach a member that the view still has down.
   std::vector<std::pair<Time, PeerId>> down;
   for (const Address& node : cluster_.roster.nodes().last(cluster_.roster.closed())) {
@@ -124,6 +130,17 @@ std::vector<PeerId> Roll::unheard() const {
   std::ranges::copy(down | std::views::take(kMostNamed) | std::views::values,
                     std::back_inserter(nodes));
   return nodes;
+}
+
+// News of a new member outlasts a cut of half a timeout.
+bool Roll::is_recent(Time left_at) const {
+  return left_at >
+         cluster_.context.now - cluster_.context.length_of(membership::kDownAfter + kAskAfter);
+}
+
+bool Roll::has_just_left(const Address& node) const {
+  const membership::Member* known = cluster_.roster.view().find(node);
+  return known != nullptr && is_recent(known->handed_on_at);
 }
 
 std::vector<PeerId> Roll::strangers() const {
@@ -138,6 +155,8 @@ std::vector<PeerId> Roll::strangers() const {
 // A member that has left without answering may have handed a copy to one that had answered. And one
 // that is new may have taken a copy from either. So both void what calls have shown.
 void Roll::on_new_view() {
+  for (const membership::Member& known : std::views::values(cluster_.roster.view().members()))
+    last_left_at_ = std::max(last_left_at_, known.handed_on_at);
   bool is_void = false;
   std::erase_if(members_, [&](const auto& entry) {
     if (cluster_.is_present(entry.second.life)) return false;

@@ -36,8 +36,13 @@ class Roll {
   }
   // Whether a whole call has passed without a report of the object. If not, one is made.
   bool has_missed(std::uint64_t number);
-  // Some of the members that may have copies of which this steward has no record.
-  std::vector<PeerId> unheard() const;
+  // Some of the members that may have copies of which this steward has no record. A verdict
+  // needs them even during another object's call.
+  std::vector<PeerId> unheard(bool is_for_verdict) const;
+  // A node there has just drained and ended. It may have left its copies to a node that this one
+  // has yet to hear of.
+  bool has_just_left(const Address& node) const;
+  bool has_any_just_left() const { return is_recent(last_left_at_); }
   // Those that have reported, though the view does not count them as members.
   std::vector<PeerId> strangers() const;
 
@@ -54,9 +59,11 @@ class Roll {
     std::uint64_t term = wire::kFirstTerm;
     bool has_begun = true;  // It has reported in this term.
     Time asked_at{};
+    std::uint64_t answered_call = 0;
   };
 
   bool knows_members() const;
+  bool is_recent(Time left_at) const;
   Member& member(PeerId node);
   void ask(PeerId node);
   void begin_call();
@@ -81,6 +88,7 @@ class Roll {
   Map<std::uint64_t, std::uint64_t> sought_;  // The call that must end, for each object.
   Ticks quiet_for_ = 0;                       // Since the latest call or census got anywhere.
   Ticks unsought_for_ = 0;
+  Time last_left_at_ = Time::min();
 };
 
 }  // namespace plasmid::jobs

@@ -46,21 +46,33 @@ bool Seeks::send(std::span<const ObjectId> ids, std::span<const PeerId> nodes, w
 }
 
 void Seeks::tick() {
+  if (tag_ != 0) pass_over_the_silent();
   if (++age_ >= kBriefly) tag_ = 0;
   if (cluster_.shares.has_sought()) send(cluster_.shares.take_sought(), cluster_.present(), 0);
 }
 
 // A member that has been silent for a timeout is asked, but not waited for.
+void Seeks::pass_over_the_silent() {
+  const Time long_ago = cluster_.context.now - cluster_.context.settings.timeout;
+  std::erase_if(awaited_, [&](PeerId node) {
+    return node != kSelf && cluster_.tools.transfer.detector().has_timed_out(node, long_ago);
+  });
+  end_if_answered();
+}
+
+void Seeks::end_if_answered() {
+  if (!awaited_.empty()) return;
+  round_->is_answered = true;
+  tag_ = 0;
+}
+
 void Seeks::flush() {
   if (tag_ != 0) return;
   round_ = cluster_.shares.take_round();
   if (!round_) return;
   const std::vector<PeerId> nodes = cluster_.present();
-  const Time long_ago = cluster_.context.now - cluster_.context.settings.timeout;
   awaited_ = {nodes.begin(), nodes.end()};
-  std::erase_if(awaited_, [&](PeerId node) {
-    return node != kSelf && cluster_.tools.transfer.detector().has_timed_out(node, long_ago);
-  });
+  pass_over_the_silent();
   age_ = 0;
   sent_at_ = cluster_.context.now;
   tag_ = cluster_.next_tag();
@@ -71,9 +83,7 @@ void Seeks::flush() {
 void Seeks::on_recorded(PeerId from, wire::Tag tag) {
   if (tag_ == 0 || tag != tag_ || cluster_.must_repeat(from, sent_at_)) return;
   awaited_.erase(from);
-  if (!awaited_.empty()) return;
-  round_->is_answered = true;
-  tag_ = 0;
+  end_if_answered();
 }
 
 }  // namespace plasmid::jobs

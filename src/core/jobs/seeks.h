@@ -23,6 +23,8 @@ class Seeks {
   bool needs_ticks() const { return tag_ != 0 || cluster_.shares.has_sought(); }
 
  private:
+  void pass_over_the_silent();
+  void end_if_answered();
   bool send(std::span<const ObjectId> ids, std::span<const PeerId> nodes, wire::Tag receipt);
 
   Cluster& cluster_;

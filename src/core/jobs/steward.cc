@@ -70,7 +70,7 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
         directory_.on_holdings(cluster_.peers.address(from), live, report.is_anew != 0,
                                copies_of(share_.id), cluster_.context.now);
     roll_.on_report(from, report, may_adopt && is_recorded);
-    commits_.on_holdings();
+    commits_.on_holdings(from, live);
   }
   cluster_.peers.send(from, wire::HoldingsNoted{share_.id, report.tag, 1}, freed);
 }
@@ -175,10 +175,20 @@ bool Steward::is_mended() {
   return !unmended_from_;
 }
 
+bool Steward::may_be_with_a_newcomer(std::uint64_t number) const {
+  if (!roll_.has_any_just_left()) return false;
+  const Record* record = directory_.records().find(number);
+  return record == nullptr || record->locations.empty() ||
+         std::ranges::any_of(record->locations, [this](const Location& at) {
+           return roll_.has_just_left(directory_.holders().address(at.holder()));
+         });
+}
+
 // An answer is final only if the object is freed, or a roll call has missed it.
 void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
   std::vector<wire::Listing> listings = directory_.look_up(lookup, cluster_.context.now);
   std::vector<std::uint64_t> missing;
+  bool has_verdict = false;
   for (std::size_t i = 0; i < listings.size(); ++i) {
     const std::uint64_t number = lookup.items[i].number;
     wire::Listing& listing = listings[i];
@@ -188,11 +198,12 @@ void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
       listing.is_complete = 0;
     } else {
       if (listing.fate == wire::Fate::kFreed) listing.fate = wire::Fate::kLive;
-      if (!roll_.has_missed(number)) listing.is_complete = 0;
+      if (!roll_.has_missed(number) || may_be_with_a_newcomer(number)) listing.is_complete = 0;
+      has_verdict = has_verdict || listing.is_complete != 0;
       missing.push_back(number);
     }
   }
-  for (const PeerId node : missing.empty() ? std::vector<PeerId>() : roll_.unheard()) {
+  for (const PeerId node : missing.empty() ? std::vector<PeerId>() : roll_.unheard(has_verdict)) {
     wire::append(said_, wire::Found{lookup.route, cluster_.peers.address(node), 1}, missing);
   }
   wire::append(said_, wire::Listed{lookup.route, lookup.tag}, listings);
@@ -263,6 +274,9 @@ bool Steward::pass_on(const wire::Message& message) {
   if (const auto answer = message.as<wire::Replicated>(); answer && commits_.holds_back(*answer))
     return true;
   if (const auto demote = message.as<wire::Demote>()) {
+    // The steward for which this node acts would only replace those copies again.
+    if (share_.unreached != kSelf && demote->route.node != cluster_.context.settings.self)
+      return true;
     hinted_.insert(demote->route.node);
     hint_again_at_ =
         std::min(hint_again_at_, cluster_.context.now + (2 * cluster_.context.settings.timeout));

@@ -163,6 +163,7 @@ void Gather::tick() {
                                          size_);
   }
   if (lookout_) lookout_->tick();
+  if (stands_still && watchlist_) watchlist_->on_standing_still();
   const auto lacks_room = [](const Slice& slice) {
     return slice.wait_reason(kMostExamined).kind == WaitReason::Kind::kRoom;
   };

@@ -97,6 +97,7 @@ class Fetcher {
 
   bool is_downloading(const ObjectId& id);
   PeerId second_holder_of(const Ref& ref) { return searches_.second_holder_of(ref); }
+  bool is_searching() const { return searches_.pursued_at >= context_.now - context_.length_of(1); }
   void on_freed(const ObjectId& id);
   // Checks a block that has landed once more, and fetches it again if it has gone bad.
   void audit(const ObjectId& id, std::uint32_t block);

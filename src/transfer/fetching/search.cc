@@ -54,6 +54,7 @@ bool Search::may_have_gained(const Candidate& candidate) const {
 }
 
 void Search::ask(const Party& party, bool is_unsure) {
+  if (is_unsure) ++guesses_;
   if (const auto known = candidates_.find(party.node); known != candidates_.end()) {
     Candidate& candidate = known->second;
     lists_a_denier_ = lists_a_denier_ || (!is_unsure && candidate.denied_at != Time::min());
@@ -107,7 +108,7 @@ void Search::on_claim(PeerId peer, Time asked) {
   const auto found = candidates_.find(peer);
   if (found == candidates_.end()) return;
   last_seen_ = std::max(last_seen_, asked);
-  if (asked != Time::min()) found->second.has_ever_claimed = true;
+  found->second.has_ever_claimed = true;
   note_answer(found->second);
   enlist(find_or_make(tools_.claimants, peer), found->second);
   found->second.denied_at = Time::min();
@@ -149,6 +150,19 @@ void Search::note_damage(const Failure& why) {
   if (loss_.code != ErrorCode::kObjectCorrupt) loss_ = why;
 }
 
+// A steward names only so many of the members that it has not heard. All are then asked, once.
+bool Search::is_cut_short() {
+  const Context& context = tools_.context;
+  if (std::exchange(guesses_, 0) < wire::kMostUnheardNamed || !ref_.is_of_job() ||
+      wire::is_image(ref_))
+    return false;
+  if (sought_at_ == Time::min()) {
+    sought_at_ = context.now;
+    tools_.roster.shares().seek(ref_.id);
+  }
+  return sought_at_ > context.now - context.length_of(kBriefly);
+}
+
 void Search::on_listed(wire::Fate fate, bool is_complete, Time asked) {
   if (fate == wire::Fate::kDamaged) note_damage({ErrorCode::kObjectCorrupt, {}, loss_.node});
   answered_ = asked;
@@ -156,7 +170,7 @@ void Search::on_listed(wire::Fate fate, bool is_complete, Time asked) {
   const bool is_behind = std::exchange(lists_a_denier_, false);
   const bool is_final = ref_.is_of_job() ? is_complete && !is_behind
                                          : is_complete || lookup_.most_holders == wire::kMostItems;
-  if (is_final) listed_ = asked;
+  if (!is_cut_short() && is_final) listed_ = asked;
   // A crowd that asked for every holder as soon as a late answer came would make the owner later
   // still. So the first few are given their time, though the answer has used it up.
   const Time now = tools_.context.now;
@@ -216,13 +230,23 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
   return std::max({last_denial_, is_late ? since : trouble_since_ + grace(), reported, drained});
 }
 
+// A node that is out of touch may be its own steward, and then never has a final list.
+bool Search::has_lost_steward(Time since) const {
+  const Context& context = tools_.context;
+  if (owner_.node != kSelf) return tools_.detector.has_timed_out(owner_.node, since);
+  const membership::Membership& membership = tools_.roster.membership();
+  return !membership.is_caught_up() &&
+         membership.in_touch_at() <= context.now - context.length_of(Detector::kVerdictAfter) &&
+         context.tick_at(since) + Detector::kPatience <= context.ticks;
+}
+
 // A steward's life proves nothing, since it may not take itself for one. Nor does its death, since
 // an heir will follow. So the wait for its final list is simply as long as any verdict takes.
 Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   Time from = std::max({since, swarm.last_block, last_seen_});
   // Or each slice of a long call would wait anew for a steward that only this node cannot reach.
-  if (!tools_.detector.has_timed_out(owner_.node, since)) {
+  if (!has_lost_steward(since)) {
     from = std::max(from, waits_from(since));
   } else if (last_round_ && last_round_->is_answered && round_at_ >= std::max(from, last_denial_)) {
     return context.tick_at(from) + Detector::kPatience;
@@ -239,8 +263,7 @@ Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
 void Search::seek_without_steward(Time since) {
   if (wire::is_image(ref_)) return;  // Its readers share a census.
   const Context& context = tools_.context;
-  if (round_at_ < std::max(since, last_denial_) &&
-      tools_.detector.has_timed_out(owner_.node, since)) {
+  if (round_at_ < std::max(since, last_denial_) && has_lost_steward(since)) {
     round_at_ = context.now;
     last_round_ = tools_.roster.shares().seek_in_round(ref_.id);
   }
@@ -352,6 +375,7 @@ Time Search::next_lookup(Time since, const Prospects& swarm) const {
 
 Time Search::pursue(Time since, const Prospects& swarm) {
   const Context& context = tools_.context;
+  tools_.pursued_at = context.now;
   if (ref_.is_of_job()) {
     seek_without_steward(since);
     follow_steward();

@@ -54,6 +54,7 @@ class Search {
     // The members that refs' second holders have led to, at one version of the roster.
     Map<decltype(Ref::second), PeerId> seconds{};
     std::uint64_t seconds_version = 0;
+    Time pursued_at = Time::min();  // The latest step of any search.
 
     // kSelf if the ref names none, or no member is that one.
     PeerId second_holder_of(const Ref& ref);
@@ -117,6 +118,7 @@ class Search {
   void note_answer(Candidate& candidate);
   void note_denial_by_home();
   bool is_crowded() const;
+  bool is_cut_short();
   void call_up_reserves(Time since);
   void dismiss_unnamed_reserves();
   bool may_have_gained(const Candidate& candidate) const;
@@ -132,6 +134,7 @@ class Search {
 
   void seek_without_steward(Time since);
   void follow_steward();
+  bool has_lost_steward(Time since) const;
   Ticks patience_with_steward(Time since, const Prospects& swarm) const;
   Failure blame_holders(Time since) const;
 
@@ -147,6 +150,7 @@ class Search {
   std::shared_ptr<const SeekRound> last_round_;  // It began once the steward had timed out.
   Time round_at_ = Time::min();
   bool lists_a_denier_ = false;  // The list that is arriving names a node that has said no.
+  std::uint16_t guesses_ = 0;    // The nodes in that list of which the owner is unsure.
   Question lookup_;
   Time asked_at_ = kNever;  // When `lookup_` last joined its line.
   // When the owner was asked for its latest list, and for its latest complete one.

@@ -50,6 +50,9 @@ Allocated Arrivals::OfferQueue::try_allocate() {
       if (arrivals.decline(next) || arrivals.awaits_promotions(next)) break;
       if (!arrivals.try_start(next)) break;
     }
+  } else if (const std::uint64_t lacking = arrivals.lacking_for(first)) {
+    // To leave the line would start its time anew, and a bad link brings one doubt after another.
+    return short_of_bytes(lacking);
   }
   note_change();
   return {};
@@ -264,12 +267,8 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   if (arrival.outcome || arrival.image) return {};
   const Ref& ref = arrival.offer.ref;
   const std::uint64_t bytes = Layout(ref.size).footprint();
-  if (const std::uint64_t lacking = overdraft(arrival)) return short_of_bytes(lacking);
+  if (const std::uint64_t lacking = lacking_for(arrival)) return short_of_bytes(lacking);
   const Store::Evicts evicts = arrival.evicts();
-  const std::uint64_t wanted = std::max(room_for(arrival), bytes + store_.spared_bytes(evicts));
-  if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
-    return short_of_bytes(wanted - store_.obtainable());
-  }
   const auto use = arrival.is_primary() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
   if (store_.find(ref.id) == nullptr &&
       !store_.make_entries(1, use, HeapBudget::kFetchBytes, evicts)) {
@@ -455,11 +454,13 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   const bool is_provisional =
       has_commit && (!arrival.copy->is_visible() || shares.is_provisional(ref.id));
   if (!is_provisional) shares.commit(ref.id);
-  // A home that confirms its primary has no news. A report could overtake the answer and void it,
+  // A holder that confirms its primary has no news. A report could overtake the answer and void it,
   // and the steward would then ask for ever.
-  const bool is_home_confirming = arrival.offer.keep == wire::Keep::kPromoted && !is_provisional &&
-                                  shares.stays_at_home(*arrival.copy);
-  if (arrival.offer.keep == wire::Keep::kVouch || is_home_confirming) return {};
+  const bool is_confirming =
+      arrival.offer.keep == wire::Keep::kPromoted && !is_provisional &&
+      (shares.stays_at_home(*arrival.copy) ||
+       (ref.is_of_job() && arrival.copy->primary && arrival.copy->is_visible()));
+  if (arrival.offer.keep == wire::Keep::kVouch || is_confirming) return {};
   // publish() does not report a primary. The owner has recorded a scattered object already, but
   // must be told of a placed one. So it must of a repeat, since it may have heard by now that the
   // first copy is gone.

@@ -209,6 +209,7 @@ class Arrivals {
   Failure decline(const Arrival& arrival) const;
   void take_booked_room(Arrival& arrival);
   std::uint64_t overdraft(const Arrival& arrival) const;
+  std::uint64_t lacking_for(const Arrival& arrival) const;
   Failure why_no_room(const Arrival& arrival, const Copy* copy) const;
   Failure why_not_primary(const Arrival& arrival) const;
 

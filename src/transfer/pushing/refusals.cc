@@ -34,6 +34,15 @@ std::uint64_t Arrivals::room_for(const Arrival& arrival) const {
   return leaves_headroom ? admission_.with_headroom(bytes) : bytes;
 }
 
+std::uint64_t Arrivals::lacking_for(const Arrival& arrival) const {
+  const Ref& ref = arrival.offer.ref;
+  if (store_.find(ref.id) != nullptr) return 0;
+  if (const std::uint64_t lacking = overdraft(arrival)) return lacking;
+  const std::uint64_t wanted = std::max(
+      room_for(arrival), Layout(ref.size).footprint() + store_.spared_bytes(arrival.evicts()));
+  return wanted - std::min(wanted, store_.obtainable());
+}
+
 // A draining node asks the members in turn, and another may have room by now.
 void Arrivals::end_wait_of_handover(OfferQueue& queue) {
   if (!queue.waits_for_room()) return;

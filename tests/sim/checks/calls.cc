@@ -122,7 +122,11 @@ Call& Calls::begin(Call::Kind kind, NodeId node, const Key& key) {
 void Calls::add_item(Call& call, const ObjectId& id, NodeId reader) {
   Object& object = catalog_.at(id);
   call.items.push_back({object, reader});
-  if (call.kind == Call::Kind::kSeal) catalog_.presence(object, call.node);
+  if (call.kind == Call::Kind::kSeal) {
+    // A draining node passes a job's object on (8b), so it is no home, though the ref names it.
+    catalog_.presence(object, call.node).was_let_go =
+        object.owner.job != nullptr && primaries_.was_draining(call.node, kNever);
+  }
   if (call.kind == Call::Kind::kGet || call.is_sending()) catalog_.presence(object, reader);
   const bool is_a_use = call.kind == Call::Kind::kGet || call.kind == Call::Kind::kSeal ||
                         call.kind == Call::Kind::kPush;
@@ -199,7 +203,8 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
       run_.violate("2b no false error", "{} was told that it had died", call.name);
     }
     if (call.kind == Call::Kind::kReplicate) {
-      primaries_.judge_replication(call, item.object, failure);
+      if (!verdicts_.lacks_members(call, failure))
+        primaries_.judge_replication(call, item.object, failure);
       spread_.judge(item.object);
     } else if (failure.cause == Cause::kDraining && !must_be_passed_on(call, item)) {
       primaries_.judge_refusal(call, failure);

@@ -29,6 +29,9 @@ void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& fa
   // A node that has not joined says this in place of ObjectLost, and needs the same cause.
   if (failure.cause == Cause::kNotJoined && views_.knew_nobody(node_at(failure.node), call.start))
     return judge(call, item, {ErrorCode::kObjectLost, Cause::kSilent, failure.node});
+  if (call.kind == Call::Kind::kFree && item.object.owner.job != nullptr &&
+      lacks_members(call, failure))
+    return;
   const bool is_lost =
       failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kObjectCorrupt;
   if (item.object.owner.job != nullptr && (!failure || (is_lost && item.object.is_saved)))
@@ -37,6 +40,10 @@ void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& fa
   if (has_cause(call, item, failure)) return;
   run_.violate("2b no false error", "{} gave {} for {}, without cause", call.name,
                describe(failure), short_name(item.object.ref.id));
+}
+
+bool Verdicts::lacks_members(const Call& call, const Failure& failure) const {
+  return failure.code == ErrorCode::kNodeUnreachable && views_.knew_nobody(call.node, run_.now());
 }
 
 void Verdicts::judge_of_job(const Call& call, const Call::Item& item, const Failure& failure) {

@@ -17,6 +17,8 @@ class Verdicts {
   void judge(const Call& call, const Call::Item& item, const Failure& failure);
   void judge_allocation(const Call& call, const Failure& failure);
   void judge_rejection(const Call& call, ErrorCode code);
+  // The call needs another member, and its node has yet to hear of any (12h).
+  bool lacks_members(const Call& call, const Failure& failure) const;
 
  private:
   void judge_success(const Call& call, const Call::Item& item);

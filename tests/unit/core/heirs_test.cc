@@ -77,6 +77,55 @@ TEST_F(Heirs, AReportFromANodeThatNoCallHasAskedVoidsTheCall) {
   EXPECT_TRUE(look_up(5).is_complete);
 }
 
+TEST_F(Heirs, AVerdictNamesTheSilentEvenDuringAnotherObjectsCall) {
+  look_up(5);
+  answer_roll_calls(1, {});
+  pass(kAskAfter);
+  ASSERT_TRUE(look_up(5).is_complete);
+  look_up(6);
+  pass(1);
+  hear(9, encoded(wire::Lookup{share_, 1}, {{5, 8}}));
+  const auto found = take<wire::Found>(sent_to(9));
+  ASSERT_THAT(found, testing::Not(IsEmpty()));
+  EXPECT_EQ(found.back().holder, node(2));
+  EXPECT_THAT(found.back().items, testing::ElementsAre(5));
+}
+
+TEST_F(Heirs, NothingIsLostUntilWordOfWhoeverTookALeaversCopiesCanHaveCome) {
+  const PeerId link = caller_link_from(peer(1));
+  ASSERT_TRUE(hear_on(link, encoded(wire::Observe{})));
+  const wire::MemberRecord left{.incarnation = 7,
+                                .address = node(2),
+                                .flags = wire::MemberRecord::kGone | wire::MemberRecord::kStopping};
+  ASSERT_TRUE(hear_on(link, encoded(wire::Gossip{}, {left})));
+  pass(1);
+  look_up(5);
+  answer_roll_calls(1, {});
+  pass(kTicksPerTimeout / 2);
+  EXPECT_FALSE(look_up(5).is_complete);
+  pass(kAskAfter);
+  EXPECT_TRUE(look_up(5).is_complete);
+}
+
+TEST_F(Heirs, AHolderThatNoHeirHearsCallsTheRollItself) {
+  Ref ref = ref_of(5, 8);
+  ref.id.owner = share_.owner;
+  ref.owner_node = node(3);
+  ref.kind = RefKind::kOfJob;
+  std::vector<Address> members(12);
+  std::ranges::generate(members, [number = 0]() mutable { return node(number++); });
+  core_.set_roster(members);
+  Shares& shares = transfer_.leases().shares();
+  shares.learn(ref);
+  add_copy(ref, true);
+  pass(1);
+  core_.membership().remove(node(3));
+  pass(1);
+  ASSERT_NE(shares.steward_of(ref), kSelf);
+  pass(kTicksPerTimeout + kBriefly);
+  EXPECT_THAT(take<wire::RollCall>(sent_to(2)), testing::Not(IsEmpty()));
+}
+
 TEST_F(Heirs, NoEmptyListOfHoldersIsGivenWhileAMemberIsUncounted) {
   look_up(5);
   answer_roll_calls(1, {});

@@ -140,5 +140,19 @@ TEST_F(Standing, TheEightPartnersOfAHomeGetEqualBytes) {
   for (int partner = 2; partner <= 9; ++partner) EXPECT_EQ(copies[node(partner)], 4);
 }
 
+TEST_F(Repair, ASurvivorThatOnlyTheOwnerCannotReachIsCopiedByAnotherNode) {
+  kill(1);
+  kill(2);
+  view_has(1, wire::Health::kAbsent);
+  answer(take<wire::Place>(outbox_).back(), {ErrorCode::kObjectLost, Cause::kNoCopy});
+  for (Ticks beats = 0; beats < kBeatsToGiveUp; ++beats) beat({1, 2});
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());  // The view may yet find it down.
+  beat({1, 2});
+  const auto places = take<wire::Place>(outbox_);
+  ASSERT_THAT(places, SizeIs(1));
+  EXPECT_EQ(places[0].items.at(0).home, node(2));
+  EXPECT_NE(places[0].to, node(0));
+}
+
 }  // namespace
 }  // namespace plasmid

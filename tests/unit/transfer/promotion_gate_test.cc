@@ -63,6 +63,21 @@ TEST_F(Gated, ARepairThatWaitsForRoomGetsItWhenTheOwnerAnswersAtLast) {
   EXPECT_FALSE(is_cache_here());
 }
 
+TEST_F(Gated, ACopyThatCannotFitIsRefusedInTimeThoughOneDoubtFollowsAnother) {
+  const Pin primary = add_copy(ref_of(7, kLarge / 2), true);
+  offer(7 * kLarge / 2, false, wire::Keep::kReplica);
+  for (std::uint32_t round = 0; round < 6; ++round) {
+    hear(2, encoded(wire::HolderLost{{kOwner}}));
+    core_.transfer().detector().on_read(peer(3), kMiB);
+    reset(3);
+    core_.set_roster({node(0), node(1), node(2), node(10 + static_cast<int>(round))});
+    pass_with_live_owner(2);
+    answer_check(kOwner);
+    pass_with_live_owner(kAWhile);
+  }
+  EXPECT_THAT(take<wire::Full>(sent_to(2)), testing::Not(IsEmpty()));
+}
+
 TEST_F(Gated, AReaderMayEvictWhatIsInDoubt) {
   offer(2 * kLarge, true);
   pass_with_live_owner(2 * kTicksPerTimeout);
@@ -187,22 +202,31 @@ TEST_F(Gated, NobodyIsAskedWithoutALoss) {
   EXPECT_FALSE(is_cache_here());
 }
 
-using Promotion = CoreFixture;
+class Promotion : public CoreFixture {
+ protected:
+  void expect_no_report_of_a_primary(bool is_at_home) {
+    Ref ref = ref_of(1, 8);
+    ref.checksum = checksum_of(Buffer(8));
+    ref.kind = RefKind::kOfJob;
+    transfer_.roster().shares().learn(ref);
+    add_copy(ref, true)->set_at_home(is_at_home);
+    pass(kAskAfter);
+    for (const auto& report : take<wire::Holdings>(sent_to(1)))
+      hear(1, encoded(wire::HoldingsNoted{kOwner, report.tag, 1}, {}));
+
+    hear(1, encoded(wire::Offer{ref, 1, wire::Keep::kPromoted, wire::QueueId{1}}));
+    pass(kAskAfter);
+    EXPECT_THAT(take<wire::Stored>(sent_to(1)), SizeIs(1));
+    EXPECT_THAT(take<wire::Holdings>(sent_to(1)), IsEmpty());
+  }
+};
 
 TEST_F(Promotion, OfAHomesOwnPrimaryIsAnsweredWithoutAReport) {
-  Ref ref = ref_of(1, 8);
-  ref.checksum = checksum_of(Buffer(8));
-  ref.kind = RefKind::kOfJob;
-  transfer_.roster().shares().learn(ref);
-  add_copy(ref, true)->set_at_home(true);
-  pass(kAskAfter);
-  for (const auto& report : take<wire::Holdings>(sent_to(1)))
-    hear(1, encoded(wire::HoldingsNoted{kOwner, report.tag, 1}, {}));
+  expect_no_report_of_a_primary(true);
+}
 
-  hear(1, encoded(wire::Offer{ref, 1, wire::Keep::kPromoted, wire::QueueId{1}}));
-  pass(kAskAfter);
-  EXPECT_THAT(take<wire::Stored>(sent_to(1)), SizeIs(1));
-  EXPECT_THAT(take<wire::Holdings>(sent_to(1)), IsEmpty());
+TEST_F(Promotion, OfAnyOtherPrimaryIsAnsweredWithoutAReport) {
+  expect_no_report_of_a_primary(false);
 }
 
 }  // namespace
