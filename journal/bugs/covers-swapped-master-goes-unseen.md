@@ -16,5 +16,6 @@ Where there is no fanotify, an entry counts if only its ctime is new, and its pa
 **Cost.** A mark for each mount. A master that is replaced by an equal file now fails the run.
 
 **What failed.** The first fix, bbbee23c, went by the times alone, and took any later write to the parent for proof. An independent tester (a model) showed that a nightly `chmod -R` then failed running jobs: `test_a_new_ctime_in_a_busy_directory_is_no_rename`.
+The second, b9d210cb, failed a run when another job staged the input with `ln -f`, since fanotify reports the rename of any hard link. A file's rename now counts only if its parent was written then or later: `test_another_name_of_an_input_may_be_renamed`.
 
 **Not built.** inotify would do as well, but a user has 128 instances, which one machine's jobs would take from other programs.

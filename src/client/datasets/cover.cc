@@ -29,12 +29,12 @@ Result<> Cover::State::find_change(Depth depth, const SourceStep& step) {
   const int root = mounts ? mounts->root() : -1;
   for (CoveredInput& input : inputs) {
     if (!input.master) continue;
-    if (auto checked = input.master->check(root, was_any_renamed, step); !checked) return checked;
+    if (auto checked = input.master->check(root, seen, step); !checked) return checked;
   }
   for (const auto& [place, put] : puts) {
     if (auto checked = put.check(root, place); !checked) return checked;
   }
-  if (was_any_renamed == true)
+  if (seen.of_directories == true)
     return fail(ErrorCode::kInvalidArgument, "an input was renamed while the command ran");
   if (depth == Depth::kTimes) return {};
   const Result<std::string> changed = bytes.find_changed(root, step);
@@ -53,7 +53,7 @@ Result<> Cover::State::update_verdict(Depth depth, const SourceStep& step) {
     if (verdict && input.has_whole_directory) verdict = input.tree.check();
   }
   if (!verdict || (inputs.empty() && puts.empty())) return {};
-  was_any_renamed = renames.has_seen_one();
+  seen = {renames.of_directories.has_seen_one(), renames.of_files.has_seen_one()};
   Result<> found;
   const auto look = [&](const SourceStep& own) {
     found = find_change(depth, own);

@@ -98,13 +98,15 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
   std::ranges::reverse(hidden_);  // So that an error names a file, and not just its directory.
 }
 
-void PathCheck::watch(const std::vector<std::size_t>& mounts, os::RenameWatch& renames) const {
+void PathCheck::watch(const std::vector<std::size_t>& mounts,
+                      Renames<os::RenameWatch>& renames) const {
   for (const auto& [path, version] : way_) {
-    if (access(path.c_str(), R_OK) == 0) renames.add(path, false);
+    if (access(path.c_str(), R_OK) == 0) renames.of_directories.add(path, false);
   }
-  for (const std::size_t mount : mounts) renames.add(master_.master_path(mount), false);
+  for (const std::size_t mount : mounts) renames.of_files.add(master_.master_path(mount), false);
   for (const Hidden& each : hidden_) {
-    if (S_ISDIR(each.master.mode)) renames.add(master_.master_path(each.entry), true);
+    if (S_ISDIR(each.master.mode))
+      renames.of_directories.add(master_.master_path(each.entry), true);
   }
 }
 
@@ -123,8 +125,8 @@ Result<SourceTree::Version> PathCheck::look_again(std::size_t entry) const {
               os::last_error("check " + master_.master_path(entry).string()).value().message);
 }
 
-Result<> PathCheck::check(int root, std::optional<bool> was_any_renamed, const SourceStep& step) {
-  was_any_renamed_ = was_any_renamed;
+Result<> PathCheck::check(int root, Renames<std::optional<bool>> seen, const SourceStep& step) {
+  seen_ = seen;
   master_.refresh_names();
   for (const std::size_t file : spared_) {
     const Result<SourceTree::Version> now = look_again(file);
@@ -162,9 +164,12 @@ Result<> PathCheck::check(int root, std::optional<bool> was_any_renamed, const S
 bool PathCheck::may_have_been_away(const fs::path& path, const SourceTree::Version& then,
                                    const SourceTree::Version& now) const {
   constexpr Duration kLongestRename = std::chrono::milliseconds(20);
-  if (now.changed() == then.changed() || now.mode == 0 || was_any_renamed_ == false) return false;
-  if (was_any_renamed_) return true;
+  if (now.changed() == then.changed() || now.mode == 0) return false;
+  if (seen_.of_directories == true) return true;
+  const std::optional<bool> was_seen = S_ISDIR(now.mode) ? seen_.of_directories : seen_.of_files;
+  if (was_seen == false) return false;
   const SourceTree::Version parent = SourceTree::version_at(path.parent_path());
+  if (was_seen) return parent.changed() >= now.changed() - kLongestRename;
   return now.looks_like(then) && now.names == then.names &&
          std::chrono::abs(parent.modified() - now.changed()) <= kLongestRename;
 }

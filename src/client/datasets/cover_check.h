@@ -30,6 +30,13 @@ struct CopyStamp {
   std::array<std::int64_t, 2> ctime{};
 };
 
+// A file's rename may be that of another hard link, so it proves less.
+template <class T>
+struct Renames {
+  T of_directories{};
+  T of_files{};
+};
+
 // For the entries of a master copy that mounts hide.
 class PathCheck {
  public:
@@ -37,12 +44,12 @@ class PathCheck {
   PathCheck(const SourceTree& master, int tree, const std::vector<std::size_t>& mounts,
             const std::vector<std::size_t>& spared);
 
-  void watch(const std::vector<std::size_t>& mounts, os::RenameWatch& renames) const;
+  void watch(const std::vector<std::size_t>& mounts, Renames<os::RenameWatch>& renames) const;
   std::vector<ByteCheck::Given> given() const;
 
   // Fails with kNodeUnreachable if the master's filesystem gives no answer either way.
   // `root` is the namespace's. REQUIRES: this runs apart, and keeps `root`.
-  Result<> check(int root, std::optional<bool> was_any_renamed, const SourceStep& step);
+  Result<> check(int root, Renames<std::optional<bool>> seen, const SourceStep& step);
 
   // The hidden files that have been locked since the last call. Fails if a lock on its copy should
   // have had to wait, or if a process in `cover` counts on one to keep others out.
@@ -72,7 +79,7 @@ class PathCheck {
   std::vector<Hidden> hidden_;
   std::vector<std::size_t> spared_;
   std::map<std::string, SourceTree::Version> way_;  // The directories above the mounts.
-  std::optional<bool> was_any_renamed_;
+  Renames<std::optional<bool>> seen_;
   std::vector<std::size_t> children_;  // How many each entry has.
 };
 

@@ -46,8 +46,8 @@ struct Cover::State {
   std::deque<CoveredInput> inputs;
   std::vector<std::pair<std::string, PutCheck>> puts;  // Each with its place.
   ByteCheck bytes;
-  os::RenameWatch renames;
-  std::optional<bool> was_any_renamed;  // For the thread that looks, which lacks the descriptor.
+  Renames<os::RenameWatch> renames;
+  Renames<std::optional<bool>> seen;  // For the thread that looks, which lacks the descriptors.
   std::optional<os::TemporaryDirectory> scratch;
   std::optional<os::MountNamespace> mounts;
   std::optional<os::LockKeeper> keeper;

@@ -222,6 +222,14 @@ def test_a_new_ctime_in_a_busy_directory_is_no_rename(here, master, deed):
         cover.check()
 
 
+def test_another_name_of_an_input_may_be_renamed(here, master, scratch):
+    with datasets.cover(here, master) as cover:
+        wait_until(lambda: time.time_ns() > master.stat().st_ctime_ns + 5e7, "the clock has ticked")
+        (scratch / "staged").hardlink_to(master / "status")
+        (scratch / "staged").rename(scratch / "renamed")
+        cover.check()
+
+
 def test_a_directory_that_is_locked_is_not_covered_whole(master, locker):
     lock = [locker, "-n", write_tree(master, MANY)]
     assert run(*lock, PROGRAM, "run", "-i", master, *lock, "true").returncode == 1
