@@ -559,6 +559,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather whose objects had all failed waited for heap](transfer-failed-gather-waited-for-heap.md)
 - [A get hung for ever after a brief error of the spill disk](transfer-refetched-copy-had-no-lease.md)
 - [`ObjectLost` was planned for the last tick but one, and came late on a busy machine](transfer-verdict-left-one-tick.md)
+- [Two slightly late ticks made a node's errors late](transfer-two-late-ticks-delayed-errors.md)
 
 ## The client and Python
 - [Values that were put together saved each other's bytes](client-gathered-values-shared-a-scratch-buffer.md)

@@ -339,8 +339,11 @@ void Membership::tick(Duration lateness) {
   late_ticks_ <<= 1U;
   if (lateness > tick_length(options_.timeout) / 2) {
     // A crowd can silence a node within a few rounds, so in a large cluster it speaks up early.
-    if (std::popcount(++late_ticks_) >= (is_large() ? 3 : 6)) say_it_is_slow();
-    if (is_behind() && is_large()) starved_for_ = kStarvedFor;
+    const bool keeps_coming_late = std::popcount(++late_ticks_) >= (is_large() ? 3 : 6);
+    if (keeps_coming_late) say_it_is_slow();
+    const bool has_missed_a_tick = lateness >= tick_length(options_.timeout);
+    const Ticks starved = keeps_coming_late || has_missed_a_tick ? kStarvedFor : kCatchUp;
+    if (is_behind() && is_large()) starved_for_ = std::max(starved_for_, starved);
     fall_behind();
   }
   note_lateness(lateness);

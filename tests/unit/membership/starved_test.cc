@@ -26,6 +26,7 @@ class Starving : public testing::Test, private membership::ViewLinks {
     }
     return discounted;
   }
+  void lose(Duration time) { now_ += time; }
 
  private:
   Buffer& outbox(const membership::ViewLink& /*link*/) override { return sent_; }
@@ -39,6 +40,14 @@ class Starving : public testing::Test, private membership::ViewLinks {
 TEST_F(Starving, OnePauseDiscountsNothing) {
   EXPECT_EQ(discounted_of(1, 9), 0);
   EXPECT_EQ(discounted_of(20, 1), 0);
+}
+
+TEST_F(Starving, TwoSlightlyLateTicksDiscountNoMoreThanTwo) {
+  const Duration slightly = tick_length(kTimeout) * 6 / 10;
+  lose(slightly);
+  const int while_late = discounted_of(2, 1);
+  lose(-slightly);
+  EXPECT_LE(while_late + discounted_of(20, 1), 2);
 }
 
 TEST_F(Starving, EveryFourthTickCountsWhileTheyKeepComingLateAndAllSoonAfter) {
