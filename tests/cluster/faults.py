@@ -15,7 +15,7 @@ import plasmid
 from plasmid import launch
 from plasmid_bench import network
 from relay import Relays
-from support import GIB, MIB, PATIENCE_SECONDS, run
+from support import GIB, MIB, PATIENCE_SECONDS, run, wait_until
 
 TIMEOUT = 2  # The nodes' --timeout, in seconds.
 SLOW_BYTES_A_SECOND = 2 * MIB
@@ -71,8 +71,13 @@ class RelayedTestbed(Testbed):
         """For a test that counts connections: a node that has just started may be dialed twice.
 
         That happens if its Answer takes longer to arrive than the node had been listening. Its
-        peers may also have probed it while it moved behind its relay, which no test counts.
+        peers may also have probed it while it moved behind its relay, which no test counts. That
+        restart is audited too, over connections that are broken here.
         """
+        for node in self.nodes:
+            with plasmid.connect(node.socket) as store:
+                wait_until(lambda: store.stats()["members_unsettled"] == 0, "the audit is over")
+        self.relays.break_connections()
         time.sleep(TIMEOUT / 2)
         for wires in self.wires:
             for wire in wires:
