@@ -135,11 +135,20 @@ That remainder can still fill a store, if a worker vanishes together with its ho
 |---|---|---|
 | `3 T`, at least 10 s | 991dc85d | 9 of 20 objects of an owner that was cut off for 18 s |
 | None | c9e5427a | A job's result with two copies, whose repair was still waiting at a second crash `30 T` later |
-| `4 T`, at least 30 s | Chosen | [The first kind, after a longer cut](bugs/store-silent-workers-last-copies-give-way.md), and the second within that time |
+| `4 T`, at least 30 s | 9bd032f8 | [The first kind, after a longer cut](bugs/store-silent-workers-last-copies-give-way.md), and the second within that time |
 
-Spot machines vanish more often than they return, and the silent worker's objects have already lost every copy that was asked for.
+No silence is enough now. The last limit lost objects of both kinds, and the remedies below leave few repairs to wait. A vanished worker's primaries keep their room for just as long.
 
 A stopping node's last copy outranks that cache, since it is lost for sure if the node is killed. Taking the room at once lost 3 of 20 objects to a pause of `2.5 T`, so it first waits 12 s. A longer pause can still lose them.
+
+### Room for both
+Two remedies avoid the choice. Neither was timed.
+
+**A node with a disk shelters copies in doubt.** An eviction that comes to one marks it, and it is then spilled as a primary is. The mark ends with the doubt. It also lets unused datasets go first.
+Retaining the copy was rejected by reasoning: only its owner's answer ends that, so a failed disk would leave the store full for an hour. A shelter in memory ends as soon as the disk could not take everything.
+
+**One cached copy is enough.** A node whose repair is held up asks the members which copies they have in doubt too, and lets go of those. A node that has given such a list accepts them only from lower addresses, so no circle of holders can all let go.
+Going by address alone would never free the lowest node. Accepting none after giving one would let only the first of 500 readers yield. The cost is that the remaining copy is unchecked, and a reader on its node can still evict it.
 
 ## Wrong guesses
 - **That the next node would have room.** In the first rolling drain, replicas filled 62 of its 64 MiB, its readers got `StoreFull`, and one drain stalled for its whole minute. A node now declines a copy that would leave under a quarter of its store, and the owner insists only after several have.

@@ -24,7 +24,7 @@ Only the last of the rejected options was built. The others were rejected by rea
 
 ## Costs
 - A stop can take until the platform's SIGKILL. So does that of a cluster's last node, if the others left more than a timeout earlier, or if one vanished within 60 timeouts. SIGINT ends it.
-- The objects of a node's own workers end with their connections, and do not count towards its status.
+- The objects of a node's own workers end with their connections, so it does not stay for them. They [count towards its status](bugs/drains-status-hides-local-workers-objects.md).
 - An object with several copies takes two passes, and its first witness hashes it twice. The time was not measured.
 - A job can exceed its quota on a node. An object that has taken the room for reading back stays there, and only a dataset moves on.
 - Leavers do not wait for each other. One's second copies can take room that another's last copies need, and that other node then stays.

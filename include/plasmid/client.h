@@ -104,7 +104,7 @@ struct Owned {
 struct DatasetOptions {
   Wait wait{};
   // It is kept on this many nodes, and a lost copy is made again. Nothing means a job's default.
-  std::optional<std::uint32_t> copies = 1;
+  std::optional<std::uint32_t> copies{};
   std::string label{};  // For listings. The default is the path.
 };
 

@@ -5,13 +5,11 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [In a full cluster, the last copies of a worker that is silent for long give way](store-silent-workers-last-copies-give-way.md)
-- [A vanished worker's cache delays other objects' repairs](owners-vanished-workers-cache-delays-repairs.md)
+- [In a full cluster with no disk, a silent worker's last copies can give way](store-silent-workers-last-copies-give-way.md)
+- [In a full cluster with no disk, a vanished worker's last copies hold up repairs](owners-vanished-workers-cache-delays-repairs.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
 - [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
-- [A node exits with 0 though its own workers' objects end with it](drains-status-hides-local-workers-objects.md)
-- [A drain leaves one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)
 - [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
@@ -350,6 +348,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [A late get brought an ended job back to life](jobs-late-get-revived-an-ended-job.md)
 - [With one link cut or rejected, `jobs` counted zero and `refs` was short](jobs-listing-passed-over-a-running-member.md)
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
+- [A reader evicted possible last copies though it could have spilled](store-readers-evicted-last-copies-before-spilling.md)
+- [`plasmid run` and the libraries saved a dataset on one node by default](datasets-default-was-one-copy.md)
+- [A node that had been taken out of `--peers` failed every drain](drains-counted-a-retired-node.md)
+- [A drain left one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)
+- [A node exited with 0 though its own workers' objects ended with it](drains-status-hides-local-workers-objects.md)
 - [SIGTERM lost the objects of a worker whose node was paused](drains-leave-a-paused-owners-primaries.md)
 - [A steward promoted a home's primary again and again](jobs-home-was-promoted-for-ever.md)
 - [A job that is in use can be dropped as an orphan](jobs-in-use-can-pass-for-orphans.md)

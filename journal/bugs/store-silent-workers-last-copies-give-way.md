@@ -1,15 +1,18 @@
-# In a full cluster, the last copies of a worker that is silent for long give way
+# In a full cluster with no disk, a silent worker's last copies can give way
 
 Status: open.
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A worker is paused or cut off, every primary of its objects is lost meanwhile, and their cached copies are the only room in the cluster. Those are evicted, against 6c:
-- by a repair or a put's further copy, once the worker's node has been down for `4 T` and at least 30 s, or is down behind a firewall that refuses connections;
-- by the last copy of a job's object, 12 s after its node has had SIGTERM.
+**How it shows.** A worker is paused or cut off, every primary of its objects is lost meanwhile, and their only cached copies are the only room in the cluster. Those are evicted, against 6c:
+- by a last copy, 12 s after its node has had SIGTERM;
+- by a repair or a put's further copy, if the worker's node is down and refuses connections, as behind a firewall that rejects them.
 
-**Cause.** Silence does not tell a worker that will return from one that has vanished, and the room cannot go to both.
+**Cause.** The room cannot go to both, and silence does not tell a worker that will return from one that has vanished.
 
-**What was tried.** [Shorter waits, and waiting for ever](../durability.md#the-rules-for-cache-in-doubt). The latter lost other jobs' objects instead. Spilling such cache, on a node that has a disk, is untried.
+**What was fixed.** Such cache is now [spilled, or kept on just one of its holders](../durability.md#room-for-both), and mere silence no longer costs it its room.
 
-**Test.** `test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy`, expected to fail.
+**Why no fix is possible for the rest.** Two objects need the one place. In one run the worker has vanished and the stopping node is killed, so the cache must go. In another the worker returns and nothing is killed, so it must stay. The two look the same until it is too late. A known last copy outranks a possible one.
+A rejecting firewall likewise looks the same as a crashed node, which is far more common. Never giving way there (c9e5427a) lost another job's result at its second crash.
+
+**Test.** `test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy`, expected to fail. `test_a_repair_is_made_and_a_silent_workers_last_copies_are_kept` shows what was fixed.

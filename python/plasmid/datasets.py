@@ -144,10 +144,12 @@ def put(
     path: str | os.PathLike,
     timeout: float | None = None,
     *,
-    copies: int = 1,
+    copies: int | None = None,
     label: str = "",
 ) -> str:
     """Saves a file or a directory on `copies` nodes, and returns a name that works on any node.
+
+    `copies` defaults to 2, or to 1 until there is a second node.
 
     The dataset lasts until it is freed, or its last copy is lost. Links are followed. `label` is
     for listings, which otherwise show the path.

@@ -66,7 +66,7 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
                     .creator = options.detached ? OwnerId{} : session.owner(),
                     .creator_node = session.address(),
                     .copies = static_cast<std::uint16_t>(copies),
-                    .has_default_copies = options.copies ? 0U : 1U,
+                    .has_default_copies = static_cast<std::uint16_t>(options.copies ? 0 : 1),
                     .made_at_ns = os::wall_clock_ns()};
   std::ranges::copy(label, job.label.begin());
   Call call(session);

@@ -387,6 +387,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"spilled_bytes", spill_file_.used()},
           {"spill_failures", spill_file_.failures()},
           {"objects", store_.objects()},
+          {"last_copies", transfer_.handovers().last_copies().count},
           {"datasets", datasets.count},
           {"dataset_primaries", datasets.primaries},
           {"dataset_bytes", datasets.bytes},

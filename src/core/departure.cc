@@ -28,6 +28,10 @@ Departure::Departure(Core& core, Duration within, bool is_firm)
       poll_at_(std::min(began_ + wire::Drain::kBetweenPolls, ends_at_)) {
   core.transfer().drain().start_for_good();
   core.membership().say_it_stops();
+  for (const auto& [id, worker] : core.workers()) {
+    if (!core.is_built_in(id) && worker->owner() != nullptr) workers_at_signal_.push_back(id);
+  }
+  count_owners_here();
 }
 
 void Departure::flush() {
@@ -42,6 +46,7 @@ void Departure::flush() {
   left_ = drain.take_step(wire::Drain::kPoll).objects;
   const bool is_safe = left_ == 0 || drain.has_saved_last_copies();
 
+  const bool have_all_answered = count_owners_here();
   const Company others = company();
   if (others != Company::kStopping) {
     stopping_since_ = kNever;
@@ -63,7 +68,8 @@ void Departure::flush() {
   const bool has_nowhere_to_go =
       !drain.last_copies().is_estimate && (others == Company::kNone || is_over);
   if (!is_safe && !has_nowhere_to_go && !(is_firm_ && now >= ends_at_)) return;
-  may_lose_objects_ = !is_safe || drain.last_copies().count > 0;
+  if (!have_all_answered && now < std::min(ends_at_, began_ + kWaitForNewMembers)) return;
+  may_lose_objects_ = !is_safe || drain.last_copies().count > 0 || owners_here_ > 0;
   const Outcome failure = is_hopeless ? Outcome::kTooFewNodes : Outcome::kOutOfTime;
   outcome_ = left_ == 0 ? Outcome::kDrained : failure;
 }
@@ -160,6 +166,20 @@ void Departure::look_among_the_gone() {
     to_look_for_.pop_back();
   }
   look_at_ = now + (to_look_for_.empty() ? kWaitForNewMembers : kBetweenLooks);
+}
+
+// False if one of them has not answered.
+bool Departure::count_owners_here() {
+  bool have_all_answered = true;
+  owners_here_ = 0;
+  for (const OwnerId id : workers_at_signal_) {
+    const auto worker = core_.workers().find(id);
+    if (worker == core_.workers().end() || worker->second->owner() == nullptr) continue;
+    const std::optional<bool> has_objects = worker->second->owner()->pulse().has_objects(began_);
+    have_all_answered = have_all_answered && has_objects.has_value();
+    if (has_objects.value_or(true)) ++owners_here_;
+  }
+  return have_all_answered;
 }
 
 bool Departure::has_workers() const {

@@ -35,6 +35,8 @@ class Departure {
   std::optional<Outcome> outcome() const { return outcome_; }
   // With an outcome: some object may have no copy on any other node.
   bool may_lose_objects() const { return may_lose_objects_; }
+  // As of the last poll: the workers here that own objects, or have not said. No drain saves those.
+  std::uint64_t owners_here() const { return owners_here_; }
   // The objects that were not known to have all their copies elsewhere at the last poll.
   std::uint64_t left() const { return left_; }
 
@@ -58,6 +60,7 @@ class Departure {
   std::vector<membership::Member> may_have_restarted() const;
   void look_among_the_gone();
   bool has_workers() const;
+  bool count_owners_here();
 
   Core& core_;
   const Time began_;
@@ -71,6 +74,8 @@ class Departure {
   Time search_began_ = Time::min();
   Time searched_since_ = Time::min();  // When the last search that is over began.
   std::uint64_t left_ = 0;
+  std::vector<OwnerId> workers_at_signal_;  // A later one can make no objects of its own.
+  std::uint64_t owners_here_ = 0;
   bool may_lose_objects_ = false;
   std::optional<Outcome> outcome_;
 };

@@ -37,6 +37,9 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
 
  private:
   bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) override;
+  bool has_spare_cache() const override {
+    return images_.returning_bytes() + ledger_.evictable_bytes(Store::Evicts::kNoneInDoubt) > 0;
+  }
   bool may_have_last_copies() const override { return ledger_.totals().cached_puts > 0; }
   void follow_store();
   void evict();

@@ -22,6 +22,10 @@ std::string why_last_copies_stay(Transfer& transfer) {
 }
 
 void log_outcome(const Departure& departure, Transfer& transfer) {
+  if (departure.owners_here() > 0) {
+    log::warn("undrained", "workers here own objects or do not answer, and their objects end too",
+              {{"workers", std::to_string(departure.owners_here())}});
+  }
   if (departure.outcome() == Departure::Outcome::kDrained) {
     return log::info("drained", "all that could outlive this node is saved on others");
   }

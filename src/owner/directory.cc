@@ -70,7 +70,7 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
   return wire::NoticeKinds::dispatch(
       message,
       wire::Cases{
-          [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
+          [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{records_.size()}); },
           [&](const wire::Probed& probed) { on_probed(probed, now); },
           [&](const wire::Overdue& late) { holders_.check(holders_.index_of(late.route.node)); },
           [&](const wire::LinkLost& lost) {

@@ -75,6 +75,24 @@ void Admission::retry(AllocationRequest& request) {
   changed_ = true;
 }
 
+// No call may fail for a shelter. So the disk must have room for all that could be spilled, and
+// what waits only for the Reclaimer is cache again as soon as nobody wants room.
+void Admission::choose_shelter() {
+  using enum Store::Shelter;
+  Store::Shelter shelter = kNone;
+  const std::uint64_t doubted = store_.doubted_bytes();
+  if (doubted + store_.sheltered_bytes() > 0 && store_.has_ample_heap()) {
+    if (spiller_.can_spill() && spiller_.room_on_disk() >= store_.idle_bytes() + doubted &&
+        store_.sheltered_bytes() + doubted <= 2 * store_.capacity()) {
+      shelter = kOnDisk;
+    } else if (reclaimer_ != nullptr && reclaimer_->has_spare_cache()) {
+      shelter = kWhileReclaiming;
+    }
+  }
+  store_.set_shelter(shelter);
+  if (shelter == kNone || (shelter == kWhileReclaiming && idle())) store_.end_shelter_in_memory();
+}
+
 Allocated Admission::ask(AllocationRequest& request) {
   Allocated taken = request.try_allocate();
   if (!taken) taken.error().evicts = request.evicts();
@@ -121,6 +139,7 @@ void Admission::continue_attempt(AllocationRequest& request, Line& line) {
 
 bool Admission::admit_waiting() {
   if (has_unfinished_) return false;
+  choose_shelter();
   const Store::News news = store_.take_news();
   changed_ = changed_ || store_.releases() != releases_seen_;
   if (!idle()) {
@@ -349,9 +368,10 @@ Admission::Attempt Admission::attempt(AllocationRequest& request, Line& line) {
 
 // Nothing is evicted for a request that would still not fit.
 bool Admission::reclaim(std::uint64_t bytes, const Shortfall& shortfall) {
+  const std::uint64_t other =
+      std::max(spiller_.spillable(), std::min(store_.sheltered_bytes(), store_.idle_bytes()));
   return reclaimer_ != nullptr &&
-         reclaimer_->reclaim(bytes, bytes - std::min(bytes, spiller_.spillable()),
-                             shortfall.evicts);
+         reclaimer_->reclaim(bytes, bytes - std::min(bytes, other), shortfall.evicts);
 }
 
 // True if room is being made.

@@ -170,6 +170,8 @@ class Reclaimer {
   // True if `bytes` are on their way back to the store, or as many as it has. It lets go of nothing
   // if it has fewer than `least`. It must not touch the store before the call has returned.
   virtual bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) = 0;
+  // Whether it has, or is giving back, any that is not in doubt.
+  virtual bool has_spare_cache() const = 0;
   // Whether it has cache, in use or not, that a loss could turn into a last copy.
   virtual bool may_have_last_copies() const = 0;
 
@@ -363,6 +365,7 @@ class Admission {
     bool is_making_room;
   };
   Allocated ask(AllocationRequest& request);
+  void choose_shelter();
   Attempt attempt(AllocationRequest& request, Line& line);
   void continue_attempt(AllocationRequest& request, Line& line);
   void note_failure_of_head(const Line& line, const Shortfall& shortfall);

@@ -49,7 +49,8 @@ class Copy : public ListHook<Copy> {
   std::uint64_t checksum = 0;
   Storage own;  // Empty if it was adopted.
   std::uint32_t pins = 0;
-  std::uint32_t adopters : 31 = 0;
+  std::uint32_t adopters : 30 = 0;
+  bool sheltered : 1 = false;  // Cache in doubt that is spilled like a primary. See Store::Shelter.
   bool is_homed_with_owner : 1 = false;  // Its home is its worker's node. Leases sets this.
   std::uint64_t size : 44 = 0;
   bool primary : 1 = false;   // Never evicted.
@@ -136,7 +137,9 @@ class Copy : public ListHook<Copy> {
   bool is_visible() const { return stage_ == Stage::kVisible; }
   bool is_dropped() const { return dropped != ErrorCode{}; }
   bool is_in_memory() const { return !host().unloaded; }
-  bool must_be_kept() const { return ((primary || retained) && !is_dropped()) || adopters > 0; }
+  bool must_be_kept() const {
+    return ((primary || retained || sheltered) && !is_dropped()) || adopters > 0;
+  }
   // Once it is unpinned, its memory can be had only by spilling or moving it.
   bool is_idle() const { return must_be_kept() && !own.is_spilled(); }
   bool matches(const Ref& ref) const { return size == ref.size && checksum == ref.checksum; }

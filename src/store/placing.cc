@@ -23,6 +23,7 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
   const bool is_large = !layout.is_small() && bytes >= capacity() / kShareToPageAtOnce;
   const std::uint64_t most_free = std::max(bytes + (bytes / 4), capacity() / kShareOfHoles);
   std::uint64_t page_at = is_large ? bytes : most_free;
+  const std::uint64_t sheltered = sheltered_bytes_;
   has_more_to_evict_ = false;
   for (std::size_t evicted = 0;
        bytes + spared_bytes(evicts) <= obtainable() && !has_more_to_evict_;) {
@@ -43,6 +44,7 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
     evict_coldest();
     has_more_to_evict_ = ++evicted >= kMostEvictedAtOnce;
   }
+  has_more_to_evict_ = has_more_to_evict_ || sheltered_bytes_ > sheltered;
   return std::nullopt;
 }
 

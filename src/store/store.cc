@@ -27,6 +27,7 @@ void Store::evict_coldest() {
   if (doubted_bytes_ > 0 && !oldest.must_be_kept() && owners_.at(oldest.id.owner).doubts(oldest)) {
     has_met_doubt_ = true;
     if (cache_.spare_next()) return;
+    if (shelter_ != Shelter::kNone) return shelter(oldest);
   }
   cache_.on_evicted(oldest);
   const Pin coldest(*this, oldest, Pin::NoUse{});

@@ -68,6 +68,10 @@ class Store {
   // What may be evicted for a new copy. See begin_doubt().
   enum class Evicts : std::uint8_t { kAnyCache, kNoneInDoubt };
 
+  // While there is another way to make room, an eviction that comes to a copy in doubt *shelters*
+  // it instead. It is then kept as a primary is, but only until the doubt or that other way ends.
+  enum class Shelter : std::uint8_t { kNone, kWhileReclaiming, kOnDisk };
+
   // A `quota` of zero is none.
   explicit Store(MutableBytes memory, std::uint64_t quota = 0, HeapBudget* heap = nullptr)
       : memory_(memory), quota_(quota), heap_(heap), allocator_(memory.size()) {}
@@ -101,8 +105,8 @@ class Store {
     return heap_ == nullptr || fetches < std::max(256 * kKiB, heap_->limit() / 64) / bytes ||
            heap_->take(bytes, HeapBudget::Use::kSaving);
   }
-  // Whether the last reserve() or make_entries() stopped only to keep the node's pause
-  // short.
+  // Whether the last reserve() or make_entries() stopped only to keep the node's pause short, or
+  // because it had sheltered copies.
   bool has_more_to_evict() const { return has_more_to_evict_; }
   // Counts the reservation in staged_bytes() until it is released, or until the copy that is made
   // of it has neither a pin nor a Staging.
@@ -140,10 +144,19 @@ class Store {
   void end_doubt(OwnerId owner);
   void end_doubt(OwnerId owner, std::span<const std::uint64_t> numbers);
   bool is_in_doubt(OwnerId owner) const;
-  // The part of cache_bytes() that `evicts` rules out. It errs high while such copies are pinned.
-  std::uint64_t spared_bytes(Evicts evicts) const {
-    return evicts == Evicts::kAnyCache ? 0 : std::min(doubted_bytes_, cache_bytes_);
+  bool is_in_doubt(const Copy& copy) const { return owners_.at(copy.id.owner).doubts(copy); }
+  // The part of cache_bytes() that is in doubt. It errs high while such copies are pinned.
+  std::uint64_t doubted_bytes() const {
+    return std::min(doubted_bytes_ - sheltered_bytes_, cache_bytes_);
   }
+  // The part whose room `evicts` rules out.
+  std::uint64_t spared_bytes(Evicts evicts) const {
+    return evicts == Evicts::kAnyCache || shelter_ == Shelter::kOnDisk ? 0 : doubted_bytes();
+  }
+  void set_shelter(Shelter shelter) { shelter_ = shelter; }
+  std::uint64_t sheltered_bytes() const { return sheltered_bytes_; }
+  // Those that have not been spilled become cache again.
+  void end_shelter_in_memory();
   // Whether an eviction has come to a copy in doubt, since the last call.
   bool take_has_met_doubt() { return std::exchange(has_met_doubt_, false); }
 
@@ -310,6 +323,7 @@ class Store {
     std::uint64_t cached_bytes = 0;  // Neither primary nor retained.
     std::uint64_t doubted_bytes = 0;
     NumberSet saved_elsewhere;
+    Set<std::uint64_t> sheltered;
     bool is_in_doubt = false;
   };
 
@@ -322,7 +336,9 @@ class Store {
   bool can_evict(Evicts evicts) const { return cache_bytes_ > spared_bytes(evicts); }
   Reservation hold(Extent extent);
   void evict_coldest();
-  void count_cached(Holdings& holdings, const Copy& copy, int change);
+  void count_cached(Holdings& holdings, Copy& copy, int change);
+  void shelter(Copy& copy);
+  void end_shelter(OwnerId owner, std::span<const std::uint64_t> numbers);
   void set_retained(Copy& copy, bool is_retained);
   Copy& add_to_table(const Ref& ref);
   Pin add_replacement(const Copy& old, const Pin& source);
@@ -378,6 +394,9 @@ class Store {
   std::map<std::uint64_t, std::int64_t> large_primaries_;
   std::uint64_t small_primaries_bound_ = 0;
   std::uint64_t doubted_bytes_ = 0;
+  std::uint64_t sheltered_bytes_ = 0;  // Of those.
+  Shelter shelter_ = Shelter::kNone;
+  bool may_shelter_in_memory_ = false;
   std::uint64_t cache_bytes_ = 0;
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;

@@ -47,6 +47,7 @@ class Transfer {
   Dialbacks& dialbacks() { return dialbacks_; }
   Leases& leases() { return leases_; }
   Handovers& handovers() { return handovers_; }
+  const Handovers& handovers() const { return handovers_; }
   void set_image_maker(ImageMaker& maker) { arrivals_.set_image_maker(maker); }
   Bookings& bookings() { return bookings_; }
   const Bookings& bookings() const { return bookings_; }

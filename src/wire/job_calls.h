@@ -36,9 +36,10 @@ struct JobInfo {
   OwnerId creator{};        // The connection that it ends with. Zero: it is detached.
   Address creator_node{};
   std::uint16_t copies = 1;
-  std::uint32_t has_default_copies = 0;          // Nobody asked for that number. See Replicate.
-  std::int64_t made_at_ns = 0;                   // As in Book.
-  std::uint64_t stamp = 0;                       // See membership::stamp_of_new_job().
+  std::uint16_t has_default_copies = 0;  // Nobody asked for that number. See Replicate.
+  std::uint16_t has_named_copies = 0;    // Only for a share: its puts have asked for their number.
+  std::int64_t made_at_ns = 0;           // As in Book.
+  std::uint64_t stamp = 0;               // See membership::stamp_of_new_job().
   std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
 
   std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }

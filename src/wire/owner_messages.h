@@ -139,6 +139,7 @@ struct Ping {
 
 struct Pong {
   static constexpr std::uint32_t kKind = 2;
+  std::uint64_t objects = 0;  // That the owner has.
 };
 
 struct Free {

@@ -234,6 +234,7 @@ struct AskPrimaries {
   OwnerId owner;
   std::uint64_t round;
   std::uint64_t from = 0;
+  std::uint64_t wants_cache = 0;  // Not zero: "And which do you spare, as cache in doubt?"
 };
 
 struct Primaries {
@@ -243,6 +244,7 @@ struct Primaries {
   OwnerId owner;
   std::uint64_t round;
   std::uint64_t next = 0;  // The question's `from`, in all but a page's last message.
+  std::uint64_t are_cache = 0;
 };
 
 // Takes back one offer.

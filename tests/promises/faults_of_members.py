@@ -43,7 +43,10 @@ class FaultsOfMembers(FaultsWithWitnesses):
         def said():
             return host.log.read_text().rpartition("event=draining")[2]
 
-        node.await_exit(earliest, deadline, lambda: "may be lost" in said())
+        def admits_loss():
+            return "may be lost" in said() or (earliest == deadline and "objects end too" in said())
+
+        node.await_exit(earliest, deadline, admits_loss)
         times = [start, start, now(), now()]
         awaited_owners = bool(re.search(r" objects=(\d+) of_silent_owners=\1\b", said()))
         self.events.write(

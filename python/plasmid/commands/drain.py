@@ -41,7 +41,7 @@ def drain(argv: list[str]) -> int:
         for owned in owners:
             print(_describe(owned, store.node, None if args.dry_run else REFS_SHOWN), flush=True)
         if args.dry_run:
-            if copies := store.stats()["objects"]:
+            if copies := store.stats()["last_copies"]:
                 print(_describe_copies(store, copies))
             elif not owners:
                 print(f"No object would die with {store.node}.")

@@ -34,7 +34,7 @@ def run(argv: list[str]) -> int:
     try:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
             if args.output:
-                _check_copies(store, args.copies)
+                _check_copies(store, args.copies or 1)
                 writers = Writers([path for _, path in args.output])
             open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
             resource.setrlimit(resource.RLIMIT_NOFILE, (open_files[1],) * 2)  # Each input has one.
@@ -150,7 +150,10 @@ def _parse(argv: list[str]) -> argparse.Namespace:
         type=_named,
     )
     parser.add_argument(
-        "--copies", type=copy_count, default=1, metavar="K", help="keep each output on K nodes"
+        "--copies",
+        type=copy_count,
+        metavar="K",
+        help="keep each output on K nodes; default: 2, or 1 until there is a second node",
     )
     parser.add_argument(
         "--names",

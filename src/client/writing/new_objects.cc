@@ -114,9 +114,8 @@ Result<> name_in_job(Session& session, std::span<Ref> refs, const Saving& saving
                      Deadline& deadline) {
   Call call(session);
   // A Job from a cluster of one node says one copy, whatever the job itself has.
-  const bool is_up_to_job = saving.job == wire::kDatasetJob
-                                ? saving.asked_for < saving.copies
-                                : wire::is_made_by_worker(saving.job) && saving.copies == 1;
+  const bool is_up_to_job = saving.asked_for < saving.copies ||
+                            (wire::is_made_by_worker(saving.job) && saving.copies == 1);
   call.send(wire::AskShare{0, saving.job, is_up_to_job ? 0 : saving.copies, refs.size()});
   return call.wait_for<wire::ShareNumbers>(deadline).map([&](auto numbers) {
     for (std::uint64_t number = numbers.first; Ref & ref : refs) {

@@ -234,7 +234,9 @@ void NumbersCall::review() {
       .id = wire::kDatasetJob, .copies = 2, .has_default_copies = 1};
   if (job->id == wire::kDatasetJob && ask_.copies == 0) job = &kDefaultDatasets;
   const auto copies = static_cast<std::uint8_t>(ask_.copies == 0 ? job->copies : ask_.copies);
-  const ObjectId first = jobs_.reserve(*job, copies, ask_.count);
+  wire::JobInfo of_share = *job;
+  of_share.has_named_copies = ask_.copies == 0 ? 0 : 1;
+  const ObjectId first = jobs_.reserve(of_share, copies, ask_.count);
   wire::append(outbox(), wire::ShareNumbers{tag_, first.owner, first.number, copies});
   mark_answered();
 }

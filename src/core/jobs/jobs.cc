@@ -17,7 +17,7 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
 
 ObjectId Jobs::reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count) {
   // A drain may make do with fewer default copies, so those have a share of their own.
-  const bool is_default = job.has_default_copies != 0 && copies == job.copies;
+  const bool is_default = job.has_default_copies != 0 && job.has_named_copies == 0;
   if (is_default && cluster_.roster.has_no_second_member()) audits_.make_do();
   const auto [entry, is_new] = own_.try_emplace({job.id, is_default ? std::uint8_t{0} : copies});
   const bool has_images = job.id == wire::kDatasetJob;

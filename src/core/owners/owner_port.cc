@@ -79,8 +79,8 @@ bool OwnerPort::takes_from_owner(const wire::Message& message) {
 bool OwnerPort::from_owner(const wire::Message& message) {
   Peers& peers = tools_.transfer.peers();
   if (is_roster_stale_) on_new_roster();
-  if (message.as<wire::Pong>()) {
-    pulse_.on_pong();
+  if (const auto pong = message.as<wire::Pong>()) {
+    pulse_.on_pong(pong->objects);
     return true;
   }
   if (const auto probe = message.as<wire::Probe>()) {

@@ -40,7 +40,14 @@ bool OwnerPulse::is_late_by(Ticks ticks) const {
   return pinged_at_ <= tools_.context.now - tools_.context.length_of(ticks);
 }
 
-void OwnerPulse::on_pong() {
+std::optional<bool> OwnerPulse::has_objects(Time since) {
+  ping_owner();
+  return answered_ >= since ? std::optional(has_objects_) : std::nullopt;
+}
+
+void OwnerPulse::on_pong(std::uint64_t objects) {
+  if (pinged_at_ != kNever) answered_ = pinged_at_;
+  has_objects_ = objects > 0;
   Peers& peers = tools_.transfer.peers();
   const Askers answered = std::exchange(asked_, {});
   for (const auto& [link, sent] : answered.pings) peers.send(link, wire::OwnerPong{sent, id_});

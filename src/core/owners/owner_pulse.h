@@ -18,7 +18,9 @@ class OwnerPulse final : public Ticking {
   OwnerPulse(WorkerTools& tools, OwnerId id) : tools_(tools), id_(id) {}
 
   void on_ping(PeerId link, std::int64_t sent);
-  void on_pong();
+  void on_pong(std::uint64_t objects);
+  // What the owner has said of that, to a ping from `since` on. This also asks it again.
+  std::optional<bool> has_objects(Time since);
   // The owner has spoken, or was spoken to, so other nodes may count on it for a timeout.
   void note_use();
   // The peer's question was dropped. It is told to ask again once the owner is reading.
@@ -53,7 +55,9 @@ class OwnerPulse final : public Ticking {
   Askers asked_;             // They asked before that ping was sent.
   Askers next_;              // They asked since, and need another.
   Pings aside_;
-  Pings untold_;  // These have not heard that the owner is silent.
+  Pings untold_;                 // These have not heard that the owner is silent.
+  Time answered_ = Time::min();  // When the latest ping that has its pong was sent.
+  bool has_objects_ = false;
   Time silent_at_ = Time::min();
   Ticks in_use_until_ = 0;
   std::optional<Detector::Watch> ticks_;  // A node that watches nothing does not tick.

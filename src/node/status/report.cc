@@ -171,6 +171,7 @@ constexpr std::array kMetrics{
     Metric{"heap_bytes", "Private memory, for the records of objects and calls."},
     Metric{"heap_limit_bytes", "The part of --heap that new work may take."},
     Metric{"objects", "Copies on this node."},
+    Metric{"last_copies", "Copies that a drain would hand on, and that nobody has vouched for."},
     Metric{"detached_objects", "Detached objects whose steward this node is."},
     Metric{"datasets", "Datasets that are whole on this node."},
     Metric{"dataset_primaries", "Datasets that this node keeps, and never evicts."},

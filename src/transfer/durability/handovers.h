@@ -29,7 +29,7 @@
 
 namespace plasmid {
 
-// What would die with a draining node. Each count is an upper bound.
+// What would die with a node, besides its own workers' objects. Each count is an upper bound.
 struct LastCopies {
   std::uint64_t count = 0;
   std::uint64_t of_workers = 0;
@@ -81,6 +81,7 @@ class Handovers {
   std::uint64_t short_of_nodes() const;
   // Those of them that are a worker's, and that worker's node is silent.
   std::uint64_t of_silent_owners() const;
+  // Outside a drain, nobody has vouched for any copy.
   LastCopies last_copies() const;
   // Why a member last refused to take a last copy.
   const Failure& last_refusal() const { return last_refusal_; }

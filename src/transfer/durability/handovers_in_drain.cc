@@ -22,6 +22,13 @@ std::uint64_t Handovers::unconfirmed() const {
 
 LastCopies Handovers::last_copies() const {
   LastCopies last;
+  if (!is_draining_) {
+    for (const Store::Share& held : store_.shares()) {
+      if (shares_.is_share(held.owner) || leases_.node_of(held.owner).value_or(kSelf) != kSelf)
+        last.count += held.objects;
+    }
+    return last;
+  }
   for (const auto& [owner, line] : lines_) {
     if (line.is_scanning()) {
       return {.count = std::max<std::uint64_t>(store_.objects(), 1), .is_estimate = true};
@@ -233,7 +240,7 @@ void Handovers::move(Line& line, std::uint64_t number, const Nodes* hints) {
   handover.copies = std::max<std::uint8_t>(copies_of(line.owner), 1);
   // The default makes do with one copy where only one member stays, as it does for a put.
   const wire::JobInfo& job = shares_.find(line.owner)->job;
-  if (job.has_default_copies != 0 && handover.copies == job.copies && takers_seen_ == 1 &&
+  if (job.has_default_copies != 0 && job.has_named_copies == 0 && takers_seen_ == 1 &&
       roster_.has_no_second_member()) {
     handover.copies = 1;
   }

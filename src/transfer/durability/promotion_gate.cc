@@ -11,12 +11,6 @@ namespace {
 // An owner has its verdict on a silent holder within this time.
 constexpr Ticks kLongestWait = kTicksPerTimeout * 3 / 2;
 
-// A machine that has vanished never says so, and its workers' cache must not stop other jobs'
-// repairs for --orphan-time. This outlasts the usual pause, or cut.
-Duration longest_absence(const Settings& settings) {
-  return std::max<Duration>(4 * settings.timeout, std::chrono::seconds(30));
-}
-
 // A stopping node does not know when it will be killed. A spot machine's shortest notice is 30 s,
 // which leaves so long for a silent owner to come back.
 constexpr Duration kLastCopyWaits = std::chrono::seconds(12);
@@ -71,7 +65,10 @@ Time PromotionGate::closed_until(std::uint64_t bytes, Time since, Need need) {
   if (may_evict(bytes, kGranule)) {
     if (!is_checked(since) && !may_begin_round()) return context_.now + grace;
     before_taking_room(bytes, since, kGranule, need);
-    const std::uint64_t wanted = bytes + store_.spared_bytes(Store::Evicts::kNoneInDoubt);
+    // Prompt answers save the spilling.
+    const std::uint64_t wanted = bytes + (context_.now < began_ + (2 * grace)
+                                              ? store_.doubted_bytes()
+                                              : store_.spared_bytes(Store::Evicts::kNoneInDoubt));
     const bool needs_answers =
         wanted > admission_.obtainable_within_limit() || !store_.has_ample_heap();
     if (needs_answers && wait_ends_at_ > context_.now) {
@@ -96,17 +93,15 @@ void PromotionGate::before_taking_room(std::uint64_t bytes, Time since, std::uin
   }
 }
 
-// Whether cache for which nobody has answered may go all the same. Nobody can read a silent
-// worker's, and it is of use only if that worker comes back. A job's gets an heir, who will answer.
+// Whether cache for which nobody has answered may go all the same. A worker's is of use only if
+// that worker comes back, which is unlikely once its node refuses. A job's gets an heir, who will
+// answer.
 bool PromotionGate::gives_way(OwnerId owner, Need need) const {
   if (leases_.shares().is_share(owner)) return false;
   const std::optional<PeerId> node = leases_.node_of(owner);
   if (!node || need == Need::kLastCopy) return true;
-  const membership::Member* member = member_at(*node);
-  if (need == Need::kCanGoElsewhere || member == nullptr || !detector_.is_absent(*node))
-    return false;
-  return detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused ||
-         context_.now - member->absent_since >= longest_absence(context_.settings);
+  return need == Need::kNoOtherRoom && detector_.is_absent(*node) &&
+         detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused;
 }
 
 // A drain by hand can fail instead, which loses nothing.
@@ -152,6 +147,7 @@ void PromotionGate::begin_round() {
   age_ = 0;
   wait_ends_at_ = kNever;
   passed_over_.clear();
+  std::erase_if(relied_on_for_, [this](OwnerId owner) { return !store_.holds_any_of(owner); });
   for (const Party& owner : leases_.owners()) {
     if (store_.begin_doubt(*owner.owner)) awaited_.try_emplace(*owner.owner, detector_, owner);
   }
@@ -235,9 +231,10 @@ void PromotionGate::ask_the_passed_over(bool asks_all_members) {
          roster_.nodes().first(asks_all_members ? roster_.nodes().size() : 0)) {
       if (member != context_.settings.self) lists.emplace(peers_.id_of(member), 0);
     }
-    for (const auto& [holder, from] : lists) {
+    for (auto& [holder, from] : lists) {
+      if (widens) from = 0;
       if (from == wire::Primaries::kEnd || roster_.is_absent(peers_.address(holder))) continue;
-      peers_.send(holder, wire::AskPrimaries{owner, round_, from});
+      peers_.send(holder, wire::AskPrimaries{owner, round_, from, has_asked_all_members_});
     }
   }
   if (!widens) return;
@@ -247,12 +244,23 @@ void PromotionGate::ask_the_passed_over(bool asks_all_members) {
 
 void PromotionGate::on_ask_primaries(PeerId asker, const wire::AskPrimaries& request) {
   if (context_.draining) return;
+  const bool lists_cache = request.wants_cache != 0 && asker != kSelf;
+  if (lists_cache && has_seen_loss_ && store_.holds_any_of(request.owner)) begin_round();
   std::vector<std::uint64_t> numbers;
+  std::vector<std::uint64_t> cached;
   const auto next = store_.for_some_copies_of(
       request.owner, request.from, wire::kMostItems, [&](const Copy& copy) {
-        const bool is_sound = copy.primary && copy.is_visible() && !copy.is_unreadable();
-        if (asker == kSelf ? copy.is_homed_with_owner : is_sound) numbers.push_back(copy.id.number);
+        const bool is_sound = copy.is_visible() && !copy.is_unreadable();
+        if (asker == kSelf ? copy.is_homed_with_owner : is_sound && copy.primary) {
+          numbers.push_back(copy.id.number);
+        } else if (lists_cache && is_sound && store_.is_in_doubt(copy)) {
+          cached.push_back(copy.id.number);
+        }
       });
+  if (!cached.empty()) relied_on_for_.insert(request.owner);
+  for_each_part(cached, wire::kMostItems, [&](auto part) {
+    peers_.send(asker, wire::Primaries{request.owner, request.round, request.from, 1}, part);
+  });
   wire::Primaries answer{request.owner, request.round, request.from};
   for_each_part(numbers, wire::kMostItems, [&](auto part) { peers_.send(asker, answer, part); });
   answer.next = next.value_or(wire::Primaries::kEnd);
@@ -264,11 +272,16 @@ void PromotionGate::on_primaries(PeerId holder, const wire::In<wire::Primaries>&
   if (primaries.round != round_ || owner == passed_over_.end()) return;
   const auto list = owner->second.find(holder);
   if (list == owner->second.end()) return;
-  store_.end_doubt(primaries.owner, primaries.items);
+  // Holders must not rely on each other's cache in a circle. The first in it by address refuses to.
+  if (primaries.are_cache == 0 || !relied_on_for_.contains(primaries.owner) ||
+      peers_.address(holder) < context_.settings.self) {
+    store_.end_doubt(primaries.owner, primaries.items);
+  }
   if (primaries.next <= list->second) return;
   list->second = primaries.next;
   if (primaries.next == wire::Primaries::kEnd) return;
-  peers_.send(holder, wire::AskPrimaries{primaries.owner, round_, primaries.next});
+  peers_.send(holder,
+              wire::AskPrimaries{primaries.owner, round_, primaries.next, has_asked_all_members_});
 }
 
 }  // namespace plasmid

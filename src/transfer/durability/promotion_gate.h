@@ -4,7 +4,8 @@
 //
 // Only an owner can tell which copies are the last, and it may not have heard of the loss. So after
 // any sign of one, this node puts all its cache in doubt, and asks the owners. That is a round. If
-// an owner does not answer, the other nodes say which of its primaries they have.
+// an owner does not answer, the other nodes say which of its primaries they have. If a placed copy
+// still lacks room, they also say which copies they have in doubt, since one of each is enough.
 //
 // Readers and first copies evict what is in doubt last. A copy that an owner or a drain places
 // waits for the answers, and must then do with the other room. docs/durability.md has the rule.
@@ -13,6 +14,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "store/admission.h"
 #include "store/store.h"
@@ -98,6 +100,7 @@ class PromotionGate {
   Set<std::uint64_t> sound_lives_;  // The incarnations that nothing in that view spoke against.
   Set<PeerId> have_reset_;          // Since that view.
   std::map<std::uint64_t, Time> stopping_since_;  // For such lives, their first offer.
+  std::set<OwnerId> relied_on_for_;  // Another node may have let go of their cache for this one's.
 
   // The latest round.
   std::uint64_t round_ = context_.settings.incarnation;  // No earlier life's answer matches.

@@ -161,7 +161,7 @@ def test_what_a_command_leaves_running_keeps_its_files_and_its_way_up(cluster, m
 @pytest.mark.parametrize("name", ["status", "large"])
 def test_a_write_to_the_nodes_copy_through_a_mapping_is_noticed(cluster, here, master, kind, name):
     write_tree(master, {"large": bytes(17 * MIB)} | (MANY if kind == "whole" else {}))
-    source = datasets.put(here, master) if kind == "put" else master
+    source = datasets.put(here, master, copies=1) if kind == "put" else master
     with datasets.open(here, source) as dataset:
         copy = dataset._copy / name
         if not os.access(copy, os.W_OK):
@@ -303,7 +303,7 @@ def test_a_file_that_is_being_written_is_followed_in_its_master(master):
 def test_a_write_to_the_nodes_copy_is_noticed_though_the_node_mends_it(
     here, master, kind, keeps_time
 ):
-    source = datasets.put(here, master / "status") if kind == "put" else master / "status"
+    source = datasets.put(here, master / "status", copies=1) if kind == "put" else master / "status"
     with datasets.open(here, source) as dataset, datasets.cover(here, source) as cover:
         before = (copy := dataset._copy).stat()
         wait_until(lambda: time.time_ns() > before.st_ctime_ns + 2e7, "the clock has ticked")
@@ -320,13 +320,13 @@ def test_a_write_to_the_nodes_copy_is_noticed_though_the_node_mends_it(
 
 @pytest.mark.parametrize("deed", ["rm $P/status", "echo >$P/status"])
 def test_a_change_to_a_puts_copy_on_disk_fails_the_command(here, master, deed):
-    runner = [PROGRAM, "run", "--no-mount", "-i", f"P={datasets.put(here, master)}"]
+    runner = [PROGRAM, "run", "--no-mount", "-i", f"P={datasets.put(here, master, copies=1)}"]
     done = run(*runner, "sh", "-c", f"chmod -R u+w $P; {deed}")
     assert done.returncode == 125 and "changed master/status" in done.stderr
 
 
 def test_no_copy_is_made_of_a_file_that_the_node_is_making_again(here, master, scratch):
-    with datasets.open(here, datasets.put(here, master)) as dataset:
+    with datasets.open(here, datasets.put(here, master, copies=1)) as dataset:
         (dataset._copy / "status").chmod(0o600)  # As the node has it until it is whole.
         os.truncate(dataset._copy / "status", 3)
         with pytest.raises(plasmid.SystemFailure, match="try again"):
@@ -340,7 +340,7 @@ def test_no_copy_is_made_of_a_file_that_the_node_is_making_again(here, master, s
 def test_a_process_that_is_left_in_a_directory_keeps_its_files(
     cluster, here, master, start_worker, kind, end
 ):
-    source = datasets.put(here, master) if kind == "put" else write_tree(master, MANY)
+    source = datasets.put(here, master, copies=1) if kind == "put" else write_tree(master, MANY)
     script = f"""
         cover = plasmid.datasets.cover(plasmid.connect(), sys.argv[1])
         left = cover.popen("read _; cat stat*", shell=True, cwd=cover.paths[0])
@@ -356,7 +356,7 @@ def test_a_process_that_is_left_in_a_directory_keeps_its_files(
 
 
 def test_a_process_that_is_left_behind_finds_no_empty_put(here, master):
-    with datasets.cover(here, datasets.put(here, master)) as cover:
+    with datasets.cover(here, datasets.put(here, master, copies=1)) as cover:
         script = f"read _; ls {cover.paths[0]}"
         left = subprocess.Popen(script, shell=True, preexec_fn=cover._native.enter, **PIPES)
         cover._native.release()  # No watching thread may run beside this.

@@ -33,7 +33,7 @@ def master(scratch):
 
 @pytest.fixture(params=["path", "put"])
 def source(request, here, master):
-    return datasets.put(here, master) if request.param == "put" else master
+    return datasets.put(here, master, copies=1) if request.param == "put" else master
 
 
 def copy_of(store: plasmid.Store, source: object) -> Path:
@@ -119,7 +119,7 @@ def test_a_command_keeps_its_covered_files_though_another_user_takes_their_name(
 def test_a_command_that_has_lost_one_file_of_a_whole_directory_saves_nothing(
     here, master, scratch, kind, is_made_again
 ):
-    source = datasets.put(here, master) if kind == "put" else write_tree(master, MANY)
+    source = datasets.put(here, master, copies=1) if kind == "put" else write_tree(master, MANY)
     with waiting_job(source, "cat $X/later/* >$OUT", scratch / "out") as job:
         remove(copy_of(here, source) / "later/b")
         if is_made_again:
@@ -146,7 +146,7 @@ def test_a_get_gives_no_directory_that_lacks_a_file(here, master, scratch, monke
         os.utime(later, ns=(0, 0))  # As systemd-tmpfiles does, it leaves an old time.
         return dataset
 
-    arguments = [datasets.put(here, master), "-o", f"{scratch}/copy"]
+    arguments = [datasets.put(here, master, copies=1), "-o", f"{scratch}/copy"]
     with monkeypatch.context() as patched, pytest.raises(plasmid.Error, match="removed"):
         patched.setattr(datasets, "open", open_and_clean)
         commands.get(arguments)
@@ -162,7 +162,7 @@ def test_an_unverified_open_whose_tree_has_gone_gets_a_new_one(here, master):
 
 
 def test_what_a_tool_adds_to_a_put_is_not_seen_by_a_job_that_began_earlier(here, master):
-    name = datasets.put(here, master)
+    name = datasets.put(here, master, copies=1)
     with datasets.open(here, name) as earlier, datasets.open(here, name) as dataset:
         path = earlier.path
         dataset.path.chmod(0o755)  # Root need not.

@@ -50,7 +50,7 @@ def facts_of(root: Path) -> dict[Path, tuple[int, int]]:
 
 @pytest.mark.parametrize("is_put", [False, True], ids=["path", "put"])
 def test_files_that_a_cleaner_has_removed_are_made_again(here, there, master, is_put):
-    source = datasets.put(here, master) if is_put else master
+    source = datasets.put(here, master, copies=1) if is_put else master
     with datasets.open(here, source) as dataset:
         home, facts = dataset._copy.parents[1], facts_of(dataset._copy)
     for tests in (["-name", "genome.fa"], ["-empty"], ["-type", "f"], ["-mindepth", "1"], []):

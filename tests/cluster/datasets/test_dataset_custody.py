@@ -33,7 +33,7 @@ def directory(scratch):
 
 
 def test_a_drain_does_not_leave_a_dataset_to_a_damaged_copy(cluster, here, there, directory):
-    name = datasets.put(here, directory)
+    name = datasets.put(here, directory, copies=1)
     with datasets.open(there, name) as dataset:
         (large := dataset._copy / "large").chmod(0o644)
         with large.open("r+b") as file:
@@ -46,7 +46,7 @@ def test_a_drain_does_not_leave_a_dataset_to_a_damaged_copy(cluster, here, there
 def test_a_drain_saves_a_cached_copy_that_is_the_last(start_cluster, directory):
     cluster = start_cluster(3, timeout=TIMEOUT)
     first, second, third = map(cluster.connect, range(3))
-    read_dataset(second, name := datasets.put(first, directory))
+    read_dataset(second, name := datasets.put(first, directory, copies=1))
     cluster.nodes[0].freeze()
     second.drain()
     cluster.nodes[0].kill(), cluster.nodes[1].kill()
@@ -56,7 +56,7 @@ def test_a_drain_saves_a_cached_copy_that_is_the_last(start_cluster, directory):
 def test_a_drain_outlasts_its_patience_while_a_dataset_moves(start_testbed, scratch):
     testbed = start_testbed(2)
     (path := scratch / "index").write_bytes(random_bytes(6 * SLOW_BYTES_A_SECOND))
-    datasets.put(store := testbed.connect(0), path)
+    datasets.put(store := testbed.connect(0), path, copies=1)
     testbed.slow_down(0)
     store.drain(patience=4)
     assert testbed.connect(1).stats()["dataset_primaries"] == 1

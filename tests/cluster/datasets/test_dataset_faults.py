@@ -143,7 +143,7 @@ def test_a_primary_that_was_only_silent_leaves_no_surplus(start_testbed, directo
 
 
 def test_a_cached_copy_is_promoted_when_the_only_primary_dies(cluster, here, there, directory):
-    read_dataset(there, name := datasets.put(here, directory))
+    read_dataset(there, name := datasets.put(here, directory, copies=1))
     cluster.nodes[0].kill()
     assert read_dataset(cluster.connect(2), name) == TREE
     wait_for_primaries(there, name, 1)
@@ -169,7 +169,7 @@ def test_draining_and_restarting_every_node_in_turn_loses_nothing(start_cluster,
     for index, node in enumerate(cluster.nodes):
         store = cluster.connect(index)
         store.drain()
-        late.append(datasets.put(store, directory))
+        late.append(datasets.put(store, directory, copies=1))
         assert read_dataset(store, directory) == TREE
         node.restart()
     assert [read_dataset(cluster.connect(3), name) for name in names + late] == [TREE] * 6
@@ -184,7 +184,7 @@ def test_draining_and_restarting_every_node_in_turn_loses_nothing(start_cluster,
 def test_a_holder_that_missed_a_free_does_not_bring_it_back(start_testbed, directory, fault, away):
     testbed = start_testbed(4)
     stores = list(map(testbed.connect, range(4)))
-    read_dataset(stores[1], name := datasets.put(stores[0], directory))
+    read_dataset(stores[1], name := datasets.put(stores[0], directory, copies=1))
     heal = testbed.strike(away, fault)
     datasets.free(stores[2], name)
     testbed.nodes[2].restart()
@@ -201,7 +201,7 @@ def test_with_every_copy_gone_readers_hear_so_in_time(
     start_testbed, background, directory, fault, midway
 ):
     testbed = start_testbed(3)
-    name, reader = datasets.put(testbed.connect(0), directory), testbed.connect(1)
+    name, reader = datasets.put(testbed.connect(0), directory, copies=1), testbed.connect(1)
     read = partial(read_dataset, reader, name)
     if midway:
         testbed.slow_down(0)

@@ -128,7 +128,7 @@ def test_a_free_reaches_a_holder_that_its_node_cannot(start_testbed, directory):
 def test_a_free_that_no_other_node_hears_says_so_and_takes_effect_later(start_testbed, directory):
     testbed = start_testbed(2)
     holder, other = testbed.connect(0), testbed.connect(1)
-    name = datasets.put(holder, directory)
+    name = datasets.put(holder, directory, copies=1)
     heal = testbed.separate(0, [1])
     with raises_in_time(plasmid.NodeUnreachable, testbed):
         datasets.free(other, name)

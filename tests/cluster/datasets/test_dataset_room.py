@@ -17,7 +17,7 @@ def cluster(start_cluster, scratch):
 
 
 def put_output(store, scratch, size: int) -> str:
-    return datasets.put(store, write_tree(scratch / "output", {"calls": bytes(size)}))
+    return datasets.put(store, write_tree(scratch / "output", {"calls": bytes(size)}), copies=1)
 
 
 def assert_readable(store, refs) -> None:
@@ -31,7 +31,7 @@ def test_puts_of_datasets_leave_room_to_read_back(here, scratch, size):
     output = write_tree(scratch / "output", {"calls": bytes(3 * MIB)})
     count = 0
     with contextlib.suppress(plasmid.StoreFull):
-        while datasets.put(here, output):
+        while datasets.put(here, output, copies=1):
             count += 1
     assert count == (29 * MIB - size) // (3 * MIB)
     assert_readable(here, saved)

@@ -141,7 +141,7 @@ def test_snakemake_aligns_against_a_path_and_reruns_only_if_it_changes(
 def test_snakemakes_cluster_jobs_read_a_put_on_their_own_node(
     snakemake, here, there, cluster, index, scratch
 ):
-    source = f"puts/{datasets.put(cluster.connect(2), index)}"
+    source = f"puts/{datasets.put(cluster.connect(2), index, copies=1)}"
     submit = f"--cluster-generic-submit-cmd=echo 1; PLASMID_SOCKET={cluster.nodes[1].socket} sh >&2"
     remote = ["--jobs=500", "--executor=cluster-generic", submit]
     assert snakemake(source, *remote, "--seconds-between-status-checks=1") >= 2

@@ -88,7 +88,7 @@ def test_the_next_job_moves_nothing_and_asks_nobody(cluster, here, there, direct
 @pytest.mark.parametrize("size", [0, 1, 4096, 16 * KIB - 1, 16 * KIB, 252 * KIB, MIB + 1])
 def test_a_single_file_keeps_its_name_and_exactly_its_bytes(here, there, scratch, size):
     (scratch / "reads.fq.gz").symlink_to(original := file_of(scratch, "blob", size))
-    with datasets.open(there, datasets.put(here, scratch / "reads.fq.gz")) as dataset:
+    with datasets.open(there, datasets.put(here, scratch / "reads.fq.gz", copies=1)) as dataset:
         assert (dataset.path.name, dataset.path.is_symlink()) == ("reads.fq.gz", False)
         assert dataset._copy.read_bytes() == original.read_bytes()
 
@@ -114,7 +114,7 @@ def test_a_dataset_takes_the_place_of_pages_of_the_store(cluster, here, there, s
         return store_file(cluster.nodes[1].pid).stat().st_blocks * 512
 
     before = store_pages()
-    name = datasets.put(here, file_of(scratch, "index", 20 * MIB))
+    name = datasets.put(here, file_of(scratch, "index", 20 * MIB), copies=1)
     with datasets.open(there, name) as one, datasets.open(cluster.connect(1), name) as other:
         assert one._copy == other._copy
         assert 20 * MIB <= before - store_pages() <= there.stats()["store_used_bytes"] < 21 * MIB
@@ -136,7 +136,10 @@ def test_a_hundred_thousand_small_files_cost_about_their_size(start_cluster, scr
 def test_more_large_files_than_an_image_has_parts(start_cluster, scratch):
     here, there = map(start_cluster(2, store="128MiB", timeout="10m").connect, range(2))
     tree = {str(i): random_bytes(16 * KIB + i % 7) for i in range(4200)}
-    assert read_dataset(there, datasets.put(here, write_tree(scratch / "many", tree))) == tree
+    assert (
+        read_dataset(there, datasets.put(here, write_tree(scratch / "many", tree), copies=1))
+        == tree
+    )
 
 
 @pytest.mark.parametrize("wanted_for", ["dataset", "object"])
@@ -144,7 +147,7 @@ def test_only_unused_copies_of_paths_are_evicted_and_the_oldest_first(here, scra
     paths = [file_of(scratch, name, 12 * MIB) for name in ("used", "put", "older", "newer", "new")]
     used, put, older, newer, new = paths
     with datasets.open(here, used):
-        datasets.put(here, put, label="put")
+        datasets.put(here, put, label="put", copies=1)
         for path in (newer, older, newer):
             datasets.open(here, path).close()
         here.put(bytes(8 * MIB))
@@ -155,7 +158,7 @@ def test_only_unused_copies_of_paths_are_evicted_and_the_oldest_first(here, scra
 
 def test_datasets_that_cannot_be_evicted_fill_the_store(start_cluster, scratch):
     store = start_cluster(1, full_timeout=0.3).connect()
-    name = datasets.put(store, file_of(scratch, "kept", 40 * MIB))
+    name = datasets.put(store, file_of(scratch, "kept", 40 * MIB), copies=1)
     datasets.open(store, file_of(scratch, "cached", 10 * MIB)).close()
     with pytest.raises(plasmid.StoreFull, match="of datasets"):
         datasets.open(store, file_of(scratch, "more", 30 * MIB))
@@ -167,9 +170,9 @@ def test_datasets_that_cannot_be_evicted_fill_the_store(start_cluster, scratch):
 def test_puts_of_datasets_share_one_quota(start_cluster, scratch):
     store = start_cluster(1, quota="10MiB").connect()
     path = file_of(scratch, "file", 6 * MIB)
-    datasets.put(store, path)
+    datasets.put(store, path, copies=1)
     with pytest.raises(plasmid.StoreFull, match="--quota"):
-        datasets.put(store, path)
+        datasets.put(store, path, copies=1)
     datasets.open(store, path).close()
 
 
@@ -344,7 +347,7 @@ def test_put_get_and_free_of_a_directory(cluster, command, directory, scratch):
 
 
 def test_an_open_dataset_outlasts_a_free_and_its_connection(cluster, here, there, directory):
-    with datasets.open(there, name := datasets.put(here, directory)) as dataset:
+    with datasets.open(there, name := datasets.put(here, directory, copies=1)) as dataset:
         datasets.free(here, name)
         there.close()
         wait_until_empty(here)

@@ -66,7 +66,7 @@ def test_a_tree_that_is_made_again_looks_the_same(here, master):
 def test_a_put_has_read_only_files_in_the_place_of_links(here, there, master):
     for name in ("up", "nowhere", "cycle"):
         (master / name).unlink()
-    with datasets.open(there, datasets.put(here, master)) as dataset:
+    with datasets.open(there, datasets.put(here, master, copies=1)) as dataset:
         for path in master.rglob("*"):
             copy, original = (dataset._copy / path.relative_to(master)).lstat(), path.stat()
             mode = 0o555 if original.st_mode & 0o111 else 0o444
@@ -83,7 +83,7 @@ def test_a_files_names_share_its_room(here, there, scratch, link, how):
         (root / str(tool)).mkdir()
         for name in ("genome", "small"):
             link(root / name, root / str(tool) / name)
-    source = root if how == "path" else datasets.put(here, root)
+    source = root if how == "path" else datasets.put(here, root, copies=1)
     assert (
         read_dataset(here, source)["6/genome"] == read_dataset(there, source)["0/genome"] == GENOME
     )

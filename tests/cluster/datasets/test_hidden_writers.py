@@ -87,7 +87,7 @@ def test_a_put_whose_writer_goes_back_and_forth_is_of_one_moment(here, master, s
     with subprocess.Popen([scratch / "writer"], cwd=master) as writer:
         while writer.poll() is None:
             with contextlib.suppress(plasmid.InvalidArgument):
-                name = datasets.put(here, master)
+                name = datasets.put(here, master, copies=1)
                 assert read_dataset(here, name) != {"a": b"\0", "b": b"\1"}
                 datasets.free(here, name)
 
@@ -100,7 +100,7 @@ def test_a_frozen_writer_keeps_no_put_from_being_made(here, master, start_worker
         os.kill(os.getpid(), signal.SIGSTOP)
     """
     os.waitpid(start_worker(script, master / "a", master / "b").pid, os.WUNTRACED)
-    assert read_dataset(here, datasets.put(here, master)) == {"a": b"0", "b": b"1"}
+    assert read_dataset(here, datasets.put(here, master, copies=1)) == {"a": b"0", "b": b"1"}
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
@@ -126,7 +126,7 @@ def test_a_put_is_refused_while_a_process_that_could_write_unseen_keeps_running(
     """
     (writer := start_worker(script, master / "a")).stdout.readline()
     with pytest.raises(plasmid.InvalidArgument, match=f"pid {writer.pid} has it mapped"):
-        datasets.put(here, master)
+        datasets.put(here, master, copies=1)
 
 
 @pytest.mark.xfail(

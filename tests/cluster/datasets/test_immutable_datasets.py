@@ -71,7 +71,7 @@ def test_a_cleaner_frees_no_path_for_another_user(service, master):
 
 
 def test_immutable_files_go_at_a_free(service, master):
-    name = datasets.put(store := service.connect(0), master)
+    name = datasets.put(store := service.connect(0), master, copies=1)
     with datasets.open(store, name) as dataset:
         home = dataset._copy.parents[1]
     datasets.free(store, name)
@@ -102,7 +102,7 @@ def test_a_sweep_removes_the_immutable_files_of_a_killed_node_unless_they_are_op
     ],
 )
 def test_a_tree_whose_flags_root_has_cleared_is_mended_and_immutable_again(service, master, deed):
-    name = datasets.put(store := service.connect(0), master)
+    name = datasets.put(store := service.connect(0), master, copies=1)
     with datasets.open(store, name) as dataset:
         run("sh", "-ec", deed, cwd=dataset._copy, check=True)
     with datasets.open(store, name) as dataset:

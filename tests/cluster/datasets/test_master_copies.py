@@ -49,7 +49,7 @@ def read(request, here):
     """Gives the files of a master copy's dataset."""
 
     def read_put(source: Path) -> dict[str, bytes | None]:
-        name = plasmid.datasets.put(here, source)
+        name = plasmid.datasets.put(here, source, copies=1)
         files = read_dataset(here, name)
         plasmid.datasets.free(here, name)
         return files

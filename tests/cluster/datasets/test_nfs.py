@@ -61,7 +61,7 @@ def test_pages_that_a_client_has_cached_are_not_saved_as_the_new_version(
             memory = held.enter_context(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
         assert (memory[:] if is_mapped else file.read()) == b"1" * 64 * KIB
         rewrite(export / "refs/db", b"2" * 64 * KIB)
-        source = refs if how == "path" else datasets.put(here, refs)
+        source = refs if how == "path" else datasets.put(here, refs, copies=1)
         for store in (here, there):
             assert read_dataset(store, source) == {"db": b"2" * 64 * KIB}
 
@@ -75,7 +75,7 @@ def test_a_directory_or_link_that_was_replaced_is_seen_at_once(here, export, mou
     with mounted("refs") as refs:
 
         def read() -> set[bytes]:
-            opened = refs / source if how == "path" else datasets.put(here, refs / source)
+            opened = refs / source if how == "path" else datasets.put(here, refs / source, copies=1)
             return set(read_dataset(here, opened).values()) - {None}
 
         assert read() == {b"1"}

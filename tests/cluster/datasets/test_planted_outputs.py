@@ -19,7 +19,7 @@ def cluster(start_cluster):
 @pytest.fixture(params=["get", "run"])
 def write_to(request, cluster, here, scratch):
     source = write_tree(scratch, {"calls": b"private"}) / "calls"
-    words = ["get", datasets.put(here, source), "-o"]
+    words = ["get", datasets.put(here, source, copies=1), "-o"]
     if request.param == "run":
         words = ["run", "-o", f"OUT={source}", "--names"]
     socket, rest = f"--socket={cluster.nodes[0].socket}", ["true"] * (request.param == "run")
@@ -64,7 +64,11 @@ def test_a_user_namespace_does_not_pass_a_planted_link_off_as_the_directorys_own
     os.chown(public, INTRUDER + 1, INTRUDER + 1)
     os.lchown(public / "out", INTRUDER, INTRUDER)
     get = ["unshare", f"--map-user={own_id}", "env", f"PLASMID_NODE_UID={own_id}", PROGRAM, "get"]
-    get += [datasets.put(here, scratch / "calls"), f"--socket={cluster.nodes[0].socket}", "-o"]
+    get += [
+        datasets.put(here, scratch / "calls", copies=1),
+        f"--socket={cluster.nodes[0].socket}",
+        "-o",
+    ]
     assert "another user's" in run(*get, public / "out").stderr
     assert thesis.read_bytes() == b"years of work"
     assert [run(*get, public / "new").returncode for _ in range(2)] == [0, 0]

@@ -35,7 +35,7 @@ def master(scratch, monkeypatch):
 
 @pytest.fixture(params=["path", "put"])
 def source(request, here, master):
-    return datasets.put(here, master) if request.param == "put" else master
+    return datasets.put(here, master, copies=1) if request.param == "put" else master
 
 
 def is_in_memory(file) -> bool:
@@ -100,7 +100,7 @@ def test_files_that_the_node_has_no_copy_of_are_listed_and_read_too(here, master
 
 @needs_mounts
 def test_a_lone_file_has_an_empty_name(here, master):
-    for source in (master / "genome", datasets.put(here, master / "genome")):
+    for source in (master / "genome", datasets.put(here, master / "genome", copies=1)):
         with datasets.open(here, source) as dataset, dataset.open() as file:
             assert dataset.files() == [""] and is_in_memory(file) and file.read() == FILES["genome"]
 
@@ -117,7 +117,7 @@ def test_the_path_of_a_master_is_its_own_name(here, master, monkeypatch):
 
 def test_the_path_of_a_put_is_a_private_copy_until_it_is_closed(here, master, scratch):
     (master / "genome").chmod(0o755)
-    with datasets.open(here, datasets.put(here, master)) as dataset:
+    with datasets.open(here, datasets.put(here, master, copies=1)) as dataset:
         (path,) = set(in_parallel(*[lambda: dataset.path] * 4))
         assert path.name == "master" and path.parent.stat().st_mode & 0o077 == 0
         assert contents_of(path) == contents_of(master)
@@ -140,7 +140,7 @@ def test_forked_children_share_one_copy_of_a_put_which_goes_with_their_parents_c
                 ((_, text),) = set(pool.map(look, range(30), 1))
         print(text, end="")
     """
-    worker = start_worker(script, cluster.nodes[0].socket, datasets.put(here, master))
+    worker = start_worker(script, cluster.nodes[0].socket, datasets.put(here, master, copies=1))
     assert worker.communicate() == ("small\n", "") and not os.listdir(scratch / "tmp")
 
 
@@ -152,7 +152,9 @@ def test_a_killed_programs_copy_is_swept_and_a_living_ones_is_not(
         print(dataset.path)
         input()
     """
-    worker = start_worker(script, cluster.nodes[0].socket, name := datasets.put(here, master))
+    worker = start_worker(
+        script, cluster.nodes[0].socket, name := datasets.put(here, master, copies=1)
+    )
     left = worker.stdout.readline().strip()
     with datasets.open(here, name) as dataset:
         path = dataset.path
@@ -191,7 +193,7 @@ def test_a_cover_notices_a_change_and_spares_what_is_writable(here, master):
 
 
 def test_without_mounts_a_cover_gives_masters_and_real_copies(here, master):
-    with datasets.cover(here, [master, datasets.put(here, master)], mount=False) as cover:
+    with datasets.cover(here, [master, datasets.put(here, master, copies=1)], mount=False) as cover:
         assert cover.paths[0] == master and contents_of(cover.paths[1]) == contents_of(master)
         cover.run(["rm", master / "genome"], check=True)
 

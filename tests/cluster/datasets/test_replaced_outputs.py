@@ -27,7 +27,7 @@ def out(scratch):
 
 @pytest.fixture
 def get(cluster, here, scratch, out):
-    name = datasets.put(here, write_tree(scratch, {"calls": b"new"}) / "calls")
+    name = datasets.put(here, write_tree(scratch, {"calls": b"new"}) / "calls", copies=1)
     return [PROGRAM, "get", "--socket", cluster.nodes[0].socket, name, "-o", out]
 
 

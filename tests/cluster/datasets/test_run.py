@@ -18,7 +18,9 @@ from support import PROGRAM, is_running, run, wait_until, wait_until_empty, writ
 
 @pytest.fixture
 def dataset(here, scratch):
-    return datasets.put(here, write_tree(scratch / "index", {"a": b"alpha\n", "b": b"beta\n"}))
+    return datasets.put(
+        here, write_tree(scratch / "index", {"a": b"alpha\n", "b": b"beta\n"}), copies=1
+    )
 
 
 @pytest.fixture

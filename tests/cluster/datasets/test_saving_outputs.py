@@ -93,7 +93,7 @@ def spool(cluster, scratch, monkeypatch):
 @pytest.fixture
 def put(spool, there):
     """That input as a put, of which the command's node has only a cached copy."""
-    return datasets.put(there, "ref")
+    return datasets.put(there, "ref", copies=1)
 
 
 def outputs_on(store: plasmid.Store) -> list[dict]:
@@ -110,7 +110,7 @@ def test_a_link_to_an_input_is_saved_with_an_output_that_needs_its_room(
 ):
     source = f"-iREF={put}" if kind == "put" else "-iREF=ref"
     script = LARGE_OUTPUT + "ln -s $REF/index out/index; touch -d @1000 out out/large"
-    options = [f"-o{n}={path}" for n, path in enumerate(outputs)]
+    options = ["--copies=1", *(f"-o{n}={path}" for n, path in enumerate(outputs))]
     done = run(PROGRAM, "run", source, *options, "--names=names", "sh", "-c", script)
     assert done.returncode == 0, done.stderr
     Path("out/index").unlink()
@@ -134,7 +134,8 @@ def test_a_link_to_an_input_is_saved_with_an_output_that_needs_its_room(
 
 def test_an_output_may_link_to_the_directory_that_an_input_is_in(here, spool, put):
     script = "ln -s $(dirname $REF) out"
-    done = run(PROGRAM, "run", f"-iREF={put}", "-oOUT=out", "--names=names", "sh", "-c", script)
+    options = f"-iREF={put}", "-oOUT=out", "--copies=1", "--names=names"
+    done = run(PROGRAM, "run", *options, "sh", "-c", script)
     assert done.returncode == 0, done.stderr
     with datasets.open(here, Path("names").read_text().strip().removeprefix("OUT=")) as saved:
         assert contents_of(saved.path / "ref") == contents_of(Path("ref"))
@@ -192,7 +193,7 @@ def test_no_output_stays_if_only_one_cannot_get_its_copies(start_cluster, scratc
     cluster = start_cluster(2, store="32MiB", quota="10MiB", full_timeout=3)
     here, there = cluster.connect(0), cluster.connect(1)
     files = write_tree(scratch, {"small": b"chr1", "large": bytes(6 * MIB)})
-    in_the_way = datasets.put(there, files / "large")
+    in_the_way = datasets.put(there, files / "large", copies=1)
     outputs = [str(files / "small"), str(files / "large")][::order]
     with pytest.raises(plasmid.StoreFull, match=r"large: .* datasets have used up"):
         plasmid._native.put_datasets(here, outputs, 2, b"")

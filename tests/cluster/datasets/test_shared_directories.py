@@ -94,7 +94,7 @@ def test_a_worker_touches_no_directory_just_because_a_node_names_it(
 
 
 def test_the_parts_of_a_dataset_are_not_writable_by_all(cluster, here, scratch):
-    datasets.put(here, write_tree(scratch, {"small": b"data"}))
+    datasets.put(here, write_tree(scratch, {"small": b"data"}), copies=1)
     # The part that has the small files keeps its mode, and lives on in the node's mapping.
     pid = cluster.nodes[0].pid
     lines = Path(f"/proc/{pid}/maps").read_text().splitlines()

@@ -168,7 +168,9 @@ def test_a_process_that_a_killed_run_may_not_end_spares_no_other(start_cluster):
 def test_a_node_that_waits_to_remove_an_open_dataset_fails_no_read_of_it(start_cluster, scratch):
     cluster = start_cluster(1, store="32MiB", timeout=TIMEOUT)
     store, other = cluster.connect(0), cluster.connect(0)
-    name = datasets.put(store, write_tree(scratch, {str(number): b"" for number in range(20)}))
+    name = datasets.put(
+        store, write_tree(scratch, {str(number): b"" for number in range(20)}), copies=1
+    )
     with datasets.open(store, name) as dataset:
         files = list(dataset._copy.iterdir())
         store.close()

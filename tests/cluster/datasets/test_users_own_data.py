@@ -91,7 +91,7 @@ def test_no_command_succeeds_with_bytes_that_the_disk_has_refused(here, scratch,
     refusing = [f"LD_PRELOAD={build_preload('refuse_calls.cc', scratch)}", f"REFUSE_IN={scratch}"]
     words = ["put", "-"]
     if source != "-":
-        words = ["get", datasets.put(here, scratch / source), "-o", scratch / "copy"]
+        words = ["get", datasets.put(here, scratch / source, copies=1), "-o", scratch / "copy"]
     done = run("env", *refusing, PROGRAM, *words, input="GATTACA")
     assert (done.returncode, done.stdout) == (1, "") and "Input/output error" in done.stderr
     assert not (scratch / "copy").exists()
@@ -99,7 +99,7 @@ def test_no_command_succeeds_with_bytes_that_the_disk_has_refused(here, scratch,
 
 def test_a_free_of_a_mistyped_name_is_refused(here):
     """One in 16,000 passes for a name."""
-    name = datasets.put(here, __file__)
+    name = datasets.put(here, __file__, copies=1)
     wrong = [name[:at] + "34"[name[at] == "3"] + name[at + 1 :] for at in range(8, len(name))]
     done = run(PROGRAM, "free", *wrong)
     assert done.returncode == 1 and done.stderr.count("dataset-") >= len(wrong) - 2
@@ -107,7 +107,7 @@ def test_a_free_of_a_mistyped_name_is_refused(here):
 
 
 def test_the_path_of_a_put_that_nobody_closes_lasts_until_the_exit(here, scratch):
-    name = datasets.put(here, write_tree(scratch / "calls", {"1.vcf": b"1"}))
+    name = datasets.put(here, write_tree(scratch / "calls", {"1.vcf": b"1"}), copies=1)
     script = """import os, sys, plasmid
 store = plasmid.connect()
 paths = {plasmid.datasets.open(store, sys.argv[1]).path for _ in range(3)}

@@ -1,5 +1,7 @@
 """No view of the cluster lowers a default number of copies for good, and silence never does."""
 
+import signal
+
 import pytest
 
 import plasmid
@@ -27,7 +29,21 @@ class OfCommand:
             raise plasmid.Error(done.stderr)
 
 
-@pytest.fixture(params=[OfJob, OfCommand])
+class OfLibrary(OfCommand):
+    def put(self, **options):
+        plasmid.datasets.put(self.store, self.path, **options)
+
+
+class OfRun(OfCommand):
+    def put(self, **options):
+        flags = [f"--{name}={value}" for name, value in options.items()]
+        flags += [f"--socket={self.node.socket}", f"--output=OUT={self.path}"]
+        done = run(PROGRAM, "run", *flags, "--", "sh", "-c", "echo GATTACA > {OUT}")
+        if done.returncode != 0:
+            raise plasmid.Error(done.stderr)
+
+
+@pytest.fixture(params=[OfJob, OfCommand, OfLibrary, OfRun])
 def maker_on(request, scratch):
     def make(node):
         maker = request.param(node, scratch)
@@ -91,3 +107,24 @@ def test_a_silent_member_does_not_lower_a_default(start_cluster, maker_on):
 
 def test_what_was_put_on_a_lone_node_can_be_drained_to_its_successor(start_cluster, maker_on):
     put_alone_and_grow(start_cluster, maker_on).connect(0).drain()
+
+
+def test_a_drain_keeps_the_copies_that_a_put_asked_for(start_cluster, maker_on):
+    cluster = start_cluster(2)
+    maker = maker_on(cluster.nodes[0])
+    maker.put()
+    maker.put(copies=2)
+    with pytest.raises(plasmid.Timeout):
+        cluster.connect(1).drain(patience=3)
+
+
+def test_a_node_that_was_taken_out_of_the_peers_holds_up_no_drain(start_cluster):
+    cluster = start_cluster(3, timeout=2)
+    store = cluster.connect(0)
+    store.put(b"GATTACA", job=store.job("default", detached=True))
+    cluster.nodes[2].kill()
+    (cluster.directory / "peers").write_text("\n".join(cluster.names[:2]))
+    for node in cluster.nodes[:2]:
+        node.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: len(store.nodes(all=True)) == 2, "it is retired")
+    store.drain(patience=20)

@@ -115,7 +115,7 @@ def test_a_drain_to_the_only_other_member_makes_do_with_one_default_copy(start_c
     cluster = start_cluster(2)
     leaving, other = map(cluster.connect, range(2))
     path = write_tree(scratch / "tree", tree := {"calls": b"GATTACA"})
-    name = plasmid.datasets.put(leaving, path)
+    name = plasmid.datasets.put(leaving, path, copies=1)
     ref = leaving.put(b"a result", job=leaving.job("results", detached=True))
     explicit = plasmid.datasets.put(leaving, path, copies=2)
     with pytest.raises(plasmid.Timeout):

@@ -146,7 +146,7 @@ def test_the_cache_of_a_node_that_has_crashed_gives_way_to_a_repair(start_cluste
     wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
 
 
-def test_the_cache_of_a_node_that_is_only_silent_gives_way_late(start_cluster, tmp_path):
+def test_the_last_copies_of_a_silent_node_give_way_only_at_its_removal(start_cluster, tmp_path):
     cluster = start_cluster(5, store="64MiB", timeout=1)
     reader, refs = crowd(cluster, tmp_path, "object", home=1)
     cluster.connect(4).put(bytes(30 * MIB))
@@ -158,7 +158,61 @@ def test_the_cache_of_a_node_that_is_only_silent_gives_way_late(start_cluster, t
         cluster.connect(0).put(bytes(24 * MIB), copies=2, timeout=2)
     assert all(map(reader.contains, refs))
     reader.free(filler)
+    time.sleep(25)
+    assert all(map(reader.contains, refs))
+    reader.remove_node(cluster.names[3])
     wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
+
+
+@pytest.mark.parametrize("kind", ["object", "dataset"])
+@pytest.mark.parametrize("way_out", ["a disk", "another reader"])
+def test_a_repair_is_made_and_a_silent_workers_last_copies_are_kept(
+    start_cluster, tmp_path, kind, way_out
+):
+    cluster = start_cluster(5, store="64MiB", timeout=2)
+    cluster.nodes[2].kill()
+    cluster.nodes[2].command += [f"--spill-dir={tmp_path}"] if way_out == "a disk" else []
+    cluster.nodes[2].restart()
+    wait_until(lambda: all(len(cluster.connect(i).nodes()) == 5 for i in range(5)), "all are up")
+    keeper, _, reader, owner, other = map(cluster.connect, range(5))
+    for store in owner, other:
+        store.put(bytes(30 * MIB))
+    reader.drain()
+    (tmp_path / "file").write_bytes(bytes(36 * MIB))
+    if kind == "object":
+        keeper.put(bytes(36 * MIB), copies=2)
+    else:
+        datasets.put(keeper, tmp_path / "file", copies=2)
+    reader.resume()
+    refs = owner.scatter(buffers := SMALL + SMALL[:6], [cluster.names[1]] * 26)
+    view = reader.get(reader.put(bytes(10 * MIB)))
+    for store in [reader, other] if way_out == "another reader" else [reader]:
+        cache_on(store, *refs)
+        wait_until(lambda s=store: s.node in owner.locations(refs[-1]), "they are reported")
+    with frozen(cluster.nodes[3]):
+        cluster.nodes[1].kill()
+        wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
+    view.release()
+    assert all(owner.get(ref) == data for ref, data in zip(refs, buffers, strict=True))
+    owner.free(refs)
+    wait_until(lambda: reader.stats()["objects"] == 2, "the copies are dropped")
+
+
+@pytest.mark.parametrize("way_out", ["a disk", "an unused dataset"])
+def test_a_reader_evicts_last_copies_only_if_there_is_no_other_way(start_cluster, scratch, way_out):
+    options = {"spill_dir": scratch} if way_out == "a disk" else {}
+    cluster = start_cluster(3, store="32MiB", timeout="10m", **options)
+    maker, reader, other = map(cluster.connect, range(3))
+    if not options:
+        (scratch / "file").write_bytes(bytes(10 * MIB))
+        datasets.open(reader, scratch / "file").close()
+    cache_on(reader, *(refs := maker.put_many(SMALL, detached=True)))
+    cluster.nodes[0].kill()
+    time.sleep(3)  # Nothing shows that the doubt has begun.
+    reader.get(other.put(bytes(8 * MIB))).release()
+    assert all(map(reader.contains, refs))
+    reader.get(other.put(bytes(13 * MIB))).release()
+    assert all(map(reader.contains, refs)) == bool(options)
 
 
 def stop_beside_cache_in_doubt(start_cluster, start_owner):

@@ -9,7 +9,7 @@ from test_last_copies import crowd
 
 import plasmid
 from load import primary_bytes
-from support import MIB, frozen
+from support import MIB
 
 # With a short timeout, a stalled machine may also fail a call of the set-up.
 WRONG = (AssertionError, plasmid.Error)
@@ -29,14 +29,6 @@ def status_after_sigterm(node, seconds: float) -> int | None:
     with contextlib.suppress(subprocess.TimeoutExpired):
         node.process.wait(seconds)
     return node.process.poll()
-
-
-@pytest.mark.xfail(reason="journal/bugs/drains-status-hides-local-workers-objects.md", raises=WRONG)
-def test_a_node_whose_workers_objects_end_with_it_does_not_exit_with_0(start_cluster):
-    cluster = start_cluster(3, drain_time=2)
-    ref = cluster.connect(0).put(b"GATTACA")
-    if status_after_sigterm(cluster.nodes[0], 35) == 0:
-        assert cluster.connect(1).get(ref) == b"GATTACA"
 
 
 @pytest.mark.xfail(reason="journal/bugs/drains-last-node-never-stops.md", raises=WRONG)
@@ -60,14 +52,3 @@ def test_a_vanished_workers_cache_costs_no_other_object_its_repair(start_cluster
     cluster.nodes[1].kill()
     time.sleep(10)
     assert primary_bytes(reader) >= 46 * MIB
-
-
-@pytest.mark.xfail(reason="journal/bugs/drains-halve-an-explicit-two-copies.md", raises=WRONG)
-def test_a_drain_keeps_the_copies_that_a_put_asked_for(start_cluster):
-    cluster = start_cluster(2, timeout=2)
-    staying, leaving = map(cluster.connect, range(2))
-    job = staying.job("cohort")
-    staying.put(b"irreplaceable", job=job, copies=2)
-    with contextlib.suppress(plasmid.Error):
-        leaving.drain(timeout=4)
-        raise AssertionError("the drain has left one copy")

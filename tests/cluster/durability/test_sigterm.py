@@ -278,3 +278,14 @@ def test_it_admits_leaving_a_cached_last_copy_of_a_silent_nodes_worker(start_clu
         cluster.nodes[2].kill()
         terminate(cluster.nodes[1], status=LEFT_LAST_COPIES)
     cluster.nodes[1].restart()
+
+
+@pytest.mark.parametrize("worker", ["owns one here", "owns one elsewhere", "has freed all"])
+def test_the_status_tells_if_a_workers_objects_end_with_the_node(start_cluster, worker):
+    cluster = start_cluster(2, drain_time=5)
+    store = cluster.connect(0)
+    refs = store.scatter([b"GATTACA"], [cluster.names[worker == "owns one elsewhere"]])
+    if worker == "has freed all":
+        store.free(refs)
+    terminate(cluster.nodes[0], status=0 if worker == "has freed all" else LEFT_LAST_COPIES)
+    cluster.nodes[0].restart()

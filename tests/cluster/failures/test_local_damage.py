@@ -95,7 +95,7 @@ def test_an_open_replaces_a_damaged_copy_of_a_dataset(here, scratch, size):
 def test_an_open_refuses_the_damaged_last_copy_of_a_dataset(start_cluster, scratch):
     here = start_cluster(1, timeout=5).connect()
     (scratch / "calls").write_bytes(random_bytes(MIB))
-    name = plasmid.datasets.put(here, scratch / "calls")
+    name = plasmid.datasets.put(here, scratch / "calls", copies=1)
     with plasmid.datasets.open(here, name) as dataset:
         damage(Path(dataset._copy))
     with pytest.raises(plasmid.ObjectCorrupt):

@@ -141,7 +141,7 @@ def test_a_drain_leaves_no_dataset_to_a_second_node_with_a_copied_name(start_clu
     cluster = start_cluster(2, timeout=2)
     leaving, rightful = map(cluster.connect, range(2))
     tree = {"calls": b"GATTACA"}
-    name = datasets.put(leaving, write_tree(scratch / "calls", tree))
+    name = datasets.put(leaving, write_tree(scratch / "calls", tree), copies=1)
     with contextlib.ExitStack() as cleanup:
         call_under_the_name_of(cluster, 1, leaving, cleanup)
         leaving.drain(timeout=20)

@@ -95,7 +95,7 @@ def test_all_nodes_may_be_given_one_list_and_start_in_any_order(joining):
 def test_a_free_does_not_succeed_on_a_node_that_has_yet_to_join(joining, scratch):
     _, holder = joining.grow_to(2)
     (path := scratch / "data").write_bytes(b"GATTACA")
-    name = plasmid.datasets.put(holder, path)
+    name = plasmid.datasets.put(holder, path, copies=1)
     (seed := joining.nodes[0]).kill()
     early = joining.start(joining.plan(f"--join={seed.name}"))
     with pytest.raises(plasmid.NodeUnreachable, match="--join"):
@@ -314,7 +314,7 @@ def test_a_node_that_has_yet_to_join_gives_no_answer_about_the_cluster(joining, 
     _, driver = joining.grow_to(2)
     job = driver.job("cohort")
     (path := scratch / "data").write_bytes(b"GATTACA")
-    name = plasmid.datasets.put(driver, path)
+    name = plasmid.datasets.put(driver, path, copies=1)
     (seed := joining.nodes[0]).kill()
     early = joining.start(joining.plan(f"--join={seed.name}"))
     for call in (

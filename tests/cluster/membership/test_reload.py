@@ -320,7 +320,7 @@ def test_a_peer_that_was_unknown_at_the_start_is_found_without_a_reload(start_cl
     node, switch = cluster.nodes[0], scratch / "switch"
     write_lines(cluster.directory / "peers", [node.name, f"other:{cluster.names[1].split(':')[1]}"])
     hosts = restart_with_hosts(node, scratch)
-    name = plasmid.datasets.put(cluster.connect(1), switch)
+    name = plasmid.datasets.put(cluster.connect(1), switch, copies=1)
     hosts.write_text(f"{machine.HOST} other\n")
     wait_until(lambda: "event=peers_found" in node.log.read_text(), "the name is looked up again")
     with plasmid.datasets.open(cluster.connect(0), name) as dataset:

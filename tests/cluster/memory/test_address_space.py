@@ -17,7 +17,7 @@ def put_without_end(cluster, store) -> None:
 
 def start_threads_and_put(cluster, store) -> None:
     with contextlib.suppress(plasmid.SystemFailure):
-        plasmid.datasets.put(store, __file__)
+        plasmid.datasets.put(store, __file__, copies=1)
         store.overview()
     put_without_end(cluster, store)
 

@@ -141,7 +141,7 @@ def test_a_freed_dataset_gives_its_room_back_beside_cached_inodes(confine, cgrou
     for _ in range(16):
         store.put_many([b"x"] * 5000)
     images = {f"class{n // 1000:04}/image_{n:08}.jpg": b"" for n in range(40_000)}
-    name = plasmid.datasets.put(store, write_tree(scratch / "images", images))
+    name = plasmid.datasets.put(store, write_tree(scratch / "images", images), copies=1)
     for first in range(0, 60_000, 2000):
         if int(limit.read_text()) - int((cgroup / "memory.usage_in_bytes").read_text()) < 12 * MIB:
             break
@@ -255,7 +255,7 @@ def held_draft_and_file(confine, closed_rings):  # noqa: F811
 def test_a_draft_that_waits_for_memory_takes_none_of_a_datasets(held_draft_and_file):
     store, draft, path = held_draft_and_file
     draft.discard()
-    name = plasmid.datasets.put(store, path)
+    name = plasmid.datasets.put(store, path, copies=1)
     plasmid.datasets.free(store, name)
     wait_until(lambda: store.stats()["store_used_bytes"] < 250 * MIB, "the room to come back")
 
@@ -278,7 +278,7 @@ def test_a_draft_that_waits_for_memory_takes_none_of_small_files(held_draft_and_
         with open(tmp_path / str(index), "wb") as file:
             file.truncate(12 * KIB)
     draft.discard()
-    name = plasmid.datasets.put(store, tmp_path)
+    name = plasmid.datasets.put(store, tmp_path, copies=1)
     plasmid.datasets.free(store, name)
     wait_until(lambda: store.stats()["store_used_bytes"] < 250 * MIB, "the room to come back")
 
@@ -287,7 +287,7 @@ def test_a_dataset_at_rest_is_owed_no_memory(confine, closed_rings, tmp_path):  
     store = confine(60 * MIB, store=128 * MIB).connect()
     for index in range(45_000):
         (tmp_path / str(index)).touch()
-    plasmid.datasets.put(store, tmp_path)
+    plasmid.datasets.put(store, tmp_path, copies=1)
     draft = store.create(32 * MIB)
     pinned = PinnedPages(draft.buffer)
     draft.seal()
@@ -311,7 +311,7 @@ def free_and_wait_for_room(store, name: str) -> None:
 
 def test_the_heap_leaves_a_dataset_the_unused_part_of_its_room(confine, deep_files):
     store = confine(170 * 100_000, store=160 * MIB).connect()
-    name = plasmid.datasets.put(store, deep_files)
+    name = plasmid.datasets.put(store, deep_files, copies=1)
     fill(store)
     free_and_wait_for_room(store, name)
 
@@ -330,7 +330,7 @@ def many_descriptors():
 def test_a_freed_datasets_room_comes_back_though_workers_fill_the_heap(confine, deep_files):
     cluster = confine(170 * 100_000, store=160 * MIB)
     store = cluster.connect()
-    name = plasmid.datasets.put(store, deep_files)
+    name = plasmid.datasets.put(store, deep_files, copies=1)
     fill(store)
     with contextlib.ExitStack() as workers:
         with pytest.raises(plasmid.StoreFull):
@@ -342,7 +342,7 @@ def test_a_freed_datasets_room_comes_back_though_workers_fill_the_heap(confine, 
 @pytest.mark.usefixtures("closed_rings")
 def test_held_pages_leave_a_dataset_the_unused_part_of_its_room(confine, deep_files):
     store = confine(20 * MIB, store=160 * MIB).connect()
-    name = plasmid.datasets.put(store, deep_files)
+    name = plasmid.datasets.put(store, deep_files, copies=1)
     time.sleep(1.5)  # An idle node gives back the heap that the installing took.
     draft = store.create(58 * MIB)
     pinned = PinnedPages(draft.buffer)
@@ -375,7 +375,7 @@ def test_the_heap_takes_none_of_the_memory_of_a_dataset_that_is_loading(confine,
 def test_an_open_of_many_files_fails_no_detached_put(confine, deep_files):
     cluster = confine(0, store=160 * MIB, full_timeout=60)
     store, reader = cluster.connect(), cluster.connect()
-    name = plasmid.datasets.put(store, deep_files)
+    name = plasmid.datasets.put(store, deep_files, copies=1)
     with futures.ThreadPoolExecutor(1) as pool:
         opens = pool.submit(lambda: [plasmid.datasets.open(reader, name).close() for _ in range(2)])
         while not opens.done():
@@ -394,7 +394,9 @@ def test_a_put_of_many_files_fails_no_detached_put(confine, scratch):
     refs = [ref for _ in range(20) for ref in keeper.put_many([b"x"] * 5000)]
 
     def cycle(store: plasmid.Store) -> None:
-        plasmid.datasets.open(store, name := plasmid.datasets.put(store, directory.parent)).close()
+        plasmid.datasets.open(
+            store, name := plasmid.datasets.put(store, directory.parent, copies=1)
+        ).close()
         plasmid.datasets.free(store, name)
 
     def repeat(call) -> None:
@@ -422,7 +424,7 @@ def test_datasets_that_come_and_go_fail_no_call_in_a_tight_cgroup(confine, deep_
 
     def load() -> None:
         for _ in range(2):
-            plasmid.datasets.free(loader, plasmid.datasets.put(loader, deep_files))
+            plasmid.datasets.free(loader, plasmid.datasets.put(loader, deep_files, copies=1))
 
     with futures.ThreadPoolExecutor(1) as pool:
         loading = pool.submit(load)
@@ -439,7 +441,7 @@ def test_datasets_that_come_and_go_fail_no_seal_in_a_tight_cgroup(confine, tmp_p
 
     def load() -> None:
         for _ in range(5):
-            plasmid.datasets.free(loader, plasmid.datasets.put(loader, tmp_path / "file"))
+            plasmid.datasets.free(loader, plasmid.datasets.put(loader, tmp_path / "file", copies=1))
 
     with futures.ThreadPoolExecutor(1) as pool:
         loading = pool.submit(load)

@@ -43,7 +43,7 @@ def test_workers_take_none_of_the_memory_of_a_dataset_that_is_being_removed(
     preload, switch = build_preload("hang_removal.cc", scratch), scratch / "hang"
     restart_under(cluster.nodes[0], "env", f"LD_PRELOAD={preload}", f"HANG_WHILE={switch}")
     store = cluster.connect()
-    name = plasmid.datasets.put(store, deep_files)
+    name = plasmid.datasets.put(store, deep_files, copies=1)
     fill(store)
     switch.touch()
     plasmid.datasets.free(store, name)
@@ -58,7 +58,7 @@ def test_calls_have_their_heap_while_a_datasets_room_is_taken_back(cluster, deep
     restart_under(cluster.nodes[0], "env", f"LD_PRELOAD={preload}", f"HANG_AT_END={switch}")
     store = cluster.connect()
     refs = [ref for _ in range(10) for ref in store.put_many([b"x"] * 5000)]
-    name = plasmid.datasets.put(store, deep_files)
+    name = plasmid.datasets.put(store, deep_files, copies=1)
     switch.touch()
     plasmid.datasets.free(store, name)
     wait_until(lambda: switch.stat().st_size, "most of the room has pages again")
@@ -73,7 +73,7 @@ def test_a_removal_takes_none_of_the_memory_of_a_dataset_that_is_loading(
     cluster, deep_files, scratch
 ):
     store = cluster.connect()
-    name = plasmid.datasets.put(store, deep_files)
+    name = plasmid.datasets.put(store, deep_files, copies=1)
     for index in range(6000):
         with open(scratch / str(index), "wb") as file:
             file.truncate(12 * KIB)

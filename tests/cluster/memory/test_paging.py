@@ -71,7 +71,7 @@ def test_a_large_object_fits_between_pins_and_evicts_little_more_than_its_size(r
 
 def test_a_dataset_fits_between_pins(riddled, scratch):
     files = {"large": pattern(1, 30 * MIB + 1), "medium": pattern(2, 3 * MIB), "small": b"x"}
-    name = plasmid.datasets.put(riddled.store, write_tree(scratch / "tree", files))
+    name = plasmid.datasets.put(riddled.store, write_tree(scratch / "tree", files), copies=1)
     for store in (riddled.store, riddled.other):
         with plasmid.datasets.open(store, name) as dataset:
             assert {file: Path(dataset._copy, file).read_bytes() for file in files} == files

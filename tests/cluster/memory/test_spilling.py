@@ -294,7 +294,9 @@ def test_a_node_whose_disk_hangs_can_be_stopped(hanging):
     switch.touch()
     put_until_full(cluster.connect(0))
     cluster.nodes[0].process.terminate()
-    assert cluster.nodes[0].process.wait(PATIENCE_SECONDS) == 0
+    assert cluster.nodes[0].process.wait(PATIENCE_SECONDS) == 3  # Its worker's objects end too.
+    switch.unlink()
+    cluster.nodes[0].restart()
 
 
 def test_a_spill_dir_that_cannot_be_used_is_refused(start_cluster):

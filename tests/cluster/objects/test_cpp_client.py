@@ -44,7 +44,7 @@ def test_an_outside_project_builds_against_the_installed_client(cluster, here, s
 def test_an_outside_project_runs_a_command_under_a_cover(cluster, here, scratch):
     program = build_outside_project(scratch).with_name("covered")
     (master := scratch / "genome").write_text("GATTACA\n")
-    for source in (master, plasmid.datasets.put(here, master)):
+    for source in (master, plasmid.datasets.put(here, master, copies=1)):
         script = 'cat "$0"; stat -fc%T "$0"'
         done = run(program, cluster.nodes[1].socket, source, "sh", "-ec", script)
         assert (done.returncode, done.stdout, done.stderr) == (0, "GATTACA\ntmpfs\n", "")

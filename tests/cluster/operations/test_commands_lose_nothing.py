@@ -108,7 +108,7 @@ sys.exit(plasmid.__main__.main(["put", "-"]))"""
 
 def test_a_put_of_a_stream_waits_for_room_that_is_about_to_come_back(here, start, scratch):
     (scratch / "calls").write_bytes(data := random_bytes(20 * MIB))
-    with datasets.open(here, old := datasets.put(here, "calls")), open("calls") as stream:
+    with datasets.open(here, old := datasets.put(here, "calls", copies=1)), open("calls") as stream:
         datasets.free(here, old)
         putting = start("put", "-", stdin=stream)
         wait_until(lambda: here.stats()["waiting_for_room"] or putting.poll(), "it has no room")
@@ -127,7 +127,7 @@ def test_a_get_replaces_a_file_only_with_all_the_bytes(here, scratch, kind):
     data = random_bytes(MIB)
     before = {"source": data, "kept": b"precious"}
     write_tree(scratch, before)
-    name = here.put(data) if kind == "object" else datasets.put(here, "source")
+    name = here.put(data) if kind == "object" else datasets.put(here, "source", copies=1)
     for output in ("kept", "new"):
         assert run("prlimit", "--fsize=9999", PROGRAM, "get", name, "-o", output).returncode == 1
     assert contents_of(scratch) == before
@@ -217,7 +217,7 @@ plasmid.__main__.main(["run", "-o", "A=a", "--names", "names", "sh", "-c", "echo
 @pytest.mark.parametrize("link", ["ln -s $REF out/ref", "ln -s $REF by/ref; ln -s ../by out/by"])
 def test_an_output_that_links_to_an_input_is_saved_though_that_was_freed(start, here, link):
     Path("ref").write_text("GATTACA")
-    name = datasets.put(here, "ref")
+    name = datasets.put(here, "ref", copies=1)
     script = f"mkdir out by; {link}; echo; read -r _"
     arguments = ["-i", f"REF={name}", "-o", "OUT=out", "--names", "names", "sh", "-c", script]
     runner = start("run", *arguments, stdin=subprocess.PIPE)
@@ -247,7 +247,7 @@ def test_an_output_gets_the_room_of_an_input_that_another_links_to(start):
 )
 def test_the_look_for_links_ends_at_a_signal_and_follows_no_loop(here, command, number, status):
     Path("ref").write_text("GATTACA")
-    name = datasets.put(here, "ref")
+    name = datasets.put(here, "ref", copies=1)
     script = f"""
 import os, plasmid.__main__
 def scandir(path, original=os.scandir):

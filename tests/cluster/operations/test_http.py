@@ -123,7 +123,7 @@ def test_nothing_that_is_served_gives_an_object_away(cluster, address, here, the
 
 def test_only_the_count_and_size_of_datasets_are_served(address, here, scratch):
     (path := scratch / "patient-smith.bam").write_bytes(bytes(50_000))
-    name = plasmid.datasets.put(here, path, label="patient-jones")
+    name = plasmid.datasets.put(here, path, label="patient-jones", copies=1)
     with plasmid.datasets.open(here, path):
         wait_until(lambda: get_json(address, "/cluster")["stats"]["datasets"] == 2, "it has both")
         served = "".join(get(address, path) for path in [*PATHS, f"/cluster/{here.node}"])

@@ -60,7 +60,7 @@ def test_a_thread_that_cannot_start_costs_at_most_the_call_that_needs_it(scarce,
     node, store = scarce.nodes[0], scarce.connect(0)
     ref = store.put(data := random_bytes(MIB))
     with refusing("pthread_create"):
-        for call in (store.overview, lambda: datasets.put(store, __file__)):
+        for call in (store.overview, lambda: datasets.put(store, __file__, copies=1)):
             with pytest.raises(plasmid.SystemFailure, match="cannot start a thread"):
                 call()
         for _ in range(5):
@@ -69,7 +69,7 @@ def test_a_thread_that_cannot_start_costs_at_most_the_call_that_needs_it(scarce,
         node.process.send_signal(signal.SIGHUP)
         wait_until(lambda: has_logged(node, "reload_failed"), "the node says what it lacks")
     wait_until(lambda: has_logged(node, "peers_reloaded"), "it has tried again by itself")
-    datasets.put(store, __file__)
+    datasets.put(store, __file__, copies=1)
     assert store.get(ref) == data
 
 
@@ -105,7 +105,9 @@ def test_a_node_whose_log_is_blocked_goes_on_serving(start_cluster, is_read_late
             os.close(filler)
             be_refused_by(node)
             store = cluster.connect()
-            assert store.get(store.put(b"served")) == b"served"
+            ref = store.put(b"served")
+            assert store.get(ref) == b"served"
+            store.free(ref)
             assert not is_read_later or any(b"event=peer_refused" in line for line in log)
             node.process.terminate()
             assert node.process.wait(PATIENCE_SECONDS) == 0

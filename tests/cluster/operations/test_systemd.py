@@ -71,7 +71,7 @@ def test_the_documented_steps_install_a_service_that_restarts_and_reloads(scratc
         run("systemctl", "reload", "plasmid", check=True)
         wait_until(lambda: "peers_reloaded" in run("journalctl", "-uplasmid").stdout, "it reloads")
         assert store.get(ref) == b"GATTACA"
-        plasmid.datasets.put(store, options)
+        plasmid.datasets.put(store, options, copies=1)
     run("systemctl", "kill", "--signal=KILL", "plasmid", check=True)
     wait_until(lambda: main_pid() not in (0, first), "systemd has started it again")
     wait_until(lambda: run("systemctl", "is-active", "plasmid").returncode == 0, "it is ready")

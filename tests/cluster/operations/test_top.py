@@ -79,7 +79,7 @@ def test_a_get_that_waits_for_room(cluster, here, there, background):
 def test_a_dataset_that_waits_for_room_or_is_refused_it(cluster, here, there, scratch, background):
     kept = here.put(bytes(50 * MIB))
     (file := scratch / "calls").write_bytes(bytes(20 * MIB))
-    put = background(plasmid.datasets.put, here, file)
+    put = background(lambda: plasmid.datasets.put(here, file, copies=1))
     assert has(wait_for_reason(there, "room"), pid=os.getpid(), node=here.node, call="put_dataset")
     wait_for_state(there, cluster.nodes[0], "full")
     here.free([kept])

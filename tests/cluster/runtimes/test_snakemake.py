@@ -36,7 +36,7 @@ class Workflow:
 
     def put(self, path: Path) -> str:
         """Gives the input that stands for it."""
-        self.name = datasets.put(self.cluster.connect(1), path)
+        self.name = datasets.put(self.cluster.connect(1), path, copies=1)
         self.add(GET_PUT if path.is_dir() else GET_PUT.replace("directory(", "("))
         return f"puts/{self.name}"
 

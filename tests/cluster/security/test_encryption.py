@@ -157,7 +157,7 @@ def test_the_errors_of_datasets_name_a_node_that_differs_in_encrypt(start_cluste
     (path := tmp_path / "genome").write_text("GATTACA")
     why = f"{theirs.node}.*other setting of --encrypt"
     with pytest.raises(plasmid.ObjectLost, match=why):
-        plasmid.datasets.open(ours, plasmid.datasets.put(theirs, path))
+        plasmid.datasets.open(ours, plasmid.datasets.put(theirs, path, copies=1))
     with pytest.raises(plasmid.NodeUnreachable, match=why):
         plasmid.datasets.put(ours, path, copies=2)
 

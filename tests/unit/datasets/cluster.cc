@@ -233,6 +233,7 @@ bool TestNode::read_replies() {
       on_outcome(done->tag,
                  done->items.empty() ? ErrorCode::kStoreFull : done->items[0].failure.code);
     }
+    if (message->as<wire::Ping>()) say(wire::Pong{});
     if (const auto undrained = message->as<wire::Undrained>()) undrained_ = *undrained;
     if (const auto rejected = message->as<wire::Rejected>()) {
       on_outcome(rejected->tag, static_cast<ErrorCode>(rejected->code));

@@ -159,6 +159,30 @@ TEST_F(GatedBySilence, AReaderEvictsItsCacheLast) {
   EXPECT_TRUE(store_.reserve(3 * kLarge / 2));
 }
 
+// This node's address is the lower.
+TEST_F(GatedBySilence, ItsCacheGoesIfAnotherNodeSparesItsOwn) {
+  cache_from(4);
+  offer_and_answer(3 * kLarge);
+  pass_with_live_owner(4 * kTicksPerTimeout);
+  const wire::AskPrimaries asked = take<wire::AskPrimaries>(sent_to(4)).back();
+  ASSERT_NE(asked.wants_cache, 0);
+  hear(4, encoded(wire::Primaries{kSilent, asked.round, 0, 1}, {1}));
+  pass_with_live_owner(kAWhile);
+  EXPECT_FALSE(is_silent_cache_here());
+}
+
+TEST_F(GatedBySilence, TwoNodesDoNotRelyOnEachOthersCache) {
+  cache_from(4);
+  offer_and_answer(3 * kLarge);
+  pass_with_live_owner(4 * kTicksPerTimeout);
+  const std::uint64_t round = take<wire::AskPrimaries>(sent_to(4)).back().round;
+  hear(4, encoded(wire::AskPrimaries{kSilent, 5, 0, 1}));
+  EXPECT_THAT(take<wire::Primaries>(sent_to(4)).at(0).items, testing::ElementsAre(1));
+  hear(4, encoded(wire::Primaries{kSilent, round, 0, 1}, {1}));
+  pass_with_live_owner(kAWhile);
+  EXPECT_TRUE(is_silent_cache_here());
+}
+
 TEST_F(Gated, ANodeListsOnlyItsSoundPrimaries) {
   for (const std::uint64_t number : {1, 2, 3, 4}) add_copy(ref_of(number, kKiB), true);
   store_.drop(*store_.find({kOwner, 1}), ErrorCode::kObjectFreed);

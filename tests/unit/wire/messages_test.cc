@@ -27,7 +27,7 @@ using Table = std::multimap<std::uint32_t, Sizes>;
 
 const Table kOfNodes{
     {1, {0, 0}},     // Ping
-    {2, {0, 0}},     // Pong
+    {2, {8, 0}},     // Pong
     {3, {40, 0}},    // Grant
     {4, {8, 0}},     // Ack
     {5, {40, 0}},    // Subscribe
@@ -106,8 +106,8 @@ const Table kOfOwners{
     {138, {40, 0}},   // CheckHolders
     {139, {40, 0}},   // HoldersChecked
     {140, {32, 0}},   // HolderLost
-    {148, {24, 0}},   // AskPrimaries
-    {149, {24, 8}},   // Primaries
+    {148, {32, 0}},   // AskPrimaries
+    {149, {32, 8}},   // Primaries
     {150, {32, 0}},   // Throttle
     {151, {40, 0}},   // Guard
     {152, {32, 0}},   // Overdue
