@@ -63,8 +63,10 @@ Time Core::deadline_of_work() const {
 bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (is_view_link(link)) return transfer_.roster().on_message(link, message);
   ++work_done_;
-  if (is_stripe(link)) return transfer_.on_stripe_message(link, message);
   const PeerId peer = peer_at(link);
+  if (const auto grant = message.as<wire::Grant>())
+    transfer_.roster().shares().describe_to(peer, grant->object.owner);
+  if (is_stripe(link)) return transfer_.on_stripe_message(link, message);
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
     return layer_->on_peer_message(transfer_.peers().address(peer), message);
   }

@@ -346,6 +346,11 @@ void Membership::tick(Duration lateness) {
     if (is_behind() && is_large()) starved_for_ = std::max(starved_for_, starved);
     fall_behind();
   }
+  // In a small cluster only late ticks make it slow. A freeze after that must be reported in time.
+  if (!is_large() && std::countr_zero(late_ticks_) >= int{kAskAfter} && congested_until_ > now_) {
+    congested_until_ = now_;
+    must_speak_ = true;
+  }
   note_lateness(lateness);
   if (silent_owner_for_ > 0) --silent_owner_for_;
   const bool counts = behind_for_ + kCatchUp <= kBehindFor;

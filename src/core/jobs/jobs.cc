@@ -91,10 +91,7 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   const PeerId from = peer_at(link);
   shares.set_unreachable(from, false);
   provisionals_.on_heard(from);
-  if (const auto grant = message.as<wire::Grant>()) {
-    shares.describe_to(from, grant->object.owner);
-    return std::nullopt;
-  }
+  if (message.kind == wire::Grant::kKind) return std::nullopt;
   if (const auto offer = message.as<wire::Offer>()) shares.learn(offer->ref);
   if (wire::JobPeerKinds::include(message)) return link == from && on_job_message(from, message);
   if (wire::ToOwnerKinds::include(message)) return on_steward_message(link, message);

@@ -80,7 +80,7 @@ bool ReplicateRequest::may_do_with_fewer() const {
   const Share* share = transfer_.roster().shares().find(route_.owner);
   if (share == nullptr || request_.enough != 1) return false;
   return (share->job.has_default_copies != 0 || wire::has_images(share->id)) &&
-         transfer_.roster().has_no_second_member();
+         transfer_.roster().has_no_second_member(draining_);
 }
 
 void ReplicateRequest::ask() {
@@ -92,6 +92,8 @@ void ReplicateRequest::ask() {
 // The last other member may have begun to leave during the put.
 void ReplicateRequest::on_answer(const wire::In<wire::Replicated>& replicated) {
   const auto has_failed = [](const Failure& failure) { return static_cast<bool>(failure); };
+  const auto refusal = std::ranges::find(replicated.items, Cause::kDraining, &Failure::cause);
+  if (refusal != replicated.items.end()) draining_ = refusal->node;
   if (std::ranges::any_of(replicated.items, has_failed) && may_do_with_fewer() &&
       !std::exchange(has_asked_again_, true)) {
     return ask();

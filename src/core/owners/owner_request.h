@@ -90,6 +90,7 @@ class ReplicateRequest final : public OwnerRequest {
   std::vector<Pin> sources_;  // Of a put on a draining node, which has no primary yet.
   wire::Replicate request_;
   bool has_asked_again_ = false;
+  Address draining_{};  // It has refused a copy for that reason.
   std::vector<std::uint64_t> objects_;
 };
 

@@ -259,6 +259,21 @@ Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
                    context.tick_at(started_) + kAskAfter + kBriefly + 1});  // To ask the members.
 }
 
+// A steward calls no roll while it reaches a holder, though this node may not. It may also be cut
+// from one that this node does reach.
+bool Search::is_steward_of_no_help(Time since) const {
+  const Context& context = tools_.context;
+  if (sought_at_ != Time::min() || listed_ >= since ||
+      started_ > context.now - context.length_of(2 * kAskAfter))
+    return false;
+  return std::ranges::all_of(candidates_, [&](const auto& entry) {
+    const auto& [peer, candidate] = entry;
+    return is_denied(candidate, since) ||
+           (tools_.detector.overdue(candidate.watch) > kAskAfter &&
+            !tools_.roster.membership().is_congested(tools_.peers.address(peer)));
+  });
+}
+
 // One copy in reach is enough, even if this node can reach no steward that knows of it.
 void Search::seek_without_steward(Time since) {
   if (wire::is_image(ref_)) return;  // Its readers share a census.
@@ -269,7 +284,7 @@ void Search::seek_without_steward(Time since) {
   }
   const Time heard = std::max(answered_, tools_.questions.last_answer(owner_));
   const Time lately = context.now - context.length_of(kAskAfter);
-  if (std::max({started_, heard, sought_at_}) > lately) return;
+  if (std::max({started_, heard, sought_at_}) > lately && !is_steward_of_no_help(since)) return;
   if (tools_.detector.presumes_alive(owner_.node)) return;
   sought_at_ = context.now;
   tools_.roster.shares().seek(ref_.id);

@@ -134,6 +134,7 @@ class Search {
 
   void seek_without_steward(Time since);
   void follow_steward();
+  bool is_steward_of_no_help(Time since) const;
   bool has_lost_steward(Time since) const;
   Ticks patience_with_steward(Time since, const Prospects& swarm) const;
   Failure blame_holders(Time since) const;

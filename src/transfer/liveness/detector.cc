@@ -265,6 +265,8 @@ void Detector::on_far_dial_opened(PeerId link) {
 // merely adds a link shows no more than how long the path is. Nor does a node that has refused
 // dials for half a timeout gain by answering slowly as it starts.
 void Detector::on_handshake(PeerId link, Time asked) {
+  // A member that is down may have just thawed, with a long line of dials to answer.
+  if (is_down(peer_at(link))) node_at(peer_at(link)).answered_at = context_.now;
   if (is_view_link(link)) return;
   Node& node = node_at(peer_at(link));
   const auto took = static_cast<Ticks>((context_.now - asked) / context_.length_of(1));

@@ -53,13 +53,13 @@ bool Roster::is_absent(const Address& node) const {
   return member != nullptr && member->is_absent();
 }
 
-bool Roster::has_no_second_member() const {
+bool Roster::has_no_second_member(const Address& draining) const {
   int staying = context_.draining ? 0 : 1;
   for (const auto& [address, member] : view().members()) {
     if (address == context_.settings.self || !member.counts()) continue;
     const bool leaves =
         member.record.has(membership::Record::kDraining | membership::Record::kGone);
-    if (!leaves && ++staying == 2) return false;
+    if (!leaves && address != draining && ++staying == 2) return false;
   }
   return membership_.has_joined() && !context_.has_unknown_peers;
 }

@@ -60,7 +60,8 @@ class Roster final : private membership::ViewLinks {
   std::uint64_t version() const { return version_; }
   // All members but at most one have left, or have said that they are leaving. Silence, or a view
   // that is not whole yet, never makes this true.
-  bool has_no_second_member() const;
+  // `draining` has said so in a refusal, which may come before the gossip.
+  bool has_no_second_member(const Address& draining = {}) const;
   // Whether the view has the node down or gone.
   bool is_absent(const Address& node) const;
 

@@ -3,20 +3,6 @@
 #include "sim/engine/describe.h"
 
 namespace plasmid::sim {
-namespace {
-
-// A node can be so starved of CPU that it finishes no handshake, and its owners are then silent
-// without any outage. A single answer, however late, is no silence.
-bool is_starved_into_silence(const Presence& holder, const Run& run, const Outages& outages) {
-  const Owner& owner = holder.object.owner;
-  const auto answer = owner.last_answered.find(holder.node);
-  const Time heard = answer == owner.last_answered.end() ? holder.stays[0].begin : answer->second;
-  return holder.node != owner.node &&
-         heard <= run.now() - run.scenario.orphan_time + run.scenario.tick() &&
-         outages.last_backlog(owner.node) >= run.now() - run.scenario.timeout;
-}
-
-}  // namespace
 
 void Census::take(NodeId node, const Store& store, const Shares& shares) {
   for (Presence* presence : catalog_.presences_on(node)) {
@@ -63,8 +49,7 @@ void Census::on_vanished(Presence& presence) {
       outages_.longest_break(object.path_to_owner(presence.node), run_.now() - slack);
   const JobRecord* job = object.owner.job;
   const bool is_orphan = job == nullptr
-                             ? silence >= run_.scenario.orphan_time - slack ||
-                                   is_starved_into_silence(presence, run_, outages_)
+                             ? silence >= run_.scenario.orphan_time - slack
                              : job->creator != nullptr &&
                                    outages_.may_have_orphaned({presence.node, job->creator->node});
   // A node frees the objects of a put that has failed, before its worker hears of that.

@@ -101,7 +101,10 @@ void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node,
   if (is_unheard && is_alone(node, start)) return;
   const bool may_be_unknown =
       job != nullptr && job->id != kStandingJob && !must_be_known(*job, start);
-  if (may_be_unknown && (is_unheard || code == ErrorCode::kJobEnded)) return;
+  if (may_be_unknown && is_unheard) return;
+  const bool may_be_over =
+      may_be_unknown && (job->may_have_ended || job->made == nullptr || job->made->recorders == 0);
+  if (may_be_over && code == ErrorCode::kJobEnded) return;
   run_.violate("job lives", "a call on n{} at {:.6f} gave {}, without cause", node, seconds(start),
                name_of(code));
 }

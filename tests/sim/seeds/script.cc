@@ -30,12 +30,16 @@ void Script::cache_on(NodeId node, const Objects& objects) {
 
 void Script::demand_room() {
   world_.room_demanded_at = run_.now();
-  for (const auto& machine : machines_) {
-    if (!machine) continue;
-    machine->core().context().has_refused_for_room = true;
-    machine->wake();
+  // The shortage lasts, or a repair could put a copy where there is room again.
+  for (Ticks tick = 0; tick < kTicksPerTimeout / 2; ++tick) {
+    for (const auto& machine : machines_) {
+      if (!machine) continue;
+      machine->core().context().has_refused_for_room = true;
+      machine->wake();
+    }
+    run_.advance(tick_);
   }
-  run_.advance(timeout_);
+  run_.advance(timeout_ / 2);
 }
 
 void Script::silence(NodeId node, Duration length) {

@@ -134,6 +134,38 @@ TEST_F(Heirs, NoEmptyListOfHoldersIsGivenWhileAMemberIsUncounted) {
   EXPECT_THAT(take<wire::Located>(sent_to(9)), IsEmpty());
 }
 
+// This node reads an object whose steward is node 1, and whose home, node 3, is silent.
+class Readers : public Heirs {
+ protected:
+  void read_while_the_steward_names(int guesses, bool is_final) {
+    Ref ref = ref_of(5, 8);
+    ref.kind = RefKind::kOfJob;
+    ref.home = node(3);
+    hear_worker(encoded(wire::Get{1}, {ref}));
+    for (Ticks tick = 0; tick < Detector::kPatience; ++tick, pass(1)) {
+      for (const int member : {1, 2}) answer_pings(member);
+      for (const PeerId link : {peer(1), probe_link_to(peer(1))}) {
+        for (const auto& lookup : take<wire::Lookup>(to_peers_[link])) {
+          for (int guess = 0; guess < guesses; ++guess)
+            hear_on(link, encoded(wire::Found{{kOwner}, node(10 + guess), 1}, {5}));
+          hear_on(link,
+                  encoded(wire::Listed{{kOwner}, lookup.tag}, {{wire::Fate::kLive, is_final}}));
+        }
+      }
+    }
+  }
+};
+
+TEST_F(Readers, AskTheMembersIfTheStewardKnowsOnlyAHolderThatIsOutOfTheirReach) {
+  read_while_the_steward_names(0, false);
+  EXPECT_THAT(take<wire::Seek>(sent_to(2)), SizeIs(1));
+}
+
+TEST_F(Readers, AskTheMembersIfMoreAreSilentForTheStewardThanItNames) {
+  read_while_the_steward_names(wire::kMostUnheardNamed, true);
+  EXPECT_THAT(take<wire::Seek>(sent_to(2)), testing::Not(IsEmpty()));
+}
+
 TEST_F(Heirs, ARecorderTellsAReaderThatSeeksAFreedObject) {
   hear(2, encoded(wire::RecordFrees{share_, 1, 1}, {{0, 1, 1 << 5}}));
   hear(9, encoded(wire::Seek{0}, {{share_.owner, 4}, {share_.owner, 5}}));

@@ -28,6 +28,8 @@ class Starving : public testing::Test, private membership::ViewLinks {
   }
   void lose(Duration time) { now_ += time; }
 
+  bool says_it_is_slow() const { return membership_.says_it_is_slow(node(0)); }
+
  private:
   Buffer& outbox(const membership::ViewLink& /*link*/) override { return sent_; }
   void close(const membership::ViewLink& /*link*/) override {}
@@ -63,6 +65,13 @@ class StarvingFew : public Starving {
 };
 
 TEST_F(StarvingFew, EveryTickCounts) { EXPECT_EQ(discounted_of(40, 2), 0); }
+
+TEST_F(StarvingFew, ANodeWhoseTicksAreOnTimeAgainAsksForNoMorePatience) {
+  discounted_of(8, 2);
+  ASSERT_TRUE(says_it_is_slow());
+  discounted_of(kAskAfter + 1, 1);
+  EXPECT_FALSE(says_it_is_slow());
+}
 
 }  // namespace
 }  // namespace plasmid

@@ -62,6 +62,13 @@ TEST_F(Absence, ACallThatComesLateToAnIdleNodeWaitsOnlyForItsProbe) {
   EXPECT_EQ(ticks_until_failure(), Detector::kPatience);
 }
 
+TEST_F(Absence, ANodeThatHasAnsweredOnlyADialForTheViewHasItsFullTime) {
+  gossip(5, 1, Record::kDown);
+  begin({peer(1)});
+  transfer_.detector().on_handshake(view_link_to(peer(1)), now_);
+  EXPECT_EQ(ticks_until_failure(), kFull);
+}
+
 TEST_F(Absence, OneAnswerOutranksTheView) {
   gossip(5, 1, Record::kDown);
   begin({peer(1)});

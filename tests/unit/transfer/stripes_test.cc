@@ -179,5 +179,12 @@ TEST_F(StripedHolder, AStripeCarriesNothingElse) {
   EXPECT_FALSE(hear_on(stripe_to(peer(2), 1), encoded(wire::Stripe{1}))) << "it reads nothing here";
 }
 
+TEST_F(StripedHolder, AReaderIsToldTheJobOfWhatItReadsOnAStripe) {
+  Shares& shares = transfer_.roster().shares();
+  shares.learn(wire::Route{kOwner, node(2), RefKind::kOfJob}).job.id = kStandingJob;
+  ASSERT_TRUE(grant_on(1));
+  EXPECT_THAT(take<wire::Describe>(sent_to(1)), SizeIs(1));
+}
+
 }  // namespace
 }  // namespace plasmid
