@@ -207,7 +207,7 @@ A second review went after L3 and the rules that no model covers. It could not b
 
 | | Rule | Counter-example | How it was settled |
 |---|---|---|---|
-| O1 | L3, I5 | All say no but A. Then N starts, its observers learn of it, and it takes A's primary. It never said no, so it vouches, and A exits. Every digest that the steward has is older than N, and the verdict is `ObjectLost` | A's exit, or N's coming, voids the call. It remains open if a steward hears of A's exit and completes a new call before it hears of N |
+| O1 | L3, I5 | All say no but A. Then N starts, its observers learn of it, and it takes A's primary. It never said no, so it vouches, and A exits. Every digest that the steward has is older than N, and the verdict is `ObjectLost` | A's exit, or N's coming, voids the call. A steward that hears of A's exit first [waits for word of N](bugs/jobs-verdicts-on-incomplete-rolls.md) |
 | O6 | L2 | A and B are silent for the steward, but not for the reader. B tells the reader no, A hands over to B, and A says no. L3 bound neither | The reader asks a candidate again after another's later no, as for a worker's object |
 | O7 | L3 | B says no, and then fetches from A. A evicts its cached copy, or restarts, and says no while `Gained` is on its way. No vouch was needed, and B has the object | A's eviction is a report, which voids the call, and B reports in the next |
 | O8 | L2's clocks | A silent member takes `T` to count as silent, and the others' noes last `T`, so they have just lapsed. If they are counted from their arrival instead, one that was delayed by over `T` outlives the member's memory of it | There is no memory of a no, so nothing lapses |

@@ -25,6 +25,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A node that is starved of CPU can be taken for dead](transfer-starved-node-is-taken-for-dead.md)
+- [A get can fail while a thawed node that is short of CPU answers old dials](transfer-thawed-node-works-off-old-dials.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 - [On a link that loses a third of its large packets, a get can raise `ObjectLost` though bytes arrive](transfer-lossy-get-counts-as-a-stall.md)
 - [On very long paths, pushes get false and late errors](pushes-fail-on-very-long-paths.md)
@@ -34,7 +35,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A get is refused if other calls fill the heap for over half a timeout](store-full-heap-refuses-gets.md)
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
-- [A job's scatter calls its home unreachable when only the copy there is damaged](jobs-damaged-home-is-called-unreachable.md)
 - [A tensor that is read in place cannot grow](client-large-tensors-cannot-grow.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
@@ -355,6 +355,14 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node exited with 0 though its own workers' objects ended with it](drains-status-hides-local-workers-objects.md)
 - [SIGTERM lost the objects of a worker whose node was paused](drains-leave-a-paused-owners-primaries.md)
 - [A steward promoted a home's primary again and again](jobs-home-was-promoted-for-ever.md)
+- [A job's scatter calls its home unreachable when only the copy there is damaged](jobs-damaged-home-is-called-unreachable.md)
+- [One cut link kept a lost copy from being made again](jobs-one-cut-link-stopped-repairs.md)
+- [A steward's incomplete knowledge gave a false `ObjectLost`](jobs-verdicts-on-incomplete-rolls.md)
+- [A put with copies hung at a full node beside a bad link](pushes-doubts-restarted-a-wait-for-room.md)
+- [A steward promoted a returning rack's primary again and again](jobs-spare-was-promoted-for-ever.md)
+- [A copy that was read on a stripe could outlast its job](jobs-copies-from-stripes-had-no-job.md)
+- [Each slice of a long gather gave silent members new time](jobs-long-gathers-met-silence-anew.md)
+- [Three errors from a view that was a moment behind](transfer-stale-advice-about-members.md)
 - [A job that is in use can be dropped as an orphan](jobs-in-use-can-pass-for-orphans.md)
 - [A node that was cut off for long brings an ended job back](jobs-ends-and-frees-are-forgotten.md)
 - [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)

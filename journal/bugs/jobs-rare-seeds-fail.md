@@ -19,8 +19,19 @@ Status: open.
 | 18000001927 | An orphan outlasts a shortage of room |
 | 20000501086, 10000000006 | A node never comes to rest (4c) |
 
-**Cause.** The others were not traced, so a check may be at fault in some. Any change shifts the seeds.
+**What was tried.** Later sweeps of about 150,000 seeds led to these fixes: [false losses](jobs-verdicts-on-incomplete-rolls.md), [hung puts](pushes-doubts-restarted-a-wait-for-room.md),
+[a surplus](jobs-spare-was-promoted-for-ever.md), [leftovers](jobs-copies-from-stripes-had-no-job.md) and [late gathers](jobs-long-gathers-met-silence-anew.md). Any change shifts the seeds, so those above were not matched to them.
 
-**What was tried.** No fix was built.
+**What is left.** These failed in those sweeps, at commits near d10be979.
+
+| Seed | What happens |
+|---|---|
+| 17000035248, 17000035904 | A get's error is late. In the like seeds that were traced, each slice of [a long gather](transfer-huge-gather-fails-late.md) costs a roll call |
+| 17000011274 | Two primaries share a rack. Probably a drain began during the put, and chose its taker with no hint |
+| 17000022002, 17000031953 | A restarted node whose seed is away raises `NodeUnreachable`, though it could reach a member that it does not know |
+| 19000037743 | A free raises `NodeUnreachable` under five overlapping cuts |
+| 17000040291, 20000044432 | `JobEnded` for a living job, after the only seed restarted beside a cut. Not traced further |
+| 9000041588, 20000041928 | A node never stops ticking. Not traced |
+| 17000034689, 17000032421, 17000034300 | A listing counts too few objects, is late, or fails without cause. Not traced |
 
 **Test.** `test_jobs_keep_their_promises_in_many_seeds`, expected to fail, in `make soak`. It stops at the first seed that fails, so it does not show each of these.

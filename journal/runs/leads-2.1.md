@@ -9,8 +9,6 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | A thawed home lacked its copy, though three others remained | [The promise check](promise-check-2.0.md), `scarce` with seed 5601 |
 | A frozen owner was reported as ended, which drops its copies | [Once](../membership.md), and not in 530 further runs |
 | SIGTERM drains reached their deadline with 2 and 6 objects left | The promise check, seeds 5304 and 5401. A node [now stays for last copies](../last-copies-in-drains.md) |
-| A false `ObjectLost` in a rolling restart, if a steward hears of a holder's exit before it hears of the new node that took the copy | [By reasoning](../jobs.md) |
-| A false `ObjectLost` if a roll call names no down member during another object's call | By reading, after [a like bug](../bugs/jobs-false-loss-just-after-a-heal.md) |
 | One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
 | `locations` was empty for a living object, or named one of two holders | The promise check, `jobs` 5507 and `heirs` 5907. Also on a cut-off node |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage |
@@ -24,7 +22,6 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | What | Evidence |
 |---|---|
 | A put with two copies never ended on a node that ran 256 times slower | [Seed 9000001977](../bugs/owners-late-answers-counted-as-silence.md), which passes at f3d78f63 |
-| A put's further copies hung on a draining node | Seed 17000003182, at a commit that was not recorded |
 | Drains and puts took up to 37 s, and copies were late | The promise check on starved hosts, seeds 5501, 5502, 5903 and 5906 |
 | A seed of 1,000 nodes never finished | [Seed 10999](../simulator.md) |
 | Readers of a silent source waited over `5 T` on shared cores | [A reproducer](promise-check-2.0.md), and again at 8815c0d1 |
