@@ -9,7 +9,7 @@ import os
 import threading
 import uuid
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
@@ -113,12 +113,14 @@ class Connector:
         refs = list(map(self._ref, keys))
         store = self._connected()
         try:
-            got: Iterator[Any] = iter(store.get_many(filter(None, refs)))
+            results: list[Any] = store.get_many(filter(None, refs))
         except plasmid.Error as error:
             if error.results is None:
                 raise
             results, error.results = error.results, None
-            got = iter(_none_if_freed(results))
+        if not all(isinstance(each, plasmid.Error) for each in results):
+            results += _doubts_of(store)
+        got = iter(_none_if_freed(results))
         return [next(got) if ref else None for ref in refs]
 
     def exists(self, key: Key) -> bool:
@@ -134,6 +136,8 @@ class Connector:
         try:
             if ref is not None and not store.locations(ref):
                 store.get(ref)  # Its error tells a holder that is silent from one that has no copy.
+            if ref is not None and (doubts := _doubts_of(store)):
+                raise doubts.pop()
             return ref is not None
         except (plasmid.ObjectFreed, plasmid.ObjectCorrupt):
             return False
@@ -235,6 +239,21 @@ def _ref_in(directory: Path) -> Ref | None:
         if error.errno in (errno.ENOENT, errno.ESTALE):
             return None
         raise
+
+
+def _doubts_of(store: plasmid.Store) -> list[plasmid.Error]:
+    """A node that is cut off still serves its copies, though it would miss their eviction."""
+    try:
+        if not store.stats()["out_of_touch"]:
+            return []
+    except plasmid.Error as error:
+        return [error]
+    return [
+        plasmid.NodeUnreachable(
+            f"{store.node} reaches no other member, so it cannot tell whether the object was "
+            "evicted; try again, or `plasmid remove` the nodes that will not return"
+        )
+    ]
 
 
 def _none_if_freed(results: list[Any]) -> list[memoryview | None]:

@@ -1,6 +1,6 @@
 #include "datasets/named_dataset.h"
 
-#include "transfer/durability/shares.h"
+#include "core/jobs/jobs.h"
 
 namespace plasmid::datasets {
 
@@ -30,12 +30,7 @@ void NamedDataset::advance() {
   if (put() != nullptr) {
     if (!is_whole()) load(waiters_.front());
   } else if (is_whole()) {
-    if (!waiters_.empty() && !is_visible()) {
-      shares().learn(named_.share);
-      site_.core().publish(image_->copy());
-    }
-    if (!waiters_.empty()) shares().commit(named_.id());  // Only a put that is over gives a name.
-    serve_waiters();
+    if (!waiters_.empty() && !Leases::Waiter::is_linked()) show();
     meet_orders();
   } else if (is_wanted()) {
     obtain();
@@ -46,6 +41,15 @@ void NamedDataset::advance() {
     drop_image();
   }
   account();
+}
+
+void NamedDataset::show() {
+  shares().learn(named_.share);
+  if (!shares().may_show(named_.id(), *image_->copy()))
+    return site_.core().tools().jobs->missed_frees().look_for(named_.id(), *this);
+  if (!is_visible()) site_.core().publish(image_->copy());
+  shares().commit(named_.id());  // Only a put that is over gives a name.
+  serve_waiters();
 }
 
 void NamedDataset::drop_if_unfit() {

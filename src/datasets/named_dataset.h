@@ -11,7 +11,7 @@
 
 namespace plasmid::datasets {
 
-class NamedDataset final : public Dataset {
+class NamedDataset final : public Dataset, private Leases::Waiter {
  public:
   using Dataset::Dataset;
 
@@ -48,7 +48,10 @@ class NamedDataset final : public Dataset {
   bool is_freed() const;
   Failure failure_here(ErrorCode code, Cause cause) const { return {code, cause, site_.self()}; }
 
+  void on_renewed() override { images_.note_change(key_); }
+
   void drop_if_unfit();
+  void show();
   void load(Use& put);
   void obtain();
   void prepare_image();

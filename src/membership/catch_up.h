@@ -37,6 +37,9 @@ class CatchUp {
   bool is_caught_up() const;
   // The last moment at which others may have had it down, and so have passed it over.
   Time lapsed_at() const { return is_lapsed() ? now_ : lapsed_at_; }
+  bool is_long_out_of_touch() const {
+    return is_lapsed() && current_at_ < now_ - ticks_length(timeout_, kGiveUpAfter + kBriefly);
+  }
   // Those of its subjects that do not answer, and are not known to have stopped.
   std::vector<Address> missing() const;
 

@@ -120,10 +120,11 @@ class Membership {
   }
   // It is there now, and its observers have nothing against it.
   bool has_living_rival() const;
-  // See CatchUp for these three.
+  // See CatchUp for these four.
   bool has_joined() const { return catch_up_.has_joined(); }
   bool is_caught_up() const { return catch_up_.is_caught_up(); }
   Time lapsed_at() const { return catch_up_.lapsed_at(); }
+  bool is_long_out_of_touch() const { return catch_up_.is_long_out_of_touch(); }
   // When this node last resumed from a pause so long that others may have passed it over.
   Time woke_at() const;
   // For a call that has waited in vain for this node to catch up.

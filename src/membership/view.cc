@@ -140,6 +140,10 @@ void View::replace(Member& member, const Record& record) {
   if (is_counted) suspected_for_.try_emplace(record.address, 0);
   if (member.is_absent() && !before.is_absent()) member.absent_since = now_;
   if (is_same_life && before.is_absent() && !member.is_absent()) returned_at_ = now_;
+  if (!member.is_absent() && before.is_absent() && before.is_heard_of() &&
+      could_own(record.incarnation, OwnerId{before.record.incarnation})) {
+    member.returned_at = now_;
+  }
   if (!is_same_life && !member.is_absent() && before.is_heard_of()) {
     member.was_unlisted = false;
     member.restarted_at = now_;

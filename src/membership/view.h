@@ -57,6 +57,7 @@ struct Member {
   Time accounted_at = Time::min();  // When this life last answered, or nothing listened there.
   Time vacant_at = Time::min();     // When a dial last found that nothing listens there.
   Time handed_on_at = Time::min();  // When it last saw a life here end that had been draining.
+  Time returned_at = Time::min();   // When it last saw this incarnation come back from an absence.
   bool is_listed = false;           // It is in this node's --peers.
   bool was_unlisted = false;        // It has been taken out of them.
 };

@@ -67,6 +67,15 @@ struct RecordFrees {
   std::uint32_t is_spent = 0;  // As in ShareSpent.
 };
 
+// Items: freed objects, of which the node is to tell a holder that the sender may not reach.
+struct PassOnFrees {
+  static constexpr std::uint32_t kKind = 334;
+  using Item = NumberSet::Run;
+  Route share;
+  Address holder;
+  std::array<std::uint8_t, 6> unused{};
+};
+
 struct Recorded {
   static constexpr std::uint32_t kKind = 303;
   Tag tag;
@@ -252,8 +261,8 @@ struct RecordClaim {
 };
 
 using JobPeerKinds =
-    Kinds<Describe, RecordJobs, RecordEnds, RecordFrees, Recorded, AskJob, RollCall, Holdings,
-          HoldingsNoted, AskShares, ShareTotals, Usages, JobsDigest, AskRefs, RefPage, ShareSpent,
-          Seek, Commit, Committed, AskCommit, AskMended, RecordClaim>;
+    Kinds<Describe, RecordJobs, RecordEnds, PassOnFrees, RecordFrees, Recorded, AskJob, RollCall,
+          Holdings, HoldingsNoted, AskShares, ShareTotals, Usages, JobsDigest, AskRefs, RefPage,
+          ShareSpent, Seek, Commit, Committed, AskCommit, AskMended, RecordClaim>;
 
 }  // namespace plasmid::wire

@@ -92,16 +92,25 @@ void Call::tick() {
   if (jobs_.calls().contains(number_)) on_tick();
 }
 
-// Members that are only down may be on the other side of a cut.
+// Members that are only down may be on the other side of a cut. So may those that refuse dials, if
+// that is brief, or if the last of them did not fall alone.
 bool Call::is_witnessed(bool is_strict) const {
   if (!cluster_.roster.membership().has_joined()) return false;
-  if (witnesses_ == 0 && is_strict && context_.has_unknown_peers) return false;
-  return witnesses_ > 0 || std::ranges::all_of(cluster_.roster.nodes(), [&](const Address& node) {
-           const membership::Member* member = cluster_.roster.view().find(node);
-           return node == context_.settings.self || member == nullptr ||
-                  member->state() == membership::State::kGone ||
-                  (!is_strict && jobs_.has_refused(node, asked_at_));
-         });
+  if (witnesses_ > 0) return true;
+  if (is_strict && context_.has_unknown_peers) return false;
+  std::vector<Time> falls;
+  for (const Address& node : cluster_.roster.nodes()) {
+    const membership::Member* member = cluster_.roster.view().find(node);
+    if (node == context_.settings.self || member == nullptr ||
+        member->state() == membership::State::kGone)
+      continue;
+    if (is_strict || !jobs_.has_refused(node, asked_at_)) return false;
+    if (!member->is_heard_of()) continue;
+    if (!member->is_absent() && age_ <= membership::kDownAfter) return false;
+    falls.push_back(member->is_absent() ? member->absent_since : context_.now);
+  }
+  std::ranges::sort(falls, std::greater());
+  return falls.size() < 2 || falls[0] - falls[1] > context_.length_of(membership::kDownAfter);
 }
 
 // A single other member that is cut off from this one is not caught up, so it lists nothing. Nobody
@@ -293,10 +302,19 @@ void FreeCall::ask(PeerId node) {
   cluster_.peers.send(node, wire::RecordFrees{share_, number_, must_keep}, runs_);
 }
 
-// This node may reach a holder that is cut off from the steward or the relay.
-void FreeCall::on_answer(PeerId /*from*/, const wire::In<wire::Freed>& freed) {
+// This node may reach a holder that is cut off from the steward or the relay, and so may a
+// recorder.
+void FreeCall::on_answer(PeerId from, const wire::In<wire::Freed>& freed) {
+  std::vector<PeerId> detours = recorders_;
+  std::erase_if(detours, [&](PeerId node) {
+    return node == kSelf || node == from ||
+           std::ranges::count(freed.items, cluster_.peers.address(node)) > 0;
+  });
   for (const Address& silent : freed.items) {
-    if (!cluster_.roster.is_absent(silent)) ask(cluster_.peers.id_of(silent));
+    if (cluster_.roster.is_absent(silent)) continue;
+    ask(cluster_.peers.id_of(silent));
+    for (const PeerId node : detours)
+      cluster_.peers.send(node, wire::PassOnFrees{share_, silent}, runs_);
   }
   are_holders_told_ = are_holders_told_ || freed.route.owner == share_.owner;
   if (!are_holders_told_ && !tells_members_) go_round_steward();

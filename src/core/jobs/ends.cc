@@ -21,13 +21,14 @@ std::vector<wire::JobInfo> Jobs::remove_member(const Address& node) {
   std::vector<wire::JobInfo> jobs = ended_by_removal_of(node);
   for (const wire::JobInfo& job : jobs) {
     ledger_.end(job.id);
-    for (const PeerId member : cluster_.present()) tell_of(job.id, member);
+    for (const PeerId member : cluster_.everyone()) tell_of(job.id, member);
   }
   core_.membership().remove(node);
   return jobs;
 }
 
 void Jobs::on_ask_job(PeerId from, const wire::AskJob& ask) {
+  orphans_.note_open_uses();
   ask.job == JobId{} ? ledger_.tell_all(from) : tell_of(ask.job, from);
   if (ask.tag != 0) cluster_.peers.send(from, wire::Recorded{ask.tag});
 }
@@ -59,7 +60,7 @@ void Jobs::on_description(PeerId from, const wire::Describe& said) {
 
 void Jobs::on_worker_ended(OwnerId worker) {
   for (const JobId job : ledger_.end_jobs_of(worker)) {
-    for (const PeerId node : cluster_.present()) tell_of(job, node);
+    for (const PeerId node : cluster_.everyone()) tell_of(job, node);
   }
   apply_ends();
 }

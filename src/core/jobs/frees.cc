@@ -175,12 +175,20 @@ void Frees::relay(PeerId caller, const wire::In<wire::RecordFrees>& frees) {
   open->callers.emplace_back(caller, frees.tag);
 }
 
+bool Frees::pass_on(const wire::In<wire::PassOnFrees>& frees) {
+  if (!std::ranges::all_of(frees.items, &NumberSet::Run::is_valid)) return false;
+  if (cluster_.roster.view().find(frees.holder) != nullptr)
+    cluster_.peers.send(cluster_.peers.id_of(frees.holder), wire::RecordFrees{frees.share, 0, 0},
+                        frees.items);
+  return true;
+}
+
 // A suspect is told but not waited for. The callers tell it too, and so does the steward later.
 void Frees::send(Relay& relay) {
   relay.tag = cluster_.next_tag();
   const Runs runs = relay.freed.take_runs(wire::kMostItems);
   if (!relay.freed.empty()) return;  // Its callers will tell the members themselves.
-  for (const PeerId node : cluster_.present()) {
+  for (const PeerId node : cluster_.everyone()) {
     cluster_.peers.send(node, wire::RecordFrees{relay.share, relay.tag, 0}, runs);
     relay.awaited.insert(node);
   }

@@ -40,6 +40,8 @@ class Frees {
   // Tells the members, in one message a tick for all callers. If each caller did that, a dead
   // steward would have every node send to every other.
   void relay(PeerId caller, const wire::In<wire::RecordFrees>& frees);
+  // False for a breach of the protocol.
+  bool pass_on(const wire::In<wire::PassOnFrees>& frees);
 
   // Goes ahead of this node's answer, so that the steward takes no freed object for lost.
   void on_roll_call(PeerId from, Share& share, bool is_founder);

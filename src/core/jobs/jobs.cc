@@ -139,6 +139,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::RecordJobs>& records) { on_records(from, records); },
       [&](const wire::In<wire::RecordEnds>& ends) { return on_ends(from, ends.items); },
       [&](const wire::In<wire::RecordFrees>& frees) { return on_frees(from, frees); },
+      [&](const wire::In<wire::PassOnFrees>& frees) { return frees_.pass_on(frees); },
       [&](const wire::Recorded& recorded) { on_recorded(from, recorded); },
       [&](const wire::AskMended& ask) { audits_.on_ask(from, ask); },
       [&](const wire::RecordClaim& claim) { audits_.on_claim(from, claim); },
@@ -181,6 +182,7 @@ void Jobs::on_recorded(PeerId from, const wire::Recorded& recorded) {
   frees_.on_recorded(from, recorded);
   seeks_.on_recorded(from, recorded.tag);
   orphans_.on_recorded(from, recorded.tag);
+  missed_frees_.on_recorded(from, recorded.tag);
   audits_.on_recorded(from, recorded.tag);
   on_answer(from, recorded);
 }
@@ -265,6 +267,7 @@ void Jobs::on_reset(PeerId node, Cause cause) {
   if (cause != Cause::kReset) cluster_.shares.set_unreachable(node, true);
   reports_.on_reset(node, cause);
   if (cause != Cause::kRefused) return;
+  missed_frees_.on_refused(node);
   refused_at_[cluster_.peers.address(node)] = cluster_.context.now;
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->on_refused(node);
 }
@@ -329,6 +332,7 @@ void Jobs::tick() {
   provisionals_.tick();
   seeks_.tick();
   orphans_.tick();
+  missed_frees_.tick();
   for (auto next = stewards_.begin(); next != stewards_.end();) {
     const OwnerId id = next->first;
     Steward& steward = *(next++)->second;
@@ -353,9 +357,10 @@ void Jobs::flush() {
   if (frees_.has_work() && !std::exchange(has_swept_, true)) frees_.flush();
   reports_.flush();
   seeks_.flush();
-  bool needs_ticks = !ledger_.is_told() || orphans_.needs_ticks() || !calls_.empty() ||
-                     seeks_.needs_ticks() || frees_.needs_ticks() || reports_.needs_ticks() ||
-                     provisionals_.needs_ticks();
+  missed_frees_.flush();
+  bool needs_ticks = !ledger_.is_told() || orphans_.needs_ticks() || missed_frees_.needs_ticks() ||
+                     !calls_.empty() || seeks_.needs_ticks() || frees_.needs_ticks() ||
+                     reports_.needs_ticks() || provisionals_.needs_ticks();
   for (const auto& steward : std::views::values(stewards_)) {
     steward->flush();
     needs_ticks = needs_ticks || steward->needs_ticks();
@@ -381,8 +386,8 @@ bool Jobs::is_flushed() const {
 }
 
 Time Jobs::deadline() const {
-  const bool has_steps =
-      frees_.has_work() || orphans_.has_work() || provisionals_.has_work() || seeks_.has_work();
+  const bool has_steps = frees_.has_work() || orphans_.has_work() || missed_frees_.has_work() ||
+                         provisionals_.has_work() || seeks_.has_work();
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
   Time deadline =
       std::min({ticks_.deadline(), rounds_.deadline(), reports_.deadline(), audits_.deadline()});
@@ -409,8 +414,8 @@ bool Jobs::is_forgotten_after_round(Share& share) {
 
 void Jobs::on_round() {
   ++round_count_;
-  orphans_.on_round();
-  ledger_.on_round();
+  orphans_.note_open_uses();
+  ledger_.tick();
   std::vector<OwnerId> forgotten;
   for (const auto& [id, share] : cluster_.shares.all()) {
     if (is_forgotten_after_round(*share)) forgotten.push_back(id);

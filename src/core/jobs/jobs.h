@@ -11,6 +11,7 @@
 #include "core/jobs/calls.h"
 #include "core/jobs/frees.h"
 #include "core/jobs/ledger.h"
+#include "core/jobs/missed_frees.h"
 #include "core/jobs/orphans.h"
 #include "core/jobs/reports.h"
 #include "core/jobs/seeks.h"
@@ -30,6 +31,7 @@ class Jobs {
   Ledger& ledger() { return ledger_; }
   Audits& audits() { return audits_; }
   Frees& frees() { return frees_; }
+  MissedFrees& missed_frees() { return missed_frees_; }
   Orphans& orphans() { return orphans_; }
   std::map<wire::Tag, Call*>& calls() { return calls_; }
 
@@ -97,6 +99,7 @@ class Jobs {
   Cluster cluster_;
   Ledger ledger_{cluster_};
   Frees frees_{cluster_};
+  MissedFrees missed_frees_{cluster_};
   Orphans orphans_{cluster_, ledger_};
   Reports reports_{cluster_};
   Seeks seeks_{cluster_};

@@ -277,11 +277,10 @@ bool Ledger::is_handed_on() const {
 }
 
 // A job is in use for as long as its creator is connected.
-void Ledger::on_round() {
+void Ledger::note_connected_creators() {
   for (const auto& [creator, id] : made_here_) {
     if (is_connected(creator) == true) on_use(id);
   }
-  tick();
 }
 
 }  // namespace plasmid::jobs

@@ -43,6 +43,7 @@ class Ledger {
 
   // A worker here has used it. The records carry that, so it outlasts this node.
   void on_use(JobId id);
+  void note_connected_creators();
   // Since the last use that this node knows of, by Context::orphan_clock.
   Duration unused_for(JobId id) const;
 
@@ -52,7 +53,6 @@ class Ledger {
   void on_recorded(PeerId from, wire::Tag tag);
   void on_new_view();
   void tick();
-  void on_round();
   bool is_told() const;
   bool is_handed_on() const;
   bool has_living() const { return !jobs_.empty(); }

@@ -49,8 +49,11 @@ void Orphans::on_described(const Share& share) {
   if (nameless_.erase(share.id) > 0) ledger_.on_use(share.job.id);
 }
 
-void Orphans::on_round() {
-  if (!ledger_.has_living()) return;
+void Orphans::note_open_uses() {
+  const Context& context = cluster_.context;
+  if (!ledger_.has_living() || noted_at_ > context.now - context.length_of(kBriefly)) return;
+  noted_at_ = context.now;
+  ledger_.note_connected_creators();
   for (const auto& [id, worker] : cluster_.tools.workers) {
     for (const auto& [owner, count] : worker->views().by_owner()) on_use(owner);
     for (const auto& [tag, request] : worker->requests()) {

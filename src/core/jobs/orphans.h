@@ -20,7 +20,8 @@ class Orphans {
   Request::Uses on_request(const wire::Message& message);
   void on_use(OwnerId owner);
   void on_described(const Share& share);
-  void on_round();
+  // Notes all that is open here. That is due once a round, and before an answer to another node.
+  void note_open_uses();
 
   void on_shortage();
   void on_recorded(PeerId from, wire::Tag tag);
@@ -38,6 +39,7 @@ class Orphans {
   Ledger& ledger_;
   std::map<OwnerId, Ticks> nameless_;  // Shares that were used so long ago, and have no job yet.
   std::uint64_t requests_ = 0;
+  Time noted_at_ = Time::min();
   // The open question.
   wire::Tag tag_ = 0;
   std::set<JobId> suspects_;

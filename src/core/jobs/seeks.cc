@@ -9,15 +9,21 @@ void Seeks::answer(PeerId from, const wire::In<wire::Seek>& seek) {
   const Address& self = cluster_.context.settings.self;
   std::map<OwnerId, std::vector<std::uint64_t>> held;
   std::map<OwnerId, std::vector<std::uint64_t>> freed;
+  std::set<OwnerId> ended;
   std::vector<wire::Whereabouts> here;
   for (std::uint16_t index = 0; const ObjectId& id : seek.items) {
     const Copy* copy = cluster_.store.find(id);
+    if (cluster_.shares.ends().contains(id.owner)) ended.insert(id.owner);
     if (cluster_.shares.is_freed(id)) {
       freed[id.owner].push_back(id.number);
     } else if (copy != nullptr && copy->is_visible()) {
       seek.tag == 0 ? held[id.owner].push_back(id.number) : here.push_back({index, self});
     }
     ++index;
+  }
+  for (const OwnerId share : ended) {
+    cluster_.peers.send(from, wire::RecordEnds{},
+                        std::array{cluster_.shares.ends().run_for(Ends::number_of(share))});
   }
   for (const auto& [share, numbers] : held)
     cluster_.peers.send(from, wire::Found{{share}, self}, numbers);

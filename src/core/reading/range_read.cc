@@ -1,5 +1,6 @@
 #include "core/reading/range_read.h"
 
+#include "core/jobs/jobs.h"
 #include "core/long_calls.h"
 #include "core/store_full.h"
 
@@ -67,14 +68,22 @@ void RangeRead::on_fetched(const Failure& failure) { failure ? fail(failure) : l
 
 void RangeRead::show_if_live() {
   stop_waiting();
-  if (ref_.is_of_job()) {
-    const Share* share = transfer_.roster().shares().find(ref_.id.owner);
-    return share != nullptr && share->is_freed(ref_.id.number) ? fail_as_freed() : show();
-  }
   const Copy* source = is_spilled_here_ ? store_.find(ref_.id) : &*download_->room();
+  if (ref_.is_of_job()) {
+    Shares& shares = transfer_.roster().shares();
+    shares.learn(ref_);
+    if (source != nullptr && shares.may_show(ref_.id, *source)) return show();
+    asks_owner_ = true;
+    return worker_.tools().jobs->missed_frees().look_for(ref_.id, *this);
+  }
   if (source != nullptr && transfer_.leases().was_fresh(*source, context_.now)) return show();
   asks_owner_ = true;
   ask();
+}
+
+void RangeRead::on_renewed() {
+  const Share& share = transfer_.roster().shares().learn(wire::route_of(ref_));
+  share.is_freed(ref_.id.number) ? fail_as_freed() : show();
 }
 
 void RangeRead::ask() {
@@ -104,6 +113,7 @@ void RangeRead::on_answered() {
   stop_waiting();
   ListHook<AllocationRequest>::unlink();
   ListHook<Deferred>::unlink();
+  Leases::Waiter::unlink();
   download_.reset();
 }
 

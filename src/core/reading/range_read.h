@@ -13,7 +13,8 @@ namespace plasmid {
 class RangeRead final : public OwnerRequest,
                         public AllocationRequest,
                         public Deferred,
-                        private Fetcher::Waiter {
+                        private Fetcher::Waiter,
+                        private Leases::Waiter {
  public:
   // If not, the request is a Gather of the whole object, which moves nothing.
   static bool suits(const Store& store, const Ref& ref);
@@ -35,6 +36,7 @@ class RangeRead final : public OwnerRequest,
  private:
   void on_turned_to(PeerId holder) override { download_->take_from(holder); }
   void on_fetched(const Failure& failure) override;
+  void on_renewed() override;
   void on_answered() override;
 
   void show_if_live();

@@ -1,6 +1,6 @@
 #include "core/reading/read.h"
 
-#include "core/worker.h"
+#include "core/jobs/jobs.h"
 
 namespace plasmid {
 namespace {
@@ -152,7 +152,9 @@ void Read::show() {
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, tools.context.settings.self));
   if (publish(tools, *this, whole_at_)) return settle({});
   const std::optional<PeerId> node = leases.node_of(ref.id.owner);
-  if (!node || wait_for_owner(*node)) leases.await_renewal(*this, ref.id.owner);
+  if (!node || leases.shares().is_share(ref.id.owner))
+    return tools.jobs->missed_frees().look_for(ref.id, *this);
+  if (wait_for_owner(*node)) leases.await_renewal(*this, ref.id.owner);
 }
 
 WaitReason Read::wait_reason() const {

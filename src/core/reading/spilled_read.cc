@@ -1,5 +1,6 @@
 #include "core/reading/spilled_read.h"
 
+#include "core/jobs/jobs.h"
 #include "core/long_calls.h"
 
 namespace plasmid {
@@ -24,6 +25,8 @@ void SpilledRead::flush() {
   if (!is_stranded(copy)) return reply<wire::SpilledBlock>({});
   Leases& leases = transfer_.leases();
   if (!leases.was_fresh(*copy, since_)) {
+    if (leases.shares().is_share(ref_.id.owner))
+      return worker_.tools().jobs->missed_frees().look_for(ref_.id, *this);
     const std::optional<PeerId> node = leases.node_of(ref_.id.owner);
     if (!node) return reply<wire::SpilledBlock>({});
     const Party owner{*node, ref_.id.owner};

@@ -59,9 +59,15 @@ Views::Table& Views::table_for(std::uint64_t offset) {
                        [&](const Table& table) { return table.contains(offset); });
 }
 
-void Views::uncount(const Viewed& viewed) {
-  const auto count = by_owner_.find(viewed.copy->id.owner);
+void Views::uncount(OwnerId owner) {
+  const auto count = by_owner_.find(owner);
   if (--count->second == 0) by_owner_.erase(count);
+}
+
+void Views::uncount(std::uint64_t offset, const Viewed& viewed) {
+  uncount(viewed.copy->id.owner);
+  auto next = sharers_.lower_bound({offset, OwnerId{}});
+  for (; next != sharers_.end() && next->first == offset; next = sharers_.erase(next)) uncount(next->second);
 }
 
 std::uint64_t Views::add(Pin copy) {
@@ -69,7 +75,10 @@ std::uint64_t Views::add(Pin copy) {
   const auto [offset, length] = copy->storage().extent;
   Viewed& viewed = table_for(offset)[offset];
   ++by_owner_[copy->id.owner];
-  if (viewed.copy) uncount(viewed);
+  if (viewed.copy) {
+    const OwnerId before = viewed.copy->id.owner;
+    if (before == copy->id.owner || !sharers_.emplace(offset, before).second) uncount(before);
+  }
   viewed.copy = std::move(copy);
   if (viewed.views++ > 0) return offset;
   viewed.began_at = admission_.closings();
@@ -100,7 +109,7 @@ bool Views::release(std::span<const std::uint64_t> offsets) {
     if (--viewed.views > 0) continue;
     bytes_ -= viewed.length();
     worker_.note_use_of({offset, viewed.length()}, false);
-    uncount(viewed);
+    uncount(offset, viewed);
     table.erase(found);
   }
   const auto last = tables_.end() - 1;
@@ -120,7 +129,7 @@ bool Views::release_all_but(const std::function<bool(Extent)>& is_read) {
         return false;
       }
       --left;
-      uncount(viewed);
+      uncount(offset, viewed);
       bytes_ -= viewed.length();
       return true;
     });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -77,7 +78,8 @@ class Views {
 
   bool make_room_for(std::size_t more, HeapBudget& heap);
   Table& table_for(std::uint64_t offset);
-  void uncount(const Viewed& viewed);
+  void uncount(OwnerId owner);
+  void uncount(std::uint64_t offset, const Viewed& viewed);
 
   Worker& worker_;
   Pace& pace_;
@@ -86,6 +88,8 @@ class Views {
   // left to empty, and a new one has room for more views than all before it.
   std::vector<Table> tables_{1};
   Map<OwnerId, std::uint64_t> by_owner_;  // How many copies.
+  // An adopted object has the offset of its original. These owners count beside that of the pin.
+  std::set<std::pair<std::uint64_t, OwnerId>> sharers_;
   std::uint64_t bytes_ = 0;
   std::size_t booked_ = 0;
 };

@@ -103,7 +103,6 @@ bool Leases::report_to(OwnerId owner) {
 }
 
 void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
-  if (!leases_.contains(owner)) return for_shares_.push_back(waiter);
   Lease& lease = *leases_.at(owner);
   lease.waiters.push_back(waiter);
   if (!lease.round) check_by(lease, context_.now);  // Not at once: others may join the round.
@@ -176,14 +175,7 @@ void Leases::add_change(Lease& lease, wire::Reported change) {
   last_switch_ = context_.now;
 }
 
-// Frees have passed a paused node over. Their stewards tell it as soon as they see it back.
-Time Leases::shares_fresh_at() const {
-  return roster_.membership().woke_at() + context_.length_of(kAskAfter);
-}
-
 Time Leases::vouched(const Copy& copy) const {
-  if (shares().is_share(copy.id.owner))
-    return context_.now < shares_fresh_at() ? Time::min() : context_.now;
   const Lease* lease = copy.is_recorded() ? find_stable(leases_, copy.id.owner) : nullptr;
   if (lease == nullptr || (lease->forgotten_from && copy.id.number >= *lease->forgotten_from)) {
     return copy.live_at();
@@ -193,10 +185,13 @@ Time Leases::vouched(const Copy& copy) const {
 
 // A lease goes by the clock and not by ticks, since it must run out while this node is frozen.
 bool Leases::was_fresh(const Copy& copy, Time at) const {
+  if (shares().is_share(copy.id.owner)) return shares().may_show(copy.id, copy);
   return vouched(copy) > at - context_.length_of(kGiveUpAfter);
 }
 
 std::uint32_t Leases::age_for_peer(const Copy& copy, bool is_for_swarm) {
+  if (shares().is_share(copy.id.owner))
+    return shares().is_current(copy) ? 0 : wire::Piece::kAncient;
   const Time since = vouched(copy);
   // A seeder renews after one tick. The swarm passes its lease's age on, and if that were old,
   // every member would have to ask the owner.
@@ -457,13 +452,10 @@ void Leases::flush() {
     check(lease);
   }
   if (report_time() <= context_.now) send_reports();
-  while (!for_shares_.empty() && context_.now >= shares_fresh_at())
-    take_front(for_shares_).on_renewed();
 }
 
 Time Leases::deadline() const {
-  return std::min({report_time(), checks_.empty() ? kNever : checks_.begin()->first,
-                   for_shares_.empty() ? kNever : shares_fresh_at()});
+  return std::min(report_time(), checks_.empty() ? kNever : checks_.begin()->first);
 }
 
 }  // namespace plasmid

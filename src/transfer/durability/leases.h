@@ -45,8 +45,8 @@ class Leases {
         store_(store),
         next_round_(context.settings.incarnation) {}
 
-  // A job's share has no lease. The changes of its copies are noted there, and it is fresh
-  // except just after this node has been paused.
+  // A job's share has no lease. The changes of its copies are noted there, and it says which
+  // are fresh.
   Shares& shares() const { return roster_.shares(); }
 
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
@@ -79,7 +79,7 @@ class Leases {
   bool report_to(OwnerId owner);
 
   bool was_fresh(const Copy& copy, Time at) const;
-  // REQUIRES: a copy of that owner's is visible.
+  // REQUIRES: node_of(owner)
   void await_renewal(Waiter& waiter, OwnerId owner);
   // The value of Piece::lease_age_ms. It also renews an old lease, so that the next reader need
   // not.
@@ -156,7 +156,6 @@ class Leases {
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);
   void ask_for_last_time(Lease& lease);
-  Time shares_fresh_at() const;
   void end(Lease& lease);
   void remember_orphaned(const Lease& lease);
   static void wake_waiters(Lease& lease);
@@ -178,7 +177,6 @@ class Leases {
   std::deque<OwnerId> orphaned_in_order_;
   Set<PeerId> with_orphans_;  // Of those nodes, the ones that have not pinged since.
   List<Lease, Unreported> unreported_;
-  List<Waiter> for_shares_;
   Time unreported_since_;
   Time next_ration_at_ = Time::min();  // These two: see send_reports().
   bool is_urgent_ = false;

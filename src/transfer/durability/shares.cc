@@ -89,26 +89,72 @@ PeerId Shares::steward_of(OwnerId id) {
   return share.steward == share.unreached ? kSelf : share.steward;
 }
 
-// The others are ranked by rendezvous hashing, so a change of one member moves only its own shares.
-std::vector<PeerId> Shares::recorders_of(const Address& owner_node) {
-  std::vector<PeerId> recorders;
-  if (!is_absent(owner_node)) recorders.push_back(peers_.id_of(owner_node));
-  std::size_t wanted = kRecorders;
+// They are ranked by rendezvous hashing, so a change of one member moves only its own shares.
+template <class Takes>
+void Shares::add_ranked(std::vector<PeerId>& nodes, const Address& owner_node, std::size_t count,
+                        Takes takes) {
   const std::uint64_t owner_hash = wire::digest_of(owner_node);
   std::vector<std::pair<std::uint64_t, const Address*>> ranked;
   for (const Address& node : roster_.nodes().first(roster_.nodes().size() - roster_.closed())) {
     const std::array<std::uint64_t, 2> pair{owner_hash, hash_value(node)};
+    if (!takes(node)) continue;
     if (node == owner_node) {
-      --wanted;
+      --count;
     } else {
       ranked.emplace_back(checksum_of(bytes_of(pair)), &node);
     }
   }
-  const auto first = std::span(ranked).first(std::min(wanted, ranked.size()));
+  const auto first = std::span(ranked).first(std::min(count, ranked.size()));
   std::ranges::partial_sort(ranked, ranked.begin() + std::ssize(first));
-  for (const auto& [rank, node] : first) recorders.push_back(peers_.id_of(*node));
+  for (const auto& [rank, node] : first) nodes.push_back(peers_.id_of(*node));
+}
+
+std::vector<PeerId> Shares::recorders_of(const Address& owner_node) {
+  std::vector<PeerId> recorders;
+  if (!is_absent(owner_node)) recorders.push_back(peers_.id_of(owner_node));
+  add_ranked(recorders, owner_node, kRecorders, [](const Address& /*node*/) { return true; });
   if (recorders.empty()) recorders.push_back(kSelf);
   return recorders;
+}
+
+// To a node that was cut off, it is all the others that seem to have been away.
+std::vector<PeerId> Shares::recorders_that_stayed(const Address& owner_node) {
+  const bool was_away_itself = roster_.membership().lapsed_at() >= settled_before();
+  const auto has_stayed = [&](const Address& node) {
+    const membership::Member* member = roster_.view().find(node);
+    return node != context_.settings.self && member != nullptr && !member->is_suspect() &&
+           !member->is_absent() && (was_away_itself || !was_away(node));
+  };
+  std::vector<PeerId> nodes;
+  if (has_stayed(owner_node)) nodes.push_back(peers_.id_of(owner_node));
+  add_ranked(nodes, owner_node, kRecorders, has_stayed);
+  return nodes;
+}
+
+bool Shares::was_away(const Address& node) const {
+  const membership::Member* member = roster_.view().find(node);
+  return member != nullptr && member->is_heard_of() &&
+         (member->is_absent() || member->returned_at >= settled_before());
+}
+
+bool Shares::is_current(const Copy& copy) const {
+  const Time lapsed_at = roster_.membership().lapsed_at();
+  return copy.live_at() > lapsed_at || std::max(lapsed_at, doubted_at_) < settled_before();
+}
+
+bool Shares::may_show(const ObjectId& id, const Copy& copy) const {
+  if (is_freed(id)) return false;
+  return is_current(copy) ||
+         (is_out_of_touch() &&
+          roster_.membership().woke_at() <= context_.now - context_.length_of(kAskAfter - 1));
+}
+
+void Shares::note_piece(OwnerId owner, Copy& copy, PeerId from, Time vouched) {
+  if (is_share(owner) && (vouched == Time::min() || was_away(peers_.address(from)))) {
+    doubted_at_ = context_.now;
+  } else {
+    copy.mark_live_at(vouched);
+  }
 }
 
 bool Shares::note_change(const ObjectId& id, bool is_put) {

@@ -96,6 +96,13 @@ class Shares {
     const Share* share = find(id.owner);
     return share != nullptr && share->is_freed(id.number);
   }
+  // False for a while after this node, or the one that sent the copy, was away. See MissedFrees.
+  bool is_current(const Copy& copy) const;
+  // A node that is cut off has nobody to ask, so it serves its own workers. `copy` may be a range.
+  bool may_show(const ObjectId& id, const Copy& copy) const;
+  bool is_out_of_touch() const { return roster_.membership().lapsed_at() == context_.now; }
+  // Marks what a sound piece proves of its object's life, whoever owns that.
+  void note_piece(OwnerId owner, Copy& copy, PeerId from, Time vouched);
   // A home gives up its primary only if it drains or cannot read it, whatever a steward says.
   bool stays_at_home(const Copy& copy) const {
     return copy.is_at_home() && copy.is_visible() && !copy.is_unreadable() && !context_.draining;
@@ -109,6 +116,8 @@ class Shares {
   PeerId steward_of(const Ref& ref) { return steward_of(learn(wire::route_of(ref)).id); }
   // The steward, and then as many more as give kRecorders that are neither absent nor draining.
   std::vector<PeerId> recorders_of(const Address& owner_node);
+  // Those that took the frees while others were away. This node is not among them.
+  std::vector<PeerId> recorders_that_stayed(const Address& owner_node);
   // The view says nothing of a node that is no member, so its last dial does.
   bool is_absent(const Address& node) const;
   void set_unreachable(PeerId stranger, bool is_unreachable);
@@ -164,6 +173,12 @@ class Shares {
 
  private:
   void describe_to(PeerId peer, const Share& share);
+  template <class Takes>
+  void add_ranked(std::vector<PeerId>& nodes, const Address& owner_node, std::size_t count,
+                  Takes takes);
+  // A node that returns has heard of the frees within this time.
+  Time settled_before() const { return context_.now - (2 * context_.settings.timeout); }
+  bool was_away(const Address& node) const;
   Address resolve(const Address& node) const;
 
   const Context& context_;
@@ -180,6 +195,7 @@ class Shares {
   Set<Address> unreachable_;
   std::uint64_t stranger_changes_ = 0;
   Set<std::pair<PeerId, OwnerId>> described_;
+  Time doubted_at_ = Time::min();  // When a piece last came that proved nothing.
   Time describe_again_at_ = Time::min();
   bool are_records_handed_on_ = true;
 };

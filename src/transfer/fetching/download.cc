@@ -1,5 +1,7 @@
 #include "transfer/fetching/download.h"
 
+#include "transfer/durability/shares.h"
+
 namespace plasmid {
 
 Failure denial_of(wire::Holds holds, const Address& holder) {
@@ -38,7 +40,7 @@ void Download::Tools::note_sound(Want& from, const Landed& piece, Copy& copy,
   from.mismatches = 0;
   receiver.note_sound_piece(from.peer(), length);
   store.note_progress(copy);
-  copy.mark_live_at(piece.vouched);
+  shares.note_piece(copy.id.owner, copy, from.peer(), piece.vouched);
 }
 
 void Download::take_over(PeerId holder, Swarm::Member& other, Granted* grant) {

@@ -23,6 +23,7 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
     Store& store;
     Receiver& receiver;
     Swarms& swarms;
+    Shares& shares;
     List<Download> changed{};  // These are complete, or have had a setback.
 
     // A piece of `length` bytes has matched its checksum.

@@ -62,7 +62,7 @@ class Fetcher {
         leases_(leases),
         receiver_(receiver),
         searches_{context, peers, detector, questions, roster},
-        downloads_{context, peers, store, receiver, swarms} {}
+        downloads_{context, peers, store, receiver, swarms, roster.shares()} {}
 
   // Starts to fill `copy` from `holder`, or joins the fetch that is filling it. `since` is when the
   // waiter's call began, which may have been to wait for something else.

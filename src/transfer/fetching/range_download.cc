@@ -76,7 +76,7 @@ void RangeDownload::on_piece(const Landed& piece) {
   if (can_be_checked && land(piece.block, piece.checksum)) {
     mismatches = 0;
     transfer.receiver().note_sound_piece(peer(), layout_.extent(piece.block).length);
-    room_->mark_live_at(piece.vouched);
+    transfer.roster().shares().note_piece(ref_.id.owner, *room_, peer(), piece.vouched);
     if (is_complete()) wake_();
     return;
   }

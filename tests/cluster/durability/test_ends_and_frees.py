@@ -6,7 +6,9 @@ import time
 import pytest
 
 import plasmid
-from support import in_parallel, wait_until
+from faults import TIMEOUT
+from plasmid import datasets
+from support import in_parallel, run, wait_until
 
 
 def test_any_number_of_short_jobs_can_follow_each_other(start_cluster):
@@ -50,3 +52,65 @@ def test_a_drain_ends_behind_one_cut_link(start_testbed):
     testbed.separate(0, [1])
     leaver.free(leaver.put(b"GATTACA", job=leaver.job("cohort", copies=1, detached=True)))
     leaver.drain(force=True)
+
+
+def test_a_stewards_own_free_reaches_holders_beyond_cut_links(start_testbed):
+    testbed = start_testbed(9)
+    driver, *holders = map(testbed.connect, range(5))
+    wait_until(lambda: len(driver.nodes()) == 9, "all have joined")
+    job = driver.job("cohort", copies=1)
+    # At most three of them are recorders, which hear by another way.
+    for index, holder in enumerate(holders, 1):
+        [ref] = driver.scatter([b"GATTACA"], [holder.node], job=job)
+        heal = testbed.separate(0, [index])
+        driver.free(ref)
+        wait_until(lambda at=holder, ref=ref: not at.contains(ref), "its holder has heard")
+        heal()
+
+
+def test_a_thawed_node_opens_no_dataset_that_was_freed(start_testbed, scratch, background):
+    testbed = start_testbed(4, timeout=2 * TIMEOUT)
+    driver, holder = testbed.connect(0), testbed.connect(3)
+    wait_until(lambda: len(driver.nodes()) == 4, "all have joined")
+    (path := scratch / "calls").write_bytes(b"GATTACA")
+    name = datasets.put(holder, path, copies=1)
+    thaw = testbed.strike(3, "frozen")
+    wait_until(lambda: len(driver.nodes()) == 3, "it is down")
+    datasets.free(driver, name)
+    opening = background(datasets.open, holder, name)
+    time.sleep(TIMEOUT / 10)  # So that the call is the first thing that the node finds.
+    thaw()
+    assert isinstance(opening.exception(), plasmid.ObjectFreed)
+
+
+def test_a_node_behind_a_firewall_confirms_no_free_and_no_end(machines):
+    names = ["10.99.0.1:7000", "10.99.0.1:7001", "10.99.0.2:7000"]
+    options = [machines.peers(*names), f"--timeout={TIMEOUT}s"]
+    driver, _, far = (
+        machines.start(index // 2, f"--listen={name}", *options) for index, name in enumerate(names)
+    )
+    wait_until(lambda: len(far.nodes()) == 3, "all have joined")
+    ref = driver.put(b"GATTACA", job=(job := driver.job("cohort")))
+    assert far.refs(job) == [ref]
+    rule = "iif eth0 ip protocol tcp reject with tcp reset;"
+    wall = f"table ip wall {{ chain in {{ type filter hook input priority 0; {rule} }}; }}"
+    with machines.inside(0):
+        run("nft", wall, check=True)
+    with pytest.raises(plasmid.NodeUnreachable):
+        far.free(ref)
+    with pytest.raises(plasmid.NodeUnreachable):
+        far.end_job(job)
+
+
+def test_a_job_ends_with_its_driver_on_a_guest_too(start_cluster):
+    cluster = start_cluster(4, timeout=TIMEOUT)
+    (cluster.directory / "peers").write_text("".join(f"{name}\n" for name in cluster.names[:3]))
+    for step in ("kill", "start", "wait_until_ready"):
+        for node in cluster.nodes:
+            getattr(node, step)()
+    driver, guest = cluster.connect(0), cluster.connect(3)
+    ref = guest.put(b"GATTACA", job=(job := driver.job("cohort", copies=1)))
+    driver.close()
+    wait_until(lambda: not guest.contains(ref), "the guest has heard")
+    with pytest.raises(plasmid.JobEnded):
+        guest.put(b"ACGT", job=job)

@@ -79,6 +79,7 @@ def test_a_job_is_in_use_until_its_last_view_is_released(start_cluster):
     job = driver.job("driven", copies=1)
     index, result = holder.put_many([b"GATTACA", bytes(2 * MIB)], job=job)
     with reader.get(index):
+        reader.get(reader.adopt(index)).release()  # It has the same pages.
         cluster.nodes[0].restart()
         with pytest.raises(plasmid.StoreFull):
             holder.put(bytes(3 * MIB))
@@ -96,4 +97,15 @@ def test_a_put_does_not_take_the_room_of_its_own_job(start_cluster):
     time.sleep(3)
     with pytest.raises(plasmid.StoreFull):
         holder.put(bytes(3 * MIB), job=job)
+    assert holder.contains(result)
+
+
+def test_a_connected_driver_keeps_its_job_whatever_its_nodes_orphan_time(start_cluster):
+    cluster = start_cluster(3, store="4MiB", timeout=2, full_timeout=5)
+    cluster.nodes[1].command += ["--orphan-time", "2s"]
+    cluster.nodes[1].restart()
+    driver, holder, _ = map(cluster.connect, range(3))
+    result = holder.put(bytes(2 * MIB), job=driver.job("driven", copies=1))
+    with pytest.raises(plasmid.StoreFull):
+        holder.put(bytes(3 * MIB))
     assert holder.contains(result)

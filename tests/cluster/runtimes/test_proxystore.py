@@ -3,6 +3,7 @@
 import os
 import pickle
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -13,9 +14,9 @@ from proxystore.store import Store
 
 import plasmid
 from dask_programs import VALUES, describe
-from faults import raises_in_time
+from faults import TIMEOUT, raises_in_time
 from plasmid.proxystore import Connector
-from support import MIB, frozen, random_buffers, wait_until, wait_until_empty
+from support import MIB, frozen, random_buffers, wait_for_view_links, wait_until, wait_until_empty
 
 
 @pytest.fixture
@@ -193,3 +194,25 @@ def test_a_connector_refuses_an_array_in_fortran_order(cluster, here):
             with pytest.raises(plasmid.InvalidArgument, match="Fortran order"):
                 put(columns)
     assert here.stats()["objects"] == 0
+
+
+@pytest.mark.parametrize("is_starting", [False, True])
+def test_a_node_that_is_cut_off_serves_no_evicted_object(start_testbed, tmp_path, is_starting):
+    testbed = start_testbed(3)
+    store = testbed.connect(2)
+    if not is_starting:
+        wait_for_view_links(testbed)
+        wait_until(lambda: len(store.nodes()) == 3, "all have joined")
+    maker, reader = (Connector(testbed.nodes[at].socket, directory=tmp_path) for at in (0, 2))
+    with maker, reader:
+        evicted, kept = maker.put_batch([b"GATTACA", b"ACGT"])
+        reader.get_batch([evicted, kept])
+        heal = testbed.strike(2, "cut")
+        maker.evict(evicted)
+        time.sleep(TIMEOUT * (2 if is_starting else 1))
+        for call in (reader.get, reader.exists):
+            with pytest.raises(plasmid.NodeUnreachable):
+                call(evicted)
+        heal()
+        wait_until(lambda: not store.stats()["out_of_touch"], "it is back")
+        assert reader.get(kept) == b"ACGT"

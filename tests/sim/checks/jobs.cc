@@ -22,7 +22,7 @@ std::string holders_of(const Object& object) {
 void JobChecks::judge_read(const Call& call, const Call::Item& item) {
   const Object& object = item.object;
   const auto may_hold = [&](NodeId node) { return object.presences.contains(node); };
-  if (!news_.has_spread(object.free_news, call.start, may_hold)) return;
+  if (!object.must_not_be_read && !news_.has_spread(object.free_news, call.start, may_hold)) return;
   run_.violate("3b freed", "{} read {}, which was freed at {:.6f}", call.name,
                short_name(object.ref.id), seconds(object.free_news->returned));
 }

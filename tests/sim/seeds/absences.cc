@@ -46,7 +46,9 @@ class Absences : Script {
     const Objects kept = put(living);
     const bool is_a_rack = dice_.one_in(3);
     const Time back = run_.now() + (8 * orphan_time_);
-    is_a_rack ? cut_off_with(spare_, back - run_.now()) : silence(home_, back - run_.now());
+    const bool is_paused = !is_a_rack && dice_.one_in(2);
+    is_paused ? faults_.pause(home_, back - run_.now())
+              : cut_off_with(is_a_rack ? spare_ : home_, back - run_.now());
     run_.advance(3 * timeout_);
     worker_on(user_).jobs().end(ended);
     worker_on(user_).free(freed);
@@ -56,8 +58,17 @@ class Absences : Script {
     for (NodeId node = 0, last = dice_.one_in(2) ? run_.scenario.nodes : 0; node < last; ++node) {
       if (node != home_ && !(is_a_rack && node == spare_)) restart(node);
     }
-    run_.advance(back - run_.now() + (4 * timeout_));
     gone.insert(gone.end(), freed.begin(), freed.end());
+    for (Object* object : gone) object->must_not_be_read = true;
+    run_.advance(back - run_.now());
+    Client& reader =
+        worker_on(is_paused && dice_.one_in(2) ? home_ : dice_.among({user_, creator_}));
+    for (int i = 0; i < 20; ++i) {
+      Object& object = *dice_.any_of(gone);
+      dice_.one_in(2) ? reader.get({&object}) : reader.get_range(object);
+      run_.advance(dice_.spread(run_.scenario.latency, tick_));
+    }
+    run_.advance(4 * timeout_);
     require(gone, false, "a long absence has brought back");
     require(kept, true, "a long absence has cost");
     worker_on(user_).get(gone);

@@ -103,6 +103,7 @@ struct Object {
   Time first_asked{};        // When they were asked for.
   bool is_free_asked = false;
   bool was_dropped_as_freed = false;
+  bool must_not_be_read = false;    // A script knows that each reader can learn of its free.
   Time freed = kNever;              // When the first free returned.
   const News* free_news = nullptr;  // Of a job's object: its free, or its job's end.
   std::map<NodeId, Presence> presences{};

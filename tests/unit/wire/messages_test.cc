@@ -182,6 +182,7 @@ const Table kOfJobs{
     {301, {8, 200}},  // RecordJobs
     {335, {0, 32}},   // RecordEnds
     {302, {56, 24}},  // RecordFrees
+    {334, {56, 24}},  // PassOnFrees
     {303, {16, 0}},   // Recorded
     {304, {16, 0}},   // AskJob
     {305, {72, 0}},   // RollCall
