@@ -9,7 +9,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [In a full cluster with no disk, a vanished worker's last copies hold up repairs](owners-vanished-workers-cache-delays-repairs.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
 - [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
-- [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
@@ -368,6 +367,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [Ended jobs fill the heap](jobs-ended-ones-fill-the-heap.md)
 - [A drain failed while other nodes made jobs or freed objects, or behind one cut link](drains-waited-for-records-that-kept-coming.md)
 - [A node took a rolling restart for the end of its cluster, and left with every last copy](drains-took-a-restart-for-the-clusters-end.md)
+- [Just after its return, a node served objects that had been freed](jobs-returning-node-served-freed-objects.md)
+- [A steward's own free missed a holder behind one cut link, and a driver's end missed guests](jobs-free-missed-a-holder-behind-a-cut-link.md)
+- [Behind a rejecting firewall, `free` and `end_job` succeeded though no other node had heard](jobs-free-behind-a-firewall-was-confirmed.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
@@ -703,6 +705,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A pause of its node made a ProxyStore connector close its connection, and end its objects](proxystore-pause-closed-a-live-connection.md)
 - [ProxyStore's `put_batch` took two timeouts if its node fell silent](proxystore-put-batch-took-two-timeouts.md)
 - [Under Dask, a late reader got a result as it was first sent](dask-late-reader-got-an-old-snapshot.md)
+- [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 
 ## The node and its security
 - [Data crossed the network in clear text by default, even beside Dask's TLS](node-clear-text-by-default.md)

@@ -21,6 +21,8 @@ Held views did not count either, and a put that waited for room could take that 
 
 **What failed.** 3ab88dcd had a node tell all others of a use, if its own count of the creator's absence was high. That left these four cases, and made the last one worse. A second patch let a commit restart its holder's count. Both are gone.
 
+The first version of this fix, 09a89e15, answered from the last round. An independent tester (a model) so lost the job of a connected driver, whose node had a far longer `--orphan-time`. A node now notes what is open before it answers. The same tester found that a view stopped counting once an adopted object with its pages was read.
+
 **Test.** `test_orphaned_jobs.py`, and the simulator's `job_is_used_without_its_creator`. The simulator's audit of drops now demands a shortage of room, a creator that has been away for `--orphan-time`, and no use within that time.
 
 **Cost.** An orphan stays for up to 3/16 of `--orphan-time` longer. It also stays while a member that is up does not answer, as behind one cut link, and the call that wanted its room gets `StoreFull`. Each node retells each job that is in use up to 16 times in an `--orphan-time`.

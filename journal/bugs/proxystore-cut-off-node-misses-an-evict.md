@@ -1,6 +1,6 @@
 # A node that is cut off serves a ProxyStore object after its `evict`
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model).
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** The connector's objects are detached, and a cached copy of a detached object has no lease (7a).
 
-**What was tried.** No fix was built. The connector could raise once its node has reached no member for `T`. With `detached=False` objects have leases, but end with their process.
+**Fix.** A node's statistics have `out_of_touch`, once no member has answered for `0.9 T`. The connector looks at that after each read, and raises `NodeUnreachable`. Nodes that are cut off together still serve their copies, since to them it is the others that have gone. With `detached=False` objects have leases, which cover that too.
 
-**Test.** `test_a_node_that_is_cut_off_serves_no_evicted_object`, expected to fail.
+**Test.** `test_a_node_that_is_cut_off_serves_no_evicted_object`.
+
+**Cost.** One more exchange with the node for each read. The survivor of two nodes raises while the other is silent, until that one is removed. A cut that began while the members were starting took `1.4 T` to count.
