@@ -74,6 +74,9 @@ struct Locate {
 
 // One holder that the owner believes in, or word that the object is freed.
 struct Whereabouts {
+  // In a node's answer to a worker, added to `index`: the list may be short without that node.
+  static constexpr std::uint16_t kMissing = 0x8000;
+
   std::uint16_t index;  // Among the question's objects.
   Address holder{};
 

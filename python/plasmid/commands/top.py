@@ -43,7 +43,8 @@ def status(argv: list[str]) -> int:
     args = parser.parse_args(argv)
     overview = _ask_with_rates(args)
     print(json.dumps(overview, indent=2) if args.json else _as_text(overview, args.sort))
-    return int(any(node["state"] == "down" for node in overview.get("nodes", [overview])))
+    is_any_down = any(node["state"] == "down" for node in overview.get("nodes", [overview]))
+    return int(is_any_down or ("datasets_error" in overview and not args.node))
 
 
 def top(argv: list[str]) -> int:
@@ -86,7 +87,7 @@ def _ask(args: argparse.Namespace, node: str) -> dict:
         return _ask_http(args.http, node)
     with plasmid.connect(args.socket, timeout=ANSWER_SECONDS) as store:
         overview = store.overview(node, ANSWER_SECONDS)
-        return overview | {"datasets": _datasets(store, node, overview)}
+        return overview | _datasets(store, node, overview)
 
 
 def _ask_with_rates(args: argparse.Namespace) -> dict:
@@ -105,15 +106,17 @@ def _as_text(overview: dict, measure: str) -> str:
     )
 
 
-def _datasets(store: plasmid.Store, node: str, overview: dict) -> list[dict]:
+def _datasets(store: plasmid.Store, node: str, overview: dict) -> dict:
     """These never go by way of --http, which has no password: paths often name patients."""
     if not overview["stats"] or not overview["stats"].get("datasets"):
-        return []
+        return {"datasets": []}
+    gap = {}
     try:
         listed = datasets.ls(store, timeout=ANSWER_SECONDS)
-    except NodeUnreachable:  # The states of the nodes show why.
-        return []
-    return [each for each in listed if not node or node in each["primaries"] + each["cached"]]
+    except NodeUnreachable as error:
+        listed, gap = error.results or [], {"datasets_error": str(error)}
+    shown = [each for each in listed if not node or node in each["primaries"] + each["cached"]]
+    return {"datasets": shown, **gap}
 
 
 def _ask_http(address: str, node: str) -> dict:

@@ -50,6 +50,8 @@ def draw(overview: dict, view: View, width: int, height: int) -> list[Line]:
     """The overview is the cluster's or one node's. The tables share what height is left."""
     nodes = overview.get("nodes")
     lines = [_states(overview) if nodes else _state(overview), *_totals(overview["stats"])]
+    if error := overview.get("datasets_error"):
+        lines.append([(f"Datasets: {error}", "down")])
     tables = [
         _waits(overview["waits"], width),
         dataset_table(overview.get("datasets", []), width),

@@ -74,10 +74,13 @@ void Locator::ask(Owner& owner, Places places) {
 void Locator::on_holders(const Batch& batch, const wire::In<wire::Holders>& holders) {
   const std::size_t answered = std::clamp<std::size_t>(holders.answered, 1, batch.places.size());
   for (const wire::Whereabouts& item : holders.items) {
-    if (item.index >= answered) continue;
-    const Ref& ref = refs_[batch.places[item.index]];
-    HolderList& result = results_[batch.places[item.index]];
-    if (item.is_freed()) {
+    const std::size_t index = item.index % wire::Whereabouts::kMissing;
+    if (index >= answered) continue;
+    const Ref& ref = refs_[batch.places[index]];
+    HolderList& result = results_[batch.places[index]];
+    if (index != item.index) {
+      result = fail(describe({ErrorCode::kNodeUnreachable, Cause::kSilent, item.holder}, ref.id));
+    } else if (item.is_freed()) {
       result = fail(describe({ErrorCode::kObjectFreed, Cause::kNone, ref.owner_node}, ref.id));
     } else if (result) {
       result->push_back(item.holder);

@@ -358,7 +358,7 @@ void LocateCall::on_tick() {
       for (const std::uint16_t index : indexes)
         known.push_back({index, cluster_.peers.address(node)});
     }
-    return answer(numbers_.size(), known);
+    return answer(numbers_.size(), known, false);
   }
   ask(cluster_.shares.steward_of(share.id));
   if (age_ < kAskAfter || age_ % kBriefly != 0) return;
@@ -370,13 +370,42 @@ void LocateCall::on_tick() {
 }
 
 void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) {
-  if (located.route.owner != OwnerId{}) return answer(located.answered, located.items);
+  if (located.route.owner != OwnerId{}) return answer(located.answered, located.items, true);
   std::vector<std::uint16_t>& indexes = claims_[from];
   indexes.resize(located.items.size());
   std::ranges::transform(located.items, indexes.begin(), &wire::Whereabouts::index);
 }
 
-void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabouts> items) {
+// A member without which an object that seems to lack copies may have them after all.
+std::optional<Address> LocateCall::find_missing(bool has_steward_spoken) {
+  const Share& share = cluster_.shares.learn(share_);
+  const auto stamp = static_cast<std::uint32_t>(share.job.stamp);
+  const std::vector<Address> silent = missed(cluster_.roster.view(), {stamp, copies_of(share.id)});
+  if (!silent.empty()) return silent.front();
+  if (has_steward_spoken && cluster_.is_caught_up()) return std::nullopt;
+  const PeerId steward = cluster_.shares.steward_of(share.id);
+  if (steward != kSelf || cluster_.roster.closed() == 0) return cluster_.peers.address(steward);
+  return cluster_.roster.nodes().back();
+}
+
+void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabouts> found,
+                        bool is_from_steward) {
+  std::vector<int> lacking(std::min<std::size_t>(answered, numbers_.size()),
+                           copies_of(share_.owner));
+  for (const wire::Whereabouts& item : found) {
+    if (item.index < lacking.size()) lacking[item.index] -= item.is_freed() ? UINT8_MAX : 1;
+  }
+  std::vector<wire::Whereabouts> items(found.begin(), found.end());
+  if (std::ranges::any_of(lacking, [](int copies) { return copies > 0; })) {
+    const std::optional<Address> missing = find_missing(is_from_steward);
+    const bool may_mend = cluster_.roster.lives_if_current() == 0 || (missing && age_ < kAskAfter);
+    if (may_mend && age_ < kGiveUpAfter) return;
+    for (std::size_t index = 0; missing && index < lacking.size(); ++index) {
+      if (lacking[index] > 0)
+        items.push_back(
+            {static_cast<std::uint16_t>(index | wire::Whereabouts::kMissing), *missing});
+    }
+  }
   wire::append(outbox(), wire::Holders{tag_, answered}, items);
   mark_answered();
 }

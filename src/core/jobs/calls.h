@@ -164,7 +164,10 @@ class LocateCall final : public Call {
   void ask(PeerId node) override;
   void review() override {}
   void on_tick() override;
-  void answer(std::uint64_t answered, std::span<const wire::Whereabouts> items);
+  std::optional<Address> find_missing(bool has_steward_spoken);
+  // It waits instead if holders are lacking, and may be about to be heard.
+  void answer(std::uint64_t answered, std::span<const wire::Whereabouts> found,
+              bool is_from_steward);
 
   wire::Route share_;
   std::vector<std::uint64_t> numbers_;

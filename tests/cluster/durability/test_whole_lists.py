@@ -206,3 +206,40 @@ def test_a_founder_that_resumes_lists_nothing_that_was_freed_meanwhile(start_clu
         store.free(refs)
     wait_until(lambda: len(store.nodes()) == 4, "it is back")
     assert when_whole(lambda: store.refs(job)) == []
+
+
+def test_locations_raises_only_for_the_objects_that_a_paused_node_may_have(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    job = store.job("cohort", copies=1)
+    refs = [cluster.connect(index).put(b"GATTACA", job=job) for index in (1, 2)]
+    with frozen(cluster.nodes[2]):
+        wait_until_down(store, cluster.nodes[2])
+        with pytest.raises(plasmid.NodeUnreachable, match=cluster.names[2]) as raised:
+            store.locations_many(refs)
+        assert raised.value.results[0] == [cluster.names[1]]
+    assert when_whole(lambda: store.locations(refs[1])) == [cluster.names[2]]
+
+
+def test_locations_raises_on_a_node_that_is_cut_off(start_testbed):
+    testbed = start_testbed(4)
+    stores = [testbed.connect(index) for index in range(4)]
+    ref = stores[0].put(b"GATTACA", job=stores[0].job("cohort", copies=2))
+    holders = stores[0].locations(ref)
+    index, store = next((i, each) for i, each in enumerate(stores) if each.node not in holders)
+    heal = testbed.strike(index, "cut")
+    wait_until(lambda: store.nodes() == [store.node], "it has all others down")
+    with raises_in_time(plasmid.NodeUnreachable, testbed):
+        store.locations(ref)
+    heal()
+    assert set(when_whole(lambda: store.locations(ref))) >= set(holders)
+
+
+def test_status_says_that_its_datasets_may_be_incomplete(start_cluster, path):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    for index, label in enumerate(("near", "far")):
+        datasets.put(cluster.connect(index), path, copies=1, label=label)
+    cluster.nodes[1].kill()
+    shown = run(PROGRAM, "status", "--socket", cluster.nodes[0].socket)
+    assert shown.returncode == 1
+    assert "near" in shown.stdout and "may be incomplete" in shown.stdout
