@@ -7,7 +7,7 @@ namespace plasmid::membership {
 namespace {
 
 bool has_fallen_silent(const Member& member) {
-  return member.is_suspect() && (member.is_heard_of() || member.is_listed);
+  return member.is_suspect() && member.may_hold_any();
 }
 
 // It is unsettled for the jobs with a lower stamp. A tombstone's own stamp may come from a node
@@ -26,16 +26,18 @@ std::vector<Address> missed(const View& view, const Subject& subject,
     const Record& record = member.record;
     const bool is_unheard = std::ranges::count(unheard, address) > 0;
     if (!is_unheard && (!has_fallen_silent(member) || record.stamp <= subject.stamp)) continue;
-    const bool saves_alone = (subject.copies == 1 && member.is_heard_of()) ||
-                             (record.claims & (subject.claims | Record::kMadeDo)) != 0;
+    // All who knew the claims of one that has not been heard of may have restarted.
+    const bool saves_alone =
+        member.is_heard_of()
+            ? subject.copies == 1 || (record.claims & (subject.claims | Record::kMadeDo)) != 0
+            : record.settled_from != 0;
     if (saves_alone) needed.push_back(address);
     if (is_unheard || reach_of(record) > subject.stamp) unsettled.push_back(address);
   }
-  const bool has_any_run = std::ranges::any_of(unsettled, [&](const Address& node) {
-    return view.find(node)->is_heard_of() && view.find(node)->is_suspect();
-  });
+  const bool is_any_silent = std::ranges::any_of(
+      unsettled, [&](const Address& node) { return view.find(node)->is_suspect(); });
   const auto ended = std::ranges::count_if(view.unsettled_tombstones(), [&](const Record& record) {
-    return has_any_run && reach_of(record) > subject.stamp;
+    return is_any_silent && reach_of(record) > subject.stamp;
   });
   if (std::ssize(unsettled) + ended >= subject.copies)
     needed.insert(needed.end(), unsettled.begin(), unsettled.end());
@@ -67,7 +69,7 @@ std::optional<Settlement> next_settlement(const View& view) {
   const Record* last = nullptr;
   std::uint32_t others = 0;
   for (const Member& member : std::views::values(view.members())) {
-    if (!has_fallen_silent(member)) continue;
+    if (!has_fallen_silent(member) || !member.is_heard_of()) continue;
     if (!member.is_absent() && reach_of(member.record) > 0) return std::nullopt;
     const Record* record = &member.record;
     if (last == nullptr || reach_of(*record) > reach_of(*last)) std::swap(last, record);
@@ -76,7 +78,7 @@ std::optional<Settlement> next_settlement(const View& view) {
   Settlement settlement{last == nullptr ? 0 : reach_of(*last)};
   for (const Record& tombstone : view.unsettled_tombstones()) {
     if (reach_of(tombstone) > settlement.stamp) settlement.records.push_back(tombstone);
-    if (last != nullptr && last->incarnation != 0) others = std::max(others, reach_of(tombstone));
+    others = std::max(others, reach_of(tombstone));
   }
   if (last != nullptr && others < settlement.stamp) settlement = {others, {*last}};
   if (settlement.records.empty()) return std::nullopt;

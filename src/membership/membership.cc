@@ -135,6 +135,10 @@ CatchUp::Given Membership::given() const {
 void Membership::note_joined() {
   if (has_joined()) return;
   catch_up_.note_joined();
+  for (const Address& address : observer_.silent()) {
+    if (observer_.is_acquaintance(address) && view_.find(address) == nullptr)
+      gossip_.say({.address = address, .claims = Record::kMadeDo});
+  }
   observer_.set_acquaintances({});
   gossip_.vouch();
 }
@@ -249,7 +253,7 @@ void Membership::on_reset(const ViewLink& link, bool is_vacant) {
   // An expected member that has yet to start holds nothing.
   if (const Member* member = view_.find(link.peer);
       is_vacant && member != nullptr && !member->is_heard_of() && member->state() != State::kGone)
-    gossip_.say({.settled_from = 0, .address = link.peer});
+    gossip_.say({.settled_from = 0, .address = link.peer, .claims = member->record.claims});
   link.is_dialed ? observer_.on_reset(link.peer, is_vacant)
                  : static_cast<void>(callers_.erase(link.peer));
 }

@@ -43,8 +43,9 @@ struct Member {
   bool counts() const {
     return is_listed || (is_heard_of() && !was_unlisted && !record.has(Record::kGuest));
   }
-  // It may hold something, even if it is a guest or delisted, and is not absent.
-  bool may_answer() const { return !is_absent() && (is_heard_of() || is_listed); }
+  // That includes guests, delisted nodes, and those that a restarted seed remembers.
+  bool may_hold_any() const { return is_heard_of() || is_listed || record.claims != 0; }
+  bool may_answer() const { return !is_absent() && may_hold_any(); }
   // Between half of its free bytes and all of them.
   std::uint64_t room() const;
 

@@ -221,6 +221,7 @@ class Caller:
         with self.call("jobs") as result:
             jobs = self.store.jobs()
             result["labels"] = [job.label for job in jobs]
+            result["counts"] = {job.label: job.objects for job in jobs}
         return jobs
 
     def refs(self, label, job):

@@ -16,7 +16,7 @@ from history_of_jobs import FOREVER, Job, find_jobs
 
 MAYBE, SURELY = (0, 3), (1, 2)
 MAKES = ("put", "put_many", "create", "scatter")
-BULKY = ("made", "times", "checked", "listed", "polls", "keys", "labels")
+BULKY = ("made", "times", "checked", "listed", "polls", "keys", "labels", "counts")
 READS = ("get", "get_many", "stream", "adopt")
 
 

@@ -113,8 +113,7 @@ class DatasetRules(Verdict):
 
     def ls(self, call):
         h = self.h
-        self.usual_error(call, call.error)
-        if call.error:
+        if self.listing_failed(call, 1):
             return
         calm = self.calm(call)
         for thing in self.things.values() if calm else map(self.things.get, call.listed):

@@ -1,7 +1,5 @@
 """The rules for making, ending and listing jobs. Their objects are judged with all others."""
 
-import itertools
-
 from history import FOREVER, MAKES, touching
 from verdict import JOB_ENDED, Verdict
 
@@ -49,19 +47,23 @@ class JobRules(Verdict):
         return not knowing
 
     def jobs(self, call):
-        if call.error == "NodeUnreachable" and self.may_miss_a_member(call):
-            return  # It raises rather than give counts that may be short.
-        self.usual_error(call, call.error, "job_call_cause")
-        if call.error:
+        if self.listing_failed(call, 1):
             return
-        calm = self.calm(call)
         for job in self.h.jobs.values():
             if job.made is None or (job.made.end or FOREVER) > call.start:
                 continue
             listed = job.label in call.labels
-            if job.end_began > call.end and calm and not job.made.error:
+            if job.end_began > call.end and not job.made.error:
                 text = f"the living job {job.label} is not listed"
-                self.expect("job_lives", listed or self.may_be_unknown(call, job), text, call)
+                least = sum(self.must_be_listed(call, thing) for thing in job.things)
+                may_be_lost = not least and self.h.stops(job.made.host, job.made.start, call.end)
+                excused = may_be_lost and self.may_be_unknown(call, job)
+                self.expect("job_lives", listed or excused, text, call)
+                if listed:
+                    count = call.counts[job.label]
+                    most = sum(thing.put.start <= call.end for thing in job.things)
+                    text = f"{job.label} is counted as {count}, and has {least} to {most} objects"
+                    self.expect("refs_complete", least <= count <= most, text, call, tag="count")
             for end in job.ends[:1]:
                 if (promised := self.has_spread(call, end, self.h.hosts)) is not None:
                     text = f"{job.label} is listed, and ended at {end.end - self.h.zero:.3f}"
@@ -71,11 +73,9 @@ class JobRules(Verdict):
         h, job = self.h, self.h.jobs[call.job]
         if call.error == JOB_ENDED:
             return self.put_into_job(call)
-        if call.error == "NodeUnreachable" and self.may_miss_a_member(call):
-            return None  # It raises rather than give a list that may be incomplete.
-        self.usual_error(call, call.error, "job_call_cause")
-        if call.error or not self.calm(call):
+        if self.listing_failed(call, min((thing.copies for thing in job.things), default=1)):
             return
+        calm = self.calm(call)
         unknown, in_doubt = set(call.keys), 0
         self.expect("refs_complete", len(unknown) == len(call.keys), "a ref came twice", call)
         for thing in job.things:
@@ -88,23 +88,23 @@ class JobRules(Verdict):
             if put.end < call.start and thing.free_began > call.end:
                 self.expect(
                     "refs_complete",
-                    listed or not self.why_not_lost(call, thing, call.host),
+                    listed
+                    or not (
+                        self.must_be_listed(call, thing)
+                        or (calm and self.why_not_lost(call, thing, call.host))
+                    ),
                     lambda thing=thing: f"{job.label} does not list {self.describe(thing)}",
                     call,
                 )
-            for free in thing.frees[:1]:
+            for free in thing.frees[:calm]:
                 if (promised := self.has_spread(call, free, h.hosts)) is not None:
                     text = f"{job.label} lists {thing.id}, which was freed"
                     self.expect("gone_after_free", not listed, text, call, note=not promised)
         text = f"{job.label} lists {len(unknown)} objects that no put gave, of {in_doubt} in doubt"
-        self.expect("failed_put_leaves_nothing", len(unknown) <= in_doubt, text, call, tag="job")
-
-    def may_miss_a_member(self, call) -> bool:
-        """Was one silent for another? One that all know to be dead is no excuse."""
-        return any(
-            self.h.seems_dead(call, b, a=a) and not self.is_known_dead(call, b, 1.5 * self.T)
-            for a, b in itertools.permutations(self.h.hosts, 2)
-        )
+        if calm:
+            self.expect(
+                "failed_put_leaves_nothing", len(unknown) <= in_doubt, text, call, tag="job"
+            )
 
     def may_have_left_objects(self, put, call) -> bool:
         """A put that gave no ref, if it is recent or its node or worker ended during it.

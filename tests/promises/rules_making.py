@@ -14,6 +14,8 @@ class MakingRules(Verdict):
                 cause = (
                     self.own_node_failed(call)
                     or h.seems_dead(call, thing.home)
+                    # A first detached object needs a witness.
+                    or (not thing.worker and not call.job and self.is_alone(call))
                     or not self.enough_nodes(call, thing.home)
                 )
                 # A draining node passes on what its own workers put into a job.

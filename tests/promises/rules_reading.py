@@ -334,6 +334,8 @@ class ReadingRules(Verdict):
 
     def locations(self, call):
         h, thing = self.h, self.things[call.objs[0]]
+        if call.error == "NodeUnreachable" and not thing.worker:
+            return self.listing_failed(call, thing.copies)
         if call.error:
             return self.read_error(call, thing, call.error)
         if min(thing.free_began, h.owner_end(thing, 2)) <= call.end or h.damaged(thing, None):

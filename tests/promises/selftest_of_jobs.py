@@ -92,7 +92,7 @@ def put_that_raised_before_its_node_died(s, bad):
 def killed_creator(s, bad):
     job(s, detached=not bad)
     s.workers[3].update(t=[0, 0, 20, 20], how="kill")
-    s.call("jobs", 2, 22.1, 22.2, objs=[], labels=["j"])
+    s.call("jobs", 2, 22.1, 22.2, objs=[], labels=["j"], counts={"j": 1})
 
 
 def silent_creator(s, bad):
@@ -168,7 +168,17 @@ JOB_CASES = [
     ("job_lives", restarted_creator),
     (
         "job_lives",
-        lambda s, bad: (job(s), s.call("jobs", 2, 20, 21, objs=[], labels=["j"] * (not bad))),
+        lambda s, bad: (
+            job(s),
+            s.call("jobs", 2, 20, 21, objs=[], labels=["j"] * (not bad), counts={"j": 1}),
+        ),
+    ),
+    (
+        "refs_complete",
+        lambda s, bad: (
+            job(s),
+            s.call("jobs", 2, 20, 21, objs=[], labels=["j"], counts={"j": 1 - bad}),
+        ),
     ),
     ("job_gone", killed_creator),
     ("end_in_time", lambda s, bad: (s.freeze(1, 19), end(s, seconds=2.05 if bad else 1.95))),

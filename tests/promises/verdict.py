@@ -181,6 +181,37 @@ class Verdict:
         ]
         return len(remembering) > len(h.hosts) - 4
 
+    def listing_failed(self, call, copies) -> bool:
+        """Judges a listing's error, if any. `copies` is the least of what it lists."""
+        h = self.h
+        if call.error != "NodeUnreachable" or not self.may_miss_a_member(call, copies):
+            self.usual_error(call, call.error, "job_call_cause")
+        elif call.end - call.start > self.T / 2:
+            onset = self.last_onset(call, call.end, h.hosts)
+            self.in_time("end_in_time", call, call.end, onset, "a member")
+        return bool(call.error)
+
+    def may_miss_a_member(self, call, copies) -> bool:
+        """Was one silent for another? One that all know to be dead counts only if it may have had
+        the last copy.
+        """
+        h = self.h
+        silent = {b for a in h.hosts for b in h.hosts if a != b and h.seems_dead(call, b, a=a)}
+        if copies > 1 and len(silent) == 1 and self.is_known_dead(call, *silent, 1.5 * self.T):
+            died = max(start for start, _ in h.down(*silent, MAYBE) if start <= call.end)
+            others = [span for b in h.hosts if b not in silent for span in h.down(b, MAYBE)]
+            return any(
+                a <= call.end and b >= died - 2 * self.T for a, b in [*others, *h.hindrances()]
+            )
+        return bool(silent)
+
+    def must_be_listed(self, call, thing) -> bool:
+        """In a list that is given as whole, even if its holder is frozen or cut off."""
+        h, put = self.h, thing.put
+        if thing.home is None or (put.end or FOREVER) >= call.start or thing.free_began <= call.end:
+            return False
+        return any(not h.removals(b, put.start, call.end) for b in self.sure_holders(call, thing))
+
     def usual_error(self, call, error, rule="unreachable_cause"):
         """Judges the errors that any call may raise, and refuses all others."""
         if error == "NodeUnreachable":

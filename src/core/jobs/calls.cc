@@ -57,6 +57,8 @@ void Call::settle_unknown(JobId job) {
       if (member != nullptr && member->state() == membership::State::kDown)
         canvass(std::array{cluster_.peers.id_of(node)});
     }
+    for (const Address& node : missed(cluster_.roster.view(), {}))
+      canvass(std::array{cluster_.peers.id_of(node)});
   }
   if (!has_heard_cluster()) return;
   if (awaited_.empty()) return fail_as_ended();

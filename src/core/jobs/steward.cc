@@ -159,6 +159,8 @@ bool Steward::is_mended() {
         is_new ? cluster_.roster.view().find(directory_.holders().address(at.holder())) : nullptr;
     return member == nullptr ? known->second : known->second = member->state();
   };
+  // An object that is on every member can have no more.
+  const int most = std::max(2, static_cast<int>(cluster_.present().size()));
   std::optional<std::uint64_t> lacking;
   const auto next = directory_.records().for_some(
       *unmended_from_, kStep, [&](std::uint64_t number, const Record& record) {
@@ -169,7 +171,7 @@ bool Steward::is_mended() {
           kept += at.role() == Role::kKept && state_of(at) < membership::State::kDown ? 1 : 0;
           may_exist = may_exist || (at.has_copy() && state_of(at) != membership::State::kGone);
         }
-        if (may_exist && kept < record.copies) lacking = number;
+        if (may_exist && kept < std::min<int>(record.copies, most)) lacking = number;
       });
   unmended_from_ = lacking ? lacking : next;
   return !unmended_from_;

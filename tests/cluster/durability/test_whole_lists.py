@@ -243,3 +243,52 @@ def test_status_says_that_its_datasets_may_be_incomplete(start_cluster, path):
     shown = run(PROGRAM, "status", "--socket", cluster.nodes[0].socket)
     assert shown.returncode == 1
     assert "near" in shown.stdout and "may be incomplete" in shown.stdout
+
+
+def test_nodes_that_restart_without_the_only_holder_give_no_empty_list(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    job = cluster.connect(0).job("cohort", detached=True)
+    with frozen(cluster.nodes[0]):
+        for node in cluster.nodes[1:]:
+            node.kill()
+        for node in cluster.nodes[1:]:
+            node.restart()
+        store = cluster.connect(1)
+        wait_until_down(store, cluster.nodes[0])
+        with pytest.raises(plasmid.NodeUnreachable, match=cluster.names[0]):
+            store.jobs()
+    assert when_whole(store.jobs) == [job]
+
+
+def test_an_object_that_was_on_every_node_does_not_keep_a_loss_unsettled(start_cluster):
+    cluster = start_cluster(4, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    store.put(b"GATTACA", job=store.job("reference", copies=4))
+    cluster.nodes[3].kill()
+    wait_until_down(store, cluster.nodes[3])
+    wait_until_settled(store)
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-lists-forget-lost-objects.md", raises=AssertionError)
+def test_a_lost_object_is_listed_after_its_founder_has_restarted(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    job = cluster.connect(0).job("cohort", copies=1, detached=True)
+    refs = cluster.connect(0).scatter([b"GATTACA"], [cluster.names[1]], job=job)
+    for index in (1, 0):
+        cluster.nodes[index].restart()
+    assert when_whole(lambda: cluster.connect(2).refs(job)) == refs
+
+
+@pytest.mark.xfail(reason="journal/bugs/jobs-lists-miss-late-company.md", raises=AssertionError)
+def test_a_job_is_listed_that_two_members_made_after_they_were_cut_off_in_turn(start_testbed):
+    testbed = start_testbed(5)
+    near, far = testbed.connect(0), testbed.connect(4)
+    wait_until_settled(near)
+    with frozen(testbed.nodes[3]):
+        for index in (3, 4):
+            testbed.separate(index, [0, 1, 2])
+            wait_until_down(near, testbed.nodes[index])
+            wait_until(lambda: near.stats()["members_unsettled"] == 0, "it is settled")
+    job = when_whole(lambda: far.job("cohort", detached=True))
+    with contextlib.suppress(plasmid.NodeUnreachable):
+        assert near.jobs() == [job]
