@@ -72,6 +72,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [One failure detector decides who is alive, with a second connection for probes](failure-detector.md) | Stands |
 | [Every node keeps a view of the cluster, by five observers and flooding](membership.md) | Stands |
 | [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Stands |
+| [A list is whole only if fewer lives are unsettled than it has copies](whole-lists.md) | Stands |
 | [A node answers for the cluster only once it has caught up, and no view ends a job](catching-up.md) | Stands |
 | [A congested node gets no further connections](congestion.md) | Stands |
 | [The owner makes extra copies, repairs them and drains nodes, all as one job](durability.md) | Stands, but [a draining node moves a job's objects itself](drains.md) |

@@ -8,7 +8,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [In a full cluster with no disk, a silent worker's last copies can give way](store-silent-workers-last-copies-give-way.md)
 - [In a full cluster with no disk, a vanished worker's last copies hold up repairs](owners-vanished-workers-cache-delays-repairs.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
-- [`refs` and `datasets.ls` leave out what only a silent node has](jobs-lists-omit-a-silent-node.md)
+- [`refs` and `jobs` leave out lost objects once the node that put them has ended](jobs-lists-forget-lost-objects.md)
+- [Lists leave out what members make together after they were cut off in turn](jobs-lists-miss-late-company.md)
 - [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
@@ -17,7 +18,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
-- [`plasmid jobs --end LABEL` fails while any job cannot be counted](commands-end-needs-a-whole-list.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
@@ -346,6 +346,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node left with last copies that it had read after its SIGTERM](drains-missed-copies-read-after-sigterm.md)
 - [A late get brought an ended job back to life](jobs-late-get-revived-an-ended-job.md)
 - [With one link cut or rejected, `jobs` counted zero and `refs` was short](jobs-listing-passed-over-a-running-member.md)
+- [`refs` and `datasets.ls` left out what only a silent node had](jobs-lists-omit-a-silent-node.md)
+- [`plasmid jobs --end LABEL` failed while any job could not be counted](commands-end-needs-a-whole-list.md)
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
 - [A reader evicted possible last copies though it could have spilled](store-readers-evicted-last-copies-before-spilling.md)
 - [`plasmid run` and the libraries saved a dataset on one node by default](datasets-default-was-one-copy.md)

@@ -1,13 +1,12 @@
-# `plasmid jobs --end LABEL` fails while any job cannot be counted
+# `plasmid jobs --end LABEL` failed while any job could not be counted
 
-Status: open.
+**Who found it.** Independent testers (models).
 
-**Who found it.** An independent tester (a model).
+**How it showed.** Behind one cut link the command ended no job by its label, which broke promise 11g, and could take `3 T` to say so. With a label of 16 hex digits, it ended nothing and exited with 0.
 
-**How it shows.** One job's heir is short of heap, or is cut off from one member. The command then ends no job by its label, on any node. That breaks promise 11g.
+**Cause.** The command first calls `jobs()`, whose error did not carry the jobs that were found.
 
-**Cause.** The command first calls `jobs()`, which since 870e725d raises rather than give an incomplete list. It can take `3 T` to do so.
+**Fix.** The error has them, and says whether only their counts are in doubt. The label is resolved only then, since another job with that label may have been made beyond a cut. Otherwise the command names the ids that it found.
+An id that was not found is ended all the same, with status 1. No listing waits longer than `T` for an heir.
 
-**What was tried.** An id failed too, and now works without the list (`test_the_command_ends_a_job_though_the_list_of_jobs_is_incomplete`). A label needs the error to carry the jobs that were found.
-
-**Test.** `test_the_command_ends_a_job_by_its_label_though_the_list_is_incomplete`, expected to fail.
+**Test.** `test_the_command_ends_a_job_by_its_label_though_it_cannot_be_counted` and `test_nothing_that_is_made_beyond_a_cut_is_left_out_in_silence`.

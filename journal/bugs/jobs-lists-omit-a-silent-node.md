@@ -1,14 +1,17 @@
-# `refs` and `datasets.ls` leave out what only a silent node has
+# `refs` and `datasets.ls` left out what only a silent node had
 
-Status: open.
+**Who found it.** Independent testers (models).
 
-**Who found it.** An independent tester (a model).
+**How it showed.** A job with one copy had objects on a node that was paused. `refs(job)` returned the others as if they were all, which broke promise 11i. `datasets.ls` and the counts of `jobs()` were short too.
+The same mistake had five more forms:
+- `ls` was short behind one cut link, and left out guests.
+- An heir's list left out what guests and delisted nodes held.
+- A founder that had just thawed listed objects that were freed meanwhile.
+- `locations` of a job's object was empty or short on a node that was cut off, or if the holder was paused.
+- `plasmid status` showed no datasets, with no word, if their list could not be had.
 
-**How it shows.** A job with one copy has objects on a node that is paused. `refs(job)` returns the others as if they were all, which breaks promise 11i. `datasets.ls` likewise leaves out that node's datasets, and `jobs()` its counts. After the thaw both lists are whole.
+**Cause.** A listing stopped waiting for a member once the view had it down, and its reply could not say so.
 
-**Cause.** A listing stops waiting for a member once the view has it down. Its reply cannot say so.
+**Fix.** [One rule](../whole-lists.md) says which silent members count. The call then raises `NodeUnreachable` within `T`, with their names, and with what it found in `.results`. That entry has the cost and the wrong guesses.
 
-**What was tried.** No fix was built. To raise while any member is down would end all listings on spot machines, where one always is. So a silent member must count only while the records show that it may hold what the others lack.
-No such record exists yet. A living founder lists all its objects, so only an heir, or a share that no node present has heard of, leaves any out. On paper, the recorders could keep each share's holders, told before a put on a new holder returns. An heir's list is then whole if fewer of those are silent than the share has copies.
-
-**Test.** `test_refs_leaves_out_no_object_of_a_paused_node` and `test_ls_leaves_out_no_dataset_of_a_paused_node`, expected to fail.
+**Test.** `tests/cluster/durability/test_whole_lists.py`. The simulator holds every list of refs, and every count, against the truth.

@@ -10,7 +10,6 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | A frozen owner was reported as ended, which drops its copies | [Once](../membership.md), and not in 530 further runs |
 | SIGTERM drains reached their deadline with 2 and 6 objects left | The promise check, seeds 5304 and 5401. A node [now stays for last copies](../last-copies-in-drains.md) |
 | One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
-| `locations` was empty for a living object, or named one of two holders | The promise check, `jobs` 5507 and `heirs` 5907. Also on a cut-off node |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage |
 | A namesake may replace a member's connection, and deny that member's copies | [By reading](../bugs/node-namesake-denies-a-copy.md) |
 | Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | [Not tried](../master-copies.md) |

@@ -232,6 +232,7 @@ void NumbersCall::ask(PeerId node) {
 void NumbersCall::review() {
   if (unwitnessed_claim() != 0 && !has_announced()) return;
   cluster_.witnessed_claims |= unwitnessed_claim();
+  if (!wire::is_made_by_worker(ask_.job)) awaited_.clear();  // One witness is enough.
   const wire::JobInfo* job = jobs_.ledger().living(ask_.job);
   const bool has_waited = job != nullptr && age_ >= kAskAfter;
   if (!is_over() && !has_waited && !jobs_.ledger().has_ended(ask_.job)) return;

@@ -81,8 +81,12 @@ bool ListJobsCall::asks_for_records() {
 void ListJobsCall::on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) {
   for (const wire::ShareTotal& total : totals.items) {
     wire::ShareTotal& known = totals_.try_emplace(total.share.owner, total).first->second;
+    // A second steward may know less, and not even the job.
+    const JobId job = std::max(known.job, total.job);
+    if (total.is_counted != 0 && (known.is_counted == 0 || total.objects > known.objects))
+      known = total;
+    known.job = job;
     if (total.is_counted == 0) continue;
-    known = total;
     counted_by_[from].push_back(total.share.owner);
   }
 }

@@ -6,7 +6,7 @@ import pytest
 
 import plasmid
 from faults import raises_in_time
-from listings import found_by
+from listings import found_by, wait_until_settled
 from plasmid import datasets
 from support import in_parallel, read_dataset, wait_until, wait_until_empty, write_tree
 
@@ -97,6 +97,7 @@ def test_a_primary_is_made_again_from_a_holder_that_the_keeper_cannot_reach(
     start_testbed, directory
 ):
     testbed = start_testbed(4)
+    wait_until_settled(testbed.connect(3))
     put_many(testbed.connect(0), directory, copies=2)
     testbed.separate(1, [2])
     testbed.strike(0, "killed")

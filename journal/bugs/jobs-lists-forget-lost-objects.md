@@ -1,0 +1,13 @@
+# `refs` and `jobs` leave out lost objects once the node that put them has ended
+
+Status: open.
+
+**Who found it.** An independent tester (a model).
+
+**How it shows.** An object has lost its last copy, and is listed. The node that put it then crashes or restarts, and the object is no longer listed or counted, with no error. That breaks promise 11i.
+
+**Cause.** An heir builds its directory from the holders' reports, and a lost object has no holder.
+
+**What was tried.** No fix was built. If the founder was the only holder, its crash takes every trace, unless each put with one copy also writes to a second node. A founder that drains could hand on the records that have no holder, but nothing yet keeps those across a change of heir.
+
+**Test.** `test_a_lost_object_is_listed_after_its_founder_has_restarted`, expected to fail.
