@@ -8,9 +8,7 @@ target_link_libraries(simulate PRIVATE plasmid::node plasmid::all_messages CLI11
 include(ProcessorCount)
 ProcessorCount(cores)
 math(EXPR jobs "${cores} / 2 + 1")
-# test_open_seeds.py runs that seed, which shows journal/bugs/transfer-thawed-node-works-off-old-dials.md.
-add_test(NAME simulator_keeps_the_guarantees
-         COMMAND simulate --seeds 5000 --jobs ${jobs} --except 9000000273)
+add_test(NAME simulator_keeps_the_guarantees COMMAND simulate --seeds 5000 --jobs ${jobs})
 set_tests_properties(simulator_keeps_the_guarantees PROPERTIES PROCESSORS ${jobs})
 foreach(kind detached jobs job-cases job-ambush)
   add_test(NAME simulator_keeps_those_of_${kind} COMMAND simulate --kind ${kind} --seeds 500)

@@ -9,7 +9,6 @@
 #include <atomic>
 #include <chrono>
 #include <map>
-#include <set>
 
 #include "base/check.h"
 #include "sim/engine/scenario.h"
@@ -27,7 +26,6 @@ struct Options {
   unsigned jobs = 1;
   std::uint64_t most_failures = 10;
   unsigned seconds_for_seed = 600;
-  std::set<std::uint64_t> excepted;
   bool trace = false;
   bool replay = false;
 };
@@ -47,7 +45,6 @@ void report_failure(Tally& tally, std::uint64_t seed, std::string_view what) {
 }
 
 void run_seed(const Options& options, Tally& tally, unsigned job, std::uint64_t seed) {
-  if (options.excepted.contains(seed)) return;
   tally.running[job] = seed;
   alarm(options.seconds_for_seed);
   Outcome outcome = simulate(seed, options.trace);
@@ -131,7 +128,6 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many to run. Ordinary ones bring others with them");
   app.add_option("--jobs", options.jobs, "How many at once")
       ->check(CLI::Range(1U, plasmid::sim::kMostJobs));
-  app.add_option("--except", options.excepted, "Seeds to leave to the tests of open bugs");
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
   app.add_option("--seconds-for-seed", options.seconds_for_seed, "A seed that takes longer hangs");
   // These two explain a failure, and show that a seed is deterministic (no gain was measured). Off

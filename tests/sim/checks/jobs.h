@@ -36,6 +36,8 @@ class JobChecks {
   void judge_jobs(const wire::In<wire::JobList>& list, NodeId node, Time start);
   void judge_refs(const JobRecord& job, std::span<const Ref> listed, const wire::Gap& gap,
                   NodeId node, Time start);
+  // `waits_from` is the call's start, or the end of its worker's own pause.
+  void judge_list_time(NodeId node, Time start, Time waits_from);
   void judge_gap(std::string_view gap, std::uint64_t copies, NodeId node, Time start);
 
   // What is amiss for a cluster at rest, or empty.

@@ -17,9 +17,18 @@ bool JobChecks::must_be_listed(const Object& object, Time start) const {
   return object.is_live() && object.saved_at <= start && object.count_holders(keeps_it) > 0;
 }
 
+void JobChecks::judge_list_time(NodeId node, Time start, Time waits_from) {
+  if (run_.now() - waits_from <= run_.scenario.timeout) return;
+  if (outages_.last_broken({node, node}, run_.now()) >= start) return;
+  for (NodeId one = 0; one < run_.scenario.nodes; ++one) {
+    if (outages_.last_backlog(one) >= start) return;
+  }
+  run_.violate("listing", "n{} is late with the list that it began at {:.6f}", node,
+               seconds(start));
+}
+
 void JobChecks::judge_gap(std::string_view gap, std::uint64_t copies, NodeId node, Time start) {
   const Duration timeout = run_.scenario.timeout;
-  const bool has_stood_still = outages_.last_broken({node, node}, run_.now()) >= start;
   bool was_any_slow = false;
   bool was_any_silent = false;
   bool names_a_running_node = false;
@@ -36,9 +45,6 @@ void JobChecks::judge_gap(std::string_view gap, std::uint64_t copies, NodeId nod
     }
     lost_lives += views_.lives_lost(one);
   }
-  if (run_.now() - start > timeout && !has_stood_still && !was_any_slow)
-    run_.violate("listing", "n{} is late with the list that it began at {:.6f}", node,
-                 seconds(start));
   const bool is_calm = outages_.calm_since() < start - (2 * timeout);
   const bool is_needless = is_calm && (names_a_running_node || (copies > 1 && lost_lives < 2));
   if (!gap.empty() && (is_needless || (!was_any_slow && !was_any_silent)))

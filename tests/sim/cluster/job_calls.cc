@@ -49,6 +49,7 @@ void JobCalls::end(JobRecord& job) {
 
 void JobCalls::list() {
   const auto on_list = [this, start = world_.run.now()](const wire::In<wire::JobList>& list) {
+    world_.jobs.judge_list_time(client_.node(), start, std::max(start, client_.resumed_at()));
     world_.jobs.judge_jobs(list, client_.node(), start);
   };
   wire::append(client_.outbox(), wire::ListJobs{await<wire::JobList>(nullptr, on_list)});
@@ -58,6 +59,7 @@ void JobCalls::list_refs(JobRecord& job, ObjectId from, std::vector<Ref> so_far,
   const auto on_page = [=, this, &job](const wire::In<wire::RefList>& page) mutable {
     so_far.insert(so_far.end(), page.items.begin(), page.items.end());
     if (page.next != ObjectId{} && !page.gap) return list_refs(job, page.next, so_far, start);
+    world_.jobs.judge_list_time(client_.node(), start, std::max(start, client_.resumed_at()));
     world_.jobs.judge_refs(job, so_far, page.gap, client_.node(), start);
   };
   wire::append(client_.outbox(), wire::ListRefs{await<wire::RefList>(&job, on_page), job.id, from});

@@ -19,9 +19,11 @@ class Process {
   void wake();
 
   bool is_paused() const { return is_paused_; }
+  Time resumed_at() const { return resumed_at_; }
   void pause() { is_paused_ = true; }
   void resume() {
     is_paused_ = false;
+    resumed_at_ = run_.now();
     wake();
   }
 
@@ -64,6 +66,7 @@ class Process {
   std::uint32_t slowdown_;
   std::shared_ptr<Process*> self_ = std::make_shared<Process*>(this);
   Time alarm_ = kNever;
+  Time resumed_at_ = Time::min();
   bool is_paused_ = false;
 
   bool wants_core_ = false;  // It is in the queue, or on a core.
