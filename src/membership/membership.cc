@@ -346,7 +346,7 @@ void Membership::tick(Duration lateness) {
     const bool keeps_coming_late = std::popcount(++late_ticks_) >= (is_large() ? 3 : 6);
     if (keeps_coming_late) say_it_is_slow();
     const bool has_missed_a_tick = lateness >= tick_length(options_.timeout);
-    const Ticks starved = keeps_coming_late || has_missed_a_tick ? kStarvedFor : kCatchUp;
+    const Ticks starved = keeps_coming_late || has_missed_a_tick ? kStarvedFor : 1;
     if (is_behind() && is_large()) starved_for_ = std::max(starved_for_, starved);
     fall_behind();
   }
