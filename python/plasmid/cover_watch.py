@@ -50,9 +50,15 @@ def watch_while_running(cover: _native.Cover, child: int) -> None:
     has_ended = select.poll()
     has_ended.register(pidfd, select.POLLIN)
 
+    def signal_if_outside(number: int) -> None:
+        if child not in cover.processes():
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                if not has_ended.poll(GRACE_SECONDS * 1000 * (number == signal.SIGKILL)):
+                    os.kill(child, number)
+
     def watch() -> None:
         try:
-            _watch(cover, lambda seconds: has_ended.poll(seconds * 1000), None)
+            _watch(cover, lambda seconds: has_ended.poll(seconds * 1000), signal_if_outside)
         finally:
             os.close(pidfd)
 

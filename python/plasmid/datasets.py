@@ -86,6 +86,8 @@ class Cover:
         if why and all(map(Path.exists, paths)):  # A mounted put is nowhere else.
             warnings.warn(f"it reads the master copies, since {why}", RuntimeWarning, stacklevel=3)
             return options
+        if why:
+            warnings.warn(f"a put needs its mount, though {why}", RuntimeWarning, stacklevel=3)
         is_in_put = any(map(place.is_relative_to, paths)) and not place.exists()
 
         def enter() -> None:

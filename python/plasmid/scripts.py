@@ -18,8 +18,9 @@ ONE_FILESYSTEM = re.compile(
 LOCKS = re.compile(r"\b(?:flock|lockf)\b")
 # As a command, and not as a word of a comment or of a path such as .snakemake/conda.
 ENGINES = re.compile(
-    r"(?:^|[;|&(]|\s-[cm]\s|\b(?:do|env|exec|nice|nohup|then|time)\s)[ \t]*(?:[\w./-]*/)?"
-    r"(g?make|ninja|snakemake)(?!\S)",
+    r"(?:^|[;|&(]|\s-(?:\w*c|m)\s|\b(?:do|env|exec|nice|nohup|srun|then|time|timeout)\s)[ \t]*"
+    r"(?:(?:[-\d]|[A-Za-z_]\w*=)\S*[ \t]+){0,16}(?:[\w./-]*/)?"
+    r"(g?make|ninja|snakemake)(?![^\s;)&|])",
     re.MULTILINE,
 )
 

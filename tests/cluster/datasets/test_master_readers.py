@@ -1,0 +1,31 @@
+"""Programs that a cover leaves outside, since its mounts would change their results."""
+
+import subprocess
+
+import pytest
+
+import plasmid
+from plasmid.scripts import why_not_to_mount
+from support import PATIENCE_SECONDS
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["timeout 60 make", "nice -n 5 make", "LC_ALL=C make", "sh -ec make", "make; ls", "(make)"],
+)
+def test_an_engine_is_known_behind_other_words(command):
+    assert "make" in why_not_to_mount([command])
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_a_program_that_was_left_outside_is_ended_at_a_change(here, scratch):
+    (ref := scratch / "flock.fa").write_text("GATTACA")
+    with (
+        plasmid.datasets.cover(here, [ref]) as cover,
+        cover.popen(["tail", "-f", ref], stdout=subprocess.DEVNULL) as process,
+    ):
+        try:
+            ref.write_text("changed!")
+            assert process.wait(PATIENCE_SECONDS) < 0
+        finally:
+            process.kill()
