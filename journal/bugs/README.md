@@ -170,6 +170,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run` saved an old output that a script in its pipe was about to replace](commands-run-misses-a-late-writer.md)
 - [A write to the node's copy through a mapping failed no command](covers-mapped-write-to-a-copy-goes-unseen.md)
 - [An input that was replaced and put back failed no run](covers-swapped-master-goes-unseen.md)
+- [A program that `popen` left outside its cover was not ended at a change](covers-program-left-outside-was-not-ended.md)
 - [`plasmid run` saves a directory that a later stage of its pipe has yet to fill](commands-run-saves-an-unfinished-directory.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
@@ -763,6 +764,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A host's name stood for one address, for good](node-host-names-were-looked-up-once.md)
 - [A no-break space in a rack's name made another rack](node-no-break-space-made-another-rack.md)
 - [A node that spilled to tmpfs was killed for its memory](node-spilling-to-tmpfs-was-killed.md)
+- [A node could fail to notice its namesake](node-namesake-went-unnoticed.md)
 
 ## The tests themselves
 - [The test of a cancelled Dask transfer raced with the fallback to Dask's sockets](check-cancelled-transfer-raced-a-fallback.md)

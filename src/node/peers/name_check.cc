@@ -7,7 +7,7 @@ namespace plasmid {
 void NameCheck::flush(Time now, const Network& network, Core& core) {
   if (network.open_links() > 0) met_peer_at_ = std::min(met_peer_at_, now);
   Dialbacks& dialbacks = core.transfer().dialbacks();
-  ask_if_in_doubt(now, network, dialbacks, core.membership().rival().seen_at);
+  ask_if_in_doubt(now, network, core);
   if (const auto news = dialbacks.take_namesake()) on_namesake(now, *news, core);
   if (now >= poll_at_) give_way(now, core);
   if (has_namesake_ && core.context().draining) call_members(now, core);
@@ -57,11 +57,11 @@ void NameCheck::call_members(Time now, Core& core) {
     peers.send(peers.id_of(member), wire::NodePing{now.time_since_epoch().count()});
 }
 
-void NameCheck::ask_if_in_doubt(Time now, const Network& network, Dialbacks& dialbacks,
-                                Time rival_seen_at) {
+void NameCheck::ask_if_in_doubt(Time now, const Network& network, Core& core) {
+  Dialbacks& dialbacks = core.transfer().dialbacks();
   const Duration period = ticks_length(timeout_, kAskEvery);
   ask_at_ = kNever;
-  const bool has_rival = rival_seen_at > now - (2 * period);
+  const bool has_rival = core.membership().rival().seen_at > now - (2 * period);
   if (is_certain_ || (dialbacks.has_proof() && !has_rival)) {
     doubted_since_ = kNever;
     return;
@@ -75,7 +75,14 @@ void NameCheck::ask_if_in_doubt(Time now, const Network& network, Dialbacks& dia
   if (now < ask_at_) return;
   asked_at_ = now;
   ask_at_ = now + period;
-  dialbacks.ask(spare_link_to(network.peer_of_open_link(turn_++ % network.open_links())));
+  // The members that reach a rival may be just those to which this node has no link.
+  const auto members = core.transfer().roster().nodes();
+  const std::size_t turn = turn_++ / 2;
+  PeerId peer = kSelf;
+  if (has_rival && turn_ % 2 == 0 && !members.empty())
+    peer = core.transfer().peers().id_of(members[turn % members.size()]);
+  if (peer == kSelf) peer = network.peer_of_open_link(turn % network.open_links());
+  dialbacks.ask(spare_link_to(peer));
 }
 
 }  // namespace plasmid

@@ -26,7 +26,7 @@ class NameCheck {
   void on_namesake(Time now, const wire::NameTaken& news, Core& core);
   void give_way(Time now, Core& core);
   void call_members(Time now, Core& core);
-  void ask_if_in_doubt(Time now, const Network& network, Dialbacks& dialbacks, Time rival_seen_at);
+  void ask_if_in_doubt(Time now, const Network& network, Core& core);
 
   const bool is_certain_;
   const Duration timeout_;
