@@ -51,6 +51,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A seed that restarts behind a cut can still found a new cluster](members-restart-together-in-a-cut.md)
+- [A get just after a crash can evict last copies](store-get-just-after-a-crash-evicts.md)
+- [Nodes that are cut off together serve an evicted ProxyStore object](proxystore-nodes-cut-off-together.md)
+- [Lists raise for a node that was drained and then killed](jobs-lists-raise-for-a-drained-node.md)
 
 ## Datasets
 - [An open dataset gave later files through a link to a directory](datasets-linked-directory-was-read-live.md)

@@ -10,4 +10,4 @@ Status: open.
 
 **What was tried.** [Any handshake now counts as an answer](transfer-stale-advice-about-members.md), which saved one reader in this seed. A longer wait would break 3c. Not tried: to keep a dial open while a new call waits for it.
 
-**Test.** `test_a_get_succeeds_just_after_a_busy_owners_node_has_thawed`, expected to fail. The usual 5,000 seeds leave this one to it.
+**Test.** `test_a_get_succeeds_just_after_a_busy_owners_node_has_thawed`, expected to fail. Later changes have shifted the seed, so it no longer shows the bug. It did at 0530c786.

@@ -1,0 +1,43 @@
+# Independent checks at 77ff3243
+
+2027-01-09. An independent tester (a model) ran the first three. None showed a loss, wrong bytes, a crash or a hang, and none passed whole. They were not repeated after later fixes.
+
+## The promise check
+Seed 816401 failed. Of 32 profiles 25 passed, with 1,312 faults and 1,479,404 calls.
+
+| Violations | What | Judgement |
+|--:|---|---|
+| 487 | A list raised `NodeUnreachable` | The check did not yet allow for [whole lists](../whole-lists.md). All 359 that were sorted met a long cut, a pause or a kill. It was not shown that each error was needed |
+| 3 | A put was refused behind a cut | Probably meant |
+| 1 | `ObjectLost` after `1.11 T`, under a pause and overlapping cuts | Probably a bug. Not traced |
+
+The check's rules have been changed since, and have not run on real nodes.
+
+## The reproducers
+107 of 113 were sound. One showed the cut-off ProxyStore node, which d9dd7acb then fixed. One assumes a default of one copy for datasets, and is sound with `copies=1`. Four lacked GlusterFS, SciPy or PyTorch.
+
+## A second load and checker
+| Seed | Cluster | Calls | Violations |
+|---|---|--:|---|
+| 8101 | 16 nodes, `T` = 10 s | 11,209 | 10 puts were refused in a split. 5 lists raised, of which the four that were read named [a drained node](../bugs/jobs-lists-raise-for-a-drained-node.md) |
+| 8102 | 6 nodes, crashes | 4,332 | None |
+| 8103 | 6 nodes, full stores | 6,724 | An error took `1.3 T`, of which its own node was paused for `0.4 T` |
+| 8104 | 6 nodes, drains | 3,753 | 5 lists raised for a drained node. 82 expected a job to end with its driver's node, as in version 2.0 |
+
+## The reproducers of earlier bugs
+We ran these ourselves, at 312940dc. 142 were sound, none showed its bug, and five need NFS, a newer Python or cgroups of version 2. Seven failed in their set-up:
+- Four expect further copies on the next node by address.
+- One looks for a loader's files among its first thread's descriptors. It is sound once it looks in all threads.
+- One expects `ready` as the first line of a log, and one did not catch a put between two copies.
+
+## Tests that got weaker
+Another model read all changes to tests from 9bd032f8 to 798df647. These findings are not yet mended:
+- Two cases of `test_private_files.py` no longer reach their guards without root.
+- `listings_test.cc` allows `0.9 T` where it allowed 0.75, and `0.3 T` more after a thaw.
+- The simulator's shortage of room lasts a timeout instead of an instant.
+- A test no longer demands a repair beside a vanished worker's cache.
+- The promise check excuses a detached put on a node that is cut off.
+- The simulator excuses a list's error by any long fault, and by any dead member.
+- `primaries_of` in `test_dataset_faults.py` passes over errors even with no fault.
+
+Promise 10d also no longer has the caller's node remember a free.
