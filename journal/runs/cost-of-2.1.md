@@ -10,3 +10,14 @@
 
 The later commit also has the last speed work of version 2.0, in 023853f0, which could hide a small cost. In the first run of 7a9034e6, the cores waited for their host's over eight times as long as in any other.
 `wave` was not run. Nor were the paths that the fixes slow on purpose: clearing a draft, confirming a spill, checking a cover, and mapping a value.
+
+## After the later fixes
+The same command compared 7a9034e6 with dcdcf5a0. These are the times at which the last worker ended its last phase.
+
+| Seconds | 7a9034e6 | dcdcf5a0 |
+|---|---|---|
+| `rack` | 3.38, 3.24, 2.90 | 2.88, 2.85, 2.91 |
+| `dense` | 1.53, 1.52, 1.49 | 1.52, 1.53, 1.52 |
+| `crumbs` | 9.89, 9.83, 9.63 | 9.79, 9.65, 9.63 |
+
+The three together, with their set-up, took 1,049 s of CPU at the median, against 1,012. The first run of 7a9034e6 again waited longest for its host's cores.
