@@ -67,7 +67,8 @@ void Views::uncount(OwnerId owner) {
 void Views::uncount(std::uint64_t offset, const Viewed& viewed) {
   uncount(viewed.copy->id.owner);
   auto next = sharers_.lower_bound({offset, OwnerId{}});
-  for (; next != sharers_.end() && next->first == offset; next = sharers_.erase(next)) uncount(next->second);
+  for (; next != sharers_.end() && next->first == offset; next = sharers_.erase(next))
+    uncount(next->second);
 }
 
 std::uint64_t Views::add(Pin copy) {
