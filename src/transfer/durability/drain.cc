@@ -26,6 +26,7 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
   } else if (context_.draining) {
     objects = step == wire::Drain::kPoll ? poll() : 1;
   }
+  if (step == wire::Drain::kPoll) has_succeeded_ = context_.draining && objects == 0;
   return {.objects = objects, .gains = gains_, .stops = stops_};
 }
 
@@ -44,6 +45,7 @@ void Drain::start() {
 
 void Drain::close(bool has_succeeded) {
   is_open_ = false;
+  has_succeeded_ = has_succeeded;
   calling_ = answered_ = std::nullopt;
   handovers_.end_drain(has_succeeded);
 }

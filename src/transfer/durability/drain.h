@@ -29,6 +29,8 @@ class Drain {
   const LastCopies& last_copies() const { return last_copies_; }
   // None is left but expired ones, and the nodes that have vouched have just answered.
   bool has_saved_last_copies() const;
+  // Nothing stood in the way at the last poll, and it has neither lapsed nor been cancelled.
+  bool has_succeeded() const { return has_succeeded_; }
   // Every other member is draining or gone.
   bool is_last_node() const { return handovers_.takers() == 0; }
   // All that stands in the way is that the cluster has fewer members than objects have copies.
@@ -71,6 +73,7 @@ class Drain {
 
   bool is_open_ = false;  // It has started, and has not succeeded, lapsed or been cancelled.
   bool is_for_good_ = false;
+  bool has_succeeded_ = false;
   Ticks polled_at_ = 0;
   Ticks lapses_after_ = kTicksPerTimeout;  // Without a poll.
   std::uint64_t stops_ = 0;
