@@ -86,6 +86,18 @@ bool is_same_file(const fs::path& real, const fs::path& given) {
   return fs::equivalent(real, given, error);
 }
 
+// Nothing if the path has no real name. A link that is switched between the two looks makes it seem
+// so, but not every time.
+std::optional<fs::path> real_name_of(const fs::path& given) {
+  constexpr int kMostLooks = 100;
+  for (int look = 0; look < kMostLooks; ++look) {
+    std::optional<fs::path> real = PathResolver().resolve(given);
+    if (real && is_same_file(*real, given)) return real;
+    if (faccessat(AT_FDCWD, given.c_str(), F_OK, AT_EACCESS) != 0) break;
+  }
+  return std::nullopt;
+}
+
 // Whether errno says that an entry has been removed or replaced since it was listed.
 bool has_gone() { return errno == ENOENT || errno == ESTALE || errno == ENOTDIR; }
 
@@ -452,14 +464,13 @@ Result<SourceTree> SourceTree::resolve_and_scan(const fs::path& path, const Term
   std::error_code error;
   fs::path given = fs::absolute(path, error);
   if (error) return refuse(path, error.message());
-  PathResolver resolver;
-  std::optional<fs::path> root = resolver.resolve(given);
+  std::optional<fs::path> root = real_name_of(given);
   if (faccessat(AT_FDCWD, given.c_str(), R_OK, AT_EACCESS) != 0) return unreadable(path);
-  if (root && !is_same_file(*root, given)) root.reset();
   if (!given.has_filename()) given = given.parent_path();
   const bool is_named = given.has_filename() && given.filename() != "." && given.filename() != "..";
   if (is_named && (!root || terms.purpose == Purpose::kPut)) {
-    root = resolver.resolve(given.parent_path()).value_or(given.parent_path()) / given.filename();
+    const fs::path parent = given.parent_path();
+    root = PathResolver().resolve(parent).value_or(parent) / given.filename();
   }
   if (!root) return refuse(path, "it has no name that stays the same");
   if (!root->has_filename()) return refuse(path, "it is the whole filesystem");

@@ -42,15 +42,17 @@ def directory(scratch):
     return write_tree(scratch / "index", TREE)
 
 
-def primaries_of(store: plasmid.Store, name: str) -> list[str]:
-    return next(
-        (each["primaries"] for each in found_by(datasets.ls, store) if each["name"] == name), []
-    )
+def ls_in_reach(store: plasmid.Store) -> list:
+    return found_by(datasets.ls, store)
 
 
-def wait_for_primaries(store: plasmid.Store, name: str, count: int) -> list[str]:
+def primaries_of(store: plasmid.Store, name: str, ls=datasets.ls) -> list[str]:
+    return next((each["primaries"] for each in ls(store) if each["name"] == name), [])
+
+
+def wait_for_primaries(store: plasmid.Store, name: str, count: int, ls=datasets.ls) -> list[str]:
     return wait_until(
-        lambda: len(found := primaries_of(store, name)) == count and found, "they are repaired"
+        lambda: len(found := primaries_of(store, name, ls)) == count and found, "they are repaired"
     )
 
 
@@ -129,7 +131,7 @@ def test_a_put_outlives_each_of_its_holders_in_turn(start_testbed, directory, fa
     for _ in range(3):
         testbed.strike(names.index(victim), fault)
         del stores[victim]
-        victim = wait_for_primaries(next(iter(stores.values())), name, 2)[0]
+        victim = wait_for_primaries(next(iter(stores.values())), name, 2, ls_in_reach)[0]
     assert all(read_dataset(store, name) == TREE for store in stores.values())
 
 
@@ -138,7 +140,7 @@ def test_a_primary_that_was_only_silent_leaves_no_surplus(start_testbed, directo
     name = datasets.put(testbed.connect(0), directory, copies=2)
     other = testbed.connect(1)
     with frozen(testbed.nodes[0]):
-        wait_for_primaries(other, name, 2)
+        wait_for_primaries(other, name, 2, ls_in_reach)
     wait_until(lambda: datasets.ls(other)[0]["copies"] == 3, "it is back")
     wait_for_primaries(other, name, 2)
 
@@ -147,7 +149,7 @@ def test_a_cached_copy_is_promoted_when_the_only_primary_dies(cluster, here, the
     read_dataset(there, name := datasets.put(here, directory, copies=1))
     cluster.nodes[0].kill()
     assert read_dataset(cluster.connect(2), name) == TREE
-    wait_for_primaries(there, name, 1)
+    wait_for_primaries(there, name, 1, ls_in_reach)
 
 
 def test_a_put_fails_and_leaves_nothing_with_too_few_nodes(start_cluster, directory):
@@ -217,6 +219,29 @@ def test_with_every_copy_gone_readers_hear_so_in_time(
         assert read_dataset(reader, name) == TREE
 
 
+def test_an_open_gets_a_copy_though_its_link_is_being_switched(here, scratch, background):
+    trees = {name: {"version": name.encode()} for name in "ab"}
+    for name, tree in trees.items():
+        (scratch / f"to-{name}").symlink_to(write_tree(scratch / name, tree))
+    os.link(scratch / "to-b", latest := scratch / "latest", follow_symlinks=False)
+    over = threading.Event()
+
+    def keep_switching() -> None:
+        while not over.is_set():
+            for name in trees:
+                os.link(scratch / f"to-{name}", scratch / "next", follow_symlinks=False)
+                (scratch / "next").rename(latest)
+
+    switching = background(keep_switching)
+    try:
+        for _ in range(100):
+            with datasets.open(here, latest) as dataset:
+                assert dataset._copy and contents_of(dataset._copy) in trees.values()
+    finally:
+        over.set()
+    switching.result(PATIENCE_SECONDS)
+
+
 class Chaos:
     """Readers on every node, a writer of the master copy, and one fault after another.
 
@@ -266,7 +291,7 @@ class Chaos:
             self.publish()
             time.sleep(self.random.uniform(0, 1.2 * TIMEOUT))
             heal()
-            wait_for_primaries(self.testbed.connect(node), self.name, 3)
+            wait_for_primaries(self.testbed.connect(node), self.name, 3, ls_in_reach)
             self.struck[node] += 1
 
     def run(self, faults: int) -> None:
