@@ -166,6 +166,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A sweep removed a user's directory for its name](datasets-sweep-removed-a-users-directory.md)
 - [The free of a mistyped name succeeded](datasets-free-of-a-mistyped-name-succeeded.md)
 - [Private files came back from a put readable by all](datasets-put-made-private-files-public.md)
+- [An open fell back to the master copy if its link was switched at that moment](datasets-switched-link-gave-no-copy.md)
 
 ## Commands and Snakemake
 - [A copy of a put's private file was open to a group](covers-private-put-was-opened-to-a-group.md)

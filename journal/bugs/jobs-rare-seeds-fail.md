@@ -34,4 +34,12 @@ Status: open.
 | 9000041588, 20000041928 | A node never stops ticking. Not traced |
 | 17000034689, 17000032421, 17000034300 | A listing counts too few objects, is late, or fails without cause. Not traced |
 
+A later sweep ran the first 3,000 seeds each of `jobs`, `dataset-waves`, `job-cases` and `detached`. Four failed, and no fix was tried.
+
+| Seed | What happens |
+|---|---|
+| 17000001710 | `JobEnded` for a living job. The only seed left undrained behind a cut, and restarted there. It then answered at once, and asked nobody |
+| 17000002608 | `jobs` counts 16 of at least 18 detached objects, with no error. One node was cut off 0.13 s after the start, and the list does not ask it |
+| 17000001427, 19000002541 | A list, and another call, raise `NodeUnreachable` without cause. Not traced |
+
 **Test.** `test_jobs_keep_their_promises_in_many_seeds`, expected to fail, in `make soak`. It stops at the first seed that fails, so it does not show each of these.
