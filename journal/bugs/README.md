@@ -54,6 +54,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A get just after a crash can evict last copies](store-get-just-after-a-crash-evicts.md)
 - [Nodes that are cut off together serve an evicted ProxyStore object](proxystore-nodes-cut-off-together.md)
 - [Lists raise for a node that was drained and then killed](jobs-lists-raise-for-a-drained-node.md)
+- [A put is refused just after a node that it needs is back in reach](owners-put-trusts-a-stale-view.md)
+- [Lists leave out an object whose one sound copy is on a silent node](jobs-lists-miss-a-damaged-second-copy.md)
 
 ## Datasets
 - [An open dataset gave later files through a link to a directory](datasets-linked-directory-was-read-live.md)

@@ -43,6 +43,12 @@ class Testbed:
         self.nodes = cluster.nodes
         self.connect = cluster.connect
 
+    def wait_until_whole(self) -> None:
+        """A testbed's making takes every node off the network, which is no fault of the test's."""
+        for node in self.nodes:
+            with plasmid.connect(node.socket) as store:
+                wait_until(lambda: len(store.nodes()) >= len(self.nodes), "all nodes are up")
+
     def strike(self, index: int, fault: str) -> Callable[[], None]:
         """Returns what undoes the fault, as far as anything can."""
         node = self.nodes[index]
@@ -66,6 +72,7 @@ class RelayedTestbed(Testbed):
             _move(node, listen, node.name)
         self.relays = cleanup.enter_context(contextlib.closing(Relays(cluster.names, listening)))
         self.wires = self.relays.wires
+        self.wait_until_whole()
 
     def settle(self) -> None:
         """For a test that counts connections: a node that has just started may be dialed twice.
