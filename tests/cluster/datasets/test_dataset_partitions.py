@@ -139,8 +139,8 @@ def test_a_free_that_no_other_node_hears_says_so_and_takes_effect_later(start_te
 
 @pytest.mark.xfail(reason="journal/bugs/owners-put-trusts-a-stale-view.md", strict=False)
 def test_a_put_succeeds_just_after_a_needed_node_is_back_in_reach(start_testbed, directory):
-    testbed = start_testbed(3)
-    putter, heal = testbed.connect(0), testbed.strike(2, "cut")
+    testbed = start_testbed(3, "blackholed")
+    putter, heal = testbed.connect(0), testbed.strike(2, "blackholed")
     wait_until(lambda: len(putter.nodes()) == 2, "it is down")
     heal()
     datasets.put(putter, directory, copies=3)
