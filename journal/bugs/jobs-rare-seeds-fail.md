@@ -38,7 +38,7 @@ A later sweep ran the first 3,000 seeds each of `jobs`, `dataset-waves`, `job-ca
 
 | Seed | What happens |
 |---|---|
-| 17000001710 | `JobEnded` for a living job. The only seed left undrained behind a cut, and restarted there. It then answered at once, and asked nobody |
+| 17000001710 | `JobEnded` for a living job. The only seed left undrained behind a cut, and restarted there. It then answered at once, and asked nobody. The simulator hands no acquaintances to a next life, so this is probably [a restart without the file of lives](members-restart-together-in-a-cut.md) |
 | 17000002608 | `jobs` counts 16 of at least 18 detached objects, with no error. One node was cut off 0.13 s after the start, and the list does not ask it |
 | 17000001427, 19000002541 | A list, and another call, raise `NodeUnreachable` without cause. Not traced |
 
