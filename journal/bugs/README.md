@@ -347,6 +347,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A steward and a draining holder talked without end about a cached last copy](drains-steward-and-holder-talked-without-end.md)
 - [A job or a put that was made during a cut or a restart had one copy for life](jobs-default-copies-followed-a-wrong-view.md)
 - [A job ended when its driver's node was restarted](jobs-ended-with-their-drivers-node.md)
+- [Leaving a detached job's `with` raised once its node had restarted](jobs-detached-with-raised-after-a-restart.md)
 - [Silence destroyed a living owner's objects, though there was room](owners-silence-emptied-a-living-job.md)
 - [A node gave up when its full partner was restarted to make room](drains-gave-up-when-a-full-partner-restarted.md)
 - [A leaving node misjudged the cache of a silent worker](drains-misjudged-a-silent-workers-cache.md)

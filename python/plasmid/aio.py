@@ -414,11 +414,11 @@ class NewJob:
         return self._job
 
     async def __aexit__(self, kind: object, *exception: object) -> None:
-        if self._job.detached or not self._store.store._has_ended():  # As in Job.__exit__.
-            with contextlib.suppress(Error) if kind else contextlib.nullcontext():
+        with contextlib.suppress(Error) if kind else contextlib.nullcontext():
+            if self._store.store._has_ended():  # As in Job.__exit__.
+                await asyncio.to_thread(self._store.store._end_job_anew, self._job)
+            else:
                 await self._store.end_job(self._job)
-        else:
-            await asyncio.to_thread(self._store.store._end_job_anew, self._job)
 
 
 class AsyncStream:

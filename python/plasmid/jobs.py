@@ -73,11 +73,11 @@ class Job:
         store = self._store
         if store is None:
             return
-        if store._has_ended() and not self.detached:
-            store._end_job_anew(self)
-            return
         try:
-            store.end_job(self)
+            if store._has_ended():
+                store._end_job_anew(self)
+            else:
+                store.end_job(self)
         except Error:
             if kind is None:
                 raise

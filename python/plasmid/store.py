@@ -29,7 +29,8 @@ class Store(_native.Store):
         """A job outlasts its node. So if that has restarted, a new connection ends the job."""
         pid, path = self._opened
         if pid == os.getpid():  # A forked child must not end its parent's.
-            with contextlib.suppress(NodeUnreachable), Store(path) as store:
+            harmless = () if job.detached else (NodeUnreachable,)  # A detached job never expires.
+            with contextlib.suppress(*harmless), Store(path) as store:
                 store.end_job(job)
 
     # JobOptions in plasmid/client.h says why `detached` is off, and when to turn it on.
