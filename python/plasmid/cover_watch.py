@@ -5,9 +5,11 @@ there. The files are polled, since a file server tells its clients of no change.
 """
 
 import contextlib
+import functools
 import os
 import select
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -41,6 +43,19 @@ def watching(
     has_stopped.wait()
 
 
+@contextlib.contextmanager
+def watching_child(cover: _native.Cover, child: subprocess.Popen) -> Iterator[None]:
+    """As watching(), for a child that may have been left outside the cover."""
+
+    def ends_within(seconds: float) -> bool:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            child.wait(seconds)
+        return child.returncode is not None
+
+    with watching(cover, functools.partial(_signal_if_outside, cover, child.pid, ends_within)):
+        yield
+
+
 def watch_while_running(cover: _native.Cover, child: int) -> None:
     """It also keeps the cover from being collected for that long."""
     try:
@@ -50,19 +65,26 @@ def watch_while_running(cover: _native.Cover, child: int) -> None:
     has_ended = select.poll()
     has_ended.register(pidfd, select.POLLIN)
 
-    def signal_if_outside(number: int) -> None:
-        if child not in cover.processes():
-            with contextlib.suppress(ProcessLookupError, PermissionError):
-                if not has_ended.poll(GRACE_SECONDS * 1000 * (number == signal.SIGKILL)):
-                    os.kill(child, number)
+    def ends_within(seconds: float) -> bool:
+        return bool(has_ended.poll(seconds * 1000))
 
     def watch() -> None:
+        signal_child = functools.partial(_signal_if_outside, cover, child, ends_within)
         try:
-            _watch(cover, lambda seconds: has_ended.poll(seconds * 1000), signal_if_outside)
+            _watch(cover, ends_within, signal_child)
         finally:
             os.close(pidfd)
 
     threads.start(watch, "plasmid-cover", daemon=True)
+
+
+def _signal_if_outside(
+    cover: _native.Cover, child: int, ends_within: Callable[[float], bool], number: int
+) -> None:
+    if child not in cover.processes():
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            if not ends_within(GRACE_SECONDS * (number == signal.SIGKILL)):
+                os.kill(child, number)
 
 
 def _watch(

@@ -20,7 +20,7 @@ from typing import Any, Self
 
 from plasmid import _native
 from plasmid._native import Dataset, Store
-from plasmid.cover_watch import watch_while_running, watching
+from plasmid.cover_watch import watch_while_running, watching_child
 from plasmid.errors import InvalidArgument, results_as
 from plasmid.scripts import why_not_to_mount
 
@@ -60,12 +60,31 @@ class Cover:
         args = list(args) if isinstance(args, Iterator) else args
         options = self._entering(args, options)
         try:
-            with watching(self._native):
-                done = subprocess.run(args, **options)
+            done = self._run_watched(args, options)
         except subprocess.SubprocessError:
             self.check()
             raise
         self.check()
+        return done
+
+    def _run_watched(self, args: Any, options: dict[str, Any]) -> subprocess.CompletedProcess:
+        """subprocess.run would not say which process it has started."""
+        sent, timeout = options.pop("input", None), options.pop("timeout", None)
+        must_succeed = options.pop("check", False)
+        piped = ["stdout", "stderr"] if options.pop("capture_output", False) else []
+        for stream in piped + ["stdin"] * (sent is not None):
+            if options.get(stream) is not None:
+                raise ValueError(f"{stream} is already taken by `input` or `capture_output`")
+            options[stream] = subprocess.PIPE
+        with subprocess.Popen(args, **options) as child:
+            try:
+                with watching_child(self._native, child):
+                    outputs = child.communicate(sent, timeout)
+            finally:
+                child.kill()  # It does nothing to one that has ended.
+        done = subprocess.CompletedProcess(args, child.returncode, *outputs)
+        if must_succeed:
+            done.check_returncode()
         return done
 
     def popen(self, args: Any, **options: Any) -> subprocess.Popen:

@@ -29,3 +29,14 @@ def test_a_program_that_was_left_outside_is_ended_at_a_change(here, scratch):
             assert process.wait(PATIENCE_SECONDS) < 0
         finally:
             process.kill()
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("start", ["", "trap '' TERM;"], ids=["plain", "deaf to SIGTERM"])
+def test_run_ends_a_program_that_was_left_outside_at_a_change(here, scratch, start):
+    (ref := scratch / "flock.fa").write_text("GATTACA")
+    command = ["sh", "-c", f'{start} echo changed >"$0"; exec sleep 600', ref]
+    with plasmid.datasets.cover(here, [ref]) as cover:
+        with pytest.raises(plasmid.InvalidArgument, match="changed") as raised:
+            cover.run(command, timeout=2 * PATIENCE_SECONDS)
+        assert not isinstance(raised.value.__context__, subprocess.TimeoutExpired)
