@@ -9,7 +9,7 @@ jobs=$1
 shift
 
 tests=(
-  tests/cluster/*/test_{aio,aio_parity,closing,drafts,error_cycles,lifetimes,refs,workers}.py
+  tests/cluster/*/test_{aio,aio_parity,closing,drafts,error_cycles,forks,lifetimes,refs,workers}.py
   tests/cluster/*/test_{scopes,values}*.py
   tests/cluster/*/test_{commands,cover,run}.py -k 'not hundred_thousand'
 )

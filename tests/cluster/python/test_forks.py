@@ -241,7 +241,9 @@ def test_a_loan_without_a_descriptor_is_not_ended_by_a_page_of_another_ipc_names
 
 def test_a_child_without_views_has_nothing_of_the_store(cluster, start_worker):
     script = """
+        import warnings
         from pathlib import Path
+        warnings.filterwarnings("ignore", "This process .* is multi-threaded")  # From Python 3.12.
         before = len(os.listdir("/proc/self/fd"))
         store = plasmid.connect(sys.argv[1])
         if os.fork() == 0:
@@ -253,7 +255,8 @@ def test_a_child_without_views_has_nothing_of_the_store(cluster, start_worker):
 
 def test_a_child_reads_nothing_else_in_the_place_of_its_parents_draft(cluster, start_worker):
     script = """
-        import mmap, resource
+        import mmap, resource, warnings
+        warnings.filterwarnings("ignore", "This process .* is multi-threaded")  # From Python 3.12.
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         draft = plasmid.connect(sys.argv[1]).create(16 << 20)
         kept = draft.buffer
