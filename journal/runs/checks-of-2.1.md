@@ -32,7 +32,6 @@ We ran these ourselves, at 312940dc. 142 were sound, none showed its bug, and fi
 
 ## Tests that got weaker
 Another model read all changes to tests from 9bd032f8 to 798df647. These findings are not yet mended:
-- Two cases of `test_private_files.py` no longer reach their guards without root.
 - `listings_test.cc` allows `0.9 T` where it allowed 0.75, and `0.3 T` more after a thaw.
 - The simulator's shortage of room lasts a timeout instead of an instant.
 - A test no longer demands a repair beside a vanished worker's cache.

@@ -29,6 +29,15 @@ def assert_same_readers(site) -> None:
     assert "master cop" in covered.stderr
 
 
+def assert_same_readers_with_further_groups_or_none(site) -> None:
+    """A further group rules out a user namespace before any input is looked at."""
+    assert_same_readers(site)
+    site.options["extra_groups"] = [LAB] if "PLASMID_NODE_UID" in site.options["env"] else []
+    site.output("echo GATTACA >plain")
+    assert site.output("plasmid run -i plain -- stat -fc%T plain") == "tmpfs\n"
+    assert_same_readers(site)
+
+
 @pytest.fixture(params=["this user", "ordinary user", "member of a service's group"])
 def site(request, scratch):
     with site_of(request.param, scratch) as site:
@@ -44,7 +53,7 @@ def test_a_copy_of_a_groups_file_keeps_its_group(site):
 def test_a_copy_of_a_file_keeps_its_access_list(site):
     owner = site.options.get("user", 0)
     run("setfacl", "-m", f"u:{FRIEND}:r", make_input(site, owner, owner, 0o600), check=True)
-    assert_same_readers(site)
+    assert_same_readers_with_further_groups_or_none(site)
 
 
 @pytest.mark.parametrize("site", ["ordinary user"], indirect=True)
@@ -60,7 +69,10 @@ def test_a_copy_of_a_file_keeps_its_access_list(site):
 def test_a_copy_of_public_files_keeps_what_else_closes_them(site, closing):
     make_input(site, USER, USER, 0o644)
     site.output(closing)
-    assert_same_readers(site)
+    if "setfacl" in closing:
+        assert_same_readers_with_further_groups_or_none(site)
+    else:
+        assert_same_readers(site)
 
 
 @pytest.mark.parametrize("site", ["this user"], indirect=True)
