@@ -22,7 +22,7 @@ from plasmid.commands.supervise import OUR_FAILURE, complain, exit_as, run_undoa
 from plasmid.commands.writers import Writers
 from plasmid.cover_watch import watching
 from plasmid.janitor import janitor
-from plasmid.scripts import why_not_to_mount, with_its_scripts
+from plasmid.scripts import why_no_user_namespace, why_not_to_mount, with_its_scripts
 
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died before the names were written.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
@@ -84,7 +84,7 @@ def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -
     writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
     program = shutil.which(args.command[0]) or ""
     texts = with_its_scripts(args.command, sources) if args.mount and sources else []
-    if why := why_not_to_mount(texts):
+    if why := why_not_to_mount(texts) or why_no_user_namespace(texts):
         complain(f"nothing is mounted, since {why}")
         args.mount = False
     cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")

@@ -74,10 +74,13 @@ def test_tools_open_their_results_to_nobody_else(site, trait, groups, is_set_gid
     assert (where == "tmpfs\n") == (STUDY not in groups)
 
 
-@pytest.mark.xfail(
+UNFORESEEN = pytest.mark.xfail(
     reason="journal/bugs/covers-user-namespace-hides-access-lists.md", raises=AssertionError
 )
-def test_an_edit_keeps_the_access_list_of_a_file_that_is_no_input(site):
-    trait, tools = f"setfacl -m u:{FRIEND}:- in/data", ["sed -i s/e/E/ in/data"]
+
+
+@pytest.mark.parametrize("name", ["in/data", pytest.param("i?/d*", marks=UNFORESEEN)])
+def test_an_edit_keeps_the_access_list_of_a_file_that_is_no_input(site, name):
+    trait, tools = f"setfacl -m u:{FRIEND}:- in/data", [f"sed -i s/e/E/ {name}"]
     covered = results(site, "plasmid run -i ../ref --", trait, False, tools)
     assert covered == results(site, "", trait, False, tools)
