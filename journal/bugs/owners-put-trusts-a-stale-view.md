@@ -14,4 +14,4 @@ The test met this by accident. A testbed restarts its nodes behind relays, and o
 
 **What was done.** A relayed testbed now waits until every node has all others up. No test's limits, faults or load changed. The product is unchanged, for lack of time: a put could wait briefly for members that are down before it is refused, which would delay every rightful refusal as well.
 
-**Test.** `test_a_put_succeeds_just_after_a_needed_node_is_back_in_reach`, expected to fail. It races with the refutation, so it can pass.
+**Test.** `test_a_put_succeeds_just_after_a_needed_node_is_back_in_reach`, expected to fail. It holds the member's news back for the put's first 80 ms. A first version healed the cut before the put, and passed.
