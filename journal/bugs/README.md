@@ -58,6 +58,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Lists leave out an object whose one sound copy is on a silent node](jobs-lists-miss-a-damaged-second-copy.md)
 
 ## Datasets
+- [Other nodes' sweeps could fail a node's first put of a dataset](datasets-sweeps-foil-a-new-home.md)
 - [An open dataset gave later files through a link to a directory](datasets-linked-directory-was-read-live.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A dataset's call can fail falsely on a slow link or behind overlapping cuts](datasets-own-clock-gives-false-errors.md)

@@ -109,8 +109,8 @@ void sweep_unready_homes() {
 }  // namespace
 
 Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group) {
-  // A sweep may remove the directory before it is locked.
-  constexpr int kMostTries = 5;
+  // A sweep may remove the directory before it is locked, and every node on the machine sweeps.
+  constexpr int kMostTries = 100;
   Result<DatasetHome> home = try_to_create(group);
   for (int tries = 1; !home && tries < kMostTries; ++tries) home = try_to_create(group);
   return home;

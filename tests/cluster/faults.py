@@ -38,6 +38,14 @@ def _move(node: launch.Node, listen: str, name: str) -> None:
     node.restart()
 
 
+def _can_list(store: plasmid.Store) -> bool:
+    try:
+        store.jobs()
+    except plasmid.NodeUnreachable:
+        return False
+    return True
+
+
 class Testbed:
     def __init__(self, cluster: plasmid.LocalCluster) -> None:
         self.nodes = cluster.nodes
@@ -48,6 +56,7 @@ class Testbed:
         for node in self.nodes:
             with plasmid.connect(node.socket) as store:
                 wait_until(lambda: len(store.nodes()) >= len(self.nodes), "all nodes are up")
+                wait_until(lambda: _can_list(store), "it has reached all nodes")
 
     def strike(self, index: int, fault: str) -> Callable[[], None]:
         """Returns what undoes the fault, as far as anything can."""
