@@ -56,6 +56,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Lists raise for a node that was drained and then killed](jobs-lists-raise-for-a-drained-node.md)
 - [A put is refused just after a node that it needs is back in reach](owners-put-trusts-a-stale-view.md)
 - [Lists leave out an object whose one sound copy is on a silent node](jobs-lists-miss-a-damaged-second-copy.md)
+- [A task takes a ref in some arrays, partials and defaults for a value](client-tasks-miss-refs-in-arrays.md)
 
 ## Datasets
 - [Other nodes' sweeps could fail a node's first put of a dataset](datasets-sweeps-foil-a-new-home.md)

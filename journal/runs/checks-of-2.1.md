@@ -40,3 +40,10 @@ Another model read all changes to tests from 9bd032f8 to 798df647. These finding
 - `primaries_of` in `test_dataset_faults.py` passes over errors even with no fault.
 
 Promise 10d also no longer has the caller's node remember a free.
+
+## The checks at f8667766
+An independent tester (a model) ran both checks. Neither showed a loss or a wrong byte, and neither passed.
+- The promise check, seed 881207, had 2,014 violations in 572,013 calls. Of those, 2,011 come from `rules_jobs.py`, which wrongly counts the objects of puts that raised. A corrected copy of the rule cleared five of the six profiles, and ran out of time on `heirs`. The other three are `NodeUnreachable` during cuts, and are not fully traced.
+- The check of histories, seed 88101, had six in 7,943 calls. Two are a job that outlived its node's stop, as it now should, and four are errors of lists.
+
+`test_a_relay_cannot_talk_nodes_out_of_encrypting` failed once, on a stream longer than a greeting. It counted connections from before its set-up, when both nodes encrypted and a restart's audit could open one. It now counts only later ones, and demands that all of them were tampered with.

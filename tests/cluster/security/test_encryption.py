@@ -165,12 +165,15 @@ def test_the_errors_of_datasets_name_a_node_that_differs_in_encrypt(start_cluste
 def test_a_relay_cannot_talk_nodes_out_of_encrypting(start_testbed):
     testbed = start_testbed(2, encrypt=True)
     testbed.nodes[1].command.remove("--encrypt=True")
-    testbed.nodes[1].restart()
+    testbed.nodes[1].kill()
     sender, wire = testbed.connect(0), testbed.wires[0][1]
     wire.tamper = lambda chunk, offset: chunk[:6] + bytes(2) + chunk[8:] if offset == 0 else chunk
+    wire.streams.clear()  # Those are from when both nodes encrypted.
+    testbed.nodes[1].restart()
     with pytest.raises(plasmid.NodeUnreachable, match="different secret"):
         sender.scatter([b"confidential"], [testbed.nodes[1].name])
-    assert {len(stream) for stream in wire.streams} <= {0, HELLO_BYTES} and wire.streams[0][6] == 0
+    assert {len(stream) for stream in wire.streams} <= {0, HELLO_BYTES}
+    assert {stream[6] for stream in wire.streams if stream} == {0}
 
 
 def test_several_threads_share_encrypted_links(start_cluster):
