@@ -56,6 +56,11 @@ class Testbed:
         for node in self.nodes:
             with plasmid.connect(node.socket) as store:
                 wait_until(lambda: len(store.nodes()) >= len(self.nodes), "all nodes are up")
+
+    def wait_until_in_touch(self) -> None:
+        """Ends what refused dials have left, by opening connections between all nodes."""
+        for node in self.nodes:
+            with plasmid.connect(node.socket) as store:
                 wait_until(lambda: _can_list(store), "it has reached all nodes")
 
     def strike(self, index: int, fault: str) -> Callable[[], None]:

@@ -80,6 +80,7 @@ def test_a_put_succeeds_if_its_node_reaches_enough_others(
     start_testbed, directory, nodes, pair, copies
 ):
     testbed = start_testbed(nodes)
+    testbed.wait_until_in_touch()
     testbed.separate(pair[0], [pair[1]])
     put_many(putter := testbed.connect(0), directory, copies)
     assert min(count_primaries(putter)) >= copies
@@ -87,6 +88,7 @@ def test_a_put_succeeds_if_its_node_reaches_enough_others(
 
 def test_a_primary_is_made_again_on_a_node_that_the_keeper_cannot_reach(start_testbed, directory):
     testbed = start_testbed(3)
+    testbed.wait_until_in_touch()
     put_many(here := testbed.connect(0), directory, copies=3)
     testbed.separate(1, [2])
     testbed.nodes[2].restart()
