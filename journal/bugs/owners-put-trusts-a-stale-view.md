@@ -10,6 +10,6 @@ Status: open.
 
 **Wrong guesses.** The message was first taken for that of a node that has not joined. Then 2 of 120 new testbeds were seen to have a member down, and the put was thought to give up on that alone. It does not: all 13 puts that began so succeeded, and a wait for the view alone left the failure.
 
-**What was done.** A relayed testbed now waits until every node has all others up. The failing test also has each node list the jobs, which asks them all: 0 of 901 starved runs then failed, against 1 of 903. Doing that in every testbed broke two tests of refused connections. No test's limits, faults or load changed. The product is unchanged, for lack of time.
+**What was done.** The two tests that put on every node first wait until each node has all others up, and has listed the jobs, which asks them all. Then 0 of 901 starved runs failed, against 1 of 903. Waiting in every testbed (a83a997f) was undone: it showed that three tests of refused connections counted on the nodes not having met yet, and others may too. Those three now discard earlier connections. No test's limits, faults or load changed. The product is unchanged, for lack of time.
 
 **Test.** `test_a_put_succeeds_just_after_a_needed_node_is_back_in_reach` leaves that wait out, and is expected to fail. It does so only about once in 400 runs on starved cores.

@@ -51,16 +51,11 @@ class Testbed:
         self.nodes = cluster.nodes
         self.connect = cluster.connect
 
-    def wait_until_whole(self) -> None:
-        """A testbed's making takes every node off the network, which is no fault of the test's."""
+    def wait_until_in_touch(self) -> None:
+        """A testbed's making has every node refuse dials. This opens connections between all."""
         for node in self.nodes:
             with plasmid.connect(node.socket) as store:
                 wait_until(lambda: len(store.nodes()) >= len(self.nodes), "all nodes are up")
-
-    def wait_until_in_touch(self) -> None:
-        """Ends what refused dials have left, by opening connections between all nodes."""
-        for node in self.nodes:
-            with plasmid.connect(node.socket) as store:
                 wait_until(lambda: _can_list(store), "it has reached all nodes")
 
     def strike(self, index: int, fault: str) -> Callable[[], None]:
@@ -86,7 +81,6 @@ class RelayedTestbed(Testbed):
             _move(node, listen, node.name)
         self.relays = cleanup.enter_context(contextlib.closing(Relays(cluster.names, listening)))
         self.wires = self.relays.wires
-        self.wait_until_whole()
 
     def settle(self) -> None:
         """For a test that counts connections: a node that has just started may be dialed twice.

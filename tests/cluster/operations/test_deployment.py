@@ -107,6 +107,7 @@ def test_nodes_of_different_versions_refuse_each_other_and_all_are_told_why(star
         )
 
     testbed.wires[0][1].tamper = testbed.wires[1][0].tamper = as_version_999
+    testbed.relays.break_connections()  # The nodes may have greeted each other already.
     for size in (10, MIB):
         with pytest.raises(plasmid.Error, match=f"{theirs.node}.*another protocol version"):
             ours.get(theirs.put(bytes(size)))

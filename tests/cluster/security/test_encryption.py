@@ -134,6 +134,11 @@ def test_a_connection_that_is_cut_in_the_middle_of_a_record_costs_only_time(star
 def test_nodes_that_differ_in_encrypt_refuse_each_other_and_all_are_told_why(start_testbed):
     testbed = start_testbed(2, encrypt=True)
     testbed.nodes[1].command.remove("--encrypt=True")
+    testbed.nodes[1].kill()
+    wires = [wire for row in testbed.wires for wire in row]
+    for wire in wires:  # Until now, both nodes encrypted.
+        wire.streams.clear()
+        wire.view_streams.clear()
     testbed.nodes[1].restart()
     stores = [testbed.connect(0), testbed.connect(1)]
     for ours, theirs in (stores, stores[::-1]):
@@ -144,7 +149,6 @@ def test_nodes_that_differ_in_encrypt_refuse_each_other_and_all_are_told_why(sta
     for node in testbed.nodes:
         told = {event["event"] for event in events(node.log) if "--encrypt" in event["msg"]}
         assert told == {"peer_unreachable", "peer_refused"}
-    wires = [wire for row in testbed.wires for wire in row]
     said = [stream for wire in wires for stream in wire.streams + wire.view_streams]
     assert max(map(len, said)) == HELLO_BYTES
 
