@@ -77,23 +77,28 @@ void Admission::retry(AllocationRequest& request) {
 
 // No call may fail for a shelter. So the disk must have room for all that could be spilled, and
 // what waits only for the Reclaimer is cache again as soon as nobody wants room.
+Store::Shelter Admission::best_shelter() const {
+  using enum Store::Shelter;
+  const std::uint64_t doubted =
+      store_.has_unchecked_loss() ? store_.cache_bytes() : store_.doubted_bytes();
+  if (doubted + store_.sheltered_bytes() == 0 || !store_.has_ample_heap()) return kNone;
+  if (spiller_.can_spill() && spiller_.room_on_disk() >= store_.idle_bytes() + doubted &&
+      store_.sheltered_bytes() + doubted <= 2 * store_.capacity()) {
+    return kOnDisk;
+  }
+  return reclaimer_ != nullptr && reclaimer_->has_spare_cache() ? kWhileReclaiming : kNone;
+}
+
 void Admission::choose_shelter() {
   using enum Store::Shelter;
-  Store::Shelter shelter = kNone;
-  const std::uint64_t doubted = store_.doubted_bytes();
-  if (doubted + store_.sheltered_bytes() > 0 && store_.has_ample_heap()) {
-    if (spiller_.can_spill() && spiller_.room_on_disk() >= store_.idle_bytes() + doubted &&
-        store_.sheltered_bytes() + doubted <= 2 * store_.capacity()) {
-      shelter = kOnDisk;
-    } else if (reclaimer_ != nullptr && reclaimer_->has_spare_cache()) {
-      shelter = kWhileReclaiming;
-    }
-  }
+  const Store::Shelter shelter = best_shelter();
   store_.set_shelter(shelter);
   if (shelter == kNone || (shelter == kWhileReclaiming && idle())) store_.end_shelter_in_memory();
 }
 
+// A request can come in the same round as the sign of a loss.
 Allocated Admission::ask(AllocationRequest& request) {
+  if (store_.has_unchecked_loss()) store_.set_shelter(best_shelter());
   Allocated taken = request.try_allocate();
   if (!taken) taken.error().evicts = request.evicts();
   request.is_unfinished_ = !taken && taken.error().is_unfinished;

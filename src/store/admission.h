@@ -365,6 +365,7 @@ class Admission {
     bool is_making_room;
   };
   Allocated ask(AllocationRequest& request);
+  Store::Shelter best_shelter() const;
   void choose_shelter();
   Attempt attempt(AllocationRequest& request, Line& line);
   void continue_attempt(AllocationRequest& request, Line& line);

@@ -24,6 +24,10 @@ Pin Store::pin(const ObjectId& id) {
 // One step: it may only set a copy aside. One that is also on disk loses nothing but its memory.
 void Store::evict_coldest() {
   Copy& oldest = *cache_.next();
+  if (has_unchecked_loss_ && shelter_ != Shelter::kNone && !oldest.must_be_kept() &&
+      !is_in_doubt(oldest)) {
+    begin_doubt(oldest.id.owner);
+  }
   if (doubted_bytes_ > 0 && !oldest.must_be_kept() && owners_.at(oldest.id.owner).doubts(oldest)) {
     has_met_doubt_ = true;
     if (cache_.spare_next()) return;

@@ -143,6 +143,10 @@ class Store {
   bool begin_doubt(OwnerId owner);
   void end_doubt(OwnerId owner);
   void end_doubt(OwnerId owner, std::span<const std::uint64_t> numbers);
+  // From a sign of a loss until the owners are asked about it, any cached copy may be the last. An
+  // eviction that could shelter a copy then begins its owner's doubt by itself.
+  void set_has_unchecked_loss(bool has) { has_unchecked_loss_ = has; }
+  bool has_unchecked_loss() const { return has_unchecked_loss_; }
   bool is_in_doubt(OwnerId owner) const;
   bool is_in_doubt(const Copy& copy) const { return owners_.at(copy.id.owner).doubts(copy); }
   // The part of cache_bytes() that is in doubt. It errs high while such copies are pinned.
@@ -373,6 +377,7 @@ class Store {
   Pool<Copy> pool_;
   bool has_more_to_evict_ = false;
   bool has_met_doubt_ = false;
+  bool has_unchecked_loss_ = false;
   // Keyed by owner first, so that dropping one owner's copies costs nothing for the others'.
   Map<OwnerId, Holdings> owners_;
   Map<OwnerId, JobId> job_of_;

@@ -24,7 +24,7 @@ constexpr Duration kLastCopyWaits = std::chrono::seconds(12);
 void PromotionGate::on_reset(PeerId peer) {
   if (!detector_.has_carried(peer)) return;
   on_loss(context_.now);
-  if (have_reset_.insert(peer).second) has_seen_loss_ = true;
+  if (have_reset_.insert(peer).second) store_.set_has_unchecked_loss(true);
 }
 
 void PromotionGate::follow_view() {
@@ -36,7 +36,7 @@ void PromotionGate::follow_view() {
   }
   if (!std::ranges::all_of(sound_lives_, [&](auto life) { return lives.contains(life); })) {
     on_loss(context_.now);
-    has_seen_loss_ = true;
+    store_.set_has_unchecked_loss(true);
   }
   std::erase_if(stopping_since_, [&](const auto& of) { return !lives.contains(of.first); });
   sound_lives_ = std::move(lives);
@@ -46,13 +46,15 @@ void PromotionGate::follow_view() {
 // A reader waits for no answers, so they must be here before it evicts. But a store that is far
 // from full asks nobody yet, nor does an overloaded node.
 bool PromotionGate::is_round_due() const {
-  return has_seen_loss_ && (store_.used() > store_.capacity() / 4 || !store_.has_ample_heap()) &&
+  return store_.has_unchecked_loss() &&
+         (store_.used() > store_.capacity() / 4 || store_.sheltered_bytes() > 0 ||
+          !store_.has_ample_heap()) &&
          !roster_.membership().is_overloaded();
 }
 
 void PromotionGate::flush() {
   if (std::exchange(view_seen_, roster_.version()) != roster_.version()) follow_view();
-  if (has_seen_loss_ && !may_have_cache()) has_seen_loss_ = false;
+  if (store_.has_unchecked_loss() && !may_have_cache()) store_.set_has_unchecked_loss(false);
   if (is_round_due() && may_begin_round()) begin_round();
   if (store_.take_has_met_doubt()) ask_the_passed_over(false);
 }
@@ -118,7 +120,7 @@ PromotionGate::Need PromotionGate::need_of(PeerId sender, const wire::Offer& off
 
 // Pinned memory may be cache too: a copy that is in use, or a dataset.
 bool PromotionGate::may_have_cache() const {
-  return store_.cache_bytes() > 0 || store_.pinned_bytes() > 0;
+  return store_.cache_bytes() > 0 || store_.pinned_bytes() > 0 || store_.sheltered_bytes() > 0;
 }
 
 bool PromotionGate::may_evict(std::uint64_t bytes, std::uint64_t alignment) const {
@@ -143,7 +145,7 @@ bool PromotionGate::may_begin_round() const {
 void PromotionGate::begin_round() {
   ++round_;
   began_ = context_.now;
-  has_seen_loss_ = false;
+  store_.set_has_unchecked_loss(false);
   age_ = 0;
   wait_ends_at_ = kNever;
   passed_over_.clear();
@@ -245,7 +247,8 @@ void PromotionGate::ask_the_passed_over(bool asks_all_members) {
 void PromotionGate::on_ask_primaries(PeerId asker, const wire::AskPrimaries& request) {
   if (context_.draining) return;
   const bool lists_cache = request.wants_cache != 0 && asker != kSelf;
-  if (lists_cache && has_seen_loss_ && store_.holds_any_of(request.owner)) begin_round();
+  if (lists_cache && store_.has_unchecked_loss() && store_.holds_any_of(request.owner))
+    begin_round();
   std::vector<std::uint64_t> numbers;
   std::vector<std::uint64_t> cached;
   const auto next = store_.for_some_copies_of(

@@ -95,7 +95,6 @@ class PromotionGate {
   Leases& leases_;
   Time promoted_at_ = Time::min();  // When a cached copy was last being promoted.
   Time lost_at_ = Time::min();
-  bool has_seen_loss_ = false;  // For itself, since the latest round began.
   std::uint64_t view_seen_ = 0;
   Set<std::uint64_t> sound_lives_;  // The incarnations that nothing in that view spoke against.
   Set<PeerId> have_reset_;          // Since that view.

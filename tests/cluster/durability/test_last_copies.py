@@ -215,6 +215,20 @@ def test_a_reader_evicts_last_copies_only_if_there_is_no_other_way(start_cluster
     assert all(map(reader.contains, refs)) == bool(options)
 
 
+def test_a_large_get_spills_the_last_copies_of_a_store_that_was_nearly_empty(
+    start_cluster, scratch
+):
+    """Such a node asks no owner about a loss until its store fills."""
+    cluster = start_cluster(3, store="32MiB", timeout="10m", spill_dir=scratch)
+    maker, reader, other = map(cluster.connect, range(3))
+    cache_on(reader, *(refs := maker.put_many(SMALL[:6], detached=True)))
+    cluster.nodes[0].kill()
+    time.sleep(3)  # Nothing shows that the reader's node has seen its link break.
+    reader.get(other.put(bytes(29 * MIB))).release()
+    assert all(map(reader.contains, refs))
+    assert reader.get_many(refs) == SMALL[:6]
+
+
 def stop_beside_cache_in_doubt(start_cluster, start_owner):
     cluster = start_cluster(3, store="32MiB", timeout=2)
     reader = cluster.connect(1)
