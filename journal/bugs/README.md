@@ -51,7 +51,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A seed that restarts behind a cut can still found a new cluster](members-restart-together-in-a-cut.md)
-- [A get just after a crash can evict last copies](store-get-just-after-a-crash-evicts.md)
 - [Nodes that are cut off together serve an evicted ProxyStore object](proxystore-nodes-cut-off-together.md)
 - [Lists raise for a node that was drained and then killed](jobs-lists-raise-for-a-drained-node.md)
 - [A put is refused just after a node that it needs is back in reach](owners-put-trusts-a-stale-view.md)
@@ -360,6 +359,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid jobs --end LABEL` failed while any job could not be counted](commands-end-needs-a-whole-list.md)
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
 - [A reader evicted possible last copies though it could have spilled](store-readers-evicted-last-copies-before-spilling.md)
+- [A get just after a crash can evict last copies](store-get-just-after-a-crash-evicts.md)
 - [`plasmid run` and the libraries saved a dataset on one node by default](datasets-default-was-one-copy.md)
 - [A node that had been taken out of `--peers` failed every drain](drains-counted-a-retired-node.md)
 - [A drain left one copy of an object that asked for two](drains-halve-an-explicit-two-copies.md)

@@ -229,6 +229,19 @@ def test_a_large_get_spills_the_last_copies_of_a_store_that_was_nearly_empty(
     assert reader.get_many(refs) == SMALL[:6]
 
 
+@pytest.mark.soak
+def test_a_get_just_after_a_crash_evicts_no_last_copy(scratch):
+    for _ in range(60):
+        with plasmid.LocalCluster(3, store="32MiB", timeout="10m", spill_dir=scratch) as cluster:
+            maker, reader, other = map(cluster.connect, range(3))
+            refs = maker.put_many([bytes([number]) * MIB for number in range(20)], detached=True)
+            cache_on(reader, *refs)
+            wanted = other.put(bytes(13 * MIB))
+            cluster.nodes[0].kill()
+            reader.get(wanted).release()
+            assert all(map(reader.contains, refs))
+
+
 def stop_beside_cache_in_doubt(start_cluster, start_owner):
     cluster = start_cluster(3, store="32MiB", timeout=2)
     reader = cluster.connect(1)

@@ -8,23 +8,9 @@ import pytest
 import plasmid
 from faults import TIMEOUT
 from plasmid.proxystore import Connector
-from support import MIB, cache_on, wait_until
+from support import wait_until
 
 WRONG = (AssertionError, plasmid.Error)
-
-
-@pytest.mark.soak
-@pytest.mark.xfail(reason="journal/bugs/store-get-just-after-a-crash-evicts.md", raises=WRONG)
-def test_a_get_just_after_a_crash_evicts_no_last_copy(scratch):
-    for _ in range(60):
-        with plasmid.LocalCluster(3, store="32MiB", timeout="10m", spill_dir=scratch) as cluster:
-            maker, reader, other = map(cluster.connect, range(3))
-            refs = maker.put_many([bytes([number]) * MIB for number in range(20)], detached=True)
-            cache_on(reader, *refs)
-            wanted = other.put(bytes(13 * MIB))
-            cluster.nodes[0].kill()
-            reader.get(wanted).release()
-            assert all(map(reader.contains, refs))
 
 
 @pytest.mark.xfail(reason="journal/bugs/proxystore-nodes-cut-off-together.md", raises=WRONG)
