@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any, NoReturn
 
-from plasmid import runtimes, values
+from plasmid import dill_classes, runtimes, values
 from plasmid._native import Ref
 from plasmid.claims import Claim, Claims
 from plasmid.jobs import Job
@@ -122,6 +122,9 @@ class Driver:
         self._claims.keep(find_in((arguments, keywords), Ref))  # The caller has those itself.
         named = {name: promise_of(each) for name, each in keywords.items()}
         listed, named = replace_in([list(map(promise_of, arguments)), named], Handle, Handle._refs)
+        if runtime == "parsl":
+            for kind in dill_classes.sent_among(refuse_hidden([listed, named], (), "")):
+                dill_classes.mark(kind)
         job = runtimes.UnrepeatedJob(*self.job.__reduce__()[1])
         launched = launch(*listed, job=job, **named)
         if isinstance(launched, list):

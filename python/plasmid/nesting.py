@@ -104,6 +104,8 @@ def refuse_hidden(
             for item in items:
                 kind: type = type(item)
                 met[id(kind)] = kind
+                if issubclass(kind, type):
+                    met[id(item)] = item
                 if where and kind in kinds:
                     raise TypeError(f"a {kind.__name__} in {where} cannot be read; {advice}")
                 if may_hold_data(kind) and (id(item), bool(where)) not in seen:

@@ -1,27 +1,20 @@
 """What tasks and their driver must know of Ray, Parsl and Dask. None of those is imported."""
 
 import contextlib
-import contextvars
 import functools
 import importlib
 import os
 import sys
 import uuid
-import weakref
-from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
+from plasmid import dill_classes
 from plasmid.jobs import Job
 
 _LAUNCHERS = {"ray": ("ray.remote_function", "ray.actor"), "parsl": ("parsl.app.",)}
 # With these, each runtime sends the classes and functions that its workers cannot import.
 _PICKLERS = {"ray": "ray.cloudpickle", "parsl": "dill", "distributed": "cloudpickle"}
-# The script's classes among the arguments that a task is reading, by their outlines.
-_classes: contextvars.ContextVar[dict[str, Any]] = contextvars.ContextVar("plasmid_classes")
-# Dill makes a new class at each load, so each class that it sends has a token too.
-_tokens: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
-_by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
 
 
 def of_future(launched: object) -> str | None:
@@ -57,60 +50,43 @@ def reduce_code(code: Any) -> Any:
 
     That a runtime has been imported does not say that it is used, so each gives its own pickle.
     """
-    module, name = code.__module__, code.__qualname__
-    is_named = _named(module, name) is code
-    if module == "builtins" or (is_named and module != "__main__"):
+    if dill_classes.is_importable(code):
         return NotImplemented
+    name = code.__qualname__
+    script = _script() if dill_classes.named(code.__module__, name) is code else None
     pickles = {}
     for runtime in ["distributed"] if _is_in_dask_task() else filter(sys.modules.get, _PICKLERS):
         with contextlib.suppress(Exception):  # Pickle may do with its name, or says what is wrong.
-            pickles[runtime] = importlib.import_module(_PICKLERS[runtime]).dumps(code)
+            pickler = importlib.import_module(_PICKLERS[runtime])
+            is_dills_class = runtime == "parsl" and isinstance(code, type)
+            pickles[runtime] = (dill_classes if is_dills_class else pickler).dumps(code)
     if not pickles:
         return NotImplemented
-    outline = token = ""
-    if isinstance(code, type):
-        outline = _outline(code)
-        if code not in _tokens:  # Another process's class may have changed by its next load.
-            _by_token[_tokens.setdefault(code, uuid.uuid4().hex)] = code
-        token = _tokens[code]
-    return load_code, (name, _script() if is_named else None, outline, token, pickles)
-
-
-@contextlib.contextmanager
-def sharing_classes(given: Iterable[type]) -> Iterator[None]:
-    """Has all the arguments of a call use one class for each of the script's."""
-    token = _classes.set(
-        {
-            key: one
-            for one in given
-            if (outline := _outline(one))
-            for key in (outline, _bare(outline))
-        }
-    )
-    try:
-        yield
-    finally:
-        _classes.reset(token)
+    if "parsl" in pickles and isinstance(code, type):
+        token, bases = dill_classes.mark(code), dill_classes.sent_bases(code)
+        return load_code, (name, script, _outline(code), token, pickles, bases)
+    return load_code, (name, script, _outline(code), "", pickles)
 
 
 def load_code(
-    name: str, script: str | None, outline: str, token: str, pickles: dict[str, bytes]
+    name: str,
+    script: str | None,
+    outline: str,
+    token: str,
+    pickles: dict[str, bytes],
+    bases: tuple[type, ...] = (),
 ) -> Any:
     """The class or function as the reader's code knows it. Stored values name this function."""
-    own = None if _is_in_dask_task() else _named("__main__", name)
+    runtime = max(pickles, key=_how_likely_in_use)
+    is_dills_class = runtime == "parsl" and token
+    if is_dills_class and (known := dill_classes.find(token, bases)) is not None:
+        return known
+    own = None if _is_in_dask_task() else dill_classes.named("__main__", name)
     if own is not None and (script == _script() or (outline and outline == _outline(own))):
         return own
-    runtime = max(pickles, key=_how_likely_in_use)
-    loads = importlib.import_module(_PICKLERS[runtime]).loads
-    if runtime != "parsl" or not token:
-        return loads(pickles[runtime])
-    classes = _classes.get({})
-    keys = [key for key in (outline, token, script is not None and _bare(outline)) if key]
-    kind = next((classes[key] for key in keys if key in classes), _by_token.get(token))
-    kind = loads(pickles[runtime]) if kind is None else kind
-    _tokens.setdefault(kind, token)
-    classes.update(dict.fromkeys(keys, kind))
-    return kind
+    if is_dills_class:
+        return dill_classes.loads(pickles[runtime], token, bases)
+    return importlib.import_module(_PICKLERS[runtime]).loads(pickles[runtime])
 
 
 def _script() -> str:
@@ -137,11 +113,6 @@ def _outline(kind: object) -> str:
     return f"{sorted(facts.items())}\0{sorted(constants.items())}"
 
 
-def _bare(outline: str) -> str:
-    """Without the values of the class's attributes, which a script may change."""
-    return outline.partition("\0")[0]
-
-
 def _how_likely_in_use(runtime: str) -> int:
     if runtime not in sys.modules:
         return 0
@@ -158,10 +129,3 @@ def _is_in_dask_task() -> bool:
         return "distributed" in sys.modules and bool(sys.modules["distributed"].get_worker())
     except ValueError:
         return False
-
-
-def _named(module: str, name: str) -> object:
-    found: object = sys.modules.get(module)
-    for part in name.split("."):
-        found = getattr(found, part, None)
-    return found

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from types import FunctionType
 from typing import Any, TypeVar, overload
 
-from plasmid import _native, layout, runtimes, values
+from plasmid import _native, dill_classes, layout, runtimes, values
 from plasmid._native import Ref
 from plasmid.driver import Handle
 from plasmid.errors import Error, NodeUnreachable
@@ -163,7 +163,7 @@ class _Runner:
         self._map(given, each_one.append)
         classes = refuse_unreadable(given, each_one)
         if (refs := Nested(given, Ref)).found:
-            with runtimes.sharing_classes(classes):
+            with dill_classes.sharing(classes):
                 read = _on_node(lambda store: store.get_values(refs.found, writable=self.writable))
             arguments.update(refs.replaced_by(read))
         arguments.update(self._map({name: arguments[name] for name in given}, checked))

@@ -83,6 +83,53 @@ def with_odd_classes(call, put):
     ]
 
 
+class Call:
+    pass
+
+
+class Snp(Call):
+    pass
+
+
+def answers(*models):
+    return [each.answer() for each in models]
+
+
+def count_instances(calls, kind):
+    return sum(isinstance(each, kind) for each in calls)
+
+
+def model(genes):
+    return type("Model", (), {"genes": genes, "answer": lambda self: self.genes})()
+
+
+def with_namesakes_and_bases(call, driver):
+    put = driver.put
+    old = type("Model", (), {"answer": lambda self: "old"})()
+    new = type("Model", (), {"answer": lambda self: "new"})()
+    expected = {
+        call(answers, put(old), put(new)): ["old", "new"],
+        call(answers, put(model(["TP53"])), put(model(["KRAS"]))): [["TP53"], ["KRAS"]],
+        call(answers, put(model(5)), model(6)): [5, 6],
+        call(count_instances, put([Snp(), Snp()]), Snp): 2,
+        call(count_instances, put([Snp(), Call()]), Call): 2,
+        call(lambda both: isinstance(*both), put((Snp(), Call))): True,
+    }
+    assert (got := driver.get(list(expected))) == list(expected.values()), got
+
+
+def with_plain_refs(launcher, store, job):
+    """No driver sees this class, so each worker's copy is known only by what it holds."""
+
+    @dataclasses.dataclass
+    class Site(Call):
+        position: int
+
+    same, equal = (launcher(plasmid.task(each)) for each in (lambda site: site, are_equal))
+    for other in Site(1), same(Site(1), job=job):
+        assert store.get_value(equal(same(Site(1), job=job), other, job=job).result())
+
+
 def merge(one, other, *, step):
     if step < 0:
         raise KeyError(step)
@@ -132,6 +179,9 @@ def compare(launcher, wait=lambda future: future.result(), task=None, takes_futu
             odd = with_odd_classes(call, driver.put)
             assert driver.get(odd) == [7, 1, 7, True][: len(odd)]
             with_a_class_that_changes(call, driver)
+            with_namesakes_and_bases(call, driver)
+        if "parsl" in sys.modules:
+            with_plain_refs(launcher, store, job)
     print("the same")
 
 
