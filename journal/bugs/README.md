@@ -591,6 +591,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A task took quadratic time over an iterator](client-iterators-check-was-quadratic.md)
 - [A task's arguments were rebuilt with another class](client-tasks-got-the-wrong-class.md)
 - [Under Parsl, two classes became one, and one became two](client-parsl-merged-and-split-classes.md)
+- [A task took a ref for its value in a column, a partial or a default](client-refs-in-columns-and-defaults-passed-for-values.md)
 - [A task on threads got handles from an iterator inside an argument](client-handles-from-a-nested-iterator.md)
 - [A task takes refs from a pool's `imap` for their values](client-refs-from-imap-pass-for-values.md)
 - [A call sleeps for 50 ms though its reply has come](client-spin-misses-its-reply.md)

@@ -5,6 +5,7 @@ Containers may share parts or form cycles, so each is visited once, and without 
 
 import collections
 import copy
+import functools
 import gc
 import sys
 import types
@@ -135,12 +136,19 @@ def _items(container: Any) -> Iterator[tuple[Any, Any]]:
 def may_hold_data(kind: type) -> bool:
     if kind in _PLAIN or issubclass(kind, (*_CODE, types.FrameType)):
         return False
-    return str(kind.__module__).partition(".")[0] not in _MACHINERY
+    return kind is functools.partial or str(kind.__module__).partition(".")[0] not in _MACHINERY
 
 
 def data_of(holder: Any) -> Iterable[Any]:
     """It runs none of the holder's code, and takes nothing from an iterator."""
-    numpy = sys.modules.get("numpy")
-    if numpy and type(holder) is numpy.ndarray and holder.dtype.hasobject:
-        return holder.ravel().tolist()  # The collector does not see into these.
-    return gc.get_referents(holder)
+    numpy, polars, kind = sys.modules.get("numpy"), sys.modules.get("polars"), type(holder)
+    data = gc.get_referents(holder)  # The collector does not see into arrays or columns.
+    # Another thread may still be importing either library.
+    if issubclass(kind, (getattr(numpy, "ndarray", ()), getattr(numpy, "void", ()))) and numpy:
+        array = numpy.asarray(holder)
+        data += array.ravel().tolist() if array.dtype.hasobject else []
+    elif issubclass(kind, getattr(polars, "DataFrame", ())):
+        data += holder.get_columns()
+    elif issubclass(kind, getattr(polars, "Series", ())) and polars:
+        data += holder.to_list() if holder.dtype == polars.Object else []
+    return data

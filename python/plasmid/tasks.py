@@ -15,7 +15,7 @@ from plasmid.driver import Handle
 from plasmid.errors import Error, NodeUnreachable
 from plasmid.iterators import checked, refuse_unreadable
 from plasmid.jobs import Job
-from plasmid.nesting import Nested, find_in
+from plasmid.nesting import Nested, find_in, refuse_hidden
 from plasmid.store import Store
 
 __all__ = ["connection", "task"]
@@ -159,6 +159,7 @@ class _Runner:
             if find_in([bound.args, named], Ref):
                 raise TypeError("a Ref in a task's own partial cannot be read; give it to the task")
             refuse_unreadable([bound.args, named], ())
+        self._refuse_defaults(self.signature.parameters.keys() - arguments.keys() - self.unread)
         each_one: list[Any] = []
         self._map(given, each_one.append)
         classes = refuse_unreadable(given, each_one)
@@ -167,6 +168,14 @@ class _Runner:
                 read = _on_node(lambda store: store.get_values(refs.found, writable=self.writable))
             arguments.update(refs.replaced_by(read))
         arguments.update(self._map({name: arguments[name] for name in given}, checked))
+
+    def _refuse_defaults(self, names: set[str]) -> None:
+        for name in names:
+            default = self.signature.parameters[name].default
+            advice = f"give {name!r} to the task, or name it in `unread`"
+            if find_in(default, Ref) or find_in(default, Handle):
+                raise TypeError(f"a ref in a parameter's default cannot be read; {advice}")
+            refuse_hidden(default, (Handle, Ref), advice)
 
     def _map(self, arguments: dict[str, Any], change: Callable[[Any], Any]) -> dict[str, Any]:
         changed: dict[str, Any] = {}

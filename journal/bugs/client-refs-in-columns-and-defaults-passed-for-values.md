@@ -1,0 +1,17 @@
+# A task took a ref for its value in a column, a partial or a default
+
+Status: fixed.
+
+**Who found it.** An independent tester (a model).
+
+**How it showed.** A comparison was false, with no error, if the ref was in a Polars frame, a record array, a masked array or a partial, or was a parameter's default.
+
+**Cause.** The search for refs goes by the collector, which sees into none of those arrays. It opened only a plain `ndarray`, passed over `functools`, and was not given the defaults.
+
+**Fix.** It opens every NumPy array and record, Polars' columns of objects, and partials, and looks at the defaults that a call uses. Each raises `TypeError`. Another native container that hides its objects from the collector, such as a `LazyFrame`, is still not opened.
+
+**Not built.** To read a default's ref would mean passing the default as an argument, which a decorator of the function can tell.
+
+**Test.** `test_a_ref_in_a_librarys_object_is_refused`, `test_a_ref_in_a_default_is_refused_unless_it_is_unused_or_unread`.
+
+**Cost.** Each call walks the defaults that it uses.
