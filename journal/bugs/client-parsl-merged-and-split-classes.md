@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** With Parsl imported, a script's class gets that attribute, and `submit` walks its arguments once more. Earlier versions cannot load such a value.
 
-**What failed.** A worker first reused any class that it had marked itself. That class had an earlier task's copy of its base.
+**What failed.** A worker first reused any class that it had marked itself. That class had an earlier task's copy of its base. And equal classes compared as different, since in a spawned worker Dill copies each method's globals, in any order.

@@ -12,6 +12,7 @@ import sys
 import uuid
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from types import FunctionType
 from typing import Any
 
 _MARK = "__plasmid_token__"
@@ -115,7 +116,8 @@ def loads(data: bytes, token: str, bases: tuple[type, ...]) -> type:
 
 
 def _dumps(value: object, stand_in: Callable[[object], object]) -> bytes:
-    methods = {"persistent_id": lambda _, part: stand_in(part)}
+    # Dill knows its own picklers by their module.
+    methods = {"persistent_id": lambda _, part: stand_in(part), "__module__": "dill"}
     pickler = type("Pickler", (importlib.import_module("dill").Pickler,), methods)
     pickler(file := io.BytesIO()).dump(value)
     return file.getvalue()
@@ -128,6 +130,11 @@ def _contents(kind: type) -> object:
     def stand_in(part: object) -> object:
         if type(part) in (str, bytes):  # A pickle shows whether equal ones are one object.
             return texts.setdefault((type(part), part), part)
+        if type(part) is FunctionType and not is_importable(part):
+            # In a spawned worker, Dill would copy all of its globals, in any order.
+            used = [part.__globals__.get(name) for name in part.__code__.co_names]
+            cells = [cell.cell_contents for cell in part.__closure__ or ()]
+            return part.__code__, part.__defaults__, part.__kwdefaults__, vars(part), used, cells
         return 0 if part is kind else None
 
     held = sorted(item for item in vars(kind).items() if item[0] not in _INCIDENTAL)

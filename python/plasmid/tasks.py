@@ -173,7 +173,7 @@ class _Runner:
         for name in names:
             default = self.signature.parameters[name].default
             advice = f"give {name!r} to the task, or name it in `unread`"
-            if find_in(default, Ref) or find_in(default, Handle):
+            if any(find_in(default, kind) for kind in (Handle, Ref)):
                 raise TypeError(f"a ref in a parameter's default cannot be read; {advice}")
             refuse_hidden(default, (Handle, Ref), advice)
 
