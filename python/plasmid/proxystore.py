@@ -149,7 +149,10 @@ class Connector:
     def evict(self, key: Key) -> None:
         """Frees the object, or does nothing. Other nodes' copies go within their --timeout."""
         if not key.file:
-            return self._free(self._ref(key))
+            self._free(self._ref(key))
+            if doubts := _doubts_of(self._connected()):
+                raise doubts.pop()
+            return None
         # Once the directory has moved, the key can be neither set nor read.
         evicted = self._place(key).with_suffix(".evicted")
         with contextlib.suppress(FileNotFoundError):
@@ -250,8 +253,8 @@ def _doubts_of(store: plasmid.Store) -> list[plasmid.Error]:
         return [error]
     return [
         plasmid.NodeUnreachable(
-            f"{store.node} reaches no other member, so it cannot tell whether the object was "
-            "evicted; try again, or `plasmid remove` the nodes that will not return"
+            f"{store.node} reaches too few members, so an eviction may go unheard; "
+            "try again, or `plasmid remove` the nodes that will not return"
         )
     ]
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/bytes.h"
+
 namespace plasmid::membership {
 namespace {
 
@@ -16,38 +18,112 @@ std::uint32_t reach_of(const Record& record) {
   return std::min(record.has(Record::kGone) ? UINT32_MAX : record.stamp, record.settled_from);
 }
 
+// A member that has drained saves nothing more.
+bool may_be_saving(const Record& record) {
+  return !record.has(Record::kGone) && record.has_crashed == 0 &&
+         (record.claims & Record::kDrained) == 0;
+}
+
+bool may_have_had_one_of(std::uint32_t copies, const Record& record) {
+  return (record.claims & (copies == 1 ? Record::kDrained : Record::kReplaced)) == 0;
+}
+
+using Lives = std::vector<const Record*>;
+
+// Those that were heard of, with the furthest reach first.
+Lives unsettled_lives(const View& view) {
+  Lives lives;
+  for (const Member& member : std::views::values(view.members())) {
+    if (has_fallen_silent(member) && member.is_heard_of() && reach_of(member.record) > 0)
+      lives.push_back(&member.record);
+  }
+  for (const Record& tombstone : view.unsettled_tombstones()) lives.push_back(&tombstone);
+  std::ranges::sort(lives, std::greater(), [](const Record* life) {
+    return std::tuple(reach_of(*life), life->address, life->incarnation);
+  });
+  return lives;
+}
+
+// Whether these may have all the copies of an object, and they or the `forgetful` its only record.
+// Ended lives alone hide nothing, since they hold nothing.
+bool may_hide(std::span<const Record* const> fallen, std::uint32_t copies, const Lives& forgetful) {
+  std::vector<std::uint64_t> holders;
+  std::uint32_t saving = 0;
+  bool is_any_silent = false;
+  for (const Record* life : fallen) {
+    if (!may_have_had_one_of(copies, *life)) continue;
+    holders.push_back(checksum_of(bytes_of(life->address)));
+    saving += may_be_saving(*life) ? 1 : 0;
+    is_any_silent = is_any_silent || !life->has(Record::kGone);
+  }
+  if (!is_any_silent || holders.size() < copies) return false;
+  const auto relied_on_them = [&](const Record* steward) {
+    const auto is_its = [&](std::uint64_t hash) { return steward->holders.may_have(hash); };
+    // What it left with too few copies may be anywhere.
+    if ((steward->claims & (Record::kDrained | Record::kMadeDo)) != 0 &&
+        (steward->claims & Record::kReplaced) == 0)
+      return true;
+    return steward->holders != wire::MemberSet{} &&
+           std::ranges::count_if(holders, is_its) >= copies;
+  };
+  return saving >= copies || std::ranges::any_of(fallen, relied_on_them) ||
+         std::ranges::any_of(forgetful, relied_on_them);
+}
+
 }  // namespace
 
 std::vector<Address> missed(const View& view, const Subject& subject,
                             std::span<const Address> unheard) {
   std::vector<Address> needed;
-  std::vector<Address> unsettled;
+  Lives fallen;
+  Lives heirs;
+  bool is_any_silent = false;
   for (const auto& [address, member] : view.members()) {
     const Record& record = member.record;
     const bool is_unheard = std::ranges::count(unheard, address) > 0;
+    if (!member.is_absent() && (record.claims & Record::kHeir) != 0) heirs.push_back(&record);
     if (!is_unheard && (!has_fallen_silent(member) || record.stamp <= subject.stamp)) continue;
     // All who knew the claims of one that has not been heard of may have restarted.
     const bool saves_alone =
         member.is_heard_of()
             ? subject.copies == 1 || (record.claims & (subject.claims | Record::kMadeDo)) != 0
             : record.settled_from != 0;
-    if (saves_alone) needed.push_back(address);
-    if (is_unheard || reach_of(record) > subject.stamp) unsettled.push_back(address);
+    if (saves_alone && may_have_had_one_of(1, record)) needed.push_back(address);
+    if (!is_unheard && reach_of(record) <= subject.stamp) continue;
+    fallen.push_back(&record);
+    is_any_silent = is_any_silent || member.is_suspect();
   }
-  const bool is_any_silent = std::ranges::any_of(
-      unsettled, [&](const Address& node) { return view.find(node)->is_suspect(); });
-  const auto ended = std::ranges::count_if(view.unsettled_tombstones(), [&](const Record& record) {
-    return is_any_silent && reach_of(record) > subject.stamp;
-  });
-  if (std::ssize(unsettled) + ended >= subject.copies)
-    needed.insert(needed.end(), unsettled.begin(), unsettled.end());
+  for (const Record& tombstone : view.unsettled_tombstones()) {
+    if (is_any_silent && reach_of(tombstone) > subject.stamp) fallen.push_back(&tombstone);
+  }
+  const bool is_on_record = subject.is_from_records && !may_hide(fallen, subject.copies, heirs);
+  std::erase_if(fallen,
+                [&](const Record* life) { return !may_have_had_one_of(subject.copies, *life); });
+  for (const Record* life : fallen) {
+    if (!is_on_record && fallen.size() >= subject.copies && !life->has(Record::kGone))
+      needed.push_back(life->address);
+  }
   std::ranges::sort(needed);
   needed.erase(std::ranges::unique(needed).begin(), needed.end());
   return needed;
 }
 
 std::size_t count_unsettled(const View& view) {
-  return missed(view, {.copies = 0}).size() + view.unsettled_tombstones().size();
+  return view.unsettled_tombstones().size() +
+         std::ranges::count_if(std::views::values(view.members()), [](const Member& member) {
+           return has_fallen_silent(member) && reach_of(member.record) > 0;
+         });
+}
+
+bool may_be_outnumbered(const View& view) {
+  std::size_t beyond = 0;
+  std::size_t here = 0;
+  for (const Member& member : std::views::values(view.members())) {
+    if (!member.is_heard_of()) continue;
+    here += member.is_absent() ? 0 : 1;
+    beyond += member.is_absent() && may_be_saving(member.record) && reach_of(member.record) > 0;
+  }
+  return beyond >= std::max<std::size_t>(here, 2);
 }
 
 std::uint32_t stamp_of_new_job(const View& view) {
@@ -63,27 +139,32 @@ std::uint32_t stamp_of_new_job(const View& view) {
   return std::min(last_down, std::max(first_suspect, 1U) - 1);
 }
 
-// A life is settled only for the jobs that no other unsettled life has a part in. Ended lives hold
-// nothing, so they do not stand in each other's way.
+// A life is settled only for the jobs for which all that have a part in them can be. Fewer lives
+// never hide more.
 std::optional<Settlement> next_settlement(const View& view) {
-  const Record* last = nullptr;
-  std::uint32_t others = 0;
-  for (const Member& member : std::views::values(view.members())) {
-    if (!has_fallen_silent(member) || !member.is_heard_of()) continue;
-    if (!member.is_absent() && reach_of(member.record) > 0) return std::nullopt;
-    const Record* record = &member.record;
-    if (last == nullptr || reach_of(*record) > reach_of(*last)) std::swap(last, record);
-    if (record != nullptr) others = std::max(others, reach_of(*record));
+  const Lives lives = unsettled_lives(view);
+  const auto is_falling = [&](const Record* life) {
+    return !life->has(Record::kGone | Record::kDown);
+  };
+  if (std::ranges::any_of(lives, is_falling)) return std::nullopt;
+  const auto beyond = std::ranges::partition_point(lives, [&](const Record* const& last) {
+    return !may_hide({lives.data(), &last + 1}, 2, {});
+  });
+  Settlement settlement{beyond == lives.end() ? 0 : reach_of(**beyond)};
+  for (const Record* life : lives) {
+    if (reach_of(*life) > settlement.stamp)
+      settlement.records.emplace_back(*life).settled_from = settlement.stamp;
   }
-  Settlement settlement{last == nullptr ? 0 : reach_of(*last)};
-  for (const Record& tombstone : view.unsettled_tombstones()) {
-    if (reach_of(tombstone) > settlement.stamp) settlement.records.push_back(tombstone);
-    others = std::max(others, reach_of(tombstone));
-  }
-  if (last != nullptr && others < settlement.stamp) settlement = {others, {*last}};
-  if (settlement.records.empty()) return std::nullopt;
-  for (Record& record : settlement.records) record.settled_from = settlement.stamp;
-  return settlement;
+  return settlement.records.empty() ? std::nullopt : std::optional(settlement);
+}
+
+bool may_settle(const View& view, std::uint32_t stamp, const Address& self, Time forgot_until) {
+  Lives lives = unsettled_lives(view);
+  std::erase_if(lives, [&](const Record* life) { return reach_of(*life) <= stamp; });
+  const bool has_forgotten = std::ranges::any_of(lives, [&](const Record* life) {
+    return !life->has(Record::kGone) && view.find(life->address)->absent_since < forgot_until;
+  });
+  return !may_hide(lives, 2, has_forgotten ? Lives{&view.find(self)->record} : Lives{});
 }
 
 }  // namespace plasmid::membership

@@ -3,8 +3,9 @@
 // A life that falls silent or ends is *unsettled*: copies may have gone with it, and if it still
 // runs, it may be saving more with other silent members. An object with k copies can be out of
 // sight only if k lives are unsettled. An audit settles a life once all other members have
-// answered, and have made the lost copies again. Lives that fell together cannot be told from the
-// far side of a cut, so they stay unsettled, but only for the jobs that were made before they fell.
+// answered, and have made the lost copies again. Lives that fell together stay unsettled, for the
+// jobs that were made before they fell, if they may hide an object of which no other has a record:
+// two of them may still run, or one was a steward with two of them among its holders.
 //
 // Time is the view's stamps. journal/whole-lists.md has the argument and its limits.
 #pragma once
@@ -19,9 +20,10 @@ namespace plasmid::membership {
 
 // What is listed.
 struct Subject {
-  std::uint32_t stamp = 0;   // Of its making.
-  std::uint32_t copies = 2;  // Each item was saved on so many members,
-  std::uint8_t claims = 0;   // or on one that has claimed this.
+  std::uint32_t stamp = 0;       // Of its making.
+  std::uint32_t copies = 2;      // Each item was saved on so many members,
+  std::uint8_t claims = 0;       // or on one that has claimed this.
+  bool is_from_records = false;  // A steward lists an item even if no holder answers.
 
   auto operator<=>(const Subject&) const = default;
 };
@@ -43,5 +45,11 @@ struct Settlement {
   bool operator==(const Settlement&) const = default;
 };
 std::optional<Settlement> next_settlement(const View& view);
+// Whether this node's view allows that too. `self` has dropped its records as an heir, which may
+// have been the last trace of what the members had that were absent before `forgot_until`.
+bool may_settle(const View& view, std::uint32_t stamp, const Address& self, Time forgot_until);
+
+// The members that are down and may be running are at least two, and no fewer than the rest.
+bool may_be_outnumbered(const View& view);
 
 }  // namespace plasmid::membership

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/bytes.h"
+
 namespace plasmid::membership {
 namespace {
 
@@ -85,6 +87,11 @@ void Membership::set_claim(std::uint8_t claim, bool is_made) {
   must_speak_ = true;
   speak_for_self();
   gossip_.send_news();
+}
+
+void Membership::claim_holder(const Address& holder) {
+  const auto more = holders_ | wire::MemberSet::of(checksum_of(bytes_of(holder)));
+  if (!options_.is_fixed && std::exchange(holders_, more) != more) set_claim(0, true);
 }
 
 void Membership::say(std::span<const Record> records) {
@@ -194,6 +201,7 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
   if (const auto observe = message.as<wire::Observe>()) return on_observe(link, *observe);
   if (!link.is_dialed && !callers_.contains(link.peer)) return false;
   catch_up_.observe(is_alone());
+  if (link.is_dialed) hang_ups_.erase(link.peer);
   const wire::Cases cases{
       [&](const wire::Heartbeat& heartbeat) {
         if (link.is_dialed) return false;
@@ -247,9 +255,21 @@ bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) 
   return true;
 }
 
+void Membership::on_hang_up(const ViewLink& link) {
+  const Member* member = view_.find(link.peer);
+  if (link.is_dialed && member != nullptr && !member->is_absent() && !member->is_suspect())
+    hang_ups_[link.peer] = {member->record.incarnation, now_};
+}
+
 void Membership::on_reset(const ViewLink& link, bool is_vacant) {
   gossip_.on_closed(link);
   if (is_vacant) view_.note_accounted_for(link.peer);
+  if (const auto hang_up = hang_ups_.find(link.peer); is_vacant && hang_up != hang_ups_.end()) {
+    const Member* member = view_.find(link.peer);
+    Record record = member == nullptr ? Record{} : member->record;
+    record.has_crashed = 1;
+    if (record.incarnation != 0 && record.incarnation == hang_up->second.first) gossip_.say(record);
+  }
   // An expected member that has yet to start holds nothing.
   if (const Member* member = view_.find(link.peer);
       is_vacant && member != nullptr && !member->is_heard_of() && member->state() != State::kGone)
@@ -290,6 +310,7 @@ void Membership::speak_for_self() {
                                                 (is_guest ? Record::kGuest : 0))};
   if (is_stopping_) own.flags |= Record::kStopping;
   own.claims = claims_;
+  own.holders = holders_;
   if (own == known.record) return;
   own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
   gossip_.say(own);
@@ -365,6 +386,9 @@ void Membership::tick(Duration lateness) {
   if (counts) view_.tick();
   observer_.tick(is_heartbeat, counts);
   catch_up_.tick();
+  std::erase_if(hang_ups_, [this](const auto& entry) {
+    return entry.second.second < now_ - ticks_length(options_.timeout, kDownAfter);
+  });
   for (auto next = callers_.begin(); counts && next != callers_.end();) {
     const ViewLink link{next->first, false};
     if (++(next++)->second <= kTicksPerTimeout) continue;

@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "membership/absences.h"
 #include "membership/acquaintances.h"
 #include "membership/catch_up.h"
 #include "plasmid/error.h"
@@ -51,7 +52,8 @@ class Membership {
     must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
   }
   void say_it_stops() { must_speak_ = is_stopping_ = true; }
-  // These four are for absences.h. The first two tell the neighbours at once.
+  // These five are for absences.h. The first three tell the neighbours at once.
+  void claim_holder(const Address& holder);
   void set_claim(std::uint8_t claim, bool is_made);
   void say(std::span<const Record> records);
   bool has_claimed(std::uint8_t claim) const { return (claims_ & claim) == claim; }
@@ -90,6 +92,8 @@ class Membership {
 
   // False if the link must be reset, as for a breach of the protocol.
   [[nodiscard]] bool on_message(const ViewLink& link, const wire::Message& message);
+  // The far end has closed the link, which no firewall does. on_reset() follows.
+  void on_hang_up(const ViewLink& link);
   // The link broke, or its dial failed. `is_vacant`: nothing listens there.
   void on_reset(const ViewLink& link, bool is_vacant = false);
 
@@ -124,7 +128,10 @@ class Membership {
   bool has_joined() const { return catch_up_.has_joined(); }
   bool is_caught_up() const { return catch_up_.is_caught_up(); }
   Time lapsed_at() const { return catch_up_.lapsed_at(); }
-  bool is_long_out_of_touch() const { return catch_up_.is_long_out_of_touch(); }
+  // Or it may be on the smaller side of a cut.
+  bool is_long_out_of_touch() const {
+    return catch_up_.is_long_out_of_touch() || may_be_outnumbered(view_);
+  }
   // When this node last resumed from a pause so long that others may have passed it over.
   Time woke_at() const;
   // For a call that has waited in vain for this node to catch up.
@@ -206,6 +213,8 @@ class Membership {
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
   std::uint8_t claims_ = 0;
+  wire::MemberSet holders_;
+  std::map<Address, std::pair<std::uint64_t, Time>> hang_ups_;  // Which life did, and when.
   std::uint32_t counter_ = 0;
 };
 

@@ -14,7 +14,15 @@ std::uint64_t hash_of(const Address& address) { return checksum_of(bytes_of(addr
 // Any total order would do, as long as each member's own counter comes first.
 auto rank_of(const Record& record) {
   return std::tuple(record.counter, record.incarnation, record.flags & ~Record::kDown, record.rack,
-                    record.room, record.claims, record.origin);
+                    record.room, record.claims, record.origin, record.holders.bits);
+}
+
+// A life that ended while it was silent may have saved more than it could tell.
+void inherit(Record& tombstone, const Record& life) {
+  const bool may_have_run_on =
+      has_majority(life) && life.has_crashed == 0 && (life.claims & Record::kDrained) == 0;
+  tombstone.holders = may_have_run_on ? wire::MemberSet::all() : tombstone.holders | life.holders;
+  tombstone.claims |= life.claims;
 }
 
 }  // namespace
@@ -51,9 +59,10 @@ Member& View::member_at(const Address& address) {
 // the other side of a partition has concluded.
 View::News View::merge(Record record) {
   record.accusers &= (1U << kRings) - 1;
-  record.unused = 0;
+  record.has_crashed &= 1U;
   last_stamp_ = std::max(last_stamp_, record.stamp);
   if (record.has(Record::kGone)) return bury(record);
+  if (is_gone(record.address, record.incarnation)) return add_to_tombstone(record);
   const Member* known = find(record.address);
   const Record old = known == nullptr ? Record{} : known->record;
   if (old.has(Record::kGone) ? record.incarnation == 0 : rank_of(record) < rank_of(old)) {
@@ -63,12 +72,12 @@ View::News View::merge(Record record) {
   record.flags &= ~Record::kDown;
   if (known != nullptr && rank_of(record) == rank_of(old)) {
     record.accusers |= old.accusers;
+    record.has_crashed |= old.has_crashed;
     record.stamp = std::max(record.stamp, old.stamp);
     record.settled_from = std::min(record.settled_from, old.settled_from);
     record.flags = old.flags;
     if (record == old) return News::kNone;
   }
-  if (is_gone(record.address, record.incarnation)) return News::kNone;
   if (is_first && has_majority(record)) record.flags |= Record::kDown;
   const bool falls =
       job_stamp_ != 0 && old.incarnation != 0 && !has_majority(old) && has_majority(record);
@@ -78,18 +87,30 @@ View::News View::merge(Record record) {
   forget_oldest();
   const bool is_minor = known != nullptr && record.incarnation == old.incarnation &&
                         record.accusers == old.accusers && record.flags == old.flags &&
-                        record.claims == old.claims && record.settled_from == old.settled_from;
+                        record.claims == old.claims && record.settled_from == old.settled_from &&
+                        record.holders == old.holders && record.has_crashed == old.has_crashed;
   return is_minor ? News::kMinor : News::kMajor;
 }
 
 Record View::tombstone_of(const Address& address, std::uint64_t incarnation,
                           std::uint32_t stamp) const {
   const auto unsettled = unsettled_.find({address, incarnation});
+  if (unsettled != unsettled_.end()) return unsettled->second;
   return {.incarnation = incarnation,
           .stamp = stamp,
-          .settled_from = unsettled == unsettled_.end() ? 0 : unsettled->second.settled_from,
+          .settled_from = 0,
           .address = address,
           .flags = Record::kGone};
+}
+
+// A successor buries a life without knowing what that had claimed.
+View::News View::add_to_tombstone(const Record& record) {
+  const auto unsettled = unsettled_.find({record.address, record.incarnation});
+  if (unsettled == unsettled_.end()) return News::kNone;
+  Record tombstone = unsettled->second;
+  inherit(tombstone, record);
+  bury(tombstone);
+  return News::kNone;
 }
 
 View::News View::bury(const Record& tombstone) {
@@ -103,12 +124,20 @@ View::News View::bury(const Record& tombstone) {
   if (member.record.incarnation == kept.incarnation)
     kept.settled_from = std::min(kept.settled_from, member.record.settled_from);
   if (kept.incarnation == 0) kept.settled_from = 0;
+  inherit(kept, tombstone);
+  if (member.record.incarnation == kept.incarnation) inherit(kept, member.record);
+  if (kept.settled_from == 0) {
+    kept.holders = {};
+    kept.claims = 0;
+  }
   kept.settled_from == 0 ? void(unsettled_.erase(entry->first))
                          : void(unsettled_[entry->first] = kept);
   const bool is_news = is_new || kept != before;
   if (!is_new) account(before, false);
   account(kept, true);
-  if (is_new || kept.settled_from != before.settled_from) changed_.insert(address);
+  if (is_new || kept.settled_from != before.settled_from || kept.holders != before.holders ||
+      kept.claims != before.claims)
+    changed_.insert(address);
   displaced_.erase(entry->first);
   if (is_new && tombstone.has(Record::kStopping)) member.handed_on_at = now_;
   if (member.origin == 0) member.origin = tombstone.origin;
@@ -150,6 +179,7 @@ void View::replace(Member& member, const Record& record) {
   }
   if (!is_same_life || before.state() != member.state() ||
       before.record.settled_from != record.settled_from ||
+      (member.is_suspect() && before.record.has_crashed != record.has_crashed) ||
       before.record.has(Record::kGuest) != record.has(Record::kGuest)) {
     changed_.insert(record.address);
   }
@@ -165,6 +195,7 @@ void View::note_displaced(const Record& before, const Record& after) {
                           .settled_from = before.settled_from,
                           .address = before.address,
                           .flags = Record::kGone});
+    inherit(stand_ins_.back(), before);
   }
   if (displaced_.size() > most_absent_) displaced_.erase(displaced_.begin());
 }

@@ -121,6 +121,7 @@ class View {
 
   Record tombstone_of(const Address& address, std::uint64_t incarnation, std::uint32_t stamp) const;
   News bury(const Record& tombstone);
+  News add_to_tombstone(const Record& record);
   Member& member_at(const Address& address);
   void replace(Member& member, const Record& record);
   void note_displaced(const Record& before, const Record& after);

@@ -2,6 +2,7 @@
 // docs/membership.md has the rules.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "plasmid/address.h"
@@ -9,6 +10,23 @@
 #include "wire/route.h"
 
 namespace plasmid::wire {
+
+// Some members, as a Bloom filter of their Member::hash.
+struct MemberSet {
+  static MemberSet of(std::uint64_t hash) {
+    const auto bit = [hash](unsigned at) { return std::uint64_t{1} << ((hash >> at) % 64); };
+    return {{bit(8) | bit(16), bit(24) | bit(32)}};
+  }
+  static MemberSet all() { return {{UINT64_MAX, UINT64_MAX}}; }
+
+  MemberSet operator|(const MemberSet& other) const {
+    return {{bits[0] | other.bits[0], bits[1] | other.bits[1]}};
+  }
+  bool may_have(std::uint64_t hash) const { return (*this | of(hash)) == *this; }
+  bool operator==(const MemberSet&) const = default;
+
+  std::array<std::uint64_t, 2> bits{};
+};
 
 // What is said of one address. Of two records, the one with the higher counter stands.
 struct MemberRecord {
@@ -28,14 +46,18 @@ struct MemberRecord {
   static constexpr std::uint8_t kSoleObjects = 1;   // Detached ones, with one copy.
   static constexpr std::uint8_t kSoleDatasets = 2;  // With one copy.
   static constexpr std::uint8_t kMadeDo = 4;        // Anything: it has lacked a second member.
+  static constexpr std::uint8_t kDrained = 8;       // Nothing, whatever else it claims.
+  static constexpr std::uint8_t kReplaced = 16;     // And others have as many copies as are wanted.
+  static constexpr std::uint8_t kHeir = 32;         // Records that it may drop while it lives.
 
   std::uint64_t incarnation = 0;  // Zero: somebody expects a node here, and none has been heard.
   std::uint64_t origin = 0;       // A digest of its --join, or else of its --peers.
-  std::uint32_t counter = 0;      // Only the member itself raises it.
-  std::uint32_t stamp = 0;        // Orders accusations and tombstones, so that all forget the same.
+  MemberSet holders{};        // Of the objects with several copies that it has been the steward of.
+  std::uint32_t counter = 0;  // Only the member itself raises it.
+  std::uint32_t stamp = 0;    // Orders accusations and tombstones, so that all forget the same.
   // Of a silent or ended life: the others lack nothing of the jobs with at least this stamp.
   std::uint32_t settled_from = UINT32_MAX;
-  std::uint32_t unused = 0;
+  std::uint32_t has_crashed = 0;  // It hung up on an observer, and then nothing listened there.
   Address address{};
   Rack rack{};
   std::uint8_t accusers = 0;  // A bit for each ring whose observer finds it silent.

@@ -12,8 +12,9 @@ std::uint8_t claim_for(JobId job, std::uint8_t copies) {
 }
 
 membership::Subject subject_of(const wire::JobInfo& job) {
-  if (!wire::is_made_by_worker(job.id)) return {.claims = claim_for(job.id, 1)};
-  return {static_cast<std::uint32_t>(job.stamp), job.copies};
+  if (!wire::is_made_by_worker(job.id))
+    return {.claims = claim_for(job.id, 1), .is_from_records = job.id == kStandingJob};
+  return {static_cast<std::uint32_t>(job.stamp), job.copies, 0, true};
 }
 
 bool Jobs::is_mended(std::uint32_t stamp) {
@@ -37,6 +38,17 @@ void Audits::make_do() {
   if (membership_.has_claimed(wire::MemberRecord::kMadeDo)) return;
   membership_.set_claim(wire::MemberRecord::kMadeDo, true);
   hurry();
+}
+
+void Audits::follow_drain() {
+  has_drain_made_do_ =
+      cluster_.context.draining && (has_drain_made_do_ || cluster_.roster.has_no_second_member());
+  const auto follow = [this](std::uint8_t claim, bool holds) {
+    if (membership_.has_claimed(claim) != holds) membership_.set_claim(claim, holds);
+  };
+  const bool is_drained = cluster_.tools.transfer.drain().has_succeeded();
+  follow(wire::MemberRecord::kReplaced, is_drained && !has_drain_made_do_);
+  follow(wire::MemberRecord::kDrained, is_drained);
 }
 
 void Audits::hurry() {
@@ -101,7 +113,9 @@ void Audits::answer() {
   const Time long_ago = cluster_.context.now - (2 * cluster_.context.settings.timeout);
   std::erase_if(questions_, [&](const auto& entry) {
     const auto& [ask, asked_at] = entry.second;
-    if (ask.lives != cluster_.roster.lives() || !is_mended_(static_cast<std::uint32_t>(ask.stamp)))
+    const auto stamp = static_cast<std::uint32_t>(ask.stamp);
+    if (ask.lives != cluster_.roster.lives() || !is_mended_(stamp) ||
+        !may_settle(membership_.view(), stamp, cluster_.roster.self(), forgot_until_))
       return asked_at < long_ago;
     cluster_.peers.send(entry.first, wire::Recorded{ask.tag});
     return true;

@@ -33,6 +33,11 @@ class Audits {
   void on_new_view();
   // This node keeps something alone, for want of a second member. It says so until that is made up.
   void make_do();
+  // This node has dropped the records of a share that lives.
+  void on_resigned() {
+    forgot_until_ = cluster_.context.now + (2 * cluster_.context.settings.timeout);
+  }
+  void follow_drain();
 
   void on_time();
   Time deadline() const { return due_; }
@@ -53,6 +58,8 @@ class Audits {
   IsMended is_mended_;
   Time due_ = kNever;
   Duration pause_{};
+  Time forgot_until_ = Time::min();
+  bool has_drain_made_do_ = false;
   std::map<PeerId, Question> questions_;
   // As the auditor.
   std::optional<membership::Settlement> settlement_;

@@ -67,8 +67,9 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
     }
     for (const Location& at : record->locations) {
       const Address& holder = directory_.holders().address(at.holder());
-      if (must_commit(put, at) && holder != cluster_.context.settings.self)
-        put.awaited[holder].push_back(put.numbers[i]);
+      if (!must_commit(put, at)) continue;
+      if (copies_of(directory_.id()) > 1) cluster_.membership().claim_holder(holder);
+      if (holder != cluster_.context.settings.self) put.awaited[holder].push_back(put.numbers[i]);
     }
   }
   if (put.awaited.empty()) {

@@ -81,6 +81,7 @@ Steward& Jobs::appoint(Share& share, bool is_founder, wire::NumberRange window) 
 
 void Jobs::resign(OwnerId id) {
   if (!stewards_.contains(id)) return;
+  if (!cluster_.shares.find(id)->has_ended && directory_of(id).objects() > 0) audits_.on_resigned();
   core_.remove_steward(id);
   stewards_.erase(id);
   std::erase_if(own_, [&](const auto& entry) { return entry.second == id; });
@@ -358,6 +359,7 @@ void Jobs::flush() {
   reports_.flush();
   seeks_.flush();
   missed_frees_.flush();
+  audits_.follow_drain();
   bool needs_ticks = !ledger_.is_told() || orphans_.needs_ticks() || missed_frees_.needs_ticks() ||
                      !calls_.empty() || seeks_.needs_ticks() || frees_.needs_ticks() ||
                      reports_.needs_ticks() || provisionals_.needs_ticks();

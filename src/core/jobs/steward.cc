@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/jobs/audits.h"
+
 namespace plasmid::jobs {
 namespace {
 
@@ -55,6 +57,14 @@ bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
   return false;
 }
 
+void Steward::claim(PeerId holder) {
+  membership::Membership& membership = cluster_.membership();
+  if (copies_of(share_.id) <= 1) return;
+  if (!is_founder_ && !membership.has_claimed(wire::MemberRecord::kHeir))
+    membership.set_claim(wire::MemberRecord::kHeir, true);
+  membership.claim_holder(cluster_.peers.address(holder));
+}
+
 // News of the holder's restart is in the inbox, and must reach the directory first.
 void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
   deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
@@ -71,6 +81,7 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
                                copies_of(share_.id), cluster_.context.now);
     roll_.on_report(from, report, may_adopt && is_recorded);
     commits_.on_holdings(from, live);
+    if (std::ranges::count(live, wire::Change::kKept, &wire::Holding::change) > 0) claim(from);
   }
   cluster_.peers.send(from, wire::HoldingsNoted{share_.id, report.tag, 1}, freed);
 }
@@ -159,8 +170,10 @@ bool Steward::is_mended() {
         is_new ? cluster_.roster.view().find(directory_.holders().address(at.holder())) : nullptr;
     return member == nullptr ? known->second : known->second = member->state();
   };
-  // An object that is on every member can have no more.
-  const int most = std::max(2, static_cast<int>(cluster_.present().size()));
+  // Lists count only on the job's own number. An object on all who take copies can have no more.
+  const std::size_t takers = cluster_.roster.nodes().size() - cluster_.roster.closed();
+  const std::size_t counted_on = share_.job.id == JobId{} ? takers : subject_of(share_.job).copies;
+  const int most = std::max(2, static_cast<int>(std::min(takers, counted_on)));
   std::optional<std::uint64_t> lacking;
   const auto next = directory_.records().for_some(
       *unmended_from_, kStep, [&](std::uint64_t number, const Record& record) {

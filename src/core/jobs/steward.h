@@ -57,6 +57,7 @@ class Steward {
   std::vector<const Set<std::uint64_t>*> open_puts() const;
   bool take_heap(std::uint64_t bytes, HeapBudget::Use use);
   bool keep_what_fits(std::vector<wire::Holding>& holdings);
+  void claim(PeerId holder);
   bool on_message(const wire::Message& message);
   bool may_be_with_a_newcomer(std::uint64_t number) const;
   void on_lookup(const wire::In<wire::Lookup>& lookup);

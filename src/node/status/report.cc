@@ -182,7 +182,7 @@ constexpr std::array kMetrics{
     Metric{"members", "Nodes in this one's view that have not left, itself included."},
     Metric{"members_unsettled", "Silent or ended members whose copies may not be made again."},
     Metric{"members_up", "Members that are neither down nor draining."},
-    Metric{"out_of_touch", "1 if no member has answered for about a timeout, though some may run."},
+    Metric{"out_of_touch", "1 if it may be cut off from all other members, or from half of them."},
     Metric{"silent_subjects", "Members that this node observes and has no link to."},
     Metric{"members_suspect", "Members that have fallen silent, and are not yet down."},
     Metric{"members_draining", "Members that take no new primary copies."},

@@ -31,6 +31,9 @@ class Roster final : private membership::ViewLinks {
   bool on_message(PeerId link, const wire::Message& message) {
     return membership_.on_message(view_link(link), message);
   }
+  void on_hang_up(PeerId link) {
+    if (is_view_link(link)) membership_.on_hang_up(view_link(link));
+  }
   void on_reset(PeerId link, Cause cause) {
     if (cause == Cause::kNoDescriptors) membership_.fall_behind();
     membership_.on_reset(view_link(link), cause == Cause::kRefused);

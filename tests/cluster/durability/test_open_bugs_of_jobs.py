@@ -13,30 +13,18 @@ from support import wait_until
 WRONG = (AssertionError, plasmid.Error)
 
 
-@pytest.mark.xfail(reason="journal/bugs/proxystore-nodes-cut-off-together.md", raises=WRONG)
-def test_nodes_that_are_cut_off_together_serve_no_evicted_object(start_testbed, tmp_path):
+@pytest.mark.xfail(reason="journal/bugs/proxystore-evict-as-a-cut-begins.md", raises=WRONG)
+def test_an_evict_on_the_smaller_side_of_a_new_cut_raises_or_holds(start_testbed, tmp_path):
     testbed = start_testbed(5)
     store = testbed.connect(4)
     wait_until(lambda: len(store.nodes()) == 5, "all have joined")
     testbed.settle()
-    maker, reader = (Connector(testbed.nodes[at].socket, directory=tmp_path) for at in (0, 4))
+    maker, reader = (Connector(testbed.nodes[at].socket, directory=tmp_path) for at in (4, 0))
     with maker, reader:
         reader.get(key := maker.put(b"GATTACA"))
         for index in (3, 4):
             testbed.separate(index, [0, 1, 2])
-        maker.evict(key)
-        time.sleep(2 * TIMEOUT)
         with contextlib.suppress(plasmid.NodeUnreachable):
+            maker.evict(key)
+            time.sleep(2 * TIMEOUT)
             assert reader.get(key) is None
-
-
-@pytest.mark.xfail(reason="journal/bugs/jobs-lists-raise-for-a-drained-node.md", raises=WRONG)
-def test_a_node_that_was_drained_and_then_killed_fails_no_list(start_cluster):
-    cluster = start_cluster(3, timeout=TIMEOUT)
-    driver, leaving = cluster.connect(0), cluster.connect(1)
-    job = driver.job("cohort", copies=1)
-    ref = leaving.put(b"GATTACA", job=job)
-    leaving.drain()
-    cluster.nodes[1].kill()
-    time.sleep(2 * TIMEOUT)
-    assert driver.refs(job) == [ref]

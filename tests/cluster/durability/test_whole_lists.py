@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import pickle
+import time
 
 import pytest
 
@@ -12,7 +13,7 @@ import plasmid.aio
 from faults import TIMEOUT, raises_in_time
 from listings import wait_until_settled
 from plasmid import datasets
-from support import PROGRAM, frozen, run, wait_until
+from support import PROGRAM, frozen, run, wait_for_view_links, wait_until
 
 
 def wait_until_down(store, *nodes):
@@ -123,6 +124,106 @@ def test_two_copies_are_listed_while_one_member_after_another_vanishes(start_clu
         assert set(store.refs(job)) == saved
         assert [each.objects for each in store.jobs()] == [120]
         assert names_of(datasets.ls(store)) == names
+
+
+def without(cluster, names):
+    return [node for node in cluster.nodes if node.name not in names]
+
+
+@pytest.mark.parametrize("second", ["kill", "restart", "freeze"])
+def test_lists_are_whole_after_two_fall_together_and_nothing_is_lost(start_cluster, path, second):
+    cluster = start_cluster(7, timeout=TIMEOUT)
+    wait_for_view_links(cluster)
+    store, doomed = cluster.connect(0), cluster.connect(1)
+    job = store.job("cohort", copies=2)
+    refs = [each.put(b"GATTACA", job=job) for each in (store, doomed)]
+    name = datasets.put(store, path, copies=2)
+    other = without(cluster, [store.node, *store.locations(refs[1])])[0]
+    cluster.nodes[1].kill()
+    getattr(other, second)()
+    wait_until_down(store, cluster.nodes[1])
+    assert set(when_whole(lambda: store.refs(job))) == set(refs)
+    assert [each.objects for each in when_whole(store.jobs)] == [2]
+    assert names_of(when_whole(lambda: datasets.ls(store))) == [name]
+    other.kill()
+
+
+def test_a_living_founder_lists_what_was_lost_with_two_holders(start_cluster):
+    cluster = start_cluster(5, timeout=TIMEOUT)
+    wait_for_view_links(cluster)
+    store = cluster.connect(0)
+    job = store.job("cohort", copies=2)
+    refs = store.scatter([b"GATTACA"] * 100, cluster.names[1:] * 25, job=job)
+    for node in cluster.nodes[3:]:
+        node.kill()
+    wait_until_down(store, *cluster.nodes[3:])
+    assert set(when_whole(lambda: store.refs(job))) == set(refs)
+
+
+@pytest.mark.parametrize("fault", ["kill", "restart"])
+def test_a_founder_that_falls_with_its_other_holder_fails_the_list(start_cluster, fault):
+    cluster = start_cluster(5, timeout=TIMEOUT)
+    founder = cluster.connect(0)
+    job = founder.job("cohort", copies=2, detached=True)
+    holders = founder.locations(founder.put(b"GATTACA", job=job))
+    (holder,) = (node for node in cluster.nodes[1:] if node.name in holders)
+    with frozen(holder), plasmid.connect(without(cluster, holders)[0].socket) as store:
+        getattr(cluster.nodes[0], fault)()
+        wait_until_down(store, holder)
+        time.sleep(TIMEOUT)  # For an audit, which must not succeed.
+        with pytest.raises(plasmid.NodeUnreachable, match=holder.name):
+            store.refs(job)
+
+
+def test_a_founder_that_leaves_beside_a_crash_fails_no_list(start_cluster):
+    cluster = start_cluster(5, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    job = store.job("cohort", copies=2)
+    refs = [cluster.connect(index).put(b"GATTACA", job=job) for index in (1, 2) * 20]
+    with frozen(cluster.nodes[2]):
+        cluster.connect(1).drain()
+        cluster.nodes[1].restart()
+        wait_until_down(store, cluster.nodes[2])
+        assert set(when_whole(lambda: store.refs(job))) == set(refs)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_node_that_was_drained_and_then_killed_fails_no_list(start_cluster, is_cancelled):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    wait_for_view_links(cluster)
+    driver, leaving = cluster.connect(0), cluster.connect(1)
+    job = driver.job("cohort", copies=1)
+    ref = leaving.put(b"GATTACA", job=job)
+    leaving.drain()
+    if is_cancelled:
+        run(PROGRAM, "drain", "--cancel", "--socket", cluster.nodes[1].socket, check=True)
+        leaving.put(b"ACGT", job=job)
+    cluster.nodes[1].kill()
+    wait_until_down(driver, cluster.nodes[1])
+    with pytest.raises(plasmid.NodeUnreachable) if is_cancelled else contextlib.nullcontext():
+        assert driver.refs(job) == [ref]
+
+
+def test_a_dataset_with_many_copies_does_not_keep_a_loss_unsettled(start_cluster, path):
+    cluster = start_cluster(5, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    cluster.connect(4).drain()
+    datasets.put(store, path, copies=4)
+    cluster.nodes[3].kill()
+    wait_until_down(store, cluster.nodes[3])
+    wait_until_settled(store)
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/jobs-lists-raise-for-two-that-vanish.md", raises=plasmid.NodeUnreachable
+)
+def test_a_job_is_listed_after_two_machines_vanish_together(start_cluster):
+    cluster = start_cluster(5, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    ref = store.put(b"GATTACA", job=(job := store.job("cohort", copies=2)))
+    with frozen(cluster.nodes[3]), frozen(cluster.nodes[4]):
+        time.sleep(2 * TIMEOUT)
+        assert store.refs(job) == [ref]
 
 
 def test_a_paused_holder_counts_though_the_other_one_is_removed(start_cluster):

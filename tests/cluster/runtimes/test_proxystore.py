@@ -196,6 +196,25 @@ def test_a_connector_refuses_an_array_in_fortran_order(cluster, here):
     assert here.stats()["objects"] == 0
 
 
+def test_nodes_that_are_cut_off_together_serve_no_evicted_object(start_testbed, tmp_path):
+    testbed = start_testbed(5)
+    store = testbed.connect(4)
+    wait_until(lambda: len(store.nodes()) == 5, "all have joined")
+    testbed.settle()
+    maker, reader = (Connector(testbed.nodes[at].socket, directory=tmp_path) for at in (0, 4))
+    with maker, reader:
+        evicted, kept = maker.put_batch([b"GATTACA", b"ACGT"])
+        reader.get(evicted)
+        for index in (3, 4):
+            testbed.separate(index, [0, 1, 2])
+        maker.evict(evicted)
+        wait_until(lambda: len(store.nodes()) == 2, "it has the others down")
+        assert maker.get(kept) == b"ACGT"
+        for call, key in ((reader.get, evicted), (reader.evict, kept)):
+            with pytest.raises(plasmid.NodeUnreachable):
+                call(key)
+
+
 @pytest.mark.parametrize("is_starting", [False, True])
 def test_a_node_that_is_cut_off_serves_no_evicted_object(start_testbed, tmp_path, is_starting):
     testbed = start_testbed(3)

@@ -59,7 +59,7 @@ const Table kOfNodes{
     {201, {8, 0}},   // Heartbeat
     {202, {24, 0}},  // HeartbeatAck
     {203, {0, 8}},   // Digests
-    {204, {0, 56}},  // Gossip
+    {204, {0, 72}},  // Gossip
     {206, {0, 0}},   // Joined
 };
 
@@ -200,7 +200,7 @@ const Table kOfJobs{
     {315, {24, 0}},   // Committed
     {316, {32, 8}},   // AskCommit
     {340, {24, 0}},   // AskMended
-    {341, {64, 0}},   // RecordClaim
+    {341, {80, 0}},   // RecordClaim
     {370, {80, 0}},   // Book
     {371, {24, 1}},   // Booked
     {372, {40, 48}},  // CopyPlan
