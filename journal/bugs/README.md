@@ -51,8 +51,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A seed that restarts behind a cut can still found a new cluster](members-restart-together-in-a-cut.md)
-- [Nodes that are cut off together serve an evicted ProxyStore object](proxystore-nodes-cut-off-together.md)
-- [Lists raise for a node that was drained and then killed](jobs-lists-raise-for-a-drained-node.md)
+- [An `evict` on the smaller side of a new cut goes unheard](proxystore-evict-as-a-cut-begins.md)
+- [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A put is refused just after a node that it needs is back in reach](owners-put-trusts-a-stale-view.md)
 - [Lists leave out an object whose one sound copy is on a silent node](jobs-lists-miss-a-damaged-second-copy.md)
 - [A task takes a ref in some arrays, partials and defaults for a value](client-tasks-miss-refs-in-arrays.md)
@@ -356,6 +356,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A late get brought an ended job back to life](jobs-late-get-revived-an-ended-job.md)
 - [With one link cut or rejected, `jobs` counted zero and `refs` was short](jobs-listing-passed-over-a-running-member.md)
 - [`refs` and `datasets.ls` left out what only a silent node had](jobs-lists-omit-a-silent-node.md)
+- [Lists raise for a node that was drained and then killed](jobs-lists-raise-for-a-drained-node.md)
+- [After two crashes, or a crash beside a restart, lists raised until a removal](jobs-lists-raised-after-two-crashes.md)
 - [`plasmid jobs --end LABEL` failed while any job could not be counted](commands-end-needs-a-whole-list.md)
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
 - [A reader evicted possible last copies though it could have spilled](store-readers-evicted-last-copies-before-spilling.md)
@@ -720,6 +722,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [ProxyStore's `put_batch` took two timeouts if its node fell silent](proxystore-put-batch-took-two-timeouts.md)
 - [Under Dask, a late reader got a result as it was first sent](dask-late-reader-got-an-old-snapshot.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
+- [Nodes that are cut off together serve an evicted ProxyStore object](proxystore-nodes-cut-off-together.md)
 
 ## The node and its security
 - [Data crossed the network in clear text by default, even beside Dask's TLS](node-clear-text-by-default.md)
