@@ -9,7 +9,7 @@
 1. A life that falls silent or ends is **unsettled**. An object with `k` copies can be out of sight only if `k` lives are, so with fewer the list is whole.
 2. An **audit** settles a life: every other member answers, twice, that the shares of which it is the steward have all their copies again. The result is a field of that life's record in the view, so new nodes inherit it, and a refutation voids it.
 3. Lives that fell together are settled together, unless they may hide an object of which no other has a record. Then they count for the jobs that were made before they fell, by the view's stamps. They may hide one if:
-   - two of them may still run, beyond a cut. One that has drained does not count, nor one that closed its link to an observer and then refused a dial;
+   - two of them may still run, beyond a cut. One that has drained does not count, nor one that closed a view link and then refused a dial;
    - or one of them was a steward, or an heir has resigned since, and two of them are in that one's Bloom filter of its holders.
 
    `refs` and `jobs` apply the same test without an audit, since a founder that lives lists even what is lost.

@@ -201,7 +201,7 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
   if (const auto observe = message.as<wire::Observe>()) return on_observe(link, *observe);
   if (!link.is_dialed && !callers_.contains(link.peer)) return false;
   catch_up_.observe(is_alone());
-  if (link.is_dialed) hang_ups_.erase(link.peer);
+  hang_ups_.erase(link.peer);
   const wire::Cases cases{
       [&](const wire::Heartbeat& heartbeat) {
         if (link.is_dialed) return false;
@@ -255,9 +255,22 @@ bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) 
   return true;
 }
 
+// A dying process resets the links that have unread heartbeats, so only its subjects may see it
+// hang up. They do not dial it otherwise.
+void Membership::follow_hang_ups() {
+  std::erase_if(hang_ups_, [this](const auto& entry) {
+    return entry.second.second < now_ - ticks_length(options_.timeout, kDownAfter);
+  });
+  for (const auto& [address, hang_up] : hang_ups_) {
+    const Member* member = view_.find(address);
+    if (member != nullptr && member->record.accusers != 0 && member->record.has_crashed == 0)
+      look_for(address);
+  }
+}
+
 void Membership::on_hang_up(const ViewLink& link) {
   const Member* member = view_.find(link.peer);
-  if (link.is_dialed && member != nullptr && !member->is_absent() && !member->is_suspect())
+  if (member != nullptr && !member->is_absent() && !member->is_suspect())
     hang_ups_[link.peer] = {member->record.incarnation, now_};
 }
 
@@ -386,9 +399,7 @@ void Membership::tick(Duration lateness) {
   if (counts) view_.tick();
   observer_.tick(is_heartbeat, counts);
   catch_up_.tick();
-  std::erase_if(hang_ups_, [this](const auto& entry) {
-    return entry.second.second < now_ - ticks_length(options_.timeout, kDownAfter);
-  });
+  follow_hang_ups();
   for (auto next = callers_.begin(); counts && next != callers_.end();) {
     const ViewLink link{next->first, false};
     if (++(next++)->second <= kTicksPerTimeout) continue;

@@ -166,6 +166,7 @@ class Membership {
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
   bool is_sought(const Address& caller, const wire::Observe& observe) const;
   void note_joined();
+  void follow_hang_ups();
   CatchUp::Given given() const;
   void bury(const Address& address, std::uint64_t incarnation, std::uint8_t flags = Record::kGone);
   void note_lateness(Duration lateness);

@@ -57,7 +57,7 @@ struct MemberRecord {
   std::uint32_t stamp = 0;    // Orders accusations and tombstones, so that all forget the same.
   // Of a silent or ended life: the others lack nothing of the jobs with at least this stamp.
   std::uint32_t settled_from = UINT32_MAX;
-  std::uint32_t has_crashed = 0;  // It hung up on an observer, and then nothing listened there.
+  std::uint32_t has_crashed = 0;  // It hung up on a neighbour, and then nothing listened there.
   Address address{};
   Rack rack{};
   std::uint8_t accusers = 0;  // A bit for each ring whose observer finds it silent.
