@@ -52,6 +52,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A seed that restarts behind a cut can still found a new cluster](members-restart-together-in-a-cut.md)
 - [An `evict` on the smaller side of a new cut goes unheard](proxystore-evict-as-a-cut-begins.md)
+- [Between two nodes, a rejecting firewall lets a free succeed unheard](jobs-free-between-two-behind-a-firewall.md)
+- [A freed object comes back if all that heard of its free crash together](jobs-free-dies-with-its-recorders.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A put is refused just after a node that it needs is back in reach](owners-put-trusts-a-stale-view.md)
 - [Lists leave out an object whose one sound copy is on a silent node](jobs-lists-miss-a-damaged-second-copy.md)
@@ -358,6 +360,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`refs` and `datasets.ls` left out what only a silent node had](jobs-lists-omit-a-silent-node.md)
 - [Lists raise for a node that was drained and then killed](jobs-lists-raise-for-a-drained-node.md)
 - [After two crashes, or a crash beside a restart, lists raised until a removal](jobs-lists-raised-after-two-crashes.md)
+- [Lists were short beside one paused node if a second copy had gone with no life's end](jobs-lists-missed-copies-that-went-alone.md)
 - [`plasmid jobs --end LABEL` failed while any job could not be counted](commands-end-needs-a-whole-list.md)
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
 - [A reader evicted possible last copies though it could have spilled](store-readers-evicted-last-copies-before-spilling.md)

@@ -32,14 +32,14 @@ We ran these ourselves, at 312940dc. 142 were sound, none showed its bug, and fi
 
 ## Tests that got weaker
 Another model read all changes to tests from 9bd032f8 to 798df647. These findings are not yet mended:
-- `listings_test.cc` allows `0.9 T` where it allowed 0.75, and `0.3 T` more after a thaw.
+- `listings_test.cc` allows `0.25 T` more after a thaw, in which the member catches up. Its other limits are back at `0.75 T`.
 - The simulator's shortage of room lasts a timeout instead of an instant.
 - A test no longer demands a repair beside a vanished worker's cache.
 - The promise check excuses a detached put on a node that is cut off.
 - The simulator excuses a list's error by any long fault, and by any dead member.
 - `primaries_of` in `test_dataset_faults.py` passes over errors even with no fault.
 
-Promise 10d also no longer has the caller's node remember a free.
+Promise 10d had also lost the words that the caller's node remembers a free, though the code and its test had not. They are back.
 
 ## The checks at f8667766
 An independent tester (a model) ran both checks. Neither showed a loss or a wrong byte, and neither passed.

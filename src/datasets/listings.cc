@@ -184,8 +184,9 @@ std::optional<wire::Gap> Listings::conclude(wire::Tag number, Part& part) {
   std::ranges::copy(missed(roster().view(), subject), std::back_inserter(missing));
   const Ticks waited = (now - part.began) * site_.beat_length().count() /
                        tick_length(site_.settings().timeout).count();
-  const bool may_end_well =
-      !roster().membership().is_caught_up() || attendance.is_worth_waiting(missing, waited);
+  const bool is_whole_and_late = missing.empty() && now - part.began >= site_.patience();
+  const bool may_end_well = !roster().membership().is_caught_up() ||
+                            (!is_whole_and_late && attendance.is_worth_waiting(missing, waited));
   if (has_time && may_end_well) return std::nullopt;
   return attendance.gap(missing);
 }

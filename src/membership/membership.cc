@@ -89,6 +89,13 @@ void Membership::set_claim(std::uint8_t claim, bool is_made) {
   gossip_.send_news();
 }
 
+// As in View::take_stand_ins().
+void Membership::say_copies_went() {
+  if (is_alone()) return;
+  bury(options_.self, (options_.incarnation ^ (std::uint64_t{1} << 63U)) + ++stand_ins_);
+  gossip_.send_news();
+}
+
 void Membership::claim_holder(const Address& holder) {
   const auto more = holders_ | wire::MemberSet::of(checksum_of(bytes_of(holder)));
   if (!options_.is_fixed && std::exchange(holders_, more) != more) set_claim(0, true);

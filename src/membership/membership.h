@@ -52,7 +52,8 @@ class Membership {
     must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
   }
   void say_it_stops() { must_speak_ = is_stopping_ = true; }
-  // These five are for absences.h. The first three tell the neighbours at once.
+  // These six are for absences.h. The first four tell the neighbours at once.
+  void say_copies_went();
   void claim_holder(const Address& holder);
   void set_claim(std::uint8_t claim, bool is_made);
   void say(std::span<const Record> records);
@@ -215,6 +216,7 @@ class Membership {
   std::uint8_t room_ = 0;  // As in a record.
   std::uint8_t claims_ = 0;
   wire::MemberSet holders_;
+  std::uint64_t stand_ins_ = 0;
   std::map<Address, std::pair<std::uint64_t, Time>> hang_ups_;  // Which life did, and when.
   std::uint32_t counter_ = 0;
 };

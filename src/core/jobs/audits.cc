@@ -24,7 +24,18 @@ bool Jobs::is_mended(std::uint32_t stamp) {
          });
 }
 
-void Jobs::claim_sole_copies(const Share& share) {
+// Nodes that have drained may evict what this one has.
+void Jobs::claim_if_left_alone(const Share& share) {
+  if (copies_of(share.id) > 1 && !cluster_.context.draining && !share.has_ended &&
+      cluster_.roster.has_no_second_member() && cluster_.store.holds_any_of(share.id))
+    audits_.make_do();
+}
+
+void Jobs::claim_sole_copies(Share& share) {
+  if (copies_of(share.id) > 1) {
+    if (std::exchange(share.has_new_damage, false)) audits_.on_damage();
+    claim_if_left_alone(share);
+  }
   const std::uint8_t claim = claim_for(share.job.id, copies_of(share.id));
   if (cluster_.membership().has_claimed(claim)) return;
   const auto is_primary = [&](const Share::Change& change) {
@@ -37,6 +48,11 @@ void Jobs::claim_sole_copies(const Share& share) {
 void Audits::make_do() {
   if (membership_.has_claimed(wire::MemberRecord::kMadeDo)) return;
   membership_.set_claim(wire::MemberRecord::kMadeDo, true);
+  hurry();
+}
+
+void Audits::on_damage() {
+  has_untold_damage_ = true;
   hurry();
 }
 
@@ -126,6 +142,12 @@ void Audits::answer() {
 // young.
 void Audits::on_time() {
   if (due_ > cluster_.context.now) return;
+  const Time now = cluster_.context.now;
+  if (damage_told_at_ <= now - cluster_.context.length_of(kAskAfter) &&
+      std::exchange(has_untold_damage_, false)) {
+    damage_told_at_ = now;
+    membership_.say_copies_went();
+  }
   ask();
   answer();
   const bool makes_up = membership_.has_claimed(wire::MemberRecord::kMadeDo) &&
@@ -134,7 +156,7 @@ void Audits::on_time() {
       is_mended_(0))
     membership_.set_claim(wire::MemberRecord::kMadeDo, false);
   pause_ = std::min(pause_ * 5 / 4, cluster_.context.length_of(1));
-  const bool is_busy = settlement_ || !questions_.empty() || makes_up;
+  const bool is_busy = settlement_ || !questions_.empty() || makes_up || has_untold_damage_;
   due_ = is_busy ? cluster_.context.now + pause_ : kNever;
 }
 

@@ -37,6 +37,8 @@ class Audits {
   void on_resigned() {
     forgot_until_ = cluster_.context.now + (2 * cluster_.context.settings.timeout);
   }
+  // A copy that was dropped as damaged counts like a life that has ended, until an audit.
+  void on_damage();
   void follow_drain();
 
   void on_time();
@@ -60,6 +62,8 @@ class Audits {
   Duration pause_{};
   Time forgot_until_ = Time::min();
   bool has_drain_made_do_ = false;
+  bool has_untold_damage_ = false;
+  Time damage_told_at_ = Time::min();
   std::map<PeerId, Question> questions_;
   // As the auditor.
   std::optional<membership::Settlement> settlement_;

@@ -293,6 +293,7 @@ void Jobs::follow_view() {
   apply_ends();
   frees_.on_new_view();
   reports_.on_new_view();
+  for (const auto& [id, share] : cluster_.shares.all()) claim_if_left_alone(*share);
   audits_.on_new_view();
   if (!cluster_.context.draining) return;
   ledger_.tick();

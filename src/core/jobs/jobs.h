@@ -87,7 +87,8 @@ class Jobs {
   void forget(OwnerId id);
   bool is_mended(std::uint32_t stamp);
   void follow_view();
-  void claim_sole_copies(const Share& share);
+  void claim_if_left_alone(const Share& share);
+  void claim_sole_copies(Share& share);
   void take_changes();
   void apply_ends();
   void end(Share& share);

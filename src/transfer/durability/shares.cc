@@ -180,7 +180,10 @@ void Shares::commit(const ObjectId& id) {
 }
 
 bool Shares::note_damage(const ObjectId& id) {
-  if (Share* share = find(id.owner)) share->damaged.insert(id.number);
+  if (Share* share = find(id.owner)) {
+    share->damaged.insert(id.number);
+    share->has_new_damage = true;
+  }
   return note_change(id);
 }
 

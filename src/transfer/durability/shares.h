@@ -38,6 +38,7 @@ struct Share {
   Address owner_node;   // It changes only from a stand-in to the real address.
   wire::JobInfo job{};  // Its id is zero until some node has described the share.
   bool has_ended = false;
+  bool has_new_damage = false;
   bool is_spent = false;  // It has long been empty, and only its frees are kept.
   NumberSet freed;        // All of them on a recorder. Elsewhere, those that were heard of lately.
   std::vector<Change> changes;

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import pickle
 import time
 
@@ -13,7 +14,7 @@ import plasmid.aio
 from faults import TIMEOUT, raises_in_time
 from listings import wait_until_settled
 from plasmid import datasets
-from support import PROGRAM, frozen, run, wait_for_view_links, wait_until
+from support import PROGRAM, flip_bit, frozen, run, wait_for_view_links, wait_until
 
 
 def wait_until_down(store, *nodes):
@@ -224,6 +225,42 @@ def test_a_job_is_listed_after_two_machines_vanish_together(start_cluster):
     with frozen(cluster.nodes[3]), frozen(cluster.nodes[4]):
         time.sleep(2 * TIMEOUT)
         assert store.refs(job) == [ref]
+
+
+def assert_never_short(store, job, ref, paused):
+    wait_until_down(store, paused)
+    time.sleep(TIMEOUT)  # For an audit.
+    with contextlib.suppress(plasmid.NodeUnreachable):
+        assert store.refs(job) == [ref]
+
+
+def test_a_paused_founder_counts_if_the_other_copy_is_damaged(start_cluster):
+    cluster = start_cluster(4, timeout=TIMEOUT)
+    home, data = cluster.connect(0), os.urandom(50_000)
+    ref = home.put(data, job=(job := home.job("cohort", copies=2)))
+    (second,) = (cluster.names.index(name) for name in home.locations(ref) if name != home.node)
+    store = cluster.connect(second)
+    flip_bit(cluster.nodes[second], data, 100)
+    with frozen(cluster.nodes[0]):
+        with pytest.raises(plasmid.Error):
+            store.get(ref)
+        assert_never_short(store, job, ref, cluster.nodes[0])
+    assert when_whole(lambda: store.refs(job)) == [ref]
+    wait_until_settled(store)
+
+
+def test_the_only_node_in_service_counts_though_it_saved_two_copies(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    home, store = cluster.connect(0), cluster.connect(1)
+    home.put(b"GATTACA", job=(job := home.job("cohort")))
+    for index in (1, 2):
+        cluster.connect(index).drain()
+    assert len(store.refs(job)) == 1
+    time.sleep(TIMEOUT)  # For the gossip.
+    with frozen(cluster.nodes[0]):
+        wait_until_down(store, cluster.nodes[0])
+        with pytest.raises(plasmid.NodeUnreachable, match=home.node):
+            store.refs(job)
 
 
 def test_a_paused_holder_counts_though_the_other_one_is_removed(start_cluster):

@@ -46,7 +46,7 @@ class DatasetListing : public testing::Test {
 TEST_F(DatasetListing, ComesInSmallPartsAndASilentMemberCostsOneWait) {
   cluster_[2].is_paused = true;
   cluster_[0].say(wire::ListDatasets{1000});
-  cluster_.pass(kTimeout * 9 / 10);
+  cluster_.pass(kTimeout * 3 / 4);
   while (read_parts()) continue;
   EXPECT_EQ(finished_, 1);
   EXPECT_THAT(gaps_, SizeIs(0));
@@ -57,7 +57,7 @@ TEST_F(DatasetListing, ComesInSmallPartsAndASilentMemberCostsOneWait) {
 TEST_F(DatasetListing, NamesASilentMemberThatHasSoleCopies) {
   cluster_[1].is_paused = true;
   cluster_[0].say(wire::ListDatasets{1000});
-  cluster_.pass(kTimeout * 9 / 10);
+  cluster_.pass(kTimeout * 3 / 4);
   while (read_parts()) continue;
   EXPECT_THAT(gaps_, testing::ElementsAre(testing::HasSubstr(node(1).to_string())));
 }
@@ -73,7 +73,7 @@ TEST_F(DatasetListing, WaitsOutAShortPause) {
 
 TEST_F(DatasetListing, WaitsOnlyBrieflyForAMemberThatTheLastOneLeftOut) {
   cluster_[2].is_paused = true;
-  for (const Duration wait : {kTimeout * 9 / 10, kTimeout / 4}) {
+  for (const Duration wait : {kTimeout * 3 / 4, kTimeout / 4}) {
     cluster_[0].say(wire::ListDatasets{1000 + finished_});
     cluster_.pass(wait);
     while (read_parts()) continue;
@@ -84,13 +84,13 @@ TEST_F(DatasetListing, WaitsOnlyBrieflyForAMemberThatTheLastOneLeftOut) {
 TEST_F(DatasetListing, WaitsOutAShortPauseOfAMemberThatWasLeftOutLongAgo) {
   cluster_[2].is_paused = cluster_[1].is_paused = true;
   cluster_[0].say(wire::ListDatasets{999});
-  cluster_.pass(kTimeout * 9 / 10);
+  cluster_.pass(kTimeout * 3 / 4);
   while (read_parts()) continue;
   cluster_.pass(5 * kTimeout);
   cluster_[0].say(wire::ListDatasets{1000});
   cluster_.pass(kTimeout / 2);
   cluster_[2].is_paused = cluster_[1].is_paused = false;
-  cluster_.pass(kTimeout * 3 / 10);  // They catch up first.
+  cluster_.pass(kTimeout / 4);  // They catch up first.
   while (read_parts()) continue;
   EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
 }
