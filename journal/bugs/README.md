@@ -56,7 +56,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A freed object comes back if all that heard of its free crash together](jobs-free-dies-with-its-recorders.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A put is refused just after a node that it needs is back in reach](owners-put-trusts-a-stale-view.md)
-- [Lists leave out an object whose one sound copy is on a silent node](jobs-lists-miss-a-damaged-second-copy.md)
 - [A task takes a ref in some arrays, partials and defaults for a value](client-tasks-miss-refs-in-arrays.md)
 
 ## Datasets

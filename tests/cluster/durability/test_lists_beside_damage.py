@@ -1,4 +1,4 @@
-"""Open bugs that take a damaged copy."""
+"""A damaged copy hides no object from a list."""
 
 import contextlib
 import os
@@ -10,7 +10,6 @@ from faults import TIMEOUT
 from support import flip_bit, wait_until
 
 
-@pytest.mark.xfail(reason="journal/bugs/jobs-lists-miss-a-damaged-second-copy.md", strict=False)
 def test_a_damaged_second_copy_hides_no_object_from_a_list(start_cluster):
     cluster = start_cluster(4, timeout=TIMEOUT)
     home, data = cluster.connect(0), os.urandom(50_000)
