@@ -706,6 +706,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A value that was pickled twice was saved with the wrong bytes](client-second-pickling-saved-wrong-bytes.md)
 - [A task was given a stand-in that did not behave as its iterator](client-task-was-given-a-stand-in.md)
 - [An `adopt` beside a full disk ended its worker's objects and jobs](client-adopt-of-a-stranded-object-ended-its-worker.md)
+- [A sweep could remove a temporary directory that was in use](client-late-sweep-took-a-new-directory.md)
 
 ## Dask and ProxyStore
 - [A Dask worker paused for good with no data in memory](dask-checked-pages-stayed-resident.md)

@@ -25,9 +25,21 @@ Fd open_directory(const fs::path& path, int parent = AT_FDCWD) {
   return Fd(openat(parent, path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
 }
 
+bool is_named_in(int parent, const fs::path& path, const Fd& directory) {
+  struct stat named{};
+  struct stat held{};
+  return fstatat(parent, path.c_str(), &named, AT_SYMLINK_NOFOLLOW) == 0 &&
+         fstat(directory.get(), &held) == 0 && named.st_dev == held.st_dev &&
+         named.st_ino == held.st_ino;
+}
+
+// Empty, with errno, unless the directory still has its name once it is locked. One that has taken
+// the name meanwhile counts as locked by another.
 Fd lock_directory(const fs::path& path, int how, int parent = AT_FDCWD) {
   Fd directory = open_directory(path, parent);
-  return directory && flock(directory.get(), how | LOCK_NB) == 0 ? std::move(directory) : Fd();
+  if (!directory || flock(directory.get(), how | LOCK_NB) != 0) return {};
+  errno = EWOULDBLOCK;
+  return is_named_in(parent, path, directory) ? std::move(directory) : Fd();
 }
 
 // No worker can begin to keep the dataset's directory while the descriptor is open. Empty, with
@@ -172,7 +184,7 @@ Fd DatasetHome::keep(const fs::path& name) const {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
     lock = lock_directory(name, LOCK_SH, directory_.get());
   }
-  return lock && faccessat(directory_.get(), name.c_str(), F_OK, 0) == 0 ? std::move(lock) : Fd();
+  return lock;
 }
 
 Fd DatasetHome::open_to_fill(const fs::path& name) const {
@@ -187,10 +199,7 @@ Fd DatasetHome::open_to_fill(const fs::path& name) const {
 }
 
 bool is_named(const fs::path& path, const Fd& directory) {
-  struct stat named{};
-  struct stat held{};
-  return lstat(path.c_str(), &named) == 0 && fstat(directory.get(), &held) == 0 &&
-         named.st_dev == held.st_dev && named.st_ino == held.st_ino;
+  return is_named_in(AT_FDCWD, path, directory);
 }
 
 // Before Linux 5.8 there is no such flag, and a mount of the same filesystem goes unseen.
