@@ -208,7 +208,9 @@ class Verdict:
     def must_be_listed(self, call, thing) -> bool:
         """In a list that is given as whole, even if its holder is frozen or cut off."""
         h, put = self.h, thing.put
-        if thing.home is None or (put.end or FOREVER) >= call.start or thing.free_began <= call.end:
+        if thing.key is None or thing.home is None:
+            return False
+        if (put.end or FOREVER) >= call.start or thing.free_began <= call.end:
             return False
         return any(not h.removals(b, put.start, call.end) for b in self.sure_holders(call, thing))
 
