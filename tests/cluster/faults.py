@@ -57,6 +57,7 @@ class Testbed:
             with plasmid.connect(node.socket) as store:
                 wait_until(lambda: len(store.nodes()) >= len(self.nodes), "all nodes are up")
                 wait_until(lambda: _can_list(store), "it has reached all nodes")
+                wait_until(lambda: not store.stats()["silent_subjects"], "it watches its subjects")
 
     def strike(self, index: int, fault: str) -> Callable[[], None]:
         """Returns what undoes the fault, as far as anything can."""
