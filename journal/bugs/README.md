@@ -56,7 +56,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A freed object comes back if all that heard of its free crash together](jobs-free-dies-with-its-recorders.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A put is refused just after a node that it needs is back in reach](owners-put-trusts-a-stale-view.md)
-- [A task takes a ref in some arrays, partials and defaults for a value](client-tasks-miss-refs-in-arrays.md)
+- [A task takes a ref for a value where the search cannot see it](client-tasks-miss-some-hidden-refs.md)
 
 ## Datasets
 - [Other nodes' sweeps could fail a node's first put of a dataset](datasets-sweeps-foil-a-new-home.md)

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `test_a_script_has_the_same_answers_as_on_the_bare_runtime`.
 
-**Cost.** With Parsl imported, a script's class gets that attribute, and `submit` walks its arguments once more. Earlier versions cannot load such a value.
+**Cost.** With Parsl imported, a script's class gets that attribute, and `submit` walks its arguments once more. Earlier versions cannot load such a value. Theirs still load: `test_an_old_result_with_a_scripts_classes_loads`.
 
 **What failed.** A worker first reused any class that it had marked itself. That class had an earlier task's copy of its base. And equal classes compared as different, since in a spawned worker Dill copies each method's globals, in any order.

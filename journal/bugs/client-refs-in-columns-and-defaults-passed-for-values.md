@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The search for refs goes by the collector, which sees into none of those arrays. It opened only a plain `ndarray`, passed over `functools`, and was not given the defaults.
 
-**Fix.** It opens every NumPy array and record, Polars' columns of objects, and partials, and looks at the defaults that a call uses. Each raises `TypeError`. Another native container that hides its objects from the collector, such as a `LazyFrame`, is still not opened.
+**Fix.** It opens every NumPy array and record, Polars' columns of objects, and partials, and looks at the defaults that a call uses. Each raises `TypeError`. Another native container that hides its objects from the collector, such as a `LazyFrame`, is [still not opened](client-tasks-miss-some-hidden-refs.md).
 
 **Not built.** To read a default's ref would mean passing the default as an argument, which a decorator of the function can tell.
 

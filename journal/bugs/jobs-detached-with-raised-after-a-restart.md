@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Every job is. If no node answers, the exit of a detached job still raises, since nothing else will end it.
 
-**Test.** `test_leaving_a_detached_job_ends_it_though_its_node_has_restarted`, `test_leaving_a_detached_job_raises_if_no_node_can_end_it`.
+**Test.** `test_leaving_a_detached_job_ends_it_though_its_node_has_restarted` fails with that error when the fix is reverted, for `with` and for `async with`. `test_leaving_a_detached_job_raises_if_no_node_can_end_it` passes either way, and guards what was kept.
 
 **Cost.** None.
