@@ -4,10 +4,10 @@
 
 **How it showed.** Two puts raised "Resource temporarily unavailable", for a path that ended in six random letters.
 
-**Cause.** By reading: a node makes its home in `/dev/shm`, and then locks it. Another node's sweep can lock it first, and the node gave up after five such tries.
+**Cause.** A node makes its home in `/dev/shm`, and then locks it. Another node's sweep can lock it first, and the node gave up after five such tries.
 
 **Fix.** It tries up to 100 times.
 
-**Test.** None shows it surely, since it takes five lost races in a row.
+**Test.** `DatasetHome.IsMadeThoughSweepsTakeItsFirstTries` sweeps just before each of twenty locks.
 
 **Cost.** A home that cannot be made at all is reported after 100 failed system calls.

@@ -26,6 +26,20 @@ extern "C" int flock(int fd, int operation) noexcept {
 namespace plasmid::os {
 namespace {
 
+TEST(DatasetHome, IsMadeThoughSweepsTakeItsFirstTries) {
+  int sweeps = 0;
+  const std::function<void()> sweep = [&] {
+    sweep_datasets();
+    if (++sweeps < 20) before_next_lock = sweep;
+  };
+  before_next_lock = sweep;
+  const auto home = DatasetHome::create({});
+  before_next_lock = {};
+  ASSERT_TRUE(home);
+  EXPECT_TRUE(home->is_in_place());
+  EXPECT_EQ(sweeps, 20);
+}
+
 TEST(TemporaryDirectory, ASweepThatLocksLateSparesANewDirectoryOfTheSameName) {
   const auto parent = TemporaryDirectory::create(TemporaryDirectory::default_parent(), {});
   ASSERT_TRUE(parent);
