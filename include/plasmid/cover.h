@@ -61,7 +61,7 @@ class Cover {
   std::vector<pid_t> processes() const;
 
   // A put's path works only under the cover. This copies what `path` leads to, or has under it, so
-  // that a link to it works in this process too, until the Cover is destroyed.
+  // that it works outside too, until the Cover is destroyed.
   [[nodiscard]] Result<> copy_out(const std::string& path, const Wait& wait = {});
   // Gives the datasets' room back, and leaves only what copy_out() has copied.
   // REQUIRES: no other thread is using the Cover.

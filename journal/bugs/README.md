@@ -14,6 +14,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
 - [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
+- [A write to the node's copy that is undone fails no command](covers-undone-write-to-a-copy-goes-unseen.md)
 - [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
@@ -179,6 +180,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A write to the node's copy through a mapping failed no command](covers-mapped-write-to-a-copy-goes-unseen.md)
 - [An input that was replaced and put back failed no run](covers-swapped-master-goes-unseen.md)
 - [A program that `popen` left outside its cover was not ended at a change](covers-program-left-outside-was-not-ended.md)
+- [A put among its sources kept a program under a cover that was known to mislead it](covers-put-kept-a-program-under-its-mounts.md)
+- [The rename of another hard link to an input failed a run](covers-renamed-hard-link-failed-a-run.md)
+- [`plasmid run` did not start a command as its caller would have](commands-run-started-programs-differently.md)
 - [`plasmid run` saves a directory that a later stage of its pipe has yet to fill](commands-run-saves-an-unfinished-directory.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The check of a cover went by the copy's times, and tmpfs changes none for such a write.
 
-**Fix.** A cover hashes each file that it gives to programs, just after the node has checked it, and again in every `check()`. The looks in mid-run still go by the times. A write that is undone before the check leaves no trace of any kind, and only `--immutable-datasets` prevents it.
+**Fix.** A cover hashes each file that it gives to programs, just after the node has checked it, and again in every `check()`. The looks in mid-run still go by the times. [A write that is undone](covers-undone-write-to-a-copy-goes-unseen.md) before the check leaves no trace of any kind, and only `--immutable-datasets` prevents it.
 
 **Test.** `test_a_write_to_the_nodes_copy_through_a_mapping_is_noticed`, for paths, puts, whole covers, a file that a cleaner has unlinked, and a node that has died.
 

@@ -6,7 +6,7 @@ Status: open.
 
 **Cause.** These tools compare devices. A file's device is that of the filesystem that has its pages, and to give it other pages is all that a cover does.
 
-**What was done.** `plasmid run` mounts nothing if the command's words have such an option, or those of a script or a makefile that they lead to. That does not reach a program's own calls or `datasets.cover`.
+**What was done.** `plasmid run` mounts nothing if the command's words have such an option, or those of a script or a makefile that they lead to. `datasets.cover` looks only at a program's own words. Neither reaches its own calls.
 No mount can do better. Between the root and a file in memory, the device must change somewhere, and a tool that starts above that point sees it. An overlay or FUSE only moves the point. Nor can the skip be noticed afterwards, since a `stat` leaves no trace.
 A mount for every file would satisfy all but `du`, but a namespace holds 100,000 mounts at most, and a container doubles them.
 [A warden that answers such calls for the master](../warden.md#what-failed) was built (d4bb5b76). It passed the test, and gave wrong answers to any program with a signal handler.

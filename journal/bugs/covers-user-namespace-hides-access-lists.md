@@ -9,10 +9,18 @@ A file of the node's own `--group` likewise gets the group of any new file. That
 
 **Cause.** The namespace hides every other user and group, so no list that names one can be set.
 
-**Fixed in part.** `plasmid run` mounts nothing if the command or its scripts name a file or a directory that has a POSIX access list. That does not reach a wildcard, a file inside a named directory, a name with a space or one that a program computes, `datasets.cover`, or the node's group.
+**Fixed in part.** `plasmid run`, `Cover.run` and `Cover.popen` search the working directory, and each directory that the command's words lead to, nearest entries first. A file or directory with a POSIX access list or a default list makes the command read the master copies.
+So does a file that is private to the node's group, if the words have a tool that keeps groups, such as `cp` or `gzip`. That reaches wildcards, names with spaces, and names that a program computes under those directories. These remain:
+- a file elsewhere, or in a further mount, or past the search's limit of 1,000 to 20,000 entries;
+- a file of the node's group that is an input, is in a set-gid directory of that group, or is copied by another tool;
+- programs under a C++ `Cover`, which is not told their words.
 
 **What was tried.** [A warden](../warden.md) set the lists from outside. It could not tell every program's original, and then had to end the program. Which files a command will touch cannot be known, so the only certain rule gives nobody but root a cover.
+The rule for the node's group first held for every command. That took the cover from a `cat` of a lab's file, which `test_a_command_keeps_its_identity_and_gains_no_capability` showed.
 
-**Test.** `test_an_edit_keeps_the_access_list_of_a_file_that_is_no_input`, whose case with a wildcard is expected to fail.
+**Weighed, and not built.** A seccomp filter could end a program at the call that sets a list, with no search. But `shutil.copy2` has by then written its copy with the umask's mode, and narrows that only afterwards, so the leak would be wider. To close the target instead would also close a shared directory at a mere `setfacl`.
 
-**Cost.** Such commands read the master copies, even if they only read that file, until `PLASMID_HIDE_GROUPS=1` is set.
+**Test.** `test_an_edit_keeps_the_readers_of_a_file_that_is_no_input`, `test_a_covers_program_keeps_an_access_list_too`, `test_files_that_a_copy_cannot_open_to_others_cost_no_cover`.
+One case of `test_an_edit_keeps_the_access_list_of_a_file_outside_its_directory` is expected to fail.
+
+**Cost.** Such commands read the master copies, even if they never touch that file, until `PLASMID_HIDE_GROUPS=1` is set. That variable also skips the search. It took 1 ms in a small directory, and stops after 0.25 s once it has seen 1,000 entries.

@@ -20,6 +20,7 @@ from typing import Any, Self
 
 from plasmid import _native
 from plasmid._native import Dataset, Store
+from plasmid.closed_files import why_no_user_namespace
 from plasmid.cover_watch import watch_while_running, watching_child
 from plasmid.errors import InvalidArgument, results_as
 from plasmid.scripts import why_not_to_mount
@@ -47,8 +48,8 @@ def open(
 class Cover:
     """Runs programs that find datasets in the node's memory under ordinary names. See cover()."""
 
-    def __init__(self, native: _native.Cover) -> None:
-        self._native = native
+    def __init__(self, native: _native.Cover, may_mount: bool = True) -> None:
+        self._native, self._may_mount = native, may_mount
 
     @property
     def paths(self) -> list[Path]:
@@ -101,12 +102,12 @@ class Cover:
             raise InvalidArgument("a cover is its maker's: change the user inside, as with setpriv")
         self._native.refresh()
         place = Path(os.fsdecode(cwd or "."))
-        why = why_not_to_mount([" ".join(map(os.fsdecode, _listed(args)))])
-        if why and all(map(Path.exists, paths)):  # A mounted put is nowhere else.
+        texts = [" ".join(map(os.fsdecode, _listed(args)))] if self._may_mount else []
+        if why := why_not_to_mount(texts) or why_no_user_namespace(texts, paths, str(place)):
             warnings.warn(f"it reads the master copies, since {why}", RuntimeWarning, stacklevel=3)
+            for path in paths:
+                self._native.copy_out(path)  # A mounted put is nowhere else.
             return options
-        if why:
-            warnings.warn(f"a put needs its mount, though {why}", RuntimeWarning, stacklevel=3)
         is_in_put = any(map(place.is_relative_to, paths)) and not place.exists()
 
         def enter() -> None:
@@ -154,7 +155,7 @@ def cover(
     privileges. With mount=False they read the master copies, and real copies of puts.
     """
     native = _native.make_cover(store, _listed(sources), _listed(writable), mount, timeout)
-    made = Cover(native)
+    made = Cover(native, mount and bool(native.paths))
     for note in native.notes:
         warnings.warn(note, RuntimeWarning, stacklevel=2)
     return made

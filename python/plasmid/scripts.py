@@ -36,27 +36,13 @@ def why_not_to_mount(texts: list[str]) -> str | None:
     return None
 
 
-def why_no_user_namespace(texts: list[str]) -> str | None:
-    """The cover itself looks at the inputs, and hidden_groups.cc explains the variable."""
-    if os.geteuid() == 0 or os.environ.get("PLASMID_HIDE_GROUPS") == "1":
-        return None
-    for word in list(dict.fromkeys(_words_of("\n".join(texts))))[:MOST_WORDS]:
-        with contextlib.suppress(OSError):
-            os.getxattr(os.path.expanduser(word), "system.posix_acl_access")
-            return (
-                f"a copy of {word} would lose its access list. Inputs are read from their master "
-                "copies; set PLASMID_HIDE_GROUPS=1 if the command copies and edits no such file"
-            )
-    return None
-
-
 def with_its_scripts(command: list[str], inputs: list[str]) -> list[str]:
     """Not for a library: to read a file ends this process's locks on it."""
     unread = tuple(os.path.realpath(each) + "/" for each in inputs)
     texts = [" ".join(command)]
     seen: set[str] = set()
     for number, text in enumerate(texts):
-        for word in _words_of(text):
+        for word in words_of(text):
             if word in seen or len(seen) >= MOST_WORDS or len(texts) >= MOST_SCRIPTS:
                 continue
             seen.add(word)
@@ -71,7 +57,7 @@ def with_its_scripts(command: list[str], inputs: list[str]) -> list[str]:
     return texts
 
 
-def _words_of(text: str) -> list[str]:
+def words_of(text: str) -> list[str]:
     return WORD.findall(VARIABLE.sub(lambda found: os.environ.get(found[1], found[0]), text))
 
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
+#include <csignal>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -254,12 +255,27 @@ int node_command(Arguments arguments) {
 
 // The other commands
 
+// Python ignores these two as it starts, so only this program can tell whether the caller did.
+void note_ignored_signals() {
+  std::string numbers;
+  for (const int number : {SIGPIPE, SIGXFSZ}) {
+    struct sigaction action{};
+    sigaction(number, nullptr, &action);
+    if (action.sa_handler == SIG_IGN) numbers += fmt::format("{} ", number);
+  }
+  ::setenv("_PLASMID_IGNORED_SIGNALS", numbers.c_str(), /*replace=*/1);
+}
+
 // Becomes `python -m plasmid ARGUMENTS`. Returns only if it cannot.
 int python_command(Arguments arguments) {
   std::error_code ignored;
   const std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe", ignored);
-  // The nodes that the tools start are this very program, unless the caller names another.
-  ::setenv("PLASMID_BINARY", self.c_str(), /*replace=*/0);
+  if (std::string_view(arguments.front()) == "run") {
+    note_ignored_signals();  // It takes that variable away again, and starts no node.
+  } else {
+    // The nodes that the tools start are this very program, unless the caller names another.
+    ::setenv("PLASMID_BINARY", self.c_str(), /*replace=*/0);
+  }
 
   // In a virtual environment, the Python that has the package is installed beside this program.
   const std::filesystem::path beside = self.parent_path() / "python3";

@@ -15,14 +15,22 @@ from pathlib import Path
 import plasmid
 from plasmid import datasets, layout
 from plasmid._native import Cover, make_cover, pidfd_send_signal
+from plasmid.closed_files import why_no_user_namespace
 from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
 from plasmid.commands.outputs import link_targets
-from plasmid.commands.supervise import OUR_FAILURE, complain, exit_as, run_undoably, supervise
+from plasmid.commands.supervise import (
+    IGNORED_SIGNALS,
+    OUR_FAILURE,
+    complain,
+    exit_as,
+    run_undoably,
+    supervise,
+)
 from plasmid.commands.writers import Writers
 from plasmid.cover_watch import watching
 from plasmid.janitor import janitor
-from plasmid.scripts import why_no_user_namespace, why_not_to_mount, with_its_scripts
+from plasmid.scripts import why_not_to_mount, with_its_scripts
 
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died before the names were written.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
@@ -84,7 +92,7 @@ def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -
     writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
     program = shutil.which(args.command[0]) or ""
     texts = with_its_scripts(args.command, sources) if args.mount and sources else []
-    if why := why_not_to_mount(texts) or why_no_user_namespace(texts):
+    if why := why_not_to_mount(texts) or why_no_user_namespace(texts, sources):
         complain(f"nothing is mounted, since {why}")
         args.mount = False
     cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")
@@ -253,12 +261,13 @@ def _fill_in(word: str, paths: dict[str, str], typed: dict[str, str]) -> str:
     return PLACEHOLDER.sub(path_for, word)
 
 
-def _environment(variables: dict[str, str]) -> dict[bytes, bytes]:
+def _environment(variables: dict[str, str]) -> list[bytes]:
     """From the one that this process was given: Python may have changed the locale since."""
     with open("/proc/self/environ", "rb") as file:
-        given = file.read().split(b"\0")
-    environment = dict(entry.split(b"=", 1) for entry in given if entry.find(b"=") > 0)
-    return environment | {name.encode(): os.fsencode(value) for name, value in variables.items()}
+        given = file.read().split(b"\0")[:-1]
+    ours = tuple(f"{name}=".encode() for name in (*variables, IGNORED_SIGNALS))
+    added = [os.fsencode(f"{name}={value}") for name, value in variables.items()]
+    return [entry for entry in given if not entry.startswith(ours)] + added
 
 
 def _release_and_save(

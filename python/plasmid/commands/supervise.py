@@ -12,13 +12,14 @@ import errno
 import os
 import resource
 import select
+import shutil
 import signal
 import sys
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from plasmid import _native
 
@@ -32,12 +33,14 @@ WATCHED = signal.valid_signals() - {signal.SIGTTIN, signal.SIGTTOU}
 HARMLESS = {signal.SIGCHLD, signal.SIGCONT, signal.SIGTSTP, signal.SIGURG, signal.SIGWINCH}
 # These print their progress and go on. Any other program may stop early, with status 0.
 ASKS_FOR_PROGRESS = {("dd", signal.SIGUSR1), ("xz", signal.SIGUSR1)}
+# In this, the native program lists the signals that its caller ignored and Python ignores anyway.
+IGNORED_SIGNALS = "_PLASMID_IGNORED_SIGNALS"
 QUIET_SECONDS = 5  # A longer wait for the command's descendants is explained.
 
 
 def supervise(
     command: list[str],
-    environment: dict[bytes, bytes],
+    environment: list[bytes],
     prepare: Callable[[], None],
     meanwhile: Callable[[int], AbstractContextManager],
     *,
@@ -49,7 +52,12 @@ def supervise(
     all that it started has ended too. `prepare` is called in the command's process, just before the
     command takes it over. The command runs in the block of `meanwhile`, which is given its pidfd.
     """
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    ignored = os.environ.get(IGNORED_SIGNALS, "").split()
+    actions: dict[int, Any] = {
+        number: signal.SIG_IGN if f"{number:d}" in ignored else signal.SIG_DFL
+        for number in (signal.SIGPIPE, signal.SIGXFSZ)
+    }
+    actions[signal.SIGCHLD] = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, WATCHED)
     _prctl(PR_SET_CHILD_SUBREAPER, 1)  # So that what the command leaves running can be found.
     runner = os.getpid()
@@ -57,7 +65,9 @@ def supervise(
 
     def execute() -> int:
         os.close(tells_pid)
-        return _execute(command, environment, mask, prepare) if os.read(gate, 1) else CANNOT_RUN
+        if not os.read(gate, 1):
+            return CANNOT_RUN
+        return _execute(command, environment, actions, mask, prepare)
 
     def guard() -> int:
         os.close(opens_gate)
@@ -185,21 +195,39 @@ def _fatal_signals() -> set[int]:
 
 
 def _execute(
-    command: list[str], environment: dict[bytes, bytes], mask: set, prepare: Callable[[], None]
+    command: list[str],
+    environment: list[bytes],
+    actions: dict[int, Any],
+    mask: set,
+    prepare: Callable[[], None],
 ) -> int:
-    for number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores them.
-        signal.signal(number, signal.SIG_DFL)
+    for number, action in actions.items():
+        signal.signal(number, action)
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_SETMASK, mask)
     try:
-        if not command[0]:  # As from an unset variable. Python would raise a ValueError.
+        if not command[0]:  # As from an unset variable.
             raise FileNotFoundError(errno.ENOENT, "the command's name is empty")
         prepare()
-        os.execvpe(command[0], command, environment)
+        _become(list(map(os.fsencode, command)), environment)
     except OSError as error:
         print(f"plasmid run: cannot run {command[0]}: {error.strerror}", file=sys.stderr)
         return NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN
+
+
+def _become(command: list[bytes], environment: list[bytes]) -> NoReturn:
+    """As a shell does. Python runs no script that lacks `#!`, and C takes any binary for one."""
+    arrays = [(ctypes.c_char_p * (len(words) + 1))(*words) for words in (command, environment)]
+    libc = ctypes.CDLL(None, use_errno=True)
+    if program := shutil.which(command[0]):
+        libc.execve(program, *arrays)
+        if ctypes.get_errno() == errno.ENOEXEC:
+            with open(program, "rb") as file:
+                if b"\0" in file.readline(128):
+                    raise OSError(errno.ENOEXEC, os.strerror(errno.ENOEXEC))
+    libc.execvpe(command[0], *arrays)
+    raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
 def _fork(body: Callable[[], int], when_orphaned: int) -> int:

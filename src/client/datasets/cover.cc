@@ -119,10 +119,15 @@ Result<> Cover::copy_out(const std::string& path, const Wait& wait) {
     std::error_code error;
     if (std::filesystem::exists(to, error)) continue;
     std::filesystem::create_directories(to.parent_path(), error);
-    Result<> copied =
-        NodeTree(put.dataset.state())
-            .copy(to.lexically_relative(put.place), to, NodeTree::Modes::kReadOnly, deadline);
+    static std::atomic<unsigned> count = 0;
+    const auto unfinished = to.parent_path() / fmt::format(".copy-{}-{}", getpid(), count++);
+    Result<> copied = NodeTree(put.dataset.state())
+                          .copy(to.lexically_relative(put.place), unfinished,
+                                NodeTree::Modes::kReadOnly, deadline);
     if (!copied) return copied;
+    if (rename(unfinished.c_str(), to.c_str()) != 0 && !std::filesystem::exists(to, error)) {
+      return os::last_error("make " + to.string());
+    }
   }
   return {};
 }

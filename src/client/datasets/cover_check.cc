@@ -101,12 +101,12 @@ PathCheck::PathCheck(const SourceTree& master, int tree, const std::vector<std::
 void PathCheck::watch(const std::vector<std::size_t>& mounts,
                       Renames<os::RenameWatch>& renames) const {
   for (const auto& [path, version] : way_) {
-    if (access(path.c_str(), R_OK) == 0) renames.of_directories.add(path, false);
+    if (access(path.c_str(), R_OK) == 0) renames.of_directories.add_directory(path, false);
   }
-  for (const std::size_t mount : mounts) renames.of_files.add(master_.master_path(mount), false);
+  for (const std::size_t mount : mounts) renames.of_files.add_name(master_.master_path(mount));
   for (const Hidden& each : hidden_) {
     if (S_ISDIR(each.master.mode))
-      renames.of_directories.add(master_.master_path(each.entry), true);
+      renames.of_directories.add_directory(master_.master_path(each.entry), true);
   }
 }
 

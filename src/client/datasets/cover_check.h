@@ -30,7 +30,7 @@ struct CopyStamp {
   std::array<std::int64_t, 2> ctime{};
 };
 
-// A file's rename may be that of another hard link, so it proves less.
+// A file's rename may be that of a namesake, so it proves less.
 template <class T>
 struct Renames {
   T of_directories{};

@@ -178,6 +178,22 @@ def test_a_write_to_the_nodes_copy_through_a_mapping_is_noticed(cluster, here, m
                 cover.check()
 
 
+@pytest.mark.xfail(
+    reason="journal/bugs/covers-undone-write-to-a-copy-goes-unseen.md", raises=AssertionError
+)
+def test_a_write_to_the_nodes_copy_that_is_undone_is_noticed(here, master):
+    with datasets.open(here, master) as dataset, datasets.cover(here, master) as cover:
+        if not os.access(copy := dataset._copy / "status", os.W_OK):
+            pytest.skip("only root can write to it")
+        with copy.open("r+") as file, mmap.mmap(file.fileno(), 0) as memory:
+            memory[0] += 1
+            read = cover.popen(["cat", master / "status"], **PIPES).communicate()[0]
+            memory[0] -= 1
+        with contextlib.suppress(plasmid.Error):
+            cover.check()
+            assert read == "running\n"
+
+
 def test_a_run_that_read_a_replaced_master_fails(cluster, scratch):
     write_tree(scratch, {"ref": b"hg38\n", "other": b"hg19\n"})
     script = "cat ref >out; echo; read _; cat ref >>out; echo; cat"
@@ -209,7 +225,15 @@ def test_a_directory_that_was_away_for_a_while_fails_the_check_too(here, master,
             cover.check()
 
 
-@pytest.mark.parametrize("deed", ["chmod -R u+r ..", "ln status ../staged; rm ../staged"])
+@pytest.mark.parametrize(
+    "deed",
+    [
+        "chmod -R u+r ..",
+        "ln status ../staged; rm ../staged",
+        "ln status ../staged; mv ../staged ../renamed",
+        "ln status staged; mv staged renamed",
+    ],
+)
 def test_a_new_ctime_in_a_busy_directory_is_no_rename(here, master, deed):
     libc = ctypes.CDLL(None)
     events = libc.fanotify_init(0x200, 0)
@@ -228,6 +252,24 @@ def test_another_name_of_an_input_may_be_renamed(here, master, scratch):
         (scratch / "staged").hardlink_to(master / "status")
         (scratch / "staged").rename(scratch / "renamed")
         cover.check()
+
+
+def test_a_rename_fails_the_check_though_a_forked_child_has_heard_of_it(master, start_worker):
+    script = """
+        import time
+        cover = plasmid.datasets.cover(plasmid.connect(), name := sys.argv[1] + "/status")
+        while time.time_ns() < os.stat(name).st_ctime_ns + 5e7:
+            pass
+        os.rename(name, name + "~"), os.rename(name + "~", name)
+        if child := os.fork():
+            os.waitpid(child, 0)
+        try:
+            cover.check()
+        except plasmid.InvalidArgument:
+            print("changed")
+        cover.close() if child else os._exit(0)
+    """
+    assert start_worker(script, master).communicate()[0].split() == ["changed"] * 2
 
 
 def test_a_directory_that_is_locked_is_not_covered_whole(master, locker):
@@ -288,6 +330,17 @@ def test_a_covers_program_that_would_pass_over_mounts_reads_the_masters(here, ma
     with datasets.cover(here, master) as cover, pytest.warns(RuntimeWarning, match="du -sx"):
         covered = cover.run(iter(["du", "-sx", "master"]), **options)
     assert covered.stdout == run("du", "-sx", "master", cwd=master.parent).stdout
+
+
+def test_such_a_program_finds_a_put_on_disk(here, master):
+    options = {"cwd": master.parent, "capture_output": True, "text": True}
+    with datasets.cover(here, [master, datasets.put(here, master, copies=1)]) as cover:
+        script = f"du -sx master; cat {cover.paths[1]}/status"
+        with pytest.warns(RuntimeWarning, match="du -sx"):
+            covered = [cover.run(script, shell=True, **options).stdout for _ in range(2)]
+        assert cover.run(["stat", "-fc%T", cover.paths[1]], **options).stdout == "tmpfs\n"
+    assert covered == [run("du", "-sx", "master", cwd=master.parent).stdout + "running\n"] * 2
+    assert os.listdir(master.parent) == ["master"]
 
 
 def test_a_file_that_is_being_written_is_followed_in_its_master(master):

@@ -79,8 +79,44 @@ UNFORESEEN = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("name", ["in/data", pytest.param("i?/d*", marks=UNFORESEEN)])
-def test_an_edit_keeps_the_access_list_of_a_file_that_is_no_input(site, name):
-    trait, tools = f"setfacl -m u:{FRIEND}:- in/data", [f"sed -i s/e/E/ {name}"]
-    covered = results(site, "plasmid run -i ../ref --", trait, False, tools)
-    assert covered == results(site, "", trait, False, tools)
+DENIED = f"setfacl -m u:{FRIEND}:- in/data"
+EDITS = {
+    "named": "sed -i s/e/E/ in/data",
+    "a wildcard": "sed -i s/e/E/ i?/d*",
+    "in a named directory": "cp -a in out",
+    "computed": "find -type f -exec sed -i s/e/E/ {} +",
+}
+
+
+@pytest.mark.parametrize("tool", EDITS)
+@pytest.mark.parametrize("trait", [DENIED, TRAITS["the lab's"]], ids=["list", "group"])
+def test_an_edit_keeps_the_readers_of_a_file_that_is_no_input(site, trait, tool):
+    covered = results(site, "plasmid run -i ../ref --", trait, False, [EDITS[tool]])
+    assert covered == results(site, "", trait, False, [EDITS[tool]])
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["../in/t*", "'../in/the data'", pytest.param("$(echo ..x | tr x /)in/t*", marks=UNFORESEEN)],
+)
+def test_an_edit_keeps_the_access_list_of_a_file_outside_its_directory(site, name):
+    trait, tools = f"{DENIED}; mv in/data 'in/the data'", [f"sed -i s/e/E/ {name}"]
+    covered = results(site, "cd out; plasmid run -i ../../ref --", trait, False, tools)
+    assert covered == results(site, "cd out;", trait, False, tools)
+
+
+@pytest.mark.parametrize("source", ["'../ref'", "plasmid.datasets.put(store, '../ref')"])
+def test_a_covers_program_keeps_an_access_list_too(site, source):
+    (site.home / "covered.py").write_text(f"""import sys, plasmid
+with plasmid.connect() as store, plasmid.datasets.cover(store, {source}) as cover:
+    cover.run([*sys.argv[1:], cover.paths[0]])""")
+    tools = ['test "$0" = sh || test -s "$0"; sed -i s/e/E/ i?/d*; touch out/done']
+    covered = results(site, "python3 ../covered.py", DENIED, False, tools)
+    assert covered == results(site, "", DENIED, False, tools)
+
+
+def test_files_that_a_copy_cannot_open_to_others_cost_no_cover(site):
+    site.output(f"""mkdir lab public; chgrp {LAB} lab ref; chmod g+s lab; chmod 640 ref
+        echo 1 >lab/reads; chmod 640 lab/reads; echo 1 >shared; chgrp {LAB} shared
+        chmod +t public; mkdir public/other; setfacl -m u:{FRIEND}:- public/other""")
+    assert site.output("plasmid run -i ref -- sh -c 'stat -fc%T ref | sed 1q'") == "tmpfs\n"

@@ -33,8 +33,8 @@ def assert_same_readers_with_further_groups_or_none(site) -> None:
     """A further group rules out a user namespace before any input is looked at."""
     assert_same_readers(site)
     site.options["extra_groups"] = [LAB] if "PLASMID_NODE_UID" in site.options["env"] else []
-    site.output("echo GATTACA >plain")
-    assert site.output("plasmid run -i plain -- stat -fc%T plain") == "tmpfs\n"
+    site.output("echo GATTACA >plain; mkdir elsewhere")
+    assert site.output("cd elsewhere; plasmid run -i ../plain -- stat -fc%T ../plain") == "tmpfs\n"
     assert_same_readers(site)
 
 

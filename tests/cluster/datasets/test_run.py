@@ -65,6 +65,31 @@ def test_the_exit_status_is_the_commands(runner, here, dataset):
     assert (failed.returncode, failed.stdout) == (125, "") and "freed" in failed.stderr
 
 
+def test_a_script_needs_no_first_line_that_names_its_shell(runner, scratch):
+    files = {"first/job": b'echo "$1"', "second/job": b"#!/bin/false", "binary": b"\x7fELF\0"}
+    for name in files:
+        (write_tree(scratch, {name: files[name]}) / name).chmod(0o755)
+    assert run(*runner, scratch / "first/job", "a b").stdout == "a b\n"
+    search = f"PATH={scratch}/first:{scratch}/second:{os.environ['PATH']}"
+    assert run("env", search, *runner, "job", "a b").stdout == "a b\n"
+    assert run(*runner, scratch / "binary").returncode == 126
+
+
+@pytest.mark.parametrize("how", ["--ignore-signal", "--default-signal"])
+def test_a_command_ignores_the_signals_that_its_caller_does(runner, how):
+    caller, look = ["env", f"{how}=PIPE,XFSZ,CHLD,INT"], ["grep", "^SigIgn", "/proc/self/status"]
+    masks = [int(run(*caller, *before, *look).stdout.split()[1], 16) for before in ([], runner)]
+    assert masks[0] % 2**31 == masks[1] % 2**31  # The C library has the next two for itself.
+
+
+def test_a_command_gets_no_variable_but_its_callers_and_its_paths(runner):
+    caller = ["env", "-u", "PLASMID_BINARY", "-u", "LC_ALL", "LANG=C"]
+    alone, covered = (
+        set(run(*caller, *before, "env", "-0").stdout.split("\0")) for before in ([], runner)
+    )
+    assert {entry.partition("=")[0] for entry in alone ^ covered} == {"INDEX"}
+
+
 def test_signals_are_passed_on(start, there):
     traps = "".join(f"trap 'echo {name}' {name}; " for name in ("HUP", "INT", "USR1"))
     process, _ = start(traps + "echo ready; while :; do sleep 0.01; done")

@@ -1,0 +1,15 @@
+# A put among its sources kept a program under a cover that was known to mislead it
+
+Status: fixed.
+
+**Who found it.** A model, by reading. A test showed it.
+
+**How it showed.** `Cover.run` leaves a program such as `du -x` outside the cover. If one source was a put, it only warned, and `du` gave the wrong size.
+
+**Cause.** A mounted put has no name outside the cover.
+
+**Fix.** The put is first copied to that name on disk. The copy gets the name only once it is whole, so a second program never finds a part.
+
+**Test.** `test_such_a_program_finds_a_put_on_disk`.
+
+**Cost.** That copy, once for each cover. `check()` does not hash it.
