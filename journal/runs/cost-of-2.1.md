@@ -9,7 +9,7 @@
 | `crumbs` | 10.37, 9.82, 10.17 | 9.99, 9.85, 9.88 |
 
 The later commit also has the last speed work of version 2.0, in 023853f0, which could hide a small cost. In the first run of 7a9034e6, the cores waited for their host's over eight times as long as in any other.
-`wave` was not run. Nor were the paths that the fixes slow on purpose: clearing a draft, confirming a spill, checking a cover, and mapping a value.
+Not run were the paths that the fixes slow on purpose: clearing a draft, confirming a spill, checking a cover, and mapping a value.
 
 ## After the later fixes
 The same command compared 7a9034e6 with dcdcf5a0. These are the times at which the last worker ended its last phase.
@@ -21,3 +21,16 @@ The same command compared 7a9034e6 with dcdcf5a0. These are the times at which t
 | `crumbs` | 9.89, 9.83, 9.63 | 9.79, 9.65, 9.63 |
 
 The three together, with their set-up, took 1,049 s of CPU at the median, against 1,012. The first run of 7a9034e6 again waited longest for its host's cores.
+
+## While machines vanish
+`plasmid bench wave --runs 1 --seed 1` compared 7a9034e6 with 109863dd in the same way. No task failed in any run.
+
+| Seconds of waiting | 7a9034e6 | 109863dd |
+|---|---|---|
+| A rack falls silent | 3.10, 3.09, 3.71 | 3.22, 3.16, 4.66 |
+| Its calm run | 2.91, 3.11, 3.15 | 3.11, 3.22, 3.10 |
+| Machines get notice | 3.19, 3.18, 3.30 | 3.08, 3.25, 3.48 |
+| Its calm run | 3.08, 3.27, 3.27 | 3.54, 3.19, 3.22 |
+| Seconds for which the cores waited for their host | 12, 30, 24 | 12, 35, 53 |
+
+The medians differ by 4% at most. The run of 4.66 s was not traced. Its cores waited longest for their host.
