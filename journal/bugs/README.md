@@ -51,8 +51,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
-- [A seed that restarts behind a cut can still found a new cluster](members-restart-together-in-a-cut.md)
-- [An `evict` on the smaller side of a new cut goes unheard](proxystore-evict-as-a-cut-begins.md)
+- [A seed that restarts behind a cut without its memory founds a new cluster](members-restart-together-in-a-cut.md)
 - [Between two nodes, a rejecting firewall lets a free succeed unheard](jobs-free-between-two-behind-a-firewall.md)
 - [A freed object comes back if all that heard of its free crash together](jobs-free-dies-with-its-recorders.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
@@ -364,6 +363,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [Lists raise for a node that was drained and then killed](jobs-lists-raise-for-a-drained-node.md)
 - [After two crashes, or a crash beside a restart, lists raised until a removal](jobs-lists-raised-after-two-crashes.md)
 - [Lists were short beside one paused node if a second copy had gone with no life's end](jobs-lists-missed-copies-that-went-alone.md)
+- [An audit could settle a life before its copies were made again](jobs-audits-passed-before-the-repairs.md)
+- [`locations` raised for a brief cut, and `locations_many` waited anew for each window](jobs-locations-raised-early-and-late.md)
+- [A count of detached objects was short if a node was cut off before it had joined](jobs-unjoined-node-saved-unannounced.md)
+- [A healthy node served a freed object whose holder only it could reach](jobs-free-missed-a-holder-behind-a-bridge.md)
 - [`plasmid jobs --end LABEL` failed while any job could not be counted](commands-end-needs-a-whole-list.md)
 - [A lone node could not be drained onto its successor](drains-wanted-two-default-copies-from-one-node.md)
 - [A reader evicted possible last copies though it could have spilled](store-readers-evicted-last-copies-before-spilling.md)
@@ -730,6 +733,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Under Dask, a late reader got a result as it was first sent](dask-late-reader-got-an-old-snapshot.md)
 - [A node that is cut off serves a ProxyStore object after its `evict`](proxystore-cut-off-node-misses-an-evict.md)
 - [Nodes that are cut off together serve an evicted ProxyStore object](proxystore-nodes-cut-off-together.md)
+- [An `evict` on the smaller side of a new cut went unheard](proxystore-evict-as-a-cut-begins.md)
 
 ## The node and its security
 - [Data crossed the network in clear text by default, even beside Dask's TLS](node-clear-text-by-default.md)
@@ -782,6 +786,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A stale view ended the new job of a node that had rejoined](members-stale-view-ended-a-new-job.md)
 - [A departed seed's address merged two clusters that share a secret](members-seeds-address-merges-clusters.md)
 - [A node that was its own only seed, and restarted during a cut, took itself for the whole cluster](members-own-seed-restarts-in-a-cut.md)
+- [`plasmid status` on a restarted seed showed a healthy cluster of one](members-status-of-a-restarted-seed.md)
 - [A host's name stood for one address, for good](node-host-names-were-looked-up-once.md)
 - [A no-break space in a rack's name made another rack](node-no-break-space-made-another-rack.md)
 - [A node that spilled to tmpfs was killed for its memory](node-spilling-to-tmpfs-was-killed.md)

@@ -5,7 +5,7 @@ Status: open.
 **Who found it.** The design of [whole lists](../whole-lists.md), and then a test.
 
 **How it shows.** A member falls silent, and its copies are made again. Later a second does. If the two can reach each other, they can make a job or save objects with two copies, and the others list without those until the heal.
-By reading, so can one such member with a node that joins it, a node that has not joined, a node whose finished drain is cancelled beyond the cut, and a single node to which firewalls refuse every dial.
+By reading, so can one such member with a node that joins it, a node that has heard of no member, a node whose finished drain is cancelled beyond the cut, and a single node to which firewalls refuse every dial.
 
 **Cause.** To the others this looks exactly like two crashes, one after the other, after which lists must work.
 

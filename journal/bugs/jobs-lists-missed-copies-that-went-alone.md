@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A node that drops a damaged copy buries a life that never ran, at its own address, which counts until an audit. The only node in service claims that it makes do.
 
-**Test.** `test_a_paused_founder_counts_if_the_other_copy_is_damaged` and `test_the_only_node_in_service_counts_though_it_saved_two_copies`.
+**Test.** `test_a_paused_founder_counts_if_the_other_copy_is_damaged`, `test_a_damaged_second_copy_hides_no_object_from_a_list` and `test_the_only_node_in_service_counts_though_it_saved_two_copies`.
 
 **Cost.** Damage costs a tombstone and an audit, at most five times in `T` for each node.

@@ -1,13 +1,18 @@
-# A seed that restarts behind a cut can still found a new cluster
+# A seed that restarts behind a cut without its memory founds a new cluster
 
 Status: open.
 
 **Who found it.** It is what remains of [a wider bug](members-own-seed-restarts-in-a-cut.md), which an independent tester (a model) found.
 
-**How it shows.** The only seed restarts during a cut, and either has lost its file of lives or is joined by another node that has just started. Until the heal, they list none of the other side's jobs and datasets.
+**How it shows.** A seed restarts during a cut, and has lost its file of lives or is given other seeds. Until the heal, it lists none of the other side's jobs and datasets.
 
-**Cause.** They see exactly what the nodes of a cold start see.
+**Cause.** Without the file, it sees exactly what the first node of a new cluster sees, so no rule can tell the two apart.
 
-**What was tried.** A seed that is alone now waits for the members that it knew. To wait for them even when another node has joined would stop every cold start on spot machines, where the old members never answer. With a second seed on the other side, the nodes wait only `T/2` for the same reason. `--peers` avoids it.
+**What was tried.** These cases are fixed:
+- A seed that another new node joins keeps its silent acquaintances as members that [lists miss](../whole-lists.md). `test_a_seed_and_a_new_node_behind_a_cut_list_no_jobs_wrongly` shows that.
+- The other seeds are among those acquaintances. They had been left out, since the options name them, but a seed that never answers is not in the view.
+- To name only oneself in `--join` counts as the same options as no `--join`.
 
-**Test.** `test_a_seed_and_a_new_node_behind_a_cut_list_no_jobs_wrongly`, expected to fail.
+To dial old acquaintances under any options would merge a node that is moved to another cluster with its old one. `--peers` avoids the bug.
+
+**Test.** `test_a_seed_that_has_lost_its_file_of_lives_lists_no_jobs_wrongly`, expected to fail.

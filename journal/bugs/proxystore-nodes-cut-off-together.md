@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** The connector raises only on a node that reaches no member.
 
 **Fix.** A node is also `out_of_touch` while the unsettled members that are down and may run are at least two, and no fewer than those that it reaches. Reads, `exists` and `evict` then raise.
-To raise whenever a listing would was rejected, since two machines that vanish would fail every read. [One case remains](proxystore-evict-as-a-cut-begins.md).
+To raise whenever a listing would was rejected, since two machines that vanish would fail every read. [The start of a cut](proxystore-evict-as-a-cut-begins.md) needed more.
 
 **Test.** `test_nodes_that_are_cut_off_together_serve_no_evicted_object`.
 

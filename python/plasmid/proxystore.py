@@ -149,8 +149,10 @@ class Connector:
     def evict(self, key: Key) -> None:
         """Frees the object, or does nothing. Other nodes' copies go within their --timeout."""
         if not key.file:
-            self._free(self._ref(key))
-            if doubts := _doubts_of(self._connected()):
+            store = self._connected()
+            if ref := self._ref(key):
+                store._start_free(ref, needs_most=True).wait()
+            if doubts := _doubts_of(store):
                 raise doubts.pop()
             return None
         # Once the directory has moved, the key can be neither set nor read.

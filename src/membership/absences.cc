@@ -115,13 +115,16 @@ std::size_t count_unsettled(const View& view) {
          });
 }
 
-bool may_be_outnumbered(const View& view) {
+bool may_be_outnumbered(const View& view, const std::function<bool(const Address&)>& is_reached) {
   std::size_t beyond = 0;
   std::size_t here = 0;
   for (const Member& member : std::views::values(view.members())) {
     if (!member.is_heard_of()) continue;
-    here += member.is_absent() ? 0 : 1;
-    beyond += member.is_absent() && may_be_saving(member.record) && reach_of(member.record) > 0;
+    if (is_reached ? is_reached(member.record.address) : !member.is_absent()) {
+      ++here;
+    } else if (may_be_saving(member.record) && member.record.settled_from != 0) {
+      ++beyond;
+    }
   }
   return beyond >= std::max<std::size_t>(here, 2);
 }

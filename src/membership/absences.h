@@ -10,6 +10,7 @@
 // Time is the view's stamps. journal/whole-lists.md has the argument and its limits.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -49,7 +50,9 @@ std::optional<Settlement> next_settlement(const View& view);
 // have been the last trace of what the members had that were absent before `forgot_until`.
 bool may_settle(const View& view, std::uint32_t stamp, const Address& self, Time forgot_until);
 
-// The members that are down and may be running are at least two, and no fewer than the rest.
-bool may_be_outnumbered(const View& view);
+// The other members that may be running are at least two, and no fewer than those that are reached.
+// By default those are all that are not absent.
+bool may_be_outnumbered(const View& view,
+                        const std::function<bool(const Address&)>& is_reached = {});
 
 }  // namespace plasmid::membership

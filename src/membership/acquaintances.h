@@ -1,5 +1,5 @@
-// What one life of a node leaves to the next: a few members that its options do not name. A node
-// that is its own only seed has nothing else by which to tell a cut from a new cluster.
+// What one life of a node leaves to the next: a few members that its --peers do not name. A node
+// that is its own seed has nothing else by which to tell a cut from a new cluster.
 #pragma once
 
 #include <cstdint>

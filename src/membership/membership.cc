@@ -157,6 +157,11 @@ void Membership::note_joined() {
   gossip_.vouch();
 }
 
+// To be one's own only seed is the same as to be told of no node.
+std::uint64_t Membership::origin_of_acquaintances() const {
+  return is_own_seed_ && observer_.seeds().empty() ? digest_of(listed_) : origin_;
+}
+
 // Only a node that could found a cluster alone needs any. Those that were up last come first.
 Acquaintances Membership::acquaintances() const {
   if (!has_joined()) return recalled_;
@@ -164,12 +169,13 @@ Acquaintances Membership::acquaintances() const {
   std::vector<Member> others = members();
   std::erase_if(others, [this](const Member& member) {
     const Address& address = member.record.address;
-    return member.is_listed || member.state() == State::kGone || observer_.is_seed(address);
+    return member.is_listed || member.state() == State::kGone ||
+           (observer_.is_seed(address) && !member.is_heard_of());
   });
   std::ranges::sort(others, std::greater(), [](const Member& member) {
     return std::pair(member.is_absent() ? member.absent_since : kNever, member.hash);
   });
-  Acquaintances known{.origin = others.empty() ? 0 : origin_};
+  Acquaintances known{.origin = others.empty() ? 0 : origin_of_acquaintances()};
   for (std::size_t i = 0; i < std::min(others.size(), Acquaintances::kMost); ++i)
     known.members.push_back(others[i].record.address);
   return known;
@@ -421,7 +427,8 @@ void Membership::tick(Duration lateness) {
 
 Set<Address> Membership::flush() {
   if (has_left_) return {};
-  if (!has_joined() && recalled_.origin == origin_) observer_.set_acquaintances(recalled_.members);
+  if (!has_joined() && recalled_.origin == origin_of_acquaintances())
+    observer_.set_acquaintances(recalled_.members);
   catch_up_.observe(is_alone());
   woke_at_ = woke_at();
   if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);

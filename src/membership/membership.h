@@ -45,6 +45,8 @@ class Membership {
   void recall(Acquaintances acquaintances) { recalled_ = std::move(acquaintances); }
   // What its next life should recall.
   Acquaintances acquaintances() const;
+  // Those of its last life's, until it has joined.
+  const std::vector<Address>& awaited_acquaintances() const { return observer_.acquaintances(); }
   // Some hosts in those options were not found, and so are in neither list.
   void set_has_unknown_hosts(bool has);
   // What this node says of itself.
@@ -167,6 +169,7 @@ class Membership {
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
   bool is_sought(const Address& caller, const wire::Observe& observe) const;
   void note_joined();
+  std::uint64_t origin_of_acquaintances() const;
   void follow_hang_ups();
   CatchUp::Given given() const;
   void bury(const Address& address, std::uint64_t incarnation, std::uint8_t flags = Record::kGone);

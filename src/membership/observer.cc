@@ -182,7 +182,7 @@ wire::Observe Observer::greeting_for(const Address& address) const {
     return {incarnation_, std::max(known->origin, kUnknownOrigin), has_left(known),
             is_seed(address)};
   }
-  if (is_acquaintance(address)) return {incarnation_, kUnknownOrigin, 1};
+  if (is_acquaintance(address) && !is_seed(address)) return {incarnation_, kUnknownOrigin, 1};
   return {incarnation_};
 }
 

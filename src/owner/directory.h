@@ -69,6 +69,7 @@ class Directory {
   void keep_spread() { holders_.keep_spread(); }
   const Records& records() const { return records_; }
   const Holders& holders() const { return holders_; }
+  const Drops& drops() const { return drops_; }
   std::uint64_t bytes() const { return bytes_; }
   bool has(std::uint64_t number) const { return records_.find(number) != nullptr; }
   bool has_reserved(std::uint64_t number) const { return number > 0 && number < next_number_; }

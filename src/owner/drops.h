@@ -45,6 +45,9 @@ class Drops {
   // message, in which case it is sent again instead.
   bool collect_unacknowledged(const Address& holder, Numbers& numbers);
 
+  // The holders that owe an answer, each with a number that changes when it has given the first.
+  std::map<Address, std::uint64_t> oldest_by_holder() const;
+
   void on_time(Time now);
   Time deadline() const;
 

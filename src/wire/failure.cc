@@ -57,6 +57,9 @@ std::string_view explain(Cause cause) {
              "that they can connect to";
     case Cause::kNotJoined:
       return "it has not joined its cluster yet; try again, or check its --join and --peers";
+    case Cause::kOutnumbered:
+    case Cause::kUnlisted:
+      return "try again, or `plasmid remove` the nodes that will not return";
     case Cause::kNone:
       break;
   }
@@ -70,6 +73,10 @@ std::string_view pattern(const Failure& failure) {
   if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
   if (failure.cause == Cause::kNameInDoubt) return "the owner of object {0} is not on {1}: {2}";
   if (failure.cause == Cause::kNotJoined) return "object {0} cannot be looked for from {1}: {2}";
+  if (failure.cause == Cause::kOutnumbered)
+    return "the free of object {0} may go unheard, since {1} reaches too few members; {2}";
+  if (failure.cause == Cause::kUnlisted)
+    return "the holders of object {0} are unknown without {1}; {2}";
   switch (failure.code) {
     case ErrorCode::kObjectLost:
       return "object {0} has no copy that can be reached; of its holder {1}: {2}";

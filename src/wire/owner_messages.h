@@ -70,6 +70,7 @@ struct Locate {
   using Item = std::uint64_t;
   Route route;
   Tag tag;
+  std::uint64_t has_gap = 0;  // From a worker: its call has waited for a member that is down.
 };
 
 // One holder that the owner believes in, or word that the object is freed.
@@ -150,6 +151,7 @@ struct Free {
   using Item = std::uint64_t;
   Route route;
   std::uint64_t tag;
+  std::uint64_t needs_most = 0;  // From a worker. See Client::start_free().
 };
 
 // Its items are the nodes that may hold a copy and have not confirmed the free.

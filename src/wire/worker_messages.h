@@ -350,6 +350,7 @@ struct Holders {
   using Item = Whereabouts;
   Tag tag;
   std::uint64_t answered;
+  Failure for_the_rest{};  // If the steward is silent, each further batch would wait anew.
 };
 
 struct Stat {

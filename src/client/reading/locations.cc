@@ -37,6 +37,7 @@ class Locator {
 
   static Places take_unasked(Owner& owner, std::size_t most);
   void ask(Owner& owner, Places places);
+  void give_up(Places places, const Failure& failure);
   void on_holders(const Batch& batch, const wire::In<wire::Holders>& holders);
 
   std::shared_ptr<Session> session_;
@@ -44,6 +45,7 @@ class Locator {
   std::vector<HolderList> results_;
   Map<OwnerId, Owner> owners_;  // It does not change once a batch is open.
   std::deque<Batch> open_;
+  bool has_gap_ = false;
 };
 
 Locator::Locator(std::shared_ptr<Session> session, std::span<const Ref> refs)
@@ -68,7 +70,12 @@ void Locator::ask(Owner& owner, Places places) {
   for (const std::uint32_t place : places) numbers.push_back(refs_[place].id.number);
   Call& call = open_.emplace_back(*session_, owner, places).call;
   call.throttle();
-  call.send(wire::Locate{wire::route_of(refs_[places.front()]), 0}, numbers);
+  call.send(wire::Locate{wire::route_of(refs_[places.front()]), 0, has_gap_}, numbers);
+}
+
+void Locator::give_up(Places places, const Failure& failure) {
+  for (const std::uint32_t place : places)
+    results_[place] = fail(describe(failure, refs_[place].id));
 }
 
 void Locator::on_holders(const Batch& batch, const wire::In<wire::Holders>& holders) {
@@ -79,13 +86,15 @@ void Locator::on_holders(const Batch& batch, const wire::In<wire::Holders>& hold
     const Ref& ref = refs_[batch.places[index]];
     HolderList& result = results_[batch.places[index]];
     if (index != item.index) {
-      result = fail(describe({ErrorCode::kNodeUnreachable, Cause::kSilent, item.holder}, ref.id));
+      has_gap_ = true;
+      result = fail(describe({ErrorCode::kNodeUnreachable, Cause::kUnlisted, item.holder}, ref.id));
     } else if (item.is_freed()) {
       result = fail(describe({ErrorCode::kObjectFreed, Cause::kNone, ref.owner_node}, ref.id));
     } else if (result) {
       result->push_back(item.holder);
     }
   }
+  if (holders.for_the_rest) give_up(take_unasked(batch.owner, refs_.size()), holders.for_the_rest);
   const Places rest = batch.places.subspan(answered);
   ask(batch.owner, rest.empty() ? take_unasked(batch.owner, kInBatch) : rest);
 }
@@ -102,11 +111,8 @@ Result<> Locator::wait(Deadline& deadline) {
     const auto done = batch.call.wait_for<wire::Done>(deadline, 1);
     if (!done) return fail(done.error());
     // A further batch for this owner would start a new timeout.
-    for (const Places places : {batch.places, take_unasked(batch.owner, refs_.size())}) {
-      for (const std::uint32_t place : places) {
-        results_[place] = fail(describe(done->front().failure, refs_[place].id));
-      }
-    }
+    give_up(batch.places, done->front().failure);
+    give_up(take_unasked(batch.owner, refs_.size()), done->front().failure);
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/core.h"
 #include "core/jobs/jobs.h"
 
 namespace plasmid::jobs {
@@ -18,10 +19,22 @@ membership::Subject subject_of(const wire::JobInfo& job) {
 }
 
 bool Jobs::is_mended(std::uint32_t stamp) {
+  const auto is_in_doubt = [this](const membership::Member& holder) {
+    const std::optional<PeerId> peer = cluster_.peers.find(holder.record.address);
+    const std::uint64_t heard = peer && holder.is_heard_of() ? core_.last_heard_life(*peer) : 0;
+    // The auditor may have a member down that is only suspect here.
+    return holder.is_suspect() ||
+           (heard != 0 && !membership::could_own(holder.record.incarnation, OwnerId{heard}));
+  };
   return reports_.have_stewards() && std::ranges::all_of(stewards_, [&](const auto& entry) {
            const wire::JobInfo& job = cluster_.shares.find(entry.first)->job;
-           return (job.id != JobId{} && job.stamp < stamp) || entry.second->is_mended();
+           return (job.id != JobId{} && job.stamp < stamp) || entry.second->is_mended(is_in_doubt);
          });
+}
+
+void Jobs::on_ask_mended(PeerId from, const wire::AskMended& ask) {
+  if (!audits_.on_ask(from, ask)) return;
+  for (const auto& [id, steward] : stewards_) steward->look_again();
 }
 
 // Nodes that have drained may evict what this one has.
@@ -113,9 +126,12 @@ void Audits::on_recorded(PeerId from, wire::Tag tag) {
   settlement_.reset();
 }
 
-void Audits::on_ask(PeerId from, const wire::AskMended& ask) {
+bool Audits::on_ask(PeerId from, const wire::AskMended& ask) {
+  const auto open = questions_.find(from);
+  const bool is_new = open == questions_.end() || open->second.ask.tag != ask.tag;
   questions_.insert_or_assign(from, Question{ask, cluster_.context.now});
   hurry();
+  return is_new;
 }
 
 void Audits::on_claim(PeerId from, const wire::RecordClaim& claim) {

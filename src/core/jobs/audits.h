@@ -27,7 +27,8 @@ class Audits {
   Audits(Cluster& cluster, IsMended is_mended)
       : cluster_(cluster), is_mended_(std::move(is_mended)) {}
 
-  void on_ask(PeerId from, const wire::AskMended& ask);
+  // False if it only repeats a question that is open.
+  bool on_ask(PeerId from, const wire::AskMended& ask);
   void on_recorded(PeerId from, wire::Tag tag);
   void on_claim(PeerId from, const wire::RecordClaim& claim);
   void on_new_view();

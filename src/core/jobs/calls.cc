@@ -5,6 +5,7 @@
 
 #include "core/jobs/jobs.h"
 #include "core/store_full.h"
+#include "transfer/liveness/attendance.h"
 
 namespace plasmid::jobs {
 
@@ -115,10 +116,10 @@ bool Call::is_witnessed(bool is_strict) const {
   return falls.size() < 2 || falls[0] - falls[1] > context_.length_of(membership::kDownAfter);
 }
 
-// A single other member that is cut off from this one is not caught up, so it lists nothing. Nobody
-// can know of a node that has not joined.
+// A single other member that is cut off from this one is not caught up, so it lists nothing. A node
+// that has not joined cannot tell that it is a single one.
 bool Call::has_announced() {
-  if (witnesses_ > 0 || !cluster_.membership().has_joined()) return true;
+  if (witnesses_ > 0) return true;
   std::vector<PeerId> others;
   for (const auto& [address, member] : cluster_.roster.view().members()) {
     const bool may_run = member.is_heard_of() && member.state() != membership::State::kGone &&
@@ -126,7 +127,7 @@ bool Call::has_announced() {
     if (may_run && address != context_.settings.self)
       others.push_back(cluster_.peers.id_of(address));
   }
-  if (others.size() < 2) return true;
+  if (others.size() < (cluster_.membership().has_joined() ? 2 : 1)) return true;
   if (age_ >= kGiveUpAfter) {
     fail(cluster_.membership().not_caught_up());
   } else if ((age_ >= kBriefly || awaited_.size() <= 1) &&
@@ -315,6 +316,7 @@ void FreeCall::on_answer(PeerId from, const wire::In<wire::Freed>& freed) {
   });
   for (const Address& silent : freed.items) {
     if (cluster_.roster.is_absent(silent)) continue;
+    is_a_holder_silent_ = true;
     ask(cluster_.peers.id_of(silent));
     for (const PeerId node : detours)
       cluster_.peers.send(node, wire::PassOnFrees{share_, silent}, runs_);
@@ -328,6 +330,16 @@ void FreeCall::on_tick() {
   if (tells_members_ && witnesses_ == 0 && age_ % kBriefly == 0) tell_members();
 }
 
+// The view is late to show a cut, so any silence has this call count the members itself.
+bool FreeCall::may_be_outnumbered() {
+  if (!tells_members_ && awaited_.empty() && !is_a_holder_silent_) return false;
+  if (!tells_members_) tell_members();
+  return membership::may_be_outnumbered(cluster_.roster.view(), [this](const Address& node) {
+    const std::optional<PeerId> peer = cluster_.peers.find(node);
+    return peer && answered_.contains(*peer);
+  });
+}
+
 void FreeCall::review() {
   const Share* share = cluster_.shares.find(share_.owner);
   if (share != nullptr && share->has_ended) return finish({});
@@ -339,6 +351,10 @@ void FreeCall::review() {
   const Ticks wait = are_holders_told_ ? kReportWithin : relayed_at_.value_or(0) + (2 * kAskAfter);
   const bool has_waited = age_ >= wait;
   if ((awaited_.empty() || has_waited) && is_witnessed(wire::has_images(share_.owner))) {
+    if (needs_most_ && may_be_outnumbered()) {
+      if (age_ < kGiveUpAfter) return;
+      return finish({ErrorCode::kNodeUnreachable, Cause::kOutnumbered, context_.settings.self});
+    }
     is_recorded_ = awaited_.empty() && witnesses_ > 0;
     return finish({});
   }
@@ -379,12 +395,14 @@ void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) 
   std::ranges::transform(located.items, indexes.begin(), &wire::Whereabouts::index);
 }
 
-// A member without which an object that seems to lack copies may have them after all.
+// A member without which an object that seems to lack copies may have them after all. One that is
+// not down yet comes first.
 std::optional<Address> LocateCall::find_missing(bool has_steward_spoken) {
   const Share& share = cluster_.shares.learn(share_);
   const auto stamp = static_cast<std::uint32_t>(share.job.stamp);
   const std::vector<Address> silent = missed(cluster_.roster.view(), {stamp, copies_of(share.id)});
-  if (!silent.empty()) return silent.front();
+  const auto is_absent = [this](const Address& node) { return cluster_.roster.is_absent(node); };
+  if (!silent.empty()) return std::ranges::min(silent, {}, is_absent);
   if (has_steward_spoken && cluster_.is_caught_up()) return std::nullopt;
   const PeerId steward = cluster_.shares.steward_of(share.id);
   if (steward != kSelf || cluster_.roster.closed() == 0) return cluster_.peers.address(steward);
@@ -401,7 +419,10 @@ void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabout
   std::vector<wire::Whereabouts> items(found.begin(), found.end());
   if (std::ranges::any_of(lacking, [](int copies) { return copies > 0; })) {
     const std::optional<Address> missing = find_missing(is_from_steward);
-    const bool may_mend = cluster_.roster.lives_if_current() == 0 || (missing && age_ < kAskAfter);
+    const Ticks waited = had_gap_ ? kAskAfter : age_;
+    const bool may_mend =
+        cluster_.roster.lives_if_current() == 0 ||
+        (missing && Attendance(cluster_.roster).is_worth_waiting({&*missing, 1}, waited));
     if (may_mend && age_ < kGiveUpAfter) return;
     for (std::size_t index = 0; missing && index < lacking.size(); ++index) {
       if (lacking[index] > 0)
@@ -409,7 +430,12 @@ void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabout
             {static_cast<std::uint16_t>(index | wire::Whereabouts::kMissing), *missing});
     }
   }
-  wire::append(outbox(), wire::Holders{tag_, answered}, items);
+  wire::Holders holders{tag_, answered};
+  if (age_ >= kGiveUpAfter) {
+    const Address& steward = cluster_.peers.address(cluster_.shares.steward_of(share_.owner));
+    holders.for_the_rest = {ErrorCode::kNodeUnreachable, Cause::kUnlisted, steward};
+  }
+  wire::append(outbox(), holders, items);
   mark_answered();
 }
 

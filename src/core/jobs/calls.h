@@ -124,7 +124,10 @@ class NumbersCall final : public Call {
 class FreeCall final : public Call {
  public:
   FreeCall(Worker& worker, wire::Tag tag, const wire::In<wire::Free>& free)
-      : Call(worker, tag), share_(free.route), numbers_(free.items.begin(), free.items.end()) {}
+      : Call(worker, tag),
+        share_(free.route),
+        numbers_(free.items.begin(), free.items.end()),
+        needs_most_(free.needs_most != 0) {}
   ~FreeCall() override;
 
   void start() override;
@@ -137,12 +140,15 @@ class FreeCall final : public Call {
   void on_tick() override;
   void go_round_steward();
   void tell_members();
+  bool may_be_outnumbered();
 
   wire::Route share_;
   std::vector<std::uint64_t> numbers_;
+  const bool needs_most_;
   std::vector<NumberSet::Run> runs_;
   std::vector<PeerId> recorders_;
   bool are_holders_told_ = false;
+  bool is_a_holder_silent_ = false;
   std::optional<Ticks> relayed_at_;
   bool tells_members_ = false;
   bool is_recorded_ = false;
@@ -154,7 +160,8 @@ class LocateCall final : public Call {
   LocateCall(Worker& worker, wire::Tag tag, const wire::In<wire::Locate>& locate)
       : Call(worker, tag),
         share_(locate.route),
-        numbers_(locate.items.begin(), locate.items.end()) {}
+        numbers_(locate.items.begin(), locate.items.end()),
+        had_gap_(locate.has_gap != 0) {}
 
   void start() override { on_tick(); }
   using Call::on_answer;
@@ -171,6 +178,7 @@ class LocateCall final : public Call {
 
   wire::Route share_;
   std::vector<std::uint64_t> numbers_;
+  const bool had_gap_;
   Map<PeerId, std::vector<std::uint16_t>> claims_;  // Indexes in `numbers_`.
 };
 

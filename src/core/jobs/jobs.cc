@@ -142,7 +142,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::RecordFrees>& frees) { return on_frees(from, frees); },
       [&](const wire::In<wire::PassOnFrees>& frees) { return frees_.pass_on(frees); },
       [&](const wire::Recorded& recorded) { on_recorded(from, recorded); },
-      [&](const wire::AskMended& ask) { audits_.on_ask(from, ask); },
+      [&](const wire::AskMended& ask) { on_ask_mended(from, ask); },
       [&](const wire::RecordClaim& claim) { audits_.on_claim(from, claim); },
       [&](const wire::AskJob& ask) { on_ask_job(from, ask); },
       [&](const wire::RollCall& call) { return on_roll_call(from, call); },

@@ -85,6 +85,7 @@ class Jobs {
   Steward& appoint(Share& share, bool is_founder, wire::NumberRange window = {});
   void resign(OwnerId id);
   void forget(OwnerId id);
+  void on_ask_mended(PeerId from, const wire::AskMended& ask);
   bool is_mended(std::uint32_t stamp);
   void follow_view();
   void claim_if_left_alone(const Share& share);

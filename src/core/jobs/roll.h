@@ -30,6 +30,7 @@ class Roll {
   // Every member that is present has reported all its copies, and all have been recorded.
   bool is_complete() const { return uncounted_.empty() && unrecorded_.empty() && knows_members(); }
   bool has_counted(PeerId node) const;
+  const std::set<PeerId>& uncounted() const { return uncounted_; }
   // The census is still getting somewhere, so a repair now might be needless.
   bool is_counting() const {
     return quiet_for_ < kAskAfter && !std::ranges::includes(silent_, uncounted_);

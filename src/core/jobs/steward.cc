@@ -88,6 +88,7 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
 
 void Steward::on_freed(std::span<const NumberSet::Run> runs) {
   unapplied_.insert(unapplied_.end(), runs.begin(), runs.end());
+  detours_.watch();
 }
 
 void Steward::free_some() {
@@ -156,19 +157,21 @@ void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
       from, wire::RefPage{ask.tag, {share_.id, ask.from}, next.value_or(0), counted}, refs);
 }
 
-bool Steward::is_mended() {
+bool Steward::is_mended(const std::function<bool(const membership::Member&)>& is_in_doubt) {
   constexpr std::size_t kStep = 262'144;
   if (!knows_all()) return false;
   if (copies_of(share_.id) <= 1) return true;
-  if (std::exchange(mended_among_, cluster_.roster.lives()) != cluster_.roster.lives())
-    unmended_from_ = 0;
   if (!unmended_from_) return true;
-  Map<HolderIndex, membership::State> states;
+  if (!heard_.empty() || directory_.holders().has_news()) return false;
+  using membership::State;
+  Map<HolderIndex, State> states;
   const auto state_of = [&](const Location& at) {
-    const auto [known, is_new] = states.try_emplace(at.holder(), membership::State::kUp);
+    const auto [known, is_new] = states.try_emplace(at.holder(), State::kUp);
     const auto* member =
         is_new ? cluster_.roster.view().find(directory_.holders().address(at.holder())) : nullptr;
-    return member == nullptr ? known->second : known->second = member->state();
+    if (member == nullptr) return known->second;
+    return known->second =
+               std::max(member->state(), is_in_doubt(*member) ? State::kDown : State::kUp);
   };
   // Lists count only on the job's own number. An object on all who take copies can have no more.
   const std::size_t takers = cluster_.roster.nodes().size() - cluster_.roster.closed();
@@ -181,8 +184,8 @@ bool Steward::is_mended() {
         int kept = 0;
         bool may_exist = false;
         for (const Location& at : record.locations) {
-          kept += at.role() == Role::kKept && state_of(at) < membership::State::kDown ? 1 : 0;
-          may_exist = may_exist || (at.has_copy() && state_of(at) != membership::State::kGone);
+          kept += at.role() == Role::kKept && state_of(at) < State::kDown ? 1 : 0;
+          may_exist = may_exist || (at.has_copy() && state_of(at) != State::kGone);
         }
         if (may_exist && kept < std::min<int>(record.copies, most)) lacking = number;
       });
@@ -323,6 +326,7 @@ void Steward::flush() {
   if (hint_again_at_ <= cluster_.context.now) hint_again();
   deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
   if (!unapplied_.empty()) free_some();
+  detours_.on_time();
   const Time now = cluster_.context.now;
   if (!is_held() && directory_.deadline() <= now) directory_.on_time(now);
   deliver_all(said_, [this](const wire::Message& message) { return pass_on(message); });
@@ -330,13 +334,14 @@ void Steward::flush() {
 
 Time Steward::deadline() const {
   if (!unapplied_.empty()) return cluster_.context.now;
-  return is_held()
-             ? kNever
-             : std::max(std::min(directory_.deadline(), hint_again_at_), cluster_.context.now);
+  const Time own = is_held() ? kNever : std::min(directory_.deadline(), hint_again_at_);
+  return std::max(std::min(own, detours_.deadline()), cluster_.context.now);
 }
 
 void Steward::on_new_view() {
   roll_.on_new_view();
+  look_again();
+  detours_.watch();
   must_pass_again_ = must_pass_again_ || !window_.is_all();
 }
 

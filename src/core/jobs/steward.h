@@ -9,9 +9,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <span>
 
 #include "core/jobs/commits.h"
+#include "core/jobs/detours.h"
 #include "core/jobs/roll.h"
 #include "owner/directory.h"
 
@@ -34,8 +36,10 @@ class Steward {
   void on_ask_refs(PeerId from, const wire::AskRefs& ask);
   wire::ShareTotal total() const;
   // Whether each object that was saved, and is not lost for good, has had all its copies on members
-  // that answer since those last changed. A call looks at only so many.
-  bool is_mended();
+  // that are not in doubt, since look_again() or a change of the view. A call looks at only so
+  // many.
+  bool is_mended(const std::function<bool(const membership::Member&)>& is_in_doubt);
+  void look_again() { unmended_from_ = 0; }
 
   // Passes messages both ways between the directory and its Worker.
   void flush();
@@ -75,6 +79,7 @@ class Steward {
   Directory directory_;
   Roll roll_;
   Commits commits_{cluster_, directory_, heard_, said_};
+  Detours detours_{cluster_, share_, directory_.drops(), roll_};
   std::deque<NumberSet::Run> unapplied_;  // Frees that the directory has yet to hear of.
   std::set<Address> hinted_;              // The holders that have been sent a Demote lately.
   Time hint_again_at_ = kNever;
@@ -85,7 +90,6 @@ class Steward {
   std::uint64_t beyond_ = UINT64_MAX;  // The lowest number after the window.
   std::size_t unsaved_ = 0;
   Ticks stuck_for_ = 0;
-  std::uint64_t mended_among_ = 0;  // The Roster::lives() for which the next holds.
   std::optional<std::uint64_t> unmended_from_ = 0;
 };
 

@@ -73,11 +73,13 @@ std::optional<std::set<Address>> MemberList::take_missing_hosts() {
 }
 
 std::optional<std::vector<status::Member>> MemberList::take_if_changed() {
+  const std::size_t awaited = core_.membership().awaited_acquaintances().size();
+  if (std::exchange(acquaintances_, awaited) != awaited) invalidate();
   if (std::exchange(version_, core_.roster_version()) == version_) return std::nullopt;
   return list();
 }
 
-// Until the node has joined, its seeds are all that it knows of the cluster, and show as down.
+// Until the node has joined, its seeds and acquaintances are all that it knows, and show as down.
 std::vector<status::Member> MemberList::list() const {
   const membership::View& view = core_.membership().view();
   std::vector<status::Member> members;
@@ -102,6 +104,8 @@ std::vector<status::Member> MemberList::list() const {
     }
   }
   if (members.empty()) add(self_);
+  for (const Address& address : core_.membership().awaited_acquaintances())
+    add({.name = address.to_string(), .address = address, .is_expected = false});
   return members;
 }
 

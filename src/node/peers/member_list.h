@@ -38,7 +38,8 @@ class MemberList {
   const status::Member self_;
   std::vector<status::Member> peers_;  // With the seeds.
   const Core& core_;
-  bool has_joined_;  // It has heard of another member, or was given none to join.
+  std::size_t acquaintances_ = 0;  // In the last list.
+  bool has_joined_;                // It has heard of another member, or was given none to join.
   std::uint64_t missing_version_ = 0;
   Time expects_dial_by_ = kNever;
   std::optional<std::uint64_t> version_;  // Of the Core's roster, at the last list.

@@ -68,6 +68,20 @@ def test_a_stewards_own_free_reaches_holders_beyond_cut_links(start_testbed):
         heal()
 
 
+def test_a_free_reaches_a_holder_that_only_one_member_reaches(start_testbed):
+    testbed = start_testbed(6)
+    driver, holder = testbed.connect(0), testbed.connect(5)
+    job = driver.job("cohort", copies=1)
+    # At most three of them are recorders.
+    for bridge in range(1, 5):
+        testbed.wait_until_in_touch()
+        [ref] = driver.scatter([b"GATTACA"], [holder.node], job=job)
+        heal = testbed.separate(5, set(range(5)) - {bridge})
+        driver.free(ref)
+        wait_until(lambda ref=ref: not holder.contains(ref), "its holder has heard")
+        heal()
+
+
 def test_a_thawed_node_opens_no_dataset_that_was_freed(start_testbed, scratch, background):
     testbed = start_testbed(4, timeout=2 * TIMEOUT)
     driver, holder = testbed.connect(0), testbed.connect(3)

@@ -359,6 +359,18 @@ def test_locations_raises_only_for_the_objects_that_a_paused_node_may_have(start
     assert when_whole(lambda: store.locations(refs[1])) == [cluster.names[2]]
 
 
+@pytest.mark.parametrize("fault", ["killed", "cut from the caller"])
+def test_locations_of_many_objects_waits_only_once(start_testbed, fault):
+    testbed = start_testbed(4, timeout=(timeout := 2 * TIMEOUT), heap="128MiB")
+    store = testbed.connect(0)
+    job = store.job("cohort", copies=1, detached=True)
+    refs = testbed.connect(1).put_many([b"A"] * 300_000, job=job)
+    testbed.nodes[1].kill() if fault == "killed" else testbed.separate(0, [1])
+    with pytest.raises(plasmid.NodeUnreachable, match=testbed.nodes[1].name) as raised:
+        store.locations_many(refs, timeout=4 * timeout)  # A wait for each window takes 7 T.
+    assert set(map(type, raised.value.results)) == {plasmid.NodeUnreachable}
+
+
 def test_locations_raises_on_a_node_that_is_cut_off(start_testbed):
     testbed = start_testbed(4)
     stores = [testbed.connect(index) for index in range(4)]

@@ -33,13 +33,13 @@ def test_the_objects_of_two_nodes_with_one_name_can_be_read(machines):
 
 
 @pytest.mark.xfail(reason="journal/bugs/members-restart-together-in-a-cut.md", raises=WRONG)
-def test_a_seed_and_a_new_node_behind_a_cut_list_no_jobs_wrongly(machines):
+def test_a_seed_that_has_lost_its_file_of_lives_lists_no_jobs_wrongly(machines):
     member = start(machines, 1, "10.99.0.2:7000")
     start(machines, 0, SEED)
     wait_until(lambda: SEED in member.nodes(), "it has joined")
     job = member.job("cohort", copies=1)
     machines.ip(1, "link set eth0 down")
-    seed = machines.restart(0, f"--listen={SEED}", f"--timeout={TIMEOUT}s", f"--join={SEED}")
-    start(machines, 0, "10.99.0.1:7001")
+    machines.log.with_suffix(".sock.lives").unlink()
+    seed = machines.restart(0, f"--listen={SEED}", f"--timeout={TIMEOUT}s")
     with contextlib.suppress(plasmid.NodeUnreachable):
         assert seed.jobs() == [job]

@@ -7,7 +7,7 @@ import time
 import pytest
 
 import plasmid
-from support import wait_until, wait_until_empty
+from support import PROGRAM, run, wait_until, wait_until_empty
 
 SEED = "10.99.0.1:7000"
 
@@ -40,9 +40,26 @@ def test_a_node_that_is_its_only_seed_and_restarts_in_a_cut_lists_no_jobs_wrongl
     seed = machines.restart(0, *options)
     with pytest.raises(plasmid.NodeUnreachable, match=r"10\.99\.0\.2:7000"):
         seed.jobs()
+    shown = run(PROGRAM, "status", "--socket", machines.log.with_suffix(".sock"))
+    assert shown.returncode == 1 and member.node in shown.stdout
     machines.ip(1, "link set eth0 up")
     wait_until(lambda: member.node in seed.nodes(), "it has joined again")
     assert seed.jobs() == [job]
+
+
+def test_a_seed_and_a_new_node_behind_a_cut_list_no_jobs_wrongly(machines):
+    join = ["--timeout=2s", f"--join={SEED}"]
+    member = machines.start(1, "--listen=10.99.0.2:7000", *join)
+    machines.start(0, f"--listen={SEED}", "--timeout=2s")
+    wait_until(lambda: SEED in member.nodes(), "it has joined")
+    member.job("cohort", copies=1)
+    lives = machines.log.with_suffix(".sock.lives")
+    wait_until(lambda: socket.inet_aton("10.99.0.2") in lives.read_bytes(), "it has taken note")
+    machines.ip(1, "link set eth0 down")
+    seed = machines.restart(0, f"--listen={SEED}", *join)
+    for store in (seed, machines.start(0, "--listen=10.99.0.1:7001", *join)):
+        with pytest.raises(plasmid.NodeUnreachable):
+            store.jobs()
 
 
 @pytest.mark.parametrize("ended_by", [signal.SIGKILL, signal.SIGINT])

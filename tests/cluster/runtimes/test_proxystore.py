@@ -215,6 +215,18 @@ def test_nodes_that_are_cut_off_together_serve_no_evicted_object(start_testbed, 
                 call(key)
 
 
+def test_an_evict_on_the_smaller_side_of_a_new_cut_raises(start_testbed, tmp_path):
+    testbed = start_testbed(5)
+    testbed.settle()
+    maker, reader = (Connector(testbed.nodes[at].socket, directory=tmp_path) for at in (4, 0))
+    with maker, reader:
+        reader.get(key := maker.put(b"GATTACA"))
+        for index in (3, 4):
+            testbed.separate(index, [0, 1, 2])
+        with pytest.raises(plasmid.NodeUnreachable):
+            maker.evict(key)
+
+
 @pytest.mark.parametrize("is_starting", [False, True])
 def test_a_node_that_is_cut_off_serves_no_evicted_object(start_testbed, tmp_path, is_starting):
     testbed = start_testbed(3)

@@ -233,6 +233,14 @@ bool TestNode::read_replies() {
       on_outcome(done->tag,
                  done->items.empty() ? ErrorCode::kStoreFull : done->items[0].failure.code);
     }
+    if (const auto numbers = message->as<wire::ShareNumbers>()) outcomes_[numbers->tag] = {};
+    if (const auto holders = message->as<wire::Holders>()) {
+      const auto is_missing = [](const auto& at) {
+        return at.index >= wire::Whereabouts::kMissing;
+      };
+      const bool is_short = std::ranges::any_of(holders->items, is_missing);
+      outcomes_[holders->tag] = is_short ? ErrorCode::kNodeUnreachable : ErrorCode{};
+    }
     if (message->as<wire::Ping>()) say(wire::Pong{});
     if (const auto undrained = message->as<wire::Undrained>()) undrained_ = *undrained;
     if (const auto rejected = message->as<wire::Rejected>()) {

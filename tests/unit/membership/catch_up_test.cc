@@ -177,6 +177,35 @@ TEST_F(ALoneSeed, AnswersAloneOnceItsAcquaintancesAreRemoved) {
   EXPECT_TRUE(cluster_[0].acquaintances().members.empty());
 }
 
+TEST_F(ALoneSeed, WaitsForItsAcquaintancesThoughItIsNowToldOfNoSeed) {
+  start_all(0, 2);
+  const Acquaintances known = cluster_[0].acquaintances();
+  cluster_.reaches = [](int, int) { return false; };
+  cluster_.kill(0);
+  cluster_.start(0).join({});
+  cluster_[0].recall(known);
+  EXPECT_EQ(until_joined(0), Duration::max());
+}
+
+TEST_F(CatchingUp, ASeedThatRestartsInACutWithANewNodeMissesTheOtherSeed) {
+  const std::vector seeds{Cluster::address(0), Cluster::address(1)};
+  for (const int node : {0, 1}) cluster_.start(node).join(seeds);
+  cluster_.run(kLong);
+  const Acquaintances known = cluster_[0].acquaintances();
+  cluster_.reaches = [](int from, int to) { return from != 1 && to != 1; };
+  cluster_.kill(0);
+  for (const int node : {0, 2}) cluster_.start(node).join(seeds);
+  cluster_[0].recall(known);
+  cluster_.run(kLong);
+  for (const int node : {0, 2}) {
+    ASSERT_TRUE(cluster_[node].is_caught_up());
+    EXPECT_EQ(missed(cluster_[node].view(), {}), std::vector{Cluster::address(1)});
+  }
+  cluster_.reaches = [](int, int) { return true; };
+  cluster_.run(kLong);
+  EXPECT_TRUE(cluster_.is_whole());
+}
+
 TEST_F(ALoneSeed, FoundsANewClusterIfNoAcquaintanceRuns) {
   start_all(0, 20);
   const Acquaintances known = cluster_[0].acquaintances();

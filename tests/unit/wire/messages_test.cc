@@ -68,9 +68,9 @@ const Table kOfOwners{
     {33, {48, 8}},    // Confirm
     {34, {40, 8}},    // Drop
     {35, {40, 0}},    // Dropped
-    {36, {40, 8}},    // Locate
+    {36, {48, 8}},    // Locate
     {37, {48, 20}},   // Located
-    {38, {40, 8}},    // Free
+    {38, {48, 8}},    // Free
     {39, {40, 18}},   // Freed
     {40, {16, 0}},    // OwnerGone
     {41, {40, 16}},   // Lookup
@@ -126,7 +126,7 @@ const Table kOfWorkers{
     {73, {0, 0}},        // Close
     {74, {8, 32}},       // Done
     {75, {16, 1}},       // Rejected
-    {76, {16, 20}},      // Holders
+    {76, {40, 20}},      // Holders
     {77, {8, 40}},       // Stats
     {78, {8, 32}},       // Got
     {80, {24, 72}},      // GetRange

@@ -1,0 +1,105 @@
+// Answers that depend on members which are silent.
+#include "unit/datasets/cluster.h"
+#include "wire/job_calls.h"
+
+namespace plasmid::datasets {
+namespace {
+
+constexpr wire::Tag kCall = 1000;
+constexpr int kMembers = 4;
+
+// The parameter is the founder of a dataset. Only the next node has room for its second copy.
+class LackingCopy : public testing::TestWithParam<int> {
+ protected:
+  LackingCopy() {
+    cluster_.pass(kTimeout);
+    for (const int full : {bystander_, (founder_ + 3) % kMembers}) cluster_[full].fill();
+  }
+
+  void put() {
+    ASSERT_EQ(cluster_.put(founder_, key_of(2), 300 * kKiB), kSuccess);
+    ASSERT_TRUE(cluster_[holder_].has_primary(key_of(2)));
+  }
+  const membership::View& view_of(int member) {
+    return cluster_[member].core().membership().view();
+  }
+  bool finds_suspect(int member) {
+    return cluster_.pass_until(kTimeout,
+                               [&] { return view_of(founder_).find(node(member))->is_suspect(); });
+  }
+  std::size_t unsettled() { return count_unsettled(view_of(bystander_)); }
+
+  Cluster cluster_{kMembers};
+  const int founder_ = GetParam();
+  const int holder_ = (founder_ + 1) % kMembers;
+  const int bystander_ = (founder_ + 2) % kMembers;
+};
+
+INSTANTIATE_TEST_SUITE_P(Founders, LackingCopy, testing::Range(0, kMembers));
+
+TEST_P(LackingCopy, KeepsItsHolderUnsettledThoughTheStewardIsLateToHaveThatDown) {
+  put();
+  cluster_[holder_].is_paused = true;
+  ASSERT_TRUE(finds_suspect(holder_));
+  cluster_[founder_].is_paused = true;
+  cluster_.pass(2 * Cluster::kBeat);
+  cluster_[founder_].is_paused = false;
+  cluster_.pass(2 * kTimeout);
+  EXPECT_EQ(unsettled(), 1);
+}
+
+TEST_P(LackingCopy, KeepsItsHolderUnsettledThoughThatWasSettledOnceBefore) {
+  ASSERT_EQ(cluster_.put(founder_, key_of(2, 1)), kSuccess);
+  cluster_[holder_].is_paused = true;
+  cluster_.pass(3 * kTimeout);
+  ASSERT_EQ(unsettled(), 0);
+  cluster_[holder_].is_paused = false;
+  cluster_.pass(2 * kTimeout);
+  put();
+  cluster_.kill(holder_);
+  cluster_.pass(2 * kTimeout);
+  EXPECT_EQ(unsettled(), 1);
+}
+
+TEST_P(LackingCopy, KeepsItsHoldersLastLifeUnsettledThoughTheStewardHasNotHeardTheNext) {
+  put();
+  cluster_.is_stalled = [this](int from, int to) { return from == holder_ && to == founder_; };
+  cluster_.restart(holder_);
+  cluster_[holder_].fill();
+  cluster_.pass(2 * kTimeout);
+  EXPECT_GT(unsettled(), 0);
+}
+
+TEST_P(LackingCopy, FailsNoListOfHoldersForAMemberThatIsOnlySuspect) {
+  put();
+  cluster_.restart(holder_);
+  cluster_[holder_].fill();
+  cluster_.pass(kTimeout);
+  cluster_[bystander_].is_paused = true;
+  ASSERT_TRUE(finds_suspect(bystander_));
+  const wire::Named named = wire::named_by(cluster_.name_for(key_of(2)));
+  cluster_[founder_].say(wire::Locate{named.share, kCall}, Items<wire::Locate>{named.number});
+  cluster_.pass((kAskAfter + 1) * Cluster::kBeat);
+  EXPECT_EQ(cluster_[founder_].outcome(kCall), std::nullopt);
+  cluster_[bystander_].is_paused = false;
+  EXPECT_EQ(cluster_.finish(founder_, kCall), kSuccess);
+}
+
+TEST(Witnesses, ANodeThatHasHeardOfAMemberButHasNotJoinedSavesNothingUnannounced) {
+  Cluster cluster(3);
+  cluster.pass(kTimeout);
+  cluster.is_stalled = [](int from, int to) { return from == 2 || to == 2; };
+  cluster.restart(2);
+  membership::Membership& membership = cluster[2].core().membership();
+  membership.say(std::array{cluster[0].core().membership().view().find(node(0))->record});
+  cluster[2].say(wire::AskShare{kCall, kStandingJob, 1, 1});
+  EXPECT_EQ(cluster.finish(2, kCall, kTimeout), ErrorCode::kNodeUnreachable);
+  EXPECT_FALSE(membership.has_joined());
+
+  cluster.is_stalled = nullptr;
+  cluster[2].say(wire::AskShare{kCall + 1, kStandingJob, 1, 1});
+  EXPECT_EQ(cluster.finish(2, kCall + 1, kTimeout), kSuccess);
+}
+
+}  // namespace
+}  // namespace plasmid::datasets
