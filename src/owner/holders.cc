@@ -93,6 +93,7 @@ void Holders::on_heard(HolderIndex index) {
   Holder& holder = holders_[index];
   holder.probe_age = 0;
   holder.refused = false;
+  if (!holder.probing) holder.last_probe = 0;  // The view may yet bring old news of its absence.
   expected_.erase(index);
   if (std::exchange(holder.late, false)) has_news_ = true;
   if (!std::exchange(holder.down, false)) return;

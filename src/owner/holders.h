@@ -31,7 +31,7 @@ class Holders {
   static constexpr HolderIndex kOwnNode = 0;
 
   // What has happened to a holder since the last Repairs::apply_news().
-  enum class News : std::uint8_t { kNone, kDown, kRestarted };
+  enum class News : std::uint8_t { kNone, kDown, kEmptied, kRestarted };
 
   Holders(const wire::Route& self, Buffer& outbox);
 
@@ -46,8 +46,8 @@ class Holders {
   void on_probed(HolderIndex index, const wire::Probed& probed);
   void on_link_lost(const Address& address);
   void on_restarted(const Address& address);
-  // It has dropped all its copies, as it would in a restart.
-  void on_emptied(HolderIndex index) { add_news(holders_[index], News::kRestarted); }
+  // It has dropped all its copies, as it would in a restart, or is to report them all anew.
+  void on_emptied(HolderIndex index) { add_news(holders_[index], News::kEmptied); }
   void take_for_dead(HolderIndex index);
   void on_timed_out(HolderIndex index);
 
@@ -190,7 +190,7 @@ class Holders {
     Beat too_large_at = 0;
     std::uint32_t partner = 0;  // Which of its partners has the turn.
     std::uint64_t bytes_in_turn = 0;
-    Serial last_probe = 0;
+    Serial last_probe = 0;  // Zero once the holder has been heard since.
     bool listed = false;
     wire::Health health = wire::Health::kUp;
     bool relied_on = false;

@@ -295,7 +295,7 @@ void Repairs::apply_news_to(std::uint64_t number, Record& record) {
     has_news = true;
     location.set(role_after(news, location.role()));
     location.set_refused_promotion(false);  // The promotion may never have reached it.
-    if (news != Holders::News::kRestarted) continue;
+    if (news == Holders::News::kDown) continue;
     location.set_demoted(false);
     unseat_if_unlisted(record, location);
   }
@@ -313,22 +313,30 @@ void Repairs::unseat_if_unlisted(const Record& record, Location& home) const {
   if (std::ranges::any_of(record.locations, is_another)) home.set_home(false);
 }
 
-// A placement whose source is down would only wait out the same silence again. One restart of a
-// destination may be old news. A second counts as a refusal, or a node that restarts sooner than it
-// can take its copy would be chosen for ever.
+// One restart of a destination may be old news, and a steward then has it report anew, perhaps
+// several times. More counts as a refusal, or a node that restarts sooner than it can take its copy
+// would be chosen for ever.
+bool Repairs::interrupts_too_often(HolderIndex to) {
+  constexpr int kMostEmptied = 8;
+  Interruptions& so_far = interrupters_[to];
+  const bool has_restarted = holders_.news_of(to) == Holders::News::kRestarted;
+  return has_restarted ? ++so_far.restarts > 1 : ++so_far.emptied > kMostEmptied;
+}
+
+// A placement whose source is down would only wait out the same silence again.
 void Repairs::cancel_placements_with_news() {
   const auto has_news = [this](const Placement& placement) {
     return holders_.news_of(placement.to) != Holders::News::kNone ||
            (holders_.is_down(placement.from) && !holders_.is_beyond_cut(placement.from));
   };
-  const Set<HolderIndex> earlier = interrupters_;
+  Map<HolderIndex, bool> refuses;
   for (const auto& [tag, placement] : placements_.cancel_if(has_news)) {
     const HolderIndex to = placement.to;
     if (holders_.is_down(to)) holders_.scout_beyond(to);
-    const bool has_restarted = holders_.news_of(to) == Holders::News::kRestarted &&
-                               placement.keep != wire::Keep::kPromoted;
-    if (has_restarted) interrupters_.insert(to);
-    const bool is_refusal = has_restarted && earlier.contains(to);
+    const bool is_interrupted =
+        holders_.news_of(to) > Holders::News::kDown && placement.keep != wire::Keep::kPromoted;
+    if (is_interrupted && !refuses.contains(to)) refuses[to] = interrupts_too_often(to);
+    const bool is_refusal = is_interrupted && refuses.at(to);
     if (is_refusal) holders_.shun(to);
     for (const std::uint64_t number : placement.numbers) {
       RepairTask* task = queue_.find(number);

@@ -82,6 +82,7 @@ class Repairs {
 
   void apply_news_to(std::uint64_t number, Record& record);
   void unseat_if_unlisted(const Record& record, Location& home) const;
+  bool interrupts_too_often(HolderIndex to);
   void cancel_placements_with_news();
 
   wire::Route self_;
@@ -90,8 +91,13 @@ class Repairs {
   Buffer& outbox_;
   const MayGrow& may_grow_;
 
-  Set<HolderIndex> interrupters_;  // Their restarts have ended placements since it was last idle.
-  Set<HolderIndex> demoted_;       // These have been sent a Demote on their present links.
+  // How often each has ended placements in these ways since it was last idle.
+  struct Interruptions {
+    int restarts = 0;
+    int emptied = 0;
+  };
+  Map<HolderIndex, Interruptions> interrupters_;
+  Set<HolderIndex> demoted_;  // These have been sent a Demote on their present links.
 
   Placements placements_;
   RepairQueue queue_{records_, holders_, placements_, may_grow_};

@@ -45,9 +45,11 @@ void HolderProbe::on_stored() {
   if (tools_.transfer.detector().wait(*this, {holder_}, tools_.context.now)) answer(false);
 }
 
-// The Detector would say the same only at its next tick.
+// The Detector would say the same only at its next tick, since this dial may be older than the
+// probe. For a node that the view has absent the answer can end a put, so it waits for that.
 void HolderProbe::on_link_lost() {
   if (!ListHook<HolderProbe>::is_linked() || !believes_refusals()) return;
+  if (tools_.transfer.detector().is_absent(holder_)) return;
   const Failure why = tools_.transfer.detector().blame(ErrorCode::kNodeUnreachable, holder_);
   if (why.cause == Cause::kRefused) answer(false);
 }

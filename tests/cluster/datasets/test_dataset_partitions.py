@@ -137,11 +137,3 @@ def test_a_free_that_no_other_node_hears_says_so_and_takes_effect_later(start_te
         datasets.free(other, name)
     heal()
     wait_until_empty(holder)
-
-
-@pytest.mark.xfail(reason="journal/bugs/owners-put-trusts-a-stale-view.md", strict=False)
-def test_a_put_succeeds_just_after_a_needed_node_is_back_in_reach(start_testbed, directory):
-    testbed = start_testbed(3)
-    testbed.separate(1, [2])
-    put_many(putter := testbed.connect(0), directory, copies=3)
-    assert min(count_primaries(putter)) == 3

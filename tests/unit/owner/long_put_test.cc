@@ -195,6 +195,37 @@ TEST_F(PutToARestartingNode, FailsIfThereIsNoOther) {
   EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
 }
 
+// A steward has a holder that has restarted report anew, and may have to ask again.
+class PutToARecountedNode : public PutToARestartingNode {
+ protected:
+  PutToARecountedNode() { put_among({node(0), node(1)}); }
+
+  // False if the put has ended.
+  bool recount_under_placement() {
+    for (;;) {
+      const auto places = take<wire::Place>(outbox_);
+      if (places.empty()) return false;
+      if (places.at(0).keep != wire::Keep::kPromoted) break;
+      answer(places.at(0), {ErrorCode::kObjectLost, Cause::kNoCopy, node(1)});
+    }
+    directory_.on_holdings(node(1), {}, true, 2, now_);
+    directory_.on_time(now_);
+    return true;
+  }
+};
+
+TEST_F(PutToARecountedNode, CountsOneRestartOnce) {
+  restart_under_placement();
+  for (int recount = 0; recount < 3; ++recount) ASSERT_TRUE(recount_under_placement());
+  answer(placement_on(1));
+  EXPECT_FALSE(take<wire::Replicated>(outbox_).at(0).items.at(0));
+}
+
+TEST_F(PutToARecountedNode, EndsIfTheRecountsDoNot) {
+  for (int recount = 0; recount_under_placement(); ++recount) ASSERT_LT(recount, 20);
+  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+}
+
 // Nodes 3 to 9 hold other objects, and are no longer in --peers.
 TEST_F(LongPut, IsNotKeptWaitingByOneRefusingNodeAfterAnother) {
   for (int number = 3; number < 10; ++number) {

@@ -128,6 +128,22 @@ TEST_F(Standing, APutThatNeedsANodeWhichIsDownWaitsForJustOneProbe) {
   EXPECT_EQ(outcome.node, node(7));
 }
 
+TEST_F(Standing, APutAsksAgainANodeThatHasAnsweredIfOldNewsOfItsAbsenceFollows) {
+  hear(encoded(wire::Free{from(0), 3}, {1}));
+  roster_ = lined_up({node(0), node(7)});
+  hear(encoded(wire::Roster{}, roster_));
+  put_on(0);
+  hear(encoded(wire::Replicate{from(0), 10, 2}, {2}));
+  placement_on(7);
+  ASSERT_THAT(beat(), testing::Contains(node(7)));
+  view_has(7, wire::Health::kAbsent);
+  ASSERT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+  take_probes();
+  answer_probe(node(7), true);
+  answer(placement_on(7));
+  EXPECT_FALSE(take<wire::Replicated>(outbox_).at(0).items.at(0));
+}
+
 TEST_F(Standing, TheEightPartnersOfAHomeGetEqualBytes) {
   std::map<Address, int> copies;
   for (int i = 0; i < 32; ++i) {

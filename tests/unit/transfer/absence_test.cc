@@ -56,6 +56,18 @@ TEST_F(Absence, APushToANodeThatIsDownFailsAsSoon) {
             ErrorCode::kNodeUnreachable);
 }
 
+TEST_F(Absence, AnOwnersProbeOfANodeThatIsDownIsEndedOnlyByALaterDialsRefusal) {
+  gossip(5, 1, Record::kDown);
+  core_.on_dial(peer(1));
+  pass_time(tick_length(kTimeout) / 10);
+  hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
+  reset(1, Cause::kRefused);
+  EXPECT_THAT(take<wire::Probed>(replies()), IsEmpty());
+  core_.on_dial(peer(1));
+  reset(1, Cause::kRefused);
+  EXPECT_THAT(take<wire::Probed>(replies()), SizeIs(1));
+}
+
 TEST_F(Absence, ACallThatComesLateToAnIdleNodeWaitsOnlyForItsProbe) {
   call_.failure = transfer_.detector().wait(call_, {peer(1)}, now_ - (kTimeout / 2));
   EXPECT_THAT(take<wire::NodePing>(sent_to(1)), SizeIs(1));
