@@ -55,7 +55,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [Between two nodes, a rejecting firewall lets a free succeed unheard](jobs-free-between-two-behind-a-firewall.md)
 - [A freed object comes back if all that heard of its free crash together](jobs-free-dies-with-its-recorders.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
-- [A put is refused just after a node that it needs is back in reach](owners-put-trusts-a-stale-view.md)
 - [A task takes a ref for a value where the search cannot see it](client-tasks-miss-some-hidden-refs.md)
 
 ## Datasets
@@ -393,6 +392,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Just after its return, a node served objects that had been freed](jobs-returning-node-served-freed-objects.md)
 - [A steward's own free missed a holder behind one cut link, and a driver's end missed guests](jobs-free-missed-a-holder-behind-a-cut-link.md)
 - [Behind a rejecting firewall, `free` and `end_job` succeeded though no other node had heard](jobs-free-behind-a-firewall-was-confirmed.md)
+- [A put was refused just after a node that it needs was back in reach](owners-put-trusts-a-stale-view.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
