@@ -17,9 +17,12 @@ class Views {
       : run_(run), outages_(outages), nodes_(run.scenario.nodes) {}
 
   void on_started(NodeId node, const membership::Membership& membership);
-  void on_died(NodeId node) { nodes_[node] = {}; }
-  // The incarnations with which it has started, as its LivesFile would have them.
+  void on_died(NodeId node) {
+    acquaintances_[node] = std::exchange(nodes_[node], {}).membership->acquaintances();
+  }
+  // What its LivesFile would have: the incarnations with which it has started, and whom it knew.
   const std::vector<std::uint64_t>& lives_of(NodeId node) { return lives_[node]; }
+  const membership::Acquaintances& acquaintances_of(NodeId node) { return acquaintances_[node]; }
   std::size_t lives_lost(NodeId node) const {
     const std::size_t lives = lives_.contains(node) ? lives_.at(node).size() : 1;
     return lives - (nodes_[node].membership != nullptr ? 1 : 0) + (was_ever_removed(node) ? 1 : 0);
@@ -70,6 +73,7 @@ class Views {
   std::vector<Node> nodes_;
   std::set<Life> removed_;
   std::map<NodeId, std::vector<std::uint64_t>> lives_;
+  std::map<NodeId, membership::Acquaintances> acquaintances_;
   std::uint64_t false_downs_ = 0;
 };
 

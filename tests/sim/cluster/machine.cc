@@ -87,6 +87,7 @@ Machine::Machine(World& world, NodeId id)
   };
   if (!run_.scenario.is_experiment)
     core_.store().set_auditor(std::bind_front(judge_proof, std::ref(world), id));
+  core_.membership().recall(world.views.acquaintances_of(id));
   world.views.on_started(id, core_.membership());
   wake();
 }
