@@ -60,9 +60,14 @@ void Ledger::confirm(JobId id) {
     found->second.confirmed_at = cluster_.context.now;
 }
 
-void Ledger::on_use(JobId id) {
-  if (const auto found = jobs_.find(id); found != jobs_.end())
-    note_use(found->second, cluster_.context.orphan_clock);
+void Ledger::on_use(JobId id, OwnerId worker) {
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end()) return;
+  note_use(found->second, cluster_.context.orphan_clock);
+  const wire::JobInfo& job = found->second.job;
+  if (job.creator != OwnerId{} && job.creator_node == cluster_.context.settings.self &&
+      is_connected(job.creator) != true && is_connected(worker) == true)
+    taken_up_.emplace(worker, id);
 }
 
 // The neighbours' word is at most half a round behind this node's.
@@ -164,6 +169,8 @@ std::vector<JobId> Ledger::end_jobs_of(OwnerId creator) {
   auto made = made_here_.lower_bound({creator, JobId{}});
   while (made != made_here_.end() && made->first == creator) ended.push_back((made++)->second);
   for (const JobId id : ended) end(id);
+  taken_up_.erase(taken_up_.lower_bound({creator, JobId{}}),
+                  taken_up_.upper_bound({creator, JobId{UINT64_MAX}}));
   return ended;
 }
 
@@ -281,6 +288,8 @@ void Ledger::note_connected_creators() {
   for (const auto& [creator, id] : made_here_) {
     if (is_connected(creator) == true) on_use(id);
   }
+  std::erase_if(taken_up_, [this](const auto& use) { return !jobs_.contains(use.second); });
+  for (const JobId id : std::views::values(taken_up_)) on_use(id);
 }
 
 }  // namespace plasmid::jobs

@@ -42,7 +42,8 @@ class Ledger {
   bool take_news_of_ends() { return std::exchange(has_new_ends_, false); }
 
   // A worker here has used it. The records carry that, so it outlasts this node.
-  void on_use(JobId id);
+  // On the driver's node, that worker may be the driver, which has connected again.
+  void on_use(JobId id, OwnerId worker = {});
   void note_connected_creators();
   // Since the last use that this node knows of, by Context::orphan_clock.
   Duration unused_for(JobId id) const;
@@ -97,6 +98,7 @@ class Ledger {
   std::map<JobId, Entry> jobs_;
   std::set<std::uint64_t> numbers_;                // Of those.
   std::set<std::pair<OwnerId, JobId>> made_here_;  // Those of this node's workers.
+  std::set<std::pair<OwnerId, JobId>> taken_up_;   // Those of an earlier life's, and their users.
   std::map<Life, Neighbour> neighbours_;
   Random random_;
   std::optional<std::uint64_t> next_number_;

@@ -4,7 +4,7 @@
 
 namespace plasmid::jobs {
 
-Request::Uses Orphans::on_request(const wire::Message& message) {
+Request::Uses Orphans::on_request(OwnerId worker, const wire::Message& message) {
   constexpr std::size_t kMostLearnt = 4096;  // Refs may be made up.
   Request::Uses uses;
   ++requests_;
@@ -12,6 +12,7 @@ Request::Uses Orphans::on_request(const wire::Message& message) {
       [&](const wire::In<wire::Allocate>& allocate) { uses.job = allocate.job; },
       [&](const wire::In<wire::Scatter>& scatter) { uses.job = scatter.job; },
       [&](const wire::In<wire::AskShare>& ask) { uses.job = ask.job; },
+      [&](const wire::In<wire::ListRefs>& list) { uses.job = list.job; },
       [&](const auto& of_refs) {
         OwnerId last{};
         for (const Ref& ref : of_refs.items) {
@@ -22,13 +23,13 @@ Request::Uses Orphans::on_request(const wire::Message& message) {
           if (share == nullptr || std::exchange(share->last_request, requests_) == requests_)
             continue;
           uses.shares.push_back(last);
-          on_use(*share);
+          on_use(*share, worker);
         }
       },
   };
   wire::Kinds<wire::Get, wire::GetRange, wire::Stream, wire::Push, wire::Seal, wire::Allocate,
-              wire::Scatter, wire::AskShare>::dispatch(message, cases);
-  ledger_.on_use(uses.job);
+              wire::Scatter, wire::AskShare, wire::ListRefs>::dispatch(message, cases);
+  ledger_.on_use(uses.job, worker);
   return uses;
 }
 
@@ -36,17 +37,19 @@ void Orphans::on_use(OwnerId owner) {
   if (Share* share = cluster_.shares.find(owner)) on_use(*share);
 }
 
-void Orphans::on_use(Share& share) {
+void Orphans::on_use(Share& share, OwnerId worker) {
   share.idle_rounds = 0;
   if (share.job.id == JobId{}) {
-    nameless_.try_emplace(share.id);
+    nameless_[share.id].users.insert(worker);
   } else if (share.job.creator != OwnerId{}) {
-    ledger_.on_use(share.job.id);
+    ledger_.on_use(share.job.id, worker);
   }
 }
 
 void Orphans::on_described(const Share& share) {
-  if (nameless_.erase(share.id) > 0) ledger_.on_use(share.job.id);
+  const auto used = nameless_.extract(share.id);
+  if (!used) return;
+  for (const OwnerId worker : used.mapped().users) ledger_.on_use(share.job.id, worker);
 }
 
 void Orphans::note_open_uses() {
@@ -114,7 +117,7 @@ void Orphans::conclude_if_answered() {
 void Orphans::tick() {
   for (auto next = nameless_.begin(); next != nameless_.end();) {
     const Share* share = cluster_.shares.find(next->first);
-    const Ticks age = ++next->second;
+    const Ticks age = ++next->second.age;
     if (share != nullptr && age == kAskAfter)
       cluster_.shares.send_description(cluster_.shares.steward_of(share->id), *share);
     next = share == nullptr || age > kTicksPerTimeout ? nameless_.erase(next) : std::next(next);

@@ -17,7 +17,7 @@ class Orphans {
   Orphans(Cluster& cluster, Ledger& ledger) : cluster_(cluster), ledger_(ledger) {}
 
   // Any request of a worker's. Returns what it uses for as long as it is open.
-  Request::Uses on_request(const wire::Message& message);
+  Request::Uses on_request(OwnerId worker, const wire::Message& message);
   void on_use(OwnerId owner);
   void on_described(const Share& share);
   // Notes all that is open here. That is due once a round, and before an answer to another node.
@@ -31,13 +31,18 @@ class Orphans {
   bool has_work() const { return !doomed_.empty(); }
 
  private:
+  struct Nameless {
+    Ticks age = 0;
+    std::set<OwnerId> users{};
+  };
+
   bool is_orphan(JobId job) const;
-  void on_use(Share& share);
+  void on_use(Share& share, OwnerId worker = {});
   void conclude_if_answered();
 
   Cluster& cluster_;
   Ledger& ledger_;
-  std::map<OwnerId, Ticks> nameless_;  // Shares that were used so long ago, and have no job yet.
+  std::map<OwnerId, Nameless> nameless_;  // Shares that were used, and have no job yet.
   std::uint64_t requests_ = 0;
   Time noted_at_ = Time::min();
   // The open question.

@@ -6,6 +6,7 @@ import time
 import pytest
 
 import plasmid
+from listings import found_by
 from support import KIB, MIB, demand_all_room, frozen, wait_until
 
 
@@ -109,3 +110,25 @@ def test_a_connected_driver_keeps_its_job_whatever_its_nodes_orphan_time(start_c
     with pytest.raises(plasmid.StoreFull):
         holder.put(bytes(3 * MIB))
     assert holder.contains(result)
+
+
+@pytest.mark.parametrize("use", ["put", "get", "refs"])
+def test_a_driver_that_has_connected_again_keeps_its_job(start_cluster, use):
+    cluster = start_cluster(3, store="4MiB", timeout=2, orphan_time=2, full_timeout=2)
+    holder = cluster.connect(1)
+    job = cluster.connect(0).job("driven", copies=1)
+    summary, result = holder.put_many([b"GATTACA", bytes(2 * MIB)], job=job)
+    cluster.nodes[0].restart()
+    with cluster.connect(0) as driver:
+        wait_until(lambda: job in found_by(driver.jobs), "its node knows the job")
+        {
+            "put": lambda: driver.put(b"GATTACA", job=job),
+            "get": lambda: driver.get(summary).release(),
+            "refs": lambda: found_by(driver.refs, job),
+        }[use]()
+        time.sleep(3)
+        with pytest.raises(plasmid.StoreFull):
+            holder.put(bytes(3 * MIB))
+        assert holder.contains(result)
+    time.sleep(3)
+    demand_all_room(holder)
