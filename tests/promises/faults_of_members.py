@@ -85,7 +85,7 @@ class FaultsOfMembers(FaultsWithWitnesses):
 
                 others = [other for other in self.numbers if other != host.number]
                 pairs = [pair for o in others for pair in ([host.number, o], [o, host.number])]
-                self._cut(pairs, stay_dark, dark=True)
+                self._cut(pairs, stay_dark, dark=True, host=host.number)
                 host.restart()
 
     def lose_rack(self, rng):

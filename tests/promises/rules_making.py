@@ -5,6 +5,20 @@ from verdict import JOB_ENDED, Verdict
 
 
 class MakingRules(Verdict):
+    def needs_a_witness(self, call) -> bool:
+        """A life's first detached object with one copy does."""
+        h = self.h
+        return not any(
+            other.detached
+            and other.host == call.host
+            and (other.copies or 1) == 1
+            and other.end
+            and other.end < call.start
+            and None in other.out
+            and h.own_life(other) is h.own_life(call)
+            for other in h.calls
+        )
+
     def make(self, call):
         h, homes = self.h, {}
         for uid, error in zip(call.objs, call.out, strict=False):
@@ -14,8 +28,7 @@ class MakingRules(Verdict):
                 cause = (
                     self.own_node_failed(call)
                     or h.seems_dead(call, thing.home)
-                    # A first detached object needs a witness.
-                    or (not thing.worker and not call.job and self.is_alone(call))
+                    or (call.detached and self.needs_a_witness(call) and self.is_alone(call))
                     or not self.enough_nodes(call, thing.home)
                 )
                 # A draining node passes on what its own workers put into a job.

@@ -66,8 +66,30 @@ class MemberRules(Verdict):
                 and self.enough_nodes(span, drain.host)
                 and not touching(hindrances, start - self.T, end)
             ):
-                # Only its owner can move a worker's object (8c), and its machine may be back.
-                dark = [(e.t[0], e.t[3]) for e in h.events["cut"] if e.dark]
-                is_excused = drain.awaited_owners and touching(dark, end - self.T, end)
-                finished = end < start + GRACE * self.T or bool(is_excused)
+                finished = end < start + GRACE * self.T or self.awaited_a_dark_owner(drain)
                 self.expect("sigterm_drains", finished, text, stall=self.T, window=(start, end))
+
+    def awaited_a_dark_owner(self, drain) -> bool:
+        """Only its owner can move a worker's object (8c), and its machine may be back.
+
+        The node's word is not enough: the record must have such an object that may be on it.
+        """
+        h, end = self.h, drain.t[3]
+
+        def may_be_here(thing):
+            return (
+                drain.host in (thing.home, *(host for host, _ in thing.touched))
+                or thing.copies > 1
+                or h.draining(thing.home, thing.put.start, end)
+            )
+
+        return bool(drain.awaited_owners) and any(
+            thing.worker
+            and thing.put.host == cut.host
+            and thing.put.start <= cut.t[1] <= h.owner_end(thing, 3) + self.T
+            and thing.free_returned >= cut.t[0] - self.T
+            and may_be_here(thing)
+            for cut in h.events["cut"]
+            if cut.dark and touching([(cut.t[0], cut.t[3])], end - self.T, end)
+            for thing in h.things.values()
+        )

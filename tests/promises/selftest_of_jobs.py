@@ -123,6 +123,23 @@ def terminated(s, seconds, workers_left):
     s.event("drain", 20, 20 + seconds, host=3, workers_left=workers_left)
 
 
+def dark_owner(s, bad):
+    """`w0` loses power, and its object `x` is on host 1."""
+    s.settings["hosts"] = 5
+    s.event("node", 0, 100, host=4, how="stop")
+    s.event("final", 99, 99, host=4, stats=s.finals[0]["stats"])
+    pairs = [pair for other in range(1, 5) for pair in ([0, other], [other, 0])]
+    s.event("cut", 19, 40, pairs=pairs, dark=True, host=0)
+    die(s, 0, 19, 40)
+    s.event("drain", 20, 28.1, host=3 if bad else 1, workers_left=20.5, awaited_owners=True)
+
+
+def lonely_detached_put(s, bad):
+    s.event("cut", 19, 30, pairs=[[2, 0], [2, 1], [2, 3]])
+    for when, name, out in [(12, "y", None)] * bad + [(22, "z", "NodeUnreachable")]:
+        s.call("put", 2, when, when + 1.7, out, objs=name, made=[[10, 8, 2]], detached=True)
+
+
 def refs(s, *keys):
     s.call("refs", 2, 30, 30.1, objs=[], job="j", keys=list(keys))
 
@@ -201,4 +218,6 @@ JOB_CASES = [
     ("removal_reclaims", removed),
     ("sigterm_in_time", lambda s, bad: terminated(s, 9.1 if bad else 8.1, 28)),
     ("sigterm_drains", lambda s, bad: terminated(s, 8.1 if bad else 3, 20.5)),
+    ("sigterm_drains", dark_owner),
+    ("unreachable_cause", lonely_detached_put),
 ]
