@@ -97,6 +97,7 @@ bool JobChecks::must_be_known(const JobRecord& job, Time start) const {
 }
 
 void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start) {
+  if (code == ErrorCode::kStoreFull && outages_.was_short_of_heap(node, start)) return;
   const bool is_unheard = code == ErrorCode::kNodeUnreachable;
   if (is_unheard && is_alone(node, start)) return;
   const bool may_be_unknown =

@@ -27,32 +27,45 @@ void JobChecks::judge_list_time(NodeId node, Time start, Time waits_from) {
                seconds(start));
 }
 
+// A fault excuses the gap only if it has kept the caller's node, or one that is named, from another
+// that runs. So a dead member excuses it only by being named.
 void JobChecks::judge_gap(std::string_view gap, std::uint64_t copies, NodeId node, Time start) {
+  if (gap.empty()) return;
   const Duration timeout = run_.scenario.timeout;
-  bool was_any_slow = false;
-  bool was_any_silent = false;
+  const auto is_named = [&](NodeId one) {
+    return std::ranges::any_of(std::array{",", ";", ":"}, [&](const char* end) {
+      return gap.find(address_of(one).to_string() + end) != std::string_view::npos;
+    });
+  };
+  const auto was_silent = [&](const Path& path) {
+    return outages_.longest_break(path, start) >= timeout / 2;
+  };
+  bool has_cause = false;
   bool names_a_running_node = false;
   std::uint64_t lost_lives = 0;
   for (NodeId one = 0; one < run_.scenario.nodes; ++one) {
-    was_any_slow = was_any_slow || outages_.last_backlog(one) >= start;
-    was_any_silent = was_any_silent || outages_.was_short_of_heap(one, start - timeout) ||
-                     (is_running(one) && views_.was_unjoined(one, start + (timeout / 2)));
-    for (NodeId other = 0; other <= one && !was_any_silent; ++other)
-      was_any_silent = outages_.longest_break({one, other}, start) >= timeout / 2;
-    for (const char* end : {",", ";"}) {
-      if (gap.find(address_of(one).to_string() + end) != std::string_view::npos && is_running(one))
-        names_a_running_node = true;
+    has_cause = has_cause || outages_.last_backlog(one) >= start ||
+                outages_.was_short_of_heap(one, start - timeout) ||
+                (is_running(one) && views_.was_unjoined(one, start + (timeout / 2)));
+    for (NodeId other = 0; other < run_.scenario.nodes && (one == node || is_named(one)); ++other) {
+      const bool has_run = outages_.broken_since({other, other}) >= start - timeout;
+      has_cause = has_cause || ((other == one || has_run) && was_silent({one, other}));
     }
+    names_a_running_node = names_a_running_node || (is_named(one) && is_running(one));
     lost_lives += views_.lives_lost(one);
   }
   const bool is_calm = outages_.calm_since() < start - (2 * timeout);
   const bool is_needless = is_calm && (names_a_running_node || (copies > 1 && lost_lives < 2));
-  if (!gap.empty() && (is_needless || (!was_any_slow && !was_any_silent)))
-    run_.violate("listing", "n{} said without cause: {}", node, gap);
+  if (is_needless || !has_cause) run_.violate("listing", "n{} said without cause: {}", node, gap);
 }
 
 void JobChecks::judge_jobs(const wire::In<wire::JobList>& list, NodeId node, Time start) {
-  judge_gap(list.gap.text(), 1, node, start);
+  std::uint64_t copies = 2;
+  for (const JobRecord& job : catalog_.jobs()) {
+    if (job.id != kStandingJob) copies = std::min(copies, job.copies);
+    for (const Object* object : job.objects) copies = std::min(copies, object->copies);
+  }
+  judge_gap(list.gap.text(), copies, node, start);
   for (const JobRecord& job : catalog_.jobs()) {
     const auto row =
         std::ranges::find(list.items, job.id, [](const auto& of) { return of.job.id; });

@@ -52,11 +52,10 @@ void Views::take(NodeId node) {
   }
 }
 
-// A call then still gives the member a few ticks, so it may be down a little before half a timeout.
 // A wide cut can keep a refutation from a node that could itself reach the member.
 bool Views::may_be_down(const Path& path, Time when) const {
   const Duration timeout = run_.scenario.timeout;
-  const Duration least = timeout * 2 / 5;
+  const Duration least = timeout / 2;
   const Time since = when - (2 * timeout);
   return outages_.broken_since(path) <= when - least ||
          outages_.longest_break(path, since) >= least ||

@@ -25,12 +25,13 @@ enum class Kind : std::uint8_t {
   kMembers,      // Upheavals come first, and the views must recover.
   kScarceHeapPushes,
   kTimedPushes,
-  kJobs,          // All objects are in jobs, and nodes leave, are removed, or never return.
-  kJobCases,      // The same, after one of the hard cases of journal/jobs.md.
-  kDetached,      // Ordinary calls and faults, with detached objects among the workers' own.
-  kDatasetWaves,  // Datasets, on nodes that leave, are removed, or never return.
-  kRareAmbush,    // One that a planted bug needs. Add new ambushes to these.
-  kJobAmbush,     // The same, before the calls and faults of kJobs.
+  kJobs,            // All objects are in jobs, and nodes leave, are removed, or never return.
+  kJobCases,        // The same, after one of the hard cases of journal/jobs.md.
+  kDetached,        // Ordinary calls and faults, with detached objects among the workers' own.
+  kDatasetWaves,    // Datasets, on nodes that leave, are removed, or never return.
+  kRareAmbush,      // One that a planted bug needs. Add new ambushes to these.
+  kJobAmbush,       // The same, before the calls and faults of kJobs.
+  kDetachedLimits,  // As kDetached, in racks, on slow cores or with a scarce heap.
 };
 
 struct KindOfSeed {
@@ -58,13 +59,14 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"mixed-gather", 200},
     {"members", 50},
     {"scarce-heap-pushes", 10},
-    {"timed-pushes", 0},
-    {"jobs", 0},
-    {"job-cases", 0},
-    {"detached", 0},
-    {"dataset-waves", 0},
+    {"timed-pushes", 10},
+    {"jobs", 10},
+    {"job-cases", 10},
+    {"detached", 10},
+    {"dataset-waves", 20},
     {"rare-ambush", 50},
-    {"job-ambush", 0},
+    {"job-ambush", 10},
+    {"detached-limits", 20},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

@@ -116,6 +116,18 @@ void draw_overload(Scenario& scenario, Dice& dice) {
       static_cast<std::uint32_t>(1 + (work / kForPair / scenario.nodes / scenario.nodes));
 }
 
+void draw_busy(Scenario& scenario, Dice& dice, Shape shape) {
+  draw_shape(scenario, dice, shape);
+  scenario.cores = static_cast<std::uint32_t>(dice.between(1, scenario.nodes));
+  scenario.slowdown = static_cast<std::uint32_t>(dice.spread(1, 16));
+}
+
+void draw_far(Scenario& scenario, Dice& dice, Shape shape) {
+  scenario.latency = dice.spread(scenario.tick() / 4, scenario.tick());
+  scenario.traffic_bytes = kMiB;
+  draw_shape(scenario, dice, shape);
+}
+
 void draw_datasets(Scenario& scenario, Dice& dice) {
   draw_shape(scenario, dice, Shape::kMixed);
   scenario.nodes = static_cast<NodeId>(dice.spread(3, 16));
@@ -157,12 +169,12 @@ Shape ordinary_shape(std::uint64_t roll) {
                      : Shape::kMixed;
 }
 
-void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
+void draw_kind(Scenario& scenario, Dice& dice, Kind kind, std::uint64_t roll) {
   const Shape unscripted = roll < 15 ? Shape::kSwarm : roll < 30 ? Shape::kCrumbs : Shape::kMixed;
   const auto nodes = [&](NodeId least, NodeId most) {
     return static_cast<NodeId>(dice.between(least, most));
   };
-  switch (scenario.kind) {
+  switch (kind) {
     case Kind::kOrdinary:
       return draw_shape(scenario, dice, ordinary_shape(roll));
     case Kind::kExtraAmbush:
@@ -189,14 +201,9 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
     case Kind::kUnfairTcp:
       return draw_shape(scenario, dice, Shape::kBacklog);
     case Kind::kFar:
-      scenario.latency = dice.spread(scenario.tick() / 4, scenario.tick());
-      scenario.traffic_bytes = kMiB;
-      return draw_shape(scenario, dice, roll < 50 ? Shape::kAmbush : Shape::kMixed);
+      return draw_far(scenario, dice, roll < 50 ? Shape::kAmbush : Shape::kMixed);
     case Kind::kBusy:
-      draw_shape(scenario, dice, unscripted);
-      scenario.cores = nodes(1, scenario.nodes);
-      scenario.slowdown = static_cast<std::uint32_t>(dice.spread(1, 16));
-      return;
+      return draw_busy(scenario, dice, unscripted);
     case Kind::kMembers:
       draw_script(scenario, dice, static_cast<NodeId>(dice.spread(4, 64)), Scenario::kRoomyStore);
       scenario.joins = dice.one_in(2);
@@ -208,6 +215,9 @@ void draw_kind(Scenario& scenario, Dice& dice, std::uint64_t roll) {
       return draw_job_case(scenario, dice, roll);
     case Kind::kRareAmbush:
       return draw_rare_ambush(scenario, dice, roll);
+    case Kind::kDetachedLimits:
+      return draw_kind(scenario, dice, dice.among({Kind::kRacks, Kind::kBusy, Kind::kScarceHeap}),
+                       roll);
     case Kind::kOverload:
       return draw_overload(scenario, dice);
     case Kind::kDatasetWaves:
@@ -241,7 +251,7 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   if (scenario.kind == Kind::kOrdinary && seed % 5000 == 999) {
     draw_thousand(scenario, dice);
   } else {
-    draw_kind(scenario, dice, roll);
+    draw_kind(scenario, dice, scenario.kind, roll);
   }
   if (is_scripted_for_room(scenario.kind)) return scenario;
   scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;

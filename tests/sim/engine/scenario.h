@@ -41,9 +41,12 @@ struct Scenario {
     return kind == Kind::kJobs || kind == Kind::kJobCases || kind == Kind::kDatasetWaves ||
            kind == Kind::kJobAmbush;
   }
+  bool has_some_detached() const {
+    return kind == Kind::kDetached || kind == Kind::kDetachedLimits;
+  }
   bool has_finite_cores() const { return cores > 0; }
   // Whether a push must report a lost object in time. After overlapping faults it is sometimes
-  // late, so the random faults of the default mix do not ask for that. See journal/simulator.md.
+  // late, so only these kinds ask for that. See journal/simulator.md.
   bool times_pushes() const {
     return kind == Kind::kLongCall || kind == Kind::kFar || kind == Kind::kScarceHeapPushes ||
            kind == Kind::kTimedPushes;

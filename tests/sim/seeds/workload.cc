@@ -93,7 +93,7 @@ Client::Saving Workload::any_saving() {
   }
   const auto copies = std::min<std::uint64_t>(dice_.among({1, 1, 1, 2, 2, 3}), machines_.size());
   const bool is_detached =
-      scenario_.is_of_jobs() || (dice_.one_in(5) && scenario_.kind == Kind::kDetached);
+      scenario_.is_of_jobs() || (dice_.one_in(5) && scenario_.has_some_detached());
   return {.copies = copies, .job = is_detached ? &world_.catalog.jobs().front() : nullptr};
 }
 
