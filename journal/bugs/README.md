@@ -56,6 +56,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A freed object comes back if all that heard of its free crash together](jobs-free-dies-with-its-recorders.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A task takes a ref for a value where the search cannot see it](client-tasks-miss-some-hidden-refs.md)
+- [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 
 ## Datasets
 - [Other nodes' sweeps could fail a node's first put of a dataset](datasets-sweeps-foil-a-new-home.md)
@@ -248,6 +249,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [The Snakemake recipe let `--forceall` remove the last copy of a freed put](snakemake-recipe-removed-a-puts-last-copy.md)
 
 ## Copies, repair and drains
+- [A job became an orphan though its driver had connected again](jobs-reconnected-driver-was-no-driver.md)
+- [`jobs` raised for a healthy heir if a share's last copy went during the list](jobs-list-waited-for-a-share-that-was-gone.md)
 - [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
 - [A drain took a brief refusal for an owner's death](owners-brief-refusal-excused-an-owner.md)
 - [A moment of refused dials made `locations` leave out a holder](owners-brief-refusal-hid-a-holder.md)

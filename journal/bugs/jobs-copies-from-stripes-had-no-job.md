@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A holder named the job only for a grant on the usual link. The founder died before the reader's report could ask, so no node knew whose the last copy was.
 
-**Fix.** Any grant brings the description. It travels on the usual link, so a holder that dies between the two sends can still leave such a copy.
+**Fix.** Any grant brings the description. At first that travelled only on the usual link, so a holder that died between the two sends could still leave such a copy. It now also goes ahead of the piece, on its stripe.
 
-**Test.** `StripedHolder.AReaderIsToldTheJobOfWhatItReadsOnAStripe`.
+**Test.** `StripedHolder.AReaderIsToldTheJobOfWhatItReadsOnAStripe` and `StripedReader.LearnsAJobFromAStripeAlone`.
 
-**Cost.** A lookup for each grant on a stripe.
+**Cost.** Two lookups for each grant on a stripe, and a description for each share and stripe in each timeout.

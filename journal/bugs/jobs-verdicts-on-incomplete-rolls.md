@@ -10,8 +10,8 @@ Status: fixed.
 
 **Fix.** A final answer always names the silent, needs a node that has caught up, and waits `0.7 T` after a possible holder has drained and ended. A reader asks all members once if the list is cut short, or if all its candidates have failed for `0.4 T` with no final answer.
 
-**Test.** `Heirs.AVerdictNamesTheSilentEvenDuringAnotherObjectsCall`, `Heirs.NothingIsLostUntilWordOfWhoeverTookALeaversCopiesCanHaveCome` and `Readers.*`. The rule about catching up has only the simulator.
+**Test.** `Heirs.AVerdictNamesTheSilentEvenDuringAnotherObjectsCall`, `HeirsOfALeaver.NothingIsLostUntilWordOfWhoeverTookItsCopiesCanHaveCome` and `Readers.*`. The rule about catching up has only the simulator.
 
-**Cost.** Just after a drain, a true `ObjectLost` can take `0.7 T`. A steward that never saw the leaver drain does not wait.
+**Cost.** Just after a drain, a true `ObjectLost` can take `0.7 T`. A steward that never saw the leaver drain [does not wait](jobs-unseen-drain-gives-a-false-loss.md).
 
 **What failed.** To wait after every restart or removal made losses slow to report after a crash, which two tests forbid.

@@ -64,8 +64,13 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (is_view_link(link)) return transfer_.roster().on_message(link, message);
   ++work_done_;
   const PeerId peer = peer_at(link);
-  if (const auto grant = message.as<wire::Grant>())
+  if (const auto grant = message.as<wire::Grant>()) {
+    // A stripe's piece may arrive though the usual link's messages never do.
     transfer_.roster().shares().describe_to(peer, grant->object.owner);
+    if (is_stripe_out(link)) transfer_.roster().shares().describe_to(link, grant->object.owner);
+  }
+  if (is_stripe(link) && !is_stripe_out(link) && message.kind == wire::Describe::kKind)
+    return jobs_->on_peer_message(peer, message).value_or(false);
   if (is_stripe(link)) return transfer_.on_stripe_message(link, message);
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
     return layer_->on_peer_message(transfer_.peers().address(peer), message);

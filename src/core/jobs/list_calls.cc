@@ -48,9 +48,14 @@ void ListJobsCall::on_answer(PeerId from, const wire::JobsDigest& said) {
   digests_[from] = said.digest;
 }
 
+// A share's last copy may have gone since a holder named it, and then nobody else tells its heir.
 void ListJobsCall::on_tick() {
   ask_the_unheard();
-  canvass(stewards_yet_to_count());
+  for (const wire::Route& share : shares_yet_to_count()) {
+    const PeerId steward = steward_of(share);
+    if (age_ % kAskAfter == 0) cluster_.peers.send(steward, wire::AskRefs{share, 0, UINT64_MAX});
+    canvass(std::array{steward});
+  }
 }
 
 void ListJobsCall::ask(PeerId node) {
@@ -95,15 +100,18 @@ void ListJobsCall::on_answer(PeerId from, const wire::In<wire::Usages>& usages) 
   for (const auto& [job, usage] : usages.items) usages_[{job, from}] = usage;
 }
 
-std::vector<PeerId> ListJobsCall::stewards_yet_to_count() {
-  std::vector<PeerId> stewards;
+std::vector<wire::Route> ListJobsCall::shares_yet_to_count() {
+  std::vector<wire::Route> shares;
   for (const auto& [id, total] : totals_) {
     const bool is_listed =
         total.job != wire::kDatasetJob && jobs_.ledger().living(total.job) != nullptr;
-    if (total.is_counted != 0 || !is_listed) continue;
-    stewards.push_back(cluster_.shares.steward_of(cluster_.shares.learn(total.share).id));
+    if (total.is_counted == 0 && is_listed) shares.push_back(total.share);
   }
-  return stewards;
+  return shares;
+}
+
+PeerId ListJobsCall::steward_of(const wire::Route& share) {
+  return cluster_.shares.steward_of(cluster_.shares.learn(share).id);
 }
 
 void ListJobsCall::review() {
@@ -117,7 +125,8 @@ void ListJobsCall::review() {
   const membership::View& view = cluster_.roster.view();
   std::vector<Address> missing = unheard();
   const bool has_all_jobs = cluster_.is_caught_up() && missed(view, {}, missing).empty();
-  for (const PeerId node : stewards_yet_to_count()) missing.push_back(cluster_.peers.address(node));
+  for (const wire::Route& share : shares_yet_to_count())
+    missing.push_back(cluster_.peers.address(steward_of(share)));
   for (const membership::Subject& subject : subjects)
     std::ranges::copy(missed(view, subject), std::back_inserter(missing));
   if (!is_out_of_time() && attendance_.is_worth_waiting(missing, age_)) return;

@@ -41,7 +41,8 @@ class ListJobsCall final : public ListCall {
   void review() override;
   void on_tick() override;
 
-  std::vector<PeerId> stewards_yet_to_count();
+  std::vector<wire::Route> shares_yet_to_count();
+  PeerId steward_of(const wire::Route& share);
   bool asks_for_records();
 
   std::map<PeerId, std::uint64_t> digests_;

@@ -91,20 +91,31 @@ TEST_F(Heirs, AVerdictNamesTheSilentEvenDuringAnotherObjectsCall) {
   EXPECT_THAT(found.back().items, testing::ElementsAre(5));
 }
 
-TEST_F(Heirs, NothingIsLostUntilWordOfWhoeverTookALeaversCopiesCanHaveCome) {
-  const PeerId link = caller_link_from(peer(1));
-  ASSERT_TRUE(hear_on(link, encoded(wire::Observe{})));
-  const wire::MemberRecord left{.incarnation = 7,
-                                .address = node(2),
-                                .flags = wire::MemberRecord::kGone | wire::MemberRecord::kStopping};
-  ASSERT_TRUE(hear_on(link, encoded(wire::Gossip{}, {left})));
-  pass(1);
-  look_up(5);
-  answer_roll_calls(1, {});
-  pass(kTicksPerTimeout / 2);
-  EXPECT_FALSE(look_up(5).is_complete);
-  pass(kAskAfter);
-  EXPECT_TRUE(look_up(5).is_complete);
+// Node 2 has drained and ended, and may have left its copies to a node that this one does not know.
+class HeirsOfALeaver : public Heirs {
+ protected:
+  void expect_a_wait_after(std::uint8_t flags) {
+    const PeerId link = caller_link_from(peer(1));
+    ASSERT_TRUE(hear_on(link, encoded(wire::Observe{})));
+    const wire::MemberRecord left{.incarnation = 7, .address = node(2), .flags = flags};
+    ASSERT_TRUE(hear_on(link, encoded(wire::Gossip{}, {left})));
+    pass(1);
+    look_up(5);
+    answer_roll_calls(1, {});
+    pass(kTicksPerTimeout / 2);
+    EXPECT_FALSE(look_up(5).is_complete);
+    pass(kAskAfter);
+    EXPECT_TRUE(look_up(5).is_complete);
+  }
+};
+
+TEST_F(HeirsOfALeaver, NothingIsLostUntilWordOfWhoeverTookItsCopiesCanHaveCome) {
+  expect_a_wait_after(wire::MemberRecord::kGone | wire::MemberRecord::kStopping);
+}
+
+// journal/bugs/jobs-unseen-drain-gives-a-false-loss.md
+TEST_F(HeirsOfALeaver, DISABLED_TheSameIfOnlyItsNextLifeTellsOfItsEnd) {
+  expect_a_wait_after(wire::MemberRecord::kGone);
 }
 
 TEST_F(Heirs, AHolderThatNoHeirHearsCallsTheRollItself) {
@@ -132,6 +143,15 @@ TEST_F(Heirs, NoEmptyListOfHoldersIsGivenWhileAMemberIsUncounted) {
   pass(2 * kAskAfter);
   hear(9, encoded(wire::Locate{share_, 1}, {5}));
   EXPECT_THAT(take<wire::Located>(sent_to(9)), IsEmpty());
+}
+
+// The holder's last copy then goes, so it never reports to this node.
+TEST_F(Heirs, AListOfJobsHasTheRollCalledForAShareThatAHolderOnceNamed) {
+  hear_worker(encoded(wire::ListJobs{1}));
+  const wire::Tag tag = take<wire::AskShares>(sent_to(1)).at(0).tag;
+  hear(1, encoded(wire::ShareTotals{tag}, {{share_, kStandingJob}}));
+  pass(kAskAfter);
+  EXPECT_THAT(take<wire::RollCall>(sent_to(2)), SizeIs(1));
 }
 
 // This node reads an object whose steward is node 1, and whose home, node 3, is silent.

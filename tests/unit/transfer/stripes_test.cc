@@ -184,6 +184,13 @@ TEST_F(StripedHolder, AReaderIsToldTheJobOfWhatItReadsOnAStripe) {
   shares.learn(wire::Route{kOwner, node(2), RefKind::kOfJob}).job.id = kStandingJob;
   ASSERT_TRUE(grant_on(1));
   EXPECT_THAT(take<wire::Describe>(sent_to(1)), SizeIs(1));
+  EXPECT_THAT(take<wire::Describe>(to_peers_[stripe(1)]), SizeIs(1));
+}
+
+TEST_F(StripedReader, LearnsAJobFromAStripeAlone) {
+  const wire::Route share{OwnerId{0x4202}, node(2), RefKind::kOfJob};
+  ASSERT_TRUE(hear_on(stripe(1), encoded(wire::Describe{share, {kStandingJob}})));
+  EXPECT_EQ(transfer_.roster().shares().learn(share).job.id, kStandingJob);
 }
 
 }  // namespace
