@@ -14,6 +14,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
 - [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
+- [A container that a command leaves running can keep an input's old bytes](covers-left-container-keeps-old-bytes.md)
 - [A write to the node's copy that is undone fails no command](covers-undone-write-to-a-copy-goes-unseen.md)
 - [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
@@ -179,6 +180,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A write to the node's copy through a mapping failed no command](covers-mapped-write-to-a-copy-goes-unseen.md)
 - [An input that was replaced and put back failed no run](covers-swapped-master-goes-unseen.md)
 - [A program that `popen` left outside its cover was not ended at a change](covers-program-left-outside-was-not-ended.md)
+- [A file that shut a user out came back from a put open to that user](datasets-put-opened-what-a-list-had-closed.md)
 - [A put among its sources kept a program under a cover that was known to mislead it](covers-put-kept-a-program-under-its-mounts.md)
 - [The rename of another hard link to an input failed a run](covers-renamed-hard-link-failed-a-run.md)
 - [`plasmid run` did not start a command as its caller would have](commands-run-started-programs-differently.md)
@@ -605,6 +607,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A task took quadratic time over an iterator](client-iterators-check-was-quadratic.md)
 - [A task's arguments were rebuilt with another class](client-tasks-got-the-wrong-class.md)
 - [Under Parsl, two classes became one, and one became two](client-parsl-merged-and-split-classes.md)
+- [An iterator that refilled one buffer had its last bytes saved for every item](client-refilled-buffer-was-saved-for-every-item.md)
 - [A task took a ref for its value in a column, a partial or a default](client-refs-in-columns-and-defaults-passed-for-values.md)
 - [A task on threads got handles from an iterator inside an argument](client-handles-from-a-nested-iterator.md)
 - [A task takes refs from a pool's `imap` for their values](client-refs-from-imap-pass-for-values.md)

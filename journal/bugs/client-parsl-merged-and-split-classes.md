@@ -5,6 +5,7 @@ Status: fixed.
 **Who found it.** An independent tester (a model).
 
 **How it showed.** After a class was defined anew, a task that was given an old and a new instance ran the old methods for both. Two classes from one factory both had the first one's attributes. And `isinstance` was false against a class that was itself an argument, or a base.
+Another tester showed that equal results of two tasks were unequal if their class counted its instances, or had a constant tuple of functions.
 
 **Cause.** [The earlier fix](client-tasks-got-the-wrong-class.md) could not tell which class Parsl's own pickle had, so it matched classes by an outline that had no code and few values. Each class's pickle also had its own copy of the bases.
 

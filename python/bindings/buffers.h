@@ -7,6 +7,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
+#include "base/units.h"
+#include "bindings/blocking.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
 #include "plasmid/client.h"
@@ -83,7 +86,7 @@ class Buffer {
 // The same for each item of an iterable.
 class Buffers {
  public:
-  explicit Buffers(nb::handle iterable) : items_(to_tuple(iterable)) {
+  explicit Buffers(nb::handle iterable) : items_(items_of(iterable)) {
     bytes_.reserve(items_.size());
     for (const nb::handle item : items_) {
       if (PyBytes_CheckExact(item.ptr())) {  // It cannot change, so `items_` is hold enough.
@@ -101,6 +104,33 @@ class Buffers {
   const std::vector<Bytes>& bytes() const { return bytes_; }
 
  private:
+  static std::uint64_t sum_of(nb::handle item) {
+    const Buffer buffer(item);
+    const Unlocked unlocked(buffer.bytes().size() >= kMiB);
+    return checksum_of(buffer.bytes());
+  }
+
+  // A generator may refill one buffer for each item. To copy them all would double the memory of
+  // one that yields slices. An array only yields its own rows.
+  static nb::tuple items_of(nb::handle iterable) {
+    PyObject* given = iterable.ptr();
+    if (PyList_CheckExact(given) || PyTuple_CheckExact(given) || PyObject_CheckBuffer(given) != 0) {
+      return to_tuple(iterable);
+    }
+    nb::list items;
+    std::vector<std::pair<nb::handle, std::uint64_t>> sums;
+    for (const nb::handle item : iterable) {
+      items.append(item);
+      if (!PyBytes_CheckExact(item.ptr())) sums.emplace_back(item, sum_of(item));
+    }
+    for (const auto& [item, sum] : sums) {
+      if (sum_of(item) == sum) continue;
+      raise({ErrorCode::kInvalidArgument,
+             "the iterator changed a buffer that it had already given: yield bytes(buffer)"});
+    }
+    return to_tuple(items);
+  }
+
   nb::tuple items_;
   std::deque<Buffer> held_;  // A Py_buffer may point into itself, so it must never move.
   std::vector<Bytes> bytes_;

@@ -15,6 +15,7 @@ ONE_FILESYSTEM = re.compile(
     r"--one-file-system|\bfind\s[^;|&\n]*(?<!\S)-(?:xdev|mount)\b|\bismount\(|\bis_mount\("
     r"|(?<![\w.-])(?:cp|du|ncdu|rsync|tree)(?=\s)[^;|&\n]*\s-[a-zA-Z]*x"
 )
+INODES = re.compile(r"\bgit\s[^;|&\n]*\bdiff-(?:index|files)\b")  # Its other commands rehash.
 LOCKS = re.compile(r"\b(?:flock|lockf)\b")
 # As a command, and not as a word of a comment or of a path such as .snakemake/conda.
 ENGINES = re.compile(
@@ -29,6 +30,8 @@ def why_not_to_mount(texts: list[str]) -> str | None:
     text = re.sub(r"""\\\n|["',\[\]]""", " ", "\n".join(texts))
     if found := ONE_FILESYSTEM.search(text):
         return f"`{' '.join(found[0].split())}` would pass over covered files"
+    if found := INODES.search(text):
+        return f"`{' '.join(found[0].split())}` would take covered files for changed ones"
     if found := LOCKS.search(text):
         return f"`{found[0]}` on a covered file would keep nobody out"
     if found := ENGINES.search(text):

@@ -245,6 +245,14 @@ Result<> MountNamespace::bind(std::span<Bind> binds) {
   return ran;
 }
 
+// Each mount gets a group of its own, and stays a slave, so nothing goes out to the caller's.
+Result<> MountNamespace::share_with_copies() {
+  return in_helper([&]() -> Failure {
+    const bool is_shared = join() && mount(nullptr, "/", nullptr, MS_REC | MS_SHARED, nullptr) == 0;
+    return is_shared ? nullptr : "share a cover's mounts";
+  });
+}
+
 // A directory's mount stays: a process inside it would lose its way to "..".
 void MountNamespace::uncover(const std::string& path) {
   const auto above = std::ranges::find_if(
@@ -262,8 +270,8 @@ void MountNamespace::uncover(const std::string& path) {
 
 // Each unmount waits for the kernel's readers, whereas the end of a namespace waits only once. Only
 // an unmount that is not lazy tells whether the mount is in use.
-bool MountNamespace::unbind_all() {
-  if (processes_inside().empty()) return false;
+bool MountNamespace::unbind_all(std::span<const std::string> names) {
+  if (processes_inside().empty() && processes_with_copies(names).empty()) return false;
   bool is_any_busy = false;
   const Result<> ran = in_helper([&]() -> Failure {
     if (!join()) return "enter a mount namespace";

@@ -35,11 +35,14 @@ class MountNamespace {
   // ends with a slash is a directory, and any other is an empty file.
   Result<> add_mount_points(const std::string& directory, std::span<const std::string> names);
   Result<> bind(std::span<Bind> binds);
+  // Call it after the last bind. The two below then also reach namespaces that are made from this
+  // one, such as a container's, unless they make their mounts private.
+  Result<> share_with_copies();
   // Shows again the file or directory that a bind hides at this path, or above it.
   void uncover(const std::string& path);
-  // Shows all again, if a process is still inside to see it. True if one of them is still in a
-  // directory that was bound.
-  bool unbind_all();
+  // Shows all again, if a process is still inside to see it, or has copies as below. True if one of
+  // them is still in a directory that was bound.
+  bool unbind_all(std::span<const std::string> names);
   // The descendants of those inside, and of this process, that have gone on to namespaces with a
   // mount from one of the directories that have these last names.
   std::vector<pid_t> processes_with_copies(std::span<const std::string> names) const;

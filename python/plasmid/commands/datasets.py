@@ -151,22 +151,20 @@ def _get_object(store: plasmid.Store, ref: plasmid.Ref, path: str) -> None:
         write_all(file, view)
 
 
-def _open_output(path: str) -> AbstractContextManager[int]:
-    return standard_stream(sys.stdout) if path == "-" else open_output(path)
+def _open_output(path: str, is_private: bool = False) -> AbstractContextManager[int]:
+    return standard_stream(sys.stdout) if path == "-" else open_output(path, is_private=is_private)
 
 
 def _get_file(original: int, path: str) -> None:
-    """A new file gets the original's time, executable bit and privacy, and is writable."""
-    is_new = path != "-" and not os.path.lexists(path)
+    """A new file gets the original's time and executable bit, and is writable."""
+    is_new = path != "-" and not os.path.exists(path)
     status = os.fstat(original)
-    with _open_output(path) as copy:
+    with _open_output(path, is_private=not status.st_mode & stat.S_IROTH) as copy:
         for chunk in chunks_of(original):
             write_all(copy, chunk)
         if is_new:
             mode = os.fstat(copy).st_mode
             wanted = mode | (mode & 0o444) >> 2 if status.st_mode & stat.S_IXUSR else mode
-            if not status.st_mode & stat.S_IROTH:
-                wanted &= ~0o077
             if wanted != mode:
                 os.fchmod(copy, wanted)
             os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))

@@ -99,8 +99,11 @@ def staged(path: Path) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def open_output(path: str) -> Iterator[int]:
-    """A descriptor for writing. A regular file is made or replaced only if the block succeeds."""
+def open_output(path: str, *, is_private: bool = False) -> Iterator[int]:
+    """A descriptor for writing. A regular file is made or replaced only if the block succeeds.
+
+    If `is_private`, only its owner can then use it, whatever the former one allowed.
+    """
     place, former = _follow(path)
     in_proc = place if place.startswith("/proc/") else None
     own_descriptor = os.path.realpath("/proc/self") + r"(?:/task/\d+)?/fd/(\d+)"
@@ -123,6 +126,8 @@ def open_output(path: str) -> Iterator[int]:
         yield file.fileno()
         if former:
             _copy_permissions(place, former, file.fileno())
+        if is_private and (mode := os.fstat(file.fileno()).st_mode) & 0o077:
+            os.fchmod(file.fileno(), mode & 0o700)
         confirm_written(file.fileno())
 
 

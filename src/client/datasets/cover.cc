@@ -134,16 +134,16 @@ Result<> Cover::copy_out(const std::string& path, const Wait& wait) {
 
 void Cover::release() {
   if (state_->mounts && getpid() == state_->creator) {
-    const bool is_in_use = state_->mounts->unbind_all();
+    std::vector<std::string> all;
     std::vector<std::string> trees;
     for (const CoveredInput& input : state_->inputs) {
-      if (input.has_whole_directory)
-        trees.push_back(input.dataset.state().root.parent_path().filename());
+      all.push_back(input.dataset.state().root.parent_path().filename());
+      if (input.has_whole_directory) trees.push_back(all.back());
     }
-    if (state_->keeper) {
-      const std::vector<pid_t> others = state_->mounts->processes_with_copies(trees);
-      if (is_in_use || !others.empty()) state_->keeper->leave_for(others);
-    }
+    std::vector<pid_t> others;  // Afterwards, one of them may be in a mount that it does not list.
+    if (state_->keeper) others = state_->mounts->processes_with_copies(trees);
+    const bool is_in_use = state_->mounts->unbind_all(all);
+    if (state_->keeper && (is_in_use || !others.empty())) state_->keeper->leave_for(others);
   }
   state_->keeper.reset();
   state_->mounts.reset();

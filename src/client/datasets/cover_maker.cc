@@ -123,7 +123,9 @@ Result<> Cover::State::Maker::add_all(const std::vector<std::string>& sources) {
     cover_.paths[i] = fs::absolute(sources[i], error);
   }
   if (cover_.inputs.empty()) cover_.mounts.reset();
-  return mount_puts().and_then([this] { return start_keeper(); });
+  return mount_puts()
+      .and_then([this] { return cover_.mounts ? cover_.mounts->share_with_copies() : Result<>(); })
+      .and_then([this] { return start_keeper(); });
 }
 
 Wait Cover::State::Maker::wait_left() const {

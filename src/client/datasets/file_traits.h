@@ -10,6 +10,10 @@ namespace plasmid {
 // Whether it matters to a reader which group the file has.
 inline bool depends_on_group(unsigned mode) { return ((mode >> 3) & 05) != (mode & 05); }
 
+// A put has no owner, group or access list, so what not everybody may read becomes private.
+// It follows a link.
+unsigned mode_in_put(const std::filesystem::path& path, unsigned mode);
+
 // These two do not follow a link, and err towards yes.
 // Whether more than its mode says who may use it.
 bool has_access_list(const std::filesystem::path& path);

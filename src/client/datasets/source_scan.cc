@@ -128,13 +128,6 @@ bool can_keep_mode(unsigned mode, bool is_for_member) {
   return (mode & bits) == bits && (mode & (S_ISDIR(mode) ? S_ISUID : 07000)) == 0;
 }
 
-// A put has no owner or group, so what not everybody may read becomes private.
-unsigned mode_in_put(unsigned mode) {
-  const unsigned read_only = S_ISDIR(mode) || (mode & 0111) != 0 ? 0555 : 0444;
-  const unsigned for_all = S_ISDIR(mode) ? 055 : 044;
-  return (mode & for_all) == for_all ? read_only : read_only & S_IRWXG;
-}
-
 }  // namespace
 
 class SourceTree::Scanner {
@@ -329,7 +322,8 @@ class SourceTree::Scanner {
         (is_for_member && S_ISREG(mode) && is_closed_to_node_group(found))) {
       return leave_out(found, "it is set-uid or private, and the node's copy cannot have its mode");
     }
-    entry.mode = static_cast<std::uint16_t>(is_put() ? mode_in_put(mode) : mode & 07777);
+    entry.mode =
+        static_cast<std::uint16_t>(is_put() ? mode_in_put(found.path, mode) : mode & 07777);
     entry.modified_ns = since_epoch(found.status.stx_mtime).count();
     entry.kind = S_ISDIR(mode) ? Kind::kDirectory : Kind::kFile;
     if (S_ISDIR(mode)) {

@@ -124,3 +124,26 @@ def test_a_copy_of_a_groups_file_that_is_no_input_keeps_its_group(site):
     make_input(site, USER, STUDY, 0o640)
     assert site.sh("plasmid run -i in/public -- cp -p in/data copy").returncode == 0
     assert (site.home / "copy").stat().st_gid == STUDY
+
+
+@pytest.mark.parametrize("site", ["this user"], indirect=True)
+@pytest.mark.parametrize(
+    ("setting", "mode"),
+    [
+        (f"setfacl -m u:{FRIEND}:- f", "600"),
+        (f"setfacl -m u:{FRIEND}:- f; mv f target; ln -s target f", "600"),
+        (f"setfacl -m u:{FRIEND}:rw f", "644"),
+        ("chmod 600 f; ln -s target g", "600"),
+        (f"chmod 600 f; touch g; setfacl -m u:{FRIEND}:r g", "600"),
+    ],
+    ids=["a list denies", "behind a link", "a list grants", "a dangling link", "an older file"],
+)
+def test_a_file_that_shut_someone_out_comes_back_private(site, setting, mode):
+    script = f"echo 1 >f; {setting}; plasmid get $(plasmid put f) -o g; stat -Lc%a g"
+    assert site.sh(script).stdout.split() == [mode]
+
+
+@pytest.mark.parametrize("site", ["this user"], indirect=True)
+def test_a_directory_that_shut_someone_out_comes_back_private(site):
+    script = f"mkdir d; setfacl -m g:{STUDY}:r d; plasmid get $(plasmid put d) -o g; stat -c%a g"
+    assert site.sh(script).stdout == "700\n"

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import random
+import shutil
 from pathlib import Path
 
 import pytest
@@ -113,6 +114,13 @@ def test_tools_that_stay_on_one_filesystem_get_the_same_results(site, how):
     for tool in ("du -sx few", "find . -xdev | wc -l", "tar --one-file-system -c . | wc -c"):
         (site.home / "tools").write_text(tool)
         assert site.sh(f"plasmid run --inputs few many -- {how}").stdout == site.output(tool)
+
+
+@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
+@pytest.mark.parametrize("site", KINDS[:1], indirect=True)
+def test_git_calls_no_covered_file_changed(site):
+    site.output("echo 1 >ref; touch -d @1000 ref; git init -qb main; git add ref")
+    assert site.sh("plasmid run -i ref -- git -C . diff-files --quiet").returncode == 0
 
 
 @pytest.mark.xfail(reason="journal/bugs/covers-mounts-can-be-seen.md", raises=AssertionError)

@@ -112,6 +112,24 @@ def test_a_bad_item_in_put_many_orphans_nothing(here):
     assert here.stats()["objects"] == 0
 
 
+@pytest.mark.parametrize("call", ["put_many", "put_joined", "scatter"])
+def test_an_iterator_that_refills_one_buffer_is_refused(here, call):
+    def chunks(buffer: memoryview, stride: int):
+        for index, base in enumerate(b"AC"):
+            buffer[index * stride] = base
+            yield buffer[index * stride :][:1]
+
+    def save(stride: int):
+        places = [[here.node] * 2] * (call == "scatter")
+        return getattr(here, call)(chunks(memoryview(bytearray(2)), stride), *places)
+
+    with pytest.raises(plasmid.InvalidArgument, match="already given"):
+        save(stride=0)
+    assert here.stats()["objects"] == 0
+    made = save(stride=1)
+    assert b"".join(here.get_many(made if isinstance(made, list) else [made])) == b"AC"
+
+
 def test_views_outlive_their_store_and_its_node(cluster, here, there):
     data = random_bytes(MIB + 1)
     view = there.get(here.put(data))

@@ -1,0 +1,62 @@
+"""What a command leaves running in a mount namespace of its own."""
+
+import subprocess
+
+import pytest
+
+from plasmid import datasets
+from sites import needs_mounts
+from support import PROGRAM, write_tree
+
+pytestmark = needs_mounts
+
+MANY = {f"many/{number}": b"x" for number in range(4200)}  # So that it is covered whole.
+PIPES = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE) | {"text": True}
+CONTAINER = "unshare -rm --propagation slave"
+KEEPS_ITS_MOUNTS = pytest.mark.xfail(
+    reason="journal/bugs/covers-left-container-keeps-old-bytes.md", raises=AssertionError
+)
+
+
+@pytest.fixture
+def cluster(start_cluster, monkeypatch):
+    cluster = start_cluster(1, timeout="10s")
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    return cluster
+
+
+@pytest.fixture
+def master(cluster, scratch):
+    return write_tree(scratch, {"master/status": b"running\n", "other": b"1"}) / "master"
+
+
+@pytest.mark.parametrize("many", [{}, MANY], ids=["file by file", "whole"])
+@pytest.mark.parametrize(
+    "way",
+    [
+        f"{PROGRAM} run -i master -i other --",
+        CONTAINER,
+        pytest.param("unshare -rm", marks=KEEPS_ITS_MOUNTS),
+    ],
+    ids=["a nested run", "a container", "with private mounts"],
+)
+def test_what_is_left_running_in_a_further_namespace_sees_the_master(master, many, way):
+    script = """mkfifo in; exec 3<&0
+        $0 sh -c "echo >in; read _ <&3; cat master/status" & cat in"""
+    command = [PROGRAM, "run", "-i", write_tree(master, many), "sh", "-c", script, way]
+    with subprocess.Popen(command, cwd=master.parent, **PIPES) as job:
+        assert job.wait() == 0
+        (master / "status").write_text("done\n")
+        assert job.communicate("\n")[0].split() == ["done"]
+
+
+@pytest.mark.parametrize("kind", ["path", "put"])
+def test_a_container_that_is_left_in_a_directory_keeps_its_files(cluster, here, master, kind):
+    source = datasets.put(here, master, copies=1) if kind == "put" else write_tree(master, MANY)
+    script = f"""mkfifo in; exec 3<&0
+        {CONTAINER} sh -c "cd $P; echo >$PWD/in; read _ <&3; cat status" & cat in"""
+    command = [PROGRAM, "run", "-i", f"P={source}", "sh", "-c", script]
+    with subprocess.Popen(command, cwd=master.parent, **PIPES) as job:
+        assert job.wait() == 0
+        cluster.nodes[0].restart()  # It removes all that nobody keeps.
+        assert job.communicate("\n")[0].split() == ["running"]
