@@ -22,7 +22,6 @@ bool Jobs::is_mended(std::uint32_t stamp) {
   const auto is_in_doubt = [this](const membership::Member& holder) {
     const std::optional<PeerId> peer = cluster_.peers.find(holder.record.address);
     const std::uint64_t heard = peer && holder.is_heard_of() ? core_.last_heard_life(*peer) : 0;
-    // The auditor may have a member down that is only suspect here.
     return holder.is_suspect() ||
            (heard != 0 && !membership::could_own(holder.record.incarnation, OwnerId{heard}));
   };
@@ -140,13 +139,14 @@ void Audits::on_claim(PeerId from, const wire::RecordClaim& claim) {
   cluster_.peers.send(from, wire::Recorded{claim.tag});
 }
 
-// An auditor that still waits asks again in each timeout.
+// An auditor that still waits asks again in each timeout. It may have a member down that is only
+// suspect here, and whose shares therefore have no heir yet.
 void Audits::answer() {
   const Time long_ago = cluster_.context.now - (2 * cluster_.context.settings.timeout);
   std::erase_if(questions_, [&](const auto& entry) {
     const auto& [ask, asked_at] = entry.second;
     const auto stamp = static_cast<std::uint32_t>(ask.stamp);
-    if (ask.lives != cluster_.roster.lives() || !is_mended_(stamp) ||
+    if (ask.lives != cluster_.roster.present_lives() || !is_mended_(stamp) ||
         !may_settle(membership_.view(), stamp, cluster_.roster.self(), forgot_until_))
       return asked_at < long_ago;
     cluster_.peers.send(entry.first, wire::Recorded{ask.tag});

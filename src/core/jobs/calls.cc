@@ -86,8 +86,10 @@ void Call::tick() {
     canvassed_.erase(entry.first);
     return true;
   });
+  // The other end may have given up on its answer in a cut, and only a new message shows that.
+  const Time overdue = context_.now - context_.length_of(kConnectWithin);
   for (auto& [node, asked_at] : awaited_) {
-    if (!cluster_.must_repeat(node, asked_at)) continue;
+    if (asked_at > overdue && !cluster_.must_repeat(node, asked_at)) continue;
     asked_at = context_.now;
     ask(node);
   }

@@ -33,21 +33,25 @@ void Detours::on_time() {
     --left;
     pass_on_to(holder);
   }
+  ++turn_;
   owing_ = std::move(owing);
   if (!owing_.empty()) watch();
 }
 
-// In a large cluster the members take turns.
+// The parts of a large set take turns, and so do the members of a large cluster.
 void Detours::pass_on_to(const Address& holder) {
   std::vector<PeerId> members = cluster_.everyone();
   std::erase_if(members, [&](PeerId node) {
     return node == kSelf || cluster_.peers.address(node) == holder;
   });
   const std::size_t count = std::min(members.size(), kMostDetours);
-  const std::vector<NumberSet::Run> runs = share_.freed.runs(wire::kMostItems);
-  ++turn_;
+  const std::vector<NumberSet::Run> all = share_.freed.runs();
+  const std::size_t parts =
+      std::max<std::size_t>((all.size() + wire::kMostItems - 1) / wire::kMostItems, 1);
+  const auto rest = std::span(all).subspan(turn_ % parts * wire::kMostItems);
+  const auto runs = rest.first(std::min(rest.size(), wire::kMostItems));
   for (std::size_t i = 0; i < count; ++i) {
-    const PeerId node = members[(turn_ + (i * members.size() / count)) % members.size()];
+    const PeerId node = members[((turn_ / parts) + (i * members.size() / count)) % members.size()];
     cluster_.peers.send(node, wire::PassOnFrees{share_.route(), holder}, runs);
   }
 }

@@ -8,7 +8,7 @@ import pytest
 import plasmid
 from faults import TIMEOUT
 from plasmid import datasets
-from support import in_parallel, run, wait_until
+from support import frozen, in_parallel, run, wait_until
 
 
 def test_any_number_of_short_jobs_can_follow_each_other(start_cluster):
@@ -79,6 +79,23 @@ def test_a_free_reaches_a_holder_that_only_one_member_reaches(start_testbed):
         heal = testbed.separate(5, set(range(5)) - {bridge})
         driver.free(ref)
         wait_until(lambda ref=ref: not holder.contains(ref), "its holder has heard")
+        heal()
+
+
+def test_a_free_reaches_a_holder_that_returns_with_its_link_to_the_steward_cut(start_testbed):
+    testbed = start_testbed(6)
+    driver = testbed.connect(0)
+    job = driver.job("cohort", copies=1)
+    # At most three of them are recorders.
+    for index in range(1, 5):
+        testbed.wait_until_in_touch()
+        holder = testbed.connect(index)
+        [ref] = driver.scatter([b"GATTACA"], [holder.node], job=job)
+        heal = testbed.separate(index, [0])
+        with frozen(testbed.nodes[index]):
+            wait_until(lambda at=holder: at.node not in driver.nodes(), "it is down")
+            driver.free(ref)
+        wait_until(lambda at=holder, ref=ref: not at.contains(ref), "its holder has heard")
         heal()
 
 

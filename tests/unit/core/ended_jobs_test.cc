@@ -40,6 +40,14 @@ TEST_F(EndedJobs, ALateReaderIsToldOfTheEndTogetherWithTheShare) {
   EXPECT_TRUE(told.contains(share_.owner));
 }
 
+TEST_F(EndedJobs, AMemberWhoseAnswerWasDroppedIsAskedAgainInTime) {
+  core_.set_roster({node(0), node(1)});
+  hear_worker(encoded(wire::ListJobs{1}));
+  ASSERT_THAT(take<wire::AskShares>(sent_to(1)), testing::SizeIs(1));
+  pass(kTicksPerTimeout / 2);
+  EXPECT_THAT(take<wire::AskShares>(sent_to(1)), testing::SizeIs(1));
+}
+
 TEST_F(EndedJobs, AreNotRevivedAfterAnyTime) {
   hear(1, encoded(wire::RecordJobs{0}, {{job_, 1}}));
   pass(5 * kOrphanTime / tick_length(kTimeout));

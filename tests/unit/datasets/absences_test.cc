@@ -48,6 +48,18 @@ TEST_P(LackingCopy, KeepsItsHolderUnsettledThoughTheStewardIsLateToHaveThatDown)
   EXPECT_EQ(unsettled(), 1);
 }
 
+TEST_P(LackingCopy, KeepsItsFounderUnsettledThoughTheHolderIsLateToHaveThatDown) {
+  put();
+  cluster_[founder_].is_paused = true;
+  ASSERT_TRUE(cluster_.pass_until(
+      kTimeout, [&] { return view_of(holder_).find(node(founder_))->is_suspect(); }));
+  cluster_[holder_].is_paused = cluster_[bystander_].is_paused = true;
+  cluster_.pass(2 * Cluster::kBeat);
+  cluster_[holder_].is_paused = cluster_[bystander_].is_paused = false;
+  cluster_.pass(2 * kTimeout);
+  EXPECT_EQ(unsettled(), 1);
+}
+
 TEST_P(LackingCopy, KeepsItsHolderUnsettledThoughThatWasSettledOnceBefore) {
   ASSERT_EQ(cluster_.put(founder_, key_of(2, 1)), kSuccess);
   cluster_[holder_].is_paused = true;
