@@ -21,6 +21,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
+- [A signal to the process group of `plasmid run` reaches the command twice](commands-groups-signal-arrives-twice.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)

@@ -4,6 +4,7 @@ They would fail the check at their end anyway, and one that waits for the change
 there. The files are polled, since a file server tells its clients of no change.
 """
 
+import atexit
 import contextlib
 import functools
 import os
@@ -20,6 +21,18 @@ from plasmid.errors import Error
 FIRST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS = 1, 60
 PAUSES_PER_LOOK = 50  # A look at many files takes long, and loads their server.
 GRACE_SECONDS = 5  # Between SIGTERM and SIGKILL.
+
+# The covers that a thread keeps for a child, and their processes, by the lock of its looks.
+_kept: dict[threading.Lock, tuple[_native.Cover, int]] = {}
+
+
+@atexit.register
+def _close_kept() -> None:
+    """Nobody will look any more, so the children must see the master copies."""
+    for looking, (cover, process) in _kept.copy().items():
+        if process == os.getpid() and looking.acquire(timeout=LONGEST_PAUSE_SECONDS):
+            cover.close()
+            looking.release()
 
 
 @contextlib.contextmanager
@@ -65,14 +78,23 @@ def watch_while_running(cover: _native.Cover, child: int) -> None:
     has_ended = select.poll()
     has_ended.register(pidfd, select.POLLIN)
 
+    looking = threading.Lock()
+    _kept[looking] = cover, os.getpid()
+
     def ends_within(seconds: float) -> bool:
-        return bool(has_ended.poll(seconds * 1000))
+        looking.release()
+        try:
+            return bool(has_ended.poll(seconds * 1000))
+        finally:
+            looking.acquire()
 
     def watch() -> None:
         signal_child = functools.partial(_signal_if_outside, cover, child, ends_within)
         try:
-            _watch(cover, ends_within, signal_child)
+            with looking:
+                _watch(cover, ends_within, signal_child)
         finally:
+            del _kept[looking]
             os.close(pidfd)
 
     threads.start(watch, "plasmid-cover", daemon=True)

@@ -114,8 +114,25 @@ def with_namesakes_and_bases(call, driver):
         call(count_instances, put([Snp(), Snp()]), Snp): 2,
         call(count_instances, put([Snp(), Call()]), Call): 2,
         call(lambda both: isinstance(*both), put((Snp(), Call))): True,
+        call(are_equal, *(call(remake, Counted(1), times) for times in (1, 2))): True,
     }
     assert (got := driver.get(list(expected))) == list(expected.values()), got
+
+
+@dataclasses.dataclass
+class Counted:
+    position: int
+    made = 0
+    FILTERS = (lambda it: it.position > 0,)
+
+    def __post_init__(self):
+        type(self).made += 1
+
+
+def remake(it, times):
+    for _ in range(times):
+        it = type(it)(it.position)
+    return it
 
 
 def with_plain_refs(launcher, store, job):

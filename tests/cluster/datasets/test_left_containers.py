@@ -1,4 +1,4 @@
-"""What a command leaves running in a mount namespace of its own."""
+"""What is left running in a mount namespace of its own, or after its cover's maker."""
 
 import subprocess
 
@@ -60,3 +60,20 @@ def test_a_container_that_is_left_in_a_directory_keeps_its_files(cluster, here, 
         assert job.wait() == 0
         cluster.nodes[0].restart()  # It removes all that nobody keeps.
         assert job.communicate("\n")[0].split() == ["running"]
+
+
+@pytest.mark.parametrize(
+    "end",
+    ["", pytest.param("os.kill(os.getpid(), 9)", marks=KEEPS_ITS_MOUNTS)],
+    ids=["exits", "is killed"],
+)
+def test_a_program_sees_the_master_once_its_covers_maker_has_gone(master, start_worker, end):
+    script = f"""
+        cover = plasmid.datasets.cover(plasmid.connect(), sys.argv[1])
+        left = cover.popen(["sh", "-c", "read _; cat $0/status", sys.argv[1]])
+        {end}
+    """
+    worker = start_worker(script, master)
+    worker.wait()
+    (master / "status").write_text("done\n")
+    assert worker.communicate("\n")[0] == "done\n"
