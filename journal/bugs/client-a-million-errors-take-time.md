@@ -11,7 +11,7 @@ Status: open.
 A cheaper `Fetcher::judge` was then built, and not kept. Once one waiter's deadline had not come, it skipped the later waiters but the last. In two runs of 300 gathers, the node worked for 1.8 and 2.2 s instead of 2.5 and 2.9 s, and the last error came after `1.06 T` and `1.14 T` instead of `1.17 T` and `1.25 T`.
 That is still late, and the skipped waiters no longer prompt their search's questions, on which every verdict rests.
 
-**Test.** `test_many_gathers_that_fail_together_all_hear_in_time`, which is expected to fail.
+**Test.** `test_many_gathers_that_fail_together_all_hear_in_time`, which is expected to fail. With 100 gathers it often passed on idle cores. With 300, six runs on busy cores took from `2 T` to `3.3 T`.
 
 **Cost.** None.
 

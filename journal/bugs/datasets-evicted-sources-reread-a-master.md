@@ -11,7 +11,9 @@ It did not show with room for both paths, nor in 300 opens on a fast link. It is
 
 **What was tried.** No fix was built. These were considered:
 - To forget the failures and start again would leave nothing to end the search when more than sixteen sources answer polls but cannot deliver. An extra read would become a hang.
+- To forget only the sources that were evicted would end, but among 48 it finds the open copy by chance, and most likely after more futile fetches than a read of the master costs.
 - To prefer a copy that a job has open needs that fact in `DatasetStatus`, and the copies of short jobs are open too. The keeper would have to prefer the one that has been open longest. This is the most promising.
 - To count a peer's fetch as a use would let one slow reader keep the room from the jobs of every node that it reads from.
 
-**Test.** `test_a_reader_that_loses_many_sources_does_not_read_a_master_that_is_open`, expected to fail. Its holder opens the path halfway through the search, and answers 0.2 s late, to be the last source.
+**Test.** `test_a_reader_that_loses_many_sources_does_not_read_a_master_that_is_open`, expected to fail. Its holder opens the path only during the sixteenth fetch. When it opened halfway, the reader often found it in time.
+In 3 of 14 runs the reader turned to the master sooner, in the one that was examined after twelve failures. By reading, its census then named only some of the cached copies, and served until the next tick, which that test makes 30 s long.

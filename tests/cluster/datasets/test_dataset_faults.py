@@ -319,7 +319,7 @@ def test_random_faults_under_load_fail_no_bystander_and_give_no_old_or_mixed_byt
     wait_until(lambda: total_of("store_pinned_bytes", stores) == 0, "only cache is left")
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-evicted-sources-reread-a-master.md", strict=False)
+@pytest.mark.xfail(reason="journal/bugs/datasets-evicted-sources-reread-a-master.md")
 def test_a_reader_that_loses_many_sources_does_not_read_a_master_that_is_open(
     start_testbed, scratch, background
 ):
@@ -330,20 +330,22 @@ def test_a_reader_that_loses_many_sources_does_not_read_a_master_that_is_open(
     for index, cache in enumerate(caches, 2):
         datasets.open(cache, wanted).close()
         testbed.wires[index][0].bytes_a_second = MIB
-    # After twelve failures the reader asks all nodes itself, and tries them as they answer.
-    testbed.wires[1][0].tamper = lambda chunk, _: time.sleep(0.2 * (len(chunk) < 1000)) or chunk
     sent_before = {cache: cache.stats()["sent_bytes"] for cache in caches}
 
-    def evict_sources_until(copies_left: int) -> bool:
-        for cache, before in list(sent_before.items()):
-            if cache.stats()["sent_bytes"] > before:
-                datasets.open(cache, other).close()
-                del sent_before[cache]
-        return len(sent_before) <= copies_left or opened.done()
+    def next_source() -> plasmid.Store:
+        def sending() -> list[plasmid.Store]:
+            return [at for at, before in sent_before.items() if at.stats()["sent_bytes"] > before]
+
+        wait_until(lambda: sending() or opened.done(), "the reader fetches from a cached copy")
+        assert not opened.done(), "it has read the master, with cached copies left"
+        del sent_before[source := sending()[0]]
+        return source
 
     opened = background(datasets.open, reader, wanted)
-    wait_until(lambda: evict_sources_until(10), "eight sources are evicted")
-    with datasets.open(holder, wanted):  # Only now, so that it is the last that the reader tries.
-        wait_until(lambda: evict_sources_until(0), "the reader has the dataset")
+    for _ in range(15):
+        datasets.open(next_source(), other).close()
+    sixteenth = next_source()
+    with datasets.open(holder, wanted):  # Only now, so that the reader cannot try it sooner.
+        datasets.open(sixteenth, other).close()
         opened.result(PATIENCE_SECONDS).close()
     assert reader.stats()["dataset_read_bytes"] == 0

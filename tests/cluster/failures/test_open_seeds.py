@@ -58,12 +58,10 @@ def test_jobs_keep_their_promises_in_many_seeds(kind):
 
 
 @pytest.mark.xfail(
-    reason="journal/bugs/transfer-thawed-node-works-off-old-dials.md",
-    raises=AssertionError,
-    strict=False,
+    reason="journal/bugs/transfer-thawed-node-works-off-old-dials.md", raises=AssertionError
 )
 def test_a_get_succeeds_just_after_a_busy_owners_node_has_thawed():
-    simulate(9000000273)
+    run_experiment("thawed-node", "--timeout", "2")
 
 
 def test_a_gather_that_fits_outlasts_an_error_of_the_disk():

@@ -195,7 +195,7 @@ def test_many_gathers_that_fail_together_all_hear_in_time(start_testbed):
 
     async def main():
         with raises_in_time(plasmid.OwnerDied, testbed):
-            gathers = [store.get_many(refs) for _ in range(100)]
+            gathers = [store.get_many(refs) for _ in range(300)]
             raise (await asyncio.gather(*gathers, return_exceptions=True))[-1]
 
     with frozen(testbed.nodes[1]):

@@ -26,6 +26,7 @@ bool all_to_all(const Knobs& knobs);
 bool faults_under_load(const Knobs& knobs);
 bool cut_under_load(const Knobs& knobs);
 bool slow_source(const Knobs& knobs);
+bool thawed_node(const Knobs& knobs);
 bool idle_owners(const Knobs& knobs);
 bool cut_from_a_holder(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
@@ -43,6 +44,7 @@ inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"faults-under-load", faults_under_load},
     {"cut-under-load", cut_under_load},
     {"slow-source", slow_source},
+    {"thawed-node", thawed_node},
 };
 
 }  // namespace plasmid::sim

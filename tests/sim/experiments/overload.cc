@@ -248,4 +248,27 @@ bool all_to_all(const Knobs& knobs) {
                   time <= 1.05 && sockets <= 1.05 && watched.failed == 0);
 }
 
+// An owner's node thaws on a slow core, first with no callers, and then after all others have
+// called in vain.
+bool thawed_node(const Knobs& knobs) {
+  constexpr std::uint32_t kSlowdown = 16;
+  Lab lab(knobs, {.nodes = 200, .cores = 200});
+  const Duration timeout = lab.run.scenario.timeout;
+  const auto get_after_thaw = [&](NodeId owner, NodeId callers) {
+    const Objects owned = lab.save(lab.worker_on(owner), {{kObjectBytes, owner}});
+    Faults faults(lab.world, lab.machines);
+    faults.pause(owner, 1000 * timeout);
+    for (int round = 0; round < 3; ++round) {
+      for (NodeId node = lab.nodes() - callers; node < lab.nodes(); ++node)
+        lab.worker_on(node).get_then(owned, [](std::size_t /*failures*/) {});
+      lab.wait(timeout);
+    }
+    lab.machines[owner]->set_slowdown(kSlowdown * knobs.slowdown);
+    faults.heal();
+    fmt::print("a get just after the thaw, with {} earlier callers\n", callers);
+    return lab.get(lab.worker_on(2), owned) == 0;
+  };
+  return conclude("both succeed", get_after_thaw(0, 0) && get_after_thaw(1, lab.nodes() - 3));
+}
+
 }  // namespace plasmid::sim
