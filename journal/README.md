@@ -80,6 +80,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [Jobs: a steward keeps the directory, and only the holders keep the data safe](jobs.md) | Stands |
 | [Ends are kept as ranges, and a holder asks before an orphan gives way](ends-and-orphans.md) | Stands |
 | [A dataset that was put is a job's object, and has no protocol of its own](one-durability-protocol.md) | Stands |
+| [A dataset with several copies is spilled as a last resort](spilled-datasets.md) | Stands |
 | [Reading through a wave: the ref names two holders, and the steward only gives verdicts](reading-through-a-wave.md) | Stands |
 | [A holder gives up a primary by pushing it, and SIGTERM drains](drains.md) | Stands |
 | [A node never leaves by choice with a last copy](last-copies-in-drains.md) | Stands |

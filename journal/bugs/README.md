@@ -61,6 +61,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 
 ## Datasets
+- [A dataset's default second copy caused `StoreFull` beside an empty disk](datasets-second-copy-could-not-spill.md)
 - [Other nodes' sweeps could fail a node's first put of a dataset](datasets-sweeps-foil-a-new-home.md)
 - [An open dataset gave later files through a link to a directory](datasets-linked-directory-was-read-live.md)
 - [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
@@ -252,6 +253,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [The Snakemake recipe let `--forceall` remove the last copy of a freed put](snakemake-recipe-removed-a-puts-last-copy.md)
 
 ## Copies, repair and drains
+- [An heir never heard of an unreadable copy that was being fetched anew](jobs-heir-missed-a-copy-fetched-anew.md)
+- [A put on a draining node outlived its killed worker](jobs-put-on-a-draining-node-outlived-its-worker.md)
 - [A job became an orphan though its driver had connected again](jobs-reconnected-driver-was-no-driver.md)
 - [`jobs` raised for a healthy heir if a share's last copy went during the list](jobs-list-waited-for-a-share-that-was-gone.md)
 - [One silent node costs a put or a scatter two timeouts if the next node must evict](owners-gate-doubles-a-silent-nodes-cost.md)
@@ -436,6 +439,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push of a worker's own objects can raise `OwnerDied`](pushes-owner-is-told-that-it-has-died.md)
 
 ## Memory
+- [Two kinds of false progress kept a hopeless wait for room from ending](store-hopeless-waits-saw-false-progress.md)
 - [A gather could raise `StoreFull` for an object whose first read from disk failed](store-read-loses-its-room-after-a-disk-error.md)
 - [A disk that hung just after a large put kept that put's room after its free](store-hung-disk-holds-freed-room.md)
 - [A heap that has been full can outgrow `--heap` by a few MiB](store-heap-outgrows-its-size.md)
@@ -801,6 +805,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node could fail to notice its namesake](node-namesake-went-unnoticed.md)
 
 ## The tests themselves
+- [The simulator made no put of a dataset](check-simulator-made-no-dataset-puts.md)
 - [The test of a cancelled Dask transfer raced with the fallback to Dask's sockets](check-cancelled-transfer-raced-a-fallback.md)
 - [A test of a dataset's broadcast failed when its readers started one after another](check-dataset-broadcast-depended-on-timing.md)
 - [A test that was expected to fail left pages pinned for the rest of the suite](check-failed-test-left-pages-pinned.md)

@@ -64,7 +64,7 @@ struct WorkerTools {
   HeapBudget& heap;
   Store& store;
   const SpillFile& spill_file;
-  const Spiller& spiller;
+  Spiller& spiller;
   Restorer& restorer;
   Admission& admission;
   Transfer& transfer;

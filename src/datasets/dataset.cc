@@ -20,7 +20,7 @@ void Dataset::touch() {
 }
 
 void Dataset::make_image(const wire::Shape& shape, std::optional<Image::Order> order) {
-  image_ = images_.make(key_, shape, is_kept(), order);
+  image_ = images_.make(key_, shape, keeps_room(), order);
   image_made_at_ = site_.now();
 }
 
@@ -37,14 +37,31 @@ void Dataset::on_progress(Use& loader, bool has_finished) {
 
 // It may have been retained since the Ledger last heard of it.
 void Dataset::evict() {
-  if (!is_kept() && !is_in_use()) drop_image();
+  if (!keeps_room() && !is_in_use()) drop_image();
   account();
 }
 
+void Dataset::spill() {
+  account();
+  if (accounted_.amounts.spillable_bytes > 0 && spiller().write_image(image_->copy())) account();
+}
+
+void Dataset::count_room_to_read(std::uint64_t bytes) {
+  if (bytes == room_to_read_) return;
+  site_.core().admission().note_change();
+  if (room_to_read_ > 0) spiller().count_room_to_read(room_to_read_, -1);
+  if ((room_to_read_ = bytes) > 0) spiller().count_room_to_read(bytes, 1);
+}
+
 void Dataset::drop_image() {
-  check(!is_whole() || is_damaged() || !image_->copy()->must_be_kept(),
-        "only damage or a free takes a primary away");
-  if (is_whole()) image_->withdraw();
+  if (is_whole()) {
+    const Copy& copy = *image_->copy();
+    check(is_damaged() || !copy.must_be_kept() || is_spilled() ||
+              site_.core().store().is_fetched_anew(copy),
+          "only damage or a free takes a primary away");
+    if (!key_.is_path()) spilled_contents_ = std::make_unique<Contents>(image_->contents());
+    image_->withdraw();
+  }
   image_.reset();
 }
 
@@ -82,12 +99,14 @@ void Dataset::reject(Use& use, const Error& error) {
 
 WaitReason Dataset::wait_reason() const {
   if (is_in(Stage::kWaitingForRoom)) return {WaitReason::Kind::kRoom};
+  if (is_in(Stage::kReadingBack)) return {WaitReason::Kind::kDisk};
   if (!is_in(Stage::kFetching)) return {};
   return {WaitReason::Kind::kLink, site_.core().transfer().peers().id_of(image_->ref().home)};
 }
 
 void Dataset::account() {
-  if (image_) image_->set_kept(is_kept());
+  if (image_) image_->set_kept(keeps_room());
+  count_room_to_read(is_spilled() ? room_of_image() : 0);
   Ledger::Entry entry;
   Ledger::Amounts& amounts = entry.amounts;
   amounts.whole = is_visible() ? 1 : 0;
@@ -95,14 +114,16 @@ void Dataset::account() {
   if (const std::optional<Need> need = need_as_primary()) {
     amounts.primaries = 1;
     amounts.quota_bytes = need->quota;
-    amounts.promised_bytes = amounts.bytes == 0 ? need->room : 0;
+    amounts.promised_bytes = amounts.bytes == 0 && !is_spilled() ? need->room : 0;
   } else if (image_ && !key_.is_path()) {
     amounts.cached_puts = 1;
   }
-  if (is_whole() && !is_kept() && !is_in_use()) {
-    amounts.evictable_bytes = amounts.bytes;
+  amounts.in_writing = is_whole() && spiller().is_writing(*held()) ? 1 : 0;
+  const bool can_yield = could_yield_room() && (is_visible() || !is_kept());
+  if (is_whole() && !is_in_use() && can_yield && amounts.in_writing == 0) {
+    (keeps_room() ? amounts.spillable_bytes : amounts.evictable_bytes) = amounts.bytes;
     entry.last_use = last_use_;
-    entry.share = share();
+    entry.share = is_kept() ? OwnerId{} : share();
   }
   ledger_.replace(key_, std::exchange(accounted_, entry), entry);
 }

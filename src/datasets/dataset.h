@@ -44,7 +44,7 @@ class Dataset {
       : site_(site), images_(images), ledger_(ledger), key_(key) {}
   Dataset(const Dataset&) = delete;
   Dataset& operator=(const Dataset&) = delete;
-  virtual ~Dataset() = default;
+  virtual ~Dataset() { count_room_to_read(0); }
 
   void add_waiter(Use& use);
   virtual void on_progress(Use& loader, bool has_finished);
@@ -59,19 +59,25 @@ class Dataset {
   virtual void advance() = 0;
   void touch();
   void evict();
+  // Begins to write a kept image to the disk, after which it can be evicted.
+  void spill();
 
   virtual void send_status(const Address& to) const = 0;
   // In listings.cc. Gives the bytes that it has sent.
   std::size_t send_copy(const Address& to, wire::Tag tag) const;
 
   bool is_whole() const { return is_in(Image::Stage::kWhole); }
-  bool is_visible() const { return is_whole() && image_->copy()->is_visible(); }
+  bool is_visible() const { return held() != nullptr && held()->is_visible(); }
   bool is_damaged() const { return is_whole() && image_->is_damaged(); }
-  bool is_primary() const { return is_whole() && image_->copy()->primary; }
-  // Whether it may not be evicted even when nobody uses it.
-  bool is_kept() const { return is_to_be_primary() || (is_whole() && image_->copy()->retained); }
+  bool is_primary() const { return held() != nullptr && held()->primary; }
+  // Whether its copy stays even when nobody uses it.
+  bool is_kept() const { return is_to_be_primary() || (held() != nullptr && held()->retained); }
+  // Whether its image could be evicted or spilled if nobody used it.
+  bool could_yield_room() const {
+    return !is_kept() || (can_be_spilled(key_) && spiller().can_spill());
+  }
   virtual bool is_wanted() const { return !waiters_.empty(); }
-  bool is_gone() const { return !image_ && !is_wanted(); }
+  bool is_gone() const { return !image_ && !is_wanted() && held() == nullptr; }
   bool is_in_use() const { return image_.use_count() > 1 || is_wanted(); }
   const auto& waiters() const { return waiters_; }
   // None for a load, a check or a search, which is work or ends within --timeout.
@@ -84,6 +90,17 @@ class Dataset {
   // The share whose doubt it is in. A path's copy is never the last.
   virtual OwnerId share() const { return {}; }
 
+  // The store's copy, if that is spilled and no image has it.
+  virtual const Copy* only_on_disk() const { return nullptr; }
+  // REQUIRES: is_spilled()
+  virtual std::uint64_t room_of_image() const { return room_bytes(); }
+
+  Spiller& spiller() const { return site_.core().tools().spiller; }
+  // Its whole copy, if it has one.
+  const Copy* held() const { return is_whole() ? &*image_->copy() : only_on_disk(); }
+  bool is_spilled() const { return held() != nullptr && held()->storage().is_spilled(); }
+  bool has_had_image() const { return spilled_contents_ != nullptr; }
+  bool keeps_room() const { return is_kept() && !is_spilled(); }
   bool is_to_be_primary() const { return need_as_primary().has_value(); }
   bool is_in(Image::Stage stage) const { return image_ && image_->stage() == stage; }
   void make_image(const wire::Shape& shape, std::optional<Image::Order> order = std::nullopt);
@@ -103,7 +120,11 @@ class Dataset {
   List<Use> waiters_;
 
  private:
+  void count_room_to_read(std::uint64_t bytes);
+
   Ledger::Entry accounted_;
+  std::unique_ptr<Contents> spilled_contents_;  // Of the last whole image.
+  std::uint64_t room_to_read_ = 0;
   Time image_made_at_;
   Time last_use_ = site_.now();
 };

@@ -280,7 +280,8 @@ void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
   const Key key = use->second.key;
   Dataset* dataset = find_dataset(key);
   if (dataset != nullptr && use->second.image) {
-    site_.core().admission().on_shared_use_ended(!dataset->is_kept(), use->second.let_in_at);
+    site_.core().admission().on_shared_use_ended(dataset->could_yield_room(),
+                                                 use->second.let_in_at);
   }
   turns_.erase(use->first);
   uses_.erase(use);
@@ -291,7 +292,15 @@ void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
 
 bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) {
   const std::uint64_t available = images_.returning_bytes() + ledger_.evictable_bytes(evicts);
-  if (available == 0 || available < least) return false;
+  if (available < least) {
+    const Spiller& spiller = site_.core().tools().spiller;
+    // A write has just ended, and this layer has yet to count that image.
+    if (ledger_.totals().in_writing > spiller.images_in_writing()) return true;
+    if (available + ledger_.spillable_bytes(spiller.room_to_try()) < least) return false;
+    images_.ask_to_spill(least - available);
+    return !spiller.is_failing();
+  }
+  if (available == 0) return false;
   if (bytes > bytes_to_reclaim_) reclaim_evicts_ = evicts;
   bytes_to_reclaim_ = std::max(bytes_to_reclaim_, bytes);
   return true;
@@ -315,6 +324,22 @@ void Datasets::evict() {
   }
 }
 
+// Images may take the room to read back while the disk has room for them. They are then written at
+// once, since other things may fill it.
+void Datasets::spill() {
+  const Spiller& spiller = site_.core().tools().spiller;
+  std::uint64_t wanted = images_.take_bytes_to_spill();
+  if (ledger_.totals().spillable_bytes == 0) return;
+  const bool clears_headroom = site_.now() >= clears_headroom_at_ &&
+                               spiller.images_in_writing() == 0 &&
+                               !images_.leaves_room_to_read(images_.kept_bytes());
+  if (clears_headroom) wanted = std::max<std::uint64_t>(wanted, 1);
+  if (wanted == 0) return;
+  const std::vector<Key> keys = ledger_.choose_to_spill(wanted, spiller.room_to_try()).keys;
+  for (const Key& key : keys | std::views::take(kKeysInSlice)) dataset_for(key).spill();
+  if (spiller.images_in_writing() == 0) clears_headroom_at_ = site_.now() + site_.beat_length();
+}
+
 // Time.
 
 bool Datasets::flush() {
@@ -323,6 +348,7 @@ bool Datasets::flush() {
   follow_store();
   if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();
+  spill();
   end_turns();
   if (site_.now() >= rest_ends_) {
     changed_.merge(std::exchange(resting_, {}));

@@ -43,6 +43,7 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   bool may_have_last_copies() const override { return ledger_.totals().cached_puts > 0; }
   void follow_store();
   void evict();
+  void spill();
 
   void take(ImageOrder& order) override;
   void on_ended(const ImageOrder& order) override;
@@ -93,6 +94,7 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   BrokenLinks broken_;             // In this beat. Only the awaited keys have been told.
   Time next_beat_ = kNever;
   Time next_slice_ = Time::min();
+  Time clears_headroom_at_ = Time::min();
   std::uint64_t bytes_to_reclaim_ = 0;
   Store::Evicts reclaim_evicts_{};
   std::uint64_t read_bytes_ = 0;

@@ -34,7 +34,8 @@ Allocated Image::try_allocate() {
   const Admission& admission = images_.site_.core().admission();
   const bool leaves_headroom = is_kept_ && !(order_ && order_->takes_headroom);
   // Only a free can help. A lack of more than the whole store makes Admission evict nothing.
-  if (leaves_headroom && !images_.can_keep(needed)) return short_of_bytes(store.capacity() + 1);
+  if (leaves_headroom && !images_.can_keep(key_, needed))
+    return short_of_bytes(store.capacity() + 1);
   const Store::Evicts evicts = this->evicts();
   if (is_kept_ && order_) {
     images_.site_.core().transfer().promotion_gate().before_taking_room(needed, order_->since,
@@ -54,13 +55,13 @@ Allocated Image::try_allocate() {
 
 void Image::take_room(Reservation space) {
   Store& store = images_.store();
-  Ref nameless{.id = {images_.owner(), 0}};
+  Ref nameless{.id = {images_.owner(), 0}, .size = shape_.image_size()};
   while (store.find(nameless.id) != nullptr) --nameless.id.number;
   room_ = store.add(nameless, std::move(space));
-  room_->mark_dataset_room();
   store.drop(*room_, ErrorCode::kCancelled);
+  room_->mark_dataset_room();
   store.pager().count_other_mappings(mappings_of(shape_));
-  if (is_kept_) images_.kept_bytes_ += room_bytes();
+  count_kept(1);
   enter(Stage::kCreating);
   images_.files_.create(room_->own.extent, shape_, [this](Result<std::string> directory) {
     if (!directory) return fail_with(std::move(directory.error()));
@@ -95,11 +96,27 @@ Pin Image::adopt_room() {
   return store.adopt(ref_, room_);
 }
 
-void Image::begin_arrival(const Ref& source) {
+void Image::begin_arrival(const Ref& source, const Pin& unreadable) {
   ref_ = source;
-  fetched_ = adopt_room();
+  fetched_ = unreadable ? images_.store().fetch_anew_into(room_, unreadable) : adopt_room();
   fetched_->begin_arrival();
   enter(Stage::kFetching);
+}
+
+void Image::read_back(const Ref& ref, const Pin& spilled) {
+  ref_ = ref;
+  spilled_ = spilled;
+  images_.site_.core().tools().restorer.read_into(room_, spilled_, *this);
+  enter(Stage::kReadingBack);
+}
+
+void Image::on_restored(Restored result) {
+  if (result == Restored::kIntact) return install(false);
+  Leases& leases = images_.site_.core().transfer().leases();
+  if (result == Restored::kUnreadable) disk_failed_at_ = images_.site_.now();
+  disk_failed_at_ ? leases.report_unreadable(*spilled_) : leases.drop_as_corrupt(*spilled_);
+  spilled_ = {};
+  enter(Stage::kEmpty);
 }
 
 void Image::end_arrival_if_over() {
@@ -147,7 +164,11 @@ void Image::publish(std::uint64_t checksum) {
   const Address& self = images_.site_.self();
   if (!key_.is_path()) {
     ref_ = {wire::named_by(key_).id(), shape_.image_size(), checksum, {}, self};
-    own_ = fetched_ ? std::exchange(fetched_, {}) : adopt_room();
+    if (const Pin spilled = std::exchange(spilled_, {})) {
+      own_ = spilled->is_dropped() ? spilled : images_.store().rehouse(spilled, room_);
+    } else {
+      own_ = fetched_ ? std::exchange(fetched_, {}) : adopt_room();
+    }
     return enter(Stage::kWhole);
   }
   ref_ = {{images_.owner()}, shape_.image_size(), checksum, self, self};
@@ -203,23 +224,33 @@ bool Image::is_damaged() const {
 }
 
 void Image::set_kept(bool is_kept) {
-  if (std::exchange(is_kept_, is_kept)) images_.kept_bytes_ -= room_bytes();
-  if (is_kept) images_.kept_bytes_ += room_bytes();
+  count_kept(-1);
+  is_kept_ = is_kept;
+  count_kept(1);
+}
+
+void Image::count_kept(int change) {
+  const std::int64_t bytes = is_kept_ ? change * static_cast<std::int64_t>(room_bytes()) : 0;
+  images_.kept_bytes_ += bytes;
+  if (can_be_spilled(key_)) images_.spillable_bytes_ += bytes;
 }
 
 // A path's copy leaves the store when the last peer has finished reading it. A put's leaves at
-// once, so that nobody counts on it.
+// once, so that nobody counts on it, unless it must be kept and is on disk too.
 void Image::withdraw() {
   if (key_.is_path()) {
     if (own_) images_.directory_.abandon(std::span(&ref_.id.number, 1), images_.site_.now());
     if (fetched_ && !fetched_->is_dropped()) images_.store().make_cache(fetched_->id);
+  } else if (own_ && own_->must_be_kept() && own_->storage().is_spilled()) {
+    images_.store().rehouse(own_, {});
   } else if (copy() && !copy()->is_dropped()) {
     Leases& leases = images_.site_.core().transfer().leases();
     if (has_failed_check_) leases.drop_as_corrupt(*own_);
     images_.store().drop(*copy(), ErrorCode::kObjectLost);
     if (copy()->is_visible()) leases.shares().note_change(ref_.id);
   }
-  own_ = fetched_ = {};
+  RestoreWaiter::unlink();
+  own_ = fetched_ = spilled_ = {};
   set_kept(false);
 }
 
@@ -230,6 +261,7 @@ void Image::set_returning(bool is_returning) {
 
 void Image::retire() {
   is_retired_ = true;
+  retired_at_ = images_.site_.beats();
   set_returning(true);
   AllocationRequest::unlink();
   if (stage_ == Stage::kFetching && key_.is_path()) stop_fetching();
@@ -252,11 +284,17 @@ std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_k
           }};
 }
 
-bool Images::can_keep(std::uint64_t bytes) const {
+// A disk that might not take all that could be spilled is counted on for none of it.
+std::uint64_t Images::fixed_bytes(const Key& key, std::uint64_t more) const {
+  const std::uint64_t spillable = spillable_bytes_ + (can_be_spilled(key) ? more : 0);
+  const bool has_disk = spillable <= site_.core().tools().spiller.room_on_disk();
+  return kept_bytes_ + more - (has_disk ? spillable : 0);
+}
+
+bool Images::leaves_room_to_read(std::uint64_t bytes) const {
   const std::uint64_t largest = site_.core().admission().largest_spilled();
-  const std::uint64_t kept = kept_bytes_ + bytes;
-  const std::uint64_t for_slivers = std::min({kept, largest, store().capacity() / 16});
-  return largest == 0 || kept + for_slivers + largest <= store().capacity();
+  const std::uint64_t for_slivers = std::min({bytes, largest, store().capacity() / 16});
+  return largest == 0 || bytes + for_slivers + largest <= store().capacity();
 }
 
 bool Images::flush() {
@@ -301,7 +339,13 @@ void Images::remove_if_unread(Retired::iterator entry) {
     retired_.erase(entry);
     return;
   }
-  if (room->adopters > 0) return;
+  if ((*entry)->is_room_in_use()) {
+    // What pins it may be an offer that is in line behind one that waits for this very room.
+    const Beats longest =
+        std::min<Beats>(site_.patience(), site_.settings().full_timeout / site_.beat_length());
+    if (site_.beats() - (*entry)->retired_at_ > longest) (*entry)->set_returning(false);
+    return;
+  }
   being_removed_.splice(being_removed_.end(), retired_, entry);
   files_.remove(room->own.extent, [this, entry](const Result<>& removed) {
     Image& image = **entry;

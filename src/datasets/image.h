@@ -5,6 +5,9 @@
 // it under the source's id, and stays in that swarm afterwards. A put's image has that id on every
 // node. A path's has no lasting owner, so once it is whole it gets a second id that this node owns,
 // which is the one that this node offers to others.
+//
+// A put's image can be written to the spill file. Its object then outlasts it there, and a later
+// image is read back from that.
 #pragma once
 
 #include <functional>
@@ -56,13 +59,17 @@ class FileHost {
 
 class Images;
 
-class Image final : private AllocationRequest {
+// A dataset with one copy stays in memory.
+inline bool can_be_spilled(const Key& key) { return key.copies > 1; }
+
+class Image final : private AllocationRequest, private RestoreWaiter {
  public:
   enum class Stage : std::uint8_t {
     kWaitingForRoom,
     kCreating,
     kEmpty,
     kFetching,
+    kReadingBack,
     kInstalling,
     kWhole,
     kFailed,
@@ -91,13 +98,17 @@ class Image final : private AllocationRequest {
   std::uint64_t room_bytes() const { return room_ ? room_->own.extent.length : 0; }
 
   // An earlier fetch may still be sending blocks out of the room, or have its id in the store.
-  bool is_writable() const { return stage_ == Stage::kEmpty && room_->adopters == 0; }
+  bool is_writable() const { return stage_ == Stage::kEmpty && !is_room_in_use(); }
   bool can_fetch(const Ref& source) const;
   // A path's image is fetched as a worker would.
   void fetch(const Ref& source);
   void stop_fetching();
   // A put's copy() is filled by the caller.
-  void begin_arrival(const Ref& source);
+  // If there is an `unreadable` copy, that comes back unless the new one is shown.
+  void begin_arrival(const Ref& source, const Pin& unreadable = {});
+  // After a failure the image is empty again, and the copy has been dropped or is unreadable.
+  void read_back(const Ref& ref, const Pin& spilled);
+  std::optional<Time> disk_failed_at() const { return disk_failed_at_; }
   void end_arrival_if_over();
   std::uint64_t arrived_bytes() const { return fetched_ ? fetched_->arrived_bytes() : 0; }
   // After a fetch has failed, the image is empty again.
@@ -112,8 +123,7 @@ class Image final : private AllocationRequest {
   bool is_damaged() const;
   // Takes the image's ids out of service. The files stay for the workers that are using them.
   void withdraw();
-  // Whether its room is a primary's, whole or not, or a last copy's. Such room can be neither
-  // evicted nor spilled.
+  // Whether its room is a primary's, whole or not, or a last copy's, that is not on disk.
   void set_kept(bool is_kept);
 
  private:
@@ -122,7 +132,10 @@ class Image final : private AllocationRequest {
   Allocated try_allocate() override;
   bool give_up() override;
   Store::Evicts evicts() const override;
+  void on_restored(Restored result) override;
   void take_room(Reservation space);
+  bool is_room_in_use() const { return room_->adopters > 0 || room_->pins > 1; }
+  void count_kept(int change);
   Pin adopt_room();
   void set_returning(bool is_returning);
   void enter(Stage stage);
@@ -147,14 +160,17 @@ class Image final : private AllocationRequest {
   Pin room_;  // A copy that is in no table. The two below are adopted from it.
   Pin fetched_;
   Pin own_;
+  Pin spilled_;  // The copy that is being read back.
   // One check runs at a time, and all who ask meanwhile share the next.
   std::uint64_t checks_asked_ = 0;
   std::uint64_t checks_passed_ = 0;
   std::optional<Error> flaw_;
   bool has_failed_check_ = false;
+  std::optional<Time> disk_failed_at_;
   bool is_kept_;
   std::optional<Order> order_;
   bool is_retired_ = false;
+  Beats retired_at_ = 0;
   bool is_returning_ = false;  // Its room counts among Images::returning_bytes().
 };
 
@@ -177,9 +193,17 @@ class Images {
   bool is_removing() const { return !retired_.empty() || !unremoved_.empty(); }
   // The room that will soon be the store's again.
   std::uint64_t returning_bytes() const { return returning_bytes_; }
-  // Whether the largest spilled object could still be read back if so many more bytes were kept.
-  bool can_keep(std::uint64_t bytes) const;
   std::uint64_t kept_bytes() const { return kept_bytes_; }
+  // What would have to stay in memory if so many more bytes of that dataset were kept.
+  std::uint64_t fixed_bytes(const Key& key, std::uint64_t more) const;
+  // Whether the largest spilled object could be read back beside so many bytes.
+  bool leaves_room_to_read(std::uint64_t bytes) const;
+  bool can_keep(const Key& key, std::uint64_t more) const {
+    return leaves_room_to_read(fixed_bytes(key, more));
+  }
+  // In the next flush, so many bytes of kept images begin to be written to the disk.
+  void ask_to_spill(std::uint64_t bytes) { bytes_to_spill_ = std::max(bytes_to_spill_, bytes); }
+  std::uint64_t take_bytes_to_spill() { return std::exchange(bytes_to_spill_, 0); }
 
  private:
   friend class Image;
@@ -200,10 +224,12 @@ class Images {
   wire::Tag next_tag_ = 1;
   Map<wire::Tag, Image*> fetches_;
   std::uint64_t returning_bytes_ = 0;
+  std::uint64_t bytes_to_spill_ = 0;
   std::uint64_t kept_bytes_ = 0;
-  Retired retired_;        // Since the last flush, or still read by a peer.
-  Retired being_removed_;  // By the FileHost.
-  Retired unremoved_;      // After a failure. They are tried again in the next beat.
+  std::uint64_t spillable_bytes_ = 0;  // Of those, in use or not.
+  Retired retired_;                    // Since the last flush, or still read by a peer.
+  Retired being_removed_;              // By the FileHost.
+  Retired unremoved_;                  // After a failure. They are tried again in the next beat.
   Beats retried_at_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "datasets/site.h"
 
@@ -19,6 +20,8 @@ class Ledger {
     std::uint64_t promised_bytes = 0;  // Room that primaries are yet to take.
     std::uint64_t bytes = 0;
     std::uint64_t evictable_bytes = 0;
+    std::uint64_t spillable_bytes = 0;  // Kept, unused, and not yet on its way to the disk.
+    std::uint64_t in_writing = 0;
     std::uint64_t cached_puts = 0;  // Whole or not.
 
     bool operator==(const Amounts&) const = default;
@@ -26,7 +29,7 @@ class Ledger {
 
   struct Entry {
     Amounts amounts;
-    // These two only if it is evictable.
+    // These two only if it is evictable or spillable.
     Time last_use;
     OwnerId share{};
 
@@ -39,7 +42,8 @@ class Ledger {
     if (old == latest) return;
     for (const auto field :
          {&Amounts::whole, &Amounts::primaries, &Amounts::quota_bytes, &Amounts::promised_bytes,
-          &Amounts::bytes, &Amounts::evictable_bytes, &Amounts::cached_puts}) {
+          &Amounts::bytes, &Amounts::evictable_bytes, &Amounts::spillable_bytes,
+          &Amounts::in_writing, &Amounts::cached_puts}) {
       totals_.*field += latest.amounts.*field - old.amounts.*field;
     }
     if (old.amounts.evictable_bytes > 0) {
@@ -51,6 +55,10 @@ class Ledger {
       Cache& cache = caches_[latest.share];
       cache.by_age.emplace(latest.last_use, key);
       cache.bytes += latest.amounts.evictable_bytes;
+    }
+    if (old.amounts.spillable_bytes > 0) spillable_.erase({old.last_use, key});
+    if (latest.amounts.spillable_bytes > 0) {
+      spillable_[{latest.last_use, key}] = latest.amounts.spillable_bytes;
     }
   }
 
@@ -78,6 +86,26 @@ class Ledger {
     return oldest == nullptr ? std::nullopt : std::optional(oldest->second);
   }
 
+  // The least recently used that fit in so much of the disk, until they come to the bytes `wanted`.
+  struct Spillable {
+    std::vector<Key> keys;
+    std::uint64_t bytes = 0;
+  };
+  Spillable choose_to_spill(std::uint64_t wanted, std::uint64_t disk) const {
+    Spillable chosen;
+    for (const auto& [place, bytes] : spillable_) {
+      if (chosen.bytes >= wanted || disk == 0) break;
+      if (chosen.bytes + bytes > disk) continue;
+      chosen.keys.push_back(place.second);
+      chosen.bytes += bytes;
+    }
+    return chosen;
+  }
+  std::uint64_t spillable_bytes(std::uint64_t disk) const {
+    return totals_.spillable_bytes <= disk ? totals_.spillable_bytes
+                                           : choose_to_spill(disk, disk).bytes;
+  }
+
  private:
   // The evictable copies of one share, or of all paths.
   struct Cache {
@@ -92,6 +120,7 @@ class Ledger {
   const Store& store_;
   Amounts totals_;
   std::map<OwnerId, Cache> caches_;
+  std::map<std::pair<Time, Key>, std::uint64_t> spillable_;
 };
 
 }  // namespace plasmid::datasets

@@ -82,7 +82,7 @@ void Listings::end_all_of(OwnerId worker) {
 }
 
 std::size_t Dataset::send_copy(const Address& to, wire::Tag tag) const {
-  const Contents& contents = image_->contents();
+  const Contents& contents = is_whole() ? image_->contents() : *spilled_contents_;
   const Duration idle = is_in_use() ? Duration() : site_.now() - last_use_;
   site_.send(to,
              wire::DatasetCopy{tag, key_, contents.file_bytes, idle.count(), contents.user,

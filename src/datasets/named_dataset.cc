@@ -11,10 +11,17 @@ const Use* NamedDataset::put() const {
 
 std::optional<Need> NamedDataset::need_as_primary() const {
   if (const Use* use = put()) return need_of(use->shape);
-  if (is_primary()) return need_of(image_->shape());
+  if (is_primary()) return need_of(source_ ? source_->shape : image_->shape());
   const auto is_accepted = [](const ImageOrder& at) { return at.stage != ImageOrder::Stage::kNew; };
   if (source_ && std::ranges::any_of(orders_, is_accepted)) return need_of(source_->shape);
   return std::nullopt;
+}
+
+const Copy* NamedDataset::only_on_disk() const {
+  if (!source_ || !has_had_image()) return nullptr;
+  const Copy* copy = site_.core().store().find(named_.id());
+  const bool is_spilled = copy != nullptr && copy->is_in_dataset() && copy->storage().is_spilled();
+  return is_spilled && !is_whole() ? copy : nullptr;
 }
 
 bool NamedDataset::is_freed() const {
@@ -32,10 +39,13 @@ void NamedDataset::advance() {
   } else if (is_whole()) {
     if (!waiters_.empty() && !Leases::Waiter::is_linked()) show();
     meet_orders();
+  } else if (only_on_disk() != nullptr) {
+    meet_orders();
+    read_back();
   } else if (is_wanted()) {
     obtain();
   }
-  if (is_whole()) census_.reset();
+  if (held() != nullptr) census_.reset();
   if (!is_visible() && !is_wanted() && site_.now() >= lingers_until_) {
     lingering_.stop_waiting();
     drop_image();
@@ -69,11 +79,16 @@ void NamedDataset::drop_if_unfit() {
   if (is_in(Stage::kFetching)) image_->end_arrival_if_over();
 }
 
+// An open that has only joined the fetch of an unreadable copy tries the disk before it fails.
 void NamedDataset::take_verdicts() {
-  for_each_member(waiters_, [this](Use& use) {
-    if (const Failure verdict = std::exchange(use.waiter.verdict, {})) {
-      reject(use, wire::about_dataset(describe(verdict, named_.id()), named_.id()));
-    }
+  const Time disk_failed_at =
+      image_ && !is_whole() ? image_->disk_failed_at().value_or(kNever) : kNever;
+  for_each_member(waiters_, [&](Use& use) {
+    const Failure verdict = std::exchange(use.waiter.verdict, {});
+    if (!verdict) return;
+    if (disk_failed_at != kNever) drop_image();
+    if (use.asked_at > disk_failed_at && only_on_disk() != nullptr) return;
+    reject(use, wire::about_dataset(describe(verdict, named_.id()), named_.id()));
   });
   for_each_member(orders_, [](ImageOrder& order) {
     if (const Failure verdict = std::exchange(order.waiter.verdict, {})) refuse(order, verdict);
@@ -112,6 +127,19 @@ void NamedDataset::obtain() {
     searched_for_ = kAskEvery;
     census_.emplace(site_, key_);
   }
+}
+
+// Only an open needs the files. If the disk fails, the image is fetched as if there were no copy.
+void NamedDataset::read_back() {
+  lingering_.stop_waiting();
+  for (Use& use : waiters_) use.waiter.stop_waiting();
+  for (ImageOrder& order : orders_) order.waiter.stop_waiting();
+  if (waiters_.empty() || (is_in(Stage::kEmpty) && !image_->is_writable())) drop_image();
+  if (waiters_.empty()) return;
+  if (!image_) make_image(source_->shape);
+  if (!image_->is_writable()) return;
+  const Pin copy = site_.core().store().pin(named_.id());
+  image_->disk_failed_at() ? image_->begin_arrival(ref(), copy) : image_->read_back(ref(), copy);
 }
 
 // The room for an order may be that of last copies. A reader does not wait for them.
@@ -181,7 +209,7 @@ void NamedDataset::linger(const ImageOrder& interrupted) {
 
 void NamedDataset::send_status(const Address& to) const {
   Status status{.key = key_, .is_kept = is_kept()};
-  if (!source_ || !(is_whole() || is_in(Stage::kInstalling))) return site_.send(to, status);
+  if (!source_ || !(held() != nullptr || is_in(Stage::kInstalling))) return site_.send(to, status);
   status.stage = Status::Stage::kWhole;
   status.image = ref();
   status.image.home = site_.self();

@@ -33,7 +33,9 @@ class NamedDataset final : public Dataset, private Leases::Waiter {
   bool on_status(const Address& from, const wire::In<Status>& status) override;
   bool on_broken(const BrokenLinks& links) override;
   void on_beat() override;
-  Beats next_beat() const override { return is_visible() ? kNoBeat : site_.beats() + 1; }
+  Beats next_beat() const override {
+    return is_visible() && (is_whole() || !is_wanted()) ? kNoBeat : site_.beats() + 1;
+  }
   void advance() override;
   void send_status(const Address& to) const override;
   bool is_wanted() const override { return !waiters_.empty() || !orders_.empty(); }
@@ -41,6 +43,8 @@ class NamedDataset final : public Dataset, private Leases::Waiter {
  private:
   std::optional<Need> need_as_primary() const override;
   OwnerId share() const override { return named_.share.owner; }
+  const Copy* only_on_disk() const override;
+  std::uint64_t room_of_image() const override { return source_->shape.room(); }
 
   Transfer& transfer() const { return site_.core().transfer(); }
   Shares& shares() const { return transfer().roster().shares(); }
@@ -54,6 +58,7 @@ class NamedDataset final : public Dataset, private Leases::Waiter {
   void show();
   void load(Use& put);
   void obtain();
+  void read_back();
   void prepare_image();
   void take_verdicts();
   Ref ref() const;

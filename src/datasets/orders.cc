@@ -1,5 +1,5 @@
 // The part of a NamedDataset that answers offers of a primary. It judges the room as Arrivals does
-// for other objects, but an image is never spilled, and cached ones are pinned.
+// for other objects, but images are pinned, and are spilled only as a last resort.
 #include "datasets/named_dataset.h"
 
 namespace plasmid::datasets {
@@ -15,7 +15,7 @@ void NamedDataset::judge_orders() {
   for_each_member(orders_, [this](ImageOrder& order) {
     const wire::Keep terms = order.offer.keep;
     if (order.stage == ImageOrder::Stage::kMet) return;
-    if (terms >= wire::Keep::kPromoted && !(image_ && image_->copy())) {
+    if (terms >= wire::Keep::kPromoted && !(image_ && image_->copy()) && held() == nullptr) {
       return refuse(order, failure_here(ErrorCode::kObjectLost, Cause::kNoCopy));
     }
     if (has_waited_too_long(order)) {
@@ -25,7 +25,11 @@ void NamedDataset::judge_orders() {
     if (order.offer.ref != source_->image) {
       return refuse(order, failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));
     }
-    if (const Failure refusal = why_no_room(order.offer)) return refuse(order, refusal);
+    if (const Failure refusal = why_no_room(order.offer)) {
+      // Only a write shows that a failed disk works again.
+      if (refusal.cause == Cause::kFull && spiller().is_failing()) images_.ask_to_spill(1);
+      return refuse(order, refusal);
+    }
     order.stage = ImageOrder::Stage::kAccepted;
   });
 }
@@ -41,6 +45,7 @@ Failure NamedDataset::why_no_room(const wire::Offer& offer) const {
       !ledger_.is_within(site_.settings().quota_bytes, need)) {
     return full(Cause::kOverQuota);
   }
+  if (is_kept() && is_spilled()) return {};
   const Admission& admission = site_.core().admission();
   const Ledger::Amounts& totals = ledger_.totals();
   const bool is_here = room_bytes() > 0;
@@ -50,11 +55,12 @@ Failure NamedDataset::why_no_room(const wire::Offer& offer) const {
       store.pinned_bytes() -
       std::min(store.pinned_bytes(), totals.bytes + images_.returning_bytes());
   const bool leaves_headroom =
-      images_.can_keep(newly_kept) &&
+      images_.can_keep(key_, newly_kept) &&
       !admission.disk_denies_headroom(images_.kept_bytes() + (is_here ? pinned : 0), newly_kept);
   const std::uint64_t wanted = (is_here ? 0 : need.room) + totals.promised_bytes;
-  const std::uint64_t available =
-      admission.obtainable_by_spilling() + images_.returning_bytes() + totals.evictable_bytes;
+  const std::uint64_t available = admission.obtainable_by_spilling() + images_.returning_bytes() +
+                                  totals.evictable_bytes +
+                                  ledger_.spillable_bytes(spiller().room_on_disk());
   const std::uint64_t beyond_disk =
       admission.obtainable_by_spilling() - admission.obtainable_within_limit();
   if (offer.resort == wire::Resort::kPastHeadroom &&
@@ -75,18 +81,18 @@ Failure NamedDataset::why_no_room(const wire::Offer& offer) const {
 // request that waits has a failed disk tried again.
 bool NamedDataset::is_worth_waiting_for(const Need& need) const {
   const Store& store = site_.core().store();
-  const Spiller& spiller = site_.core().tools().spiller;
   const std::uint64_t kept = images_.kept_bytes();
-  const std::uint64_t unspillable = spiller.can_spill() ? 0 : store.idle_bytes();
-  return kept + unspillable + need.room <= store.capacity() &&
-         ledger_.totals().promised_bytes <= store.capacity() && images_.can_keep(need.room) &&
-         (spiller.is_failing() || !site_.core().admission().disk_denies_headroom(kept, need.room));
+  const std::uint64_t unspillable = spiller().can_spill() ? 0 : store.idle_bytes();
+  return images_.fixed_bytes(key_, 0) + unspillable + need.room <= store.capacity() &&
+         ledger_.totals().promised_bytes <= store.capacity() && images_.can_keep(key_, need.room) &&
+         (spiller().is_failing() ||
+          !site_.core().admission().disk_denies_headroom(kept, need.room));
 }
 
 // A primary needs more room than a cached copy does, and may never get it, so it must not hold up a
 // reader. And for a drain, or on any terms but the hardest, another node may have room at once.
 bool NamedDataset::has_waited_too_long(const ImageOrder& order) const {
-  if (!is_in(Stage::kWaitingForRoom)) return false;
+  if (!is_in(Stage::kWaitingForRoom) || held() != nullptr) return false;
   if (!waiters_.empty() && site_.beats() - waiters_.front().since >= kAskEvery) return true;
   const Settings& settings = site_.settings();
   const Beats longest =

@@ -12,7 +12,7 @@ namespace plasmid::datasets {
 class Turn final : private AllocationRequest {
  public:
   Turn(Admission& admission, const Dataset& dataset) {
-    const std::uint64_t bytes = dataset.is_kept() ? 0 : dataset.room_bytes();
+    const std::uint64_t bytes = dataset.could_yield_room() ? dataset.room_bytes() : 0;
     dataset.is_in_use() ? admission.submit_local_read(*this, 0, bytes)
                         : admission.submit_local_read(*this, bytes, 0);
   }

@@ -375,8 +375,8 @@ Admission::Attempt Admission::attempt(AllocationRequest& request, Line& line) {
 bool Admission::reclaim(std::uint64_t bytes, const Shortfall& shortfall) {
   const std::uint64_t other =
       std::max(spiller_.spillable(), std::min(store_.sheltered_bytes(), store_.idle_bytes()));
-  return reclaimer_ != nullptr &&
-         reclaimer_->reclaim(bytes, bytes - std::min(bytes, other), shortfall.evicts);
+  const std::uint64_t least = shortfall.is_of_heap ? 0 : bytes - std::min(bytes, other);
+  return reclaimer_ != nullptr && reclaimer_->reclaim(bytes, least, shortfall.evicts);
 }
 
 // True if room is being made.

@@ -164,11 +164,12 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   std::uint64_t hopeless_below_ = 0;  // It is not tried again while less memory is unpinned.
 };
 
-// Holds pinned memory that is only cache, and lets go of it when asked.
+// Holds pinned memory that is only cache or could be spilled, and lets go of it when asked.
 class Reclaimer {
  public:
   // True if `bytes` are on their way back to the store, or as many as it has. It lets go of nothing
-  // if it has fewer than `least`. It must not touch the store before the call has returned.
+  // if it has fewer than `least`, and spills what it keeps only for those. It must not touch the
+  // store before the call has returned.
   virtual bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) = 0;
   // Whether it has, or is giving back, any that is not in doubt.
   virtual bool has_spare_cache() const = 0;

@@ -122,7 +122,8 @@ class Copy : public ListHook<Copy> {
   // Whether the disk has failed to give its bytes, and has not given them all since.
   bool is_unreadable() const { return host().unreadable_; }
   void set_unreadable(bool unreadable) { host().unreadable_ = unreadable; }
-  // Whether its bytes are in a dataset's room, which is never spilled.
+  // Whether its bytes are in a dataset's room, or were spilled from one. Only the dataset's Image
+  // has them spilled or read back.
   bool is_in_dataset() const { return host().is_dataset_room_; }
   // REQUIRES: it has no adopters yet.
   void mark_dataset_room() { is_dataset_room_ = true; }

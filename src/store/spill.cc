@@ -153,6 +153,19 @@ bool Spiller::make_room(std::uint64_t bytes) {
   return (!entries_.empty() || file_.is_erasing()) && !failed_;  // Erasing makes room in the file.
 }
 
+bool Spiller::write_image(const Pin& copy) {
+  const bool was_idle = entries_.empty();
+  if (room_to_try() == 0 || !queue(copy)) return false;
+  images_.insert(&*copy);
+  if (was_idle) write_next();
+  return true;
+}
+
+void Spiller::end_write(const Copy& copy) {
+  queued_ -= copy.storage().extent.length;
+  if (!images_.empty() && images_.erase(&copy) > 0) store_.note_change(copy);
+}
+
 // A put may take the headroom while the disk has room. What is in the way is then written at once,
 // and not only when a reader needs it, since others may fill the disk meanwhile.
 void Spiller::flush() {
@@ -177,8 +190,9 @@ void Spiller::abandon_if_any_is_freed() {
   std::vector<Extent> ranges;
   for (; !entries_.empty() && entries_.back().copy; entries_.pop_back()) {  // A trial stays.
     ranges.push_back(entries_.back().in_file);
+    end_write(*entries_.back().copy);
   }
-  queued_ = unqueued_ = 0;
+  unqueued_ = 0;
   ++series_;
   release(std::move(ranges));
 }
@@ -233,10 +247,12 @@ std::uint64_t Spiller::largest_unspilled() const {
   return store_.small_primaries_bound();
 }
 
+void Spiller::count_room_to_read(std::uint64_t bytes, int change) {
+  if ((lengths_[bytes] += change) == 0) lengths_.erase(bytes);
+}
+
 void Spiller::release(std::vector<Extent> ranges) {
-  for (const Extent& range : ranges) {
-    if (--lengths_.at(range.length) == 0) lengths_.erase(range.length);
-  }
+  for (const Extent& range : ranges) count_room_to_read(range.length, -1);
   file_.release(std::move(ranges));
 }
 
@@ -250,13 +266,18 @@ void Spiller::queue_some() {
 // With nothing queued, the next time may be a whole turn of Admission away, so that one is sought.
 bool Spiller::queue_next() {
   Pin copy = store_.pin_idlest(entries_.empty() ? file_.room() : UINT64_MAX);
-  if (!copy) return false;
+  const std::uint64_t bytes = copy ? copy->own.extent.length : 0;
+  if (!copy || !queue(std::move(copy))) return false;
+  unqueued_ -= std::min(unqueued_, bytes);
+  return true;
+}
+
+bool Spiller::queue(Pin copy) {
   const std::uint64_t length = copy->layout().footprint();
   const std::optional<std::uint64_t> in_file = file_.allocate(length);
   if (!in_file) return false;
-  ++lengths_[length];
-  queued_ += copy->own.extent.length;
-  unqueued_ -= std::min(unqueued_, copy->own.extent.length);
+  count_room_to_read(length, 1);
+  queued_ += copy->storage().extent.length;
   entries_.push_back({std::move(copy), {*in_file, length}});
   return true;
 }
@@ -275,7 +296,7 @@ void Spiller::write_next() {
        ++entry) {
     const std::uint64_t from = entry->written;
     const std::uint64_t length = std::min(entry->in_file.length - from, left);
-    job.add({entry->in_file.offset + from, {entry->copy->own.extent.offset + from, length}});
+    job.add({entry->in_file.offset + from, {entry->copy->storage().extent.offset + from, length}});
     entry->written += length;
     left -= length;
   }
@@ -299,9 +320,9 @@ void Spiller::on_written(bool succeeded) {
   for (; !entries_.empty(); entries_.pop_front()) {
     const auto& [copy, in_file, written] = entries_.front();
     if (succeeded && written < in_file.length) break;
-    queued_ -= copy->own.extent.length;
+    end_write(*copy);
     if (succeeded) {
-      copy->own.spilled_at = in_file.offset;
+      copy->host().own.spilled_at = in_file.offset;
     } else {
       unused.push_back(in_file);
     }
@@ -312,20 +333,23 @@ void Spiller::on_written(bool succeeded) {
   write_next();
 }
 
-void Restorer::restore(const Pin& copy, RestoreWaiter& waiter) {
-  entry_for(copy).waiters.push_back(waiter);
+void Restorer::restore(const Pin& copy, RestoreWaiter& waiter) { read_into(copy, copy, waiter); }
+
+void Restorer::read_into(const Pin& room, const Pin& copy, RestoreWaiter& waiter) {
+  entry_for(room, copy).waiters.push_back(waiter);
 }
 
 void Restorer::try_again(const ObjectId& id) {
   const Pin copy = store_.pin(id);
-  if (!copy || !copy->is_unreadable() || file_.is_stuck()) return;
-  if (store_.find_room_for(copy)) entry_for(copy).is_retry = true;
+  if (!copy || !copy->is_unreadable() || copy->is_in_dataset() || file_.is_stuck()) return;
+  if (store_.find_room_for(copy)) entry_for(copy, copy).is_retry = true;
 }
 
-Restorer::Entry& Restorer::entry_for(const Pin& copy) {
-  Entry& entry = find_or_make(entries_, &std::as_const(*copy).host());
+Restorer::Entry& Restorer::entry_for(const Pin& room, const Pin& copy) {
+  Entry& entry = find_or_make(entries_, &std::as_const(*room).host());
   if (entry.copy) return entry;
   entry.copy = Pin(store_, copy->host());
+  entry.room = Pin(store_, room->host());
   queued_.push_back(entry);
   return entry;
 }
@@ -351,9 +375,10 @@ void Restorer::flush() {
 
 // The list of checksums comes with the first blocks, since they are checked against it.
 std::uint64_t Restorer::ask(Entry& entry, std::uint64_t bytes, DiskJob& job) {
-  const Storage& storage = entry.copy->own;
+  const std::uint64_t in_file = entry.copy->own.spilled_at;
+  const std::uint64_t in_memory = entry.room->own.extent.offset;
   const auto add = [&](Extent part) {
-    job.add({storage.spilled_at + part.offset, {storage.extent.offset + part.offset, part.length}});
+    job.add({in_file + part.offset, {in_memory + part.offset, part.length}});
     return part.length;
   };
   const Layout layout = entry.copy->layout();
@@ -376,7 +401,7 @@ void Restorer::on_read(bool succeeded) {
   }
   while (!reading_.empty()) {
     Entry& entry = take_front(reading_);
-    if (succeeded) store_.note_progress(*entry.copy);
+    if (succeeded) store_.note_progress(*entry.room);
     if (!succeeded) {
       finish(entry, Restored::kUnreadable);
     } else if (!check(entry)) {
@@ -392,19 +417,20 @@ void Restorer::on_read(bool succeeded) {
 bool Restorer::check(Entry& entry) {
   const Copy& copy = *entry.copy;
   const std::uint32_t first = std::exchange(entry.checked, entry.asked);
-  return !copy.layout().find_damage(store_.bytes(copy), copy.checksum, first, entry.asked);
+  return !copy.layout().find_damage(store_.bytes(*entry.room), copy.checksum, first, entry.asked);
 }
 
 void Restorer::finish(Entry& entry, Restored result) {
   Pin copy = std::move(entry.copy);
+  Pin room = std::move(entry.room);
   List<RestoreWaiter> waiters;
   waiters.swap(entry.waiters);
-  entries_.erase(&*copy);
+  entries_.erase(&*room);
   if (result == Restored::kIntact) {
-    copy->unloaded = false;
+    room->unloaded = false;
     copy->set_unreadable(false);
   }
-  copy = {};
+  copy = room = {};
   tell(waiters, result);
 }
 

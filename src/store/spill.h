@@ -119,6 +119,18 @@ class Spiller {
   // succeeded.
   bool make_room(std::uint64_t bytes);
 
+  // Writes a dataset's copy, which is never idle. The store notes a change of it when that has
+  // ended. False if the file has no room for it, or the disk is not to be tried now.
+  bool write_image(const Pin& copy);
+  bool is_writing(const Copy& image) const { return images_.contains(&image); }
+  std::size_t images_in_writing() const { return images_.size(); }
+  // What write_image() would take.
+  std::uint64_t room_to_try() const {
+    return now_ < rested_at_ || file_.is_stuck() ? 0 : file_.room();
+  }
+  // A spilled dataset needs more room than its bytes to come back. That counts toward largest().
+  void count_room_to_read(std::uint64_t bytes, int change);
+
   // The memory that could be had by spilling, if the disk took it all.
   std::uint64_t spillable() const { return file_.limit() == 0 ? 0 : store_.idle_bytes() + queued_; }
 
@@ -160,6 +172,8 @@ class Spiller {
   void release(std::vector<Extent> ranges);
   void queue_some();
   bool queue_next();
+  bool queue(Pin copy);
+  void end_write(const Copy& copy);
   void write_next();
   void on_tried(bool succeeded);
   void on_written(bool succeeded);
@@ -168,6 +182,7 @@ class Spiller {
   SpillFile& file_;
   const Time& now_;
   std::deque<Entry> entries_;   // While there are any, a job is writing the first few.
+  Set<const Copy*> images_;     // Those of them that are datasets'.
   std::uint64_t queued_ = 0;    // The memory that `entries_` hold.
   std::uint64_t unqueued_ = 0;  // What is to follow them, as they are written.
   std::map<std::uint64_t, std::uint64_t> lengths_;  // How many objects in the file have each.
@@ -200,6 +215,8 @@ class Restorer {
 
   // REQUIRES: the copy is not in memory, and has room there.
   void restore(const Pin& copy, RestoreWaiter& waiter);
+  // Reads a dataset's copy into a `room` of the caller's. The copy itself stays only on disk.
+  void read_into(const Pin& room, const Pin& copy, RestoreWaiter& waiter);
   bool is_restoring(const Copy& copy) const { return entries_.contains(&copy.host()); }
   // Reads an unreadable copy back, if there is room, to see whether the disk has recovered.
   void try_again(const ObjectId& id);
@@ -211,6 +228,7 @@ class Restorer {
  private:
   struct Entry : ListHook<Entry> {
     Pin copy;
+    Pin room;  // The one whose extent is read into, which is usually the same.
     List<RestoreWaiter> waiters;
     // Data blocks that have been checked, and those that have been asked for.
     std::uint32_t checked = 0;
@@ -219,7 +237,7 @@ class Restorer {
     bool is_retry = false;
   };
 
-  Entry& entry_for(const Pin& copy);
+  Entry& entry_for(const Pin& room, const Pin& copy);
   static std::uint64_t ask(Entry& entry, std::uint64_t bytes, DiskJob& job);
   void on_read(bool succeeded);
   bool check(Entry& entry);

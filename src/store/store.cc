@@ -127,7 +127,7 @@ void Store::make_primary(const Pin& copy) {
   count_primary(holdings, static_cast<std::int64_t>(copy->layout().footprint()));
 }
 
-// A dataset does not count, since it is never spilled.
+// A dataset does not count, since datasets themselves see that they leave room to read back.
 void Store::count_footprint(const Copy& primary, int change) {
   if (!primary.is_in_dataset()) count_footprint(primary.layout().footprint(), change);
 }
@@ -169,9 +169,10 @@ bool Store::demote(const ObjectId& id) {
   return true;
 }
 
+// A drain repeats this, and the end of each pin would pass for progress.
 void Store::retain(const ObjectId& id) {
   Copy* found = find(id);
-  if (found == nullptr || found->primary || !found->is_visible()) return;
+  if (found == nullptr || found->primary || found->retained || !found->is_visible()) return;
   const Pin copy(*this, *found, Pin::NoUse{});
   set_retained(*copy, true);
   note_change(*copy);
@@ -271,6 +272,16 @@ void Store::fall_back_on_disk(Copy& copy) {
   }
 }
 
+Pin Store::rehouse(const Pin& copy, const Pin& room) {
+  remove_from_table(*copy, ErrorCode::kObjectCorrupt);
+  Pin replacement = add_replacement(*copy, room);
+  replacement->mark_visible();
+  Copy& host = replacement->host();
+  host.own.spilled_at = std::exchange(copy->host().own.spilled_at, Storage::kNotSpilled);
+  host.unloaded = !room;
+  return replacement;
+}
+
 // Other pins of the old copy may last until this read has ended, if they are its own gather's.
 Pin Store::fetch_anew(const Pin& unreadable, bool is_being_read) {
   Storage& old = unreadable->own;
@@ -280,10 +291,15 @@ Pin Store::fetch_anew(const Pin& unreadable, bool is_being_read) {
       takes_over ? Reservation(*this, std::exchange(old.extent, {}), old.held_since)
                  : reserve(unreadable->size);
   if (!reservation) return {};
+  Pin replacement = fetch_anew_into({}, unreadable);
+  give_room(*replacement, std::move(*reservation));
+  return replacement;
+}
+
+Pin Store::fetch_anew_into(const Pin& room, const Pin& unreadable) {
   ++unreadable->host().adopters;
   remove_from_table(*unreadable, ErrorCode::kObjectCorrupt);
-  Pin replacement = add_replacement(*unreadable, {});
-  give_room(*replacement, std::move(*reservation));
+  Pin replacement = add_replacement(*unreadable, room);
   fallbacks_.emplace(&*replacement, &unreadable->host());
   return replacement;
 }
@@ -303,6 +319,7 @@ void Store::let_go_of_fallback(Copy& copy) {
 Pin Store::add_replacement(const Copy& old, const Pin& source) {
   const Ref ref{.id = old.id, .size = old.size, .checksum = old.checksum};
   Pin replacement = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
+  if (!source && old.is_in_dataset()) replacement->mark_dataset_room();
   replacement->mark_live_at(old.live_at());
   replacement->set_recorded(old.is_recorded());
   replacement->set_at_home(old.is_at_home());

@@ -221,10 +221,15 @@ class Store {
   // For a spilled copy that is damaged in memory. Views may be reading that memory, so it is never
   // read into again: the copy is dropped as corrupt, and a new one takes over its bytes on disk.
   void fall_back_on_disk(Copy& copy);
+  // Replaces a spilled copy with one that takes over its bytes on disk. That is also in a dataset's
+  // `room`, which has been read into, or else only on disk. Pins of the old copy keep its memory.
+  Pin rehouse(const Pin& copy, const Pin& room);
   // Replaces a copy that the disk fails to read with a new one, which is arriving. The disk may
   // recover, so the old copy comes back if the new one fails. Empty if there is no room.
   // It takes over the old one's room, if any, unless that `is_being_read` into or is shared.
   Pin fetch_anew(const Pin& unreadable, bool is_being_read = false);
+  // The same in a dataset's `room`.
+  Pin fetch_anew_into(const Pin& room, const Pin& unreadable);
   bool is_fetched_anew(const Copy& copy) const {
     return !copy.is_visible() && fallbacks_.contains(&copy);
   }
@@ -247,8 +252,11 @@ class Store {
   // spill file that have lost their objects.
   std::vector<ObjectId> take_evicted() { return std::exchange(evicted_, {}); }
   std::vector<Extent> take_freed_spill_ranges() { return std::exchange(freed_spill_ranges_, {}); }
-  // The copies in datasets' rooms that were dropped or have changed their role.
+  // The copies of datasets that were dropped or spilled, or have changed their role.
   std::vector<ObjectId> take_changed_images() { return std::exchange(changed_images_, {}); }
+  void note_change(const Copy& copy) {
+    if (copy.is_in_dataset()) changed_images_.push_back(copy.id);
+  }
   bool has_freed_spill_ranges() const { return !freed_spill_ranges_.empty(); }
 
   std::uint64_t capacity() const { return allocator_.capacity(); }
@@ -350,9 +358,6 @@ class Store {
   std::vector<Pin> pin_sharers(Copy& host);
   void remove_from_table(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
-  void note_change(const Copy& copy) {
-    if (copy.adopted_from() != nullptr && copy.is_in_dataset()) changed_images_.push_back(copy.id);
-  }
   void give_room(Copy& copy, Reservation reservation);
   void count_footprint(const Copy& primary, int change);
   void count_footprint(std::uint64_t footprint, int change);

@@ -10,6 +10,7 @@ ProcessorCount(cores)
 math(EXPR jobs "${cores} / 2 + 1")
 add_test(NAME simulator_keeps_the_guarantees COMMAND simulate --seeds 5000 --jobs ${jobs})
 set_tests_properties(simulator_keeps_the_guarantees PROPERTIES PROCESSORS ${jobs})
+add_test(NAME simulator_spills_datasets COMMAND simulate --kind dataset-spills --seeds 100)
 add_test(NAME simulator_replays_exactly COMMAND simulate --seed 1000 --seeds 200 --replay)
 # Backlogs in which one destination gets an early lead, and pays it back.
 foreach(seed 422595 735408 802400 886684)

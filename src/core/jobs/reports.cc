@@ -82,7 +82,7 @@ void Reports::list_some(OwnerId id, Feed& feed) {
   std::uint64_t beyond = UINT64_MAX;
   feed.from =
       cluster_.store.for_some_copies_of(id, *feed.from, wire::kMostHoldings, [&](const Copy& copy) {
-        if (!copy.is_visible()) return;
+        if (!copy.is_visible() && !cluster_.store.is_fetched_anew(copy)) return;
         if (feed.window.contains(copy.id.number)) feed.changes.push_back(copy.id.number);
         if (copy.id.number >= feed.window.end) beyond = std::min(beyond, copy.id.number);
       });

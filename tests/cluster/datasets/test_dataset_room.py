@@ -1,4 +1,4 @@
-"""A dataset's primary is never evicted or spilled, so it leaves room for readers."""
+"""A dataset's only primary is never evicted or spilled, so it leaves room for readers."""
 
 import contextlib
 import resource

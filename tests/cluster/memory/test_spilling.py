@@ -264,6 +264,29 @@ def test_a_copy_counts_again_when_its_disk_recovers(start_spilling):
     assert primary_bytes(holder) > 0 and holder.get(ref) == data
 
 
+def test_an_heir_hears_of_an_unreadable_copy_that_is_being_fetched_anew(start_spilling):
+    cluster = start_spilling(2, timeout=6)
+    founder, holder = cluster.connect(0), cluster.connect(1)
+    ref = founder.put(data := pattern(7, 2 * MIB), job=founder.job("results", detached=True))
+    spill_all(holder)
+    file = spill_file(cluster.nodes[1])
+    contents = file.read_bytes()
+    os.truncate(file, 0)
+    cluster.nodes[0].freeze()
+
+    def restart() -> None:
+        wait_until(lambda: holder.stats()["spill_failures"] > 0, "the disk has failed")
+        cluster.nodes[0].kill()
+        cluster.nodes[0].restart()
+
+    with pytest.raises(plasmid.ObjectLost):
+        in_parallel(restart, lambda: holder.get(ref))
+    file.write_bytes(contents)
+    back = cluster.connect(0)
+    wait_until(lambda: primary_bytes(back) > 0, "its second copy is made")
+    assert back.get(ref) == data
+
+
 @pytest.fixture
 def hanging(start_spilling, tmp_path):
     """Three nodes, and a file. The first node's disk hangs while that exists."""

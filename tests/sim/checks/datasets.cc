@@ -131,6 +131,29 @@ void DatasetChecks::on_removed(NodeId node, DatasetRecord& dataset) {
   run_.violate("10e primary kept", "n{} drops {}, which has too few copies", node, dataset.name);
 }
 
+// One that is fetched anew stays on disk meanwhile.
+void DatasetChecks::take_spilled(NodeId node, const Store& store) {
+  for (DatasetRecord& dataset : records_) {
+    const auto here = dataset.holders.find(node);
+    if (dataset.key.is_path() || here == dataset.holders.end()) continue;
+    const Copy* copy = store.find(wire::named_by(dataset.key).id());
+    const bool is_on_disk =
+        copy != nullptr && (copy->storage().is_spilled() || store.is_fetched_anew(*copy));
+    if (std::exchange(here->second.is_on_disk, is_on_disk) == is_on_disk) continue;
+    if (is_on_disk) run_.note("n{} has spilled {}", node, dataset.name);
+    if (is_on_disk) ++here->second.images;
+    if (!is_on_disk) on_removed(node, dataset);
+  }
+}
+
+void DatasetChecks::on_failed_read(NodeId node) {
+  for (DatasetRecord& dataset : records_) {
+    const auto here = dataset.holders.find(node);
+    if (here != dataset.holders.end() && here->second.is_on_disk)
+      here->second.read_failed_at = run_.now();
+  }
+}
+
 // 10b holds while nodes answer promptly.
 void DatasetChecks::judge_load(const Call& call) {
   if (call.kind != Call::Kind::kOpenPath) return;
@@ -177,7 +200,8 @@ void DatasetChecks::judge_failure(const Call& call, ErrorCode code) {
   const DatasetRecord& dataset = call.dataset;
   if (code == ErrorCode::kStoreFull && !run_.scenario.is_roomy()) return;
   const auto could_serve = [&](NodeId node, const Holder& at) {
-    return at.images > 0 && at.since <= call.start && is_within_reach(call, node);
+    return at.images > 0 && at.since <= call.start && at.read_failed_at < call.start &&
+           is_within_reach(call, node);
   };
   const auto is_away = [&](NodeId node) { return !is_within_reach(call, node); };
   bool has_cause = false;

@@ -31,6 +31,8 @@ class DatasetChecks {
   // Null if the image is no dataset's.
   DatasetRecord* on_installed(NodeId node, Bytes image);
   void on_removed(NodeId node, DatasetRecord& dataset);
+  void take_spilled(NodeId node, const Store& store);
+  void on_failed_read(NodeId node);
 
   void judge_drained(NodeId node, Time began);
   // REQUIRES: all nodes have been up and in touch for three timeouts, and nothing is open.

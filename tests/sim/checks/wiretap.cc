@@ -42,7 +42,7 @@ void Wiretap::on_message(const End& end, const wire::Message& message) {
   if (const auto grant = message.as<wire::Grant>()) {
     coming.push_back({Arrival::Kind::kGrant, position, *grant});
     charge(end, grant->length);
-  } else if (const auto offer = message.as<wire::Offer>()) {
+  } else if (const auto offer = message.as<wire::Offer>(); offer && !wire::is_image(offer->ref)) {
     Presence& there = catalog_.presence(catalog_.at(offer->ref.id), end.far_node);
     ++there.offers;
     if (wire::is_placement(offer->keep)) there.placement_offered = run_.now();

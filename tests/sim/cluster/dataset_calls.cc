@@ -80,8 +80,10 @@ void DatasetCalls::check_bytes(const Open& open, std::string_view rule) {
 }
 
 bool DatasetCalls::on_reply(const wire::Message& message) {
-  if (!wire::ReplyKinds::include(message) && !wire::DatasetReplyKinds::include(message))
+  if (!wire::ReplyKinds::include(message) && !wire::DatasetReplyKinds::include(message) &&
+      message.kind != wire::ShareNumbers::kKind) {
     return false;
+  }
   const auto tag = load<wire::Tag>(message.body);
   if (const auto open = opens_.find(tag); open != opens_.end()) {
     on_open_reply(tag, open->second, message);

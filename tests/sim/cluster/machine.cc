@@ -80,6 +80,7 @@ Machine::Machine(World& world, NodeId id)
   if (run_.scenario.has_datasets()) datasets_.emplace(core_, files_);
   core_.checks().use(hashing_, 1);
   drive_.on_failed_read = [this] {
+    world_.datasets.on_failed_read(id_);
     for (Presence* presence : world_.catalog.presences_on(id_)) {
       const Copy* copy = core_.store().find(presence->object.ref.id);
       if (copy != nullptr && copy->storage().is_spilled()) presence->was_damaged = true;
@@ -194,6 +195,7 @@ void Machine::check_state() {
     world_.primaries.take(id_, core_.store(), core_.context().draining);
     world_.census.take(id_, core_.store(), core_.transfer().roster().shares());
   }
+  if (datasets_ && run_.scenario.spill_bytes > 0) world_.datasets.take_spilled(id_, core_.store());
   // An operator may look at any moment.
   if (++steps_ % 32 == 0) status::take_snapshot(core_);
   world_.calls.on_step(id_, !core_.admission().idle());

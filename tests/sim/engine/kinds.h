@@ -32,6 +32,7 @@ enum class Kind : std::uint8_t {
   kRareAmbush,      // One that a planted bug needs. Add new ambushes to these.
   kJobAmbush,       // The same, before the calls and faults of kJobs.
   kDetachedLimits,  // As kDetached, in racks, on slow cores or with a scarce heap.
+  kDatasetSpills,   // Datasets, in stores that hold only a few of them, and with disks.
 };
 
 struct KindOfSeed {
@@ -67,6 +68,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"rare-ambush", 50},
     {"job-ambush", 10},
     {"detached-limits", 20},
+    {"dataset-spills", 0},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

@@ -134,6 +134,14 @@ void draw_datasets(Scenario& scenario, Dice& dice) {
   scenario.orphan_time = 3600 * scenario.timeout;
 }
 
+void draw_dataset_spills(Scenario& scenario, Dice& dice) {
+  draw_datasets(scenario, dice);
+  scenario.nodes = static_cast<NodeId>(dice.between(2, 5));
+  scenario.calls *= 2;
+  scenario.store_bytes = scenario.largest_object * dice.between(4, 6) / 4;
+  scenario.spill_bytes = scenario.store_bytes * dice.among({1, 3, 50, 50});
+}
+
 // Half of the storms are long, so that whole takeovers and repairs fit between two faults.
 void draw_jobs(Scenario& scenario, Dice& dice, std::uint64_t roll) {
   draw_shape(scenario, dice, roll < 10 ? Shape::kCrumbs : Shape::kMixed);
@@ -222,6 +230,8 @@ void draw_kind(Scenario& scenario, Dice& dice, Kind kind, std::uint64_t roll) {
       return draw_overload(scenario, dice);
     case Kind::kDatasetWaves:
       return draw_jobs(scenario, dice, 99);
+    case Kind::kDatasetSpills:
+      return draw_dataset_spills(scenario, dice);
     case Kind::kDatasets:
       return draw_datasets(scenario, dice);
   }
@@ -255,7 +265,8 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   }
   if (is_scripted_for_room(scenario.kind)) return scenario;
   scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;
-  if (scenario.is_thrifty) scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});
+  if (scenario.is_thrifty && scenario.kind != Kind::kDatasetSpills)
+    scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});
   if (!scenario.is_roomy() && seed % 5 == 0 && !scenario.has_datasets())
     scenario.quota_bytes = scenario.store_bytes / 2;
   return scenario;

@@ -36,7 +36,9 @@ struct Scenario {
 
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
   bool is_roomy() const { return store_bytes == kRoomyStore && heap_bytes == 0; }
-  bool has_datasets() const { return kind == Kind::kDatasets || kind == Kind::kDatasetWaves; }
+  bool has_datasets() const {
+    return kind == Kind::kDatasets || kind == Kind::kDatasetWaves || kind == Kind::kDatasetSpills;
+  }
   bool is_of_jobs() const {
     return kind == Kind::kJobs || kind == Kind::kJobCases || kind == Kind::kDatasetWaves ||
            kind == Kind::kJobAmbush;

@@ -39,7 +39,16 @@ DatasetWorkload::DatasetWorkload(World& world, Machines& machines, Workload& wor
 }
 
 DatasetRecord& DatasetWorkload::add(std::uint8_t copies) {
-  return world_.datasets.add(dice_.spread(kPage, run_.scenario.largest_object / 2), copies);
+  const std::uint64_t largest = run_.scenario.largest_object / 2;
+  const std::uint64_t least = run_.scenario.kind == Kind::kDatasetSpills ? largest / 4 : kPage;
+  return world_.datasets.add(dice_.spread(least, largest), copies);
+}
+
+void DatasetWorkload::overfill() {
+  for (std::size_t left = 3 * machines_.size(); left > 0; --left) {
+    any_new_worker().datasets().put(add(2));
+    await_answers(100 * run_.scenario.timeout);
+  }
 }
 
 DatasetRecord* DatasetWorkload::any_named() {

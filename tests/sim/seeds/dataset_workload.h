@@ -9,6 +9,8 @@ class DatasetWorkload {
  public:
   DatasetWorkload(World& world, Machines& machines, Workload& workload);
 
+  // Puts one dataset after another, until they come to more than the stores hold.
+  void overfill();
   void make_call() { menu_.do_any(); }
   // Once all has healed: opens each dataset, sees that the live ones have their primaries and that
   // the ended ones are gone, and then frees them all.

@@ -30,6 +30,7 @@ class Simulation {
   Outcome play() {
     run_.note("{}", scenario_.to_string());
     if (scenario_.has_finite_cores()) watch_for_lag();
+    if (scenario_.kind == Kind::kDatasetSpills) datasets_->overfill();
     play_script();
     if (!run_.violation().empty()) return outcome();
     scenario_.shape == Scenario::Shape::kBacklog ? check_fairness(world_, machines_) : storm();

@@ -11,10 +11,12 @@ namespace plasmid::sim {
 
 struct DatasetRecord {
   struct Holder {
-    std::uint32_t images = 0;  // Two while one is being moved.
+    std::uint32_t images = 0;  // Two while one is being moved. One on disk counts too.
     Time since{};              // This and `until` are of its latest stay.
     Time until = kNever;
     bool died_with_it = false;
+    bool is_on_disk = false;
+    Time read_failed_at = Time::min();  // When its disk last failed a read, while it was there.
   };
 
   // Its put has given its name, and nobody has asked for a free.

@@ -96,7 +96,7 @@ void TestNode::on_outcome(wire::Tag tag, ErrorCode code) {
   if (put != puts_.end() && code != ErrorCode{}) withdraw(tag);
   if (put != puts_.end() && code == ErrorCode{}) {
     const auto& [share, number] = put->second;
-    if (copies_of(share.owner) > 1 && sealed_.insert(tag).second) {
+    if (asks_for_copies && copies_of(share.owner) > 1 && sealed_.insert(tag).second) {
       return say(wire::Replicate{share, tag, copies_of(share.owner)},
                  Items<wire::Replicate>{number});
     }

@@ -96,6 +96,7 @@ class TestNode final : private Links, private WorkerLinks {
 
   bool is_paused = false;
   bool are_loaders_slow = false;
+  bool asks_for_copies = true;
   bool has_bad_network_card = false;  // It damages all the payload that it receives.
 
  private:

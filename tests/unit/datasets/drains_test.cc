@@ -28,6 +28,17 @@ TEST(DatasetDrains, SaveALastCopyThatWasReadWhileTheyWaitedForObjects) {
   EXPECT_TRUE(cluster[2].has_primary(key_of(1)));
 }
 
+TEST(DatasetDrains, LeaveNothingOfAPutWhoseWorkerEndsBeforeItAsksForItsCopies) {
+  Cluster cluster(3);
+  cluster[0].set_draining(true);
+  cluster[0].asks_for_copies = false;
+  ASSERT_EQ(cluster.finish(0, cluster[0].load(key_of(2), 8 * kKiB)), kSuccess);
+  ASSERT_TRUE(cluster[1].has_primary(key_of(2)));
+  cluster[0].say(wire::Close{});
+  cluster.pass(3 * kTimeout);
+  EXPECT_FALSE(cluster[1].has_copy(key_of(2)));
+}
+
 TEST(DatasetDrains, PassOnAPutThatComesMeanwhile) {
   for (std::uint8_t copies = 1; copies <= 2; ++copies) {
     Cluster cluster(3);

@@ -275,6 +275,15 @@ TEST_F(MostlyDownCluster, MakesALostPrimaryAgain) {
   EXPECT_TRUE(refuse_until(2 * kTimeout, [&] { return cluster_.primaries(key) == 2; }));
 }
 
+TEST(FreedDatasets, ThatStayPinnedKeepNoCallWaitingForEver) {
+  Cluster cluster(1);
+  ASSERT_EQ(cluster.put(0, key_of(1), 600 * kKiB), kSuccess);
+  const Pin of_an_offer = cluster[0].core().store().pin(cluster[0].copy_of(key_of(1))->id);
+  ASSERT_EQ(cluster.finish(0, cluster[0].free(key_of(1))), kSuccess);
+  const wire::Tag put = cluster[0].load(key_of(1, 1), 600 * kKiB);
+  EXPECT_EQ(cluster.finish(0, put, 3 * Cluster::kFullTimeout), ErrorCode::kStoreFull);
+}
+
 TEST(ManyDatasets, AreAllDrained) {
   constexpr std::uint32_t kCount = 3000;
   Cluster cluster(3, {.store_bytes = 16 * kMiB});

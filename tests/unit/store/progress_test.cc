@@ -37,6 +37,15 @@ TEST_F(Waits, OneThatCannotFitEndsBesideALoopAndHardlyHoldsItUp) {
   EXPECT_GT(steps_taken_, kTimeout / kStep / 2);
 }
 
+TEST_F(Waits, OneThatCannotFitEndsThoughADrainRetainsACopyAgainAndAgain) {
+  const Pin view = primary(40 * kKiB);
+  const ObjectId id = primary(kKiB)->id;
+  store_.demote(id);
+  const Claim& large = ask(40 * kKiB);
+  pass(kTimeout * 2, [&] { store_.retain(id); });
+  EXPECT_TRUE(large.gave_up);
+}
+
 TEST_F(Waits, OneThatALoopAloneKeepsOutEndsToo) {
   go_hand_over_hand(20 * kKiB);
   const Claim& large = ask(60 * kKiB);
