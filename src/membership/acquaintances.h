@@ -1,5 +1,5 @@
-// What one life of a node leaves to the next: a few members that its --peers do not name. A node
-// that is its own seed has nothing else by which to tell a cut from a new cluster.
+// What one life of a node leaves to the next: a few members. A node that is its own seed
+// has nothing else by which to tell a cut from a new cluster.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +14,7 @@ struct Acquaintances {
 
   bool operator==(const Acquaintances&) const = default;
 
-  std::uint64_t origin = 0;  // Of the life that knew them. Other options mean another cluster.
+  std::uint64_t origin = 0;  // Of the life that knew them. Other options may mean another cluster.
   std::vector<Address> members;
 };
 

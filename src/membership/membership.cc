@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 
 #include "base/bytes.h"
 
@@ -162,22 +163,37 @@ std::uint64_t Membership::origin_of_acquaintances() const {
   return is_own_seed_ && observer_.seeds().empty() ? digest_of(listed_) : origin_;
 }
 
-// Only a node that could found a cluster alone needs any. Those that were up last come first.
+// Only a node that could found a cluster dials any. With new options it may have been moved to
+// another cluster, unless it is its own only seed: an operator can make any member that.
+std::vector<Address> Membership::acquaintances_to_dial() const {
+  const bool is_only_seed = is_own_seed_ && observer_.seeds().empty();
+  const bool could_found = is_own_seed_ || !has_seeds_;
+  if (!is_only_seed && (!could_found || recalled_.origin != origin_of_acquaintances())) return {};
+  std::vector<Address> members = recalled_.members;
+  std::erase_if(members, [this](const Address& address) {
+    return std::ranges::binary_search(listed_, address);
+  });
+  return members;
+}
+
+// Those that --peers does not name come first, and then those that were up last.
 Acquaintances Membership::acquaintances() const {
   if (!has_joined()) return recalled_;
-  if (has_seeds_ && !is_own_seed_) return {};
   std::vector<Member> others = members();
   std::erase_if(others, [this](const Member& member) {
     const Address& address = member.record.address;
-    return member.is_listed || member.state() == State::kGone ||
-           (observer_.is_seed(address) && !member.is_heard_of());
+    return address == options_.self || member.state() == State::kGone ||
+           ((member.is_listed || observer_.is_seed(address)) && !member.is_heard_of());
   });
-  std::ranges::sort(others, std::greater(), [](const Member& member) {
-    return std::pair(member.is_absent() ? member.absent_since : kNever, member.hash);
+  const auto end =
+      others.begin() + std::min<std::ptrdiff_t>(std::ssize(others), Acquaintances::kMost);
+  std::ranges::partial_sort(others, end, std::greater(), [](const Member& member) {
+    const Time up_at = member.is_absent() ? member.absent_since : kNever;
+    return std::tuple(!member.is_listed, up_at, member.hash);
   });
   Acquaintances known{.origin = others.empty() ? 0 : origin_of_acquaintances()};
-  for (std::size_t i = 0; i < std::min(others.size(), Acquaintances::kMost); ++i)
-    known.members.push_back(others[i].record.address);
+  for (const Member& member : std::span(others.begin(), end))
+    known.members.push_back(member.record.address);
   return known;
 }
 
@@ -427,8 +443,7 @@ void Membership::tick(Duration lateness) {
 
 Set<Address> Membership::flush() {
   if (has_left_) return {};
-  if (!has_joined() && recalled_.origin == origin_of_acquaintances())
-    observer_.set_acquaintances(recalled_.members);
+  if (!has_joined()) observer_.set_acquaintances(acquaintances_to_dial());
   catch_up_.observe(is_alone());
   woke_at_ = woke_at();
   if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);

@@ -170,6 +170,7 @@ class Membership {
   bool is_sought(const Address& caller, const wire::Observe& observe) const;
   void note_joined();
   std::uint64_t origin_of_acquaintances() const;
+  std::vector<Address> acquaintances_to_dial() const;
   void follow_hang_ups();
   CatchUp::Given given() const;
   void bury(const Address& address, std::uint64_t incarnation, std::uint8_t flags = Record::kGone);

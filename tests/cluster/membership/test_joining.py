@@ -92,6 +92,21 @@ def test_all_nodes_may_be_given_one_list_and_start_in_any_order(joining):
     wait_until_seen([early, joining.start(nodes[0])], nodes)
 
 
+def test_a_rolling_restart_can_name_a_new_seed(joining):
+    job = joining.grow_to(4)[-1].job("cohort", detached=True)
+    old_seed, *rest = joining.nodes
+    old_seed.process.terminate()
+    assert old_seed.process.wait(PATIENCE_SECONDS) == 0
+    for node in rest:
+        node.process.terminate()
+        assert node.process.wait(PATIENCE_SECONDS) == 0
+        node.command[node.command.index(f"--join={old_seed.name}")] = f"--join={rest[0].name}"
+        store = joining.start(node)
+        wait_until_seen([store], rest)
+    wait_until(lambda: store.stats()["members_unsettled"] == 0, "the restarts are audited")
+    assert store.jobs() == [job]
+
+
 def test_a_free_does_not_succeed_on_a_node_that_has_yet_to_join(joining, scratch):
     _, holder = joining.grow_to(2)
     (path := scratch / "data").write_bytes(b"GATTACA")

@@ -147,6 +147,47 @@ TEST_F(CatchingUp, AMemberIsFoundAgainByNodesThatCameAfterItLeft) {
   EXPECT_LE(until_joined(1), kSoon);
 }
 
+TEST_F(CatchingUp, AMemberThatBecomesTheSeedStaysInItsCluster) {
+  cluster_.has_strangers = true;  // It refuses members' dials until it has the view.
+  start_all(0, 20);
+  const Acquaintances known = cluster_[1].acquaintances();
+  cluster_.leave(1);
+  start(1, 1);
+  cluster_[1].recall(known);
+  EXPECT_LE(until_joined(1), kSoon);
+  EXPECT_EQ(cluster_[1].members().size(), 20);
+}
+
+TEST_F(CatchingUp, AListedMemberThatBecomesTheSeedWaitsForItsClusterBehindACut) {
+  cluster_.has_strangers = true;
+  cluster_.start_listed(3);
+  cluster_.run(kLong);
+  const Acquaintances known = cluster_[1].acquaintances();
+  cluster_.reaches = [](int from, int to) { return from != 1 && to != 1; };
+  cluster_.kill(1);
+  start(1, 1);
+  cluster_[1].recall(known);
+  EXPECT_EQ(until_joined(1), Duration::max());
+  cluster_.reaches = [](int, int) { return true; };
+  EXPECT_LE(until_joined(1), kSoon);
+  EXPECT_EQ(cluster_[1].members().size(), 3);
+}
+
+TEST_F(CatchingUp, AMemberThatMovesToAnotherClusterBringsNobodyAlong) {
+  cluster_.has_strangers = true;
+  start_all(0, 3);
+  start_all(10, 2);
+  for (const std::vector<Address>& seeds :
+       {std::vector{Cluster::address(10)}, {Cluster::address(2), Cluster::address(10)}}) {
+    const Acquaintances known = cluster_[1].acquaintances();
+    cluster_.leave(2);
+    cluster_.start(2).join(seeds);
+    cluster_[2].recall(known);
+    cluster_.run(kLong);
+    EXPECT_EQ(cluster_[10].members().size(), 3);
+  }
+}
+
 class ALoneSeed : public CatchingUp {
  protected:
   void restart_in_a_cut() {
