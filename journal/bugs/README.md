@@ -59,6 +59,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A task takes a ref for a value where the search cannot see it](client-tasks-miss-some-hidden-refs.md)
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
+- [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
 
 ## Datasets
 - [A dataset's default second copy caused `StoreFull` beside an empty disk](datasets-second-copy-could-not-spill.md)
@@ -799,6 +800,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A departed seed's address merged two clusters that share a secret](members-seeds-address-merges-clusters.md)
 - [A node that was its own only seed, and restarted during a cut, took itself for the whole cluster](members-own-seed-restarts-in-a-cut.md)
 - [`plasmid status` on a restarted seed showed a healthy cluster of one](members-status-of-a-restarted-seed.md)
+- [A rolling restart that named a member as the new seed split the cluster](members-new-seed-founded-a-second-cluster.md)
 - [A host's name stood for one address, for good](node-host-names-were-looked-up-once.md)
 - [A no-break space in a rack's name made another rack](node-no-break-space-made-another-rack.md)
 - [A node that spilled to tmpfs was killed for its memory](node-spilling-to-tmpfs-was-killed.md)

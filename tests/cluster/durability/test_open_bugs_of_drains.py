@@ -3,13 +3,14 @@
 import contextlib
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from test_last_copies import crowd
 
 import plasmid
 from load import primary_bytes
-from support import MIB
+from support import MIB, PROGRAM, run
 
 # With a short timeout, a stalled machine may also fail a call of the set-up.
 WRONG = (AssertionError, plasmid.Error)
@@ -52,3 +53,25 @@ def test_a_vanished_workers_cache_costs_no_other_object_its_repair(start_cluster
     cluster.nodes[1].kill()
     time.sleep(10)
     assert primary_bytes(reader) >= 46 * MIB
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/drains-rebooted-workers-objects-block-them.md", raises=AssertionError
+)
+@pytest.mark.soak
+def test_removing_a_rebooted_node_lets_drains_finish_after_a_rolling_restart(start_cluster):
+    cluster = start_cluster(3, timeout=2, drain_time=3)
+    *others, rebooted = cluster.nodes
+    cluster.connect(2).scatter([bytes(MIB)] * 8, [others[1].name] * 8)
+    rebooted.kill()
+    Path(f"{rebooted.socket}.lives").unlink()
+    rebooted.restart()
+    for node in others:
+        status_after_sigterm(node, 60)
+        node.restart()
+    time.sleep(5)  # A life counts as displaced only after a timeout.
+    run(PROGRAM, "remove", f"--socket={others[0].socket}", rebooted.name)
+    for node in cluster.nodes:
+        drain = run(PROGRAM, "drain", f"--socket={node.socket}", "--patience=10s")
+        assert drain.returncode == 0, drain.stderr
+        run(PROGRAM, "drain", f"--socket={node.socket}", "--cancel")
