@@ -7,7 +7,7 @@ but that job's output was newer than the reference, so the next run had nothing 
 
 **Cause.** A change is noticed only at the next check, and the engine has recorded its jobs as done by then. Plasmid does not know which files those wrote.
 
-**What was done.** Nothing is mounted for a command whose words or scripts run `make`, `ninja` or `snakemake`: `test_make_is_given_the_master_copy`. That leaves other programs that go by times, such as `cp --update`.
+**What was done.** Nothing is mounted for a command whose words or scripts run an engine such as `make`, `ninja` or `snakemake`, or compare times with `test -nt` or `cp -u`: `test_make_is_given_the_master_copy`, `test_a_script_that_compares_times_keeps_no_result_of_an_old_input`. That leaves a program's own comparisons, and those that are made outside the run.
 [A warden that answers such calls for the master](../warden.md#what-failed) was built (d4bb5b76). It passed the test, and gave wrong answers to any program with a signal handler.
 The manual keeps the recipe with `plasmid run` in each rule, where the failed job's own output is removed. [Checks in mid-run](covers-command-waited-for-a-change.md) cut the window from the rest of the workflow to about a minute, and the error says that results may be out of date.
 [FUSE](../covers.md#how-a-tool-reaches-the-nodes-copy) could ask the master at each open, but without root it shares no memory. inotify would shorten it only on local disks. To touch the changed input again would make the engine rerun, but Plasmid never writes to a master copy.

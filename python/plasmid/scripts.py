@@ -21,8 +21,13 @@ LOCKS = re.compile(r"\b(?:flock|lockf)\b")
 ENGINES = re.compile(
     r"(?:^|[;|&(]|\s-(?:\w*c|m)\s|\b(?:do|env|exec|nice|nohup|srun|then|time|timeout)\s)[ \t]*"
     r"(?:(?:[-\d]|[A-Za-z_]\w*=)\S*[ \t]+){0,16}(?:[\w./-]*/)?"
-    r"(g?make|ninja|snakemake)(?![^\s;)&|])",
+    r"([bg]?make|ninja|snakemake|rake|bpipe)(?![^\s;)&|])",
     re.MULTILINE,
+)
+# A script that is its own engine. Outside a test, -nt is a count of threads.
+NEWER = re.compile(
+    r"(?:(?<![^\s!(;&|])\[\[?|(?<![\w./-])test)\s[^]\n;&|]{0,200}\s(-nt|-ot)\s"
+    r"|(?<![\w.-])(?:cp|rsync)(?=\s)[^;|&\n]{0,200}\s(--update|-[a-zA-Z]*u[a-zA-Z]*)(?![\w-])"
 )
 
 
@@ -36,6 +41,8 @@ def why_not_to_mount(texts: list[str]) -> str | None:
         return f"`{found[0]}` on a covered file would keep nobody out"
     if found := ENGINES.search(text):
         return f"`{found[1]}` could keep results of an old input: put `plasmid run` in its rules"
+    if found := NEWER.search("\n".join(texts)):
+        return f"`{found[1] or found[2]}` could keep results of an old input"
     return None
 
 

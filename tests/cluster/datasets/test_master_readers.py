@@ -1,12 +1,13 @@
 """Programs that a cover leaves outside, since its mounts would change their results."""
 
+import os
 import subprocess
 
 import pytest
 
 import plasmid
 from plasmid.scripts import why_not_to_mount
-from support import PATIENCE_SECONDS
+from support import PATIENCE_SECONDS, PROGRAM, write_tree
 
 
 @pytest.mark.parametrize(
@@ -40,3 +41,24 @@ def test_run_ends_a_program_that_was_left_outside_at_a_change(here, scratch, sta
         with pytest.raises(plasmid.InvalidArgument, match="changed") as raised:
             cover.run(command, timeout=2 * PATIENCE_SECONDS)
         assert not isinstance(raised.value.__context__, subprocess.TimeoutExpired)
+
+
+@pytest.mark.parametrize("step", ["[ ref -nt made ] && cp ref made", "cp -u ref made"])
+def test_a_script_that_compares_times_keeps_no_result_of_an_old_input(cluster, scratch, step):
+    write_tree(scratch, {"made": b"", "ref": b"old"})
+    os.utime(scratch / "made", (0, 0))
+    runner = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", "ref", "sh", "-c"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([*runner, f"echo; read _; {step}"], cwd=scratch, **pipes) as job:
+        job.stdout.readline()
+        (scratch / "ref").write_text("new")
+        job.communicate(b"\n")
+    assert (job.returncode, (scratch / "made").read_text()) == (0, "new")
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["test -e x && iqtree -s x -nt 8 -v", "[ -e x ] && gatk -nt 8 y", "cp a b; sort -u b"],
+)
+def test_options_that_only_look_like_those_cost_no_cover(command):
+    assert why_not_to_mount([command]) is None
