@@ -54,8 +54,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A seed that restarts behind a cut without its memory founds a new cluster](members-restart-together-in-a-cut.md)
-- [Between two nodes, a rejecting firewall lets a free succeed unheard](jobs-free-between-two-behind-a-firewall.md)
-- [A freed object comes back if all that heard of its free crash together](jobs-free-dies-with-its-recorders.md)
+- [A freed object comes back if all that heard of its free end together](jobs-free-dies-with-its-recorders.md)
+- [A thawed node brings back a member that has rebooted and left](members-thawed-node-brings-back-an-old-life.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A task takes a ref for a value where the search cannot see it](client-tasks-miss-some-hidden-refs.md)
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
@@ -403,6 +403,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Just after its return, a node served objects that had been freed](jobs-returning-node-served-freed-objects.md)
 - [A steward's own free missed a holder behind one cut link, and a driver's end missed guests](jobs-free-missed-a-holder-behind-a-cut-link.md)
 - [Behind a rejecting firewall, `free` and `end_job` succeeded though no other node had heard](jobs-free-behind-a-firewall-was-confirmed.md)
+- [Between two nodes, a rejecting firewall let a free succeed unheard](jobs-free-between-two-behind-a-firewall.md)
 - [A put was refused just after a node that it needs was back in reach](owners-put-trusts-a-stale-view.md)
 
 ## Pushes and scatters

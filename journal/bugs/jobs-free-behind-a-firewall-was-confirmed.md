@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A member that refused one dial was taken for stopped. [Datasets](datasets-refused-free-succeeded-unheard.md) once had the same mistake.
 
-**Fix.** With no other node's confirmation, refusals count only once they have lasted for `T/2`, and only if the last member to fall silent did so alone. The survivor of two nodes must still be able to end its jobs, so between just two a lasting firewall still passes for a crash.
+**Fix.** With no other node's confirmation, refusals count only once they have lasted for `T/2`, and only if the last member to fall silent did so alone. [Two nodes](jobs-free-between-two-behind-a-firewall.md) needed more.
 
 **Test.** `test_a_node_behind_a_firewall_confirms_no_free_and_no_end`.
 

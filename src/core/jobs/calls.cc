@@ -98,12 +98,12 @@ void Call::tick() {
 }
 
 // Members that are only down may be on the other side of a cut. So may those that refuse dials, if
-// that is brief, or if the last of them did not fall alone.
+// that is brief, or if the last of them did not fall alone, or may be behind a firewall.
 bool Call::is_witnessed(bool is_strict) const {
   if (!cluster_.roster.membership().has_joined()) return false;
   if (witnesses_ > 0) return true;
   if (is_strict && context_.has_unknown_peers) return false;
-  std::vector<Time> falls;
+  std::vector<std::pair<Time, bool>> falls;  // And whether each is known to have stopped.
   for (const Address& node : cluster_.roster.nodes()) {
     const membership::Member* member = cluster_.roster.view().find(node);
     if (node == context_.settings.self || member == nullptr ||
@@ -112,10 +112,13 @@ bool Call::is_witnessed(bool is_strict) const {
     if (is_strict || !jobs_.has_refused(node, asked_at_)) return false;
     if (!member->is_heard_of()) continue;
     if (!member->is_absent() && age_ <= membership::kDownAfter) return false;
-    falls.push_back(member->is_absent() ? member->absent_since : context_.now);
+    falls.emplace_back(member->is_absent() ? member->absent_since : context_.now,
+                       member->record.has_crashed != 0 || node.is_loopback());
   }
   std::ranges::sort(falls, std::greater());
-  return falls.size() < 2 || falls[0] - falls[1] > context_.length_of(membership::kDownAfter);
+  if (!falls.empty() && !falls[0].second) return false;
+  return falls.size() < 2 ||
+         falls[0].first - falls[1].first > context_.length_of(membership::kDownAfter);
 }
 
 // A single other member that is cut off from this one is not caught up, so it lists nothing. A node

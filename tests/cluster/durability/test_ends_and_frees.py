@@ -145,3 +145,18 @@ def test_a_job_ends_with_its_driver_on_a_guest_too(start_cluster):
     wait_until(lambda: not guest.contains(ref), "the guest has heard")
     with pytest.raises(plasmid.JobEnded):
         guest.put(b"ACGT", job=job)
+
+
+def test_one_of_two_nodes_confirms_no_free_behind_a_firewall(machines):
+    names = ["10.99.0.1:7000", "10.99.0.2:7000"]
+    options = [machines.peers(*names), f"--timeout={TIMEOUT}s"]
+    driver, far = (machines.start(at, f"--listen={names[at]}", *options) for at in (0, 1))
+    ref = driver.put(b"GATTACA", job=(job := driver.job("cohort", copies=2)))
+    wait_until(lambda: not far.stats()["silent_subjects"], "it watches the other")
+    rule = "iif eth0 ip protocol tcp reject with tcp reset;"
+    wall = f"table ip wall {{ chain in {{ type filter hook input priority 0; {rule} }}; }}"
+    with machines.inside(0):
+        run("nft", wall, check=True)
+    for call in (lambda: far.free(ref), lambda: far.end_job(job)):
+        with pytest.raises(plasmid.NodeUnreachable):
+            call()
