@@ -60,6 +60,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A task takes a ref for a value where the search cannot see it](client-tasks-miss-some-hidden-refs.md)
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 - [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
+- [A node that restarts behind a firewall that sends resets answers alone](members-restart-behind-a-resetting-firewall.md)
 
 ## Datasets
 - [A dataset's default second copy caused `StoreFull` beside an empty disk](datasets-second-copy-could-not-spill.md)

@@ -8,7 +8,7 @@ import pytest
 from test_namesakes import NAME, ONLY_OBSERVER, SEED, TIMEOUT, hide_name, machines, start
 
 import plasmid
-from support import wait_until
+from support import run, wait_until
 
 __all__ = ["machines"]
 
@@ -43,3 +43,21 @@ def test_a_seed_that_has_lost_its_file_of_lives_lists_no_jobs_wrongly(machines):
     seed = machines.restart(0, f"--listen={SEED}", f"--timeout={TIMEOUT}s")
     with contextlib.suppress(plasmid.NodeUnreachable):
         assert seed.jobs() == [job]
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/members-restart-behind-a-resetting-firewall.md", raises=WRONG
+)
+def test_a_node_that_restarts_behind_resets_lists_no_jobs_wrongly(machines):
+    names = ["10.99.0.1:7000", "10.99.0.2:7000"]
+    options = [machines.peers(*names), f"--timeout={TIMEOUT}s"]
+    member, _ = (machines.start(at, f"--listen={names[at]}", *options) for at in (0, 1))
+    job = member.job("cohort")
+    rule = "iif eth0 tcp dport 7000 reject with tcp reset;"
+    wall = f"table ip wall {{ chain in {{ type filter hook input priority 0; {rule} }}; }}"
+    for host in (0, 1):
+        with machines.inside(host):
+            run("nft", wall, check=True)
+    alone = machines.restart(1, f"--listen={names[1]}", *options)
+    with contextlib.suppress(plasmid.NodeUnreachable):
+        assert alone.jobs() == [job]
