@@ -374,6 +374,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [After two crashes, or a crash beside a restart, lists raised until a removal](jobs-lists-raised-after-two-crashes.md)
 - [Lists were short beside one paused node if a second copy had gone with no life's end](jobs-lists-missed-copies-that-went-alone.md)
 - [An audit could settle a life before its copies were made again](jobs-audits-passed-before-the-repairs.md)
+- [`refs` left out what a member saved in a brief return](jobs-lists-missed-a-brief-return.md)
 - [A list could raise for a cut of under half a timeout](jobs-lists-waited-for-a-dropped-answer.md)
 - [`locations` raised for a brief cut, and `locations_many` waited anew for each window](jobs-locations-raised-early-and-late.md)
 - [A count of detached objects was short if a node was cut off before it had joined](jobs-unjoined-node-saved-unannounced.md)

@@ -27,7 +27,18 @@ std::vector<wire::JobInfo> Jobs::remove_member(const Address& node) {
   return jobs;
 }
 
+// A member that is back asks this before its first put, and may fall silent again before it has
+// refuted. So it no longer counts as having fallen before the job was made.
 void Jobs::on_ask_job(PeerId from, const wire::AskJob& ask) {
+  const membership::View& view = cluster_.roster.view();
+  const membership::Member* member = view.find(cluster_.peers.address(from));
+  const wire::JobInfo* job = ledger_.living(ask.job);
+  if (job != nullptr && member != nullptr && member->is_suspect() &&
+      member->record.stamp <= job->stamp) {
+    membership::Record record = member->record;
+    record.stamp = view.next_stamp();
+    cluster_.membership().say(std::span(&record, 1));
+  }
   orphans_.note_open_uses();
   ask.job == JobId{} ? ledger_.tell_all(from) : tell_of(ask.job, from);
   if (ask.tag != 0) cluster_.peers.send(from, wire::Recorded{ask.tag});

@@ -1,4 +1,5 @@
 // Datasets while --peers changes, or has hosts that cannot be found.
+#include "core/jobs/jobs.h"
 #include "unit/datasets/cluster.h"
 
 namespace plasmid::datasets {
@@ -209,6 +210,25 @@ TEST(CutOffReaders, GoOnCallingFreedWhatTheyHaveHeldOrHeardOf) {
     cluster.pass(3 * kTimeout);
     expect_of_all(ErrorCode::kObjectFreed);
   }
+}
+
+TEST(AMemberThatIsDown, IsMissedForALaterJobOnceItHasAskedAboutThat) {
+  Cluster cluster(3);
+  cluster.pass(kTimeout);
+  cluster[2].is_paused = true;
+  cluster.pass(2 * kTimeout);
+  const JobId job = Ends::job_of(cluster[0].core().tools().jobs->ledger().take_number());
+  cluster[0].say(wire::MakeJob{1000, {.id = job, .copies = 1}});
+  cluster.pass(kTimeout);
+  const auto missed_on = [&](int member) {
+    Core& core = cluster[member].core();
+    return missed(core.membership().view(),
+                  jobs::subject_of(*core.tools().jobs->ledger().living(job)));
+  };
+  EXPECT_THAT(missed_on(1), testing::IsEmpty());
+  cluster.deliver({2, 0, encoded(wire::AskJob{1, job})});
+  cluster.settle();
+  for (const int member : {0, 1}) EXPECT_THAT(missed_on(member), testing::ElementsAre(node(2)));
 }
 
 }  // namespace
