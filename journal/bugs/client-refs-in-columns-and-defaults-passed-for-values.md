@@ -14,4 +14,4 @@ Status: fixed.
 
 **Test.** `test_a_ref_in_a_librarys_object_is_refused`, `test_a_ref_in_a_default_is_refused_unless_it_is_unused_or_unread`.
 
-**Cost.** Each call walks the defaults that it uses.
+**Cost.** A default is walked at its first use, so a ref that is put into it later is given as it is. The first fix walked it at every call, which took 1.6 s for a table of 300,000 entries, as an independent tester (a model) showed: `test_a_default_is_searched_only_at_its_first_use`.

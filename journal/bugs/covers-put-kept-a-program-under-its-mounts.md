@@ -12,4 +12,6 @@ Status: fixed.
 
 **Test.** `test_such_a_program_finds_a_put_on_disk`.
 
-**Cost.** That copy, once for each cover. `check()` does not hash it.
+**Cost.** That copy, once for each cover. Each `check()` hashes it too.
+
+**What failed.** In the first fix, ba439809, nothing checked that copy. An independent tester (a model) edited it with one program and read the change with the next: `test_a_change_to_the_put_of_a_program_that_was_left_outside_is_noticed`.

@@ -23,4 +23,4 @@ The rule for the node's group first held for every command. That took the cover 
 **Test.** `test_an_edit_keeps_the_readers_of_a_file_that_is_no_input`, `test_a_covers_program_keeps_an_access_list_too`, `test_files_that_a_copy_cannot_open_to_others_cost_no_cover`.
 One case of `test_an_edit_keeps_the_access_list_of_a_file_outside_its_directory` is expected to fail.
 
-**Cost.** Such commands read the master copies, even if they never touch that file, until `PLASMID_HIDE_GROUPS=1` is set. That variable also skips the search. It took 1 ms in a small directory, and stops after 0.25 s once it has seen 1,000 entries.
+**Cost.** Such commands read the master copies, even if they never touch that file, until `PLASMID_HIDE_GROUPS=1` is set. That variable also skips the search. It took 1 ms in a small directory, and stops after 0.25 s once it has seen 1,000 entries. A process does not repeat such a long search for 10 s, since that had made each `Cover.run` take 150 ms in place of 10. A list that is set meanwhile is seen only on a file that the command names.

@@ -2,6 +2,7 @@
 
 #include <nanobind/nanobind.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <deque>
 #include <string_view>
@@ -86,7 +87,7 @@ class Buffer {
 // The same for each item of an iterable.
 class Buffers {
  public:
-  explicit Buffers(nb::handle iterable) : items_(items_of(iterable)) {
+  explicit Buffers(nb::handle iterable) : items_(take_all(iterable)) {
     bytes_.reserve(items_.size());
     for (const nb::handle item : items_) {
       if (PyBytes_CheckExact(item.ptr())) {  // It cannot change, so `items_` is hold enough.
@@ -96,6 +97,10 @@ class Buffers {
         bytes_.push_back(held_.emplace_back(item).bytes());
       }
     }
+    if (!are_as_given()) {
+      raise({ErrorCode::kInvalidArgument,
+             "the iterator changed a buffer that it had already given: yield bytes(buffer)"});
+    }
   }
 
   Buffers(const Buffers&) = delete;
@@ -104,33 +109,39 @@ class Buffers {
   const std::vector<Bytes>& bytes() const { return bytes_; }
 
  private:
-  static std::uint64_t sum_of(nb::handle item) {
-    const Buffer buffer(item);
-    const Unlocked unlocked(buffer.bytes().size() >= kMiB);
-    return checksum_of(buffer.bytes());
-  }
+  // To get the GIL back can take as long as to hash this much.
+  static constexpr std::uint64_t kMostHashedWithGil = 64 * kMiB;
 
   // A generator may refill one buffer for each item. To copy them all would double the memory of
-  // one that yields slices. An array only yields its own rows.
-  static nb::tuple items_of(nb::handle iterable) {
+  // one that yields slices, so each is hashed as it comes. An array only yields its own rows.
+  nb::tuple take_all(nb::handle iterable) {
     PyObject* given = iterable.ptr();
-    if (PyList_CheckExact(given) || PyTuple_CheckExact(given) || PyObject_CheckBuffer(given) != 0) {
+    if (PyList_CheckExact(given) || PyTuple_CheckExact(given) || PyDictValues_Check(given) ||
+        PyObject_CheckBuffer(given) != 0) {
       return to_tuple(iterable);
     }
     nb::list items;
-    std::vector<std::pair<nb::handle, std::uint64_t>> sums;
     for (const nb::handle item : iterable) {
+      if (!PyBytes_CheckExact(item.ptr())) {
+        const Buffer buffer(item);
+        const std::size_t index = items.size();
+        const Unlocked unlocked(buffer.bytes().size() > kMostHashedWithGil);
+        sums_.emplace_back(index, checksum_of(buffer.bytes()));
+      }
       items.append(item);
-      if (!PyBytes_CheckExact(item.ptr())) sums.emplace_back(item, sum_of(item));
-    }
-    for (const auto& [item, sum] : sums) {
-      if (sum_of(item) == sum) continue;
-      raise({ErrorCode::kInvalidArgument,
-             "the iterator changed a buffer that it had already given: yield bytes(buffer)"});
     }
     return to_tuple(items);
   }
 
+  bool are_as_given() const {
+    std::uint64_t size = 0;
+    for (const auto& [index, sum] : sums_) size += bytes_[index].size();
+    const Unlocked unlocked(size > kMostHashedWithGil);
+    return std::ranges::all_of(
+        sums_, [&](const auto& each) { return checksum_of(bytes_[each.first]) == each.second; });
+  }
+
+  std::vector<std::pair<std::size_t, std::uint64_t>> sums_;  // With their items' indexes.
   nb::tuple items_;
   std::deque<Buffer> held_;  // A Py_buffer may point into itself, so it must never move.
   std::vector<Bytes> bytes_;

@@ -22,7 +22,10 @@ _KEEP_GROUPS = {
     *("cp", "mv", "rsync", "tar", "cpio", "sed", "perl", "gawk", "patch", "dos2unix"),
     *("gzip", "gunzip", "pigz", "unpigz", "bzip2", "bunzip2", "xz", "unxz", "zstd", "unzstd"),
 }
+# A long search that found nothing stands for some time, so that each of many programs is quick.
+SECONDS_THAT_A_SEARCH_STANDS = 10
 _LISTS = ("system.posix_acl_access", "system.posix_acl_default")
+_stands_until: dict[tuple, float] = {}
 
 
 def why_no_user_namespace(
@@ -35,7 +38,8 @@ def why_no_user_namespace(
     named = [os.path.join(directory, os.path.expanduser(word)) for word in words]
     keeps_groups = _KEEP_GROUPS.intersection(map(os.path.basename, words))
     hidden = set(os.getgroups() if keeps_groups else []) - {os.getegid()}
-    for path, is_input in _around(named, directory, {os.path.realpath(it) for it in inputs}):
+    real_inputs = {os.path.realpath(it) for it in inputs}
+    for path, is_input in _around(named, directory, real_inputs, bool(hidden)):
         if lost := _what_a_copy_loses(path, set() if is_input else hidden):
             return (
                 f"a copy of {path} would lose its {lost}. Inputs are read from their master "
@@ -59,7 +63,9 @@ def _what_a_copy_loses(path: str, hidden_groups: set[int]) -> str | None:
     return None
 
 
-def _around(named: list[str], directory: str, inputs: set[str]) -> Iterator[tuple[str, bool]]:
+def _around(
+    named: list[str], directory: str, inputs: set[str], for_groups: bool
+) -> Iterator[tuple[str, bool]]:
     """The real paths, nearest first, and whether each is part of an input."""
 
     def is_input(path: str) -> bool:
@@ -73,12 +79,19 @@ def _around(named: list[str], directory: str, inputs: set[str]) -> Iterator[tupl
         with contextlib.suppress(OSError):
             tops[os.path.realpath(path, strict=True)] = None
     yield from ((top, is_input(top)) for top in tops)
-    found = _under([top for top in tops if top != "/" and not is_input(top)], inputs)
-    give_up = time.monotonic() + MOST_SECONDS
-    for count, path in enumerate(itertools.islice(found, MOST_ENTRIES)):
-        if count >= LEAST_ENTRIES and time.monotonic() > give_up:
-            return
+    trees = [top for top in tops if top != "/" and not is_input(top) and os.path.isdir(top)]
+    search, began = (tuple(trees), frozenset(inputs), for_groups), time.monotonic()
+    if began < _stands_until.get(search, began):
+        return
+    count = 0
+    for count, path in enumerate(itertools.islice(_under(trees, inputs), MOST_ENTRIES)):
+        if count >= LEAST_ENTRIES and time.monotonic() > began + MOST_SECONDS:
+            break
         yield path, False
+    if count >= LEAST_ENTRIES:
+        if len(_stands_until) >= MOST_WORDS:
+            _stands_until.clear()
+        _stands_until[search] = began + SECONDS_THAT_A_SEARCH_STANDS
 
 
 def _under(tops: list[str], inputs: set[str]) -> Iterator[str]:

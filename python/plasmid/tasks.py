@@ -132,6 +132,7 @@ class _Runner:
         self.function, self.split, self.writable = function, split, writable
         self.signature = inspect.signature(function)
         self.unread = {unread} if isinstance(unread, str) else set(unread)
+        self._plain_defaults: set[str] = set()  # Each is searched once, since it may be large.
         if unknown := self.unread - set(self.signature.parameters):
             raise TypeError(f"`unread` names {min(unknown)!r}, which is not a parameter")
 
@@ -170,12 +171,13 @@ class _Runner:
         arguments.update(self._map({name: arguments[name] for name in given}, checked))
 
     def _refuse_defaults(self, names: set[str]) -> None:
-        for name in names:
+        for name in names - self._plain_defaults:
             default = self.signature.parameters[name].default
             advice = f"give {name!r} to the task, or name it in `unread`"
             if any(find_in(default, kind) for kind in (Handle, Ref)):
                 raise TypeError(f"a ref in a parameter's default cannot be read; {advice}")
             refuse_hidden(default, (Handle, Ref), advice)
+            self._plain_defaults.add(name)
 
     def _map(self, arguments: dict[str, Any], change: Callable[[Any], Any]) -> dict[str, Any]:
         changed: dict[str, Any] = {}

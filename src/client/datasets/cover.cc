@@ -8,6 +8,25 @@
 #include "client/datasets/cover_state.h"
 
 namespace plasmid {
+namespace {
+
+// No other thread or process finds a part of it.
+Result<> copy_whole(const CoveredInput& put, const std::filesystem::path& to, Deadline& deadline) {
+  std::error_code error;
+  std::filesystem::create_directories(to.parent_path(), error);
+  static std::atomic<unsigned> count = 0;
+  const auto unfinished = to.parent_path() / fmt::format(".copy-{}-{}", getpid(), count++);
+  Result<> copied =
+      NodeTree(put.dataset.state())
+          .copy(to.lexically_relative(put.place), unfinished, NodeTree::Modes::kReadOnly, deadline);
+  if (copied && rename(unfinished.c_str(), to.c_str()) != 0 &&
+      !std::filesystem::exists(to, error)) {
+    return os::last_error("make " + to.string());
+  }
+  return copied;
+}
+
+}  // namespace
 
 Cover::Cover(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Cover::Cover(Cover&&) noexcept = default;
@@ -34,12 +53,36 @@ Result<> Cover::State::find_change(Depth depth, const SourceStep& step) {
   for (const auto& [place, put] : puts) {
     if (auto checked = put.check(root, place); !checked) return checked;
   }
+  for (const auto& [place, put] : copied_out) {
+    if (auto checked = put.check(-1, place); !checked) return checked;
+  }
   if (seen.of_directories == true)
     return fail(ErrorCode::kInvalidArgument, "an input was renamed while the command ran");
   if (depth == Depth::kTimes) return {};
-  const Result<std::string> changed = bytes.find_changed(root, step);
-  if (!changed) return fail(ErrorCode::kNodeUnreachable, changed.error().message);
-  return changed->empty() ? Result<>() : copy_changed(*changed, mounts ? "/dev/shm" : "$TMPDIR");
+  const auto compare = [&](const ByteCheck& files, int from) -> Result<> {
+    const Result<std::string> changed = files.find_changed(from, step);
+    if (!changed) return fail(ErrorCode::kNodeUnreachable, changed.error().message);
+    if (changed->empty()) return {};
+    return copy_changed(*changed, from < 0 ? "$TMPDIR" : "/dev/shm");
+  };
+  return compare(bytes, root).and_then([&] { return compare(bytes_copied_out, -1); });
+}
+
+// A forked process may have made the copy, and have let its programs at it.
+Result<> Cover::State::watch_copy(const CoveredInput& put, bool is_new, const SourceStep& step) {
+  if (copied_out.contains(put.place)) return {};
+  NodeTree tree(put.dataset.state());
+  const Result<std::vector<std::string>> entries = tree.list();
+  if (!entries) return fail(entries.error());
+  if (!is_new && !tree.matches(put.place)) return copy_changed(put.top, put.place.native());
+  std::vector<ByteCheck::Given> given;
+  for (const std::string& entry : *entries) given.push_back({entry, put.place / entry});
+  const auto hash = [&](const SourceStep& own) {
+    return bytes_copied_out.add(put.place, std::move(given), own);
+  };
+  return run_apart(-1, step, hash).map([&] {
+    copied_out.emplace(put.place, PutCheck::on_disk(put.place, *entries));
+  });
 }
 
 // Fails only if it could not look.
@@ -117,17 +160,13 @@ Result<> Cover::copy_out(const std::string& path, const Wait& wait) {
     if (!is_within(root, path) && !is_within(path, root)) continue;
     const std::filesystem::path to = is_within(root, path) ? root : path;
     std::error_code error;
-    if (std::filesystem::exists(to, error)) continue;
-    std::filesystem::create_directories(to.parent_path(), error);
-    static std::atomic<unsigned> count = 0;
-    const auto unfinished = to.parent_path() / fmt::format(".copy-{}-{}", getpid(), count++);
-    Result<> copied = NodeTree(put.dataset.state())
-                          .copy(to.lexically_relative(put.place), unfinished,
-                                NodeTree::Modes::kReadOnly, deadline);
-    if (!copied) return copied;
-    if (rename(unfinished.c_str(), to.c_str()) != 0 && !std::filesystem::exists(to, error)) {
-      return os::last_error("make " + to.string());
-    }
+    const bool is_new = !std::filesystem::exists(to, error);
+    if (auto copied = is_new ? copy_whole(put, to, deadline) : Result<>(); !copied) return copied;
+    if (to != root) continue;
+    const auto watch = [&](const SourceStep& step) {
+      return state_->watch_copy(put, is_new, step);
+    };
+    if (auto watched = state_->in_turn(wait, watch); !watched) return watched;
   }
   return {};
 }
@@ -150,6 +189,8 @@ void Cover::release() {
   state_->inputs.clear();
   state_->puts.clear();
   state_->bytes = {};
+  state_->copied_out.clear();
+  state_->bytes_copied_out = {};
   state_->renames = {};
 }
 

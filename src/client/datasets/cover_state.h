@@ -36,16 +36,19 @@ struct Cover::State {
   enum class Depth : std::uint8_t { kTimes, kBytes };
 
   Result<> in_turn(const Wait& wait, const std::function<Result<>(const SourceStep&)>& work);
-  // These three REQUIRE the turn.
+  // These REQUIRE the turn.
   Result<> update_verdict(Depth depth, const SourceStep& step);
   Result<> find_change(Depth depth, const SourceStep& step);
   void uncover_locked();
+  Result<> watch_copy(const CoveredInput& put, bool is_new, const SourceStep& step);
 
   std::vector<std::string> paths;
   std::vector<std::string> notes;
   std::deque<CoveredInput> inputs;
   std::vector<std::pair<std::string, PutCheck>> puts;  // Each with its place.
   ByteCheck bytes;
+  std::map<std::string, PutCheck> copied_out;  // The same two, for mounted puts' copies on disk.
+  ByteCheck bytes_copied_out;
   Renames<os::RenameWatch> renames;
   Renames<std::optional<bool>> seen;  // For the thread that looks, which lacks the descriptors.
   std::optional<os::TemporaryDirectory> scratch;

@@ -7,6 +7,7 @@ import pytest
 
 import plasmid
 from plasmid.scripts import why_not_to_mount
+from sites import needs_mounts
 from support import PATIENCE_SECONDS, PROGRAM, write_tree
 
 
@@ -62,3 +63,17 @@ def test_a_script_that_compares_times_keeps_no_result_of_an_old_input(cluster, s
 )
 def test_options_that_only_look_like_those_cost_no_cover(command):
     assert why_not_to_mount([command]) is None
+
+
+@needs_mounts
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize(
+    "deed", ["sed -i s/G/C/ $0/a", "rm $0/a", "cp -p $0/a $1; echo C >$0/a; touch -r $1 $0/a"]
+)
+def test_a_change_to_the_put_of_a_program_that_was_left_outside_is_noticed(here, scratch, deed):
+    name = plasmid.datasets.put(here, write_tree(scratch / "in", {"a": b"G\n"}), copies=1)
+    with plasmid.datasets.cover(here, name) as cover:
+        words = [cover.paths[0], scratch / "times"]
+        cover.run(["sh", "-c", ": flock; grep -q G $0/a", *words], check=True)
+        with pytest.raises(plasmid.SystemFailure, match="changed in/a"):
+            cover.run(["sh", "-c", f": flock; chmod -R u+w $0; {deed}", *words])

@@ -43,3 +43,10 @@ def test_a_ref_in_a_default_is_refused_unless_it_is_unused_or_unread(here, job):
         plasmid.task(same)(job=job)
     assert here.get_value(plasmid.task(same)(ref, job=job)) == "A"
     assert here.get_value(plasmid.task(same, unread="reference")(job=job)) == ref
+
+
+def test_a_default_is_searched_only_at_its_first_use(here, job, monkeypatch):
+    task = plasmid.task(lambda key, table={"A": "T"}: table[key])
+    task("A", job=job)
+    monkeypatch.setattr(plasmid.tasks, "refuse_hidden", lambda *_: pytest.fail("searched again"))
+    assert here.get_value(task("A", job=job)) == "T"
