@@ -16,6 +16,9 @@ constexpr int kLatelyUp = 60;
 // A search for new lives dials the members that left last, a few at a time.
 constexpr std::size_t kMostLookedFor = 256;
 constexpr std::size_t kLookedForAtOnce = 16;
+// A process that is exiting may leave so many unanswered. Whatever does so for longer runs on, and
+// its address may later be vacant only because it is restarted.
+constexpr int kSearchesForAnExit = 3;
 constexpr Duration kBetweenLooks = std::chrono::milliseconds(250);
 
 }  // namespace
@@ -53,6 +56,8 @@ void Departure::flush() {
   } else if (stopping_since_ == kNever) {
     stopping_since_ = look_at_ = now;
     to_look_for_.clear();
+    searches_ = 0;
+    has_met_a_new_life_ = false;
   }
   if (!is_safe && (others != Company::kInService || drain.last_copies().refused > 0))
     look_among_the_gone();
@@ -64,7 +69,8 @@ void Departure::flush() {
                             (is_hopeless && now - hopeless_since_ >= kWaitForNewMembers);
   if (now < ends_at_ && (!has_done_all || (!is_last && has_workers()))) return;
 
-  const bool is_over = searched_since_ >= stopping_since_ && may_have_restarted().empty();
+  const bool is_over =
+      searched_since_ >= stopping_since_ && !has_met_a_new_life_ && may_have_restarted().empty();
   const bool has_nowhere_to_go =
       !drain.last_copies().is_estimate && (others == Company::kNone || is_over);
   if (!is_safe && !has_nowhere_to_go && !(is_firm_ && now >= ends_at_)) return;
@@ -154,6 +160,8 @@ void Departure::look_among_the_gone() {
   membership::Membership& membership = core_.membership();
   if (to_look_for_.empty()) {
     searched_since_ = std::exchange(search_began_, now);
+    if (++searches_ > kSearchesForAnExit && !may_have_restarted().empty())
+      has_met_a_new_life_ = true;
     std::vector<Member> gone = other_members();
     std::erase_if(gone, [](const Member& member) { return member.state() != State::kGone; });
     std::ranges::sort(gone, std::greater(), &Member::absent_since);

@@ -152,6 +152,22 @@ TEST(Departures, StayForAMemberThatHasRestartedOutOfReach) {
   EXPECT_TRUE(cluster[1].has_primary(key_of(2)));
 }
 
+TEST(Departures, StayWhileAMemberThatHasRunOutOfReachIsRestartedAgain) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
+  ASSERT_TRUE(Leaver(cluster, 1).leaves_within(kLongAfterUsualTime));
+  cluster.is_stalled = [](int, int) { return true; };
+  cluster.restart(1);
+  Leaver leaver(cluster, 0);
+  ASSERT_FALSE(leaver.leaves_within(Departure::kUsualTime));
+  cluster.kill(1);
+  cluster.is_stalled = nullptr;
+  ASSERT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
+  cluster.restart(1);
+  ASSERT_TRUE(leaver.leaves_within(2 * kTimeout));
+  EXPECT_TRUE(cluster[1].has_primary(key_of(2)));
+}
+
 TEST(Departures, StayIfACutHasHiddenTheLeaveOfAMemberThatWasStopping) {
   Cluster cluster(2);
   ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
