@@ -128,6 +128,17 @@ Result<std::uint64_t> parse_limit(std::string_view text) {
               "it must be more than 0; leave it out to get the default");
 }
 
+// No shell expands a tilde in --config, or after an equals sign.
+Result<std::string> parse_path(std::string_view text) {
+  if (!text.starts_with('~')) return std::string(text);
+  const char* home = secure_getenv("HOME");
+  if ((text != "~" && !text.starts_with("~/")) || home == nullptr || *home != '/') {
+    return fail(ErrorCode::kInvalidArgument,
+                "only ~/ is expanded, and only if $HOME is set; give the whole path");
+  }
+  return home + std::string(text.substr(1));
+}
+
 void add_size(CLI::App& app, const std::string& name, std::uint64_t& value,
               const std::string& help) {
   add_parsed(app, name, value, parse_size, help)->type_name("SIZE");
@@ -161,7 +172,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--listen", options.listen, "Where other nodes connect; HOST may be an interface")
       ->type_name("HOST:PORT")
       ->required();
-  app.add_option("--socket", options.socket, "The Unix socket where workers connect")
+  add_parsed(app, "--socket", options.socket, parse_path, "The Unix socket where workers connect")
       ->type_name("PATH")
       ->required();
   add_size(app, "--store", options.store_bytes,
@@ -173,7 +184,8 @@ void add_options(CLI::App& app, NodeOptions& options) {
       "Memory to commit for records, 170 bytes an object (default: what is free, up to 4GiB or an "
       "eighth of the store)")
       ->type_name("SIZE");
-  app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")
+  add_parsed(app, "--spill-dir", options.spill_dir, parse_path,
+             "Where primary copies go when the store is full")
       ->type_name("DIR");
   add_parsed(app, "--spill-limit", options.spill_bytes, parse_limit,
              "The most to keep in --spill-dir (default: 90% of what is free)")
@@ -185,15 +197,16 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--rack", options.rack,
                  "Its rack's name, so that copies go to different racks; give it to all nodes")
       ->type_name("NAME");
-  app.add_option("--secret-file", options.secret_file,
-                 "The cluster's secrets, one on each line; required beyond loopback")
+  add_parsed(app, "--secret-file", options.secret_file, parse_path,
+             "The cluster's secrets, one on each line; required beyond loopback")
       ->type_name("FILE");
   app.add_flag("--encrypt,!--no-encrypt")
       ->description("TLS between nodes, on all or none (default: on, unless on loopback)")
       ->take_last();
   app.add_option("--join", options.join, "Any members, through which to find the cluster")
       ->type_name("HOST:PORT[,...]");
-  app.add_option("--peers", options.peers_file, "The members to expect, one HOST:PORT on each line")
+  add_parsed(app, "--peers", options.peers_file, parse_path,
+             "The members to expect, one HOST:PORT on each line")
       ->type_name("FILE");
   app.add_option("--http", options.http, "Where to serve metrics, health, status and a web page")
       ->type_name("HOST:PORT")

@@ -102,6 +102,18 @@ def test_options_come_from_a_config_file_and_flags_override_them(command, scratc
     assert "stor" in command("up", "--config", config).stderr
 
 
+def test_a_tilde_in_a_config_file_is_the_home_directory(command, scratch, monkeypatch):
+    monkeypatch.setenv("HOME", str(scratch))
+    monkeypatch.chdir(scratch)
+    config = scratch / "node.toml"
+    config.write_text('spill-dir = "~/spill"\n')
+    up(command, "--nodes=1", "--store=8MiB", "--config", config)
+    assert (scratch / "spill").is_dir()
+    command("down")
+    config.write_text('spill-dir = "~nobody/spill"\n')
+    assert "whole path" in command("up", "--config", config).stderr
+
+
 def test_connect_and_status_find_any_node_by_the_environment(cluster, command, monkeypatch):
     assert cluster.names[1] in command("status", "--socket", cluster.nodes[1].socket).stdout
     monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[2].socket)
