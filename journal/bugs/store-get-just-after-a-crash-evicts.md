@@ -15,4 +15,4 @@ Beginning a round at each sign was rejected by reasoning: every reset could cost
 
 **Cost.** After a reset, an overloaded node can spill up to twice its store's size of cache before it asks. This was not timed.
 
-**What it does not cover.** A node that had no link to the holder, or whose holder vanishes silently, has its first sign only when that is suspect. Until then it evicts as it would have just before the crash. To avoid that it would have to spill all cache, or ask before every eviction.
+**What it does not cover.** A node that had no link to the holder, or whose holder vanishes silently, has its first sign [only when that is suspect](store-get-before-any-sign-of-a-loss-evicts.md).

@@ -242,6 +242,20 @@ def test_a_get_just_after_a_crash_evicts_no_last_copy(scratch):
             assert all(map(reader.contains, refs))
 
 
+@pytest.mark.xfail(
+    reason="journal/bugs/store-get-before-any-sign-of-a-loss-evicts.md", raises=AssertionError
+)
+def test_a_get_just_after_a_machine_has_vanished_evicts_no_last_copy(start_cluster, scratch):
+    cluster = start_cluster(3, store="32MiB", timeout="10m", spill_dir=scratch)
+    maker, reader, other = map(cluster.connect, range(3))
+    refs = maker.put_many(SMALL, detached=True)
+    cache_on(reader, *refs)
+    wanted = other.put(bytes(13 * MIB))
+    with frozen(cluster.nodes[0]):
+        reader.get(wanted).release()
+        assert all(map(reader.contains, refs))
+
+
 def stop_beside_cache_in_doubt(start_cluster, start_owner):
     cluster = start_cluster(3, store="32MiB", timeout=2)
     reader = cluster.connect(1)
