@@ -66,7 +66,6 @@ class Directory {
   std::size_t objects() const { return records_.size(); }
 
   // The rest is for the steward of a job's share, and mostly in holdings.cc.
-  void keep_spread() { holders_.keep_spread(); }
   const Records& records() const { return records_; }
   const Holders& holders() const { return holders_; }
   const Drops& drops() const { return drops_; }

@@ -44,9 +44,7 @@ void Holders::on_roster(const wire::In<wire::Roster>& roster) {
     if (roster.first_partner != first_partner_) holders_[index].partner = roster.first_partner;
     if (entry.is_unheard == 0) on_rack(index, entry.rack);
     set_health(index, entry.health);
-    if (keeps_spread_ && entry.health == wire::Health::kUp && entry.is_unheard == 0) {
-      open_racks.insert(entry.rack);
-    }
+    if (entry.health == wire::Health::kUp && entry.is_unheard == 0) open_racks.insert(entry.rack);
   }
   on_rack(kOwnNode, roster.rack);
   open_racks_ = have_racks() ? open_racks.size() : 0;

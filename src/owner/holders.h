@@ -144,9 +144,7 @@ class Holders {
 
   // Racks count only if the owner's own node has a label.
   bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
-  // From now on, primaries that share a rack move apart whenever another rack is open.
-  void keep_spread() { keeps_spread_ = true; }
-  // The racks to which they could move: those of the members that are up. Otherwise zero.
+  // Primaries that share a rack move apart, to the racks of the members that are up.
   std::size_t racks_to_spread_over() const { return open_racks_; }
   // The nodes that have no label are one rack.
   std::optional<wire::Rack> rack(HolderIndex index) const { return holders_[index].rack; }
@@ -232,7 +230,6 @@ class Holders {
   Set<HolderIndex> expected_;  // To answer by the next tick.
   Ring ring_;
   CopyPlans copy_plans_;
-  bool keeps_spread_ = false;
   std::size_t open_racks_ = 0;
   std::vector<HolderIndex> roster_;  // By place on the ring.
   std::uint32_t first_partner_ = 0;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <functional>
-#include <set>
 
 #include "owner/holders.h"
 
@@ -42,13 +42,15 @@ class LiveCopies {
     return found == record_.locations.end() ? nullptr : found;
   }
 
-  // The primaries are in fewer racks than they could be. See Holders::keep_spread().
+  // The primaries are in fewer racks than they could be.
   bool could_spread() const {
     const std::size_t most = std::min<std::size_t>(record_.copies, holders_.racks_to_spread_over());
     if (most < 2) return false;
-    std::set<std::optional<wire::Rack>> used;
+    boost::container::small_vector<std::optional<wire::Rack>, 4> used;
     for (const Location& at : record_.locations) {
-      if (at.role() == Role::kKept) used.insert(holders_.rack(at.holder()));
+      if (at.role() != Role::kKept) continue;
+      const std::optional<wire::Rack> rack = holders_.rack(at.holder());
+      if (std::ranges::count(used, rack) == 0) used.push_back(rack);
     }
     return used.size() < most;
   }

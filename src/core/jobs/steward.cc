@@ -28,7 +28,6 @@ Steward::Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRa
                    return take_heap(bytes, is_optional ? Use::kOptional : Use::kReading);
                  }),
       roll_(cluster, share.route(), is_founder, window) {
-  if (wire::has_images(share.id)) directory_.keep_spread();
   if (share.unreached != kSelf) roll_.excuse(share.unreached);
 }
 

@@ -97,6 +97,20 @@ def test_a_rack_that_was_only_silent_gets_its_copies_back(start_cluster):
     wait_until(lambda: racked.primary_bytes("ab") == {"a": saved, "b": saved}, "each has one")
 
 
+@pytest.mark.parametrize("is_of_job", [False, True])
+def test_copies_that_had_to_share_a_rack_move_apart(start_cluster, is_of_job):
+    racked = RackedCluster(start_cluster, "aab", timeout=3)
+    owner = racked.stores[0]
+    job = owner.job("results") if is_of_job else None
+    owner.put_many(mixed_buffers(100), copies=2, job=job)
+    saved = primary_bytes(owner)
+    racked.stores[2].drain()
+    assert racked.primary_bytes("a") == {"a": 2 * saved}
+    racked.nodes[2].restart()
+    racked.stores[2] = plasmid.connect(racked.nodes[2].socket)
+    wait_until(lambda: racked.primary_bytes("ab") == {"a": saved, "b": saved}, "each has one")
+
+
 def test_a_drain_keeps_the_copies_apart(start_cluster):
     racked = RackedCluster(start_cluster, "aaaabb")
     owner = racked.stores[0]
