@@ -44,7 +44,7 @@ The datasets' tests showed five things that they promise and stewards did not do
 | Rule | Why not for all jobs |
 |---|---|
 | A holder whose steward refuses a dial or stays silent for `T` acts as a second steward, if it has a primary or is a recorder | A job may have primaries on every node, and each would call the roll when its steward is merely overloaded |
-| Primaries that share a rack move apart when another rack is up | A rack's return would move terabytes of results that are about to be freed |
+| Primaries that share a rack move apart when another rack is up | A rack's return would move terabytes of results that are about to be freed. It [now holds for all](bugs/owners-copies-stayed-in-one-rack.md) |
 | Readers whose steward is silent share a census, and do not each ask every member | It would suit jobs too, whose crowds still go all-to-all. A census is for one id, though, and a gather seeks thousands |
 | A free that only meets refused dials raises | For a job, a member that is not running has nothing to drop |
 | A steward with no heap may take 16 KiB for records | A job's heir repairs in windows instead |

@@ -8,6 +8,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [In a full cluster with no disk, a silent worker's last copies can give way](store-silent-workers-last-copies-give-way.md)
 - [In a full cluster with no disk, a vanished worker's last copies hold up repairs](owners-vanished-workers-cache-delays-repairs.md)
 - [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
+- [A get can evict last copies before its node has any sign of their holder's loss](store-get-before-any-sign-of-a-loss-evicts.md)
 - [`refs` and `jobs` leave out lost objects once the node that put them has ended](jobs-lists-forget-lost-objects.md)
 - [Lists leave out what members make together after they were cut off in turn](jobs-lists-miss-late-company.md)
 - [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
@@ -255,6 +256,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [The Snakemake recipe let `--forceall` remove the last copy of a freed put](snakemake-recipe-removed-a-puts-last-copy.md)
 
 ## Copies, repair and drains
+- [A staying node left with every last copy when the others were restarted again](drains-staying-node-left-at-a-later-restart.md)
+- [A rolling restart left both copies of objects in one rack for good](owners-copies-stayed-in-one-rack.md)
 - [An heir never heard of an unreadable copy that was being fetched anew](jobs-heir-missed-a-copy-fetched-anew.md)
 - [A put on a draining node outlived its killed worker](jobs-put-on-a-draining-node-outlived-its-worker.md)
 - [A job became an orphan though its driver had connected again](jobs-reconnected-driver-was-no-driver.md)
@@ -752,6 +755,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An `evict` on the smaller side of a new cut went unheard](proxystore-evict-as-a-cut-begins.md)
 
 ## The node and its security
+- [A tilde in a node's options was taken for a directory's name](node-tilde-made-a-directory.md)
 - [Data crossed the network in clear text by default, even beside Dask's TLS](node-clear-text-by-default.md)
 - [A list of peers with commas, `tcp://` or a repeated line was misread](node-misread-its-peers.md)
 - [With a wildcard `--listen`, all nodes could take one name](node-wildcard-shared-a-name.md)

@@ -13,7 +13,6 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage |
 | A namesake may replace a member's connection, and deny that member's copies | [By reading](../bugs/node-namesake-denies-a-copy.md) |
 | Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | [Not tried](../master-copies.md) |
-| A reader may evict possible last copies for `0.15 T`, if its node had no link to their dead holder, and for half a second otherwise | [The latter in 4 of 48 runs](../bugs/store-readers-evicted-last-copies-before-spilling.md) |
 | A home did not keep its primary (2a) | Seed 17000000116, just before bdb08c49. It has passed since |
 
 ## Could be a hang
