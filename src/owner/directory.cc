@@ -18,7 +18,6 @@ Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox, 
       timeout_(timeout),
       outbox_(outbox),
       may_grow_(std::move(may_grow)),
-      random_(static_cast<std::uint64_t>(self.owner)),
       drops_(self, timeout, outbox),
       holders_(self, outbox),
       repairs_(self, records_, holders_, outbox, may_grow_),
@@ -268,7 +267,9 @@ std::vector<wire::Listing> Directory::look_up(const wire::In<wire::Lookup>& look
       continue;
     }
     const std::size_t count = record->locations.size();
-    const std::size_t first = most_holders < count ? random_.below(count) : 0;
+    if (most_holders < count && !random_)
+      random_ = std::make_unique<Random>(static_cast<std::uint64_t>(self_.owner));
+    const std::size_t first = most_holders < count ? random_->below(count) : 0;
     std::size_t passed = 0;
     std::size_t named = 0;
     for (; passed < count && named < most_holders; ++passed) {

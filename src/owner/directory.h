@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -116,8 +117,8 @@ class Directory {
   Set<HolderIndex> declined_;  // The holders that have a copy which is not recorded.
   // Those that may keep copies for which there was no room in the records. Searches are told.
   std::set<HolderIndex> unrecorded_;
-  Set<HolderIndex> reporters_;  // Of on_holdings().
-  Random random_;
+  Set<HolderIndex> reporters_;      // Of on_holdings().
+  std::unique_ptr<Random> random_;  // It is large, and a node may have many stewards.
   std::uint64_t next_number_ = 1;
   Records records_;
   std::uint64_t bytes_ = 0;     // Of all their objects.

@@ -64,12 +64,14 @@ std::uint64_t Jobs::detached_objects() const {
   return objects;
 }
 
-// Null unless this node is the share's steward by its own view.
+// Null unless this node is the share's steward by its own view, and it is the share's turn.
 Steward* Jobs::steward_for(Share& share) {
   if (share.has_ended || cluster_.shares.steward_of(share.id) != kSelf) return nullptr;
   const auto found = stewards_.find(share.id);
+  turns_.on_use(share.id);
   if (found != stewards_.end()) return found->second.get();
-  return core_.workers().contains(share.id) ? nullptr : &appoint(share, false);
+  if (core_.workers().contains(share.id) || !turns_.admits(share.id)) return nullptr;
+  return &appoint(share, false);
 }
 
 Steward& Jobs::appoint(Share& share, bool is_founder, wire::NumberRange window) {
@@ -240,6 +242,8 @@ void Jobs::on_ask_shares(PeerId from, const wire::AskShares& ask) {
     const auto steward = stewards_.find(id);
     if (steward != stewards_.end() && steward->second->knows_all()) {
       totals.push_back(steward->second->total());
+    } else if (const wire::ShareTotal* total = turns_.total_of(id)) {
+      totals.push_back(*total);
     } else if (cluster_.store.holds_any_of(id)) {
       totals.push_back({share->route(), share->job.id});
     }
@@ -289,6 +293,7 @@ void Jobs::follow_view() {
     steward->on_new_view();
     if (cluster_.shares.steward_of(id) != kSelf) resigning_.push_back(id);
   }
+  turns_.on_new_view();
   ledger_.on_new_view();
   apply_ends();
   frees_.on_new_view();
@@ -344,6 +349,7 @@ void Jobs::tick() {
     resign(id);
     appoint(*cluster_.shares.find(id), false, *window).must_pass_again() = must_pass_again;
   }
+  turns_.tick();
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->tick();
 }
 
@@ -363,7 +369,7 @@ void Jobs::flush() {
   audits_.follow_drain();
   bool needs_ticks = !ledger_.is_told() || orphans_.needs_ticks() || missed_frees_.needs_ticks() ||
                      !calls_.empty() || seeks_.needs_ticks() || frees_.needs_ticks() ||
-                     reports_.needs_ticks() || provisionals_.needs_ticks();
+                     reports_.needs_ticks() || provisionals_.needs_ticks() || turns_.needs_ticks();
   for (const auto& steward : std::views::values(stewards_)) {
     steward->flush();
     needs_ticks = needs_ticks || steward->needs_ticks();
@@ -428,6 +434,7 @@ void Jobs::on_round() {
 
 void Jobs::forget(OwnerId id) {
   resign(id);
+  turns_.forget(id);
   frees_.forget(id);
   reports_.forget(id);
   cluster_.store.forget_job_of(id);

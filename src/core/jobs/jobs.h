@@ -15,7 +15,7 @@
 #include "core/jobs/orphans.h"
 #include "core/jobs/reports.h"
 #include "core/jobs/seeks.h"
-#include "core/jobs/steward.h"
+#include "core/jobs/turns.h"
 
 namespace plasmid {
 class Core;
@@ -106,8 +106,11 @@ class Jobs {
   Reports reports_{cluster_};
   Seeks seeks_{cluster_};
   Provisionals provisionals_{cluster_};
-  Audits audits_{cluster_, std::bind_front(&Jobs::is_mended, this)};
-  std::map<OwnerId, std::unique_ptr<Steward>> stewards_;
+  Audits audits_{cluster_,
+                 [this](std::uint32_t stamp) { return turns_.are_mended() && is_mended(stamp); }};
+  Stewards stewards_;
+  Turns turns_{cluster_, stewards_, [this](Share& share) { steward_for(share); },
+               [this](OwnerId share) { resign(share); }};
   std::map<std::pair<JobId, std::uint8_t>, OwnerId> own_;  // By job and copies.
   std::map<wire::Tag, Call*> calls_;
   std::vector<OwnerId> resigning_;

@@ -51,6 +51,11 @@ class Steward {
   bool needs_ticks() const {
     return roll_.needs_ticks() || commits_.needs_ticks() || is_passing_ || must_pass_again_;
   }
+  // It is in the middle of nothing, though it may have failed.
+  bool is_at_rest() const {
+    return !is_held() && !is_passing_ && is_flushed() && unapplied_.empty() &&
+           cluster_.tools.workers.at(share_.id)->requests().empty();
+  }
   // A loss may have come after an earlier window's turn.
   bool& must_pass_again() { return must_pass_again_; }
   // True once it has been empty for --orphan-time, and nothing can be put into it.

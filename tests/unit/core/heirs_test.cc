@@ -256,5 +256,68 @@ TEST_F(Heirs, OneThatIsShortOfHeapRepairsEveryObjectAndClearsNoDoubt) {
               testing::Contains(testing::Field(&wire::Found::holder, node(1))));
 }
 
+// Node 1 has the only copy of one object in each of many shares, and this node has little heap.
+class HeirsOfMany : public Heirs {
+ protected:
+  static constexpr std::size_t kShares = 200;
+
+  HeirsOfMany() {
+    gauge_.reading = {10 * kMiB, 4 * kMiB};
+    for (std::uint64_t index = 0; index < kShares; ++index) {
+      const wire::Route share{OwnerId{0x4202 + (index << 8)}, node(0), RefKind::kOfJob};
+      hear(1, encoded(wire::Describe{share, {kStandingJob}}));
+      hear(1, encoded(wire::Holdings{share, 1, 1, wire::kNoTerm}, {}));
+    }
+  }
+
+  void play_members(Ticks ticks) {
+    for (; ticks > 0; --ticks, pass(1)) {
+      most_stewards_ = std::max(most_stewards_, core_.workers().size());
+      for (const int member : {1, 2}) {
+        for (const wire::RollCall& call : take<wire::RollCall>(sent_to(member))) {
+          Items<wire::Holdings> held;
+          if (member == 1 || repaired_.contains(call.share.owner))
+            held.push_back({5, kSize, 7, wire::Change::kKept});
+          hear(member, encoded(wire::Holdings{call.share, 1, 1, call.term, call.call, 1}, held));
+        }
+        answer_pings(member);
+      }
+      for (const wire::Offer& offer : take<wire::Offer>(sent_to(2))) {
+        repaired_.insert(offer.ref.id.owner);
+        hear(2, encoded(wire::Stored{1, 64, 1, offer.queue}));
+      }
+    }
+  }
+
+  std::size_t counted() {
+    hear(9, encoded(wire::AskShares{1, {}}));
+    std::size_t objects = 0;
+    for (const auto& totals : take<wire::ShareTotals>(sent_to(9))) {
+      for (const wire::ShareTotal& total : totals.items) objects += total.objects;
+    }
+    return objects;
+  }
+
+  std::set<OwnerId> repaired_;
+  std::size_t most_stewards_ = 0;
+};
+
+TEST_F(HeirsOfMany, RepairAndCountThemAllWithFewStewards) {
+  play_members(2 * kTicksPerTimeout);
+  EXPECT_THAT(repaired_, SizeIs(kShares));
+  EXPECT_EQ(counted(), kShares);
+  EXPECT_LT(most_stewards_, kShares / 4);
+}
+
+TEST_F(HeirsOfMany, RepairThoseThatRestAfterAFurtherLoss) {
+  play_members(2 * kTicksPerTimeout);
+  repaired_.clear();
+  const PeerId link = caller_link_from(peer(1));
+  ASSERT_TRUE(hear_on(link, encoded(wire::Observe{})));
+  ASSERT_TRUE(hear_on(link, encoded(wire::Gossip{}, {{.incarnation = 7, .address = node(2)}})));
+  play_members(2 * kTicksPerTimeout);
+  EXPECT_THAT(repaired_, SizeIs(kShares));
+}
+
 }  // namespace
 }  // namespace plasmid
