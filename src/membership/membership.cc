@@ -178,7 +178,7 @@ std::vector<Address> Membership::acquaintances_to_dial() const {
 
 // Those that --peers does not name come first, and then those that were up last.
 Acquaintances Membership::acquaintances() const {
-  if (!has_joined()) return recalled_;
+  if (!has_joined() && !recalled_.members.empty()) return recalled_;
   std::vector<Member> others = members();
   std::erase_if(others, [this](const Member& member) {
     const Address& address = member.record.address;

@@ -14,8 +14,8 @@ class AcquaintanceWriter {
 
   void flush(const Core& core) {
     const membership::Membership& membership = core.membership();
-    if (is_writing_ || !membership.has_joined()) return;
-    if (std::exchange(version_, core.roster_version()) == core.roster_version()) return;
+    const std::pair version{core.roster_version(), membership.has_joined()};
+    if (is_writing_ || std::exchange(version_, version) == version) return;
     membership::Acquaintances known = membership.acquaintances();
     if (known == written_) return;
     const auto write = [this, known] {
@@ -32,7 +32,7 @@ class AcquaintanceWriter {
  private:
   const LivesFile& file_;
   membership::Acquaintances written_;
-  std::optional<std::uint64_t> version_;  // Of the Core's roster, at the last look.
+  std::optional<std::pair<std::uint64_t, bool>> version_;  // At the last look.
   bool is_writing_ = false;
   JobThread thread_;
 };

@@ -209,6 +209,18 @@ TEST_F(ALoneSeed, ThatRestartsInACutJoinsOnlyAfterTheHeal) {
   EXPECT_EQ(cluster_[0].members().size(), 2);
 }
 
+TEST_F(ALoneSeed, RemembersWhomItMetThoughItNeverJoined) {
+  for (const int node : {0, 1}) start(node, 0);
+  cluster_.run(kSoon);
+  ASSERT_FALSE(cluster_[0].has_joined());
+  cluster_.reaches = [](int, int) { return false; };
+  const Acquaintances known = cluster_[0].acquaintances();
+  cluster_.kill(0);
+  start(0, 0);
+  cluster_[0].recall(known);
+  EXPECT_EQ(until_joined(0), Duration::max());
+}
+
 TEST_F(ALoneSeed, AnswersAloneOnceItsAcquaintancesAreRemoved) {
   restart_in_a_cut();
   cluster_[0].expect_if_seed(Cluster::address(1));
