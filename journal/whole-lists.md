@@ -15,7 +15,7 @@
    `refs` and `jobs` apply the same test without an audit, since a founder that lives lists even what is lost.
 4. For a job with one copy, every member that fell silent after its making counts. So does, for every list, an expected member that has neither been heard of nor refused a dial.
 5. The standing job and the datasets are as old as the cluster, so a node **claims** in its record that it has sole copies of either. It does the same while it makes do without a second member.
-6. A node's first such put, and the making of a job, need one witness. Otherwise a single node that is cut off could make what no record shows.
+6. A node's first such put, and the making of a job, need one witness, and neither of the two may have drained. Otherwise a single node that is cut off could make what no record shows.
 7. Every member that is not down must answer, with a digest of the lives that it knows. One that has just thawed, or has just seen a member return, is asked again two ticks later.
 
 ## The options

@@ -121,18 +121,35 @@ bool Call::is_witnessed(bool is_strict) const {
          falls[0].first - falls[1].first > context_.length_of(membership::kDownAfter);
 }
 
+// Lists count on it that a member which has drained saves nothing.
+bool Call::is_known_to_two_savers() const {
+  const auto may_save = [this](PeerId node) {
+    const membership::Member* member = cluster_.roster.view().find(cluster_.peers.address(node));
+    return member == nullptr || (member->record.claims & wire::MemberRecord::kDrained) == 0;
+  };
+  int savers = may_save(kSelf) ? 1 : 0;
+  return std::ranges::any_of(
+      answered_, [&](PeerId node) { return node != kSelf && may_save(node) && ++savers == 2; });
+}
+
 // A single other member that is cut off from this one is not caught up, so it lists nothing. A node
-// that has not joined cannot tell that it is a single one.
+// that has not joined cannot tell that it is a single one. One that has refused may have restarted.
 bool Call::has_announced() {
-  if (witnesses_ > 0) return true;
+  if (is_known_to_two_savers()) return true;
   std::vector<PeerId> others;
+  std::size_t running = 0;
   for (const auto& [address, member] : cluster_.roster.view().members()) {
-    const bool may_run = member.is_heard_of() && member.state() != membership::State::kGone &&
-                         member.record.settled_from != 0 && !jobs_.has_refused(address, asked_at_);
-    if (may_run && address != context_.settings.self)
-      others.push_back(cluster_.peers.id_of(address));
+    if (!member.is_heard_of() || member.state() == membership::State::kGone ||
+        address == context_.settings.self)
+      continue;
+    const bool may_run = member.record.settled_from != 0 && !jobs_.has_refused(address, asked_at_);
+    if (!may_run && member.is_absent()) continue;
+    const PeerId node = cluster_.peers.id_of(address);
+    if (answered_.contains(node)) continue;
+    others.push_back(node);
+    running += may_run ? 1 : 0;
   }
-  if (others.size() < (cluster_.membership().has_joined() ? 2 : 1)) return true;
+  if (running < (cluster_.membership().has_joined() ? 2 : 1)) return true;
   if (age_ >= kGiveUpAfter) {
     fail(cluster_.membership().not_caught_up());
   } else if ((age_ >= kBriefly || awaited_.size() <= 1) &&

@@ -54,6 +54,7 @@ class Call : public Request {
   // For what this node alone would have, and other members must not list without. True once one of
   // them knows of it. It asks all if none has answered, and the call fails here in the end.
   bool has_announced();
+  bool is_known_to_two_savers() const;
   void finish(const Failure& failure);
   void finish();
   void fail(const Error& error);

@@ -70,10 +70,11 @@ bool JobChecks::was_hindered_anywhere(Time since) const {
   return false;
 }
 
-bool JobChecks::is_alone(NodeId node, Time start) const {
+bool JobChecks::is_alone(NodeId node, Time start, std::uint64_t but_for) const {
   for (NodeId other = 0; other < run_.scenario.nodes; ++other) {
     const Duration away = outages_.longest_break({node, other}, start);
-    if (other != node && away < run_.scenario.timeout / 2 && !primaries_.was_draining(other, start))
+    if (other != node && away < run_.scenario.timeout / 2 &&
+        !primaries_.was_draining(other, start) && but_for-- == 0)
       return false;
   }
   return true;
@@ -99,7 +100,8 @@ bool JobChecks::must_be_known(const JobRecord& job, Time start) const {
 void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start) {
   if (code == ErrorCode::kStoreFull && outages_.was_short_of_heap(node, start)) return;
   const bool is_unheard = code == ErrorCode::kNodeUnreachable;
-  if (is_unheard && is_alone(node, start)) return;
+  // Two nodes in service must know of a new job, or of a node's first detached object.
+  if (is_unheard && is_alone(node, start, primaries_.was_draining(node, start) ? 1 : 0)) return;
   const bool may_be_unknown =
       job != nullptr && job->id != kStandingJob && !must_be_known(*job, start);
   if (may_be_unknown && is_unheard) return;

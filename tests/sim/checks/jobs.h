@@ -47,7 +47,7 @@ class JobChecks {
 
  private:
   bool must_be_listed(const Object& object, Time start) const;
-  bool is_alone(NodeId node, Time start) const;
+  bool is_alone(NodeId node, Time start, std::uint64_t but_for = 0) const;
   bool was_in_reach_throughout(const Call& call, const Call::Item& item) const;
   bool was_hindered_anywhere(Time since) const;
   bool must_be_known(const JobRecord& job, Time start) const;

@@ -113,5 +113,32 @@ TEST(Witnesses, ANodeThatHasHeardOfAMemberButHasNotJoinedSavesNothingUnannounced
   EXPECT_EQ(cluster.finish(2, kCall + 1, kTimeout), kSuccess);
 }
 
+TEST(Witnesses, ANodeThatHasDrainedAndOneOtherSaveNothingUnannounced) {
+  for (const int caller : {0, 1}) {
+    Cluster cluster(4);
+    cluster.pass(kTimeout);
+    ASSERT_TRUE(cluster.drain(0));
+    cluster.pass(Cluster::kBeat);
+    cluster.is_stalled = [](int from, int to) { return (from < 2) != (to < 2); };
+    cluster[caller].say(wire::AskShare{kCall, kStandingJob, 1, 1});
+    EXPECT_EQ(cluster.finish(caller, kCall, kTimeout), ErrorCode::kNodeUnreachable);
+
+    cluster.is_stalled = nullptr;
+    cluster[caller].say(wire::AskShare{kCall + 1, kStandingJob, 1, 1});
+    EXPECT_EQ(cluster.finish(caller, kCall + 1, kTimeout), kSuccess);
+  }
+}
+
+TEST(Witnesses, AMemberThatRefusedAndHasRestartedIsOne) {
+  Cluster cluster(4);
+  cluster.pass(kTimeout);
+  cluster.is_stalled = [](int from, int to) { return (from < 2) != (to < 2); };
+  cluster.kill(1);
+  cluster[0].say(wire::AskShare{kCall, kStandingJob, 1, 1});
+  cluster.pass(kTimeout / 4);
+  cluster.restart(1);
+  EXPECT_EQ(cluster.finish(0, kCall, kTimeout), kSuccess);
+}
+
 }  // namespace
 }  // namespace plasmid::datasets
