@@ -258,6 +258,8 @@ with which an independent review first showed the bug. The README's [known issue
 ## Copies, repair and drains
 - [A staying node left with every last copy when the others were restarted again](drains-staying-node-left-at-a-later-restart.md)
 - [A rolling restart left both copies of objects in one rack for good](owners-copies-stayed-in-one-rack.md)
+- [The heir of many jobs overran its heap, and repaired nothing](jobs-heir-of-many-overran-its-heap.md)
+- [A count of detached objects was short if a drained node and one other were cut off](jobs-drained-node-was-a-witness.md)
 - [An heir never heard of an unreadable copy that was being fetched anew](jobs-heir-missed-a-copy-fetched-anew.md)
 - [A put on a draining node outlived its killed worker](jobs-put-on-a-draining-node-outlived-its-worker.md)
 - [A job became an orphan though its driver had connected again](jobs-reconnected-driver-was-no-driver.md)
@@ -756,6 +758,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## The node and its security
 - [A tilde in a node's options was taken for a directory's name](node-tilde-made-a-directory.md)
+- [A seed that had never joined forgot whom it had met](members-unjoined-seed-forgot-whom-it-met.md)
 - [Data crossed the network in clear text by default, even beside Dask's TLS](node-clear-text-by-default.md)
 - [A list of peers with commas, `tcp://` or a repeated line was misread](node-misread-its-peers.md)
 - [With a wildcard `--listen`, all nodes could take one name](node-wildcard-shared-a-name.md)

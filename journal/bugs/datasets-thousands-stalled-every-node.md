@@ -10,7 +10,7 @@ Reproducer: `datasets_thousands_stall_every_node`
 **Fix.** A `Ledger` keeps the totals and the order of eviction. A `Schedule` says when each key is due, and a round looks at 256 of them. Only keys that a call waits for are looked at in every beat. Broken links are
 passed on in one walk a beat. Censuses for repairs take turns, at 8,192 polls a beat. The routine question about a missed free has no answer unless there was one.
 
-**Test.** `ManyDatasets.AreLookedAfterInSlices` and `ManyDatasets.DoNotAllTakeACensusAtOnceInADrain`. Three real nodes with 27,000 datasets of two copies were put, listed, drained, repaired and freed on a busy machine. The slowest answer of a node took 0.25 s.
+**Test.** `LongDatasetDrains.OfferOnlyAFewAtOnce`, since the censuses and their two tests are gone. Three real nodes with 27,000 datasets of two copies were put, listed, drained, repaired and freed on a busy machine. The slowest answer of a node took 0.25 s.
 
 **Cost.** Among 600 nodes, one node begins at most 27 repairs or drained datasets a second. A repair that no call waits for hears of a broken link up to a beat later. `AskIfFreed` is new.
 

@@ -31,7 +31,7 @@ We ran these ourselves, at 312940dc. 142 were sound, none showed its bug, and fi
 - One expects `ready` as the first line of a log, and one did not catch a put between two copies.
 
 ## Tests that got weaker
-Another model read all changes to tests from 9bd032f8 to 798df647. These findings are not yet mended:
+Another model read all changes to tests from 9bd032f8 to 798df647. [Each of its findings has been judged since](loosened-checks.md):
 - `listings_test.cc` allows `0.25 T` more after a thaw, in which the member catches up. Its other limits are back at `0.75 T`.
 - The simulator's shortage of room lasts a timeout instead of an instant.
 - A test no longer demands a repair beside a vanished worker's cache.

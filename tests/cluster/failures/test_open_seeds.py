@@ -64,6 +64,15 @@ def test_a_get_succeeds_just_after_a_busy_owners_node_has_thawed():
     run_experiment("thawed-node", "--timeout", "2")
 
 
+@pytest.mark.soak
+@pytest.mark.timeout(0)
+@pytest.mark.xfail(
+    reason="journal/bugs/transfer-starved-node-is-taken-for-dead.md", raises=AssertionError
+)
+def test_overloaded_nodes_give_no_false_or_late_error():
+    simulate_kind("overload", 100)
+
+
 def test_a_gather_that_fits_outlasts_an_error_of_the_disk():
     simulate(295719)
 

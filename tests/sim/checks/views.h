@@ -46,6 +46,11 @@ class Views {
   }
   // The same, but not of the seed.
   bool was_unjoined(NodeId node, Time since) const { return nodes_[node].joined_at >= since; }
+  bool has_heard_of_all(NodeId node) const {
+    const membership::Membership* own = nodes_[node].membership;
+    return own != nullptr && std::ranges::all_of(std::views::values(own->view().members()),
+                                                 &membership::Member::is_heard_of);
+  }
   // After each of a node's rounds.
   void take(NodeId node);
 

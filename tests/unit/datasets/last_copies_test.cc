@@ -198,5 +198,25 @@ TEST(CachedCopies, GiveWayToARepairIfTheirPrimaryAnswers) {
   }
 }
 
+TEST(CachedCopies, AreInDoubtWhileTheirPrimaryIsPaused) {
+  for (std::uint32_t number = 0; number < 12; ++number) {
+    Crowded crowded(number, 0);
+    Cluster& cluster = crowded.cluster;
+    const auto is_clear = [&] {
+      return !cluster[1].core().store().is_in_doubt(*cluster[1].copy_of(crowded.cached));
+    };
+    ASSERT_TRUE(is_clear());
+    cluster[0].is_paused = true;
+    // As for a repair after the loss of some node that has no part in this.
+    PromotionGate& gate = cluster[1].core().transfer().promotion_gate();
+    gate.on_loss(cluster.now());
+    EXPECT_GT(gate.closed_until(kMiB, cluster.now(), PromotionGate::Need::kNoOtherRoom),
+              cluster.now());
+    EXPECT_FALSE(cluster.pass_until(3 * Cluster::kBeat, is_clear)) << "key " << number;
+    cluster[0].is_paused = false;
+    EXPECT_TRUE(cluster.pass_until(Cluster::kBeat, is_clear)) << "key " << number;
+  }
+}
+
 }  // namespace
 }  // namespace plasmid::datasets
