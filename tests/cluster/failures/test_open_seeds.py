@@ -70,7 +70,7 @@ def test_a_get_succeeds_just_after_a_busy_owners_node_has_thawed():
     reason="journal/bugs/transfer-starved-node-is-taken-for-dead.md", raises=AssertionError
 )
 def test_overloaded_nodes_give_no_false_or_late_error():
-    simulate_kind("overload", 100)
+    simulate_kind("overload", 400)
 
 
 def test_a_gather_that_fits_outlasts_an_error_of_the_disk():
