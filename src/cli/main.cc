@@ -163,18 +163,7 @@ void add_times(CLI::App& app, NodeOptions& options) {
       ->type_name("TIME");
 }
 
-void add_launchers_options(CLI::App& app, NodeOptions& options) {
-  app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
-  app.add_flag("--slurm-task", options.is_slurm_task)->group("")->excludes("--exit-with");
-}
-
-void add_options(CLI::App& app, NodeOptions& options) {
-  app.add_option("--listen", options.listen, "Where other nodes connect; HOST may be an interface")
-      ->type_name("HOST:PORT")
-      ->required();
-  add_parsed(app, "--socket", options.socket, parse_path, "The Unix socket where workers connect")
-      ->type_name("PATH")
-      ->required();
+void add_room(CLI::App& app, NodeOptions& options) {
   add_size(app, "--store", options.store_bytes,
            "Shared memory for objects (default: half of what is free, up to 64GiB)");
   add_size(app, "--inflight", options.inflight_bytes,
@@ -193,6 +182,21 @@ void add_options(CLI::App& app, NodeOptions& options) {
   add_parsed(app, "--quota", options.quota_bytes, parse_limit,
              "The most that one owner may keep on this node (default: no limit)")
       ->type_name("SIZE");
+}
+
+void add_launchers_options(CLI::App& app, NodeOptions& options) {
+  app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
+  app.add_flag("--slurm-task", options.is_slurm_task)->group("")->excludes("--exit-with");
+}
+
+void add_options(CLI::App& app, NodeOptions& options) {
+  app.add_option("--listen", options.listen, "Where other nodes connect; HOST may be an interface")
+      ->type_name("HOST:PORT")
+      ->required();
+  add_parsed(app, "--socket", options.socket, parse_path, "The Unix socket where workers connect")
+      ->type_name("PATH")
+      ->required();
+  add_room(app, options);
   add_times(app, options);
   app.add_option("--rack", options.rack,
                  "Its rack's name, so that copies go to different racks; give it to all nodes")
