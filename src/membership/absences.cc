@@ -129,35 +129,6 @@ bool may_be_outnumbered(const View& view, const std::function<bool(const Address
   return beyond >= std::max<std::size_t>(here, 2);
 }
 
-std::optional<Address> find_unwitting(const View& view, const Address& self, const Absence& own,
-                                      Time now, Duration timeout,
-                                      const std::function<bool(const Member&)>& is_reached) {
-  std::vector<const Member*> company;
-  std::vector<const Member*> beyond;
-  for (const auto& [address, member] : view.members()) {
-    if (address == self || !member.is_heard_of()) continue;
-    if (is_reached(member)) {
-      company.push_back(&member);
-    } else if (may_be_saving(member.record) && member.record.settled_from != 0) {
-      beyond.push_back(&member);
-    }
-  }
-  if (company.empty() || beyond.size() <= company.size()) return std::nullopt;
-  // It takes up to a timeout to find a member down, and longer if its observers are silent too.
-  const auto most_fell_in = [&](const Absence& absence) {
-    const auto fell_in_it = [&](const Member* member) {
-      const Time fell_at = member->is_absent() ? member->absent_since : now;
-      return fell_at + timeout > absence.from && fell_at - (2 * timeout) < absence.until;
-    };
-    return std::ranges::count_if(beyond, fell_in_it) > std::ssize(company);
-  };
-  const auto was_away = [&](const Member* member) {
-    return most_fell_in({member->absent_since, member->is_absent() ? now : member->returned_at});
-  };
-  if (!most_fell_in(own) && !std::ranges::all_of(company, was_away)) return std::nullopt;
-  return std::ranges::max(beyond, {}, &Member::absent_since)->record.address;
-}
-
 std::uint32_t stamp_of_new_job(const View& view) {
   std::uint32_t last_down = 0;
   std::uint32_t first_suspect = UINT32_MAX;

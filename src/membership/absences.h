@@ -55,15 +55,4 @@ bool may_settle(const View& view, std::uint32_t stamp, const Address& self, Time
 bool may_be_outnumbered(const View& view,
                         const std::function<bool(const Address&)>& is_reached = {});
 
-struct Absence {
-  Time from = Time::min();
-  Time until = Time::min();
-};
-// Members that are cut off in turn are each settled, so lists would miss what they save if they
-// then find each other. This is one of the members that may have done that settling: most fell
-// silent while this node was away, or while each other that it reaches was.
-std::optional<Address> find_unwitting(const View& view, const Address& self, const Absence& own,
-                                      Time now, Duration timeout,
-                                      const std::function<bool(const Member&)>& is_reached);
-
 }  // namespace plasmid::membership

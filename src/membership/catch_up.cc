@@ -29,10 +29,7 @@ bool CatchUp::may_found(const Given& given) {
 
 void CatchUp::observe(bool is_alone) {
   if (std::exchange(is_alone_, is_alone)) current_at_ = now_;
-  if (is_lapsed()) {
-    lapsed_at_ = now_;
-    lapse_began_at_ = current_at_;
-  }
+  if (is_lapsed()) lapsed_at_ = now_;
   current_at_ = std::max(current_at_, observer_.in_touch_at());
 }
 

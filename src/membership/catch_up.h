@@ -8,7 +8,6 @@
 
 #include <vector>
 
-#include "membership/absences.h"
 #include "membership/observer.h"
 
 namespace plasmid::membership {
@@ -38,7 +37,6 @@ class CatchUp {
   bool is_caught_up() const;
   // The last moment at which others may have had it down, and so have passed it over.
   Time lapsed_at() const { return is_lapsed() ? now_ : lapsed_at_; }
-  Absence last_lapse() const { return {lapse_began_at_, lapsed_at()}; }
   bool is_long_out_of_touch() const {
     return is_lapsed() && current_at_ < now_ - ticks_length(timeout_, kGiveUpAfter + kBriefly);
   }
@@ -57,7 +55,6 @@ class CatchUp {
   Time started_at_ = kNever;
   Time current_at_ = Time::min();
   Time lapsed_at_ = Time::min();
-  Time lapse_began_at_ = Time::min();
 };
 
 }  // namespace plasmid::membership

@@ -131,7 +131,6 @@ class Membership {
   bool has_joined() const { return catch_up_.has_joined(); }
   bool is_caught_up() const { return catch_up_.is_caught_up(); }
   Time lapsed_at() const { return catch_up_.lapsed_at(); }
-  Absence last_lapse() const { return catch_up_.last_lapse(); }
   // Or it may be on the smaller side of a cut.
   bool is_long_out_of_touch() const {
     return catch_up_.is_long_out_of_touch() || may_be_outnumbered(view_);

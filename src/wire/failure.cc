@@ -59,7 +59,6 @@ std::string_view explain(Cause cause) {
       return "it has not joined its cluster yet; try again, or check its --join and --peers";
     case Cause::kOutnumbered:
     case Cause::kUnlisted:
-    case Cause::kUnwitting:
       return "try again, or `plasmid remove` the nodes that will not return";
     case Cause::kNone:
       break;
@@ -78,8 +77,6 @@ std::string_view pattern(const Failure& failure) {
     return "the free of object {0} may go unheard, since {1} reaches too few members; {2}";
   if (failure.cause == Cause::kUnlisted)
     return "the holders of object {0} are unknown without {1}; {2}";
-  if (failure.cause == Cause::kUnwitting)
-    return "{1} and others do not answer, and would list without object {0}; {2}";
   switch (failure.code) {
     case ErrorCode::kObjectLost:
       return "object {0} has no copy that can be reached; of its holder {1}: {2}";

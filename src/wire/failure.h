@@ -36,8 +36,7 @@ enum class Cause : std::uint8_t {
   kNotBooked,  // The node has no room to spare, and the call has booked none there.
   kNotJoined,
   kOutnumbered,
-  kUnlisted,   // A list of holders may be short without that node.
-  kUnwitting,  // See membership::find_unwitting().
+  kUnlisted,  // A list of holders may be short without that node.
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The

@@ -262,8 +262,7 @@ void Replicator::settle_oldest() {
     } else if (const Failure& failure = (*outcomes)[i].failure) {
       Error error = saving_.describe(failure, object->id);
       error.message = fmt::format("cannot make {} copies: {}", batch.copies, error.message);
-      if (failure.cause == Cause::kTooFewNodes || failure.cause == Cause::kNoRoom ||
-          failure.cause == Cause::kUnwitting) {
+      if (failure.cause == Cause::kTooFewNodes || failure.cause == Cause::kNoRoom) {
         stopped_ = error;
       }
       undo(object, error);

@@ -75,11 +75,6 @@ void Call::on_answer(PeerId from, const wire::Recorded& /*recorded*/) {
   excuse(from);
 }
 
-bool Call::has_answered(const Address& node) const {
-  const std::optional<PeerId> peer = cluster_.peers.find(node);
-  return peer && answered_.contains(*peer);
-}
-
 void Call::excuse(PeerId node) {
   if (awaited_.erase(node) > 0) review();
 }
@@ -140,9 +135,7 @@ bool Call::is_known_to_two_savers() const {
 // A single other member that is cut off from this one is not caught up, so it lists nothing. A node
 // that has not joined cannot tell that it is a single one. One that has refused may have restarted.
 bool Call::has_announced() {
-  const std::optional<Address> unwitting = cluster_.find_unwitting(
-      [this](const membership::Member& member) { return has_answered(member.record.address); });
-  if (is_known_to_two_savers() && !unwitting) return true;
+  if (is_known_to_two_savers()) return true;
   std::vector<PeerId> others;
   std::size_t running = 0;
   for (const auto& [address, member] : cluster_.roster.view().members()) {
@@ -363,8 +356,10 @@ void FreeCall::on_tick() {
 bool FreeCall::may_be_outnumbered() {
   if (!tells_members_ && awaited_.empty() && !is_a_holder_silent_) return false;
   if (!tells_members_) tell_members();
-  return membership::may_be_outnumbered(cluster_.roster.view(),
-                                        [this](const Address& node) { return has_answered(node); });
+  return membership::may_be_outnumbered(cluster_.roster.view(), [this](const Address& node) {
+    const std::optional<PeerId> peer = cluster_.peers.find(node);
+    return peer && answered_.contains(*peer);
+  });
 }
 
 void FreeCall::review() {

@@ -37,7 +37,6 @@ class Call : public Request {
   virtual void review() = 0;
   virtual void on_tick() {}
 
-  bool has_answered(const Address& node) const;
   // It is not waited for any longer.
   void excuse(PeerId node);
   void canvass(std::span<const PeerId> nodes);

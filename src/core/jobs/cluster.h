@@ -38,20 +38,6 @@ class Cluster {
   }
   membership::Membership& membership() const { return tools.transfer.roster().membership(); }
   bool is_caught_up() const { return roster.membership().is_caught_up(); }
-  // See membership::find_unwitting(). By default this node reaches all that are not suspect.
-  std::optional<Address> find_unwitting(
-      const std::function<bool(const membership::Member&)>& is_reached) const {
-    return membership::find_unwitting(roster.view(), roster.self(),
-                                      roster.membership().last_lapse(), context.now,
-                                      context.settings.timeout, is_reached);
-  }
-  std::optional<Address> find_unwitting() {
-    if (!unwitting_ && judged_at_ == roster.version()) return std::nullopt;
-    judged_at_ = roster.version();
-    return unwitting_ = find_unwitting([](const membership::Member& member) {
-             return !member.is_suspect() && !member.is_absent();
-           });
-  }
   // The members that are neither down nor gone, this node among them.
   std::vector<PeerId> present() { return present_among(roster.nodes()); }
   // The same, with guests and delisted nodes.
@@ -84,8 +70,6 @@ class Cluster {
   }
 
   Map<PeerId, Time> reset_at_;
-  std::optional<Address> unwitting_;
-  std::uint64_t judged_at_ = 0;  // The version of the roster for which that holds.
 };
 
 // Long times are counted in rounds, so many of which make up --orphan-time.

@@ -73,7 +73,8 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
     }
   }
   if (put.awaited.empty()) {
-    if (answers(put)) puts_.erase(found);
+    wire::append(to_worker_, wire::Replicated{put.request.route, put.request.tag}, put.outcomes);
+    puts_.erase(found);
     return true;
   }
   put.round = cluster_.next_tag();
@@ -97,21 +98,9 @@ void Commits::on_committed(PeerId from, const wire::Committed& committed) {
     return;
   }
   put.awaited.erase(cluster_.peers.address(from));
-  if (put.awaited.empty() && answers(put)) puts_.erase(found);
-}
-
-// When a cut heals, the members come back one after another.
-bool Commits::answers(Put& put) {
-  const bool is_saved = std::ranges::any_of(put.outcomes, std::logical_not());
-  if (const auto unwitting =
-          is_saved && copies_of(directory_.id()) > 1 ? cluster_.find_unwitting() : std::nullopt) {
-    put.held_since = std::min(put.held_since, cluster_.context.now);
-    if (put.held_since > cluster_.context.now - cluster_.context.length_of(kAskAfter)) return false;
-    std::ranges::replace_if(put.outcomes, std::logical_not(),
-                            Failure{ErrorCode::kNodeUnreachable, Cause::kUnwitting, *unwitting});
-  }
+  if (!put.awaited.empty()) return;
   wire::append(to_worker_, wire::Replicated{put.request.route, put.request.tag}, put.outcomes);
-  return true;
+  puts_.erase(found);
 }
 
 // The Directory watches and replaces holders, so a commit needs no timeout of its own.
@@ -155,9 +144,6 @@ void Commits::on_holdings(PeerId from, std::span<const wire::Holding> holdings) 
 
 void Commits::tick() {
   const Time now = cluster_.context.now;
-  for (auto next = puts_.begin(); next != puts_.end();)
-    next = next->second.held_since != kNever && answers(next->second) ? puts_.erase(next)
-                                                                      : std::next(next);
   for (Put& put : std::views::values(puts_)) {
     const auto must_repeat = [&](const Address& holder) {
       return put.was_refused || cluster_.must_repeat(cluster_.peers.id_of(holder), put.sent_at);

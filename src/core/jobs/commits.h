@@ -52,7 +52,6 @@ class Commits {
     std::map<HolderIndex, Detector::Watch> doubted{};  // Homes that the Directory has had down.
     wire::Tag round = 0;
     Time sent_at{};
-    Time held_since = kNever;  // It is committed, but lists elsewhere may miss it.
     bool was_refused = false;
   };
 
@@ -60,7 +59,6 @@ class Commits {
   bool must_commit(Put& put, const Location& at) const;
   Failure loss_of_home(Put& put, std::size_t index) const;
   void send(const Put& put, const Address& holder);
-  bool answers(Put& put);
   bool starts_again(Put& put);
   bool is_open(std::uint64_t number) const;
 
