@@ -4,7 +4,6 @@ They would fail the check at their end anyway, and one that waits for the change
 there. The files are polled, since a file server tells its clients of no change.
 """
 
-import atexit
 import contextlib
 import functools
 import os
@@ -26,13 +25,15 @@ GRACE_SECONDS = 5  # Between SIGTERM and SIGKILL.
 _kept: dict[threading.Lock, tuple[_native.Cover, int]] = {}
 
 
-@atexit.register
 def _close_kept() -> None:
     """Nobody will look any more, so the children must see the master copies."""
     for looking, (cover, process) in _kept.copy().items():
         if process == os.getpid() and looking.acquire(timeout=LONGEST_PAUSE_SECONDS):
             cover.close()
             looking.release()
+
+
+threads.after_exit_functions.append(_close_kept)
 
 
 @contextlib.contextmanager

@@ -18,6 +18,7 @@ from plasmid.errors import SystemFailure
 _MOST_SECONDS_TO_START = 10
 _MOST_IDLE_SECONDS = 0.05
 
+after_exit_functions: list[Callable[[], None]] = []  # Daemon threads still run then.
 _starting: set[threading.Thread] = set()
 _exit_is_next = threading.Event()
 os.register_at_fork(after_in_child=_starting.clear)
@@ -33,6 +34,8 @@ class _AfterExitFunctions:
         give_up = time.monotonic() + _MOST_SECONDS_TO_START
         while _starting and time.monotonic() < give_up:
             time.sleep(0.001)
+        for call in after_exit_functions:
+            call()
 
 
 atexit.register(lambda _: None, _AfterExitFunctions())

@@ -247,10 +247,20 @@ Result<> MountNamespace::bind(std::span<Bind> binds) {
 
 // Each mount gets a group of its own, and stays a slave, so nothing goes out to the caller's.
 Result<> MountNamespace::share_with_copies() {
-  return in_helper([&]() -> Failure {
-    const bool is_shared = join() && mount(nullptr, "/", nullptr, MS_REC | MS_SHARED, nullptr) == 0;
-    return is_shared ? nullptr : "share a cover's mounts";
+  std::string list(4096, '\0');
+  Result<> shared = in_helper([&]() -> Failure {
+    if (!join() || mount(nullptr, "/", nullptr, MS_REC | MS_SHARED, nullptr) != 0) {
+      return "share a cover's mounts";
+    }
+    const Fd file(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+    return read(file.get(), list.data(), list.size()) > 0 ? nullptr : "list a cover's mounts";
   });
+  if (const std::size_t field = list.find(" shared:"); field != std::string::npos) {
+    const std::size_t colon = list.find(':', field);
+    const std::string group = list.substr(colon, list.find(' ', colon) - colon) + ' ';
+    signs_of_sharing_ = {" shared" + group, " master" + group};
+  }
+  return shared;
 }
 
 // A directory's mount stays: a process inside it would lose its way to "..".
@@ -270,8 +280,8 @@ void MountNamespace::uncover(const std::string& path) {
 
 // Each unmount waits for the kernel's readers, whereas the end of a namespace waits only once. Only
 // an unmount that is not lazy tells whether the mount is in use.
-bool MountNamespace::unbind_all(std::span<const std::string> names) {
-  if (processes_inside().empty() && processes_with_copies(names).empty()) return false;
+bool MountNamespace::unbind_all() {
+  if (processes_inside().empty() && processes_with_copies(signs_of_sharing_).empty()) return false;
   bool is_any_busy = false;
   const Result<> ran = in_helper([&]() -> Failure {
     if (!join()) return "enter a mount namespace";

@@ -40,9 +40,9 @@ class MountNamespace {
   Result<> share_with_copies();
   // Shows again the file or directory that a bind hides at this path, or above it.
   void uncover(const std::string& path);
-  // Shows all again, if a process is still inside to see it, or has copies as below. True if one of
-  // them is still in a directory that was bound.
-  bool unbind_all(std::span<const std::string> names);
+  // Shows all again, if a process is still inside to see it, or in a namespace that shares its
+  // mounts. True if one of them is still in a directory that was bound.
+  bool unbind_all();
   // The descendants of those inside, and of this process, that have gone on to namespaces with a
   // mount from one of the directories that have these last names.
   std::vector<pid_t> processes_with_copies(std::span<const std::string> names) const;
@@ -70,6 +70,7 @@ class MountNamespace {
   Fd root_;
   Fd working_directory_;
   std::vector<std::string> bound_;
+  std::vector<std::string> signs_of_sharing_;  // In a process's list of mounts.
 
   struct Hidden {
     Fd directory;

@@ -43,19 +43,18 @@ std::optional<std::string> entry_named_in(std::string_view record) {
   return std::string(record.substr(start, record.find('\0', start) - start));
 }
 
-std::shared_ptr<std::atomic<bool>> flag_shared_with_children() {
-  using Flag = std::atomic<bool>;
-  void* page =
-      mmap(nullptr, sizeof(Flag), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+template <class T>
+std::shared_ptr<T> shared_with_children() {
+  void* page = mmap(nullptr, sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (page == MAP_FAILED) return nullptr;
-  return {new (page) Flag(false), [](Flag* flag) { munmap(flag, sizeof(Flag)); }};
+  return {new (page) T{}, [](T* shared) { munmap(shared, sizeof(T)); }};
 }
 
 }  // namespace
 
 bool RenameWatch::mark(const std::string& path, std::uint64_t events) {
   if (!events_) {
-    const unsigned reports = kReportFileIds | (has_read_one_ ? kReportEntries : 0);
+    const unsigned reports = kReportFileIds | (heard_ ? kReportEntries : 0);
     events_ = Fd(fanotify_init(FAN_CLOEXEC | FAN_NONBLOCK | reports, O_RDONLY));
   }
   return fanotify_mark(events_.get(), FAN_MARK_ADD, events, AT_FDCWD, path.c_str()) == 0;
@@ -67,32 +66,34 @@ void RenameWatch::add_directory(const std::string& path, bool with_its_entries) 
 }
 
 void RenameWatch::add_name(const std::filesystem::path& path) {
-  if (!events_ && !has_read_one_) has_read_one_ = flag_shared_with_children();
+  if (!events_ && !heard_) heard_ = shared_with_children<Heard>();
+  is_whole_ = is_whole_ && mark(path, kMovedItself);
+  if (!is_whole_ || !heard_) return;
   names_.insert(in_one_case(path.filename()));
-  is_whole_ = is_whole_ && (mark(path.parent_path(), kMovedFromIt) || mark(path, kMovedItself));
+  if (!mark(path.parent_path(), kMovedFromIt)) heard_->of_name = true;
 }
 
-// An event with no name, such as that of a full queue, counts.
+// Any other event, such as that of a full queue, counts as both.
 void RenameWatch::read_events() const {
   std::string buffer(16384, '\0');
-  for (ssize_t size = 0;
-       !*has_read_one_ && (size = read(events_.get(), buffer.data(), buffer.size())) > 0;) {
+  for (ssize_t size = 0; (size = read(events_.get(), buffer.data(), buffer.size())) > 0;) {
     for (std::string_view rest(buffer.data(), size); !rest.empty();) {
       fanotify_event_metadata event{};
       std::memcpy(&event, rest.data(), sizeof event);
       const auto name = entry_named_in(rest.substr(0, event.event_len).substr(event.metadata_len));
-      if (event.mask != kMovedFromIt || !name || names_.contains(in_one_case(*name))) {
-        *has_read_one_ = true;
-      }
+      const bool is_other_name =
+          event.mask == kMovedFromIt && name && !names_.contains(in_one_case(*name));
+      if (event.mask != kMovedFromIt) heard_->of_file = true;
+      if (event.mask != kMovedItself && !is_other_name) heard_->of_name = true;
       rest.remove_prefix(event.event_len);
     }
   }
 }
 
 std::optional<bool> RenameWatch::has_seen_one() const {
-  if (has_read_one_) {
+  if (heard_) {
     read_events();
-    if (*has_read_one_) return true;
+    if (heard_->of_file && heard_->of_name) return true;
   } else if (int bytes = 0; ioctl(events_.get(), FIONREAD, &bytes) == 0 && bytes > 0) {
     return true;
   }

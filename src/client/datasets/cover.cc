@@ -173,15 +173,14 @@ Result<> Cover::copy_out(const std::string& path, const Wait& wait) {
 
 void Cover::release() {
   if (state_->mounts && getpid() == state_->creator) {
-    std::vector<std::string> all;
     std::vector<std::string> trees;
     for (const CoveredInput& input : state_->inputs) {
-      all.push_back(input.dataset.state().root.parent_path().filename());
-      if (input.has_whole_directory) trees.push_back(all.back());
+      if (input.has_whole_directory)
+        trees.push_back(input.dataset.state().root.parent_path().filename());
     }
     std::vector<pid_t> others;  // Afterwards, one of them may be in a mount that it does not list.
     if (state_->keeper) others = state_->mounts->processes_with_copies(trees);
-    const bool is_in_use = state_->mounts->unbind_all(all);
+    const bool is_in_use = state_->mounts->unbind_all();
     if (state_->keeper && (is_in_use || !others.empty())) state_->keeper->leave_for(others);
   }
   state_->keeper.reset();

@@ -232,6 +232,7 @@ def test_a_directory_that_was_away_for_a_while_fails_the_check_too(here, master,
         "ln status ../staged; rm ../staged",
         "ln status ../staged; mv ../staged ../renamed",
         "ln status staged; mv staged renamed",
+        "touch STATUS; mv STATUS namesake; ln status link",
     ],
 )
 def test_a_new_ctime_in_a_busy_directory_is_no_rename(here, master, deed):

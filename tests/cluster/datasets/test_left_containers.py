@@ -1,12 +1,13 @@
 """What is left running in a mount namespace of its own, or after its cover's maker."""
 
 import subprocess
+import sys
 
 import pytest
 
 from plasmid import datasets
 from sites import needs_mounts
-from support import PROGRAM, write_tree
+from support import PROGRAM, run, write_tree
 
 pytestmark = needs_mounts
 
@@ -77,3 +78,29 @@ def test_a_program_sees_the_master_once_its_covers_maker_has_gone(master, start_
     worker.wait()
     (master / "status").write_text("done\n")
     assert worker.communicate("\n")[0] == "done\n"
+
+
+def test_an_exit_function_can_still_use_its_cover(here, master):
+    script = """if True:
+        import atexit, sys
+        atexit.register(lambda: (child.communicate(b"\\n"), cover.check()))
+        import plasmid
+        cover = plasmid.datasets.cover(plasmid.connect(), sys.argv[1])
+        child = cover.popen(["sh", "-c", "read _; cat $0/status", *cover.paths], stdin=-1)
+    """
+    done = run(sys.executable, "-c", script, datasets.put(here, master, copies=1))
+    assert (done.stdout, done.stderr) == ("running\n", "")
+
+
+def test_another_covers_program_costs_a_close_no_unmounts(here, master):
+    """Each takes half a millisecond. The open namespace shows whether there were any."""
+    with (
+        datasets.cover(here, master) as other,
+        other.popen(["cat"], stdin=subprocess.PIPE),
+        datasets.cover(here, master) as cover,
+    ):
+        with cover.popen(["cat"], stdin=subprocess.PIPE) as program:
+            mounts = open(f"/proc/{program.pid}/mountinfo")  # noqa: SIM115
+        with mounts:
+            cover.close()
+            assert f"{master}/status" in mounts.read()
