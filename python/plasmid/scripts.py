@@ -6,7 +6,8 @@ import re
 import shutil
 import stat
 
-MOST_SCRIPTS, MOST_WORDS, LONGEST_SCRIPT = 32, 4000, 1 << 18
+MOST_WORDS = 4000
+MOST_SCRIPTS, LONGEST_SCRIPT = 32, 1 << 18
 WORD = re.compile(r"[\w./~+@-]+")
 VARIABLE = re.compile(r"\$\{?(\w+)\}?")
 SUFFIXES = (".sh", ".py", ".pl", ".smk", ".mk")
