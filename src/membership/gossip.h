@@ -13,7 +13,7 @@ namespace plasmid::membership {
 class Gossip {
  public:
   // Major news goes out at once, but no more often than every `spacing`. So however much happens, a
-  // node sends a bounded number of messages.
+  // node sends a bounded number of messages. Only a few new members' records go sooner.
   Gossip(const Time& now, Duration spacing, View& view, ViewLinks& links)
       : now_(now), spacing_(spacing), view_(view), links_(links) {}
 
@@ -47,6 +47,7 @@ class Gossip {
   };
 
   void take(const Record& record, Source source);
+  void hurry_if_few();
   void send(const ViewLink& link, std::span<const Record> records);
 
   const Time& now_;
@@ -60,6 +61,8 @@ class Gossip {
   bool has_major_news_ = false;
   bool vouches_ = false;
   Time sent_at_ = Time::min();
+  int hurried_ = 0;
+  Time hurried_since_ = Time::min();
 };
 
 }  // namespace plasmid::membership

@@ -46,6 +46,24 @@ class Members : public testing::Test {
   int count_ = 0;
 };
 
+// The network takes a millisecond for each hop.
+TEST_F(Members, AllOfASmallClusterKnowANodeAsSoonAsItHasJoined) {
+  const auto join = [&](int node) {
+    cluster_.start(node).join({Cluster::address(0)});
+    const Duration step = std::chrono::milliseconds(1);
+    ASSERT_LE(cluster_.run_until([&] { return cluster_[node].has_joined(); }, kT, step), kT);
+    cluster_.run(3 * step);
+    EXPECT_TRUE(cluster_.all_have(node, State::kUp)) << node;
+  };
+  for (int node = 0; node < 6; ++node) join(node);
+  for (int node = 1; node < 6; ++node) {
+    cluster_.run(kT);
+    cluster_.leave(node);
+    cluster_.run(kTick / 50);
+    join(node);
+  }
+}
+
 class MembersOfAnySize : public Members, public testing::WithParamInterface<int> {
   void SetUp() override { start(GetParam()); }
 };
