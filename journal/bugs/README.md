@@ -412,6 +412,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Behind a rejecting firewall, `free` and `end_job` succeeded though no other node had heard](jobs-free-behind-a-firewall-was-confirmed.md)
 - [Between two nodes, a rejecting firewall let a free succeed unheard](jobs-free-between-two-behind-a-firewall.md)
 - [A put was refused just after a node that it needs was back in reach](owners-put-trusts-a-stale-view.md)
+- [A put with a copy on every node failed just after the last had joined](members-put-misses-a-new-member.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)

@@ -5,6 +5,7 @@ Status: open.
 **Who found it.** The simulator's kind `busy`.
 
 **How it shows.** A call raises `OwnerDied` or `NodeUnreachable` for a node that runs, but very slowly. That breaks promise 2b. At f3d78f63, seed 9000003598 is the one of the first 4,000 `busy` seeds that shows it. At 19d0918c, seed 9000001192 has a late error instead.
+If the view finds such a node down, `locations` also leaves out its cached copy for that time. That was seen once, on a node that ran 256 times slower.
 
 **Cause.** Until a starved node has said that it cannot keep up, its peers cannot tell it from a frozen one. Not every seed was traced.
 

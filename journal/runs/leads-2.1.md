@@ -31,7 +31,7 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | A scatter failed within 49 ms, just after its destination had restarted behind a cut | The promise check, `drains` 5907. Probably the check's fault |
 | Freed objects gave `ObjectLost` after most nodes had died | The promise check, `waves` 5503 and 5507. Probably the check's fault |
 | During rotating drains, a put with two copies raised "it no longer has a copy" | An independent tester, in 8 runs |
-| A job's first scatter failed for healthy destinations when one was silent | An independent tester, 3 times |
+| A job's first scatter failed for healthy destinations when one was silent | An independent tester, 3 times. Not in 160 later scatters beside a frozen or killed node, about 100 of them a job's |
 | 134 of 56,007 errors were late. Scatters took up to `1.64 T` under overlapping cuts | An independent tester's record |
 | Among 16 nodes or more, a cut of nearly `T/2` on a long path may fail calls | [By reasoning](../congestion.md) |
 | A repair may be late if a proxy swallows the bytes of one of over 128 holders, or if all of a holder's pongs are slow | By reasoning, after [two](../bugs/owners-many-holders-hide-a-partial-cut.md) [fixes](../bugs/owners-late-pong-hid-a-cut.md) |
