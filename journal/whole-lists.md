@@ -51,5 +51,6 @@ All but the last were judged on paper, so there are no numbers.
 - A node's first detached put waited for all whom it had asked, where one witness is enough. Tests with a frozen node hung.
 - The last steward to answer gave a share's count, even if it knew less than another. The simulator found short counts.
 - An audit first wanted every copy back, so one dataset with a copy on each node stopped all audits. An independent tester (a model) found that.
+- We took the view's stamps for one clock, but [each side of a cut has its own](bugs/jobs-lists-compared-stamps-across-a-cut.md).
 - A steward's answer to an audit [was not always fresh](bugs/jobs-audits-passed-before-the-repairs.md).
 - We took an expected member that was never heard of for empty. The same tester restarted all who knew it while it was paused, and got empty lists.

@@ -8,6 +8,7 @@ Status: open.
 
 **Cause.** An heir builds its directory from the holders' reports, and a lost object has no holder.
 
-**What was tried.** No fix was built. If the founder was the only holder, its crash takes every trace, unless each put with one copy also writes to a second node. A founder that drains could hand on the records that have no holder, but nothing yet keeps those across a change of heir.
+**What was tried.** No fix was built. If the founder was the only holder, its crash takes every trace, so no fix is possible unless each put with one copy also writes to a second node.
+For an object that was lost earlier, the steward could copy its record to the recorders of frees. That would also take each record whose only holder is merely silent, which can be millions at every pause, and the first case would remain.
 
 **Test.** `test_a_lost_object_is_listed_after_its_founder_has_restarted`, expected to fail.

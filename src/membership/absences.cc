@@ -142,6 +142,21 @@ std::uint32_t stamp_of_new_job(const View& view) {
   return std::min(last_down, std::max(first_suspect, 1U) - 1);
 }
 
+std::uint32_t stamp_as_seen_here(const View& view, std::uint32_t stamp, const Address& maker,
+                                 Time now, Duration timeout) {
+  const Member* made_on = view.find(maker);
+  if (made_on == nullptr) return stamp;
+  const bool is_beyond =
+      made_on->state() == State::kDown &&
+      (made_on->record.stamp <= stamp || made_on->record.settled_from == UINT32_MAX);
+  if (!is_beyond && made_on->returned_at <= now - timeout) return stamp;
+  for (const Member& member : std::views::values(view.members())) {
+    if (member.state() == State::kDown && member.absent_since >= made_on->absent_since - timeout)
+      stamp = std::min(stamp, std::max(member.record.stamp, 1U) - 1);
+  }
+  return stamp;
+}
+
 // A life is settled only for the jobs for which all that have a part in them can be. Fewer lives
 // never hide more.
 std::optional<Settlement> next_settlement(const View& view) {

@@ -37,6 +37,10 @@ std::size_t count_unsettled(const View& view);
 
 // The members that are down now have no later stamp, and so no part in a job that is made now.
 std::uint32_t stamp_of_new_job(const View& view);
+// Each side of a cut counts its own stamps. So if a job's maker may have been beyond one, this is a
+// stamp below those of all that fell with it, until they have had the time to refute.
+std::uint32_t stamp_as_seen_here(const View& view, std::uint32_t stamp, const Address& maker,
+                                 Time now, Duration timeout);
 
 // What may be said once no copy is lacking of the jobs with at least that stamp.
 struct Settlement {

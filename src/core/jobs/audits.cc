@@ -18,6 +18,13 @@ membership::Subject subject_of(const wire::JobInfo& job) {
   return {static_cast<std::uint32_t>(job.stamp), job.copies, 0, true};
 }
 
+membership::Subject subject_of(const wire::JobInfo& job, const Cluster& cluster) {
+  membership::Subject subject = subject_of(job);
+  subject.stamp = stamp_as_seen_here(cluster.roster.view(), subject.stamp, job.creator_node,
+                                     cluster.context.now, cluster.context.settings.timeout);
+  return subject;
+}
+
 bool Jobs::is_mended(std::uint32_t stamp) {
   const auto is_in_doubt = [this](const membership::Member& holder) {
     const std::optional<PeerId> peer = cluster_.peers.find(holder.record.address);

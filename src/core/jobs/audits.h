@@ -18,6 +18,8 @@ namespace plasmid::jobs {
 // What a node must have claimed to keep objects with that many copies in that job, if anything.
 std::uint8_t claim_for(JobId job, std::uint8_t copies);
 membership::Subject subject_of(const wire::JobInfo& job);
+// The same, as a listing on this node must take it just now.
+membership::Subject subject_of(const wire::JobInfo& job, const Cluster& cluster);
 
 class Audits {
  public:

@@ -421,7 +421,7 @@ void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) 
 // not down yet comes first.
 std::optional<Address> LocateCall::find_missing(bool has_steward_spoken) {
   const Share& share = cluster_.shares.learn(share_);
-  const auto stamp = static_cast<std::uint32_t>(share.job.stamp);
+  const std::uint32_t stamp = subject_of(share.job, cluster_).stamp;
   const std::vector<Address> silent = missed(cluster_.roster.view(), {stamp, copies_of(share.id)});
   const auto is_absent = [this](const Address& node) { return cluster_.roster.is_absent(node); };
   if (!silent.empty()) return std::ranges::min(silent, {}, is_absent);

@@ -120,7 +120,7 @@ void ListJobsCall::review() {
   std::set<membership::Subject> subjects;
   for (const wire::JobInfo& job : jobs_.ledger().all_living()) {
     by_job[job.id].job = job;
-    subjects.insert(subject_of(job));
+    subjects.insert(subject_of(job, cluster_));
   }
   const membership::View& view = cluster_.roster.view();
   std::vector<Address> missing = unheard();
@@ -162,7 +162,7 @@ void ListRefsCall::review() {
   if (job != nullptr && age_ >= kAskAfter) awaits_the_down_ = false;
   if (is_paging_) return;
   if (job == nullptr) return is_over() ? settle_unknown(job_) : void();
-  subject_ = subject_of(*job);
+  subject_ = subject_of(*job, cluster_);
   if (next_ == ObjectId{}) {
     if (!has_heard_members()) return;
     const std::vector<Address> silent = missed(cluster_.roster.view(), subject_);

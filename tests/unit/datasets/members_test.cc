@@ -231,5 +231,22 @@ TEST(AMemberThatIsDown, IsMissedForALaterJobOnceItHasAskedAboutThat) {
   for (const int member : {0, 1}) EXPECT_THAT(missed_on(member), testing::ElementsAre(node(2)));
 }
 
+TEST(AMemberThatIsDown, IsMissedForAJobThatWasMadeOnItsSideOfACut) {
+  Cluster cluster(5);
+  cluster.pass(kTimeout);
+  cluster.kill(4);
+  cluster.pass(3 * kTimeout);
+  cluster[2].is_paused = cluster[3].is_paused = true;
+  cluster.pass(2 * kTimeout);
+  const wire::JobInfo job{.id = Ends::job_of(7), .creator_node = node(2), .stamp = 1000};
+  const jobs::Cluster& here = cluster[0].core().tools().jobs->cluster();
+  ASSERT_THAT(missed(here.roster.view(), jobs::subject_of(job)), testing::IsEmpty());
+  const auto missing = [&] { return missed(here.roster.view(), subject_of(job, here)); };
+  EXPECT_THAT(missing(), testing::ElementsAre(node(2), node(3)));
+  cluster[2].is_paused = false;
+  ASSERT_TRUE(cluster.pass_until(kTimeout, [&] { return !here.roster.is_absent(node(2)); }));
+  EXPECT_THAT(missing(), testing::ElementsAre(node(3)));
+}
+
 }  // namespace
 }  // namespace plasmid::datasets
