@@ -30,6 +30,12 @@ We ran these ourselves, at 312940dc. 142 were sound, none showed its bug, and fi
 - One looks for a loader's files among its first thread's descriptors. It is sound once it looks in all threads.
 - One expects `ready` as the first line of a log, and one did not catch a put between two copies.
 
+They were run again at 93b0c051, with those of version 2.0's crashes, hangs and false errors, and 160 of 178 were sound.
+- One shows [an open bug](../bugs/transfer-holder-named-late.md), by `0.05 T`.
+- Three assume one copy of a dataset, and are sound with `copies=1`. One is sound with SciPy installed.
+- One counts on a drain passing over the owner's and the reader's nodes. It is sound when the drain does.
+- Five fail in their set-up as before, and were not adapted. Seven need PyTorch, NFS, a newer Python or cgroups of version 2.
+
 ## Tests that got weaker
 Another model read all changes to tests from 9bd032f8 to 798df647. [Each of its findings has been judged since](loosened-checks.md):
 - `listings_test.cc` allows `0.25 T` more after a thaw, in which the member catches up. Its other limits are back at `0.75 T`.
