@@ -12,6 +12,8 @@ Status: fixed.
 
 **What was not chosen.** The tester proposed that any caller whom the last life knew be welcome. A machine that is moved to another running cluster would then merge the two. A node that is its own only seed has no running cluster that it could bring along.
 
-**Test.** `test_a_rolling_restart_can_name_a_new_seed`, `CatchingUp.AMemberThatBecomesTheSeedStaysInItsCluster` and `CatchingUp.AListedMemberThatBecomesTheSeedWaitsForItsClusterBehindACut` fail without the fix. `CatchingUp.AMemberThatMovesToAnotherClusterBringsNobodyAlong` guards the other side.
+**What failed.** A second tester broke the first fix, 36ed50a1, twice. An older rule welcomed any noted member that dialed its seed, which had been safe only because plain members noted none. So a moved member did merge two clusters. The file now says which members a founder knew. And a new cluster took over the old one's silent members, so that its lists raised. They are now missed only if the options are unchanged.
 
-**Cost.** Every node writes its file of lives when those eight change. A member that is to be the first node of a new cluster with the same secret needs that file deleted, or it returns to its old cluster.
+**Test.** `test_a_rolling_restart_can_name_a_new_seed`, `CatchingUp.AMemberThatBecomesTheSeedStaysInItsCluster` and `CatchingUp.AListedMemberThatBecomesTheSeedWaitsForItsClusterBehindACut` fail without the fix. `CatchingUp.AMemberThatMovesBringsNoNodeThatHadJoinedThroughIt` and `CatchingUp.AMemberThatSeedsANewClusterDoesNotMakeItMissTheOldOne` fail with the first fix.
+
+**Cost.** Every node writes its file of lives when those eight change. A member that is to be the first node of a new cluster with the same secret needs that file deleted, or it returns to its old cluster. With another secret it waits for a second node.

@@ -150,8 +150,10 @@ CatchUp::Given Membership::given() const {
 void Membership::note_joined() {
   if (has_joined()) return;
   catch_up_.note_joined();
+  // After a change of options they may be another cluster's, and are not missed.
+  const bool is_same_cluster = recalled_.origin == origin_of_acquaintances();
   for (const Address& address : observer_.silent()) {
-    if (observer_.is_acquaintance(address) && view_.find(address) == nullptr)
+    if (is_same_cluster && observer_.is_acquaintance(address) && view_.find(address) == nullptr)
       gossip_.say({.address = address, .claims = Record::kMadeDo});
   }
   observer_.set_acquaintances({});
@@ -163,17 +165,11 @@ std::uint64_t Membership::origin_of_acquaintances() const {
   return is_own_seed_ && observer_.seeds().empty() ? digest_of(listed_) : origin_;
 }
 
-// Only a node that could found a cluster dials any. With new options it may have been moved to
-// another cluster, unless it is its own only seed: an operator can make any member that.
+// With new options it may have been moved to another cluster, unless it is its own only seed: an
+// operator can make any member that.
 std::vector<Address> Membership::acquaintances_to_dial() const {
-  const bool is_only_seed = is_own_seed_ && observer_.seeds().empty();
-  const bool could_found = is_own_seed_ || !has_seeds_;
-  if (!is_only_seed && (!could_found || recalled_.origin != origin_of_acquaintances())) return {};
-  std::vector<Address> members = recalled_.members;
-  std::erase_if(members, [this](const Address& address) {
-    return std::ranges::binary_search(listed_, address);
-  });
-  return members;
+  if (recalled_.origin == origin_of_acquaintances()) return recalled_.of_founder();
+  return is_own_seed_ && observer_.seeds().empty() ? recalled_.members : std::vector<Address>();
 }
 
 // Those that --peers does not name come first, and then those that were up last.
@@ -192,8 +188,10 @@ Acquaintances Membership::acquaintances() const {
     return std::tuple(!member.is_listed, up_at, member.hash);
   });
   Acquaintances known{.origin = others.empty() ? 0 : origin_of_acquaintances()};
-  for (const Member& member : std::span(others.begin(), end))
+  for (const Member& member : std::span(others.begin(), end)) {
     known.members.push_back(member.record.address);
+    if (could_found() && !member.is_listed) ++known.unlisted_of_founder;
+  }
   return known;
 }
 
@@ -264,8 +262,7 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
 // it left.
 bool Membership::is_sought(const Address& caller, const wire::Observe& observe) const {
   const bool was_told_of_none = observer_.seeds().empty() && listed_.size() <= 1 && is_self_listed_;
-  const bool knew_caller =
-      (is_own_seed_ || !has_seeds_) && std::ranges::count(recalled_.members, caller) > 0;
+  const bool knew_caller = could_found() && std::ranges::count(recalled_.of_founder(), caller) > 0;
   if (observe.is_seed != 0 && (was_told_of_none || knew_caller)) return true;
   return observe.sought_origin == 0 || observe.sought_origin == origin_ ||
          view_.find(caller) != nullptr || observer_.is_seed(caller) ||

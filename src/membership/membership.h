@@ -169,6 +169,7 @@ class Membership {
   bool on_observe(const ViewLink& link, const wire::Observe& observe);
   bool is_sought(const Address& caller, const wire::Observe& observe) const;
   void note_joined();
+  bool could_found() const { return is_own_seed_ || !has_seeds_; }
   std::uint64_t origin_of_acquaintances() const;
   std::vector<Address> acquaintances_to_dial() const;
   void follow_hang_ups();

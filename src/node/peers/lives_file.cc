@@ -24,7 +24,8 @@ struct WrittenAcquaintances {
   std::uint64_t origin = 0;
   Address name{};
   std::array<Address, membership::Acquaintances::kMost> members{};
-  std::array<std::uint8_t, 6> unused{};
+  std::uint8_t unlisted_of_founder = 0;
+  std::array<std::uint8_t, 5> unused{};
 };
 
 bool is_own_private_file(int file) {
@@ -72,12 +73,14 @@ LivesFile::LivesFile(const std::string& socket, const Address& name, std::uint64
   if (pread(locked_.get(), &known, sizeof known, sizeof after) == sizeof known &&
       known.name == name) {
     recalled_.origin = known.origin;
+    recalled_.unlisted_of_founder = known.unlisted_of_founder;
     std::ranges::remove_copy(known.members, std::back_inserter(recalled_.members), Address{});
   }
 }
 
 void LivesFile::write(const membership::Acquaintances& acquaintances) const {
   WrittenAcquaintances known{acquaintances.origin, name_};
+  known.unlisted_of_founder = acquaintances.unlisted_of_founder;
   std::ranges::copy(acquaintances.members, known.members.begin());
   const Bytes bytes = bytes_of(known);
   if (locked_ && pwrite(locked_.get(), bytes.data(), bytes.size(), sizeof(WrittenLives)) > 0)

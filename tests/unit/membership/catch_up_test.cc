@@ -188,6 +188,33 @@ TEST_F(CatchingUp, AMemberThatMovesToAnotherClusterBringsNobodyAlong) {
   }
 }
 
+TEST_F(CatchingUp, AMemberThatMovesBringsNoNodeThatHadJoinedThroughIt) {
+  cluster_.has_strangers = true;
+  start_all(0, 2);
+  start(2, 1);
+  start_all(10, 2);
+  const Acquaintances known = cluster_[1].acquaintances();
+  cluster_.leave(1);
+  cluster_.start(1).join({Cluster::address(1), Cluster::address(10)});
+  cluster_[1].recall(known);
+  cluster_.run(kLong);
+  EXPECT_EQ(cluster_[10].members().size(), 3);
+}
+
+TEST_F(CatchingUp, AMemberThatSeedsANewClusterDoesNotMakeItMissTheOldOne) {
+  cluster_.has_strangers = true;
+  start_all(0, 3);
+  const Acquaintances known = cluster_[1].acquaintances();
+  cluster_.leave(1);
+  for (const int node : {0, 2}) cluster_.vanish(node);
+  start(1, 1);
+  cluster_[1].recall(known);
+  start(5, 1);
+  cluster_.run(kLong);
+  EXPECT_TRUE(cluster_[5].is_caught_up());
+  EXPECT_EQ(cluster_[5].view().members().size(), 2);
+}
+
 class ALoneSeed : public CatchingUp {
  protected:
   void restart_in_a_cut() {
