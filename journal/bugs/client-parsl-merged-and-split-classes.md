@@ -16,3 +16,4 @@ Another tester showed that equal results of two tasks were unequal if their clas
 **Cost.** With Parsl imported, a script's class gets that attribute, and `submit` walks its arguments once more. Earlier versions cannot load such a value. Theirs still load: `test_an_old_result_with_a_scripts_classes_loads`.
 
 **What failed.** A worker first reused any class that it had marked itself. That class had an earlier task's copy of its base. And equal classes compared as different, since in a spawned worker Dill copies each method's globals, in any order.
+An independent tester (a model) then split a class that named a second one. The comparison failed on that one's cycles, or saw its token. Each class and function that it meets is now described once, by what it holds.

@@ -17,6 +17,7 @@ An unmount does not reach a namespace that makes its mounts private, as `unshare
 
 **What failed.** The unmount first came before the search for containers that still need a put's files. One whose working directory was in the put no longer listed that mount, and found the directory empty: `test_a_container_that_is_left_in_a_directory_keeps_its_files`.
 An independent tester (a model) then showed two more faults. A program in another cover of the dataset made a close unmount each file, which took 2 s for 4,000: `test_another_covers_program_costs_a_close_no_unmounts`. And the close at an exit came before some of the script's own exit functions: `test_an_exit_function_can_still_use_its_cover`.
+The mend of the former knew a cover's containers by its root's mount alone, which they need not have: `test_so_does_a_container_that_has_nothing_of_the_root_filesystem`.
 
 **Test.** `test_what_is_left_running_in_a_further_namespace_sees_the_master`, `test_a_program_sees_the_master_once_its_covers_maker_has_gone`. The cases with private mounts and with a kill are expected to fail.
 

@@ -15,3 +15,4 @@ Status: fixed.
 **Cost.** That copy, once for each cover. Each `check()` hashes it too.
 
 **What failed.** In the first fix, ba439809, nothing checked that copy. An independent tester (a model) edited it with one program and read the change with the next: `test_a_change_to_the_put_of_a_program_that_was_left_outside_is_noticed`.
+In the second, 9e900e6d, threads that copied one file together replaced each other's copies, and so failed the check. They now take turns: `test_threads_share_one_copy_of_a_put`.

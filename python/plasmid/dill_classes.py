@@ -17,6 +17,7 @@ from typing import Any
 
 _MARK = "__plasmid_token__"
 _INCIDENTAL = {_MARK, "__dict__", "__weakref__", "__slotnames__", "_abc_impl"}
+_IMMUTABLE_TYPE = 1 << 8  # A flag that no class of a script's has.
 _tokens: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
 # Only those that were first marked here. Another process's may have changed by its next load.
 _by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
@@ -126,19 +127,29 @@ def _dumps(value: object, stand_in: Callable[[object], object]) -> bytes:
 def _contents(kind: type) -> object:
     """Equal only for classes with the same bases, attributes and code."""
     texts: dict[object, object] = {}
+    met: dict[int, tuple[int, object]] = {id(kind): (0, kind)}  # They may refer to each other.
 
-    def stand_in(part: object) -> object:
+    def stand_in(part: Any) -> object:
         if type(part) in (str, bytes):  # A pickle shows whether equal ones are one object.
             return texts.setdefault((type(part), part), part)
-        if type(part) is FunctionType and not is_importable(part):
-            # In a spawned worker, Dill would copy all of its globals, in any order.
-            used = [part.__globals__.get(name) for name in part.__code__.co_names]
-            cells = [cell.cell_contents for cell in part.__closure__ or ()]
-            return part.__code__, part.__defaults__, part.__kwdefaults__, vars(part), used, cells
-        return 0 if part is kind else None
+        if id(part) in met:
+            return met[id(part)][0]
+        is_class = issubclass(type(part), type) and not part.__flags__ & _IMMUTABLE_TYPE
+        if not (is_class or type(part) is FunctionType) or is_importable(part):
+            return None
+        met[id(part)] = len(met), part
+        if is_class:
+            return part.__name__, type(part), part.__bases__, _held_by(part)
+        # In a spawned worker, Dill would copy all of its globals, in any order.
+        used = [part.__globals__.get(name) for name in part.__code__.co_names]
+        cells = [cell.cell_contents for cell in part.__closure__ or ()]
+        return part.__code__, part.__defaults__, part.__kwdefaults__, vars(part), used, cells
 
-    held = sorted(item for item in vars(kind).items() if item[0] not in _INCIDENTAL)
     try:
-        return kind.__name__, tuple(map(id, kind.__bases__)), _dumps(held, stand_in)
+        return kind.__name__, tuple(map(id, kind.__bases__)), _dumps(_held_by(kind), stand_in)
     except Exception:
         return id(kind)
+
+
+def _held_by(kind: type) -> list[tuple[str, object]]:
+    return sorted(item for item in vars(kind).items() if item[0] not in _INCIDENTAL)

@@ -127,6 +127,16 @@ bool is_in_namespace(pid_t process, const struct stat& mount_namespace) {
          is_same_file(its, mount_namespace);
 }
 
+// The numbers of one kind of field in a list of mounts.
+std::set<std::string> groups_after(std::string_view field, const std::string& mounts) {
+  std::set<std::string> groups;
+  for (std::size_t at = 0; (at = mounts.find(field, at)) != std::string::npos;) {
+    at += field.size();
+    groups.insert(mounts.substr(at, mounts.find(' ', at) - at));
+  }
+  return groups;
+}
+
 }  // namespace
 
 // A working directory goes along into a new namespace, and the mount outlasts that namespace.
@@ -247,19 +257,20 @@ Result<> MountNamespace::bind(std::span<Bind> binds) {
 
 // Each mount gets a group of its own, and stays a slave, so nothing goes out to the caller's.
 Result<> MountNamespace::share_with_copies() {
-  std::string list(4096, '\0');
+  Fd list;
   Result<> shared = in_helper([&]() -> Failure {
     if (!join() || mount(nullptr, "/", nullptr, MS_REC | MS_SHARED, nullptr) != 0) {
       return "share a cover's mounts";
     }
-    const Fd file(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-    return read(file.get(), list.data(), list.size()) > 0 ? nullptr : "list a cover's mounts";
+    list = Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+    return list ? nullptr : "list a cover's mounts";
   });
-  if (const std::size_t field = list.find(" shared:"); field != std::string::npos) {
-    const std::size_t colon = list.find(':', field);
-    const std::string group = list.substr(colon, list.find(' ', colon) - colon) + ' ';
-    signs_of_sharing_ = {" shared" + group, " master" + group};
+  std::string mounts;
+  std::string piece(64 * kKiB, '\0');
+  for (ssize_t size = 0; (size = read(list.get(), piece.data(), piece.size())) > 0;) {
+    mounts.append(piece, 0, size);
   }
+  peer_groups_ = groups_after(" shared:", mounts);
   return shared;
 }
 
@@ -281,7 +292,12 @@ void MountNamespace::uncover(const std::string& path) {
 // Each unmount waits for the kernel's readers, whereas the end of a namespace waits only once. Only
 // an unmount that is not lazy tells whether the mount is in use.
 bool MountNamespace::unbind_all() {
-  if (processes_inside().empty() && processes_with_copies(signs_of_sharing_).empty()) return false;
+  const auto shares_one = [&](const std::string& mounts) {
+    std::set<std::string> groups = groups_after(" master:", mounts);
+    groups.merge(groups_after(" shared:", mounts));
+    return std::ranges::any_of(groups, [&](const auto& it) { return peer_groups_.contains(it); });
+  };
+  if (processes_inside().empty() && processes_elsewhere(shares_one).empty()) return false;
   bool is_any_busy = false;
   const Result<> ran = in_helper([&]() -> Failure {
     if (!join()) return "enter a mount namespace";
@@ -300,6 +316,14 @@ bool MountNamespace::unbind_all() {
 }
 
 std::vector<pid_t> MountNamespace::processes_with_copies(std::span<const std::string> names) const {
+  return processes_elsewhere([&](const std::string& mounts) {
+    return std::ranges::any_of(
+        names, [&](const std::string& name) { return mounts.find(name) != std::string::npos; });
+  });
+}
+
+std::vector<pid_t> MountNamespace::processes_elsewhere(
+    const std::function<bool(const std::string&)>& has_mounts) const {
   std::vector<pid_t> found = processes_inside();
   found.push_back(getpid());
   found = with_descendants(found);
@@ -310,8 +334,7 @@ std::vector<pid_t> MountNamespace::processes_with_copies(std::span<const std::st
     if (is_in_namespace(process, known[0]) || is_in_namespace(process, known[1])) return true;
     std::string mounts;
     std::getline(std::ifstream("/proc/" + std::to_string(process) + "/mountinfo"), mounts, '\0');
-    return std::ranges::none_of(
-        names, [&](const std::string& name) { return mounts.find(name) != std::string::npos; });
+    return !has_mounts(mounts);
   });
   return found;
 }

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -62,6 +63,8 @@ class MountNamespace {
   const char* set_up() noexcept;
   bool join() const noexcept;
   std::vector<pid_t> processes_inside() const;
+  std::vector<pid_t> processes_elsewhere(
+      const std::function<bool(const std::string&)>& has_mounts) const;
   bool bind_read_only(const Bind& bind);
 
   Fd users_;  // Empty if the caller may mount without one.
@@ -70,7 +73,7 @@ class MountNamespace {
   Fd root_;
   Fd working_directory_;
   std::vector<std::string> bound_;
-  std::vector<std::string> signs_of_sharing_;  // In a process's list of mounts.
+  std::set<std::string> peer_groups_;  // Of its mounts.
 
   struct Hidden {
     Fd directory;

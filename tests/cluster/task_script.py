@@ -138,9 +138,14 @@ def remake(it, times):
 def with_plain_refs(launcher, store, job):
     """No driver sees this class, so each worker's copy is known only by what it holds."""
 
+    @dataclasses.dataclass(frozen=True)
+    class Gene:
+        name: str
+
     @dataclasses.dataclass
     class Site(Call):
         position: int
+        gene: Gene | None = None
 
     same, equal = (launcher(plasmid.task(each)) for each in (lambda site: site, are_equal))
     for other in Site(1), same(Site(1), job=job):

@@ -10,7 +10,7 @@
 namespace plasmid {
 namespace {
 
-// No other thread or process finds a part of it.
+// No forked process finds a part of it, or has its own copy replaced, as a file's rename would do.
 Result<> copy_whole(const CoveredInput& put, const std::filesystem::path& to, Deadline& deadline) {
   std::error_code error;
   std::filesystem::create_directories(to.parent_path(), error);
@@ -19,11 +19,13 @@ Result<> copy_whole(const CoveredInput& put, const std::filesystem::path& to, De
   Result<> copied =
       NodeTree(put.dataset.state())
           .copy(to.lexically_relative(put.place), unfinished, NodeTree::Modes::kReadOnly, deadline);
-  if (copied && rename(unfinished.c_str(), to.c_str()) != 0 &&
-      !std::filesystem::exists(to, error)) {
+  if (!copied) return copied;
+  const bool is_named = link(unfinished.c_str(), to.c_str()) == 0 ||
+                        (errno != EEXIST && rename(unfinished.c_str(), to.c_str()) == 0);
+  if (!is_named && !std::filesystem::exists(to, error))
     return os::last_error("make " + to.string());
-  }
-  return copied;
+  unlink(unfinished.c_str());
+  return {};
 }
 
 }  // namespace
@@ -159,14 +161,14 @@ Result<> Cover::copy_out(const std::string& path, const Wait& wait) {
     const std::string root = put.place / put.dataset.state().root.filename();
     if (!is_within(root, path) && !is_within(path, root)) continue;
     const std::filesystem::path to = is_within(root, path) ? root : path;
-    std::error_code error;
-    const bool is_new = !std::filesystem::exists(to, error);
-    if (auto copied = is_new ? copy_whole(put, to, deadline) : Result<>(); !copied) return copied;
-    if (to != root) continue;
-    const auto watch = [&](const SourceStep& step) {
-      return state_->watch_copy(put, is_new, step);
-    };
-    if (auto watched = state_->in_turn(wait, watch); !watched) return watched;
+    Result<> copied = state_->in_turn(wait, [&](const SourceStep& step) {
+      std::error_code error;
+      const bool is_new = !std::filesystem::exists(to, error);
+      return (is_new ? copy_whole(put, to, deadline) : Result<>()).and_then([&] {
+        return to == root ? state_->watch_copy(put, is_new, step) : Result<>();
+      });
+    });
+    if (!copied) return copied;
   }
   return {};
 }

@@ -51,6 +51,24 @@ def test_what_is_left_running_in_a_further_namespace_sees_the_master(master, man
         assert job.communicate("\n")[0].split() == ["done"]
 
 
+def test_so_does_a_container_that_has_nothing_of_the_root_filesystem(master):
+    (master.parent / "container").write_text("""mount -t tmpfs image root; cd root
+        mkdir usr data old; mount --rbind /usr usr; mount --rbind ../master data
+        ln -s usr/bin usr/sbin usr/lib usr/lib64 .; mkdir proc; mount --rbind /proc proc
+        exec 4>../in; pivot_root . old; umount -l /old /proc; echo >&4
+        read _ <&3; cat /data/status""")
+    job = "exec 3<&0; unshare -m --propagation slave sh -e container & read _ <in"
+    script = f"""mkdir root; mkfifo in; mount --bind master master; mount --bind /usr /usr
+        PATH=$PATH:/usr/sbin {PROGRAM} run -i master -- sh -c '{job}'; echo done >master/status"""
+    probe = "mount -t tmpfs x master; mkdir master/old; /usr/sbin/pivot_root master master/old"
+    if run("unshare", "-m", "sh", "-ec", probe, cwd=master.parent).returncode != 0:
+        pytest.skip("this user cannot give a process another root")
+    command = ["unshare", "-m", "sh", "-ec", script]
+    with subprocess.Popen(command, cwd=master.parent, **PIPES) as outer:
+        assert outer.wait() == 0
+        assert outer.communicate("\n") == ("done\n", "")
+
+
 @pytest.mark.parametrize("kind", ["path", "put"])
 def test_a_container_that_is_left_in_a_directory_keeps_its_files(cluster, here, master, kind):
     source = datasets.put(here, master, copies=1) if kind == "put" else write_tree(master, MANY)

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -77,3 +78,14 @@ def test_a_change_to_the_put_of_a_program_that_was_left_outside_is_noticed(here,
         cover.run(["sh", "-c", ": flock; grep -q G $0/a", *words], check=True)
         with pytest.raises(plasmid.SystemFailure, match="changed in/a"):
             cover.run(["sh", "-c", f": flock; chmod -R u+w $0; {deed}", *words])
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_threads_share_one_copy_of_a_put(here, scratch):
+    ref = write_tree(scratch, {"ref": b"GATTACA\n" * 2**20}) / "ref"
+    name = plasmid.datasets.put(here, ref, copies=1)
+    for _ in range(20):  # Whether they overlap is chance.
+        with plasmid.datasets.cover(here, name) as cover, ThreadPoolExecutor(8) as pool:
+            command = ["sh", "-c", ": flock; grep -q GATT $0", *cover.paths]
+            for each in [pool.submit(cover.run, command, check=True) for _ in range(8)]:
+                each.result()
