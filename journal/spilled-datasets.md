@@ -30,3 +30,14 @@ It had [made no put of a dataset at all](bugs/check-simulator-made-no-dataset-pu
 | [An heir never heard of such a copy](bugs/jobs-heir-missed-a-copy-fetched-anew.md) | Older, and of objects too |
 | [Two ways in which a hopeless wait never ended](bugs/store-hopeless-waits-saw-false-progress.md) | Older |
 | [A killed worker's put on a draining node stayed](bugs/jobs-put-on-a-draining-node-outlived-its-worker.md) | Older |
+| [A range that waited for room missed a free](bugs/store-range-missed-a-free-while-waiting.md) | Older |
+
+Of 14,000 seeds at ff6b7033, four failed for that range, and four are left:
+
+| Seed | What the simulator says |
+|---|---|
+| 24000000549, 24000012220 | A worker's object is dropped as damaged without cause. In one like seed a bit had flipped, and the check had probably lost track of that when the copy was fetched anew |
+| 24000002000 | A get raises `StoreFull` for some of its objects, in a store that open datasets fill. Not traced |
+| 24000010997 | A dataset's free raises `NodeUnreachable` without cause. Not traced |
+
+An earlier sweep of 20,000 seeds also had two opens that raised `ObjectLost` without cause. In 12,000 of `datasets`, a repair's copy once outlived a free beside a cut and a crash. None of those was traced.

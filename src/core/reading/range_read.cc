@@ -29,7 +29,18 @@ void RangeRead::start() {
   const Copy* here = store_.find(ref_.id);
   is_spilled_here_ = here != nullptr && here->is_whole();
   if (!is_spilled_here_) transfer_.fetcher().follow(ref_, *this, asked_at_);
+  if (is_spilled_here_) worker_.tools().ticking.push_back(*this);
   admission_.submit_for_worker(*this, bytes);
+}
+
+// While it waits for room, nothing else would tell it of a free.
+void RangeRead::tick() {
+  if (has_lost_its_copy()) enlist(worker_.tools().deferred, *this);
+}
+
+bool RangeRead::has_lost_its_copy() const {
+  return is_spilled_here_ && ListHook<AllocationRequest>::is_linked() &&
+         store_.find(ref_.id) == nullptr;
 }
 
 // The room is a copy that leaves the table at once, so only its pins keep it.
@@ -55,6 +66,7 @@ bool RangeRead::give_up() {
 
 // A whole get knows what to do about a spilled copy that is damaged, unreadable or freed.
 void RangeRead::flush() {
+  if (has_lost_its_copy()) return leave_to_a_get();
   if (is_spilled_here_ && download_->take_from_disk() == RangeDownload::FromDisk::kFailed) {
     return leave_to_a_get();
   }
@@ -113,6 +125,7 @@ void RangeRead::on_answered() {
   stop_waiting();
   ListHook<AllocationRequest>::unlink();
   ListHook<Deferred>::unlink();
+  ListHook<Ticking>::unlink();
   Leases::Waiter::unlink();
   download_.reset();
 }

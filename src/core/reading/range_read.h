@@ -13,6 +13,7 @@ namespace plasmid {
 class RangeRead final : public OwnerRequest,
                         public AllocationRequest,
                         public Deferred,
+                        public Ticking,
                         private Fetcher::Waiter,
                         private Leases::Waiter {
  public:
@@ -27,6 +28,7 @@ class RangeRead final : public OwnerRequest,
   Allocated try_allocate() override;
   bool give_up() override;
   void flush() override;
+  void tick() override;
 
   void ask() override;
   using OwnerRequest::on_answer;
@@ -39,6 +41,7 @@ class RangeRead final : public OwnerRequest,
   void on_renewed() override;
   void on_answered() override;
 
+  bool has_lost_its_copy() const;
   void show_if_live();
   void show();
   void fail(const Failure& failure);

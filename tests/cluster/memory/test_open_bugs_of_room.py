@@ -11,7 +11,7 @@ from test_out_of_memory import set_limit
 
 import plasmid
 from plasmid import datasets
-from support import MIB, in_parallel, measures_memory, restart_under, run
+from support import MIB, in_parallel, measures_memory, restart_under, run, wait_until
 
 __all__ = ["confine"]
 
@@ -87,3 +87,19 @@ def test_not_every_reader_keeps_a_dataset_whose_primary_no_node_can_take(start_c
         return False
 
     assert sum(map(has_room, readers)) >= 2
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/owners-repairs-take-the-readers-room.md", raises=plasmid.StoreFull
+)
+def test_a_node_that_repairs_have_filled_can_read_once_another_has_room(start_cluster):
+    cluster = start_cluster(3, store="16MiB", timeout=2, full_timeout=2)
+    first, second, third = map(cluster.connect, range(3))
+    job = first.job("results", detached=True)
+    for store in first, second, third:
+        store.put_many([bytes(MIB)] * 5, job=job)
+    cluster.nodes[2].kill()
+    for store in first, second:
+        wait_until(lambda at=store: at.stats()["store_primary_bytes"] >= 15 * MIB, "it is repaired")
+    cluster.nodes[2].restart()
+    first.get(cluster.connect(2).put(bytes(2 * MIB)))

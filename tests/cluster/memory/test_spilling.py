@@ -23,6 +23,7 @@ from support import (
     switch_to_hang_disk,
     wait_until,
     wait_until_empty,
+    wait_until_queued,
 )
 
 STORE = 16 * MIB
@@ -216,6 +217,22 @@ def test_a_file_that_cannot_be_read_gives_an_error_and_destroys_nothing(start_sp
 
 def spill_all(store) -> None:
     store.create(STORE - 8 * KIB).discard()
+
+
+def test_a_range_of_a_spilled_object_that_waits_for_room_hears_of_its_free(start_spilling):
+    store = start_spilling(1, timeout=2, full_timeout="1h").connect()
+    ref = store.put(pattern(7, 2 * MIB))
+    spill_all(store)
+
+    def free() -> None:
+        wait_until_queued(store)
+        store.free(ref)
+
+    def read() -> None:
+        store.get(ref, PATIENCE_SECONDS, offset=0, length=MIB)
+
+    with store.create(STORE - 8 * KIB), pytest.raises(plasmid.ObjectFreed):
+        in_parallel(free, read)
 
 
 def test_a_copy_that_cannot_be_read_is_replaced(start_spilling):
