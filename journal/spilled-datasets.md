@@ -19,7 +19,7 @@ Only the last was built.
 - A dataset with `copies=1` stays in memory, as before. Its puts and drains therefore behave exactly as they did.
 - A spilled dataset's whole room counts toward what puts leave for reading back. With many small files that is far more than its bytes.
 - A spillable image may take the room for reading back while the disk could take all such images. It is then written at once.
-- Stewards, handovers and peers see an ordinary spilled object. An unreadable one is fetched anew, and comes back if that fails.
+- Stewards, handovers and peers see an ordinary spilled object. An unreadable one is fetched anew, and comes back if that fails. At first `ls` left it out meanwhile.
 
 ## What the simulator showed
 It had [made no put of a dataset at all](bugs/check-simulator-made-no-dataset-puts.md), which showed when 1,000 seeds spilled none. With puts, a seed of `dataset-spills` spills about twenty times.

@@ -68,6 +68,10 @@ class Dataset {
 
   bool is_whole() const { return is_in(Image::Stage::kWhole); }
   bool is_visible() const { return held() != nullptr && held()->is_visible(); }
+  // Its spilled copy is unreadable, and is hidden while an open seeks another.
+  bool is_fetched_anew() const {
+    return image_ && image_->copy() && site_.core().store().is_fetched_anew(*image_->copy());
+  }
   bool is_damaged() const { return is_whole() && image_->is_damaged(); }
   bool is_primary() const { return held() != nullptr && held()->primary; }
   // Whether its copy stays even when nobody uses it.

@@ -101,7 +101,8 @@ void Listings::send_page(const Address& to, const wire::ListDatasets& request) {
     const auto& [key, dataset] = *next;
     // Its put may succeed without it, and it is then dropped though the dataset lives.
     if (!key.is_path() && shares.is_provisional(wire::named_by(key).id())) continue;
-    if (dataset->is_visible()) sent += dataset->send_copy(to, request.tag);
+    if (dataset->is_visible() || dataset->is_fetched_anew())
+      sent += dataset->send_copy(to, request.tag);
   }
   site_.send(to, wire::DatasetList{request.tag, next != datasets_.end() ? 1U : 0U,
                                    roster().lives_if_current()});

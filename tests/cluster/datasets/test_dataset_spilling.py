@@ -12,6 +12,8 @@ from support import (
     KIB,
     MIB,
     PATIENCE_SECONDS,
+    frozen,
+    in_parallel,
     pattern,
     read_dataset,
     spill_file,
@@ -144,6 +146,28 @@ def test_a_last_copy_outlasts_a_brief_failure_of_its_disk(start_spilling, save):
     assert read_dataset(store, name) == tree
     datasets.free(store, name)
     wait_until_empty(store)
+
+
+def test_an_unreadable_copy_is_listed_while_an_open_seeks_another(start_spilling, save):
+    cluster = start_spilling(2, timeout=4)
+    maker, other = map(cluster.connect, range(2))
+    name, _ = save(maker, 18 * MIB)
+    spill_all(other)
+    os.truncate(spill_file(cluster.nodes[1]), 0)
+
+    def seek() -> None:
+        with pytest.raises(plasmid.ObjectLost):
+            datasets.open(other, name)
+
+    def names() -> list[str]:
+        wait_until(lambda: other.stats()["spill_failures"] > 0, "the disk has failed")
+        try:
+            return [each["name"] for each in datasets.ls(other)]
+        except plasmid.NodeUnreachable as error:
+            return [each["name"] for each in error.results]
+
+    with frozen(cluster.nodes[0]):
+        assert in_parallel(seek, names)[1] == [name]
 
 
 def test_a_disk_that_takes_no_writes_costs_no_dataset(start_spilling, save):
