@@ -231,7 +231,11 @@ void Repairs::relieve_stand_ins(Record& record, const Location& back) const {
 
 void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
   if (idle()) return;
-  queue_.unstick(number);
+  // A node that has refused to spread it is sent a Demote, which it answers with a report.
+  const LiveCopies copies(holders_, records_.at(number));
+  const bool only_shares_a_rack = records_.at(number).is_saved() && copies.could_spread() &&
+                                  copies.best(&Location::may_be_surplus) == nullptr;
+  if (!only_shares_a_rack) queue_.unstick(number);
   RepairTask* task = queue_.find(number);
   if (task == nullptr || task->placement == 0) return;
   const Placement& placement = *placements_.find(task->placement);

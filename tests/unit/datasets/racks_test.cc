@@ -56,6 +56,15 @@ TEST_F(SharedRack, OneThatWasDrainedGetsItsPrimariesThoughMostOfItIsDead) {
   expect_all_spread();
 }
 
+TEST_F(SharedRack, OneThatIsFullIsAskedOnlyNowAndThen) {
+  for (const int number : {1, 3, 5}) cluster_[number].fill();
+  ASSERT_EQ(cluster_.put(0, key_of(2), 200 * kKiB), kSuccess);
+  cluster_.pass(3 * kTimeout);
+  const std::size_t before = cluster_.offers;
+  cluster_.pass(3 * kTimeout);
+  EXPECT_LE(cluster_.offers - before, 4 * 3);
+}
+
 TEST_F(SharedRack, WithMoreCopiesThanRacksNothingIsMovedOrSought) {
   put_all(3);
   cluster_.pass(3 * kTimeout);
