@@ -25,6 +25,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A signal to the process group of `plasmid run` reaches the command twice](commands-groups-signal-arrives-twice.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
+- [Repairs can fill a node so that its gets raise `StoreFull`](owners-repairs-take-the-readers-room.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A node that is starved of CPU can be taken for dead](transfer-starved-node-is-taken-for-dead.md)
@@ -450,6 +451,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push of a worker's own objects can raise `OwnerDied`](pushes-owner-is-told-that-it-has-died.md)
 
 ## Memory
+- [A range of a spilled object did not hear of its free while it waited for room](store-range-missed-a-free-while-waiting.md)
 - [Two kinds of false progress kept a hopeless wait for room from ending](store-hopeless-waits-saw-false-progress.md)
 - [A gather could raise `StoreFull` for an object whose first read from disk failed](store-read-loses-its-room-after-a-disk-error.md)
 - [A disk that hung just after a large put kept that put's room after its free](store-hung-disk-holds-freed-room.md)
