@@ -380,6 +380,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [After two crashes, or a crash beside a restart, lists raised until a removal](jobs-lists-raised-after-two-crashes.md)
 - [Lists were short beside one paused node if a second copy had gone with no life's end](jobs-lists-missed-copies-that-went-alone.md)
 - [An audit could settle a life before its copies were made again](jobs-audits-passed-before-the-repairs.md)
+- [An audit could wait for good for a member that was down](jobs-audit-waited-for-a-dead-member.md)
 - [`refs` of a job that was made beyond a cut could be empty while the cut healed](jobs-lists-compared-stamps-across-a-cut.md)
 - [`refs` left out what a member saved in a brief return](jobs-lists-missed-a-brief-return.md)
 - [A list could raise for a cut of under half a timeout](jobs-lists-waited-for-a-dropped-answer.md)

@@ -104,11 +104,13 @@ void Audits::on_new_view() {
     hurry();
 }
 
-// One that has never been heard of holds nothing, and is settled in its own turn.
+// One that has never been heard of holds nothing, and is settled in its own turn. A suspect is not
+// among the lives, so only its return would begin the round anew, and not its going down.
 void Audits::begin_round() {
   ask_ = {cluster_.next_tag(), cluster_.roster.lives(), settlement_->stamp};
   for (const Address& node : cluster_.roster.everyone()) {
-    if (membership_.view().find(node)->is_heard_of())
+    const membership::Member& member = *membership_.view().find(node);
+    if (member.is_heard_of() && member.state() != membership::State::kSuspect)
       awaited_.emplace(cluster_.peers.id_of(node), Time::min());
   }
 }

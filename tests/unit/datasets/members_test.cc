@@ -248,5 +248,20 @@ TEST(AMemberThatIsDown, IsMissedForAJobThatWasMadeOnItsSideOfACut) {
   EXPECT_THAT(missing(), testing::ElementsAre(node(3)));
 }
 
+TEST(AMemberThatIsDown, HoldsUpNoAuditorThatHadItOnlySuspect) {
+  for (int restarted = 0; restarted < 3; ++restarted) {
+    Cluster cluster(4);
+    cluster.pass(kTimeout);
+    cluster.kill(3);
+    cluster.pass(2 * kTimeout);
+    membership::Record dead = cluster[0].core().membership().view().find(node(3))->record;
+    dead.flags &= ~membership::Record::kDown;
+    cluster.restart(restarted);
+    cluster[restarted].core().membership().say(std::array{dead});
+    cluster.pass(3 * kTimeout);
+    EXPECT_EQ(count_unsettled(cluster[restarted].core().membership().view()), 0) << restarted;
+  }
+}
+
 }  // namespace
 }  // namespace plasmid::datasets
