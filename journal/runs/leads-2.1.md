@@ -38,6 +38,7 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | The death of a tenth of 2,000 nodes took `1.08 T` to be known | [A benchmark](../membership.md) |
 | A node took no second copies for about 5 s after a scatter | The set-up of a tester's script |
 | Second copies of a new cluster did not go to the next node on the ring | The set-ups of three reproducers of earlier bugs, which so could not run at 8815c0d1 |
+| Beside datasets, a get, an open or a free fails without cause, and once a copy outlived its free | [A few seeds in 20,000](../spilled-datasets.md#what-the-simulator-showed) |
 | Gossip grows after a pause under overload | [The experiment `storm`](../simulator.md) |
 | Three tests failed under TSan, and two of them under ASan | [The long runs](soak-2.0.md). Probably the sanitizers' cost |
 
