@@ -63,6 +63,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 - [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
 - [A node that restarts behind a firewall that sends resets answers alone](members-restart-behind-a-resetting-firewall.md)
+- [A seed that restarts with other seeds, and without its file of lives, splits its cluster](members-seed-with-new-options-and-no-file.md)
 
 ## Datasets
 - [A dataset's default second copy caused `StoreFull` beside an empty disk](datasets-second-copy-could-not-spill.md)

@@ -61,3 +61,15 @@ def test_a_node_that_restarts_behind_resets_lists_no_jobs_wrongly(machines):
     alone = machines.restart(1, f"--listen={names[1]}", *options)
     with contextlib.suppress(plasmid.NodeUnreachable):
         assert alone.jobs() == [job]
+
+
+@pytest.mark.xfail(reason="journal/bugs/members-seed-with-new-options-and-no-file.md", raises=WRONG)
+def test_a_seed_with_new_options_and_no_file_of_lives_finds_its_members(machines):
+    member = start(machines, 1, "10.99.0.2:7000")
+    start(machines, 0, SEED)
+    wait_until(lambda: SEED in member.nodes(), "it has joined")
+    machines.log.with_suffix(".sock.lives").unlink()
+    options = [f"--listen={SEED}", f"--join={SEED},10.99.0.2:7009", f"--timeout={TIMEOUT}s"]
+    seed = machines.restart(0, *options)
+    time.sleep(2 * TIMEOUT)
+    assert member.node in seed.nodes()
