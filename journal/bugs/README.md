@@ -16,6 +16,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
 - [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
 - [A container that a command leaves running can keep an input's old bytes](covers-left-container-keeps-old-bytes.md)
+- [Root's unmount of a recursive bind takes a cover's mounts along](covers-unmounted-jail-takes-a-put.md)
 - [A write to the node's copy that is undone fails no command](covers-undone-write-to-a-copy-goes-unseen.md)
 - [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)

@@ -122,3 +122,15 @@ def test_another_covers_program_costs_a_close_no_unmounts(here, master):
         with mounts:
             cover.close()
             assert f"{master}/status" in mounts.read()
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/covers-unmounted-jail-takes-a-put.md", raises=AssertionError
+)
+def test_root_may_unmount_a_recursive_bind_of_a_puts_place(here, master, scratch):
+    if run("unshare", "-m", "true").returncode != 0:
+        pytest.skip("only root can mount under a cover")
+    runner = [PROGRAM, "run", "-i", f"P={datasets.put(here, master, copies=1)}"]
+    script = "mkdir jail; mount --rbind $TMPDIR jail; umount -l jail; cat $P/status"
+    caller = ["unshare", "-m", "env", f"TMPDIR={master}"]
+    assert run(*caller, *runner, "sh", "-c", script, cwd=scratch).stdout == "running\n"
