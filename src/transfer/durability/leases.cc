@@ -310,11 +310,12 @@ void Leases::on_view_changed(PeerId node) {
   for (Lease& lease : *leases) {
     if (roster_.has_ended(node, lease.owner)) {
       check_by(lease, lease.ends_at = context_.now);
-    } else if (!lease.is_orphan) {
-      lease.ends_at = kNever;
-    } else if (!lease.changes.empty() && !roster_.is_absent(peers_.address(node))) {
-      check_by(lease, context_.now);  // It may know of no other copy than those.
+      continue;
     }
+    if (!lease.is_orphan) lease.ends_at = kNever;
+    const bool has_given_up = lease.is_orphan || lease.is_mute;
+    if (has_given_up && !lease.changes.empty() && !roster_.is_absent(peers_.address(node)))
+      check_by(lease, context_.now);  // It may know of no other copy than those.
   }
 }
 
@@ -374,13 +375,22 @@ void Leases::check(Lease& lease) {
   const Duration orphan_time =
       std::max(context_.settings.orphan_time, context_.length_of(Detector::kPatience));
   const Ticks overdue = lease.watch ? detector_.overdue(*lease.watch) : 0;
-  const Duration silence =
-      std::min(context_.length_of(overdue), context_.orphan_clock - lease.silent_since);
+  const bool is_absent = roster_.is_absent(peers_.address(lease.node));
+  const Duration unproved = lease.is_mute && is_absent ? orphan_time : context_.length_of(overdue);
+  const Duration silence = std::min(unproved, context_.orphan_clock - lease.silent_since);
   const bool is_unused = lease.waiters.empty() && !store_.holds_any_of(lease.owner) &&
                          lease.changes.empty() && !lease.round && !lease.has_dropped_all;
   if (lease.has_ended || is_unused || lease.ends_at <= context_.now) return end(lease);
   if (lease.ends_at != kNever || roster_.has_ended(lease.node, lease.owner))
     return ask_for_last_time(lease);
+  // Word that the last copies have gone can wait until the owner's node is back.
+  lease.is_mute = !lease.is_orphan && silence < orphan_time && lease.waiters.empty() &&
+                  !store_.holds_any_of(lease.owner) && is_absent;
+  if (lease.is_mute) {
+    abandon_round(lease);
+    lease.watch.reset();
+    return check_by(lease, context_.now + (orphan_time / 4));
+  }
   if (silence >= orphan_time) {
     lease.is_orphan = lease.node != kSelf;
     lease.watch.reset();

@@ -138,6 +138,7 @@ class Leases {
     std::optional<std::uint64_t> forgotten_from;
     Time check_at = kNever;
     Time ends_at = kNever;  // Unless the owner answers first.
+    bool is_mute = false;   // It has no copies, and the owner's node is absent.
     bool is_orphan = false;
     bool has_ended = false;  // The owner has ended, and its copies are being dropped in steps.
     bool has_dropped_all = false;  // Or has begun to, and the owner may not know.
