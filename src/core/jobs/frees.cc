@@ -65,7 +65,9 @@ void Frees::keep(Share& share) {
 }
 
 void Frees::remember(Share& share) {
-  remembered_.try_emplace(share.id);
+  std::optional<Life>& heir = remembered_[share.id];
+  const PeerId steward = cluster_.shares.steward_of(share.id);
+  if (!heir && cluster_.peers.address(steward) != share.owner_node) heir = Life{steward};
   share.idle_rounds = 0;
 }
 
@@ -111,7 +113,15 @@ void Frees::choose_recorders(const Share& share, Kept& kept) {
   }
 }
 
+// A founder that is back calls no roll, so it is taught unasked.
 void Frees::on_new_view() {
+  for (auto& [id, heir] : remembered_) {
+    Share& share = *cluster_.shares.find(id);
+    if (!heir || cluster_.peers.address(heir->node) == share.owner_node) continue;
+    if (cluster_.peers.address(cluster_.shares.steward_of(id)) != share.owner_node) continue;
+    heir.reset();
+    keep(share);
+  }
   for (auto& [id, kept] : kept_) choose_recorders(*cluster_.shares.find(id), kept);
   for (const OwnerId id : std::vector(untold_.begin(), untold_.end())) tell(id);
 }

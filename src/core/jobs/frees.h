@@ -82,7 +82,7 @@ class Frees {
   Cluster& cluster_;
   std::map<OwnerId, Kept> kept_;
   std::set<OwnerId> untold_;
-  std::map<OwnerId, std::optional<Life>> remembered_;  // With the last heir that was taught.
+  std::map<OwnerId, std::optional<Life>> remembered_;  // With the last heir that was told.
   std::deque<OwnerId> spent_;
   std::list<Relay> relays_;
   // The sets that are not kept last a little, for the copies that were on their way here.

@@ -97,6 +97,37 @@ TEST_P(LackingCopy, FailsNoListOfHoldersForAMemberThatIsOnlySuspect) {
   EXPECT_EQ(cluster_.finish(founder_, kCall), kSuccess);
 }
 
+TEST(Callers, TeachAFounderThatWasAwayAFreeWhoseRecordersHaveAllRestarted) {
+  Cluster cluster(8);
+  ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  cluster.is_stalled = [](int from, int to) { return from == 0 || to == 0; };
+  cluster.pass(2 * kTimeout);
+  Transfer& transfer = cluster[1].core().transfer();
+  std::set<int> recorders;
+  for (const PeerId peer : transfer.roster().shares().recorders_of(node(0)))
+    recorders.insert(transfer.peers().address(peer).port - node(0).port);
+  int caller = 1;
+  while (recorders.contains(caller)) ++caller;
+  ASSERT_EQ(cluster.finish(caller, cluster[caller].free(key_of(1))), kSuccess);
+  cluster.pass(3 * kTimeout);
+  for (const int number : recorders) cluster.restart(number);
+  cluster.pass(3 * kTimeout);
+  cluster.is_stalled = nullptr;
+  cluster.pass(3 * kTimeout);
+  EXPECT_EQ(cluster.primaries(key_of(1)), 0);
+}
+
+TEST(VanishedSources, AreNotProbedForACopyThatHasBeenEvicted) {
+  Cluster cluster(3);
+  for (const int number : {1, 0}) ASSERT_EQ(cluster.put(number, key_of(0), 600 * kKiB), kSuccess);
+  cluster.pass(kTimeout);
+  cluster.kill(1);
+  ASSERT_EQ(cluster.put(0, key_of(1), 600 * kKiB), kSuccess);
+  ASSERT_FALSE(cluster[0].has_copy(key_of(0)));
+  cluster.pass(4 * kTimeout);
+  EXPECT_FALSE(cluster[0].core().needs_ticks());
+}
+
 TEST(Witnesses, ANodeThatHasHeardOfAMemberButHasNotJoinedSavesNothingUnannounced) {
   Cluster cluster(3);
   cluster.pass(kTimeout);
