@@ -20,7 +20,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A write to the node's copy that is undone fails no command](covers-undone-write-to-a-copy-goes-unseen.md)
 - [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
-- [About one seed in a thousand fails, of the kinds that are not in the default mix](jobs-rare-seeds-fail.md)
+- [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
 - [A signal to the process group of `plasmid run` reaches the command twice](commands-groups-signal-arrives-twice.md)
@@ -65,6 +65,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
 - [A node that restarts behind a firewall that sends resets answers alone](members-restart-behind-a-resetting-firewall.md)
 - [A seed that restarts with other seeds, and without its file of lives, splits its cluster](members-seed-with-new-options-and-no-file.md)
+- [`jobs` raises while an heir's shares take turns](jobs-list-raises-while-shares-take-turns.md)
 
 ## Datasets
 - [A dataset's default second copy caused `StoreFull` beside an empty disk](datasets-second-copy-could-not-spill.md)
@@ -259,6 +260,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The Snakemake recipe let `--forceall` remove the last copy of a freed put](snakemake-recipe-removed-a-puts-last-copy.md)
 
 ## Copies, repair and drains
+- [A free was lost with its recorders, though its caller's node remembered it](jobs-caller-did-not-teach-the-founder.md)
 - [A staying node left with every last copy when the others were restarted again](drains-staying-node-left-at-a-later-restart.md)
 - [A rolling restart left both copies of objects in one rack for good](owners-copies-stayed-in-one-rack.md)
 - [The heir of many jobs overran its heap, and repaired nothing](jobs-heir-of-many-overran-its-heap.md)
@@ -565,6 +567,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Pages that a device held were counted twice against the heap](store-held-pages-counted-twice.md)
 
 ## Transfers and failure detection
+- [A node dialed a vanished machine for an hour, about a copy that it no longer had](transfer-vanished-owner-was-probed-for-nothing.md)
 - [After a cut, pongs put off an error while the answer that it needed was stuck](transfer-answer-stuck-after-a-cut.md)
 - [An error waited for a dead node that had only been chosen to get a copy](transfer-awaited-a-node-that-never-had-a-copy.md)
 - [Broken connections failed a transfer that was only waiting for room](transfer-breaks-failed-a-waiting-transfer.md)

@@ -16,4 +16,4 @@ Status: fixed.
 
 **Test.** `HeirsOfMany.*`, and `test_an_heir_of_many_jobs_keeps_to_its_heap_and_repairs_them` in `make soak`. With every heir held to between one and three turns, 14,000 seeds of jobs had no loss and no wrong list.
 
-**Cost.** On such an heir, `refs` took `T/20` for a share that rests, and the repairs took `2 T`. The share's lost objects are forgotten when it rests, and a cut between the heir and a holder that the view does not show goes unrepaired.
+**Cost.** On such an heir, `refs` took `T/20` for a share that rests, and the repairs took `2 T`. Meanwhile [`jobs` raises](jobs-list-raises-while-shares-take-turns.md). The share's lost objects are forgotten when it rests, and a cut between the heir and a holder that the view does not show goes unrepaired.

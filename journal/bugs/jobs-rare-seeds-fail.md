@@ -1,45 +1,30 @@
-# About one seed in a thousand fails, of the kinds that are not in the default mix
+# A few of the simulator's seeds in 10,000 fail
 
 Status: open.
 
 **Who found it.** The simulator, above all in its kinds `jobs` and `dataset-waves`, in which nodes leave, are removed or never return.
 
-**How it shows.** These failed at f3d78f63, among 4,000 seeds of `jobs`, 5,000 of `dataset-waves`, 3,000 each of `job-cases` and `detached`, 2,000 of `timed-pushes` and 40 of `overload`.
-
-| Seed | What the simulator says |
-|---|---|
-| 17000503322 | A get raised `ObjectLost` for an object that another node had |
-| 17000502280 | A livelock, which [is fixed](jobs-home-was-promoted-for-ever.md) |
-| 16000000668 | A put's further copies are never made, and the put hangs |
-| 17000501701 | A call raised `NodeUnreachable` without cause |
-| 20000502628, 20000504985 | Two primaries share a rack, though another would take one (6e) |
-| 17000502105 | A node keeps more of a job than its quota (9d) |
-| 17000502236, 20000501640 | At rest, an object has one primary too many |
-| 17000502737, 19000002016, 10000000027 | A get's error is late (3a) |
-| 18000001927 | An orphan outlasts a shortage of room |
-| 20000501086, 10000000006 | A node never comes to rest (4c) |
-
-**What was tried.** Later sweeps of about 150,000 seeds led to these fixes: [false losses](jobs-verdicts-on-incomplete-rolls.md), [hung puts](pushes-doubts-restarted-a-wait-for-room.md),
-[a surplus](jobs-spare-was-promoted-for-ever.md), [leftovers](jobs-copies-from-stripes-had-no-job.md) and [late gathers](jobs-long-gathers-met-silence-anew.md). Any change shifts the seeds, so those above were not matched to them.
-
-**What is left.** These failed in those sweeps, at commits near d10be979.
+**How it shows.** In the last sweep 4 of the first 10,000 seeds of `jobs` failed, and 3 of as many of `dataset-waves`. Any change shifts the seeds. These failed at or near 072d19eb:
 
 | Seed | What happens |
 |---|---|
-| 17000035248, 17000035904 | A get's error is late. In the like seeds that were traced, each slice of [a long gather](transfer-huge-gather-fails-late.md) costs a roll call |
-| 17000011274 | Two primaries share a rack. Probably a drain began during the put, and chose its taker with no hint |
-| 17000022002, 17000031953 | A restarted node whose seed is away raises `NodeUnreachable`, though it could reach a member that it does not know |
-| 19000037743 | A free raises `NodeUnreachable` under five overlapping cuts |
-| 17000040291, 20000044432 | `JobEnded` for a living job, after the only seed restarted beside a cut. Not traced further |
-| 9000041588, 20000041928 | A node never stops ticking. Not traced |
-| 17000034689, 17000032421, 17000034300 | A listing counts too few objects, is late, or fails without cause. Not traced |
+| 17000006140 | Under a lasting cut and a quota, two stewards of one share promote and demote a copy every 2 ms, without end |
+| 17000004226, 17000014756, 17000016217, 17000006996 | A get's error is up to a tick late. In the first three, each slice of [a long gather](transfer-huge-gather-fails-late.md) costs a roll call. This is the most common kind |
+| 17000031067, 20000006602, 14000003684 | Another error is late. Not traced |
+| 17000009997, 17000011019 | A list raises for an expected member that vanished before anyone had heard of it. That is [the rule](../whole-lists.md), but the member had nothing |
+| 17000004115, 17000018805, 17000006378 | A list raises after a fault of under `T/2`. In the first, that followed the wait of a cold start |
+| 17000001185, 20000003341 | A put on a draining node raises at once. In the first, that node had just restarted and knew too few members |
+| 19000005700, 20000013649 | A free raises `NodeUnreachable` on a slow link. Its messages seem to wait behind payload, while pings pass |
+| 20000004356, 20000028613 | A dataset's put raises `NodeUnreachable`. Not traced |
+| 23000023389 | `OwnerDied` for an owner that runs. Not traced |
+| 20000007651 | A put returns with a primary too few, since a holder finds its copy damaged as it confirms the commit |
+| 17000011493 | A node leaves with a pushed copy that it has only just shown, and whose only primary had died. The object is lost, though the drain might have saved it |
+| 20000024812 | `plasmid drain` succeeds on a node that has had SIGTERM, while a dataset that it read since then lacks copies |
 
-A later sweep ran the first 3,000 seeds each of `jobs`, `dataset-waves`, `job-cases` and `detached`. Four failed, and no fix was tried.
-
-| Seed | What happens |
-|---|---|
-| 17000001710 | `JobEnded` for a living job. The only seed left undrained behind a cut, and restarted there. It then answered at once, and asked nobody. The simulator hands no acquaintances to a next life, so this is probably [a restart without the file of lives](members-restart-together-in-a-cut.md) |
-| 17000002608 | `jobs` counts 16 of at least 18 detached objects, with no error. One node was cut off 0.13 s after the start, and the list does not ask it |
-| 17000001427, 19000002541 | A list, and another call, raise `NodeUnreachable` without cause. Not traced |
+**What was tried.** Sweeps of about 150,000 seeds led to these fixes: [false losses](jobs-verdicts-on-incomplete-rolls.md), [hung puts](pushes-doubts-restarted-a-wait-for-room.md), [a livelock](jobs-home-was-promoted-for-ever.md),
+[a surplus](jobs-spare-was-promoted-for-ever.md), [leftovers](jobs-copies-from-stripes-had-no-job.md) and [late gathers](jobs-long-gathers-met-silence-anew.md).
+About 200,000 more led to those of [two](jobs-unjoined-node-saved-unannounced.md) [short counts](jobs-drained-node-was-a-witness.md), [a false `JobEnded`](members-unjoined-seed-forgot-whom-it-met.md),
+[a free that was lost](jobs-caller-did-not-teach-the-founder.md), [a list's false error](jobs-list-waited-for-a-share-that-was-gone.md) and [needless probes](transfer-vanished-owner-was-probed-for-nothing.md).
+No fix was built for those in the table. Earlier versions of this file have the seeds of earlier sweeps, some of which were never traced.
 
 **Test.** `test_jobs_keep_their_promises_in_many_seeds`, expected to fail, in `make soak`. It stops at the first seed that fails, so it does not show each of these.

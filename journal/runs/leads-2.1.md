@@ -48,5 +48,5 @@ Each had one set-up on real nodes, at c688f438 or f3d78f63, so none is ruled out
 | What | The set-up |
 |---|---|
 | [A get whose only holder is down takes over `T/5`](../membership.md) | Four gets from a frozen holder were all in time |
-| [Two stewards undo each other's work under a lasting partial cut](../jobs.md) | With the founder cut off from two of three nodes, no byte moved after `3 T` |
+| [Two stewards undo each other's work under a lasting partial cut](../jobs.md) | With the founder cut off from two of three nodes, no byte moved after `3 T`. [The simulator has since shown it](../bugs/jobs-rare-seeds-fail.md), beside a quota |
 | [A scope leaks behind 2 million unfinished frees](../bugs/client-clogged-connection-dropped-a-scopes-free.md) | Behind 3 million, on a paused node, its object was freed |

@@ -261,9 +261,9 @@ class HeirsOfMany : public Heirs {
  protected:
   static constexpr std::size_t kShares = 200;
 
-  HeirsOfMany() {
+  void inherit(std::size_t shares) {
     gauge_.reading = {10 * kMiB, 4 * kMiB};
-    for (std::uint64_t index = 0; index < kShares; ++index) {
+    for (std::uint64_t index = 0; index < shares; ++index) {
       const wire::Route share{OwnerId{0x4202 + (index << 8)}, node(0), RefKind::kOfJob};
       hear(1, encoded(wire::Describe{share, {kStandingJob}}));
       hear(1, encoded(wire::Holdings{share, 1, 1, wire::kNoTerm}, {}));
@@ -303,13 +303,22 @@ class HeirsOfMany : public Heirs {
 };
 
 TEST_F(HeirsOfMany, RepairAndCountThemAllWithFewStewards) {
+  inherit(kShares);
   play_members(2 * kTicksPerTimeout);
   EXPECT_THAT(repaired_, SizeIs(kShares));
   EXPECT_EQ(counted(), kShares);
   EXPECT_LT(most_stewards_, kShares / 4);
 }
 
+// journal/bugs/jobs-list-raises-while-shares-take-turns.md
+TEST_F(HeirsOfMany, DISABLED_CountThemAllWithinTheTimeOfAList) {
+  inherit(5 * kShares);
+  play_members(Detector::kVerdictAfter);
+  EXPECT_EQ(counted(), 5 * kShares);
+}
+
 TEST_F(HeirsOfMany, RepairThoseThatRestAfterAFurtherLoss) {
+  inherit(kShares);
   play_members(2 * kTicksPerTimeout);
   repaired_.clear();
   const PeerId link = caller_link_from(peer(1));
