@@ -27,6 +27,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
 - [Repairs can fill a node so that its gets raise `StoreFull`](owners-repairs-take-the-readers-room.md)
+- [The first node of a new rack is filled to three quarters](owners-first-node-of-a-rack-is-filled.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A node that is starved of CPU can be taken for dead](transfer-starved-node-is-taken-for-dead.md)

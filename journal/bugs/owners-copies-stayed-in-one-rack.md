@@ -13,7 +13,7 @@ To have a drain fill the right rack to the brim was rejected by reasoning. It wo
 
 **Test.** `test_copies_that_had_to_share_a_rack_move_apart`.
 
-**Cost.** When a rack returns empty, one copy of each object that lacks it crosses to it, behind readers. While the other racks are full, such objects are offered to them again every `T`. In one run with about 275,000 of them, their steward's node used 7% of a core.
+**Cost.** When a rack returns empty, one copy of each object that lacks it crosses to it, behind readers, and [can crowd its first node](owners-first-node-of-a-rack-is-filled.md). While the other racks are full, such objects are offered to them again every `T`. In one run with about 275,000 of them, their steward's node used 7% of a core.
 
 **What the fix uncovered.** The simulator then showed a livelock beside a full rack, which datasets already had. A node that refused was sent a `Demote`, its report of having no copy counted as news, and it was asked again at once.
 Reports no longer wake an object that only shares a rack (`SharedRack.OneThatIsFullIsAskedOnlyNowAndThen`).

@@ -9,7 +9,7 @@ import plasmid
 from load import churning, load, mixed_buffers, primary_bytes, reading
 from plasmid import datasets
 from plasmid.commands.top_screen import View, draw
-from support import in_parallel, random_bytes, run, wait_until
+from support import MIB, in_parallel, random_bytes, run, wait_until
 from watching import http_address
 
 
@@ -109,6 +109,21 @@ def test_copies_that_had_to_share_a_rack_move_apart(start_cluster, is_of_job):
     racked.nodes[2].restart()
     racked.stores[2] = plasmid.connect(racked.nodes[2].socket)
     wait_until(lambda: racked.primary_bytes("ab") == {"a": saved, "b": saved}, "each has one")
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/owners-first-node-of-a-rack-is-filled.md", raises=plasmid.StoreFull
+)
+def test_the_first_node_of_a_new_rack_can_read_a_large_object(start_cluster):
+    racked = RackedCluster(start_cluster, "aaab", store="16MiB", timeout=3, full_timeout=2)
+    racked.stores[3].drain()
+    large = racked.stores[0].put(bytes(6 * MIB))
+    for store in racked.stores[:3]:
+        store.put_many([bytes(MIB)] * 4, copies=2)
+    racked.nodes[3].restart()
+    with plasmid.connect(racked.nodes[3].socket) as new:
+        wait_until(lambda: primary_bytes(new) >= 11 * MIB, "the copies have moved apart")
+        new.get(large)
 
 
 def test_a_drain_keeps_the_copies_apart(start_cluster):
