@@ -67,6 +67,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that restarts behind a firewall that sends resets answers alone](members-restart-behind-a-resetting-firewall.md)
 - [A seed that restarts with other seeds, and without its file of lives, splits its cluster](members-seed-with-new-options-and-no-file.md)
 - [`jobs` raises while an heir's shares take turns](jobs-list-raises-while-shares-take-turns.md)
+- [Repairs stall where jobs fill the heirs' heaps](jobs-repairs-stall-in-heaps-that-jobs-fill.md)
 
 ## Datasets
 - [A dataset's default second copy caused `StoreFull` beside an empty disk](datasets-second-copy-could-not-spill.md)
