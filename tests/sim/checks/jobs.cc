@@ -97,11 +97,14 @@ bool JobChecks::must_be_known(const JobRecord& job, Time start) const {
   return !was_hindered_anywhere(start - run_.scenario.timeout);
 }
 
-void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start) {
+void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start,
+                              bool makes_job) {
   if (code == ErrorCode::kStoreFull && outages_.was_short_of_heap(node, start)) return;
   const bool is_unheard = code == ErrorCode::kNodeUnreachable;
   // Two nodes in service must know of a new job, or of a node's first detached object.
-  if (is_unheard && is_alone(node, start, primaries_.was_draining(node, start) ? 1 : 0)) return;
+  const bool needs_two = (makes_job || (job != nullptr && job->id == kStandingJob)) &&
+                         primaries_.was_draining(node, start);
+  if (is_unheard && is_alone(node, start, needs_two ? 1 : 0)) return;
   const bool may_be_unknown =
       job != nullptr && job->id != kStandingJob && !must_be_known(*job, start);
   if (may_be_unknown && is_unheard) return;

@@ -31,7 +31,7 @@ class JobChecks {
   // These are for a call that began on `node` at `start`.
   void judge_put(const Object& object, NodeId node, Time start);
   // `job` is the one that the call needed to be living, if any.
-  void judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start);
+  void judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start, bool makes_job);
   // These are in listings.cc. `copies` is the least of anything that was to be listed.
   void judge_jobs(const wire::In<wire::JobList>& list, NodeId node, Time start);
   void judge_refs(const JobRecord& job, std::span<const Ref> listed, const wire::Gap& gap,

@@ -5,13 +5,14 @@
 namespace plasmid::sim {
 
 template <class M>
-wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer) {
+wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer,
+                          bool makes_job) {
   const auto on_reply = [=, this, start = world_.run.now()](const wire::Message& reply) {
     const auto rejected = reply.as<wire::Rejected>();
     if (!rejected) return on_answer(reply.as<M>().value());
     const auto code = static_cast<ErrorCode>(rejected->code);
     if (code != ErrorCode::kNodeUnreachable || !world_.views.was_unjoined(client_.node(), start))
-      world_.jobs.judge_refusal(job, code, client_.node(), start);
+      world_.jobs.judge_refusal(job, code, client_.node(), start, makes_job);
   };
   return tags_.emplace_back(client_.expect({.on_any_reply = on_reply}));
 }
@@ -35,7 +36,7 @@ JobRecord& JobCalls::make(std::uint64_t copies, bool is_detached,
                            .creator = is_detached ? OwnerId{} : client_.id(),
                            .creator_node = address_of(node),
                            .copies = static_cast<std::uint16_t>(copies)};
-  wire::append(client_.outbox(), wire::MakeJob{await<wire::Done>(nullptr, on_done), info});
+  wire::append(client_.outbox(), wire::MakeJob{await<wire::Done>(nullptr, on_done, true), info});
   return job;
 }
 

@@ -27,7 +27,8 @@ class JobCalls {
  private:
   // The call may be refused if `job` has ended, or if no other node can record it.
   template <class M>
-  wire::Tag await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer);
+  wire::Tag await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer,
+                  bool makes_job = false);
   void list_refs(JobRecord& job, ObjectId from, std::vector<Ref> so_far, Time start);
 
   Client& client_;
