@@ -53,3 +53,13 @@ An independent tester (a model) ran both checks. Neither showed a loss or a wron
 - The check of histories, seed 88101, had six in 7,943 calls. Two are a job that outlived its node's stop, as it now should, and four are errors of lists.
 
 `test_a_relay_cannot_talk_nodes_out_of_encrypting` failed once, on a stream longer than a greeting. It counted connections from before its set-up, when both nodes encrypted and a restart's audit could open one. It now counts only later ones, and demands that all of them were tampered with.
+
+## Checks of the last fixes
+Independent testers (models) ran these while fixes were still being made.
+- The promise check at d8af7d16, seed 88213, had 7 violations in 921,175 calls, and 7 more on a noisy machine. One was a short `refs` while a cut healed, which 99234c5a fixed. Four were `NodeUnreachable`, and the two that were read named a member that was cut off. Two were slow drains under overlapping faults, and were not traced. At 072d19eb, seed 88214, it had none in 437,905 calls, and 2 noisy ones.
+- Nine runs of the check of histories showed no loss and no wrong byte. Only some of their violations were traced.
+- Another model read all changes to tests from f8667766 to f51615e5, and repeated the new cluster tests about 3,000 times with no failure. It found one excuse too wide: the simulator let a draining pair fail any call about jobs. That has been narrowed.
+
+## The main job on 600 nodes, at f51615e5
+`plasmid bench storm --seed 41` ran its four rounds, with 193 faults. No byte was wrong, and it reported one violation: a scatter's `NodeUnreachable` without a cause.
+That scatter's own node could receive nothing for 16.6 s, so it could make no second copy. We judge the error right and the rule too narrow, and have left the rule as it is.

@@ -34,3 +34,24 @@ The three together, with their set-up, took 1,049 s of CPU at the median, agains
 | Seconds for which the cores waited for their host | 12, 30, 24 | 12, 35, 53 |
 
 The medians differ by 4% at most. The run of 4.66 s was not traced. Its cores waited longest for their host.
+
+## The final code
+7a9034e6 and f51615e5 ran in turn as in the first table, after one untimed run of each.
+
+| Seconds | 7a9034e6 | f51615e5 |
+|---|---|---|
+| `rack` | 3.06, 3.04, 2.93 | 2.89, 2.83, 2.85 |
+| `dense` | 1.66, 1.49, 1.48 | 1.51, 1.48, 1.48 |
+| `crumbs` | 9.75, 9.82, 9.91 | 9.42, 9.96, 9.40 |
+| CPU for the three, with their set-up | 1,016, 992, 996 | 1,051, 1,058, 1,040 |
+
+No wait is longer, so the published figures stand. The whole runs take about 6% more CPU, outside the timed part, and that was not traced.
+
+An earlier series of the same commits ran on a busy host, for which the cores waited 68 to 574 s in each run. It also had `wave`, in which no task failed.
+
+| Seconds | 7a9034e6 | f51615e5 |
+|---|---|---|
+| `rack` | 5.14, 3.24, 3.14 | 3.10, 2.95, 3.63 |
+| `dense` | 5.06, 2.11, 1.50 | 2.68, 1.89, 2.37 |
+| `crumbs` | 14.96, 10.84, 10.68 | 11.60, 10.92, 11.85 |
+| `wave`, a rack falls silent | 3.20, 3.14, 3.58 | 3.26, 3.13, 3.25 |
