@@ -63,3 +63,10 @@ Independent testers (models) ran these while fixes were still being made.
 ## The main job on 600 nodes, at f51615e5
 `plasmid bench storm --seed 41` ran its four rounds, with 193 faults. No byte was wrong, and it reported one violation: a scatter's `NodeUnreachable` without a cause.
 That scatter's own node could receive nothing for 16.6 s, so it could make no second copy. We judge the error right and the rule too narrow, and have left the rule as it is.
+
+## The final checks, at f51615e5
+An independent tester (a model) ran these. None showed a loss or a wrong byte, and none passed whole.
+- **The promise check,** seed 2701100107, failed with 2 violations in 1,468,763 calls, under 1,306 faults in 32 profiles. Both were `NodeUnreachable` for a put into a job that was made beyond a cut. The tester judged those errors right.
+- **The check of histories** had 54,031 calls, with seeds 270111 (16 nodes, `T` = 10 s), 270112 and 270113. Of 79 violations, 73 expect a job to end with its driver's node, as far as they were read, and 3 are puts that a cut-off node rightly refused. Three were not traced: a scatter that failed for healthy nodes beside a silent one, an error `0.9 T` after its node thawed, and `jobs` raising in a partial cut.
+- **The reproducers of version 2.0's bugs:** 110 of 113 were sound. Two need PyTorch, and one is sound once its set-up is reordered.
+- **The reproducers of earlier bugs:** 137 of 154 were sound. One shows [an open bug](../bugs/transfer-holder-named-late.md). Five are sound once adapted, four of them with `copies=1`. Five fail in their set-up and were not traced, five could not run, and one was cut short.
