@@ -25,29 +25,34 @@ else()
   set(spdlog_library spdlog::spdlog)
 endif()
 
-# One static library for src/<name>/, called plasmid::<name>. The other arguments are what it links.
+# One static library, called plasmid::<name>, of src/<name>/ or of the FOLDERS of src/.
 function(plasmid_layer name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "FOLDERS;LINKS")
+  if(NOT layer_FOLDERS)
+    set(layer_FOLDERS ${name})
+  endif()
+  list(TRANSFORM layer_FOLDERS REPLACE "^.+$" "src/\\0/*.cc")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer_FOLDERS})
   add_library(plasmid_${name} STATIC ${sources})
   plasmid_group_by_folder(plasmid_${name})
   add_library(plasmid::${name} ALIAS plasmid_${name})
   set_target_properties(plasmid_${name} PROPERTIES EXPORT_NAME ${name})
-  target_link_libraries(plasmid_${name} PUBLIC ${ARGN})
+  target_link_libraries(plasmid_${name} PUBLIC ${layer_LINKS})
 endfunction()
 
-plasmid_layer(base tl::expected ${fmt_library} PkgConfig::xxhash PkgConfig::sodium
-              $<BUILD_INTERFACE:Boost::headers>)
-plasmid_layer(wire plasmid::base)
-plasmid_layer(store plasmid::wire)
-plasmid_layer(owner plasmid::wire)
-plasmid_layer(membership plasmid::wire)
-plasmid_layer(transfer plasmid::store plasmid::owner plasmid::membership)
-plasmid_layer(core plasmid::transfer)
-plasmid_layer(datasets plasmid::core)
-plasmid_layer(os plasmid::base Threads::Threads)
-plasmid_layer(node plasmid::datasets plasmid::os OpenSSL::SSL ${spdlog_library}
-              nlohmann_json::nlohmann_json)
-plasmid_layer(client plasmid::owner plasmid::os)
+plasmid_layer(base LINKS tl::expected ${fmt_library} PkgConfig::xxhash PkgConfig::sodium
+                         $<BUILD_INTERFACE:Boost::headers>)
+plasmid_layer(wire LINKS plasmid::base)
+plasmid_layer(owner FOLDERS ownership/directory LINKS plasmid::wire)
+# All that a node decides. It does no I/O, so the simulator links it too.
+plasmid_layer(core FOLDERS store cluster ownership/holder transfer replication requests jobs core
+                           datasets/core
+                   LINKS plasmid::owner)
+plasmid_layer(os LINKS plasmid::base Threads::Threads)
+plasmid_layer(node FOLDERS node datasets/node
+                   LINKS plasmid::core plasmid::os OpenSSL::SSL ${spdlog_library}
+                         nlohmann_json::nlohmann_json)
+plasmid_layer(client FOLDERS client datasets/client LINKS plasmid::owner plasmid::os)
 
 include(cmake/Page.cmake)
 target_compile_definitions(plasmid_node PUBLIC PLASMID_VERSION="${PROJECT_VERSION}")

@@ -13,15 +13,33 @@ MAX_FUNCTION_LINES = 60
 
 # These decide and do no I/O, so that the simulator can run them: no system calls, threads or
 # unseeded randomness.
-PURE_LAYERS = ("store", "owner", "membership", "transfer", "core", "datasets")
+PURE_LAYERS = (
+    *("store", "ownership/directory", "cluster/membership", "cluster", "cluster/detector"),
+    *("catalog", "ownership/holder"),
+    *("transfer/flow", "transfer/broadcast", "transfer/pull", "transfer/push", "replication"),
+    *("transfer", "requests", "requests/owners", "requests/get", "requests/put", "jobs", "core"),
+    "datasets/core",
+)
 IMPURE_HEADER = re.compile(r"sys/.*|netinet/.*|unistd\.h|fcntl\.h|thread|mutex|fstream|sodium\.h")
+NODE_LAYERS = ("datasets/node", "node", "catalog/server")
+CLIENT_LAYERS = ("client", "datasets/client")
 
-# A layer includes only itself and the layers before it. "plasmid" is include/plasmid.
-LAYERS = ("plasmid", "base", "wire", *PURE_LAYERS, "os", "node", "client", "cli")
+# A layer is a folder of src/, less the folders in it that are layers too. It includes only itself
+# and the layers before it. "plasmid" is include/plasmid.
+LAYERS = ("plasmid", "base", "wire", *PURE_LAYERS, "os", *NODE_LAYERS, *CLIENT_LAYERS, "cli")
 FORBIDDEN = {
     *(("os", layer) for layer in ("wire", *PURE_LAYERS)),
-    *(("client", layer) for layer in (*PURE_LAYERS, "node") if layer != "owner"),
+    *(
+        (client, layer)
+        for client in CLIENT_LAYERS
+        for layer in (*PURE_LAYERS, *NODE_LAYERS)
+        if layer != "ownership/directory"
+    ),
 }
+
+# Each line is a layer, and a header of a later layer that it still includes. The list only shrinks.
+UPWARD_INCLUDES = Path("tools/upward_includes.txt")
+EXCEPTIONS = [tuple(line.split()) for line in (ROOT / UPWARD_INCLUDES).read_text().splitlines()]
 
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]', re.MULTILINE)
 NOT_CODE = re.compile(
@@ -39,8 +57,13 @@ def line_of(text: str, offset: int) -> int:
     return text.count("\n", 0, offset) + 1
 
 
+def layer_of_header(header: Path) -> str:
+    folders = (str(folder) for folder in header.parents)
+    return next((folder for folder in folders if folder in LAYERS), header.parts[0])
+
+
 def layer_of(path: Path) -> str | None:
-    return path.parts[1] if path.parts[0] in ("include", "src") else None
+    return layer_of_header(Path(*path.parts[1:])) if path.parts[0] in ("include", "src") else None
 
 
 def include_problems(layer: str, text: str) -> Iterator[Problem]:
@@ -49,10 +72,11 @@ def include_problems(layer: str, text: str) -> Iterator[Problem]:
         return
     for include in INCLUDE.finditer(text):
         header = include[1]
-        target = header.split("/")[0]
-        points_down = target in LAYERS and LAYERS.index(target) > LAYERS.index(layer)
+        target = layer_of_header(Path(header))
+        is_later = target in LAYERS and LAYERS.index(target) > LAYERS.index(layer)
+        points_up = is_later and (layer, header) not in EXCEPTIONS
         does_io = layer in PURE_LAYERS and IMPURE_HEADER.fullmatch(header)
-        if points_down or does_io or (layer, target) in FORBIDDEN or ".." in header:
+        if points_up or does_io or (layer, target) in FORBIDDEN or ".." in header:
             yield line_of(text, include.start(1)), f"{layer} may not include {header}"
 
 
@@ -100,6 +124,15 @@ def namesakes(texts: dict[Path, str]) -> Iterator[tuple[Path, Problem]]:
                 yield path, (line_of(text, found.start()), f"{home} has a {found[1]} too")
 
 
+def unused_exceptions(texts: dict[Path, str]) -> Iterator[tuple[Path, Problem]]:
+    used = {
+        (layer_of(path), header) for path, text in texts.items() for header in INCLUDE.findall(text)
+    }
+    for line, exception in enumerate(EXCEPTIONS, 1):
+        if exception not in used:
+            yield UPWARD_INCLUDES, (line, "nothing needs this exception any more: delete it")
+
+
 def main() -> int:
     texts = {
         path.relative_to(ROOT): path.read_text()
@@ -109,6 +142,7 @@ def main() -> int:
     }
     found = [(path, problem) for path, text in texts.items() for problem in problems(path, text)]
     found += namesakes(texts)
+    found += unused_exceptions(texts)
     for path, (line, message) in found:
         print(f"{path}:{line}: {message}")
     return 1 if found else 0

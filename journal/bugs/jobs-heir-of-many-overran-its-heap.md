@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A steward took 14 KB however small its share, and an heir appointed one for each share without asking its heap. All the shares of a node go to one heir. With the heap over its limit, no record and no copy was taken. The manual gave a share no cost.
 
-**Fix.** Once half of its heap is used, an heir has only so many more stewards, and the shares [take turns](../../src/core/jobs/turns.h). A share that is counted and repaired rests, and is due again at any question about it or any change of the view. A steward also makes its random generator only when it needs one, which saves 2.5 KB. The manual has the cost.
+**Fix.** Once half of its heap is used, an heir has only so many more stewards, and the shares [take turns](../../src/jobs/turns.h). A share that is counted and repaired rests, and is due again at any question about it or any change of the view. A steward also makes its random generator only when it needs one, which saves 2.5 KB. The manual has the cost.
 
 **What failed.** Turns alone kept the heir within its heap, but the same 916 objects were lost. The nodes' own 1,400 stewards had left 2 MiB for new copies, and the roll calls took that.
 

@@ -13,7 +13,7 @@
 #include "bindings/blocking.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
-#include "client/datasets/dataset_state.h"
+#include "datasets/client/dataset_state.h"
 #include "os/accounts.h"
 #include "os/dataset_home.h"
 #include "os/temporary_directory.h"

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "client/client_state.h"
-#include "client/writing/new_objects.h"
+#include "client/put/new_objects.h"
 
 namespace plasmid {
 namespace {

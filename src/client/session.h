@@ -27,7 +27,7 @@
 #include "os/process.h"
 #include "os/unix_socket.h"
 #include "os/wall_clock.h"
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
 #include "wire/codec.h"
 #include "wire/dataset_messages.h"
 #include "wire/job_calls.h"

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/containers.h"
-#include "client/reading/view_table.h"
+#include "client/get/view_table.h"
 #include "os/fd.h"
 #include "os/mapping.h"
 #include "os/store_file.h"

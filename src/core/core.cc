@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "base/check.h"
-#include "core/jobs/jobs.h"
-#include "core/owners/owner_request.h"
-#include "core/store_full.h"
+#include "jobs/jobs.h"
+#include "requests/owners/owner_request.h"
+#include "requests/store_full.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid {

@@ -14,9 +14,9 @@
 #include <vector>
 
 #include "base/time.h"
-#include "core/reading/stream.h"
-#include "core/worker.h"
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
+#include "requests/get/stream.h"
+#include "requests/worker.h"
 #include "transfer/transfer.h"
 #include "wire/route.h"
 

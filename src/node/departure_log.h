@@ -1,7 +1,7 @@
 // Tells the operator why a node stays after SIGTERM, and what it leaves behind.
 #pragma once
 
-#include "core/departure.h"
+#include "replication/departure.h"
 
 namespace plasmid {
 

@@ -7,11 +7,10 @@
 #include <system_error>
 
 #include "core/core.h"
-#include "core/departure.h"
-#include "datasets/datasets.h"
+#include "datasets/core/datasets.h"
+#include "datasets/node/dataset_files.h"
 #include "node/cluster_files.h"
 #include "node/departure_log.h"
-#include "node/files/dataset_files.h"
 #include "node/log.h"
 #include "node/memory/counted_heap.h"
 #include "node/memory/oom_guard.h"
@@ -29,6 +28,7 @@
 #include "node/worker_server.h"
 #include "os/address_space.h"
 #include "os/process.h"
+#include "replication/departure.h"
 
 namespace plasmid {
 namespace {

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "cluster/context.h"
 #include "node/node.h"
 #include "node/status/survey.h"
 #include "os/store_file.h"
-#include "transfer/context.h"
 #include "wire/handshake.h"
 
 namespace plasmid {

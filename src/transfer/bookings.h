@@ -8,7 +8,7 @@
 // All nodes serve bookings in the same order, oldest call first. An older call revokes a younger
 // one's grant unless that call has begun, as in wound-wait. A booking is only a count of bytes:
 // each object still gets its extent from Admission. The calling side is in
-// core/writing/call_booking.h.
+// requests/put/call_booking.h.
 #pragma once
 
 #include <map>
@@ -16,8 +16,8 @@
 #include <tuple>
 #include <vector>
 
+#include "cluster/detector/detector.h"
 #include "store/admission.h"
-#include "transfer/liveness/detector.h"
 #include "transfer/tenants.h"
 #include "wire/backlog.h"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "ownership/holder/shares.h"
 #include "store/admission.h"
-#include "transfer/durability/shares.h"
 
 namespace plasmid {
 namespace {

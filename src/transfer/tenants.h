@@ -6,8 +6,8 @@
 #include <array>
 #include <cstdint>
 
+#include "cluster/context.h"
 #include "store/store.h"
-#include "transfer/context.h"
 #include "wire/booking_messages.h"
 
 namespace plasmid {

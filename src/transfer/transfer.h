@@ -4,15 +4,15 @@
 
 #include <cstdint>
 
+#include "cluster/detector/roster.h"
+#include "replication/drain.h"
+#include "replication/handovers.h"
 #include "store/admission.h"
 #include "store/spill.h"
-#include "transfer/durability/drain.h"
-#include "transfer/durability/handovers.h"
-#include "transfer/fetching/fetcher.h"
-#include "transfer/liveness/roster.h"
-#include "transfer/pushing/arrivals.h"
-#include "transfer/pushing/monitors.h"
-#include "transfer/pushing/push_queues.h"
+#include "transfer/pull/fetcher.h"
+#include "transfer/push/arrivals.h"
+#include "transfer/push/monitors.h"
+#include "transfer/push/push_queues.h"
 
 namespace plasmid {
 

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "transfer/peers.h"
+#include "cluster/peers.h"
 
 namespace plasmid {
 

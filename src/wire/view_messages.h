@@ -42,7 +42,7 @@ struct MemberRecord {
   // It drains after SIGTERM, and will not resume. In a fresh tombstone: that is its own word.
   static constexpr std::uint8_t kStopping = 128;
 
-  // Claims: what it may be the only one to have. See membership/absences.h.
+  // Claims: what it may be the only one to have. See cluster/membership/absences.h.
   static constexpr std::uint8_t kSoleObjects = 1;   // Detached ones, with one copy.
   static constexpr std::uint8_t kSoleDatasets = 2;  // With one copy.
   static constexpr std::uint8_t kMadeDo = 4;        // Anything: it has lacked a second member.

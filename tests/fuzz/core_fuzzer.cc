@@ -8,8 +8,8 @@
 #include <memory>
 
 #include "cluster_scene.h"
-#include "core/jobs/jobs.h"
 #include "fake_node.h"
+#include "jobs/jobs.h"
 
 namespace plasmid::fuzz {
 namespace {

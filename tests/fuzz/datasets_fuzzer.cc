@@ -9,9 +9,9 @@
 #include <memory>
 
 #include "cluster_scene.h"
-#include "core/jobs/jobs.h"
-#include "datasets/datasets.h"
+#include "datasets/core/datasets.h"
 #include "fake_node.h"
+#include "jobs/jobs.h"
 
 namespace plasmid::fuzz {
 namespace {

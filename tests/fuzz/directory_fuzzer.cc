@@ -6,7 +6,7 @@
 
 #include "base/timeouts.h"
 #include "forge.h"
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
 
 namespace plasmid::fuzz {
 namespace {

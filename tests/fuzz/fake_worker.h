@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "forge.h"
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
 #include "wire/job_calls.h"
 
 namespace plasmid::fuzz {

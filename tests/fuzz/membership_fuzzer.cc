@@ -4,8 +4,8 @@
 // their budget and its memory bounded, and has a view that another node can agree with.
 #include <set>
 
+#include "cluster/membership/membership.h"
 #include "forge.h"
-#include "membership/membership.h"
 
 namespace plasmid::fuzz {
 namespace {

@@ -22,6 +22,9 @@ def function(lines: int) -> str:
         ("src/store/a.cc", '#include "os/fd.h"', "store may not include os/fd.h"),
         ("src/store/a.cc", "#include <unistd.h>", "store may not include unistd.h"),
         ("src/client/a.cc", '#include "node/node.h"', "client may not include node/node.h"),
+        ("src/transfer/pull/a.cc", '#include "transfer/flow/a.h"', None),
+        ("src/transfer/flow/a.cc", '#include "transfer/pull/a.h"', "may not include transfer/pull"),
+        ("src/datasets/client/a.cc", '#include "datasets/core/a.h"', "may not include datasets"),
         ("include/plasmid/a.h", '#include "base/units.h"', "plasmid may not include base/units.h"),
         ("tests/a.cc", "\n" * 501, "the file has 501 lines"),
         ("tests/a.cc", f"namespace n {{ class C {{ {function(60) * 2} }}; }}", None),
@@ -42,3 +45,9 @@ def test_two_classes_of_one_name_in_one_namespace_are_flagged():
         Path("src/wire/c.h"): "namespace n::wire {\nstruct A {};\n}",
     }
     assert [(path.name, line) for path, (line, _) in namesakes(texts)] == [("b.h", 2)]
+
+
+def test_an_exception_that_nothing_needs_is_flagged():
+    (layer, header), *others = check_shape["EXCEPTIONS"]
+    texts = {Path("src", layer, "a.cc"): f'#include "{header}"'}
+    assert len(list(check_shape["unused_exceptions"](texts))) == len(others)

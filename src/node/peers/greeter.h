@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "cluster/context.h"
 #include "node/peers/connection.h"
 #include "os/poller.h"
 #include "os/tcp.h"
-#include "transfer/context.h"
 
 namespace plasmid {
 

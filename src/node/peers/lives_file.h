@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "membership/acquaintances.h"
+#include "cluster/membership/acquaintances.h"
 #include "os/fd.h"
 #include "plasmid/address.h"
 

@@ -4,9 +4,9 @@
 // journal/lives.md says why.
 #pragma once
 
+#include "cluster/detector/dialbacks.h"
 #include "core/core.h"
 #include "node/peers/network.h"
-#include "transfer/liveness/dialbacks.h"
 
 namespace plasmid {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "core/jobs/jobs.h"
+#include "jobs/jobs.h"
 #include "node/log.h"
 
 namespace plasmid {

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "os/process.h"
-#include "transfer/durability/shares.h"
+#include "ownership/holder/shares.h"
 
 namespace plasmid::status {
 namespace {

@@ -8,8 +8,8 @@
 #include <mutex>
 #include <thread>
 
-#include "core/reading/checks.h"
 #include "os/poller.h"
+#include "requests/get/checks.h"
 
 namespace plasmid {
 

@@ -14,7 +14,7 @@
 
 #include "base/containers.h"
 #include "base/units.h"
-#include "transfer/context.h"
+#include "cluster/context.h"
 
 namespace plasmid {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "transfer/liveness/detector.h"
+#include "cluster/detector/detector.h"
 
 namespace plasmid {
 namespace {

@@ -11,7 +11,7 @@
 #include <optional>
 
 #include "base/containers.h"
-#include "transfer/peers.h"
+#include "cluster/peers.h"
 
 namespace plasmid {
 

@@ -7,10 +7,10 @@
 #include <optional>
 
 #include "base/containers.h"
+#include "cluster/detector/detector.h"
 #include "transfer/flow/budget.h"
 #include "transfer/flow/congestion_window.h"
 #include "transfer/flow/routes.h"
-#include "transfer/liveness/detector.h"
 
 namespace plasmid {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "transfer/durability/shares.h"
+#include "ownership/holder/shares.h"
 
 namespace plasmid {
 namespace {

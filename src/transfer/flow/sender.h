@@ -8,15 +8,15 @@
 #include <deque>
 #include <optional>
 
+#include "cluster/peers.h"
+#include "ownership/holder/leases.h"
 #include "store/admission.h"
 #include "store/store.h"
-#include "transfer/durability/leases.h"
-#include "transfer/fetching/referrals.h"
 #include "transfer/flow/budget.h"
 #include "transfer/flow/shared_queue.h"
 #include "transfer/flow/spill_buffers.h"
-#include "transfer/peers.h"
-#include "transfer/pushing/leads.h"
+#include "transfer/pull/referrals.h"
+#include "transfer/push/leads.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {

@@ -13,9 +13,9 @@
 #include <optional>
 #include <vector>
 
+#include "ownership/holder/leases.h"
 #include "store/spill.h"
 #include "store/store.h"
-#include "transfer/durability/leases.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {

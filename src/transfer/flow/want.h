@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/containers.h"
+#include "cluster/peers.h"
 #include "transfer/flow/budget.h"
-#include "transfer/peers.h"
 
 namespace plasmid {
 

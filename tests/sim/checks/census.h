@@ -2,10 +2,10 @@
 // nothing goes without a reason (1b, 2a, 2c). What it has seen, it leaves in the Catalog.
 #pragma once
 
+#include "ownership/holder/shares.h"
 #include "sim/checks/primaries.h"
 #include "sim/truth/catalog.h"
 #include "store/store.h"
-#include "transfer/durability/shares.h"
 #include "wire/owner_messages.h"
 
 namespace plasmid::sim {

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "membership/membership.h"
+#include "cluster/membership/membership.h"
 #include "sim/truth/outages.h"
 
 namespace plasmid::sim {

@@ -1,5 +1,5 @@
 // A put or scatter of many batches. It follows BatchWriter in
-// src/client/writing/put.cc, but takes its objects in the order given and tries each only once.
+// src/client/put/put.cc, but takes its objects in the order given and tries each only once.
 #pragma once
 
 #include <memory>

@@ -6,7 +6,7 @@
 #include <map>
 #include <vector>
 
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
 #include "sim/cluster/dataset_calls.h"
 #include "sim/cluster/job_calls.h"
 #include "sim/cluster/world.h"

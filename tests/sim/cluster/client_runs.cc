@@ -1,4 +1,4 @@
-// A worker's run of single small puts, as src/client/writing/put.cc makes them.
+// A worker's run of single small puts, as src/client/put/put.cc makes them.
 #include "sim/cluster/client.h"
 
 namespace plasmid::sim {

@@ -1,4 +1,4 @@
-// A worker's calls on datasets, as src/client/datasets/datasets.cc and Client::drain make them. It
+// A worker's calls on datasets, as src/datasets/client/datasets.cc and Client::drain make them. It
 // checks that an open dataset has its bytes, and keeps them (1a, 10e).
 #pragma once
 

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "datasets/image.h"
+#include "datasets/core/image.h"
 #include "sim/cluster/memory.h"
 #include "sim/cluster/world.h"
 

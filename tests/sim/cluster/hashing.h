@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "core/reading/checks.h"
+#include "requests/get/checks.h"
 #include "sim/engine/run.h"
 
 namespace plasmid::sim {

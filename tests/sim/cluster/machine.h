@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "core/departure.h"
-#include "datasets/datasets.h"
+#include "datasets/core/datasets.h"
+#include "replication/departure.h"
 #include "sim/cluster/client.h"
 #include "sim/cluster/drive.h"
 #include "sim/cluster/hashing.h"

@@ -1,5 +1,5 @@
 // Machines that come and go, and links that stay stalled while all else is calm.
-#include "core/jobs/jobs.h"
+#include "jobs/jobs.h"
 #include "sim/seeds/faults.h"
 
 namespace plasmid::sim {

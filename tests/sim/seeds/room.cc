@@ -1,5 +1,5 @@
 // Scripts in which stores are full.
-#include "owner/ring.h"
+#include "ownership/directory/ring.h"
 #include "sim/engine/describe.h"
 #include "sim/seeds/script.h"
 

@@ -1,5 +1,5 @@
 // A steward that has no heap to record who caches its objects.
-#include "core/jobs/jobs.h"
+#include "jobs/jobs.h"
 #include "unit/core_fixture.h"
 
 namespace plasmid {

@@ -1,5 +1,5 @@
 // A job that has ended stays ended, and the records of that stay small.
-#include "core/jobs/jobs.h"
+#include "jobs/jobs.h"
 #include "unit/core_fixture.h"
 #include "wire/job_messages.h"
 

@@ -1,6 +1,6 @@
 #include "unit/datasets/cluster.h"
 
-#include "core/jobs/jobs.h"
+#include "jobs/jobs.h"
 #include "wire/repair_messages.h"
 
 namespace plasmid::datasets {

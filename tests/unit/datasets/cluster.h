@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "core/channel.h"
-#include "datasets/datasets.h"
+#include "datasets/core/datasets.h"
 #include "unit/support.h"
 
 namespace plasmid::datasets {

@@ -1,5 +1,5 @@
 // After SIGTERM a node stays for as long as it has a last copy that some node may yet take.
-#include "core/departure.h"
+#include "replication/departure.h"
 
 #include "unit/datasets/cluster.h"
 

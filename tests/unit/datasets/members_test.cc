@@ -1,5 +1,5 @@
 // Datasets while --peers changes, or has hosts that cannot be found.
-#include "core/jobs/jobs.h"
+#include "jobs/jobs.h"
 #include "unit/datasets/cluster.h"
 
 namespace plasmid::datasets {

@@ -9,7 +9,7 @@
 #include <queue>
 #include <vector>
 
-#include "membership/membership.h"
+#include "cluster/membership/membership.h"
 
 namespace plasmid::membership {
 

@@ -1,5 +1,5 @@
 // A node that keeps waiting for a core is slow to take others' slowness for death.
-#include "membership/membership.h"
+#include "cluster/membership/membership.h"
 #include "unit/support.h"
 
 namespace plasmid {

@@ -1,5 +1,5 @@
 // How records merge.
-#include "membership/view.h"
+#include "cluster/membership/view.h"
 
 #include <algorithm>
 #include <random>

@@ -1,4 +1,4 @@
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
 
 #include <set>
 

@@ -1,5 +1,5 @@
 // What a free of many objects, with many holders, sends and waits for.
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
 #include "unit/support.h"
 
 namespace plasmid {

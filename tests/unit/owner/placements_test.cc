@@ -1,5 +1,5 @@
 // Repairs that cannot be made hold up no others.
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
 #include "unit/owner/rosters.h"
 #include "unit/support.h"
 #include "wire/worker_messages.h"

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "owner/directory.h"
-#include "owner/holders.h"
+#include "ownership/directory/directory.h"
+#include "ownership/directory/holders.h"
 #include "unit/support.h"
 #include "wire/worker_messages.h"
 

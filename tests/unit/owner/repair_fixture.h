@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "owner/directory.h"
-#include "transfer/liveness/detector.h"
+#include "cluster/detector/detector.h"
+#include "ownership/directory/directory.h"
 #include "unit/owner/rosters.h"
 #include "unit/support.h"
 #include "wire/worker_messages.h"

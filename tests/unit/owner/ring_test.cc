@@ -1,4 +1,4 @@
-#include "owner/ring.h"
+#include "ownership/directory/ring.h"
 
 #include <gtest/gtest.h>
 

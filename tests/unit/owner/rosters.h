@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "owner/ring.h"
+#include "ownership/directory/ring.h"
 #include "unit/support.h"
 #include "wire/repair_messages.h"
 

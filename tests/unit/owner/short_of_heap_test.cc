@@ -1,4 +1,4 @@
-#include "owner/directory.h"
+#include "ownership/directory/directory.h"
 #include "unit/owner/rosters.h"
 #include "unit/support.h"
 #include "wire/job_messages.h"

@@ -1,7 +1,7 @@
 // An error is not put off by what else the call, or the link, has to do.
 #include <set>
 
-#include "core/long_calls.h"
+#include "requests/long_calls.h"
 #include "unit/core_fixture.h"
 
 namespace plasmid {

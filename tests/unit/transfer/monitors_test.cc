@@ -1,5 +1,5 @@
 // Pushes that are too far down their queue to be offered hear of a loss all the same.
-#include "transfer/pushing/monitors.h"
+#include "transfer/push/monitors.h"
 
 #include "unit/core_fixture.h"
 

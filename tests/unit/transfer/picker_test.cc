@@ -1,4 +1,4 @@
-#include "transfer/swarm/picker.h"
+#include "transfer/broadcast/picker.h"
 
 #include <set>
 

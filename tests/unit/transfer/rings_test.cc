@@ -1,4 +1,4 @@
-#include "transfer/swarm/rings.h"
+#include "transfer/broadcast/rings.h"
 
 #include "unit/core_fixture.h"
 

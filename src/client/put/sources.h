@@ -1,0 +1,62 @@
+// The bytes of one call's objects: a buffer for each, or the parts of each.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/layout.h"
+#include "client/put/object_writer.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+
+class Sources {
+ public:
+  using Parts = std::span<const Bytes>;
+
+  static Sources each_of(std::span<const Bytes> buffers) { return {buffers, {}, {}}; }
+  static Sources joined(Parts parts) { return {{}, parts, {}}; }
+  static Sources each_joined(std::span<const Parts> objects) { return {{}, {}, objects}; }
+
+  std::uint64_t size(std::size_t index) const {
+    if (!buffers_.empty()) return buffers_[index].size();
+    std::uint64_t sum = 0;
+    for (const Bytes part : parts_of(index)) sum += part.size();
+    return sum;
+  }
+  std::uint64_t footprint(std::size_t index) const { return Layout(size(index)).footprint(); }
+  // Copies each of these objects to its offset, and gives its ref the checksum.
+  Result<> write(std::span<const std::size_t> indexes, std::span<const wire::Outcome> offsets,
+                 std::span<Ref> refs, ObjectWriter& writer) const {
+    for (std::size_t next = 0, end = 0; next < indexes.size();) {
+      Extent room{offsets[next].value, 0};
+      for (; end < indexes.size() && offsets[end].value == room.end(); ++end) {
+        room.length += Layout(refs[end].size).footprint();
+      }
+      for (writer.expect_to_fill(room); next < end; ++next) {
+        if (!buffers_.empty() && next + 2 < indexes.size())
+          ObjectWriter::expect(buffers_[indexes[next + 2]]);
+        const std::size_t index = indexes[next];
+        const std::uint64_t offset = offsets[next].value;
+        refs[next].checksum = buffers_.empty()
+                                  ? writer.add_joined(offset, size(index), parts_of(index))
+                                  : writer.add(offset, buffers_[index]);
+      }
+    }
+    return writer.finish();
+  }
+
+ private:
+  Sources(std::span<const Bytes> buffers, Parts only, std::span<const Parts> objects)
+      : buffers_(buffers), only_(only), objects_(objects) {}
+
+  Parts parts_of(std::size_t index) const { return objects_.empty() ? only_ : objects_[index]; }
+
+  // At most one of these is not empty.
+  std::span<const Bytes> buffers_;
+  Parts only_;
+  std::span<const Parts> objects_;
+};
+
+}  // namespace plasmid

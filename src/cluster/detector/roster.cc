@@ -1,0 +1,137 @@
+#include "cluster/detector/roster.h"
+
+#include "ownership/holder/shares.h"
+
+namespace plasmid {
+
+using membership::Member;
+using membership::State;
+
+namespace {
+
+wire::RosterEntry entry_for(const Member& member) {
+  using wire::Health;
+  const Health health = member.is_absent()                   ? Health::kAbsent
+                        : member.state() == State::kDraining ? Health::kDraining
+                        : member.state() == State::kSuspect  ? Health::kSuspect
+                                                             : Health::kUp;
+  return {member.record.address, member.record.rack, health, !member.is_heard_of()};
+}
+
+}  // namespace
+
+Roster::Roster(const Context& context, Peers& peers)
+    : context_(context),
+      peers_(peers),
+      membership_({.self = context.settings.self,
+                   .incarnation = context.settings.incarnation,
+                   .timeout = context.settings.timeout,
+                   .rack = context.settings.rack,
+                   .is_fixed = context.settings.has_fixed_roster,
+                   .ended_lives = context.settings.ended_lives},
+                  context.now, *this),
+      shares_(std::make_unique<Shares>(context, peers, *this)) {
+  membership_.expect(context.settings.roster);
+  membership_.join(context.settings.seeds);
+  membership_.set_has_unknown_hosts(context.settings.has_unknown_peers);
+  refresh();
+}
+
+Roster::~Roster() = default;
+
+PeerId Roster::id_of(const membership::ViewLink& link) {
+  const PeerId peer = peers_.id_of(link.peer);
+  return link.is_dialed ? view_link_to(peer) : caller_link_from(peer);
+}
+
+Buffer& Roster::outbox(const membership::ViewLink& link) {
+  return peers_.links().outbox(id_of(link));
+}
+
+bool Roster::is_absent(const Address& node) const {
+  const Member* member = view().find(node);
+  return member != nullptr && member->is_absent();
+}
+
+bool Roster::has_no_second_member(const Address& draining) const {
+  int staying = context_.draining ? 0 : 1;
+  for (const auto& [address, member] : view().members()) {
+    if (address == context_.settings.self || !member.counts()) continue;
+    const bool leaves =
+        member.record.has(membership::Record::kDraining | membership::Record::kGone);
+    if (!leaves && address != draining && ++staying == 2) return false;
+  }
+  return membership_.has_joined() && !context_.has_unknown_peers;
+}
+
+// A refresh sorts all members, and each owner is then sent them. So a burst of changes in a large
+// cluster shares one.
+Roster::News Roster::flush(std::uint64_t free_bytes) {
+  constexpr Duration kRestForMember = std::chrono::microseconds(50);
+  membership_.set_draining(context_.draining);
+  membership_.set_room(free_bytes);
+  News news;
+  for (const Address& address : membership_.flush()) {
+    refresh_at_ = refreshed_at_ + (kRestForMember * nodes_.size());
+    const std::optional<PeerId> peer = peers_.find(address);
+    if (peer && peer != kSelf) news.peers.push_back(*peer);
+  }
+  news.has_changed = refresh_at_ <= context_.now && refresh();
+  return news;
+}
+
+std::uint64_t Roster::lives_if_current() const {
+  const bool has_just_healed = healed_at_ > context_.now - context_.length_of(kBriefly);
+  return membership_.is_caught_up() && !has_just_healed ? lives() : 0;
+}
+
+bool Roster::awaits_audit() const {
+  return std::ranges::any_of(view().members(), [this](const auto& entry) {
+    const Member& member = entry.second;
+    return member.state() == State::kDown && member.record.settled_from == UINT32_MAX &&
+           member.absent_since > context_.now - context_.length_of(kReportWithin);
+  });
+}
+
+void Roster::count_everyone() {
+  if (view().returned_at() > healed_at_ + context_.length_of(2 * kAskAfter))
+    healed_at_ = view().returned_at();
+  everyone_.assign({context_.settings.self});
+  lives_ = present_lives_ = 0;
+  for (const auto& [address, member] : view().members()) {
+    if (!member.may_answer()) continue;
+    if (address != context_.settings.self) everyone_.push_back(address);
+    if (!member.is_heard_of() || context_.settings.has_fixed_roster) continue;
+    const std::array life{member.hash, member.record.incarnation};
+    present_lives_ ^= checksum_of(bytes_of(life));
+    if (member.state() != State::kSuspect) lives_ ^= checksum_of(bytes_of(life));
+  }
+  std::ranges::sort(everyone_);
+}
+
+bool Roster::refresh() {
+  count_everyone();
+  refresh_at_ = kNever;
+  refreshed_at_ = context_.now;
+  ++version_;
+  std::vector<Address> nodes;
+  std::vector<Address> closed;
+  std::vector<wire::RosterEntry> entries;
+  const std::size_t were_gone = std::exchange(gone_, 0);
+  for (const Member& member : membership_.members()) {
+    if (member.state() == State::kGone) ++gone_;
+    if (member.state() == State::kGone && !member.is_listed) continue;
+    entries.push_back(entry_for(member));
+    (member.state() < State::kDraining ? nodes : closed).push_back(member.record.address);
+  }
+  nodes.insert(nodes.end(), closed.begin(), closed.end());
+  Ring ring = Ring::of(std::move(entries));
+  const bool has_changed =
+      gone_ != were_gone || !std::ranges::equal(ring.members(), ring_.members());
+  ring_ = std::move(ring);
+  nodes_ = std::move(nodes);
+  closed_ = closed.size();
+  return has_changed;
+}
+
+}  // namespace plasmid

@@ -1,0 +1,111 @@
+// The view of the cluster, as the rest of the node uses it. It gives the Membership its links, and
+// keeps the list of the members that this node counts on.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "cluster/membership/membership.h"
+#include "cluster/peers.h"
+#include "ownership/directory/ring.h"
+
+namespace plasmid {
+
+class Shares;
+
+class Roster final : private membership::ViewLinks {
+ public:
+  Roster(const Context& context, Peers& peers);
+  ~Roster();
+
+  // The shares of jobs, whose stewards follow from this view.
+  Shares& shares() const { return *shares_; }
+
+  membership::Membership& membership() { return membership_; }
+  const membership::Membership& membership() const { return membership_; }
+  const Address& self() const { return context_.settings.self; }
+  const membership::View& view() const { return membership_.view(); }
+
+  // False if the link must be reset. REQUIRES: is_view_link(link)
+  bool on_message(PeerId link, const wire::Message& message) {
+    return membership_.on_message(view_link(link), message);
+  }
+  void on_hang_up(PeerId link) {
+    if (is_view_link(link)) membership_.on_hang_up(view_link(link));
+  }
+  void on_reset(PeerId link, Cause cause) {
+    if (cause == Cause::kNoDescriptors) membership_.fall_behind();
+    membership_.on_reset(view_link(link), cause == Cause::kRefused);
+  }
+
+  // The members, this node among them, or none if it is in no cluster. Those that are gone stay
+  // only if --peers lists them. The last closed() of them are down, draining or gone, and each part
+  // is in order of address.
+  std::span<const Address> nodes() const { return nodes_; }
+  std::size_t closed() const { return closed_; }
+  // All that may hold something and are not absent, by address: guests and delisted nodes too.
+  const std::vector<Address>& everyone() const { return everyone_; }
+  // Digests of their lives. The first leaves out suspects, and so agrees as soon as gossip has
+  // spread. Neither is zero.
+  std::uint64_t lives() const { return lives_ | 1U; }
+  std::uint64_t present_lives() const { return present_lives_ | 1U; }
+  // lives(), for an answer to a listing. Zero while news of frees and ends that this node has
+  // missed may be on its way.
+  std::uint64_t lives_if_current() const;
+  // A member has only just been found down, and is not settled yet.
+  bool awaits_audit() const;
+  // The members, with their racks and states, for choosing where a copy goes.
+  const Ring& ring() const { return ring_; }
+  // The node's owners begin with different partners, since each may place only one object.
+  std::uint32_t take_first_partner() { return first_partner_++; }
+  // Rises with each change of the members or of their states.
+  std::uint64_t version() const { return version_; }
+  // All members but at most one have left, or have said that they are leaving. Silence, or a view
+  // that is not whole yet, never makes this true.
+  // `draining` has said so in a refusal, which may come before the gossip.
+  bool has_no_second_member(const Address& draining = {}) const;
+  // Whether the view has the node down or gone.
+  bool is_absent(const Address& node) const;
+
+  bool has_ended(PeerId node, OwnerId owner) const {
+    return node != kSelf && view().has_ended(peers_.address(node), owner);
+  }
+
+  struct News {
+    bool has_changed = false;   // A member has come or gone, or has changed its state.
+    std::vector<PeerId> peers;  // Those whose entries in the view have.
+  };
+  News flush(std::uint64_t free_bytes);
+  // Brings nodes() up to date at once. True if it has changed.
+  bool refresh();
+  Time deadline() const { return std::min(membership_.deadline(), refresh_at_); }
+
+ private:
+  Buffer& outbox(const membership::ViewLink& link) override;
+  void close(const membership::ViewLink& link) override { peers_.links().disconnect(id_of(link)); }
+  void count_everyone();
+  PeerId id_of(const membership::ViewLink& link);
+  membership::ViewLink view_link(PeerId link) const {
+    return {peers_.address(link), !is_caller_link(link)};
+  }
+
+  const Context& context_;
+  Peers& peers_;
+  membership::Membership membership_;
+  std::vector<Address> nodes_;
+  std::vector<Address> everyone_;
+  std::uint64_t lives_ = 0;
+  std::uint64_t present_lives_ = 0;
+  std::size_t closed_ = 0;
+  std::size_t gone_ = 0;
+  Ring ring_;
+  std::uint32_t first_partner_ = 0;
+  std::uint64_t version_ = 0;
+  Time healed_at_ = Time::min();  // Members that keep coming back move it only now and then.
+  Time refresh_at_ = kNever;
+  Time refreshed_at_ = Time::min();
+  std::unique_ptr<Shares> shares_;
+};
+
+}  // namespace plasmid

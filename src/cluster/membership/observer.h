@@ -1,0 +1,130 @@
+// This node's work as an observer: whom it watches, when it dials them, and when it accuses them.
+//
+// The members stand on kRings rings, in a different pseudo-random order on each. A node watches the
+// next member on each ring. If that one is silent or down it also watches the one after, and so on,
+// which replaces a dead observer without any message.
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "cluster/membership/gossip.h"
+
+namespace plasmid::membership {
+
+inline constexpr Ticks kHeartbeatEvery = 2;
+inline constexpr Ticks kSilentAfter = 3;  // From the first heartbeat that has had no answer.
+
+inline constexpr int kDialsPerSecond = 20;
+
+class Observer {
+ public:
+  Observer(const Time& now, Duration timeout, const Address& self, const std::uint64_t& incarnation,
+           View& view, Gossip& gossip, ViewLinks& links);
+
+  // Each is dialed for as long as the view lacks it, or has it down or gone.
+  void set_seeds(std::vector<Address> seeds);
+  const std::vector<Address>& seeds() const { return seeds_; }
+  bool is_seed(const Address& address) const { return std::ranges::binary_search(seeds_, address); }
+  // Each is dialed like a seed, to see whether anything may still run there.
+  void set_acquaintances(const std::vector<Address>& members) {
+    if (std::exchange(acquaintances_, members) != members) on_changed();
+  }
+  const std::vector<Address>& acquaintances() const { return acquaintances_; }
+  bool is_acquaintance(const Address& address) const {
+    return std::ranges::count(acquaintances_, address) > 0;
+  }
+  // Dials an address at which the view has another incarnation than the one that has just spoken.
+  void dial_back(const Address& address);
+  // Dials out of turn, unless there is a link already. The link closes after a few ticks.
+  void dial_once(const Address& address) {
+    if (Watch& watch = watches_[address]; watch.stage == Stage::kClosed) dial(address, watch);
+  }
+  // The view's members or their states have changed.
+  void on_changed() {
+    must_choose_ = true;
+    plan_by(now_);
+  }
+
+  // False if the link must be reset.
+  bool on_ack(const Address& subject, const wire::HeartbeatAck& ack);
+  // `is_vacant`: the machine has answered that nothing listens there.
+  void on_reset(const Address& subject, bool is_vacant);
+
+  // `counts` is false if this node is behind, so that silence may be its own fault.
+  void tick(bool sends_heartbeats, bool counts);
+  void flush();
+  Time deadline() const { return plan_at_; }
+
+  // When the latest heartbeat that anybody has answered was sent.
+  Time in_touch_at() const { return in_touch_at_; }
+  bool has_slow_link() const;
+  bool hears_anybody() const;
+  // Each subject has answered, or has had its time to.
+  bool has_tried_all() const;
+  // The subjects that do not answer, but for those where nothing listens.
+  std::vector<Address> silent() const;
+  // The members that it should watch, and has no working link to.
+  std::size_t unconnected() const;
+  std::uint64_t dials() const { return dials_; }
+
+ private:
+  enum class Stage : std::uint8_t { kClosed, kDialing, kOpen };
+
+  // The absent are dialed in lanes, so that a crowd in one cannot keep another waiting.
+  enum Lane : std::uint8_t { kSeeds, kLeft, kFoundDown, kNeverHeard, kLanes };
+
+  struct Watch {
+    bool answers() const { return stage == Stage::kOpen && owed_for < kSilentAfter; }
+
+    Stage stage = Stage::kClosed;
+    std::uint8_t rings = 0;  // Those on which this node is its observer.
+    bool is_wanted = false;
+    bool owes_answer = false;
+    bool was_slow = false;     // Its last answer took half a tick or more.
+    bool has_refused = false;  // Its last dial failed, so the ring's next member is watched too.
+    bool is_vacant = false;
+    Ticks owed_for = 0;
+    Ticks patience = kSilentAfter;  // Until it is accused. Each refutation doubles this.
+    Ticks link_silent_for = 0;
+    Ticks unwanted_for = 0;
+    std::uint32_t counter = 0;  // Of its record, when `owed_for` began.
+    Time dialed_at = Time::min();
+    std::uint64_t digests = 0;  // Both ends', combined, at the last answer. Zero if they agreed.
+    Ticks differed_for = 0;     // Answers.
+  };
+
+  void plan_by(Time time);
+  void choose_subjects();
+  void choose_seeds();
+  bool is_passed_over(const Member& member) const;
+  Lane lane_of(const Address& address, const Member* member) const;
+  void dial_some();
+  void dial(const Address& address, Watch& watch);
+  wire::Observe greeting_for(const Address& address) const;
+  void send_heartbeat(const Address& address, Watch& watch);
+  void count_silence(const Address& address, Watch& watch);
+  void close(const Address& address, Watch& watch);
+
+  const Time& now_;
+  const Duration tick_;
+  const Duration pause_;  // Between two dials to one address, and between any two to the absent.
+  const Address self_;
+  const std::uint64_t& incarnation_;
+  View& view_;
+  Gossip& gossip_;
+  ViewLinks& links_;
+  std::vector<Address> seeds_;
+  std::vector<Address> acquaintances_;
+  std::map<Address, Watch> watches_;
+  bool must_choose_ = false;
+  Time plan_at_ = kNever;
+  Time planned_at_ = Time::min();
+  Time budget_spent_until_ = Time::min();
+  std::array<Time, kLanes> lane_rests_until_{};
+  Time in_touch_at_ = Time::min();
+  std::uint64_t dials_ = 0;
+};
+
+}  // namespace plasmid::membership

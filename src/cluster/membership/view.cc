@@ -1,0 +1,292 @@
+#include "cluster/membership/view.h"
+
+#include <bit>
+
+#include "base/bytes.h"
+
+namespace plasmid::membership {
+namespace {
+
+bool has_majority(const Record& record) { return std::popcount(record.accusers) > int{kRings / 2}; }
+
+std::uint64_t hash_of(const Address& address) { return checksum_of(bytes_of(address)); }
+
+// Any total order would do, as long as each member's own counter comes first.
+auto rank_of(const Record& record) {
+  return std::tuple(record.counter, record.incarnation, record.flags & ~Record::kDown, record.rack,
+                    record.room, record.claims, record.origin, record.holders.bits);
+}
+
+// A life that ended while it was silent may have saved more than it could tell.
+void inherit(Record& tombstone, const Record& life) {
+  const bool may_have_run_on =
+      has_majority(life) && life.has_crashed == 0 && (life.claims & Record::kDrained) == 0;
+  tombstone.holders = may_have_run_on ? wire::MemberSet::all() : tombstone.holders | life.holders;
+  tombstone.claims |= life.claims;
+}
+
+}  // namespace
+
+State Member::state() const {
+  if (record.has(Record::kGone)) return State::kGone;
+  if (record.has(Record::kDown)) return State::kDown;
+  if (record.has(Record::kDraining)) return State::kDraining;
+  return has_majority(record) ? State::kSuspect : State::kUp;
+}
+
+bool Member::is_suspect() const { return has_majority(record); }
+
+std::uint64_t Member::room() const {
+  return record.room == 0 ? 0 : std::uint64_t{1} << std::min(record.room - 1, 63);
+}
+
+const Member* View::find(const Address& address) const {
+  const auto found = members_.find(address);
+  return found == members_.end() ? nullptr : &found->second;
+}
+
+Member& View::member_at(const Address& address) {
+  const auto [entry, is_new] = members_.try_emplace(address);
+  if (is_new) {
+    entry->second = {.record = {.address = address}, .hash = hash_of(address)};
+    account(entry->second.record, true);
+    changed_.insert(address);
+  }
+  return entry->second;
+}
+
+// Hearsay that a member is down starts this node's own count, so the member has time to refute what
+// the other side of a partition has concluded.
+View::News View::merge(Record record) {
+  record.accusers &= (1U << kRings) - 1;
+  record.has_crashed &= 1U;
+  last_stamp_ = std::max(last_stamp_, record.stamp);
+  if (record.has(Record::kGone)) return bury(record);
+  if (is_gone(record.address, record.incarnation)) return add_to_tombstone(record);
+  const Member* known = find(record.address);
+  const Record old = known == nullptr ? Record{} : known->record;
+  if (old.has(Record::kGone) ? record.incarnation == 0 : rank_of(record) < rank_of(old)) {
+    return News::kNone;
+  }
+  const bool is_first = old.incarnation == 0 && record.has(Record::kDown);
+  record.flags &= ~Record::kDown;
+  if (known != nullptr && rank_of(record) == rank_of(old)) {
+    record.accusers |= old.accusers;
+    record.has_crashed |= old.has_crashed;
+    record.stamp = std::max(record.stamp, old.stamp);
+    record.settled_from = std::min(record.settled_from, old.settled_from);
+    record.flags = old.flags;
+    if (record == old) return News::kNone;
+  }
+  if (is_first && has_majority(record)) record.flags |= Record::kDown;
+  const bool falls =
+      job_stamp_ != 0 && old.incarnation != 0 && !has_majority(old) && has_majority(record);
+  if (falls && record.settled_from == UINT32_MAX)
+    record.stamp = std::max(record.stamp, job_stamp_ + 1);
+  replace(member_at(record.address), record);
+  forget_oldest();
+  const bool is_minor = known != nullptr && record.incarnation == old.incarnation &&
+                        record.accusers == old.accusers && record.flags == old.flags &&
+                        record.claims == old.claims && record.settled_from == old.settled_from &&
+                        record.holders == old.holders && record.has_crashed == old.has_crashed;
+  return is_minor ? News::kMinor : News::kMajor;
+}
+
+Record View::tombstone_of(const Address& address, std::uint64_t incarnation,
+                          std::uint32_t stamp) const {
+  const auto unsettled = unsettled_.find({address, incarnation});
+  if (unsettled != unsettled_.end()) return unsettled->second;
+  return {.incarnation = incarnation,
+          .stamp = stamp,
+          .settled_from = 0,
+          .address = address,
+          .flags = Record::kGone};
+}
+
+// A successor buries a life without knowing what that had claimed.
+View::News View::add_to_tombstone(const Record& record) {
+  const auto unsettled = unsettled_.find({record.address, record.incarnation});
+  if (unsettled == unsettled_.end()) return News::kNone;
+  Record tombstone = unsettled->second;
+  inherit(tombstone, record);
+  bury(tombstone);
+  return News::kNone;
+}
+
+View::News View::bury(const Record& tombstone) {
+  const Address& address = tombstone.address;
+  const auto [entry, is_new] = tombstones_.try_emplace({address, tombstone.incarnation}, 0);
+  const Record before = tombstone_of(address, tombstone.incarnation, entry->second);
+  Member& member = member_at(address);
+  Record kept = before;
+  kept.stamp = entry->second = std::max(entry->second, tombstone.stamp);
+  kept.settled_from = std::min(tombstone.settled_from, is_new ? UINT32_MAX : before.settled_from);
+  if (member.record.incarnation == kept.incarnation)
+    kept.settled_from = std::min(kept.settled_from, member.record.settled_from);
+  if (kept.incarnation == 0) kept.settled_from = 0;
+  inherit(kept, tombstone);
+  if (member.record.incarnation == kept.incarnation) inherit(kept, member.record);
+  if (kept.settled_from == 0) {
+    kept.holders = {};
+    kept.claims = 0;
+  }
+  kept.settled_from == 0 ? void(unsettled_.erase(entry->first))
+                         : void(unsettled_[entry->first] = kept);
+  const bool is_news = is_new || kept != before;
+  if (!is_new) account(before, false);
+  account(kept, true);
+  if (is_new || kept.settled_from != before.settled_from || kept.holders != before.holders ||
+      kept.claims != before.claims)
+    changed_.insert(address);
+  displaced_.erase(entry->first);
+  if (is_new && tombstone.has(Record::kStopping)) member.handed_on_at = now_;
+  if (member.origin == 0) member.origin = tombstone.origin;
+  if (tombstone.has(Record::kStopping) && member.record.incarnation == kept.incarnation)
+    member.stopping_since = std::min(member.stopping_since, now_);
+  if (!member.is_heard_of() || member.record.incarnation == kept.incarnation) replace(member, kept);
+  forget_oldest();
+  return is_news && is_gone(address, kept.incarnation) ? News::kMajor : News::kNone;
+}
+
+// A member that is gone is accounted for by its tombstone.
+void View::replace(Member& member, const Record& record) {
+  const Member before = member;
+  if (!before.record.has(Record::kGone)) account(before.record, false);
+  member.record = record;
+  if (record.origin != 0) member.origin = record.origin;
+  if (!record.has(Record::kGone)) account(record, true);
+  const bool is_same_life = before.record.incarnation == record.incarnation;
+  if (before.record.has(Record::kDraining) && (!is_same_life || record.has(Record::kGone)))
+    member.handed_on_at = now_;
+  if (!is_same_life) note_displaced(before.record, record);
+  if (!is_same_life) member.stopping_since = kNever;
+  if (record.has(Record::kStopping))
+    member.stopping_since = std::min(member.stopping_since, is_same_life ? now_ : Time::min());
+  const bool is_counted = has_majority(record) && !member.is_absent();
+  if (!is_counted || !is_same_life || before.record.counter != record.counter) {
+    suspected_for_.erase(record.address);
+  }
+  if (is_counted) suspected_for_.try_emplace(record.address, 0);
+  if (member.is_absent() && !before.is_absent()) member.absent_since = now_;
+  if (is_same_life && before.is_absent() && !member.is_absent()) returned_at_ = now_;
+  if (!member.is_absent() && before.is_absent() && before.is_heard_of() &&
+      could_own(record.incarnation, OwnerId{before.record.incarnation})) {
+    member.returned_at = now_;
+  }
+  if (!is_same_life && !member.is_absent() && before.is_heard_of()) {
+    member.was_unlisted = false;
+    member.restarted_at = now_;
+  }
+  if (!is_same_life || before.state() != member.state() ||
+      before.record.settled_from != record.settled_from ||
+      (member.is_suspect() && before.record.has_crashed != record.has_crashed) ||
+      before.record.has(Record::kGuest) != record.has(Record::kGuest)) {
+    changed_.insert(record.address);
+  }
+}
+
+void View::note_displaced(const Record& before, const Record& after) {
+  displaced_.erase({after.address, after.incarnation});
+  if (before.incarnation == 0 || after.incarnation == 0 || before.has(Record::kGone)) return;
+  displaced_.emplace(before.address, before.incarnation);
+  if (before.settled_from != 0) {
+    stand_ins_.push_back({.incarnation = ~before.incarnation + (has_majority(before) ? 1 : 0),
+                          .stamp = last_stamp_,
+                          .settled_from = before.settled_from,
+                          .address = before.address,
+                          .flags = Record::kGone});
+    inherit(stand_ins_.back(), before);
+  }
+  if (displaced_.size() > most_absent_) displaced_.erase(displaced_.begin());
+}
+
+std::vector<std::uint64_t> View::displaced_at(const Address& address) const {
+  std::vector<std::uint64_t> lives;
+  auto life = displaced_.lower_bound({address, 0});
+  for (; life != displaced_.end() && life->first == address; ++life) lives.push_back(life->second);
+  return lives;
+}
+
+void View::account(const Record& record, bool is_added) {
+  Record shared = record;
+  shared.flags &= ~Record::kDown;
+  const std::uint64_t checksum = checksum_of(bytes_of(shared));
+  digests_[hash_of(record.address) % kParts] ^= checksum;
+  digest_ ^= checksum;
+  if (!record.has(Record::kGone) && !has_majority(record)) return;
+  const Absence absence{record.stamp, record.address, record.incarnation,
+                        record.has(Record::kGone)};
+  is_added ? static_cast<void>(absences_.insert(absence))
+           : static_cast<void>(absences_.erase(absence));
+}
+
+// A listed member is expected anew, and so is soon found down again.
+void View::forget_oldest() {
+  while (absences_.size() > most_absent_) {
+    const auto [stamp, address, incarnation, is_tombstone] = *absences_.begin();
+    if (is_tombstone) {
+      tombstones_.erase({address, incarnation});
+      account(tombstone_of(address, incarnation, stamp), false);
+      unsettled_.erase({address, incarnation});
+    }
+    Member* member = find_in(members_, address);
+    if (member == nullptr || member->record.incarnation != incarnation) continue;
+    replace(*member, {.address = address});
+    changed_.insert(address);
+    if (member->is_listed) continue;
+    account(member->record, false);
+    members_.erase(address);
+  }
+}
+
+void View::tick() {
+  std::vector<Address> down;
+  for (auto& [address, ticks] : suspected_for_) {
+    if (++ticks >= kDownAfter) down.push_back(address);
+  }
+  for (const Address& address : down) {
+    Member& member = members_.at(address);
+    Record record = member.record;
+    record.flags |= Record::kDown;
+    replace(member, record);
+  }
+}
+
+void View::set_listed(const Address& address, bool is_listed) {
+  Member& member = member_at(address);
+  if (std::exchange(member.is_listed, is_listed) == is_listed) return;
+  member.was_unlisted = !is_listed;
+  changed_.insert(address);
+}
+
+bool View::has_ended(const Address& node, OwnerId owner) const {
+  for (auto at = tombstones_.lower_bound({node, 0}); at != tombstones_.end(); ++at) {
+    const auto& [address, incarnation] = at->first;
+    if (address != node) break;
+    if (incarnation == 0 || !could_own(incarnation, owner)) continue;
+    const Member* now = find(node);
+    return now == nullptr || now->state() == State::kGone ||
+           !could_own(now->record.incarnation, owner);
+  }
+  return false;
+}
+
+// Tombstones come first, so that no record of theirs displaces a living one.
+std::vector<Record> View::records_unlike(const Digests& theirs) const {
+  std::vector<Record> records;
+  if (theirs == digests_) return records;
+  const auto differs = [&](std::uint64_t hash) {
+    return digests_[hash % kParts] != theirs[hash % kParts];
+  };
+  for (const auto& [life, stamp] : tombstones_) {
+    if (!differs(hash_of(life.first))) continue;
+    records.push_back(tombstone_of(life.first, life.second, stamp));
+    if (const Member* member = find(life.first)) records.back().origin = member->origin;
+  }
+  for (const auto& [address, member] : members_) {
+    if (differs(member.hash) && member.state() != State::kGone) records.push_back(member.record);
+  }
+  return records;
+}
+
+}  // namespace plasmid::membership

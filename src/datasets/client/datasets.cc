@@ -1,0 +1,370 @@
+// A worker's calls on datasets. Only a worker ever reads a master copy, with its own permissions.
+#include <fmt/format.h>
+
+#include <atomic>
+#include <map>
+
+#include "client/client_state.h"
+#include "client/put/new_objects.h"
+#include "client/session.h"
+#include "datasets/client/dataset_state.h"
+#include "datasets/client/source_tree.h"
+#include "os/accounts.h"
+#include "os/dataset_home.h"
+#include "os/mount_namespace.h"
+#include "os/process.h"
+#include "wire/dataset_messages.h"
+#include "wire/dataset_names.h"
+
+namespace plasmid {
+
+namespace {
+
+using Opened = std::unique_ptr<Dataset::State>;
+using Purpose = SourceTree::Purpose;
+
+constexpr std::string_view kKeptChanging = "it kept changing while it was being read";
+constexpr int kMostLoads = 3;
+constexpr int kMostTriesToKeep = 5;
+constexpr Duration kBetweenReports = std::chrono::milliseconds(20);
+
+Error about(std::string_view source, Error error) {
+  error.message = fmt::format("{}: {}", source, error.message);
+  return error;
+}
+
+Result<wire::DatasetKey> parse_name(std::string_view name) {
+  if (const auto key = wire::DatasetKey::parse(name)) return *key;
+  return fail(ErrorCode::kInvalidArgument, fmt::format("'{}' is not the name of a dataset", name));
+}
+
+bool can_mount() {
+  static std::atomic<bool> has_mounted = false;
+  if (has_mounted) return true;
+  return has_mounted = os::can_make_views();
+}
+
+// Puts that are sealed together.
+struct PutBatch {
+  std::uint32_t number = os::unpredictable<std::uint32_t>() | 1;
+  bool has_more = false;
+  std::vector<wire::Outcome> outcomes;  // Once the last has been sealed.
+};
+
+// One call's requests for a dataset, and its loads.
+class Opener {
+ public:
+  Opener(std::shared_ptr<Session> session, std::string_view source, Deadline& deadline,
+         bool verify = true)
+      : session_(std::move(session)), source_(source), deadline_(deadline), verify_(verify) {}
+
+  Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }
+
+  // A master copy that keeps changing is handed over as it is, as a tool would find it anyway.
+  Result<Dataset> open_path(const Objection& objection = {}) {
+    return load_path(objection).map([&](Opened opened) {
+      std::error_code ignored;  // The scan has made it absolute before.
+      opened->given = std::filesystem::absolute(source_, ignored);
+      if (!objection && opened->lock && Snapshot::needs_own_look(*opened->master)) {
+        opened->snapshot.emplace(*opened->master);
+      }
+      return Dataset(std::move(opened));
+    });
+  }
+
+  // Makes the first copy, and fills in the id of `ref`.
+  Result<Opened> put(Ref& ref, const Saving& saving, Unclaimed& unclaimed, PutBatch& batch) {
+    batch_ = &batch;
+    for (int load = 0; load < kMostLoads; ++load) {
+      Result<SourceTree> tree = scan(Purpose::kPut);
+      if (!tree) return fail(tree.error());
+      if (tree->is_torn()) continue;
+      if (!saving.label.empty()) tree->set_label(saving.label);
+      const Result<> named = name_in_job(*session_, std::span(&ref, 1), saving, deadline_);
+      if (!named) return fail(about(source_, named.error()));
+      unclaimed.add(std::span(&ref, 1));
+      Result<Opened> sealed = ask(wire::name_of(ref.id, ref.owner_node), &*tree);
+      if (!sealed || *sealed) return sealed;
+    }
+    return refuse(source_, kKeptChanging);
+  }
+
+ private:
+  Result<Opened> load_path(const Objection& objection) {
+    const uid_t node_user = session_->node_user();
+    Purpose purpose = Purpose::kPathOfMember;
+    if (geteuid() == node_user && !os::stands_for_many_users(node_user)) {
+      purpose = objection || can_mount() ? Purpose::kPath : Purpose::kReadOnlyPath;
+    }
+    for (int load = 0; load < kMostLoads; ++load) {
+      Result<SourceTree> tree = scan(purpose);
+      if (!tree) return fail(tree.error());
+      if (tree->is_torn()) continue;
+      std::string why_not = tree->why_no_copy();
+      if (why_not.empty() && objection) why_not = objection(*tree);
+      Result<Opened> opened = why_not.empty() ? open(tree->key(), &*tree) : without_copy(why_not);
+      if (opened && !*opened) continue;
+      if (opened) (*opened)->master = std::move(*tree);
+      return opened;
+    }
+    return without_copy(std::string(kKeptChanging));
+  }
+
+  Result<> check_deadline() {
+    if (const auto ended = deadline_.check()) return fail(gave_up(*ended, source_));
+    return {};
+  }
+
+  Result<SourceTree> scan(Purpose purpose) {
+    return SourceTree::scan(source_, {purpose, session_->capacity(), session_->node_group()},
+                            [this](auto /*bytes*/) { return check_deadline(); });
+  }
+
+  Opened without_copy(std::string why) const {
+    auto dataset = std::make_unique<Dataset::State>(session_);
+    dataset->why_no_copy = std::move(why);
+    return dataset;
+  }
+
+  // Null if the master copy changed while it was being read.
+  Result<Opened> open(const wire::DatasetKey& key, const SourceTree* tree) {
+    // The node removes a tree to which files have been added, unless somebody has locked it by
+    // then.
+    for (int tries = 1;; ++tries) {
+      Result<Opened> opened = ask(key, tree);
+      if (!opened || !*opened) return opened;
+      const Result<> kept = keep(**opened);
+      if (kept) return opened;
+      if (tries == kMostTriesToKeep) return fail(blame_node_if_gone(kept.error()));
+      verify_ = true;  // Only a check finds the new tree, or makes one.
+    }
+  }
+
+  // As open(), but without the lock.
+  Result<Opened> ask(const wire::DatasetKey& key, const SourceTree* tree) {
+    auto dataset = std::make_unique<Dataset::State>(session_);
+    dataset->name = key;
+    Call& call = dataset->call;
+    const wire::Shape shape = tree != nullptr ? tree->manifest().plan().shape : wire::Shape();
+    if (tree != nullptr && !shape.is_sound()) {
+      return fail(ErrorCode::kStoreFull, source_ + " is larger than any store");
+    }
+    wire::OpenDataset request{0, key, shape.unpacked_bytes, verify_ ? 1U : 0U};
+    if (batch_ != nullptr) {
+      request.batch = batch_->number;
+      request.has_more = batch_->has_more ? 1 : 0;
+    }
+    call.send(request, shape.parts);
+    while (true) {
+      const Result<wire::Message> reply = call.wait(deadline_);
+      if (!reply) return fail(about(source_, reply.error()));
+      if (const auto sealed = reply->as<wire::Done>(); sealed && batch_ != nullptr) {
+        batch_->outcomes.assign(sealed->items.begin(), sealed->items.end());
+        return dataset;
+      }
+      if (const auto opened = reply->as<wire::DatasetOpened>()) {
+        dataset->root = std::string(opened->items.begin(), opened->items.end());
+        dataset->entries = opened->entries;
+        return dataset;
+      }
+      const auto order = reply->as<wire::LoadDataset>();
+      if (!order || tree == nullptr)
+        return fail(ErrorCode::kSystem, "the node's reply does not fit");
+      const Result<bool> is_sound = load(*tree, {order->items.begin(), order->items.end()}, call);
+      if (!is_sound) return fail(blame_node_if_gone(is_sound.error()));
+      if (!*is_sound) return nullptr;
+    }
+  }
+
+  // A node's files go when it ends, which this process may notice before its socket closes.
+  Error blame_node_if_gone(Error error) {
+    if (error.code != ErrorCode::kSystem) return error;
+    Call call(*session_);
+    call.send(wire::AskStats{});
+    const Result<wire::Message> reply = call.wait(deadline_);
+    const bool is_gone = !reply && reply.error().code == ErrorCode::kNodeUnreachable;
+    return is_gone ? about(source_, reply.error()) : error;
+  }
+
+  // A path from the node is checked before it is used. The node may be another user's, and its
+  // directory may have been replaced by a third user's.
+  Result<os::DatasetHome> home_of(const std::filesystem::path& directory) const {
+    return os::DatasetHome::open(directory.parent_path(), session_->node_user());
+  }
+
+  Result<> keep(Dataset::State& dataset) const {
+    const std::filesystem::path& root = dataset.root;
+    const Result<os::DatasetHome> home = home_of(root.parent_path());
+    if (!home) return fail(about(source_, home.error()));
+    dataset.lock = home->keep(root.parent_path().filename());
+    return dataset.lock ? Result<>() : os::last_error("open " + root.string());
+  }
+
+  Result<bool> load(const SourceTree& tree, const std::filesystem::path& directory, Call& call) {
+    const Result<os::DatasetHome> home = home_of(directory);
+    if (!home) return fail(about(source_, home.error()));
+    Time next_report;
+    std::uint64_t unreported = 0;
+    const SourceTree::Step step = [&](std::uint64_t bytes) -> Result<> {
+      unreported += bytes;
+      if (os::now() < next_report) return {};
+      call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
+      Result<> usable = session_->check_usable().and_then([this] { return check_deadline(); });
+      if (usable) next_report = os::now() + kBetweenReports;
+      return usable;
+    };
+    Result<bool> is_sound = tree.copy_to(*home, directory.filename(), step);
+    if (is_sound && *is_sound) call.send(wire::DatasetProgress{0, unreported, 1});
+    return is_sound;
+  }
+
+  std::shared_ptr<Session> session_;
+  std::string source_;
+  Deadline& deadline_;
+  bool verify_;
+  PutBatch* batch_ = nullptr;
+};
+
+Result<> check_put(const Session& session, std::size_t paths, const DatasetOptions& options) {
+  if (options.label.size() > wire::kLongestLabel) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("a label has at most {} bytes", wire::kLongestLabel));
+  }
+  if (paths > wire::kMostItems) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("at most {} datasets are saved together; put their directory instead",
+                            wire::kMostItems));
+  }
+  return check_copies(session, options.copies.value_or(1));
+}
+
+void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
+  if (!copy.key.is_path()) info.name = copy.key.to_string();
+  info.label.assign(copy.items.begin(), copy.items.end());
+  info.bytes = copy.file_bytes;
+  info.user = copy.user;
+  info.wanted_copies = copy.key.copies;
+  info.idle = std::min(info.idle, Duration(copy.idle_ns));
+  (copy.is_primary != 0 ? info.primaries : info.cached).push_back(copy.node);
+}
+
+}  // namespace
+
+bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
+
+Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait, bool verify) {
+  Deadline deadline(wait);
+  Opener opener(state_->session, source, deadline, verify);
+  if (const auto key = wire::DatasetKey::parse(source)) {
+    return opener.open_name(*key).map([](Opened opened) { return Dataset(std::move(opened)); });
+  }
+  return opener.open_path();
+}
+
+Result<Dataset> open_to_cover(std::shared_ptr<Session> session, const std::string& path,
+                              Deadline& deadline, const Objection& objection) {
+  return Opener(std::move(session), path, deadline).open_path(objection);
+}
+
+Result<std::string> Client::put_dataset(const std::string& path, const DatasetOptions& options) {
+  return put_datasets(std::span(&path, 1), options).map([](auto names) { return names.front(); });
+}
+
+// All are loaded first, and then sealed, copied and committed together.
+Result<std::vector<std::string>> Client::put_datasets(std::span<const std::string> paths,
+                                                      const DatasetOptions& options) {
+  if (auto possible = check_put(*state_->session, paths.size(), options); !possible) {
+    return fail(possible.error());
+  }
+  Session& session = *state_->session;
+  const Saving saving{wire::kDatasetJob, options.copies.value_or(kDefaultCopies), options.label,
+                      options.copies.value_or(1)};
+  Deadline deadline(options.wait);
+  Unclaimed unclaimed(session);
+  std::vector<Result<Ref>> made;
+  std::vector<ObjectId> ids;
+  std::vector<std::string> names;
+  std::vector<Opened> loaded;
+  PutBatch batch;
+  // The node's success may have been on its way, and a node that has stopped cannot take it back.
+  const auto fail_with_names = [&](Error error, bool may_stop = false) {
+    if (!batch.has_more && (may_stop || !session.check_usable())) {
+      error.message += fmt::format("; if `plasmid ls` shows {}, free it", fmt::join(names, " or "));
+    }
+    return fail(error);
+  };
+  for (const std::string& path : paths) {
+    Ref& ref = *made.emplace_back(Ref());
+    batch.has_more = made.size() < paths.size();
+    Result<Opened> one = Opener(state_->session, path, deadline).put(ref, saving, unclaimed, batch);
+    if (!one && ref.id == ObjectId{}) return fail(one.error());
+    ids.push_back(ref.id);
+    names.push_back(wire::name_of(ref.id, ref.owner_node).to_string());
+    if (!one) return fail_with_names(one.error());
+    loaded.push_back(std::move(*one));
+  }
+  if (batch.outcomes.size() != ids.size())
+    return fail(ErrorCode::kSystem, "the node's reply does not fit");
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    if (const Failure& failure = batch.outcomes[i].failure) {
+      return fail_with_names(
+          about(paths[i], wire::about_dataset(describe(failure, ids[i]), ids[i])),
+          failure.code == ErrorCode::kNodeUnreachable);
+    }
+  }
+  loaded.clear();
+  make_copies(session, made, saving, deadline);
+  // If one has failed, the caller gets no name, so `unclaimed` must free the others.
+  if (std::ranges::all_of(made, &Result<Ref>::has_value)) unclaimed.claim(made);
+  for (std::size_t i = 0; i < made.size(); ++i) {
+    if (!made[i])
+      return fail_with_names(about(paths[i], wire::about_dataset(made[i].error(), ids[i])));
+  }
+  return names;
+}
+
+Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
+  const Result<wire::DatasetKey> key = parse_name(name);
+  if (!key) return fail(key.error());
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::FreeDataset{0, *key});
+  const auto done = call.wait_for_whole<wire::Done>(deadline);
+  if (!done) return fail(done.error());
+  if (done->items.empty()) {
+    return fail(ErrorCode::kStoreFull, "the node has no memory left for more frees at once");
+  }
+  if (!done->items.front().failure) return {};
+  return fail(ErrorCode::kNodeUnreachable,
+              fmt::format("no other node answers {}, which will go on telling them; if it has only "
+                          "just started, check its --peers or --join",
+                          state_->session->node()));
+}
+
+Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  std::map<wire::DatasetKey, DatasetInfo> by_key;
+  wire::Gap gap;
+  for (bool has_more = true; has_more;) {
+    call.send(wire::ListDatasets{});
+    const auto part = call.wait_for_whole<wire::DatasetList>(deadline);
+    if (!part) {
+      call.cancel();  // A part may have come since, and the node would wait to be asked for more.
+      return fail(part.error());
+    }
+    has_more = part->has_more != 0;
+    for (Bytes rest = part->items; const auto message = wire::take_message(rest);) {
+      if (const auto copy = message->as<wire::DatasetCopy>()) add_copy(by_key[copy->key], *copy);
+      if (const auto why = message->as<wire::Rejected>(); why && !gap)
+        gap = wire::Gap::saying({why->items.data(), why->items.size()});
+    }
+  }
+  std::vector<DatasetInfo> all;
+  all.reserve(by_key.size());
+  for (auto& [key, info] : by_key) all.push_back(std::move(info));
+  if (gap) return fail(gap.error({.datasets = std::move(all)}));
+  return all;
+}
+
+}  // namespace plasmid

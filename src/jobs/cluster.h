@@ -1,0 +1,82 @@
+// The other nodes, as all conversations about jobs see them: who is there to be asked, and when a
+// message that has had no answer must be sent again.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "ownership/holder/shares.h"
+#include "requests/worker.h"
+#include "wire/job_messages.h"
+
+namespace plasmid::jobs {
+
+// What a node has confirmed holds only for its present life.
+struct Life {
+  PeerId node{};
+  std::uint64_t incarnation = 0;  // Zero if the view does not have it.
+
+  auto operator<=>(const Life&) const = default;
+};
+
+class Cluster {
+ public:
+  explicit Cluster(WorkerTools& of) : tools(of) {}
+
+  wire::Tag next_tag() { return tools.next_owner_request++; }
+  Life life_of(PeerId node) const {
+    const membership::Member* member = roster.view().find(peers.address(node));
+    return {node, member == nullptr || node == kSelf ? 0 : member->record.incarnation};
+  }
+  bool is_absent(PeerId node) const { return shares.is_absent(peers.address(node)); }
+  bool is_suspect(PeerId node) const {
+    const membership::Member* member = roster.view().find(peers.address(node));
+    return member != nullptr && member->is_suspect();
+  }
+  bool is_present(const Life& life) const {
+    return !is_absent(life.node) && life == life_of(life.node);
+  }
+  membership::Membership& membership() const { return tools.transfer.roster().membership(); }
+  bool is_caught_up() const { return roster.membership().is_caught_up(); }
+  // The members that are neither down nor gone, this node among them.
+  std::vector<PeerId> present() { return present_among(roster.nodes()); }
+  // The same, with guests and delisted nodes.
+  std::vector<PeerId> everyone() { return present_among(roster.everyone()); }
+
+  void on_reset(PeerId node) { reset_at_[node] = context.now; }
+  bool must_repeat(PeerId node, Time sent) {
+    const Time* reset = find_in(reset_at_, node);
+    return (reset != nullptr && *reset >= sent) || sent <= context.now - context.settings.timeout;
+  }
+
+  WorkerTools& tools;
+  Context& context = tools.context;
+  Store& store = tools.store;
+  Peers& peers = tools.transfer.peers();
+  const Roster& roster = tools.transfer.roster();
+  plasmid::Shares& shares = roster.shares();
+  Time started_at = kNever;
+  std::uint8_t witnessed_claims = 0;  // Of this node's record.
+
+ private:
+  std::vector<PeerId> present_among(std::span<const Address> members) {
+    std::vector<PeerId> nodes{kSelf};
+    for (const Address& node : members) {
+      if (node != context.settings.self && !roster.is_absent(node)) {
+        nodes.push_back(peers.id_of(node));
+      }
+    }
+    return nodes;
+  }
+
+  Map<PeerId, Time> reset_at_;
+};
+
+// Long times are counted in rounds, so many of which make up --orphan-time.
+inline constexpr int kRoundsInOrphanTime = 8;
+
+inline Duration round_length(const Settings& settings) {
+  return std::max(settings.orphan_time, settings.timeout) / kRoundsInOrphanTime;
+}
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,100 @@
+// The commit of a put that has several copies, or that a draining node passes on. The copies that
+// it sends to other nodes are provisional: no heir hears of them, and their holder drops them once
+// the founder is dead. So a put whose node dies leaves nothing, unless it dies in this last round
+// trip.
+//
+// That costs no saved object, since a put returns only when each holder that it counts on has
+// confirmed the commit. Any use of a copy that needs its ref, or a vouch, commits it too.
+// The Directory may replace a silent home, but a put must not return without it, and so fails.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "jobs/cluster.h"
+#include "ownership/directory/directory.h"
+
+namespace plasmid::jobs {
+
+// The founder's side. It holds back the Directory's answers to Replicate.
+class Commits {
+ public:
+  // `to_directory` takes a request whose holders have changed, and `to_worker` the answers.
+  Commits(Cluster& cluster, const Directory& directory, Buffer& to_directory, Buffer& to_worker)
+      : cluster_(cluster),
+        directory_(directory),
+        to_directory_(to_directory),
+        to_worker_(to_worker) {}
+
+  void on_request(const wire::In<wire::Replicate>& request);
+  // False if the answer may pass.
+  bool holds_back(const wire::In<wire::Replicated>& answer);
+  void on_committed(PeerId from, const wire::Committed& committed);
+  void on_ask(PeerId from, const wire::In<wire::AskCommit>& ask);
+  // A holder that has refused goes on to report what it lacks.
+  void on_holdings(PeerId from, std::span<const wire::Holding> holdings);
+  void tick();
+  bool needs_ticks() const { return !puts_.empty(); }
+
+ private:
+  struct Put {
+    Time began_at() const { return asked_at - std::chrono::milliseconds(request.age_ms); }
+
+    wire::Replicate request;
+    std::vector<std::uint64_t> numbers;
+    NumberSet all;
+    Time asked_at;
+    std::vector<std::optional<HolderIndex>> homes{};
+    std::vector<Failure> outcomes{};
+    std::map<Address, std::vector<std::uint64_t>> awaited{};
+    std::map<HolderIndex, Detector::Watch> doubted{};  // Homes that the Directory has had down.
+    wire::Tag round = 0;
+    Time sent_at{};
+    bool was_refused = false;
+  };
+
+  bool has_failed(Put& put, HolderIndex home) const;
+  bool must_commit(Put& put, const Location& at) const;
+  Failure loss_of_home(Put& put, std::size_t index) const;
+  void send(const Put& put, const Address& holder);
+  bool starts_again(Put& put);
+  bool is_open(std::uint64_t number) const;
+
+  Cluster& cluster_;
+  const Directory& directory_;
+  Buffer& to_directory_;
+  Buffer& to_worker_;
+  std::map<wire::Tag, Put> puts_;
+};
+
+// The holder's side. Share::provisional has the numbers.
+class Provisionals {
+ public:
+  explicit Provisionals(Cluster& cluster) : cluster_(cluster) {}
+
+  void on_changed(const Share& share);
+  void on_commit(PeerId from, const wire::In<wire::Commit>& commit);
+  void on_heard(PeerId node);
+  void on_founder_lost(const Share& share);
+  void tick();
+  bool needs_ticks() const { return !founders_.empty(); }
+  void drop_some();
+  bool has_work() const { return !doomed_.empty(); }
+
+ private:
+  struct Founder {
+    std::set<OwnerId> shares;
+    Ticks age = 0;
+    Ticks silent_for = 0;
+  };
+
+  void ask(PeerId founder, Share& share);
+
+  Cluster& cluster_;
+  std::map<PeerId, Founder> founders_;
+  std::vector<ObjectId> doomed_;
+};
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,295 @@
+#include "jobs/reports.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace plasmid::jobs {
+
+Reports::Feed* Reports::Held::feed_to(PeerId node) {
+  const auto found = std::ranges::find(feeds, node, [](const Feed& feed) { return feed.to.node; });
+  return found == feeds.end() ? nullptr : &*found;
+}
+
+// The node that made a share knows that nobody had a copy then, so a first copy needs no roll call.
+Reports::Feed& Reports::feed_to_steward(OwnerId id, Held& held) {
+  const PeerId steward = cluster_.shares.steward_of(id);
+  const bool is_new = std::exchange(held.steward, steward) != steward;
+  if (Feed* feed = held.feed_to(steward)) {
+    feed->must_speak = feed->must_speak || is_new;  // It may have resigned since it last heard.
+    return *feed;
+  }
+  Feed& feed = held.feeds.emplace_back(Feed{cluster_.life_of(steward)});
+  const bool is_owner = cluster_.peers.address(steward) == cluster_.shares.find(id)->owner_node;
+  if (is_owner && !held.has_had_copies) {
+    feed.term = wire::kFirstTerm;
+    feed.omits_puts = steward == kSelf || feed.to.incarnation != 0;
+  } else {
+    feed.must_speak = true;
+  }
+  return feed;
+}
+
+// While a steward is silent, the same copies can come and go without end.
+void Reports::add_change(Feed& feed, std::uint64_t number) {
+  feed.changes.push_back(number);
+  if (feed.changes.size() <= (2 * feed.distinct_changes) + (16 * wire::kMostHoldings)) return;
+  std::ranges::sort(feed.changes, std::greater());
+  feed.changes.erase(std::ranges::unique(feed.changes).begin(), feed.changes.end());
+  feed.distinct_changes = feed.changes.size();
+}
+
+// A gather from many shares holds its reports back, since they would compete with it. News of a
+// primary does not wait: its last holder may be about to leave.
+void Reports::on_changed(Share& share) {
+  constexpr std::size_t kManyShares = 3;
+  Held& held = held_[share.id];
+  Feed& first = feed_to_steward(share.id, held);
+  first.must_speak = first.must_speak || share.job.id == JobId{};
+  held.has_had_copies = true;
+  bool is_pressing = busy_.size() < kManyShares || share.check_round.has_value();
+  for (const auto [number, is_put] : std::exchange(share.changes, {})) {
+    const std::array<std::uint64_t, 1> just{number};
+    if (share.is_freed(number)) cluster_.tools.transfer.drop_freed(share.id, just);
+    for (Feed& feed : held.feeds) {
+      if (feed.term == wire::kNoTerm || (is_put && feed.omits_puts)) continue;
+      add_change(feed, number);
+      const Copy* copy = is_pressing ? nullptr : cluster_.store.find({share.id, number});
+      is_pressing = is_pressing || !share.damaged.empty() || (copy != nullptr && copy->primary);
+    }
+  }
+  if (!share.check_round && std::ranges::none_of(held.feeds, &Feed::has_news)) return;
+  busy_.insert(share.id);
+  if (!is_pressing) return;
+  pressing_.insert(share.id);
+  due_ = std::min(due_, cluster_.context.now + std::chrono::milliseconds(2));
+}
+
+wire::Holding Reports::describe(const Share& share, std::uint64_t number) const {
+  using wire::Change;
+  const Copy* copy = cluster_.store.find({share.id, number});
+  if (copy != nullptr && (copy->is_unreadable() || cluster_.store.is_fetched_anew(*copy))) {
+    return {number, copy->size, copy->checksum, Change::kUnreadable};
+  }
+  if (copy != nullptr && copy->is_visible()) {
+    return {number, copy->size, copy->checksum, copy->primary ? Change::kKept : Change::kHeld,
+            cluster_.shares.stays_at_home(*copy)};
+  }
+  return {number, 0, 0, share.damaged.contains(number) ? Change::kDamaged : Change::kGone};
+}
+
+// Messages take changes from the back, and a steward takes records fastest in their order.
+void Reports::list_some(OwnerId id, Feed& feed) {
+  std::uint64_t beyond = UINT64_MAX;
+  feed.from =
+      cluster_.store.for_some_copies_of(id, *feed.from, wire::kMostHoldings, [&](const Copy& copy) {
+        if (!copy.is_visible() && !cluster_.store.is_fetched_anew(copy)) return;
+        if (feed.window.contains(copy.id.number)) feed.changes.push_back(copy.id.number);
+        if (copy.id.number >= feed.window.end) beyond = std::min(beyond, copy.id.number);
+      });
+  if (beyond != UINT64_MAX) {
+    feed.changes.push_back(beyond);
+    feed.from.reset();
+  }
+  std::ranges::sort(feed.changes, std::greater());
+}
+
+void Reports::send(Share& share, Feed& feed) {
+  if (feed.from && feed.changes.size() < wire::kMostHoldings) list_some(share.id, feed);
+  std::vector<wire::Holding> holdings;
+  while (!feed.changes.empty() && holdings.size() < wire::kMostHoldings) {
+    feed.sent.push_back(feed.changes.back());
+    holdings.push_back(describe(share, feed.changes.back()));
+    feed.changes.pop_back();
+    if (feed.is_to_heir && share.provisional.contains(feed.sent.back()))
+      holdings.back().change = wire::Change::kGone;
+    // The steward then forgets this home, though a scatter may still be on its way here.
+    if (holdings.back().change == wire::Change::kGone) feed.omits_puts = false;
+  }
+  feed.must_speak = false;
+  if (!feed.has_news()) {
+    feed.answered_call = feed.call;
+    feed.changes.shrink_to_fit();
+    feed.distinct_changes = 0;
+  }
+  feed.tag = cluster_.next_tag();
+  feed.sent_at = cluster_.context.now;
+  const wire::Holdings report{.share = share.route(),
+                              .tag = feed.tag,
+                              .incarnation = cluster_.context.settings.incarnation,
+                              .term = feed.term,
+                              .call = feed.answered_call,
+                              .is_anew = feed.is_anew,
+                              .lacks_job = share.job.id == JobId{},
+                              .has_provisional = feed.is_to_heir && !share.provisional.empty()};
+  cluster_.peers.send(feed.to.node, report, holdings);
+}
+
+// The answer to CheckHolders covers only the copies that the steward has heard of.
+void Reports::send(OwnerId id) {
+  Share& share = *cluster_.shares.find(id);
+  Held& held = held_.at(id);
+  if (held.has_had_copies) feed_to_steward(id, held);
+  bool is_busy = false;
+  for (Feed& feed : held.feeds) {
+    if (feed.tag == 0 && feed.has_news()) send(share, feed);
+    is_busy = is_busy || feed.tag != 0;
+    const bool is_current = feed.term != wire::kNoTerm && feed.tag == 0;
+    if (share.check_round && is_current && feed.to.node == cluster_.shares.steward_of(id)) {
+      const std::uint64_t round = *std::exchange(share.check_round, std::nullopt);
+      cluster_.peers.send(feed.to.node, wire::CheckHolders{share.route(), round});
+    }
+  }
+  is_busy ? static_cast<void>(busy_.insert(id)) : static_cast<void>(busy_.erase(id));
+}
+
+void Reports::on_roll_call(PeerId from, const wire::RollCall& call) {
+  const OwnerId id = call.share.owner;
+  Held& held = held_[id];
+  Feed* feed = held.feed_to(from);
+  if (feed == nullptr) feed = &held.feeds.emplace_back();
+  if (feed->term != call.term) {
+    *feed = {.to = cluster_.life_of(from),
+             .term = call.term,
+             .from = call.window.first,
+             .window = call.window};
+    feed->is_anew = held.has_had_copies;
+    feed->is_to_heir = call.is_founder == 0;
+    const Share& share = *cluster_.shares.find(id);
+    if (feed->is_anew) cluster_.shares.send_description(from, share);
+  }
+  feed->call = call.call;
+  feed->must_speak = true;
+  send(id);
+}
+
+// A steward by this node's view that is none by its own is asked again at a tick.
+void Reports::on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted) {
+  Held* held = find_in(held_, noted.share);
+  Feed* feed = held == nullptr ? nullptr : held->feed_to(from);
+  if (feed == nullptr || feed->tag != noted.tag) return;
+  Share& share = *cluster_.shares.find(noted.share);
+  feed->unanswered_for = feed->ask_recorders_at = 0;
+  if (from == share.unreached) cluster_.shares.set_unreached(share, kSelf);
+  cluster_.tools.transfer.drop_freed(noted.share, noted.items);
+  if (noted.is_steward == 0) {
+    std::erase_if(held->feeds, [&](const Feed& other) { return other.to.node == from; });
+    return;
+  }
+  for (const std::uint64_t number : std::exchange(feed->sent, {})) {
+    if (!share.damaged.contains(number) || !share.changes.empty()) continue;
+    if (std::ranges::count(feed->changes, number) == 0) share.damaged.erase(number);
+  }
+  feed->tag = 0;
+  feed->is_anew = feed->is_repeated = false;
+  const bool is_owed = feed->answered_call != feed->call || feed->must_speak || share.check_round;
+  if (is_owed || feed->changes.empty() || feed->changes.size() >= wire::kMostHoldings) {
+    return send(noted.share);
+  }
+  pressing_.insert(noted.share);
+  due_ = std::min(due_, cluster_.context.now + std::chrono::milliseconds(2));
+}
+
+void Reports::check_in(OwnerId id) {
+  Held* held = find_in(held_, id);
+  if (held == nullptr || !held->has_had_copies) return;
+  feed_to_steward(id, *held).must_speak = true;
+  busy_.insert(id);
+}
+
+bool Reports::have_stewards() {
+  return std::ranges::all_of(held_, [this](auto& entry) {
+    if (!cluster_.store.holds_any_of(entry.first)) return true;
+    const Feed* feed = entry.second.feed_to(cluster_.shares.steward_of(entry.first));
+    return feed != nullptr && feed->term != wire::kNoTerm;
+  });
+}
+
+void Reports::forget(OwnerId id) {
+  held_.erase(id);
+  busy_.erase(id);
+  pressing_.erase(id);
+}
+
+void Reports::on_new_view() {
+  for (auto& [id, held] : held_) {
+    std::erase_if(held.feeds, [this](const Feed& feed) { return !cluster_.is_present(feed.to); });
+    Share& share = *cluster_.shares.find(id);
+    if (held.feed_to(share.unreached) == nullptr) cluster_.shares.set_unreached(share, kSelf);
+    if (held.has_had_copies && feed_to_steward(id, held).must_speak) send(id);
+  }
+}
+
+void Reports::flush() {
+  if (due_ > cluster_.context.now) return;
+  due_ = kNever;
+  for (const OwnerId id : std::exchange(pressing_, {})) send(id);
+}
+
+// A free may have passed over these copies. The steward would say so, but its heir only after a
+// timeout, and one whose connections keep breaking never. Copies that came later were not fetched
+// before that free, so the oldest are enough.
+void Reports::ask_recorders(const Share& share, Feed& feed) {
+  if (feed.sent.empty() || feed.unanswered_for < feed.ask_recorders_at) return;
+  if (!feed.is_repeated && !cluster_.is_suspect(feed.to.node)) return;
+  feed.ask_recorders_at = feed.unanswered_for + (kTicksPerTimeout / 2);
+  std::vector<ObjectId> ids;
+  for (const auto* numbers : {&feed.sent, &feed.changes}) {
+    for (const std::uint64_t number : *numbers | std::views::take(wire::kMostItems - ids.size()))
+      ids.push_back({share.id, number});
+  }
+  for (const PeerId node : cluster_.shares.recorders_of(share.owner_node)) {
+    if (node != feed.to.node) cluster_.peers.send(node, wire::Seek{0}, ids);
+  }
+}
+
+// An heir cannot repair what it has never heard of, nor any steward a dataset whose holders it does
+// not reach, and the view may have it up. So a holder acts in its place, which is safe. Only a few
+// may, since each calls the roll.
+bool Reports::may_act_for(const Feed& feed, const Share& share) const {
+  const membership::Membership& membership = cluster_.roster.membership();
+  const bool is_unheard = feed.term == wire::kNoTerm || feed.is_anew || feed.from;
+  const bool is_cut_from_heir = is_unheard && copies_of(share.id) > 1 &&
+                                feed.unanswered_for >= kTicksPerTimeout &&
+                                !membership.is_overloaded() && membership.is_caught_up() &&
+                                !membership.is_congested(cluster_.peers.address(feed.to.node));
+  return (wire::has_images(share.id) || is_cut_from_heir) && feed.to.node == share.steward &&
+         (cluster_.store.primary_bytes_of(share.id) > 0 ||
+          std::ranges::count(cluster_.shares.recorders_of(share.owner_node), kSelf) > 0);
+}
+
+// No view tells of a stranger's restart, or of its death.
+void Reports::on_reset(PeerId node, Cause cause) {
+  const bool is_stranger = cluster_.life_of(node).incarnation == 0;
+  for (auto& [id, held] : held_) {
+    if (!is_stranger && !wire::has_images(id)) continue;
+    if (held.feed_to(node) == nullptr || !cluster_.store.holds_any_of(id)) continue;
+    Share& share = *cluster_.shares.find(id);
+    const bool may_act = may_act_for(*held.feed_to(node), share);
+    if (may_act) held.feed_to(node)->must_speak = true;  // An answer ends the acting.
+    if (may_act && cause == Cause::kRefused) cluster_.shares.set_unreached(share, node);
+    if (may_act || is_stranger) check_in(id);
+    if (may_act) send(id);
+  }
+}
+
+void Reports::tick() {
+  const bool is_time = ++ticks_ % kReportWithin == 0;
+  for (const OwnerId id : std::vector(busy_.begin(), busy_.end())) {
+    Held& held = held_.at(id);
+    bool must_send = is_time || held.feed_to(cluster_.shares.steward_of(id)) == nullptr;
+    for (Feed& feed : held.feeds) {
+      ask_recorders(*cluster_.shares.find(id), feed);
+      if (feed.tag != 0 && ++feed.unanswered_for % kTicksPerTimeout == 0) {
+        Share& share = *cluster_.shares.find(id);
+        if (may_act_for(feed, share)) cluster_.shares.set_unreached(share, feed.to.node);
+      }
+      if (feed.tag == 0 || !cluster_.must_repeat(feed.to.node, feed.sent_at)) continue;
+      for (const std::uint64_t number : std::exchange(feed.sent, {})) add_change(feed, number);
+      feed.tag = feed.answered_call = 0;
+      must_send = feed.must_speak = feed.is_repeated = true;
+    }
+    if (must_send) send(id);
+  }
+}
+
+}  // namespace plasmid::jobs

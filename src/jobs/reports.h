@@ -1,0 +1,88 @@
+// A holder's side of its dealings with stewards. It has a feed to the steward in its own view, and
+// to any other node that has called the roll. A feed begins with all the share's copies here, and
+// goes on with each change. It has one message open at a time.
+//
+// A feed ends when its steward resigns, restarts or is found absent. One that begins again says so,
+// and the steward then forgets what it had heard.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "jobs/cluster.h"
+
+namespace plasmid::jobs {
+
+class Reports {
+ public:
+  explicit Reports(Cluster& cluster) : cluster_(cluster) {}
+
+  // Takes the share's changes.
+  void on_changed(Share& share);
+  void on_roll_call(PeerId from, const wire::RollCall& call);
+  void on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted);
+  // Sends its steward a report even if nothing has changed, for what the answer may say.
+  void check_in(OwnerId id);
+  void forget(OwnerId id);
+  // Each share that has a copy here has a steward that knows so.
+  bool have_stewards();
+
+  void on_new_view();
+  void on_reset(PeerId node, Cause cause);
+  void flush();
+  Time deadline() const { return due_; }
+  void tick();
+  bool needs_ticks() const { return !busy_.empty(); }
+
+ private:
+  struct Feed {
+    bool has_news() const { return must_speak || from || !changes.empty(); }
+
+    Life to;
+    std::uint64_t term = wire::kNoTerm;
+    std::optional<std::uint64_t> from{};  // Copies from this number on have yet to be listed.
+    wire::NumberRange window{};
+    std::vector<std::uint64_t> changes{};
+    std::size_t distinct_changes = 0;  // The size of `changes` after its last deduplication.
+    std::uint64_t call = 0;            // The latest roll call,
+    std::uint64_t answered_call = 0;   // and the latest that has been answered in full.
+    bool must_speak = false;
+    bool is_anew = false;
+    bool omits_puts = false;
+    bool is_to_heir = false;
+    bool is_repeated = false;  // Since the steward's last answer.
+    // The open message.
+    wire::Tag tag = 0;
+    Time sent_at{};
+    Ticks unanswered_for = 0;
+    Ticks ask_recorders_at = 0;  // By that count.
+    std::vector<std::uint64_t> sent{};
+  };
+  struct Held {
+    Feed* feed_to(PeerId node);
+
+    std::vector<Feed> feeds;
+    PeerId steward{};
+    bool has_had_copies = false;
+  };
+
+  Feed& feed_to_steward(OwnerId id, Held& held);
+  static void add_change(Feed& feed, std::uint64_t number);
+  bool may_act_for(const Feed& feed, const Share& share) const;
+  void list_some(OwnerId id, Feed& feed);
+  void ask_recorders(const Share& share, Feed& feed);
+  void send(OwnerId id);
+  void send(Share& share, Feed& feed);
+  wire::Holding describe(const Share& share, std::uint64_t number) const;
+
+  Cluster& cluster_;
+  Map<OwnerId, Held> held_;
+  std::set<OwnerId> busy_;      // A feed of theirs has news, or an open message.
+  std::set<OwnerId> pressing_;  // Theirs is sent at `due_`.
+  Time due_ = kNever;
+  Ticks ticks_ = 0;
+};
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,380 @@
+#include "jobs/steward.h"
+
+#include <algorithm>
+
+#include "jobs/audits.h"
+
+namespace plasmid::jobs {
+namespace {
+
+// Peers drive much of this, so a message that is not understood must not end the node.
+template <class Handle>
+void deliver_all(Buffer& messages, Handle handle) {
+  const Buffer taken = std::exchange(messages, {});
+  Bytes unread = taken;
+  while (const auto message = wire::take_message(unread)) std::ignore = handle(*message);
+}
+
+}  // namespace
+
+Steward::Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRange window)
+    : cluster_(cluster),
+      share_(share),
+      is_founder_(is_founder),
+      window_(window),
+      directory_({share.id, cluster.context.settings.self}, cluster.context.settings.timeout, said_,
+                 [this](std::uint64_t bytes, bool is_optional) {
+                   using Use = HeapBudget::Use;
+                   return take_heap(bytes, is_optional ? Use::kOptional : Use::kReading);
+                 }),
+      roll_(cluster, share.route(), is_founder, window) {
+  if (share.unreached != kSelf) roll_.excuse(share.unreached);
+}
+
+// The records of a few hundred datasets are kept even with no heap, since without them a last
+// cached copy could be evicted.
+bool Steward::take_heap(std::uint64_t bytes, HeapBudget::Use use) {
+  constexpr std::uint64_t kMostOverdraft = 16 * kKiB;
+  if (cluster_.tools.heap.take(bytes, use)) return true;
+  if (!wire::has_images(share_.id) || overdraft_ + bytes > kMostOverdraft) return false;
+  overdraft_ += bytes;
+  return true;
+}
+
+// False if some are left out. A whole directory leaves the heap that this node's readers need.
+bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
+  const std::size_t outside = std::erase_if(holdings, [this](const wire::Holding& held) {
+    if (held.number >= window_.end) beyond_ = std::min(beyond_, held.number);
+    return !window_.contains(held.number);
+  });
+  const auto is_new = [this](const wire::Holding& held) { return !directory_.has(held.number); };
+  const std::uint64_t bytes = std::ranges::count_if(holdings, is_new) * 2 * sizeof(Record);
+  const auto use = window_.is_all() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
+  if (bytes == 0 || take_heap(bytes, use)) return outside == 0;
+  std::erase_if(holdings, is_new);
+  must_pass_again_ = !is_founder_;
+  return false;
+}
+
+void Steward::claim(PeerId holder) {
+  membership::Membership& membership = cluster_.membership();
+  if (copies_of(share_.id) <= 1) return;
+  if (!is_founder_ && !membership.has_claimed(wire::MemberRecord::kHeir))
+    membership.set_claim(wire::MemberRecord::kHeir, true);
+  membership.claim_holder(cluster_.peers.address(holder));
+}
+
+// News of the holder's restart is in the inbox, and must reach the directory first.
+void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
+  deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
+  std::vector<std::uint64_t> freed;
+  std::vector<wire::Holding> live;
+  live.reserve(report.items.size());
+  for (const wire::Holding& holding : report.items) {
+    share_.is_freed(holding.number) ? freed.push_back(holding.number) : live.push_back(holding);
+  }
+  if (roll_.accepts(from, report)) {
+    const bool may_adopt = keep_what_fits(live) && (window_.is_all() || report.is_anew == 0);
+    const bool is_recorded =
+        directory_.on_holdings(cluster_.peers.address(from), live, report.is_anew != 0,
+                               copies_of(share_.id), cluster_.context.now);
+    roll_.on_report(from, report, may_adopt && is_recorded);
+    commits_.on_holdings(from, live);
+    if (std::ranges::count(live, wire::Change::kKept, &wire::Holding::change) > 0) claim(from);
+  }
+  cluster_.peers.send(from, wire::HoldingsNoted{share_.id, report.tag, 1}, freed);
+}
+
+void Steward::on_freed(std::span<const NumberSet::Run> runs) {
+  unapplied_.insert(unapplied_.end(), runs.begin(), runs.end());
+  detours_.watch();
+}
+
+void Steward::free_some() {
+  std::vector<std::uint64_t> freed;
+  for (std::size_t seen = 0; seen < wire::kMostItems && !unapplied_.empty(); ++seen) {
+    NumberSet::Run& run = unapplied_.front();
+    const auto next = directory_.records().for_some(run.first * NumberSet::kWordBits, 1,
+                                                    [&](std::uint64_t number, const Record&) {
+                                                      ++seen;
+                                                      if (share_.is_freed(number))
+                                                        freed.push_back(number);
+                                                    });
+    run.first = next ? *next / NumberSet::kWordBits : run.end;
+    if (run.first >= run.end) unapplied_.pop_front();
+  }
+  directory_.abandon(freed, cluster_.context.now);
+}
+
+// Only a restart puts an heir at the founder's address, and its roll call tells the holder so.
+void Steward::on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask) {
+  is_founder_ ? commits_.on_ask(from, ask) : roll_.recount(from);
+}
+
+std::vector<const Set<std::uint64_t>*> Steward::open_puts() const {
+  std::vector<const Set<std::uint64_t>*> all;
+  for (const auto& [id, worker] : cluster_.tools.workers) {
+    if (const auto* numbers = worker->open_puts().of(share_.id)) all.push_back(numbers);
+  }
+  return all;
+}
+
+wire::ShareTotal Steward::total() const {
+  wire::ShareTotal total{share_.route(), share_.job.id, 1, directory_.objects(),
+                         directory_.bytes()};
+  for (const auto* numbers : open_puts()) {
+    for (const std::uint64_t number : *numbers) {
+      const Record* record = directory_.records().find(number);
+      if (record == nullptr) continue;
+      --total.objects;
+      total.bytes -= record->size;
+    }
+  }
+  return total;
+}
+
+void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
+  if (!window_.is_all() && cluster_.store.has_ample_heap()) must_pass_again_ = true;
+  if (!knows_all()) return;
+  std::vector<Ref> refs;
+  const auto open = open_puts();
+  const auto next = directory_.records().for_some(
+      ask.from, wire::kMostRefsInPage, [&](std::uint64_t number, const Record& record) {
+        if (number < ask.from || share_.is_freed(number)) return;
+        if (std::ranges::any_of(open, [&](const auto* put) { return put->contains(number); }))
+          return;
+        refs.push_back({{share_.id, number},
+                        record.size,
+                        record.checksum,
+                        share_.owner_node,
+                        share_.owner_node,
+                        RefKind::kOfJob});
+        directory_.name_holders(refs.back(), record);
+      });
+  const std::uint64_t counted = is_founder_ ? 0 : cluster_.roster.present_lives();
+  cluster_.peers.send(
+      from, wire::RefPage{ask.tag, {share_.id, ask.from}, next.value_or(0), counted}, refs);
+}
+
+bool Steward::is_mended(const std::function<bool(const membership::Member&)>& is_in_doubt) {
+  constexpr std::size_t kStep = 262'144;
+  if (!knows_all()) return false;
+  if (copies_of(share_.id) <= 1) return true;
+  if (!unmended_from_) return true;
+  if (!heard_.empty() || directory_.holders().has_news()) return false;
+  using membership::State;
+  Map<HolderIndex, State> states;
+  const auto state_of = [&](const Location& at) {
+    const auto [known, is_new] = states.try_emplace(at.holder(), State::kUp);
+    const auto* member =
+        is_new ? cluster_.roster.view().find(directory_.holders().address(at.holder())) : nullptr;
+    if (member == nullptr) return known->second;
+    return known->second =
+               std::max(member->state(), is_in_doubt(*member) ? State::kDown : State::kUp);
+  };
+  // Lists count only on the job's own number. An object on all who take copies can have no more.
+  const std::size_t takers = cluster_.roster.nodes().size() - cluster_.roster.closed();
+  const std::size_t counted_on = share_.job.id == JobId{} ? takers : subject_of(share_.job).copies;
+  const int most = std::max(2, static_cast<int>(std::min(takers, counted_on)));
+  std::optional<std::uint64_t> lacking;
+  const auto next = directory_.records().for_some(
+      *unmended_from_, kStep, [&](std::uint64_t number, const Record& record) {
+        if (lacking || record.is_being_put || record.copies < copies_of(share_.id)) return;
+        int kept = 0;
+        bool may_exist = false;
+        for (const Location& at : record.locations) {
+          kept += at.role() == Role::kKept && state_of(at) < State::kDown ? 1 : 0;
+          may_exist = may_exist || (at.has_copy() && state_of(at) != State::kGone);
+        }
+        if (may_exist && kept < std::min<int>(record.copies, most)) lacking = number;
+      });
+  unmended_from_ = lacking ? lacking : next;
+  return !unmended_from_;
+}
+
+bool Steward::may_be_with_a_newcomer(std::uint64_t number) const {
+  if (!roll_.has_any_just_left()) return false;
+  const Record* record = directory_.records().find(number);
+  return record == nullptr || record->locations.empty() ||
+         std::ranges::any_of(record->locations, [this](const Location& at) {
+           return roll_.has_just_left(directory_.holders().address(at.holder()));
+         });
+}
+
+// An answer is final only if the object is freed, or a roll call has missed it.
+void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
+  std::vector<wire::Listing> listings = directory_.look_up(lookup, cluster_.context.now);
+  std::vector<std::uint64_t> missing;
+  bool has_verdict = false;
+  for (std::size_t i = 0; i < listings.size(); ++i) {
+    const std::uint64_t number = lookup.items[i].number;
+    wire::Listing& listing = listings[i];
+    if (share_.is_freed(number) || (is_founder_ && !directory_.has(number))) {
+      listing = {wire::Fate::kFreed, 1};
+    } else if (directory_.has_copy_at_hand(number)) {
+      listing.is_complete = 0;
+    } else {
+      if (listing.fate == wire::Fate::kFreed) listing.fate = wire::Fate::kLive;
+      if (!roll_.has_missed(number) || may_be_with_a_newcomer(number)) listing.is_complete = 0;
+      has_verdict = has_verdict || listing.is_complete != 0;
+      missing.push_back(number);
+    }
+  }
+  for (const PeerId node : missing.empty() ? std::vector<PeerId>() : roll_.unheard(has_verdict)) {
+    wire::append(said_, wire::Found{lookup.route, cluster_.peers.address(node), 1}, missing);
+  }
+  wire::append(said_, wire::Listed{lookup.route, lookup.tag}, listings);
+}
+
+bool Steward::on_leaving(wire::In<wire::Leaving> leaving) {
+  if (is_held()) return true;
+  if (leaving.is_in_service == 0) {
+    directory_.name_witnesses(leaving);
+    return true;
+  }
+  std::vector<std::uint64_t> known;
+  std::ranges::copy_if(leaving.items, std::back_inserter(known), [this](std::uint64_t number) {
+    return directory_.has(number) || share_.is_freed(number);
+  });
+  leaving.items = known;
+  Buffer shortened;
+  wire::append(shortened, leaving);
+  Bytes bytes = shortened;
+  return directory_.on_message(*wire::take_message(bytes), cluster_.context.now);
+}
+
+// A question that cannot be answered yet is dropped, since it will be put again.
+bool Steward::on_message(const wire::Message& message) {
+  // The answer to a worker's kind of report would drop the copies that an heir has yet to hear of.
+  if (message.kind == wire::Report::kKind) return false;
+  if (const auto lookup = message.as<wire::Lookup>()) {
+    on_lookup(*lookup);
+    return true;
+  }
+  if (const auto leaving = message.as<wire::Leaving>()) return on_leaving(*leaving);
+  if (const auto request = message.as<wire::Replicate>()) {
+    // An heir would demote the extra copies, and the two would undo each other's work for ever.
+    if (request->copies > std::max<std::uint32_t>(copies_of(share_.id), 1)) return true;
+    commits_.on_request(*request);
+  }
+  // An answer that names no share leaves it to the caller to tell the holders.
+  if (const auto free = message.as<wire::Free>(); free && !roll_.is_complete()) {
+    cluster_.peers.send(cluster_.peers.id_of(free->route.node), wire::Freed{{}, free->tag}, {});
+    return true;
+  }
+  if (const auto check = message.as<wire::CheckHolders>()) {
+    if (!roll_.has_counted(cluster_.peers.id_of(check->route.node))) return true;
+  }
+  if (const auto locate = message.as<wire::Locate>(); locate && !is_founder_) {
+    const auto is_freed = [this](std::uint64_t number, bool /*is_known*/ = false) {
+      return share_.is_freed(number);
+    };
+    // A member that has not been counted may have the copies, and the caller then asks them all.
+    const bool knows =
+        roll_.is_complete() || std::ranges::all_of(locate->items, [&](std::uint64_t number) {
+          return is_freed(number) || directory_.has_copy_at_hand(number);
+        });
+    if ((knows && !is_held() && window_.is_all()) || std::ranges::all_of(locate->items, is_freed)) {
+      directory_.answer(*locate, is_freed);
+    }
+    return true;
+  }
+  return directory_.on_message(message, cluster_.context.now);
+}
+
+bool Steward::pass_on(const wire::Message& message) {
+  Worker& worker = *cluster_.tools.workers.at(share_.id);
+  if (const auto drop = message.as<wire::Drop>(); drop && drop->items.empty()) {
+    const PeerId holder = cluster_.peers.id_of(drop->route.node);
+    if (!cluster_.is_absent(holder) && roll_.has_counted(holder)) roll_.recount(holder);
+  }
+  if (const auto answer = message.as<wire::Replicated>(); answer && commits_.holds_back(*answer))
+    return true;
+  if (const auto demote = message.as<wire::Demote>()) {
+    // The steward for which this node acts would only replace those copies again.
+    if (share_.unreached != kSelf && demote->route.node != cluster_.context.settings.self)
+      return true;
+    hinted_.insert(demote->route.node);
+    hint_again_at_ =
+        std::min(hint_again_at_, cluster_.context.now + (2 * cluster_.context.settings.timeout));
+  }
+  auto place = message.as<wire::Place>();
+  if (!place) return worker.on_message(message);
+  std::vector<Ref> refs(place->items.begin(), place->items.end());
+  for (Ref& ref : refs) {
+    ref.owner_node = share_.owner_node;
+    ref.kind = RefKind::kOfJob;
+  }
+  place->items = refs;
+  Buffer amended;
+  wire::append(amended, *place);
+  Bytes bytes = amended;
+  return worker.on_message(*wire::take_message(bytes));
+}
+
+// A handover can come to nothing, as when another steward has its holder vouch. To the directory
+// that is the same as a Demote that was lost with its link.
+void Steward::hint_again() {
+  hint_again_at_ = kNever;
+  for (const Address& holder : std::exchange(hinted_, {})) {
+    wire::append(heard_, wire::LinkLost{{share_.id, holder}});
+  }
+}
+
+void Steward::flush() {
+  if (hint_again_at_ <= cluster_.context.now) hint_again();
+  deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
+  if (!unapplied_.empty()) free_some();
+  detours_.on_time();
+  const Time now = cluster_.context.now;
+  if (!is_held() && directory_.deadline() <= now) directory_.on_time(now);
+  deliver_all(said_, [this](const wire::Message& message) { return pass_on(message); });
+}
+
+Time Steward::deadline() const {
+  if (!unapplied_.empty()) return cluster_.context.now;
+  const Time own = is_held() ? kNever : std::min(directory_.deadline(), hint_again_at_);
+  return std::max(std::min(own, detours_.deadline()), cluster_.context.now);
+}
+
+void Steward::on_new_view() {
+  roll_.on_new_view();
+  look_again();
+  detours_.watch();
+  must_pass_again_ = must_pass_again_ || !window_.is_all();
+}
+
+std::optional<wire::NumberRange> Steward::tick() {
+  constexpr std::uint64_t kWindow = 16'384;
+  constexpr wire::NumberRange kFirstWindow{0, kWindow};
+  roll_.tick();
+  commits_.tick();
+  if (window_.is_all()) return must_pass_again_ ? std::optional(kFirstWindow) : std::nullopt;
+  if (!is_passing_) {
+    if (!must_pass_again_ || ++stuck_for_ < kAskAfter) return std::nullopt;
+    return cluster_.store.has_ample_heap() ? wire::NumberRange() : kFirstWindow;
+  }
+  if (is_held()) return std::nullopt;
+  std::size_t unsaved = 0;
+  directory_.records().for_some(0, SIZE_MAX, [&](std::uint64_t /*number*/, const Record& record) {
+    unsaved += record.is_saved() ? 0 : 1;
+  });
+  const bool is_moving = std::exchange(unsaved_, unsaved) != unsaved ||
+                         !cluster_.tools.workers.at(share_.id)->requests().empty();
+  stuck_for_ = is_moving ? 0 : stuck_for_ + 1;
+  if (unsaved > 0 && stuck_for_ < kTicksPerTimeout) return std::nullopt;
+  must_pass_again_ = must_pass_again_ || unsaved > 0;
+  is_passing_ = false;
+  if (beyond_ == UINT64_MAX) return std::nullopt;
+  return wire::NumberRange{beyond_, beyond_ + std::min(kWindow, UINT64_MAX - beyond_)};
+}
+
+bool Steward::is_spent_after_round() {
+  roll_.recount_if_heap_is_back();
+  must_pass_again_ = must_pass_again_ || !window_.is_all();  // For damage, or heap that is back.
+  const bool is_empty = !is_founder_ && roll_.is_complete() && directory_.objects() == 0;
+  empty_rounds_ = is_empty ? empty_rounds_ + 1 : 0;
+  return empty_rounds_ > kRoundsInOrphanTime;
+}
+
+}  // namespace plasmid::jobs

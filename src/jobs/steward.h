@@ -1,0 +1,101 @@
+// This node as the steward of one share. It runs the same Directory as a worker, and to the rest of
+// the node it is one more worker, whose socket is a pair of buffers.
+//
+// A Directory takes an object that it does not know for freed. An heir's may only be behind, so the
+// steward answers for such objects itself, from the share's freed set and from its Roll.
+//
+// An heir that has no heap for all the records repairs one window of numbers after another, each as
+// a Steward of its own. It names all the share's holders to a reader, and clears no doubt.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <span>
+
+#include "jobs/commits.h"
+#include "jobs/detours.h"
+#include "jobs/roll.h"
+#include "ownership/directory/directory.h"
+
+namespace plasmid::jobs {
+
+class Steward {
+ public:
+  Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRange window);
+
+  Buffer& inbox() { return heard_; }
+  Directory& directory() { return directory_; }
+  Roll& roll() { return roll_; }
+  Commits& commits() { return commits_; }
+  bool knows_all() const { return is_founder_ || roll_.is_complete(); }
+
+  void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
+  void on_freed(std::span<const NumberSet::Run> runs);
+  void on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask);
+  // An object is listed and counted from the end of its put until its free, even if it is lost.
+  void on_ask_refs(PeerId from, const wire::AskRefs& ask);
+  wire::ShareTotal total() const;
+  // Whether each object that was saved, and is not lost for good, has had all its copies on members
+  // that are not in doubt, since look_again() or a change of the view. A call looks at only so
+  // many.
+  bool is_mended(const std::function<bool(const membership::Member&)>& is_in_doubt);
+  void look_again() { unmended_from_ = 0; }
+
+  // Passes messages both ways between the directory and its Worker.
+  void flush();
+  bool is_flushed() const { return heard_.empty() && said_.empty(); }
+  Time deadline() const;
+  void on_new_view();
+  // Returns the window with which to begin anew, if any.
+  std::optional<wire::NumberRange> tick();
+  bool needs_ticks() const {
+    return roll_.needs_ticks() || commits_.needs_ticks() || is_passing_ || must_pass_again_;
+  }
+  // It is in the middle of nothing, though it may have failed.
+  bool is_at_rest() const {
+    return !is_held() && !is_passing_ && is_flushed() && unapplied_.empty() &&
+           cluster_.tools.workers.at(share_.id)->requests().empty();
+  }
+  // A loss may have come after an earlier window's turn.
+  bool& must_pass_again() { return must_pass_again_; }
+  // True once it has been empty for --orphan-time, and nothing can be put into it.
+  bool is_spent_after_round();
+
+ private:
+  bool is_held() const { return !is_founder_ && roll_.is_counting(); }
+  std::vector<const Set<std::uint64_t>*> open_puts() const;
+  bool take_heap(std::uint64_t bytes, HeapBudget::Use use);
+  bool keep_what_fits(std::vector<wire::Holding>& holdings);
+  void claim(PeerId holder);
+  bool on_message(const wire::Message& message);
+  bool may_be_with_a_newcomer(std::uint64_t number) const;
+  void on_lookup(const wire::In<wire::Lookup>& lookup);
+  bool on_leaving(wire::In<wire::Leaving> leaving);
+  bool pass_on(const wire::Message& message);
+  void free_some();
+  void hint_again();
+
+  Cluster& cluster_;
+  Share& share_;
+  const bool is_founder_;
+  const wire::NumberRange window_;
+  Buffer heard_;
+  Buffer said_;
+  Directory directory_;
+  Roll roll_;
+  Commits commits_{cluster_, directory_, heard_, said_};
+  Detours detours_{cluster_, share_, directory_.drops(), roll_};
+  std::deque<NumberSet::Run> unapplied_;  // Frees that the directory has yet to hear of.
+  std::set<Address> hinted_;              // The holders that have been sent a Demote lately.
+  Time hint_again_at_ = kNever;
+  std::uint64_t overdraft_ = 0;
+  int empty_rounds_ = 0;
+  bool is_passing_ = !window_.is_all();
+  bool must_pass_again_ = false;
+  std::uint64_t beyond_ = UINT64_MAX;  // The lowest number after the window.
+  std::size_t unsaved_ = 0;
+  Ticks stuck_for_ = 0;
+  std::optional<std::uint64_t> unmended_from_ = 0;
+};
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,102 @@
+#include "jobs/turns.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "wire/dataset_names.h"
+
+namespace plasmid::jobs {
+
+bool Turns::has_room() const {
+  constexpr std::uint64_t kSpareForTurn = 96 * kKiB;  // They take about a seventh of it.
+  const HeapBudget& heap = cluster_.tools.heap;
+  const std::uint64_t spare = heap.limit() - std::min(heap.limit(), heap.used());
+  return heap.is_ample() ||
+         turns_.size() <
+             std::max<std::uint64_t>(spare / kSpareForTurn, cluster_.context.settings.fewest_turns);
+}
+
+// Datasets have a few shares for each life, and their last cached copies depend on a steward.
+bool Turns::admits(OwnerId share) {
+  if (wire::has_images(share)) return true;
+  if (!has_room()) {
+    make_due(share, waiting_[share]);
+    return false;
+  }
+  waiting_.erase(share);
+  if (!cluster_.tools.heap.is_ample()) turns_[share] = {cluster_.context.now, cluster_.context.now};
+  return true;
+}
+
+void Turns::on_use(OwnerId share) {
+  if (const auto turn = turns_.find(share); turn != turns_.end())
+    turn->second.used = cluster_.context.now;
+}
+
+void Turns::make_due(OwnerId share, Waiting& waiting) {
+  if (!std::exchange(waiting, {.is_due = true}).is_due) due_.push_back(share);
+}
+
+const wire::ShareTotal* Turns::total_of(OwnerId share) const {
+  const auto found = waiting_.find(share);
+  if (found == waiting_.end()) return nullptr;
+  const std::optional<wire::ShareTotal>& total = found->second.total;
+  return total ? &*total : nullptr;
+}
+
+bool Turns::are_mended() const {
+  return std::ranges::all_of(std::views::values(waiting_), &Waiting::is_mended);
+}
+
+void Turns::on_new_view() {
+  std::erase_if(waiting_, [this](const auto& entry) {
+    return cluster_.shares.steward_of(entry.first) != kSelf;
+  });
+  for (auto& [share, waiting] : waiting_) make_due(share, waiting);
+  for (Turn& turn : std::views::values(turns_)) turn.has_view_changed = true;
+}
+
+// A caller asks again in each tick, so a turn lasts for two. The records of a large share outweigh
+// its Steward, which then stays, and makes way for another turn.
+bool Turns::ends(OwnerId share, const Turn& turn) {
+  constexpr std::size_t kLargeShare = 4096;
+  const auto found = stewards_.find(share);
+  if (found == stewards_.end() || found->second->directory().objects() > kLargeShare) return true;
+  Steward& steward = *found->second;
+  const Context& context = cluster_.context;
+  const auto has_lasted = [&](Ticks ticks) {
+    return context.now - turn.began >= context.length_of(ticks) - (context.length_of(1) / 2);
+  };
+  const bool is_in_use = context.now - turn.used < context.length_of(1) / 2;
+  if (!has_lasted(is_in_use ? kTicksPerTimeout : kBriefly) || !steward.is_at_rest()) return false;
+  steward.look_again();
+  const bool is_mended = steward.is_mended(&membership::Member::is_suspect);
+  steward.look_again();
+  if (!is_mended && !has_lasted(kAskAfter)) return false;
+  Waiting& waiting = waiting_[share] = {.is_mended = is_mended};
+  if (steward.knows_all()) waiting.total = steward.total();
+  if (turn.has_view_changed) make_due(share, waiting);
+  has_unmended_ = has_unmended_ || !is_mended;
+  resign_(share);
+  return true;
+}
+
+void Turns::tick() {
+  if (++ticks_ % kTicksPerTimeout == 0 && due_.empty() && std::exchange(has_unmended_, false)) {
+    for (auto& [share, waiting] : waiting_) {
+      if (!waiting.is_mended) make_due(share, waiting);
+    }
+  }
+  for (auto next = turns_.begin(); next != turns_.end() && !due_.empty();)
+    next = ends(next->first, next->second) ? turns_.erase(next) : std::next(next);
+  for (; !due_.empty() && has_room(); due_.pop_front()) {
+    const auto found = waiting_.find(due_.front());
+    if (found == waiting_.end() || !found->second.is_due) continue;
+    waiting_.erase(found);
+    Share& share = *cluster_.shares.find(due_.front());
+    share.idle_rounds = 0;
+    appoint_(share);
+  }
+}
+
+}  // namespace plasmid::jobs

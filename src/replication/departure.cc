@@ -1,0 +1,199 @@
+#include "replication/departure.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace plasmid {
+namespace {
+
+using membership::Member;
+using membership::State;
+
+// In a rolling restart the previous node has only just come back, and the view may not have it yet.
+constexpr Duration kWaitForNewMembers = std::chrono::seconds(2);
+// A member that was up so many timeouts before the signal may only be rebooting, or cut off.
+constexpr int kLatelyUp = 60;
+// A search for new lives dials the members that left last, a few at a time.
+constexpr std::size_t kMostLookedFor = 256;
+constexpr std::size_t kLookedForAtOnce = 16;
+// A process that is exiting may leave so many unanswered. Whatever does so for longer runs on, and
+// its address may later be vacant only because it is restarted.
+constexpr int kSearchesForAnExit = 3;
+constexpr Duration kBetweenLooks = std::chrono::milliseconds(250);
+
+}  // namespace
+
+Departure::Departure(Core& core, Duration within, bool is_firm)
+    : core_(core),
+      began_(core.context().now),
+      ends_at_(began_ + within),
+      is_firm_(is_firm),
+      poll_at_(std::min(began_ + wire::Drain::kBetweenPolls, ends_at_)) {
+  core.transfer().drain().start_for_good();
+  core.membership().say_it_stops();
+  for (const auto& [id, worker] : core.workers()) {
+    if (!core.is_built_in(id) && worker->owner() != nullptr) workers_at_signal_.push_back(id);
+  }
+  count_owners_here();
+}
+
+void Departure::flush() {
+  const Time now = core_.context().now;
+  if (deadline() > now) return;
+  poll_at_ = std::min(now + wire::Drain::kBetweenPolls, now < ends_at_ ? ends_at_ : kNever);
+  Drain& drain = core_.transfer().drain();
+  // Workers that never stop reading must not keep the node, nor have it admit a loss.
+  const bool is_nearly_over =
+      now >= ends_at_ - std::min(kWaitForNewMembers, (ends_at_ - began_) / 4);
+  core_.transfer().handovers().add_new_copies(is_nearly_over || !has_workers());
+  left_ = drain.take_step(wire::Drain::kPoll).objects;
+  const bool is_safe = left_ == 0 || drain.has_saved_last_copies();
+
+  const bool have_all_answered = count_owners_here();
+  const Company others = company();
+  if (others != Company::kStopping) {
+    stopping_since_ = kNever;
+  } else if (stopping_since_ == kNever) {
+    stopping_since_ = look_at_ = now;
+    to_look_for_.clear();
+    searches_ = 0;
+    has_met_a_new_life_ = false;
+  }
+  if (!is_safe && (others != Company::kInService || drain.last_copies().refused > 0))
+    look_among_the_gone();
+
+  const bool is_last = others >= Company::kStopping || drain.is_last_node();
+  const bool is_hopeless = is_last || (left_ > 0 && drain.lacks_only_nodes());
+  hopeless_since_ = is_hopeless ? std::min(hopeless_since_, now) : kNever;
+  const bool has_done_all = left_ == 0 || others == Company::kNone ||
+                            (is_hopeless && now - hopeless_since_ >= kWaitForNewMembers);
+  if (now < ends_at_ && (!has_done_all || (!is_last && has_workers()))) return;
+
+  const bool is_over =
+      searched_since_ >= stopping_since_ && !has_met_a_new_life_ && may_have_restarted().empty();
+  const bool has_nowhere_to_go =
+      !drain.last_copies().is_estimate && (others == Company::kNone || is_over);
+  if (!is_safe && !has_nowhere_to_go && !(is_firm_ && now >= ends_at_)) return;
+  if (!have_all_answered && now < std::min(ends_at_, began_ + kWaitForNewMembers)) return;
+  may_lose_objects_ = !is_safe || drain.last_copies().count > 0 || owners_here_ > 0;
+  const Outcome failure = is_hopeless ? Outcome::kTooFewNodes : Outcome::kOutOfTime;
+  outcome_ = left_ == 0 ? Outcome::kDrained : failure;
+}
+
+// A stop of the whole cluster is one run of signals, with no pause of over a timeout.
+Departure::Run Departure::run_of_signals(std::span<const Member> others) const {
+  const Duration pause = std::max(core_.context().settings.timeout, kWaitForNewMembers);
+  std::vector<Time> signals;
+  std::ranges::transform(others, std::back_inserter(signals), &Member::stopping_since);
+  std::ranges::sort(signals);
+  Run run{began_, began_};
+  for (const Time signal : signals) {
+    if (signal <= run.last + pause) run.last = std::max(run.last, signal);
+  }
+  for (const Time signal : std::views::reverse(signals)) {
+    if (signal >= run.first - pause) run.first = std::min(run.first, signal);
+  }
+  return run;
+}
+
+// Silence never shows that the cluster is stopping, and nor does a removal or a drain by hand. A
+// member that stops much later, or much earlier, may only be restarted to make room.
+Departure::Company Departure::company() const {
+  const Duration timeout = core_.context().settings.timeout;
+  const bool has_joined = core_.membership().has_joined();
+  const std::vector<Member> others = other_members();
+  if (others.empty())
+    return has_joined && !core_.context().has_unknown_peers ? Company::kNone : Company::kAway;
+  if (std::ranges::any_of(others,
+                          [](const Member& each) { return each.state() < State::kDraining; }))
+    return Company::kInService;
+
+  const Run run = run_of_signals(others);
+  bool has_any_said_so = false;
+  for (const Member& member : others) {
+    const bool has_said_so = member.stopping_since != kNever;
+    if (member.is_absent() && !member.is_heard_of()) continue;
+    if (!member.is_absent() || member.absent_since > began_ + kWaitForNewMembers) {
+      if (member.stopping_since < run.first || member.stopping_since > run.last)
+        return Company::kAway;
+      has_any_said_so = true;
+    } else if (has_said_so) {
+      has_any_said_so = has_any_said_so || member.absent_since >= began_ - timeout;
+    } else if (member.state() == State::kDown && was_lately_up(member)) {
+      return Company::kAway;
+    }
+  }
+  return has_any_said_so && has_joined ? Company::kStopping : Company::kAway;
+}
+
+std::vector<Member> Departure::other_members() const {
+  std::vector<Member> others;
+  for (const auto& [address, member] : core_.membership().view().members()) {
+    if (address != core_.context().settings.self && member.counts()) others.push_back(member);
+  }
+  return others;
+}
+
+bool Departure::was_lately_up(const Member& member) const {
+  return member.absent_since >= began_ - (kLatelyUp * core_.context().settings.timeout);
+}
+
+// The last members to have said that they stop before this node's signal, and that it has not seen
+// leave since. In a rolling restart they run again, perhaps behind a cut or with another secret.
+std::vector<Member> Departure::may_have_restarted() const {
+  std::vector<Member> earlier = other_members();
+  std::erase_if(earlier, [this](const Member& member) {
+    return member.stopping_since > began_ || (member.is_absent() && !was_lately_up(member)) ||
+           (member.state() == State::kGone && member.absent_since > began_);
+  });
+  std::ranges::sort(earlier, std::greater(), &Member::stopping_since);
+  earlier.resize(std::min(earlier.size(), kLookedForAtOnce));
+  std::erase_if(earlier,
+                [this](const Member& member) { return member.accounted_at >= stopping_since_; });
+  return earlier;
+}
+
+// A node that has restarted while its seed is away knows of no member until one dials it.
+void Departure::look_among_the_gone() {
+  const Time now = core_.context().now;
+  if (now < look_at_) return;
+  membership::Membership& membership = core_.membership();
+  if (to_look_for_.empty()) {
+    searched_since_ = std::exchange(search_began_, now);
+    if (++searches_ > kSearchesForAnExit && !may_have_restarted().empty())
+      has_met_a_new_life_ = true;
+    std::vector<Member> gone = other_members();
+    std::erase_if(gone, [](const Member& member) { return member.state() != State::kGone; });
+    std::ranges::sort(gone, std::greater(), &Member::absent_since);
+    for (const Member& member : gone | std::views::take(kMostLookedFor) | std::views::reverse)
+      to_look_for_.push_back(member.record.address);
+    for (const Member& member : may_have_restarted()) to_look_for_.push_back(member.record.address);
+  }
+  for (std::size_t i = 0; i < kLookedForAtOnce && !to_look_for_.empty(); ++i) {
+    membership.look_for(to_look_for_.back());
+    to_look_for_.pop_back();
+  }
+  look_at_ = now + (to_look_for_.empty() ? kWaitForNewMembers : kBetweenLooks);
+}
+
+// False if one of them has not answered.
+bool Departure::count_owners_here() {
+  bool have_all_answered = true;
+  owners_here_ = 0;
+  for (const OwnerId id : workers_at_signal_) {
+    const auto worker = core_.workers().find(id);
+    if (worker == core_.workers().end() || worker->second->owner() == nullptr) continue;
+    const std::optional<bool> has_objects = worker->second->owner()->pulse().has_objects(began_);
+    have_all_answered = have_all_answered && has_objects.has_value();
+    if (has_objects.value_or(true)) ++owners_here_;
+  }
+  return have_all_answered;
+}
+
+bool Departure::has_workers() const {
+  return std::ranges::any_of(core_.workers(), [this](const auto& entry) {
+    return !core_.is_built_in(entry.first) && entry.second->owner() != nullptr;
+  });
+}
+
+}  // namespace plasmid

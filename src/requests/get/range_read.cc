@@ -1,0 +1,140 @@
+#include "requests/get/range_read.h"
+
+#include "jobs/jobs.h"
+#include "requests/long_calls.h"
+#include "requests/store_full.h"
+
+namespace plasmid {
+
+bool RangeRead::suits(const Store& store, const Ref& ref) {
+  if (Layout(ref.size).is_small()) return false;
+  const Copy* here = store.find(ref.id);
+  if (here == nullptr) return true;
+  return here->matches(ref) &&
+         (!here->is_whole() || !(here->is_in_memory() || here->is_unreadable()));
+}
+
+RangeRead::RangeRead(Worker& worker, wire::Tag tag, const wire::In<wire::GetRange>& get)
+    : OwnerRequest(worker, tag, wire::route_of(get.items.front())), ref_(get.items.front()) {
+  asked_at_ = Verify::start_of_call(worker, get.verify);
+  download_.emplace(RangeDownload::Tools{context_, store_, transfer_, worker.tools().sum_lists},
+                    ref_, get.blocks, [this] { enlist(worker_.tools().deferred, *this); });
+}
+
+void RangeRead::start() {
+  const std::uint64_t bytes = Layout(download_->room_size()).footprint();
+  if (bytes > store_.capacity()) return reject(no_room(worker_.tools(), bytes));
+  if (!ref_.is_of_job()) OwnerRequest::start();
+  if (!download_) return;
+  const Copy* here = store_.find(ref_.id);
+  is_spilled_here_ = here != nullptr && here->is_whole();
+  if (!is_spilled_here_) transfer_.fetcher().follow(ref_, *this, asked_at_);
+  if (is_spilled_here_) worker_.tools().ticking.push_back(*this);
+  admission_.submit_for_worker(*this, bytes);
+}
+
+// While it waits for room, nothing else would tell it of a free.
+void RangeRead::tick() {
+  if (has_lost_its_copy()) enlist(worker_.tools().deferred, *this);
+}
+
+bool RangeRead::has_lost_its_copy() const {
+  return is_spilled_here_ && ListHook<AllocationRequest>::is_linked() &&
+         store_.find(ref_.id) == nullptr;
+}
+
+// The room is a copy that leaves the table at once, so only its pins keep it.
+Allocated RangeRead::try_allocate() {
+  if (!store_.make_entries(1, HeapBudget::Use::kReading, HeapBudget::kFetchBytes) ||
+      !for_view_.raise_to(1, worker_.tools().heap)) {
+    return short_of_heap();
+  }
+  Ref nameless{.size = download_->room_size()};
+  while (store_.find(nameless.id) != nullptr) ++nameless.id.number;
+  Pin room = store_.pin_or_add(nameless);
+  if (!room) return short_of_room(store_, nameless);
+  store_.drop(*room, ErrorCode::kCancelled);
+  download_->fill(std::move(room));
+  if (is_spilled_here_) enlist(worker_.tools().deferred, *this);
+  return {};
+}
+
+bool RangeRead::give_up() {
+  reject_as_full(Layout(download_->room_size()).footprint());
+  return true;
+}
+
+// A whole get knows what to do about a spilled copy that is damaged, unreadable or freed.
+void RangeRead::flush() {
+  if (has_lost_its_copy()) return leave_to_a_get();
+  if (is_spilled_here_ && download_->take_from_disk() == RangeDownload::FromDisk::kFailed) {
+    return leave_to_a_get();
+  }
+  if (const auto setback = download_->take_setback()) {
+    return transfer_.fetcher().report(*this, *setback);
+  }
+  if (download_->is_complete() && !asks_owner_) show_if_live();
+}
+
+void RangeRead::on_fetched(const Failure& failure) { failure ? fail(failure) : leave_to_a_get(); }
+
+void RangeRead::show_if_live() {
+  stop_waiting();
+  const Copy* source = is_spilled_here_ ? store_.find(ref_.id) : &*download_->room();
+  if (ref_.is_of_job()) {
+    Shares& shares = transfer_.roster().shares();
+    shares.learn(ref_);
+    if (source != nullptr && shares.may_show(ref_.id, *source)) return show();
+    asks_owner_ = true;
+    return worker_.tools().jobs->missed_frees().look_for(ref_.id, *this);
+  }
+  if (source != nullptr && transfer_.leases().was_fresh(*source, context_.now)) return show();
+  asks_owner_ = true;
+  ask();
+}
+
+void RangeRead::on_renewed() {
+  const Share& share = transfer_.roster().shares().learn(wire::route_of(ref_));
+  share.is_freed(ref_.id.number) ? fail_as_freed() : show();
+}
+
+void RangeRead::ask() {
+  if (!asks_owner_) return;
+  transfer_.peers().send(owner_node_, wire::Locate{{route_.owner}, number_},
+                         std::span(&ref_.id.number, 1));
+}
+
+void RangeRead::on_answer(const wire::In<wire::Located>& located) {
+  if (!asks_owner_) return;
+  std::ranges::any_of(located.items, &wire::Whereabouts::is_freed) ? fail_as_freed() : show();
+}
+
+void RangeRead::show() {
+  const std::uint64_t marks = wire::Got::kChecked | wire::Got::kOnlyBlocks |
+                              (download_->room_has_list() ? wire::Got::kWithList : 0);
+  reply<wire::Got>(std::array{wire::Outcome{worker_.views().add(download_->room()) | marks}});
+}
+
+void RangeRead::fail(const Failure& failure) {
+  ++context_.errors.failed_reads;
+  reply<wire::Got>(std::array{wire::Outcome{0, failure}});
+}
+
+void RangeRead::on_answered() {
+  forget();
+  stop_waiting();
+  ListHook<AllocationRequest>::unlink();
+  ListHook<Deferred>::unlink();
+  ListHook<Ticking>::unlink();
+  Leases::Waiter::unlink();
+  download_.reset();
+}
+
+Request::Pending RangeRead::pending() const {
+  if (asks_owner_) return {"get", OwnerRequest::pending().reason, 1};
+  WaitReason reason = download_->wait_reason();
+  if (Fetcher::Waiter::is_linked()) reason.consider(transfer_.fetcher().wait_reason(*this));
+  return {"get", reason, 1};
+}
+
+}  // namespace plasmid

@@ -1,0 +1,58 @@
+// A worker's get of some blocks of a large object that is not in this node's memory.
+//
+// The blocks get a room of their own, which lasts as long as the worker's view. The read follows
+// the object's fetch without taking its bytes, so the Fetcher chooses the holder, finds another and
+// gives the verdicts, as for any get. The read asks the owner only if no holder had a fresh lease.
+#pragma once
+
+#include "requests/worker.h"
+#include "transfer/pull/range_download.h"
+
+namespace plasmid {
+
+class RangeRead final : public OwnerRequest,
+                        public AllocationRequest,
+                        public Deferred,
+                        public Ticking,
+                        private Fetcher::Waiter,
+                        private Leases::Waiter {
+ public:
+  // If not, the request is a Gather of the whole object, which moves nothing.
+  static bool suits(const Store& store, const Ref& ref);
+
+  // REQUIRES: suits(), and the blocks are within the object.
+  RangeRead(Worker& worker, wire::Tag tag, const wire::In<wire::GetRange>& get);
+
+  void start() override;
+  Pending pending() const override;
+  Allocated try_allocate() override;
+  bool give_up() override;
+  void flush() override;
+  void tick() override;
+
+  void ask() override;
+  using OwnerRequest::on_answer;
+  void on_answer(const wire::In<wire::Located>& located) override;
+  void on_party_failed(const Failure& failure) override { fail(failure); }
+
+ private:
+  void on_turned_to(PeerId holder) override { download_->take_from(holder); }
+  void on_fetched(const Failure& failure) override;
+  void on_renewed() override;
+  void on_answered() override;
+
+  bool has_lost_its_copy() const;
+  void show_if_live();
+  void show();
+  void fail(const Failure& failure);
+  void fail_as_freed() { fail({ErrorCode::kObjectFreed, Cause::kNone, ref_.owner_node}); }
+  void leave_to_a_get() { reply<wire::Got>({}); }
+
+  const Ref ref_;
+  std::optional<RangeDownload> download_;  // Until the answer.
+  Views::Booking for_view_{worker_.views()};
+  bool is_spilled_here_ = false;
+  bool asks_owner_ = false;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,284 @@
+#include "requests/put/call_booking.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace plasmid {
+namespace {
+
+// A call begins without a node that is slow to answer, so that a dead one delays no other. If that
+// node then has no room, the call begins again. It waits longer for a node that has answered
+// before, or if it has further copies, which make a new beginning dearer.
+constexpr Duration kLongestWaitForAnswer = std::chrono::milliseconds(250);
+constexpr std::size_t kMostFurtherNodes = 64;
+constexpr std::uint64_t kSlices = 128;
+
+struct CopyTaker {
+  std::int64_t left() const { return room - bytes; }
+
+  Address node;
+  std::int64_t room = 0;
+  std::int64_t bytes = 0;
+};
+
+struct CopySource {
+  // Nodes further down the line get a slice only if it fits on no partner. False if it fits
+  // nowhere.
+  bool place_slice(std::uint64_t copies) {
+    const auto bytes = static_cast<std::int64_t>(std::min(left, slice));
+    left -= bytes;
+    bool fits = true;
+    for (std::span others(line); bytes > 0 && --copies > 0 && !others.empty();
+         others = others.subspan(1)) {
+      const auto partners = others.first(std::min(others.size(), Ring::kPartners));
+      CopyTaker** best = &*std::ranges::max_element(partners, {}, &CopyTaker::left);
+      if ((*best)->left() < bytes) best = &*std::ranges::max_element(others, {}, &CopyTaker::left);
+      fits = fits && (*best)->left() >= bytes;
+      (*best)->bytes += bytes;
+      given[(*best)->node] += bytes;
+      std::swap(*best, others.front());
+    }
+    return fits;
+  }
+
+  Address home;
+  std::uint64_t left;
+  std::uint64_t slice;
+  std::vector<CopyTaker*> line{};
+  std::map<Address, std::uint64_t> given{};
+};
+
+}  // namespace
+
+CallBooking::CallBooking(CallBookings& all, Caller& caller, const wire::Book& whole,
+                         std::span<const wire::HomeShare> shares)
+    : all_(all),
+      caller_(caller),
+      whole_(whole),
+      tell_at_(all.context_.now + all.context_.settings.full_timeout / 64) {
+  all_.waiting_.emplace(whole_.call, this);
+  parts_.try_emplace(kSelf);
+  for (const wire::HomeShare& share : shares | std::views::take(wire::kMostNodes)) {
+    parts_[all_.transfer_.peers().id_of(share.home)].bytes = std::min(share.bytes, Copy::kSizeMask);
+  }
+  adopt(plan_copies());
+  tick();
+}
+
+CallBooking::~CallBooking() {
+  all_.copying_.erase(whole_.call);
+  all_.waiting_.erase(whole_.call);
+  send_to_all(wire::Book::Step::kEnd);
+  for (const OwnerId owner : told_of_plan_) {
+    all_.transfer_.peers().send(kSelf, wire::CopyPlan{{owner}, whole_.call}, {});
+  }
+}
+
+void CallBooking::lapse() {
+  send_to_all(wire::Book::Step::kEnd);
+  for (Part& part : parts_ | std::views::values) part.state = Part::State::kUnasked;
+}
+
+// Once the call has begun, only further copies are booked again. Other objects are simply refused.
+void CallBooking::tick() {
+  if (!has_begun_) tell_of_long_wait();
+  for (auto& [peer, part] : parts_) {
+    if (part.state != Part::State::kUnasked || (has_begun_ && part.copy_bytes == 0)) continue;
+    const Address& node = all_.transfer_.peers().address(peer);
+    if (peer != kSelf && all_.transfer_.roster().is_absent(node)) continue;
+    if (has_begun_) part.bytes = 0;
+    ask(peer, part);
+    if (has_begun_) send(peer, wire::Book{whole_.call, wire::Book::Step::kBegin});
+  }
+}
+
+// Jobs may each wait at a different node for room that the others hold. So a call that has waited
+// for a while asks further nodes for no bytes, which shows them that its tenant is stuck.
+void CallBooking::tell_of_long_wait() {
+  const Context& context = all_.context_;
+  if (context.now < tell_at_) return;
+  tell_at_ = kNever;
+  const auto first_of_tenant = std::ranges::find(
+      all_.waiting_, whole_.tenant, [](const auto& entry) { return entry.second->whole_.tenant; });
+  if (first_of_tenant->second != this) return;
+  const Ring& ring = all_.transfer_.roster().ring();
+  for (const Address& node : ring.line(context.settings.self, 0, kMostFurtherNodes)) {
+    parts_.try_emplace(all_.transfer_.peers().id_of(node));
+  }
+}
+
+void CallBooking::ask(PeerId peer, Part& part) {
+  const Context& context = all_.context_;
+  part.state = Part::State::kAsked;
+  const bool is_patient = part.room || whole_.copies > 1;
+  part.answer_due =
+      context.now + std::min(context.length_of(1), kLongestWaitForAnswer) * (is_patient ? 4 : 1);
+  wire::Book book = whole_;
+  book.round = ++part.round;
+  book.bytes = part.bytes;
+  book.copy_bytes = part.copy_bytes;
+  // Staging is over before further copies are made, so it can use their room.
+  book.staged_bytes -= std::min(book.staged_bytes, peer == kSelf ? part.copy_bytes : UINT64_MAX);
+  send(peer, book);
+  all_.flush_at_ = std::min(all_.flush_at_, part.answer_due);
+}
+
+// This node hears at once, since the first batch takes its room as soon as the call has begun.
+void CallBooking::send(PeerId peer, const wire::Book& book) {
+  if (peer != kSelf) return all_.transfer_.peers().send(peer, book);
+  all_.transfer_.bookings().on_book(kSelf, book);
+}
+
+void CallBooking::send_to_all(wire::Book::Step step) {
+  for (const auto& [peer, part] : parts_) {
+    if (part.state == Part::State::kUnasked || part.state == Part::State::kRefused) continue;
+    send(peer, wire::Book{whole_.call, step});
+  }
+}
+
+// The homes take turns to give a slice of their share to the partners that have the most room left.
+CallBooking::Plan CallBooking::plan_copies() const {
+  Plan plan;
+  if (whole_.copies == 1) return plan;
+  Peers& peers = all_.transfer_.peers();
+  std::map<PeerId, CopyTaker> takers;
+  std::vector<CopySource> sources;
+  for (const auto& [home, part] : parts_) {
+    if (part.bytes == 0) continue;
+    const std::uint64_t object = std::clamp<std::uint64_t>(whole_.largest, 1, part.bytes);
+    sources.push_back(
+        {peers.address(home), part.bytes, ((part.bytes / kSlices / object) + 1) * object});
+    const Ring& ring = all_.transfer_.roster().ring();
+    for (const Address& node : ring.line(peers.address(home), whole_.call, kMostFurtherNodes)) {
+      const auto known = parts_.find(peers.id_of(node));
+      static constexpr Part kUnknown;
+      const Part& there = known != parts_.end() ? known->second : kUnknown;
+      if (!there.takes_copies) continue;
+      CopyTaker& taker = takers[peers.id_of(node)];
+      taker.node = node;
+      taker.room =
+          static_cast<std::int64_t>(there.room.value_or(all_.store_.capacity()) - there.bytes);
+      sources.back().line.push_back(&taker);
+    }
+  }
+  for (std::uint64_t turn = 0; turn < kSlices; ++turn) {
+    for (CopySource& source : sources) plan.fits &= source.place_slice(whole_.copies);
+  }
+  for (const CopySource& source : sources) {
+    for (const auto& [node, bytes] : source.given)
+      plan.legs.push_back({source.home, node, 0, bytes});
+  }
+  return plan;
+}
+
+void CallBooking::adopt(Plan plan) {
+  plan_ = std::move(plan);
+  Map<PeerId, std::uint64_t> planned;
+  for (const auto& leg : plan_.legs) planned[all_.transfer_.peers().id_of(leg.to)] += leg.bytes;
+  for (const PeerId peer : planned | std::views::keys) parts_.try_emplace(peer);
+  for (auto& [peer, part] : parts_) {
+    if (std::exchange(part.copy_bytes, planned[peer]) != planned[peer]) ask(peer, part);
+  }
+}
+
+// Where there is room to spare, the owner does better to favour the partners that are quickest.
+void CallBooking::tell_plan_to(OwnerId owner) {
+  if (plan_.legs.empty() || std::ranges::count(told_of_plan_, owner) > 0) return;
+  if (std::ranges::none_of(parts_ | std::views::values, &Part::is_crowded)) return;
+  told_of_plan_.push_back(owner);
+  for_each_part(plan_.legs, wire::kMostItems, [&](auto legs) {
+    all_.transfer_.peers().send(kSelf, wire::CopyPlan{{owner}, whole_.call}, legs);
+  });
+}
+
+void CallBooking::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) {
+  using enum wire::Booked::Answer;
+  const auto found = parts_.find(peer);
+  if (found == parts_.end() || found->second.round != booked.round) return;
+  Part& part = found->second;
+  const bool is_first = !std::exchange(part.room, std::min(booked.room, Copy::kSizeMask));
+  if (booked.answer == kGranted || booked.answer == kWaiting) {
+    part.state = booked.answer == kGranted ? Part::State::kGranted : Part::State::kWaiting;
+    has_news_ = true;
+    part.is_crowded = booked.is_crowded != 0;
+    is_crowded_ = is_crowded_ || (is_first && part.copy_bytes > 0 && part.is_crowded);
+  } else if (booked.answer == kRevoked) {
+    ask(peer, part);
+  } else if (booked.answer == kNeverFits && part.copy_bytes > 0) {
+    part.takes_copies = false;
+    adopt(plan_copies());
+  } else {
+    part.state = Part::State::kRefused;
+    part.takes_copies = false;
+    is_refused_ = is_refused_ || booked.answer != kNeverFits;
+    caller_.on_refused({ErrorCode::kStoreFull, {booked.items.begin(), booked.items.end()}},
+                       booked.answer == kDeadlocked);
+  }
+}
+
+void CallBooking::on_reset(PeerId peer) {
+  const auto found = parts_.find(peer);
+  if (found == parts_.end() || found->second.state == Part::State::kRefused) return;
+  found->second.state = Part::State::kUnasked;
+  found->second.room.reset();
+  if (found->second.round < 3 && !has_begun_)
+    ask(peer, found->second);  // Later dials wait for a tick.
+}
+
+Time CallBooking::flush() {
+  const auto answers_due = [this] {
+    Time due = Time::min();
+    for (const Part& part : parts_ | std::views::values) {
+      if (part.state == Part::State::kAsked) due = std::max(due, part.answer_due);
+    }
+    return due;
+  };
+  const auto is_waiting = [](const auto& entry) {
+    return entry.second.state == Part::State::kWaiting;
+  };
+  if (!is_refused_) {
+    const Time now = all_.context_.now;
+    if (answers_due() <= now && std::exchange(has_news_, false) &&
+        (std::exchange(is_crowded_, false) || std::ranges::any_of(parts_, is_waiting))) {
+      if (Plan plan = plan_copies(); plan.fits) adopt(std::move(plan));
+    }
+    if (const Time due = answers_due(); due > now) return due;
+    if (std::ranges::any_of(parts_, is_waiting)) return kNever;
+  }
+  has_begun_ = true;
+  if (whole_.copies > 1) all_.copying_.emplace(whole_.call, this);
+  all_.waiting_.erase(whole_.call);
+  send_to_all(wire::Book::Step::kBegin);
+  caller_.on_begun();
+  return kNever;
+}
+
+void CallBookings::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) {
+  const auto begun = copying_.find(booked.call);
+  if (begun != copying_.end() && booked.answer == wire::Booked::Answer::kBeganTooSoon) {
+    return begun->second->caller_.on_lost();
+  }
+  const auto found = waiting_.find(booked.call);
+  if (found == waiting_.end()) return;
+  found->second->on_answer(peer, booked);
+  flush_at_ = context_.now;
+}
+
+void CallBookings::on_reset(PeerId peer) {
+  for (CallBooking* booking : copying_ | std::views::values) booking->on_reset(peer);
+  for (CallBooking* booking : waiting_ | std::views::values) {
+    booking->on_reset(peer);
+    flush_at_ = context_.now;
+  }
+}
+
+void CallBookings::flush() {
+  if (context_.now < flush_at_) return;
+  flush_at_ = kNever;
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const Time again = (next++)->second->flush();
+    flush_at_ = std::min(flush_at_, again);
+  }
+}
+
+}  // namespace plasmid

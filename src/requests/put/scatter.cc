@@ -1,0 +1,133 @@
+#include "requests/put/scatter.h"
+
+#include <algorithm>
+
+#include "jobs/jobs.h"
+#include "requests/worker.h"
+
+namespace plasmid {
+namespace {
+
+// A call whose shares are all this many times smaller than its own node's spare room goes without
+// a booking. That saves a round trip, and it has little to write again if a node refuses it.
+constexpr std::uint64_t kRoomOverSmallShare = 64;
+
+}  // namespace
+
+Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter)
+    : Request(worker, tag), is_for_draft_(scatter.is_for_draft != 0) {
+  for (const wire::HomeShare& share : scatter.items) {
+    if (share.home != context_.settings.self) watchlist_.add_node(share.home);
+  }
+}
+
+void Scatter::start() {
+  worker_.tools().ticking.push_back(*this);
+  attempt(worker_.handling().as<wire::Scatter>().value());
+}
+
+void Scatter::attempt(const wire::In<wire::Scatter>& scatter) {
+  booking_.reset();
+  is_answered_ = false;
+  if (scatter.booking == wire::Scatter::Booking::kNever) return;
+  WorkerTools& tools = worker_.tools();
+  number_ = tools.call_bookings.next_number();
+  tenant_ = wire::tenant_of(scatter.job, worker_.id());
+  const auto copies = std::clamp<std::uint32_t>(scatter.copies, 1, wire::kMostCopies);
+  const std::uint64_t small = transfer_.bookings().spare_for(tenant_) / kRoomOverSmallShare;
+  const auto is_small = [&](const wire::HomeShare& share) { return share.bytes <= small / copies; };
+  if (scatter.booking == wire::Scatter::Booking::kIfLarge &&
+      std::ranges::all_of(scatter.items, is_small)) {
+    return;
+  }
+  const wire::JobInfo* job = tools.jobs->ledger().living(scatter.job);
+  const wire::Book whole{.call = number_,
+                         .copies = copies,
+                         .tenant_made_at_ns = job != nullptr && job->id != kStandingJob
+                                                  ? job->made_at_ns
+                                                  : scatter.connected_at_ns,
+                         .began_at_ns = scatter.began_at_ns,
+                         .tenant = tenant_,
+                         .staged_bytes = scatter.staged_bytes,
+                         .largest = scatter.largest,
+                         .is_for_draft = scatter.is_for_draft};
+  booking_.emplace(tools.call_bookings, static_cast<Caller&>(*this), whole, scatter.items);
+}
+
+void Scatter::tick() {
+  if (booking_) has_lapsed() ? booking_->lapse() : booking_->tick();
+  const std::size_t known = failed_.size();
+  watchlist_.take_failed_nodes(failed_);
+  for (const PeerId peer : std::span(failed_).subspan(known)) {
+    worker_.owner()->on_timed_out(peer);
+    worker_.tools().jobs->on_timed_out(peer);
+  }
+  for_each_member(drafts_, [this](Drafts& drafts) {
+    if (!failed_.empty() && drafts.waits_for_room()) refuse(drafts);
+  });
+}
+
+// A stopped worker must not keep its booking until others fail. A draft keeps all its room.
+bool Scatter::has_lapsed() {
+  if (is_for_draft_ || waits_for_booking() || is_sending() ||
+      worker_.backlog(wire::Replicate::kKind) > 0 ||
+      std::ranges::any_of(drafts_, &Drafts::waits_for_room)) {
+    active_at_ = context_.now;
+  }
+  return context_.now - active_at_ > context_.settings.full_timeout / 4;
+}
+
+void Scatter::add(Drafts& drafts) {
+  if (!failed_.empty()) return refuse(drafts);
+  drafts_.push_back(drafts);
+  if (!waits_for_booking()) admit(drafts);
+}
+
+void Scatter::on_begun() {
+  active_at_ = context_.now;
+  for_each_member(drafts_, [this](Drafts& drafts) {
+    if (drafts.waits_for_booking()) admit(drafts);
+  });
+}
+
+void Scatter::admit(Drafts& drafts) {
+  active_at_ = context_.now;
+  if (deadlock_) return drafts.reject(*deadlock_);
+  if (number_ == 0 || context_.draining) return drafts.ask_for_extents(false);
+  if (transfer_.bookings().take(kSelf, number_, tenant_, drafts.staying_bytes(),
+                                drafts.staged_bytes())) {
+    return drafts.ask_for_extents(true);
+  }
+  drafts.refuse({ErrorCode::kStoreFull, Cause::kNotBooked, context_.settings.self});
+}
+
+void Scatter::on_refused(const Error& error, bool is_victim) {
+  if (is_victim) deadlock_ = error;
+  if (std::exchange(is_answered_, true)) return;
+  wire::append(outbox(), wire::Rejected{tag_, static_cast<std::uint32_t>(error.code)},
+               error.message);
+}
+
+void Scatter::on_lost() {
+  if (!std::exchange(is_answered_, true)) wire::append(outbox(), wire::Done{tag_});
+}
+
+void Scatter::on_sent() {
+  if (sending_ > 0 && --sending_ == 0)
+    enlist(worker_.tools().deferred, static_cast<Deferred&>(*this));
+}
+
+// Its next batch needs less room from now on, which Admission cannot tell from the store.
+void Scatter::flush() {
+  const auto next = std::ranges::find_if(drafts_, &Drafts::waits_for_extents);
+  if (next != drafts_.end() && admission_.is_clear_for(Admission::Rank::kStaging)) {
+    admission_.retry(*next);
+  }
+}
+
+void Scatter::refuse(Drafts& drafts) {
+  drafts.refuse(transfer_.detector().blame(ErrorCode::kNodeUnreachable, failed_.back()));
+  failed_.pop_back();
+}
+
+}  // namespace plasmid

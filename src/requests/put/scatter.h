@@ -1,0 +1,62 @@
+// A whole scatter, or a put or draft of several batches or copies. It lasts while the worker sends
+// the batches, books their room if the call is large, and watches their destinations. When one of
+// those has failed, the worker is told once, by the refusal of an Allocate.
+#pragma once
+
+#include "requests/long_calls.h"
+#include "requests/put/call_booking.h"
+#include "requests/put/drafts.h"
+
+namespace plasmid {
+
+class Scatter final : public Request,
+                      public Ticking,
+                      private Deferred,
+                      private CallBooking::Caller {
+ public:
+  Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter);
+
+  void start() override;
+  // Begins the call, or another attempt at it. The watchlist goes on, so that a failed destination
+  // costs no second timeout.
+  void attempt(const wire::In<wire::Scatter>& scatter);
+  void tick() override;
+  Time since() const { return watchlist_.since(); }
+  wire::CallNumber number() const { return number_; }
+
+  // Has the batch ask for its extents once the call has its room, or refuses it.
+  void add(Drafts& drafts);
+  // Whether nothing of the call is staged before this batch.
+  bool is_first(const Drafts& drafts) const { return !is_sending() && &drafts_.front() == &drafts; }
+  void on_sealed(OwnerId owner) {
+    if (booking_) booking_->tell_plan_to(owner);
+  }
+  // A staged batch has been sealed, and has been stored or has failed.
+  void on_sending() { ++sending_; }
+  void on_sent();
+  bool is_sending() const { return sending_ > 0; }
+
+ private:
+  void flush() override;
+  void on_begun() override;
+  void on_refused(const Error& error, bool is_victim) override;
+  void on_lost() override;
+  bool waits_for_booking() const { return booking_ && !booking_->has_begun(); }
+  void admit(Drafts& drafts);
+  void refuse(Drafts& drafts);
+  bool has_lapsed();
+
+  Watchlist watchlist_{transfer_, context_.now};
+  std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
+  List<Drafts> drafts_;
+  wire::CallNumber number_ = 0;
+  wire::Tenant tenant_{};
+  std::optional<CallBooking> booking_;
+  bool is_for_draft_ = false;
+  bool is_answered_ = false;  // In this attempt.
+  std::optional<Error> deadlock_;
+  std::size_t sending_ = 0;  // Batches.
+  Time active_at_;           // When it last had a batch under way.
+};
+
+}  // namespace plasmid

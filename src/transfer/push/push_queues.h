@@ -1,0 +1,252 @@
+// The sending side of pushes, scatters and placements: queues that are offered in order, a window
+// at a time.
+//
+// All pushes to one destination share a queue, since they are promised an order. Nothing else is,
+// so nothing else shares a queue with what may be stuck for a reason of its own. Each scatter has
+// one. So has each owner, for the placements that come from one source and need about the same
+// room. Those that fit leave a queue whose next offer does not.
+//
+// A link has only so many offers. Those beyond the lasting ones are lent: when one waits for room
+// while another queue has none, it is withdrawn, and its queue goes to the back of the line. The
+// lasting ones keep their places at the destination, so that their waits end.
+//
+// An offer moves no payload. The destination answers it with grants when it has room, and the
+// Sender shares the link among destinations. So nothing here is touched for each block, a finished
+// push leaves at once, and the length of a queue costs nothing.
+//
+// A long push enters its queue in steps. Later pushes to that destination enter behind it.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "cluster/detector/detector.h"
+#include "store/store.h"
+#include "wire/backlog.h"
+#include "wire/peer_messages.h"
+
+namespace plasmid {
+
+// The objects of one call.
+struct PushOrder {
+  struct Item {
+    Ref ref;
+    PeerId to{};
+    Staging
+        staged{};  // For a scatter: the only copy, until the destination has stored its primary.
+    Failure failure{};
+  };
+
+  // The refs of a long push, until all have become items.
+  struct Intake {
+    Intake(const wire::Message& request, std::span<const Ref> all, std::uint64_t& promised_heap)
+        : refs(request, all), for_items(promised_heap, all.size() * sizeof(Item)) {}
+
+    wire::KeptItems<Ref> refs;
+    wire::BacklogShare for_items;
+  };
+
+  // See wire::Place.
+  struct Occasion {
+    bool follows_loss;
+    bool is_for_put;
+    wire::CallNumber call;  // See wire::Offer.
+  };
+
+  std::size_t size() const { return intake ? intake->refs.items().size() : items.size(); }
+
+  std::vector<Item> items;
+  std::function<void()> on_done;  // Not after cancel().
+  wire::Keep keep = wire::Keep::kCache;
+  Time since{};           // When its call began.
+  wire::Tag scatter = 0;  // The call, if the order is one of a scatter's batches.
+  Occasion occasion{};
+  bool is_handover = false;  // See wire::Offer.
+  wire::Resort resort = wire::Resort::kNone;
+  std::vector<std::pair<PeerId, wire::QueueId>> queues{};
+  std::unique_ptr<Intake> intake{};
+  std::size_t entered = 0;         // How many of `items` have been queued.
+  std::uint64_t first_serial = 0;  // Of a worker's push. Its items are numbered from this on.
+  std::size_t monitored = 0;       // How many of its last items have had their turn to be.
+  std::size_t settled = 0;
+  bool cancelled = false;
+  std::unique_ptr<wire::BacklogShare> abandoned{};
+};
+
+class PushQueues {
+ public:
+  PushQueues(const Context& context, Peers& peers, Detector& detector, const Store& store)
+      : context_(context), peers_(peers), detector_(detector), store_(store) {}
+
+  // REQUIRES: at least one item.
+  void start(const std::shared_ptr<PushOrder>& order);
+  void cancel(PushOrder& order);
+
+  // For an order that no worker's backlog counts any longer. It runs on, and is counted here.
+  void abandon(PushOrder& order);
+  bool has_too_many_abandoned() const {
+    return abandoned_bytes_ >= context_.settings.abandoned_push_bytes;
+  }
+  // Too many are abandoned, and a push to that node would only join a long queue.
+  bool is_clogged(PeerId to) const;
+
+  // These two return false for a breach of the protocol.
+  bool on_stored(PeerId peer, const wire::Stored& stored);
+  bool on_refused(PeerId peer, const wire::Refused& refused);
+  void on_full(PeerId peer, const wire::Full& full);
+  void on_waiting(PeerId peer, const wire::Waiting& waiting);
+  void on_failed(PeerId peer, const wire::Failed& failed);
+  void on_monitor_failed(PeerId peer, const wire::MonitorFailed& failed);
+  void on_needs_disk(PeerId peer, const wire::NeedsDisk& needs);
+  // The connection that has just ended kept up with all that was sent on it.
+  void on_progress(PeerId peer);
+  // It got large packets through, so the path is slow or lossy at worst.
+  void forget_stalls(PeerId peer);
+  // `owed` are the objects that the peer had asked for on it, and had not acknowledged. See
+  // Sender::stalled_for().
+  void on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_for);
+
+  // Fails what waits for silent destinations, and returns them: their links must be reset.
+  std::vector<PeerId> tick();
+  void flush();
+  Time deadline() const;
+  // Of a push. Scatters and placements share the link by round robin alone: see Leads.
+  bool is_destination(PeerId peer) const {
+    return find_queue(peer, wire::QueueId::kPushes) != nullptr;
+  }
+  std::size_t queued() const { return queued_; }
+  // When an object of a worker's push to that node last arrived or failed, if more is queued for
+  // it. Scatters and repairs do not count.
+  Time last_push_ended(PeerId to) const;
+
+ private:
+  struct Changed;
+  struct Starved;
+
+  struct Entry {
+    std::shared_ptr<PushOrder> order;
+    std::size_t index;
+    std::uint64_t number = 0;  // Of its offer.
+    // Settled early, or queued anew. An offer keeps its place until it is answered.
+    bool is_closed = false;
+    bool was_offered = false;
+    bool is_lent = false;
+
+    bool is_void() const { return is_closed || order->cancelled; }
+
+    PushOrder::Item& item() const { return order->items[index]; }
+    std::uint64_t footprint() const { return Layout(item().ref.size).footprint(); }
+    // The entries that wait in a queue of pushes are sorted by this.
+    std::uint64_t serial() const { return order->first_serial + index; }
+  };
+  using Entries = std::deque<Entry>;
+
+  // What the entries of one queue have in common.
+  struct Key {
+    auto operator<=>(const Key&) const = default;
+
+    wire::Keep keep = wire::Keep::kCache;
+    OwnerId owner{};
+    wire::Tag scatter = 0;
+    Address source{};
+    int size_class = 0;
+    std::uint32_t passed = 0;  // How many larger placements, which waited for room.
+    bool needs_disk = false;   // The destination's, which has stalled.
+  };
+
+  struct Destination;
+
+  struct Queue : ListHook<Changed>, ListHook<Starved> {
+    Queue(Destination& destination, const Key& common, wire::QueueId number)
+        : to(destination), key(common), id(number) {}
+
+    Destination& to;
+    Key key;
+    wire::QueueId id;
+    Entries offered;
+    Entries waiting;
+    std::uint64_t offered_bytes = 0;
+    std::uint64_t next_number = 0;
+    std::optional<std::size_t> window;  // Once the destination has said how many it can take.
+    bool has_cancelled = false;         // They are erased at the next flush, all in one pass.
+    FruitlessTries restarts;            // Only those that cut off one of its own objects.
+    bool is_bystander = false;          // Since the last of those, one has cut off only others.
+    std::set<std::uint64_t> monitored;  // By the destination, until they are settled. As serials.
+    bool wants_monitors = false;        // One has failed since the last flush.
+    Time repeat_monitors_at = kNever;
+    Time last_monitor_failed = Time::min();
+  };
+
+  // It exists while it has a queue, and a queue while it has an entry.
+  struct Destination {
+    Destination(Detector& detector, PeerId id) : peer(id), watch(detector, Party{id}) {}
+
+    PeerId peer;
+    Detector::Watch watch;
+    std::map<wire::QueueId, Queue> queues;
+    std::map<Key, Queue*> by_key;
+    std::size_t offered = 0;       // In all its queues.
+    std::size_t lent = 0;          // Of those.
+    List<Queue, Starved> starved;  // These can offer nothing until another's offer is settled.
+    Time last_push_ended;
+    FruitlessTries restarts;  // Since any offer was settled, or on_progress().
+  };
+
+  static Key key_of(const PushOrder& order, const Ref& ref);
+  Queue& queue_for(PeerId peer, const Key& key);
+  Queue* find_queue(PeerId peer, wire::QueueId id) const;
+  static Entry* find_offer(Queue& queue, std::uint64_t number);
+  Map<ObjectId, Queue*> scatters_to(PeerId peer) const;
+  void enter(const std::shared_ptr<PushOrder>& order);
+  void enter_some();
+  void offer_more(Queue& queue);
+  void serve_starved(Destination& to);
+  void give_up_turn(Queue& queue);
+  bool holds(const Ref& ref) const {
+    const Copy* copy = store_.find(ref.id);
+    return copy != nullptr && copy->is_whole();
+  }
+  bool takes_us_for_dead(const Entry& entry, const Failure& why) const;
+  void withdraw(const Queue& queue, const Entry& entry);
+  void move_to(Queue& queue, Entry& entry);
+  void start_over(Queue& queue, bool gives_up);
+  void settle_offered(Queue& queue, const Failure& failure);
+  void settle(Entry& entry, const Failure& failure);
+  template <class Predicate>
+  bool fail_if(Queue& queue, Predicate is_due);
+  void erase_void(Queue& queue);
+  void erase_if_empty(Queue& queue);
+  std::uint32_t age_ms(const PushOrder& order) const;
+
+  // In push_monitoring.cc.
+  static Entries::iterator first_from(Queue& queue, std::uint64_t serial);
+  static Entry* find_waiting(Queue& queue, std::uint64_t serial);
+  void monitor_more(Queue& queue);
+  void monitor_parties(Queue& queue, PushOrder& order, std::size_t count);
+  void monitor_batch(Queue& queue, PushOrder& order, std::size_t count);
+  void send_monitor(const Queue& queue, const Entry& entry);
+  void tick_monitors(Queue& queue);
+  void stop_monitoring(PeerId peer, std::uint64_t first, std::size_t count);
+
+  const Context& context_;
+  Peers& peers_;
+  Detector& detector_;
+  const Store& store_;
+  std::uint64_t abandoned_bytes_ = 0;
+  StableMap<PeerId, Destination> destinations_;
+  std::uint64_t last_queue_id_ = 0;
+  std::uint64_t next_serial_ = 0;
+  List<Queue, Changed> changed_;
+  std::map<PeerId, std::deque<std::shared_ptr<PushOrder>>> entering_;
+  Time last_step_ = Time::min();
+  std::size_t queued_ = 0;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,133 @@
+// The reasons for which Arrivals does not take an object as a primary, or not yet.
+#include "transfer/push/arrivals.h"
+
+namespace plasmid {
+
+void Arrivals::take_booked_room(Arrival& arrival) {
+  const wire::Offer& offer = arrival.offer;
+  if (arrival.outcome || context_.draining || !arrival.may_be_for_a_call()) return;
+  if (store_.find(offer.ref.id) != nullptr) return;
+  const OwnerId owner = offer.ref.id.owner;
+  const std::uint64_t bytes = Layout(offer.ref.size).footprint();
+  const bool is_scattered = offer.keep == wire::Keep::kScattered;
+  if (is_scattered && offer.call == 0) return;
+  if (is_scattered ? bookings_.take(arrival.queue.peer, offer.call,
+                                    bookings_.tenants().tenant_of(owner), bytes)
+                   : bookings_.take_for_copy(owner, bytes)) {
+    bookings_.charge(arrival.charge, bytes);
+  } else if (is_scattered) {
+    arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNotBooked);
+  }
+}
+
+// A repair or a drain may take booked room, since it saves what exists already.
+std::uint64_t Arrivals::overdraft(const Arrival& arrival) const {
+  const Ref& ref = arrival.offer.ref;
+  if (arrival.charge || !arrival.may_be_for_a_call() || store_.find(ref.id) != nullptr) return 0;
+  return bookings_.overdraft(Layout(ref.size).footprint());
+}
+
+std::uint64_t Arrivals::room_for(const Arrival& arrival) const {
+  const std::uint64_t bytes = Layout(arrival.offer.ref.size).footprint();
+  const bool leaves_headroom =
+      arrival.is_primary() && arrival.offer.resort != wire::Resort::kPastHeadroom;
+  return leaves_headroom ? admission_.with_headroom(bytes) : bytes;
+}
+
+std::uint64_t Arrivals::lacking_for(const Arrival& arrival) const {
+  const Ref& ref = arrival.offer.ref;
+  if (store_.find(ref.id) != nullptr) return 0;
+  if (const std::uint64_t lacking = overdraft(arrival)) return lacking;
+  const std::uint64_t wanted = std::max(
+      room_for(arrival), Layout(ref.size).footprint() + store_.spared_bytes(arrival.evicts()));
+  return wanted - std::min(wanted, store_.obtainable());
+}
+
+// A draining node asks the members in turn, and another may have room by now.
+void Arrivals::end_wait_of_handover(OfferQueue& queue) {
+  if (!queue.waits_for_room()) return;
+  Arrival& first = queue.offers[queue.started];
+  if (first.offer.is_handover == 0) return;
+  const std::uint64_t bytes = room_for(first);
+  const bool awaits_disk =
+      bytes > store_.obtainable() && bytes <= admission_.obtainable_within_limit();
+  if (++first.waited_for >= (awaits_disk ? kTicksPerTimeout : kBriefly)) queue.give_up();
+}
+
+// At every tick, since only the sender knows what has joined the queue beyond its offers.
+void Arrivals::tell_of_wait(OfferQueue& queue) {
+  if (!queue.waits_for_room() || queue.id == wire::QueueId::kPushes) return;
+  const wire::Offer& offer = queue.offers[queue.started].offer;
+  const bool is_short_of_offers = senders_.at(queue.peer)->offers > wire::kMostLastingOffers;
+  if (!wire::is_placement(offer.keep) && !is_short_of_offers) return;
+  if (std::exchange(queue.waited, offer.number) != offer.number) return;
+  peers_.send(queue.peer,
+              wire::Waiting{offer.number, queue.id, admission_.obtainable_by_spilling()});
+}
+
+// Why to refuse a primary at once, so that its owner places it elsewhere instead of waiting.
+Failure Arrivals::decline(const Arrival& arrival) const {
+  if (!arrival.is_primary()) return {};
+  if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
+  const Ref& ref = arrival.offer.ref;
+  const Copy* copy = store_.find(ref.id);
+  const wire::Keep keep = arrival.offer.keep;
+  if ((keep == wire::Keep::kPromoted && copy == nullptr) ||
+      (keep == wire::Keep::kVouch && (copy == nullptr || !copy->primary))) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
+  }
+  if (copy != nullptr && store_.is_fetched_anew(*copy)) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
+  }
+  return keep == wire::Keep::kVouch ? Failure{} : why_no_room(arrival, copy);
+}
+
+// A scatter has no other node to go to, and a last copy is retained even if it is refused.
+Failure Arrivals::why_no_room(const Arrival& arrival, const Copy* copy) const {
+  const wire::Offer& offer = arrival.offer;
+  if (offer.keep == wire::Keep::kScattered || offer.keep == wire::Keep::kPromoted) return {};
+  const std::uint64_t bytes = Layout(offer.ref.size).footprint();
+  if (offer.resort == wire::Resort::kNone && (copy == nullptr || !copy->primary) &&
+      !store_.is_within_quota(offer.ref.id.owner, bytes)) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  }
+  if (offer.keep == wire::Keep::kReplica || arrival.charge) return {};
+  const std::uint64_t room = admission_.obtainable_within_limit();
+  if (copy == nullptr && room < room_for(arrival)) {
+    const bool is_in_use = offer.keep == wire::Keep::kIfItFits && admission_.fits_unpinned(bytes);
+    context_.has_refused_for_room =
+        context_.has_refused_for_room || !admission_.fits_unpinned(bytes);
+    return failure_here(ErrorCode::kStoreFull, is_in_use ? Cause::kCrowded : Cause::kFull);
+  }
+  if (copy == nullptr && arrival.may_be_for_a_call() &&
+      bytes > bookings_.spare_for(bookings_.tenants().tenant_of(offer.ref.id.owner))) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
+  }
+  const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
+  const bool is_crowded = takes_room && room < bytes + admission_.readers_share();
+  if (offer.keep == wire::Keep::kIfItFits || !is_crowded) return {};
+  return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
+}
+
+// A cached copy may lie in the room that is kept for reading spilled objects back, or in the
+// readers' share. A last copy is retained if it is refused, and is taken if it is offered again.
+Failure Arrivals::why_not_primary(const Arrival& arrival) const {
+  const Copy& copy = *arrival.copy;
+  if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
+  if (copy.is_unreadable()) return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
+  if (arrival.offer.keep == wire::Keep::kVouch && !copy.primary) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
+  }
+  if (arrival.offer.resort == wire::Resort::kNone && is_over_quota(copy)) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  }
+  if (arrival.offer.resort == wire::Resort::kPastHeadroom) return {};
+  const bool may_decline = wire::is_placement(arrival.offer.keep) &&
+                           (copy.is_visible() || arrival.has_joined) && !copy.host().must_be_kept();
+  const bool crowds_readers = arrival.offer.keep == wire::Keep::kPromoted &&
+                              admission_.obtainable_by_spilling() < admission_.readers_share();
+  if (!may_decline || (!crowds_readers && admission_.leaves_headroom(copy))) return {};
+  return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
+}
+
+}  // namespace plasmid
