@@ -1,6 +1,6 @@
-# A library that writes to a read-only value can still crash its process
+# A library that wrote to a read-only value could crash its process
 
-Status: open.
+Status: fixed.
 
 **Who found it.** It is what remains of [a crash in SciPy](client-write-to-a-read-only-value-crashed.md), which an independent tester (a model) found.
 
@@ -8,8 +8,12 @@ Status: open.
 
 **Cause.** In those cases a value gets no copy-on-write mapping.
 
-**Fixed in part.** Its smallest buffers are then copied, up to a page or a 256th of the value. That has room for the pivots to which `scipy.linalg.lu_solve` writes, which is the one known case.
+**Fix.** A value is mapped copy-on-write, or copied, or the call raises. It is copied if the connection has ended, or if a quarter of `vm.max_map_count` is in use (half, for a value of over 16 MiB). A part of an object, given to `values.loads`, had never been shielded, and now is.
 
-**What was tried.** a513eaa3 always mapped. Drafts then ran out of mappings, and values counted in full against `ulimit -d`. `writable=True` avoids the crash, at the cost of a copy.
+**What failed.** a513eaa3 always mapped, and drafts ran out of mappings. Version 2.1 then mapped only where that was free, and copied a value's smallest buffers elsewhere, which mended the one known caller and not the fault.
 
-**Test.** `test_a_library_may_ignore_the_read_only_flag_under_a_limit_on_memory`, whose large case is expected to fail.
+**A wrong guess.** We expected `mmap` to refuse a value beyond `ulimit -d`. Over addresses that are already reserved it does not, and the process then fails at its next `malloc`. So the library compares with the limit itself.
+
+**Cost.** A value counts in full against `ulimit -d`, `ulimit -v` and strict overcommit, though its pages are shared. In a probe, a value of 100 MiB loaded with 400 MiB to spare, and raised with 50.
+
+**Tests.** `test_a_library_may_ignore_the_read_only_flag_anywhere` and `test_a_value_beyond_a_limit_on_memory_raises`. `test_a_value_takes_nothing_from_a_limit_on_memory` went with the behaviour that it checked.

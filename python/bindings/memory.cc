@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/layout.h"
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
 #include "bindings/buffers.h"
@@ -111,10 +112,11 @@ class PythonDraft {
   pid_t process_ = os::this_process();
 };
 
-// Copy-on-write pages, with a View of their own.
+// Copy-on-write pages or a copy, with a View of their own.
 struct OwnPages {
   View view;
   MutableBytes pages;
+  std::vector<std::byte> copy{};
 };
 
 nb::object copy_on_write(nb::handle view) {
@@ -127,15 +129,22 @@ nb::object copy_on_write(nb::handle view) {
 }
 
 nb::object shield(nb::object view) {
+  constexpr std::size_t kMostCopiedForAMapping = 16 << 20;
   const View* pinned = PlainType<View>::find_in(nb::getattr(view, "obj"));
-  if (pinned == nullptr || pinned->bytes().size() != nb::len(view) || !pinned->can_share_pages() ||
-      !os::Mapping::are_plentiful()) {
-    return view;
+  if (pinned == nullptr) return view;
+  const Buffer buffer(view);
+  const Bytes bytes = buffer.bytes();
+  OwnPages own{pinned->clone(), {}};
+  if (os::Mapping::has_few() || bytes.size() > kMostCopiedForAMapping) {
+    own.pages = unwrap(own.view.copy_on_write())
+                    .subspan(bytes.data() - pinned->bytes().data(), bytes.size());
+  } else {
+    own.copy.resize(bytes.size() + kGranule);
+    const auto address = reinterpret_cast<std::uintptr_t>(own.copy.data());
+    own.pages = MutableBytes(own.copy).subspan(-address % kGranule, bytes.size());
+    copy_bytes(bytes, own.pages);
   }
-  View own = pinned->clone();
-  const Result<MutableBytes> pages = own.copy_on_write();
-  if (!pages) return view;
-  return memoryview_of(nb::cast(OwnPages{std::move(own), *pages})).attr("toreadonly")();
+  return memoryview_of(nb::cast(std::move(own))).attr("toreadonly")();
 }
 
 std::vector<std::uint64_t> checksums(nb::handle parts) {
@@ -218,8 +227,9 @@ void bind_memory(nb::module_& module) {
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");
-  module.def("shield", &shield, "view"_a,
-             "The same view. If that takes no copy, a stray write to it does not end the process.");
+  module.def(
+      "shield", &shield, "view"_a,
+      "The same bytes, mapped copy-on-write or else copied, so that a stray write harms nobody.");
   module.def("checksums", &checksums, "parts"_a,
              "One for each part. They tell whether it has changed.");
   module.def("drop_unwritten", &drop_unwritten, "mapping"_a,

@@ -2,15 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <fstream>
 #include <vector>
 
+#include "os/address_space.h"
 #include "os/process.h"
 
 namespace plasmid::os {
@@ -76,6 +77,11 @@ Result<Mapping> Mapping::map_all(int file, const Extents& extents, Access access
                                  std::uint64_t spare) {
   std::uint64_t length = spare;
   for (const Extent extent : extents) length += round_up(extent.length, page_size());
+  // The kernel would let it pass `ulimit -d` over reserved addresses, and fail the next malloc().
+  if (access == Access::kCopyOnWrite && address_space_left().value_or(length) < length) {
+    errno = ENOMEM;
+    return last_error("map the store");
+  }
   std::byte* start = reserve_aligned({extents.front().offset, length});
   if (start == nullptr) return last_error("find addresses for the store");
   Mapping mapping({start, length}, extents.size());
@@ -145,15 +151,7 @@ bool collapse(MutableBytes huge_pages) {
 
 bool Mapping::can_spare_one() { return mappings < most_mappings() / 2; }
 
-bool Mapping::are_plentiful() {
-  static const bool overcommits = std::ifstream("/proc/sys/vm/overcommit_memory").get() != '2';
-  const auto is_unlimited = [](auto resource) {
-    rlimit limit{};
-    return getrlimit(resource, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
-  };
-  return mappings < most_mappings() / 8 && overcommits && is_unlimited(RLIMIT_DATA) &&
-         is_unlimited(RLIMIT_AS);
-}
+bool Mapping::has_few() { return mappings < most_mappings() / 4; }
 
 Mapping::Mapping(MutableBytes bytes, std::size_t parts) : bytes_(bytes), counted_(parts) {
   mappings += parts;

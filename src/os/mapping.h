@@ -50,8 +50,8 @@ class Mapping {
   // A process may have only so many mappings (vm.max_map_count), and at that limit even malloc()
   // fails. False once this class has half of them.
   static bool can_spare_one();
-  // Whether a private one that is merely useful takes nothing that the process may need.
-  static bool are_plentiful();
+  // False once it has a quarter. What a copy can replace then leaves the rest to drafts.
+  static bool has_few();
 
   Mapping() = default;
   Mapping(Mapping&& other) noexcept { swap(other); }

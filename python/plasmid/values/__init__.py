@@ -9,7 +9,6 @@ refs that come from someone you trust. The checksum guards against damage, not a
 """
 
 import copyreg
-import ctypes
 import functools
 import importlib
 import pickle
@@ -192,9 +191,7 @@ def loads(view: "Buffer", *, writable: bool = False) -> Any:
         data = _native.copy_on_write(data) if _is_object(data) else memoryview(bytearray(data))
     stream, *sections = sections_of(data)
     if sections:  # SciPy and others write to an array without a look at its flag.
-        _, *sections = sections_of(shielded := _native.shield(data))
-        if shielded is data and _is_object(data):
-            _copy_smallest(sections)
+        _, *sections = sections_of(_native.shield(data))
     # A class may rebuild itself from a buffer's `obj`, which for a slice is the whole object.
     buffers = list(map(_native.isolate, sections))
     own_pages: dict[int, memoryview] = {}
@@ -214,18 +211,6 @@ def loads(view: "Buffer", *, writable: bool = False) -> Any:
         return pickle.loads(stream, buffers=buffers)
     finally:
         loading.current.reset(token)
-
-
-def _copy_smallest(sections: list[memoryview]) -> None:
-    """Such as a matrix's pivots. Together they take a page, or else a 256th of the value."""
-    room = max(4096, sum(map(len, sections)) // 256)
-    for index in sorted(range(len(sections)), key=lambda at: len(sections[at])):
-        if (room := room - (size := len(sections[index]))) < 0:
-            return
-        own = memoryview(bytearray(size + _ALIGNMENT))
-        start = -ctypes.addressof(ctypes.c_char.from_buffer(own)) % _ALIGNMENT
-        own[start : start + size] = sections[index]
-        sections[index] = own[start : start + size].toreadonly()
 
 
 def _is_object(data: memoryview) -> bool:

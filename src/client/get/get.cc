@@ -168,7 +168,12 @@ Result<MutableBytes> View::copy_on_write() {
     Result<MutableBytes> mapped = view.session->memory().map_copy_on_write(
         {view.offset + view.start, view.size}, view.own_pages);
     if (mapped) return view.writable = *mapped;
-    if (mapped.error().code != ErrorCode::kNodeUnreachable) return mapped;
+    if (Error& error = mapped.error(); error.code != ErrorCode::kNodeUnreachable) {
+      error.message +=
+          ". A copy-on-write mapping counts in full against `ulimit -v`, `ulimit -d` and strict "
+          "overcommit";
+      return mapped;
+    }
   }
   // A view outlasts its connection, and with it the means to map the store's file again.
   view.own_copy.resize(view.size + kGranule);

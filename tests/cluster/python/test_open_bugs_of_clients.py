@@ -5,37 +5,9 @@ import signal
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 
 from support import PROGRAM
-
-
-@pytest.mark.parametrize(
-    "size",
-    [
-        9,
-        pytest.param(
-            9999,
-            marks=pytest.mark.xfail(
-                reason="journal/bugs/client-stray-write-can-crash.md", raises=AssertionError
-            ),
-        ),
-    ],
-)
-def test_a_library_may_ignore_the_read_only_flag_under_a_limit_on_memory(
-    cluster, here, start_worker, size
-):
-    script = """
-        import ctypes, resource
-        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-        resource.setrlimit(resource.RLIMIT_AS, (1 << 62, -1))
-        array = plasmid.connect(sys.argv[1]).get_value(plasmid.Ref.parse(sys.argv[2]))
-        ctypes.memset(array.ctypes.data, 1, 1)
-    """
-    assert (
-        start_worker(script, cluster.nodes[0].socket, here.put_value(np.arange(size))).wait() == 0
-    )
 
 
 @pytest.mark.xfail(

@@ -236,16 +236,54 @@ def test_many_values_leave_mappings_for_drafts(here):
         assert held[-1][8] == 8
 
 
-@pytest.mark.parametrize("limit", ["RLIMIT_DATA", "RLIMIT_AS"])
-def test_a_value_takes_nothing_from_a_limit_on_memory(cluster, here, start_worker, limit):
+STRAY_WRITE = """
+    import ctypes, numpy, os, resource
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    store, ref = plasmid.connect(sys.argv[1]), plasmid.Ref.parse(sys.argv[2])
+    view = store.get(ref)
+    {set_up}
+    array = plasmid.values.loads(view)
+    ctypes.memset(array.ctypes.data, 1, 1)
+    print(array[0], array[-1], plasmid.values.loads(view)[0], flush=True)
+"""
+
+
+@pytest.mark.parametrize("size", [9, 99_999])
+@pytest.mark.parametrize(
+    "set_up",
+    [
+        "resource.setrlimit(resource.RLIMIT_AS, (1 << 62, -1))",
+        "resource.setrlimit(resource.RLIMIT_DATA, (1 << 62, -1))",
+        "store.close()",
+        "os.fork() and sys.exit(os.wait()[1] != 0)",
+        "small = store.get(store.put_value(numpy.arange(9)));"
+        "held = [plasmid.values.loads(small) for _ in range(33_000)]",
+        "view = store.get(store.put_joined([bytes(64), view]))[64:]",
+    ],
+    ids=["ulimit -v", "ulimit -d", "closed", "forked", "many values", "part of an object"],
+)
+def test_a_library_may_ignore_the_read_only_flag_anywhere(
+    cluster, here, start_worker, set_up, size
+):
+    ref = here.put_value(np.arange(size))
+    worker = start_worker(STRAY_WRITE.format(set_up=set_up), cluster.nodes[0].socket, ref)
+    assert worker.communicate()[0] == f"1 {size - 1} 0\n"
+
+
+@pytest.mark.parametrize(("limit", "used"), [("RLIMIT_DATA", "VmData"), ("RLIMIT_AS", "VmSize")])
+def test_a_value_beyond_a_limit_on_memory_raises(cluster, here, start_worker, limit, used):
     script = f"""
-        import numpy, resource
-        resource.setrlimit(resource.{limit}, (1 << 62, -1))
-        store, ref = plasmid.connect(sys.argv[1]), plasmid.Ref.parse(sys.argv[2])
-        print(numpy.shares_memory(store.get_value(ref), store.get(ref)))
+        import numpy, re, resource
+        view = plasmid.connect(sys.argv[1]).get(plasmid.Ref.parse(sys.argv[2]))
+        used = int(re.search(r"{used}:\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+        resource.setrlimit(resource.{limit}, (used + (4 << 20), -1))
+        try:
+            plasmid.values.loads(view)
+        except plasmid.SystemFailure as error:
+            print(error)
     """
-    worker = start_worker(script, cluster.nodes[0].socket, here.put_value(GRID))
-    assert worker.communicate()[0] == "True\n"
+    worker = start_worker(script, cluster.nodes[0].socket, here.put_value(np.zeros(8 << 20, "u1")))
+    assert "ulimit" in worker.communicate()[0]
 
 
 class Refilled:
