@@ -91,6 +91,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [A Python value is one object, and `asyncio` waits without a thread for each call](python-values.md) | Stands, but `asyncio` now uses [one completion queue](completion-queue.md) |
 | [Scopes use only what Python documents, and free nothing when in doubt](scopes.md) | Stands |
 | [A task is a plain function, and the driver counts handles](tasks.md) | Stands |
+| [A ref that a task uses as a value raises](hidden-refs.md) | Stands |
 | [A range gets a room of its own, and follows the object's fetch](ranges.md) | Stands |
 | [Run asyncio's calls as fibers behind one completion queue](completion-queue.md) | Stands |
 | [A Dask result enters the store only when plain Dask would serialize it](dask.md) | Stands |

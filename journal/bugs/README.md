@@ -21,7 +21,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
-- [A library that writes to a read-only value can still crash its process](client-stray-write-can-crash.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
 - [A signal to the process group of `plasmid run` reaches the command twice](commands-groups-signal-arrives-twice.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
@@ -61,13 +60,31 @@ with which an independent review first showed the bug. The README's [known issue
 - [A freed object comes back if all that heard of its free end together](jobs-free-dies-with-its-recorders.md)
 - [A thawed node brings back a member that has rebooted and left](members-thawed-node-brings-back-an-old-life.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
-- [A task takes a ref for a value where the search cannot see it](client-tasks-miss-some-hidden-refs.md)
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 - [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
 - [A node that restarts behind a firewall that sends resets answers alone](members-restart-behind-a-resetting-firewall.md)
 - [A seed that restarts with other seeds, and without its file of lives, splits its cluster](members-seed-with-new-options-and-no-file.md)
 - [`jobs` raises while an heir's shares take turns](jobs-list-raises-while-shares-take-turns.md)
 - [Repairs stall where jobs fill the heirs' heaps](jobs-repairs-stall-in-heaps-that-jobs-fill.md)
+
+## Ended in version 3.0
+### Clients
+- [A task took a ref for a value where the search could not see it](client-tasks-miss-some-hidden-refs.md)
+- [A library that wrote to a read-only value could crash its process](client-stray-write-can-crash.md)
+
+### Files
+
+### Drains
+
+### Last copies and repairs
+
+### Members
+
+### Jobs and frees
+
+### Lists
+
+### The catalog
 
 ## Datasets
 - [A dataset's default second copy caused `StoreFull` beside an empty disk](datasets-second-copy-could-not-spill.md)

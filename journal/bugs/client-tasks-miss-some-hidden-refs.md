@@ -1,6 +1,6 @@
-# A task takes a ref for a value where the search cannot see it
+# A task took a ref for a value where the search could not see it
 
-Status: open.
+Status: fixed, but for [what Python has no hook for](../../docs/guarantees.md#failure-model).
 
 **Who found it.** It is what remains of two finds of independent testers (models): [refs in columns](client-refs-in-columns-and-defaults-passed-for-values.md) and [refs from iterators](client-handles-from-a-nested-iterator.md).
 
@@ -17,4 +17,6 @@ Status: open.
 
 The entry on iterators says why those inside an argument are neither wrapped nor all refused.
 
-**Test.** `test_a_ref_in_a_lazy_frame_is_refused`, `test_a_ref_that_an_iterator_gets_from_another_package_is_refused` and `test_a_ref_that_an_iterator_finds_only_later_is_refused`, all expected to fail.
+**Fix.** [The ref itself raises](../hidden-refs.md).
+
+**Test.** `test_a_hidden_ref_raises_however_it_is_used`, and the others in its file.

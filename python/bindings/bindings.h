@@ -11,10 +11,26 @@
 #include "bindings/plain_type.h"
 #include "plasmid/client.h"
 
+namespace plasmid::python {
+
+// When and where something was made, if a task was running. See plasmid/ref_guard.py.
+struct Origin {
+  static Origin now() noexcept;
+
+  std::uint64_t tasks_begun : 42 = 0;
+  std::uint64_t thread : 22 = 0;  // Linux's ids have no more bits.
+};
+
+struct PythonRef : Ref {
+  Origin origin;
+};
+
+}  // namespace plasmid::python
+
 template <>
 struct nanobind::detail::type_caster<plasmid::Ref> {
   NB_TYPE_CASTER(plasmid::Ref, const_name("plasmid.Ref"))
-  using Type = plasmid::python::PlainType<plasmid::Ref>;
+  using Type = plasmid::python::PlainType<plasmid::python::PythonRef>;
 
   bool from_python(handle object, std::uint32_t /*flags*/, cleanup_list* /*cleanup*/) noexcept {
     const plasmid::Ref* ref = Type::find_in(object);
@@ -24,7 +40,7 @@ struct nanobind::detail::type_caster<plasmid::Ref> {
 
   static handle from_cpp(const plasmid::Ref& ref, rv_policy /*policy*/,
                          cleanup_list* /*cleanup*/) noexcept {
-    return Type::make(ref);
+    return Type::make({ref, plasmid::python::Origin::now()});
   }
 };
 

@@ -18,26 +18,68 @@ namespace {
 
 using namespace nb::literals;
 
-using RefType = PlainType<Ref>;
+using RefType = PlainType<PythonRef>;
+
+// The GIL guards these.
+std::uint64_t tasks_begun = 0;
+std::size_t running_tasks = 0;
+nb::handle check_use;
+
+// False, with Python's error set, if a task may not use it so.
+bool may_use(PyObject* self, PyObject* other = nullptr) {
+  return running_tasks == 0 ||
+         nb::steal(PyObject_CallFunctionObjArgs(check_use.ptr(), self, other, nullptr)).is_valid();
+}
+
+const Ref& used(nb::handle self) {
+  const Ref& ref = to_ref(self);
+  if (!may_use(self.ptr())) throw nb::python_error();
+  return ref;
+}
+
+int is_true(PyObject* self) { return may_use(self) ? 1 : -1; }
+
+// hasattr() would otherwise find that a value lacks what it has.
+PyObject* get_attribute(PyObject* self, PyObject* name) {
+  PyObject* found = PyObject_GenericGetAttr(self, name);
+  if (found != nullptr || running_tasks == 0) return found;
+  PyErr_Clear();
+  return may_use(self) ? PyObject_GenericGetAttr(self, name) : nullptr;
+}
+
+// isinstance() asks for this when the type itself does not match.
+PyObject* get_class(PyObject* self, void* /*closure*/) {
+  return may_use(self) ? RefType::type().inc_ref().ptr() : nullptr;
+}
+
+PyGetSetDef class_attribute[] = {{"__class__", get_class, nullptr, nullptr, nullptr}, {}};
+
+nb::tuple fields_of(Origin origin) {
+  return nb::make_tuple(std::uint64_t{origin.tasks_begun}, std::uint64_t{origin.thread});
+}
 
 bool is_ref(nb::handle object) { return RefType::find_in(object) != nullptr; }
 
 Py_hash_t hash(PyObject* self) {
+  if (!may_use(self)) return -1;
   const auto value = static_cast<Py_hash_t>(hash_value(RefType::find_in(self)->id));
   return value == -1 ? -2 : value;  // -1 means failure.
 }
 
 PyObject* compare(PyObject* self, PyObject* other, int operation) {
-  if (!is_ref(self) || !is_ref(other)) Py_RETURN_NOTIMPLEMENTED;
-  Py_RETURN_RICHCOMPARE(*RefType::find_in(self), *RefType::find_in(other), operation);
+  if (!may_use(self, other)) return nullptr;
+  if (!is_ref(other)) Py_RETURN_NOTIMPLEMENTED;
+  if (!may_use(other)) return nullptr;
+  Py_RETURN_RICHCOMPARE(to_ref(self), to_ref(other), operation);
 }
 
-nb::bytes to_bytes(const Ref& ref) {
-  const std::string bytes = ref.to_bytes();
+nb::bytes to_bytes(nb::handle self) {
+  const std::string bytes = used(self).to_bytes();
   return nb::bytes(bytes.data(), bytes.size());
 }
 
-std::string describe(const Ref& ref) {
+std::string describe(nb::handle self) {
+  const Ref& ref = used(self);
   return fmt::format("<plasmid.Ref {}, {} bytes, owned on {}>", ref.id.to_string(), ref.size,
                      ref.owner_node.to_string());
 }
@@ -66,7 +108,29 @@ void add_property(const char* name, Function get, const char* doc) {
   nb::setattr(RefType::type(), name, property(bind(name, get, nb::is_method()), "doc"_a = doc));
 }
 
+void bind_guard(nb::module_& module) {
+  module.def(
+      "origin", [] { return fields_of(Origin::now()); },
+      "How many tasks have begun, and this thread's native id. Zeros if no task runs.");
+  module.def(
+      "begin_guard",
+      [](nb::handle check) {
+        if (!check_use.is(check)) check_use = check.inc_ref();
+        ++running_tasks;
+        return ++tasks_begun;
+      },
+      "check"_a,
+      "Has each use of a ref call `check`, until end_guard(). Returns the task's number.");
+  module.def("end_guard", [] { --running_tasks; }, "Ends one begin_guard().");
+}
+
 }  // namespace
+
+Origin Origin::now() noexcept {
+  if (running_tasks == 0) return {};
+  return {python::tasks_begun & ((std::uint64_t{1} << 42U) - 1),
+          PyThread_get_thread_native_id() & ((1U << 22U) - 1)};
+}
 
 const Ref& to_ref(nb::handle object) {
   if (!is_ref(object)) {
@@ -104,24 +168,33 @@ void bind_ref(nb::module_& module) {
                   "Ref.from_bytes(data).",
                   {{Py_tp_new, reinterpret_cast<void*>(construct)},
                    {Py_tp_hash, reinterpret_cast<void*>(hash)},
+                   {Py_nb_bool, reinterpret_cast<void*>(is_true)},
+                   {Py_tp_getattro, reinterpret_cast<void*>(get_attribute)},
+                   {Py_tp_getset, class_attribute},
                    {Py_tp_richcompare, reinterpret_cast<void*>(compare)}});
+  bind_guard(module);
   module.attr("Ref") = RefType::type();
   add("from_bytes", &from_bytes, "Reads what bytes(ref) gave.");
   add(
       "parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
       "Reads what str(ref) gave.");
-  add_property("size", [](const Ref& ref) { return ref.size; }, "The object's size in bytes.");
+  add_property(
+      "size", [](nb::handle self) { return used(self).size; }, "The object's size in bytes.");
   add_property(
       "home", [](const Ref& ref) { return name_of_node(ref.home); },
       "The node where the object was first placed. It asks nobody, so that node may be gone.");
   add_property(
       "_owner_node", [](const Ref& ref) { return ref.owner_node.to_string(); },
       "The name of its owner's node.");
+  add_property(
+      "_origin",
+      [](nb::handle self) { return fields_of(static_cast<const PythonRef&>(to_ref(self)).origin); },
+      "As origin() was when it was made.");
   add("__bytes__", &to_bytes, nb::is_method());
-  add("__str__", [](const Ref& ref) { return ref.to_string(); }, nb::is_method());
+  add("__str__", [](nb::handle self) { return used(self).to_string(); }, nb::is_method());
   add("__repr__", &describe, nb::is_method());
-  const auto reduce = [](const Ref& ref) {
-    return nb::make_tuple(RefType::type(), nb::make_tuple(to_bytes(ref)));
+  const auto reduce = [](nb::handle self) {
+    return nb::make_tuple(RefType::type(), nb::make_tuple(to_bytes(self)));
   };
   add("__reduce__", reduce, nb::is_method());
 }

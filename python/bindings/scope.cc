@@ -54,7 +54,7 @@ nb::tuple entered_in_context() {
 // An iterator is replaced by a list, so that the caller can still use it.
 std::vector<Ref> read_and_keep(nb::object& refs) {
   const bool can_be_read_again =
-      PlainType<Ref>::find_in(refs) != nullptr || nb::hasattr(refs, "__len__");
+      PlainType<PythonRef>::find_in(refs) != nullptr || nb::hasattr(refs, "__len__");
   if (!can_be_read_again) refs = result_of(PySequence_List(refs.ptr()));
   return one_or_many_refs(refs);
 }

@@ -34,11 +34,20 @@ def pidfd_open(pid: int) -> int:
 def pidfd_send_signal(pidfd: int, number: int) -> None:
     """As signal.pidfd_send_signal, which some builds of Python lack."""
 
+def origin() -> tuple[int, int]:
+    """How many tasks have begun, and this thread's native id. Zeros if no task runs."""
+
+def begin_guard(check: Callable[..., None]) -> int:
+    """Has each use of a ref call `check`, until end_guard(). Returns the task's number."""
+
+def end_guard() -> None:
+    """Ends one begin_guard()."""
+
 def copy_on_write(view: memoryview) -> memoryview:
     """A writable memoryview of the object that a get gave. Nobody else sees the writes."""
 
 def shield(view: memoryview) -> memoryview:
-    """The same view. If that takes no copy, a stray write to it does not end the process."""
+    """The same bytes, mapped copy-on-write or else copied, so that a stray write harms nobody."""
 
 def checksums(parts: Iterable[Buffer]) -> list[int]:
     """One for each part. They tell whether it has changed."""
@@ -73,6 +82,8 @@ class Ref:
     def home(self) -> str: ...
     @property
     def _owner_node(self) -> str: ...
+    @property
+    def _origin(self) -> tuple[int, int]: ...
     def __bytes__(self) -> bytes: ...
     def __lt__(self, other: Ref, /) -> bool: ...
     def __le__(self, other: Ref, /) -> bool: ...

@@ -12,18 +12,20 @@ from plasmid._native import Ref
 from plasmid.claims import Claim, Claims
 from plasmid.jobs import Job
 from plasmid.nesting import Nested, find_in, refuse_hidden, replace_in
+from plasmid.ref_guard import Guarded
 from plasmid.store import Store
 
 __all__ = ["Driver", "Handle"]
 
 
-class Handle:
+class Handle(Guarded):
     """A task's result, ready or not. It is freed once nobody has this, and no task needs it.
 
     To iterate over the handle of a task with `split` waits for it, and gives a handle to each part.
     """
 
     def __init__(self, driver: "Driver", claim: Claim, launched: object = None) -> None:
+        super().__init__()
         self._driver, self._claim = driver, claim
         self._launched = launched  # The runtime's own future.
         self._parts: list[Handle] | None = None

@@ -1,17 +1,17 @@
 """Iterators among a task's arguments. A ref that one makes later would be taken for its value.
 
 One that is itself an argument is given through a proxy, which checks each item. Any other cannot be
-replaced, so it is refused if its code could come by a ref.
+replaced, and is left to plasmid.ref_guard.
 """
 
 import copy
-import gc
 import itertools
 import sys
-from collections.abc import Iterable, Iterator
-from types import CodeType, FunctionType, GeneratorType, MethodType, ModuleType
+from collections.abc import Iterator
+from types import GeneratorType
 from typing import Any, Self, SupportsIndex
 
+from plasmid import ref_guard
 from plasmid._native import Ref
 from plasmid.driver import Handle
 from plasmid.nesting import data_of, may_hold_data, refuse_hidden
@@ -21,14 +21,6 @@ _LAZY = (GeneratorType, enumerate, filter, map, zip, type(iter(int, 0)))
 _MAKERS: set[type] = {GeneratorType, map, type(iter(int, 0))}
 _MAKERS |= {itertools.accumulate, itertools.groupby, itertools.starmap}
 _ADVICE = "use a list, a tuple or a dict's values, or name the parameter in `unread`"
-# A ref, or what gives one: by package, the ends of their classes' names.
-_SOURCES = {
-    "plasmid": ("Driver", "Handle", "Ref", "Store", "_Runner"),
-    "multiprocessing": ("Iterator", "Queue", "Result"),
-    "queue": ("Queue",),
-    "_queue": ("Queue",),
-    "ray": ("ObjectRef",),
-} | dict.fromkeys(["concurrent", "distributed", "parsl"], ("Future",))
 
 
 class _Walks:
@@ -75,72 +67,8 @@ def _is_small(item: Any) -> bool:
     return type(item) in (list, dict) and len(item) <= 16
 
 
-def refuse_unreadable(value: Any, arguments: Iterable[Any]) -> list[type]:
-    """As refuse_hidden, with the iterators in `value`, but for `arguments` that checked() takes."""
-    met: list[Iterator[Any]] = []
-    classes = refuse_hidden(value, (Handle, Ref), _ADVICE, met)
-    proxied: list[Iterator[Any]] = []
-    if met:
-        refuse_hidden(list(filter(_is_lazy, arguments)), (), "", proxied)
-        refuse_hidden([each for each in met if type(each) is _CheckedItems], (), "", proxied)
-    spared = set(map(id, proxied))
-    _refuse_sources([each for each in met if id(each) not in spared], _Walks())
-    return classes
-
-
-def _refuse_sources(iterators: list[Any], walks: _Walks) -> None:
-    if iterators and (source := _source_of_refs(iterators, walks)):
-        raise TypeError(
-            f"an iterator that uses a {source} may give refs, which cannot be read; {_ADVICE}"
-        )
-
-
-def _source_of_refs(iterators: list[Any], walks: _Walks) -> str:
-    """Follows their data, and the globals that their code names, but into no other library."""
-    walks.begin()
-    unvisited: list[tuple[Any, str]] = [(iterators, "")]
-    while unvisited:
-        item, home = unvisited.pop()
-        if not walks.is_new(item):
-            continue
-        if (kind := type(item)).__name__.endswith(_SOURCES.get(_package_of(kind), ())):
-            return kind.__name__
-        leads: list[Any] = []
-        if kind is FunctionType:
-            home = home or _package_of(item)
-            leads = [item.__closure__, item.__defaults__, item.__kwdefaults__]
-            leads += _globals_named_by(item) if _is_callers_code(item, home) else []
-        elif issubclass(kind, type):
-            leads = [*vars(item).values(), *item.__bases__] if _is_callers_code(item, home) else []
-        elif kind is MethodType or _package_of(kind) in ("functools", "nanobind"):
-            leads = gc.get_referents(item)
-        elif issubclass(kind, type(len)):
-            leads = [item.__self__]
-        elif may_hold_data(kind):
-            leads = [kind, *data_of(item)]
-        unvisited += ((lead, home) for lead in leads)
-    return ""
-
-
-def _package_of(code: Any) -> str:
-    return str(code.__module__).partition(".")[0]
-
-
-def _is_callers_code(code: Any, home: str) -> bool:
-    if (package := _package_of(code)) in sys.stdlib_module_names:
-        return False
-    file = getattr(sys.modules.get(code.__module__), "__file__", None)
-    return package == home or "-packages/" not in str(file)
-
-
-def _globals_named_by(function: FunctionType) -> list[Any]:
-    codes = [function.__code__]
-    for code in codes:
-        codes += (each for each in code.co_consts if type(each) is CodeType)
-    names = {name for code in codes for name in code.co_names}
-    found = [function.__globals__.get(name) for name in names]
-    modules = [each for each in found if type(each) is ModuleType]
-    return found + [vars(module).get(name) for module in modules for name in names]
+def refuse_unreadable(value: Any) -> list[type]:
+    return refuse_hidden(value, (Handle, Ref), _ADVICE)
 
 
 def _is_lazy(argument: Any) -> bool:
@@ -149,14 +77,29 @@ def _is_lazy(argument: Any) -> bool:
     return kind in _LAZY or kind.__module__ == "itertools" or is_from_pool
 
 
+def _computes_items(kind: type) -> bool:
+    is_plain = kind.__module__ in ("builtins", "itertools", "_collections", "_io", "_csv")
+    return kind in _MAKERS or (hasattr(kind, "__next__") and not is_plain)
+
+
 def checked(argument: Any) -> Any:
     if not _is_lazy(argument):
         return argument
     may_make_refs = any(
         kind in _MAKERS or kind.__module__ not in ("builtins", "itertools")
-        for kind in refuse_hidden(argument, (Handle, Ref), _ADVICE)
+        for kind in refuse_unreadable(argument)
     )
     return _CheckedItems(argument) if may_make_refs else argument
+
+
+def note_unchecked(arguments: list[Any], classes: list[type]) -> None:
+    """For a task's arguments, and the classes that are in them."""
+    if any(map(_computes_items, classes)):
+        others = [
+            each for each in arguments if type(each) is not _CheckedItems and not _is_lazy(each)
+        ]
+        if any(map(_computes_items, refuse_unreadable(others))):
+            ref_guard.doubt_new_refs()
 
 
 class _CheckedItems:
@@ -164,7 +107,7 @@ class _CheckedItems:
 
     def __init__(self, items: Iterator[Any]) -> None:
         self._items = items
-        self._walks = _Walks(), _Walks()
+        self._walks = _Walks()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "_items"), name)
@@ -193,13 +136,12 @@ class _CheckedItems:
 
     def __next__(self) -> Any:
         item = next(self._items)
-        met: list[Iterator[Any]] = []
-        (walks := self._walks[0]).begin()
+        self._walks.begin()
         unvisited = [item]
-        for each in filter(walks.is_new, unvisited):
+        for each in filter(self._walks.is_new, unvisited):
             if (kind := type(each)) in (Handle, Ref):
                 raise TypeError(f"a {kind.__name__} from an iterator cannot be read; {_ADVICE}")
-            met += [each] if hasattr(kind, "__next__") else []
+            if _computes_items(kind):
+                ref_guard.doubt_new_refs()
             unvisited += data_of(each) if may_hold_data(kind) else ()
-        _refuse_sources(met, self._walks[1])
         return item

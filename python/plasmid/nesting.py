@@ -83,12 +83,10 @@ def replace_in(value: Any, kind: type[T], replacement: Callable[[T], Any]) -> An
     return nested.replaced_by([replacement(each) for each in nested.found])
 
 
-def refuse_hidden(
-    value: Any, kinds: tuple[type, ...], advice: str, iterators: list[Any] | None = None
-) -> list[type]:
+def refuse_hidden(value: Any, kinds: tuple[type, ...], advice: str) -> list[type]:
     """Raises if one of `kinds` is where Nested does not look. It would be taken for its value.
 
-    Returns the classes that it has met, and adds the iterators to `iterators`.
+    Returns the classes that it has met.
     """
     seen: dict[tuple[int, bool], Any] = {}
     met: dict[int, type] = {}
@@ -112,8 +110,6 @@ def refuse_hidden(
                 if may_hold_data(kind) and (id(item), bool(where)) not in seen:
                     seen[id(item), bool(where)] = item
                     unvisited.append((item, where))
-                if iterators is not None and kind not in _PLAIN and hasattr(kind, "__next__"):
-                    iterators.append(item)
     return list(met.values())
 
 

@@ -9,11 +9,11 @@ from collections.abc import Callable, Iterable
 from types import FunctionType
 from typing import Any, TypeVar, overload
 
-from plasmid import _native, dill_classes, layout, runtimes, values
+from plasmid import _native, dill_classes, layout, ref_guard, runtimes, values
 from plasmid._native import Ref
 from plasmid.driver import Handle
 from plasmid.errors import Error, NodeUnreachable
-from plasmid.iterators import checked, refuse_unreadable
+from plasmid.iterators import checked, note_unchecked, refuse_unreadable
 from plasmid.jobs import Job
 from plasmid.nesting import Nested, find_in, refuse_hidden
 from plasmid.store import Store
@@ -141,16 +141,24 @@ class _Runner:
         call = self.signature.bind(*arguments, **keywords)
         if not isinstance(job := call.arguments.get("job", job), Job):
             raise TypeError("a task needs job=, from store.job(), which its results will belong to")
-        self._read(call.arguments)
-        result = self.function(*call.args, **call.kwargs)
-        del call  # Its views would keep room from the result.
-        if self.split:
-            return _save_each(result, job)
-        parts = values.to_parts(result, runtimes.reduce_code)
-        return _on_node(lambda store: store.put_joined(parts, job=job))
+        with ref_guard.guarding(self._unread_in(call.arguments)) as guard:
+            guard.note_read(self._read(call.arguments))
+            result = self.function(*call.args, **call.kwargs)
+            del call  # Its views would keep room from the result.
+            if self.split:
+                return _save_each(result, job)
+            parts = values.to_parts(result, runtimes.reduce_code)
+            return _on_node(lambda store: store.put_joined(parts, job=job))
 
-    def _read(self, arguments: dict[str, Any]) -> None:
-        """Replaces each ref by its value. All are fetched in one call."""
+    def _unread_in(self, arguments: dict[str, Any]) -> list[Any]:
+        given = {
+            name: arguments.get(name, self.signature.parameters[name].default)
+            for name in self.unread
+        }
+        return [each for each in given.values() if each is not inspect.Parameter.empty]
+
+    def _read(self, arguments: dict[str, Any]) -> list[type]:
+        """Replaces each ref by its value, all in one call. Returns the classes that it has met."""
         given = {name: each for name, each in arguments.items() if name not in self.unread}
         bound = self.function if isinstance(self.function, functools.partial) else None
         if find_in([given, bound and (bound.args, bound.keywords)], Handle):
@@ -159,16 +167,18 @@ class _Runner:
             named = [each for name, each in bound.keywords.items() if name not in self.unread]
             if find_in([bound.args, named], Ref):
                 raise TypeError("a Ref in a task's own partial cannot be read; give it to the task")
-            refuse_unreadable([bound.args, named], ())
+            note_unchecked([[bound.args, named]], refuse_unreadable([bound.args, named]))
         self._refuse_defaults(self.signature.parameters.keys() - arguments.keys() - self.unread)
-        each_one: list[Any] = []
-        self._map(given, each_one.append)
-        classes = refuse_unreadable(given, each_one)
+        classes = refuse_unreadable(given)
         if (refs := Nested(given, Ref)).found:
             with dill_classes.sharing(classes):
                 read = _on_node(lambda store: store.get_values(refs.found, writable=self.writable))
             arguments.update(refs.replaced_by(read))
         arguments.update(self._map({name: arguments[name] for name in given}, checked))
+        each_one: list[Any] = []
+        self._map(given, each_one.append)
+        note_unchecked(each_one, classes)
+        return classes
 
     def _refuse_defaults(self, names: set[str]) -> None:
         for name in names - self._plain_defaults:

@@ -159,18 +159,24 @@ def test_a_handle_from_an_iterator_inside_a_list_is_refused(driver, monkeypatch)
     monkeypatch.setitem(VERDICTS, "a", driver.put(False))
     check = functools.partial(plasmid.task(abs), job=driver.job)
     with ThreadPoolExecutor(1) as pool:
-        for lazy in (
-            map(driver.put, [False]),
-            map(driver.store.put, [b""]),
-            map(VERDICTS.get, "a"),
-            map(check, [0]),
-            pool.map(check, [0]),
-            (verdict_of(sample) for sample in "a"),
-            Verdicts(),
+        for make in (
+            lambda: map(driver.put, [False]),
+            lambda: map(driver.store.put, [b""]),
+            lambda: map(VERDICTS.get, "a"),
+            lambda: map(check, [0]),
+            lambda: pool.map(check, [0]),
+            lambda: (verdict_of(sample) for sample in "a"),
+            Verdicts,
         ):
-            for nested in [lazy], Cohort(lazy), (each for _ in "a" for each in [[lazy]]):
+            for nested, take in (
+                ([make()], lambda given: given[0]),
+                (Cohort(make()), lambda given: given.samples[0]["passed"]),
+                ((each for _ in "a" for each in [[make()]]), lambda given: next(given)[0]),
+            ):
                 with pytest.raises(TypeError, match="cannot be read"):
-                    list(as_given(driver, nested))
+                    plasmid.task(lambda given, take=take: next(take(given)) == 0)(
+                        nested, job=driver.job
+                    )
 
 
 def test_an_iterator_inside_a_list_that_can_make_no_ref_is_given_as_it_is(driver):
@@ -248,9 +254,13 @@ def test_a_ref_from_a_bare_imap_a_queue_a_progress_bar_or_a_partial_is_refused(d
         done = queue.SimpleQueue()
         pool.map(done.put, [check(0), None])
         bar = tqdm.tqdm(map(check, [0]), disable=True)
-        for lazy in pool.imap(check, [0]), [iter(done.get, None)], iter(done.get, None), bar:
+        for lazy in pool.imap(check, [0]), iter(done.get, None), bar:
             with pytest.raises(TypeError, match="cannot be read"):
-                list(as_given(driver, lazy))
+                plasmid.task(lambda given: all(given))(lazy, job=driver.job)
+        done.get()
+        pool.map(done.put, [check(0), None])
+        with pytest.raises(TypeError, match="cannot be read"):
+            plasmid.task(lambda given: all(given[0]))([iter(done.get, None)], job=driver.job)
         assert list(as_given(driver, pool.imap(abs, [-1]))) == [1]
     with pytest.raises(TypeError, match="cannot be read"):
         plasmid.task(functools.partial(any, [check(0)]))(job=driver.job)

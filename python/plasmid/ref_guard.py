@@ -1,0 +1,168 @@
+"""Makes a ref or a handle raise when a task uses it as a value, and it was not read for that task.
+
+No search of the arguments can find every ref, since an iterator may make one later and a native
+container may hide one. So the ref itself objects. It is *known* to a task, and behaves as usual, if
+the task made it or was given it under `unread`. An iterator that the task was given runs on the
+task's thread, so beside one that no proxy checks, a new ref may not be the task's own.
+"""
+
+import contextlib
+import contextvars
+import functools
+import math
+import sys
+import threading
+import weakref
+from collections.abc import Callable, Iterator
+from types import FrameType
+from typing import Any
+
+from plasmid import _native
+from plasmid.jobs import Job
+from plasmid.nesting import data_of, may_hold_data
+
+# These pass a user's code on to built-in functions, so what they use is the task's use.
+_RUNNERS = ("plasmid.tasks", "plasmid.iterators")
+
+
+class Guarded:
+    """For a Python class that stands for a value as a Ref does."""
+
+    def __init__(self) -> None:
+        self._origin = _native.origin()
+
+    def __eq__(self, other: object) -> bool:
+        check(self, other)
+        return self is other
+
+    def __hash__(self) -> int:
+        check(self)
+        return object.__hash__(self)
+
+    def __bool__(self) -> bool:
+        check(self)
+        return True
+
+    def __repr__(self) -> str:
+        check(self)
+        return object.__repr__(self)
+
+    def __getattr__(self, name: str) -> Any:
+        check(self)
+        return object.__getattribute__(self, name)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        check(self)
+        return type(self)
+
+
+class _Guard:
+    """One run of a task."""
+
+    def __init__(self, unread: list[Any]) -> None:
+        self.threads = [threading.current_thread()]
+        self.threads += filter(None, (each() for each in _helpers.copy().values()))
+        self.has_ended = False
+        self.is_lenient = False
+        self.own_until = math.inf
+        self.given: dict[int, Any] = {}
+        self.may_be_given_more = False  # By an iterator, a queue or a future.
+        seen: dict[int, Any] = {}
+        for each in unread:
+            if (kind := type(each)) is _native.Ref or issubclass(kind, Guarded):
+                self.given[id(each)] = each
+            elif kind not in _SCALARS and id(each) not in seen:
+                seen[id(each)] = each
+                self.may_be_given_more |= hasattr(kind, "__next__") or not may_hold_data(kind)
+                unread += data_of(each) if may_hold_data(kind) else ()
+        self.began = _native.begin_guard(check)
+
+    def note_read(self, classes: list[type]) -> None:
+        """If no other argument can hide a ref, any that turns up may have come under `unread`."""
+        self.is_lenient = self.may_be_given_more and _TRANSPARENT.issuperset(classes)
+
+    def knows(self, ref: Any, other: Any) -> bool:
+        if self.is_lenient or id(ref) in self.given:
+            return True
+        made_at, maker = ref._origin
+        is_made_here = self.began <= made_at < self.own_until and (
+            maker == threading.get_native_id() or any(maker == at.native_id for at in self.threads)
+        )
+        return is_made_here and (other is None or type(other) is type(ref))
+
+
+_SCALARS = {int, float, str, bytes, bool, type(None)}
+_TRANSPARENT = {*_SCALARS, list, tuple, dict, _native.Ref, Job}
+_current: contextvars.ContextVar[_Guard | None] = contextvars.ContextVar("task", default=None)
+_running: set[_Guard] = set()
+# The threads that tasks have started, by id(). Those of a pool may go on to serve other tasks.
+_helpers: dict[int, weakref.ref[threading.Thread]] = {}
+
+
+@contextlib.contextmanager
+def guarding(unread: list[Any]) -> Iterator[_Guard]:
+    _follow_threads()
+    guard = _Guard(unread)
+    _running.add(guard)
+    token = _current.set(guard)
+    try:
+        yield guard
+    finally:
+        _current.reset(token)
+        guard.has_ended = True
+        _running.remove(guard)
+        _native.end_guard()
+
+
+def doubt_new_refs() -> None:
+    """The running task has been given an iterator that may make some."""
+    for guard in _guards_of_this_thread():
+        guard.own_until = min(guard.own_until, _native.begin_guard(check))
+        _native.end_guard()
+
+
+def check(ref: Any, other: Any = None) -> None:
+    """For each use of a ref or a handle. `other` is what it is compared with."""
+    if not (guards := _guards_of_this_thread()) or any(each.knows(ref, other) for each in guards):
+        return
+    if not _is_for_plasmid(sys._getframe(1)):
+        raise TypeError(
+            f"this {type(ref).__name__} cannot be read, and a task has used it as a value; give it "
+            "to the task in a list, a tuple or a dict's values, or name its parameter in `unread`"
+        )
+
+
+def _guards_of_this_thread() -> list[_Guard]:
+    if (guard := _current.get()) is not None and not guard.has_ended:
+        return [guard]
+    return list(_running) if _running and id(threading.current_thread()) in _helpers else []
+
+
+def _is_for_plasmid(frame: FrameType | None) -> bool:
+    """The standard library acts for whoever has called it."""
+    while frame is not None:
+        module = str(frame.f_globals.get("__name__"))
+        package = module.partition(".")[0]
+        if package == "plasmid" and module != __name__:
+            return module not in _RUNNERS
+        if package not in sys.stdlib_module_names and module != __name__:
+            return False
+        frame = frame.f_back
+    return False
+
+
+@functools.cache
+def _follow_threads() -> None:
+    """Python has no other way to tell which thread has started which."""
+    start: Callable[[threading.Thread], None] = threading.Thread.start
+
+    @functools.wraps(start)
+    def start_and_follow(self: threading.Thread) -> None:
+        if _guards_of_this_thread() and not _is_for_plasmid(sys._getframe(1)):
+            _helpers[id(self)] = weakref.ref(self, functools.partial(_helpers.pop, id(self)))
+            for guard in list(_running):
+                guard.threads.append(self)
+        start(self)
+
+    threading.Thread.start = start_and_follow  # type: ignore[method-assign]
