@@ -1,24 +1,19 @@
 #include "replication/handovers.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <utility>
 
 namespace plasmid {
 namespace {
 
-// In open handovers: what all owners share in a drain, in service and with scarce heap, and what
-// each may have.
-constexpr std::size_t kDrainWindow = 16'384;
-constexpr std::size_t kServiceWindow = 4096;
-constexpr std::size_t kScarceWindow = 2048;
-constexpr std::size_t kLeastWindow = 32;
-// The copies that one round of the event loop scans or releases.
-constexpr std::size_t kCopiesInStep = 65'536;
+constexpr std::size_t kCopiesForLine = 64;  // What a look at a line counts as.
 constexpr Duration kBetweenSteps = std::chrono::microseconds(100);
 
-template <class T>
-void move_to_back(std::deque<T>& from, std::deque<T>& to) {
+template <class Queue>
+void move_to_back(Queue& from, Queue& to) {
+  if (from.empty()) return;
   if (to.empty()) return from.swap(to);
   for (; !from.empty(); from.pop_front()) to.push_back(from.front());
 }
@@ -28,20 +23,6 @@ void move_to_back(std::deque<T>& from, std::deque<T>& to) {
 // A drain's time does not grow with --timeout.
 Duration Handovers::owners_time_to_answer() const {
   return std::min<Duration>(context_.length_of(kAskAfter), std::chrono::seconds(1));
-}
-
-// Null if none of that owner's copies is visible.
-Handovers::Line* Handovers::line_of(OwnerId owner) {
-  const bool is_share = shares_.is_share(owner);
-  const std::optional<PeerId> node = is_share ? shares_.steward_of(owner) : leases_.node_of(owner);
-  if (!node) return nullptr;
-  wake_at_ = context_.now;
-  const auto [entry, is_new] = lines_.try_emplace(owner, detector_, owner, *node, is_share);
-  if (is_new) {
-    entry->second.moved_at = context_.now;
-    ++busy_lines_;
-  }
-  return &entry->second;
 }
 
 // A primary or a retained copy is hidden from workers while it is fetched anew, after its disk has
@@ -120,7 +101,10 @@ void Handovers::retain_until_saved(const ObjectId& id) {
   if (line == nullptr) return;
   store_.retain(id);
   // It may be among those that a drain has yet to release.
-  if (!is_draining_ && !std::exchange(line->confirmed, {}).empty()) line->must_scan = true;
+  if (!is_draining_ && !line->confirmed.empty()) {
+    line->confirmed.clear();
+    line->must_scan = true;
+  }
   const Handover* handover = find_in(line->open, id.number);
   line->has_kept_copies = true;
   if (!takes_part(*line, *copy)) return;
@@ -148,10 +132,12 @@ void Handovers::enqueue(Line& line, std::uint64_t number) const {
 }
 
 void Handovers::ask_again(PeerId node) {
-  for (auto& [owner, line] : lines_) {
-    if (line.node() != node || moves_itself(line)) continue;
+  List<Line, AtNode>* lines = find_stable(by_node_, node);
+  if (lines == nullptr) return;
+  for (Line& line : *lines) {
+    if (moves_itself(line)) continue;
     requeue_unanswered(line, context_.now);
-    wake_at_ = context_.now;
+    wake(line);
   }
 }
 
@@ -162,7 +148,7 @@ void Handovers::begin_drain() {
   last_refusal_ = {};
   view_seen_ = 0;
   vouches_.clear();
-  lines_.clear();
+  erase_all();
   scan_all();
 }
 
@@ -172,10 +158,11 @@ void Handovers::end_drain(bool has_succeeded) {
   damaged_.clear();
   queued_.clear();
   vouches_.clear();
-  if (!has_succeeded) lines_.clear();
-  for (auto& [owner, line] : lines_) {
-    line.open.clear();
-    line.put_off.clear();
+  if (!has_succeeded) erase_all();
+  for (const auto& [owner, line] : lines_) {
+    line->open.clear();
+    line->put_off.clear();
+    wake(*line);
   }
   scan_all();
 }
@@ -201,7 +188,8 @@ void Handovers::scan_all() {
 
 Time Handovers::deadline() const {
   const bool has_new_view = !lines_.empty() && view_seen_ != shares_.version();
-  return has_new_view || vouches_.has_answers() ? context_.now : wake_at_;
+  if (has_new_view || vouches_.has_answers()) return context_.now;
+  return std::min(wake_at_, timers_.empty() ? kNever : timers_.begin()->first);
 }
 
 template <class Act>
@@ -209,46 +197,45 @@ void Handovers::take_due(Delayed& delayed, Act act) {
   for (; !delayed.empty() && delayed.front().first <= context_.now; delayed.pop_front()) {
     act(delayed.front().second);
   }
-  if (!delayed.empty()) wake_at_ = std::min(wake_at_, delayed.front().first);
 }
 
 void Handovers::flush() {
   if (deadline() > context_.now) return;
-  wake_at_ = kNever;
   step_left_ = kCopiesInStep;
-  if (std::exchange(view_seen_, shares_.version()) != shares_.version()) follow_view();
+  if (std::exchange(view_seen_, shares_.version()) != shares_.version()) {
+    takers_seen_ = takers_.count();
+    for (Line& line : awaiting_view_) {
+      move_to_back(line.short_of_nodes, line.put_off);
+      move_to_back(line.stranded, line.waiting);
+    }
+    wake_all(awaiting_view_);
+  }
   take_due(to_pass_on_, [this](const ObjectId& id) {
     if (demote(id)) retain_until_saved(id);
   });
   take_due(to_report_, [this](const ObjectId& id) { shares_.note_change(id); });
+  while (!timers_.empty() && timers_.begin()->first <= context_.now) {
+    Line& line = *lines_.at(timers_.begin()->second);
+    wake_by(line, kNever);
+    wake(line);
+  }
   take_answers();
   start_queued();
-  for (auto next = lines_.begin(); next != lines_.end();) {
-    next = advance(next->second) ? std::next(next) : lines_.erase(next);
+  List<Line, Ready> due;
+  due.swap(ready_);
+  while (!due.empty() && step_left_ > 0) advance(take_front(due));
+  ready_.splice(ready_.begin(), due);
+  wake_at_ = ready_.empty() ? kNever : context_.now + kBetweenSteps;
+  for (const Delayed* delayed : {&to_pass_on_, &to_report_}) {
+    if (!delayed->empty()) wake_at_ = std::min(wake_at_, delayed->front().first);
   }
-  busy_lines_ = std::ranges::count_if(std::views::values(lines_), [](const Line& line) {
-    return line.is_scanning() || !line.waiting.empty() || !line.open.empty() ||
-           line.put_off.size() > kLeastWindow;
-  });
-  advance_stage();
+  if (ready_.empty()) advance_stage();
   vouches_.send();
 }
 
-void Handovers::follow_view() {
-  takers_seen_ = takers_.count();
-  for (auto& [owner, line] : lines_) {
-    if (!shares_.is_share(owner)) continue;
-    move_to_back(line.short_of_nodes, line.put_off);
-    move_to_back(line.stranded, line.waiting);
-    if (shares_.steward_of(owner) == line.node()) continue;
-    line.watch.emplace(detector_, Party{shares_.steward_of(owner)});
-    line.is_steward_late = false;
-  }
-}
-
-// False once the line is empty.
-bool Handovers::advance(Line& line) {
-  if (!store_.holds_any_of(line.owner)) return false;
+void Handovers::advance(Line& line) {
+  if (!store_.holds_any_of(line.owner)) return erase(line);
+  follow_steward(line);
   if (!is_draining_) release(line);
   scan(line);
   if (stage_ >= Stage::kSpilled) move_to_back(line.spilled, line.waiting);
@@ -266,19 +253,8 @@ bool Handovers::advance(Line& line) {
   if (moves_itself(line)) remind_steward(line);
   open_more(line, false);
   if (stage_ == Stage::kFurtherCopies && line.waiting.empty()) open_more(line, true);
-  const bool has_more =
-      !line.waiting.empty() || (stage_ == Stage::kFurtherCopies && !line.put_off.empty());
-  const bool has_steps = line.is_scanning() || (line.open.empty() && has_more) ||
-                         (!is_draining_ && !line.confirmed.empty());
-  const bool is_busy =
-      has_steps || !line.open.empty() || !line.stranded.empty() || !line.refused_by_all.empty();
-  if (step_left_ == 0 || (has_steps && line.waiting.empty())) {
-    wake_at_ = std::min(wake_at_, context_.now + kBetweenSteps);
-  }
-  if (is_busy)
-    wake_at_ = std::min(wake_at_, moves_itself(line) ? line.remind_at : line.ask_again_at);
-  return is_busy || !line.confirmed.empty() || !line.put_off.empty() || !line.spilled.empty() ||
-         !line.unasked.empty() || !line.short_of_nodes.empty();
+  step_left_ -= std::min(step_left_, kCopiesForLine);
+  if (!schedule(line)) erase(line);
 }
 
 void Handovers::release(Line& line) {
@@ -311,12 +287,6 @@ void Handovers::requeue_unanswered(Line& line, Time begun_by) {
     line.is_steward_late = true;
     return true;
   });
-}
-
-std::size_t Handovers::window() const {
-  const std::size_t ample = is_draining_ ? kDrainWindow : kServiceWindow;
-  const std::size_t shared = store_.has_ample_heap() ? ample : kScarceWindow;
-  return std::max(shared / std::max<std::size_t>(busy_lines_, 1), kLeastWindow);
 }
 
 // Half a window at a time, so that the batches stay large.
@@ -358,6 +328,7 @@ void Handovers::open_more(Line& line, bool is_further) {
 }
 
 Handovers::Handover& Handovers::begin(Line& line, std::uint64_t number) {
+  line.has_questions = true;
   return line.open[number] = {.serial = ++last_serial_, .began = context_.now};
 }
 
@@ -375,11 +346,11 @@ void Handovers::take_answers() {
   std::map<std::pair<OwnerId, PeerId>, Numbers> refused;
   for (const Vouches::Answer& answer : vouches_.take_answers()) {
     const auto& [id, serial, witness, refusal] = answer;
-    const auto found = lines_.find(id.owner);
-    if (found == lines_.end()) continue;
-    Line& line = found->second;
-    Handover* handover = find_in(line.open, id.number);
+    Line* found = find_stable(lines_, id.owner);
+    Handover* handover = found == nullptr ? nullptr : find_in(found->open, id.number);
     if (handover == nullptr || handover->serial != serial) continue;
+    Line& line = *found;
+    wake(line);
     note_answer(*handover, answer);
     const Copy* copy = store_.find(id);
     if (copy == nullptr || !takes_part(line, *copy)) {
@@ -409,7 +380,7 @@ void Handovers::take_answers() {
     }
   }
   for (const auto& [by, numbers] : refused) {
-    ask_owner(lines_.at(by.first), numbers,
+    ask_owner(*lines_.at(by.first), numbers,
               {.doubted = peers_.address(by.second), .has_no_primaries = true});
   }
 }
@@ -425,7 +396,6 @@ void Handovers::succeed(Line& line, std::uint64_t number) {
     if (line.is_share && store_.demote({line.owner, number})) {
       to_report_.emplace_back(context_.now + (owners_time_to_answer() / 4),
                               ObjectId{line.owner, number});
-      wake_at_ = std::min(wake_at_, to_report_.front().first);
     }
     const Copy* copy = store_.find({line.owner, number});
     if (copy != nullptr && copy->retained) line.confirmed.push_back(number);

@@ -12,12 +12,15 @@
 //
 // To a drain, a copy is a *last copy* until one node in service has vouched for it. It deals with
 // all of those first, and only then asks for the further copies that their objects should have.
+//
+// A node may hold copies of tens of thousands of owners, so a round looks only at those with news.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/detector/detector.h"
@@ -99,6 +102,22 @@ class Handovers {
   using Numbers = std::vector<std::uint64_t>;
   using Nodes = Takers::Nodes;
   using Delayed = std::deque<std::pair<Time, ObjectId>>;
+  // An empty std::deque takes over 500 bytes, and most of a line's queues stay empty.
+  template <class T>
+  using Queue =
+      boost::container::deque<T, void,
+                              boost::container::deque_options_t<boost::container::block_size<16>>>;
+
+  // The copies that one round of the event loop scans or releases.
+  static constexpr std::size_t kCopiesInStep = 65'536;
+
+  // The lists that a Line can be in. See the members that hold them.
+  struct Ready;
+  struct Uncounted;
+  struct MayMove;
+  struct AwaitsStage;
+  struct AwaitsView;
+  struct AtNode;
 
   // The parts of a drain, in order. A disk that hangs must not hold up the copies in memory, and a
   // worker that may have vanished must not take the link or the room that others' last copies need.
@@ -134,9 +153,27 @@ class Handovers {
     std::unique_ptr<Takers::Tried> tried{};  // If it makes the primaries itself.
   };
 
+  // What a drain still waits for, in one line or in all.
+  struct Left {
+    void add(const Left& part, std::int64_t times);
+
+    std::int64_t scanning = 0;  // Lines.
+    std::int64_t unconfirmed = 0;
+    std::int64_t short_of_nodes = 0;
+    std::int64_t last = 0;  // The rest are those of LastCopies.
+    std::int64_t of_workers = 0;
+    std::int64_t expired = 0;
+    std::int64_t refused = 0;
+  };
+
   // One owner's copies on their way out. Only a window of them have handovers, since the node's
   // heap may be full.
-  struct Line {
+  struct Line : ListHook<Ready>,
+                ListHook<Uncounted>,
+                ListHook<MayMove>,
+                ListHook<AwaitsStage>,
+                ListHook<AwaitsView>,
+                ListHook<AtNode> {
     Line(Detector& detector, OwnerId of, PeerId at, bool of_job)
         : owner(of), is_share(of_job), watch(std::in_place, detector, Party{at}) {}
     PeerId node() const { return watch.value().node(); }
@@ -147,29 +184,42 @@ class Handovers {
     std::optional<Detector::Watch> watch;  // On the owner's node, or the steward.
     bool must_scan = false;                // The store may have copies that no list here has.
     std::optional<std::uint64_t> scan_from;
-    std::deque<std::uint64_t> waiting;
+    Queue<std::uint64_t> waiting;
     Map<std::uint64_t, Handover> open;
-    std::deque<std::uint64_t> confirmed;  // In a drain, and still retained.
-    bool has_kept_copies = false;         // The drain has met a primary or a retained copy.
+    Queue<std::uint64_t> confirmed;  // In a drain, and still retained.
+    bool has_kept_copies = false;    // The drain has met a primary or a retained copy.
     // In a drain.
-    std::deque<std::uint64_t> spilled;   // Until Stage::kSpilled.
-    std::deque<std::uint64_t> unasked;   // Cache whose steward is late, until Stage::kUnaskedCache.
-    std::deque<std::uint64_t> stranded;  // Last copies that all have refused, until ask_again_at.
-    std::deque<Backed> put_off;          // Until Stage::kFurtherCopies.
-    std::deque<Backed> refused_by_all;   // Until ask_again_at.
-    std::deque<Backed> short_of_nodes;   // Until the view changes.
-    bool was_refused = false;            // One of its copies has been stranded.
-    bool may_repeat = false;             // A number may be in `stranded` twice.
-    Time moved_at{};                     // When its worker last answered, or moved bytes.
-    bool is_steward_late = false;        // So nothing waits for its hints.
+    Queue<std::uint64_t> spilled;   // Until Stage::kSpilled.
+    Queue<std::uint64_t> unasked;   // Cache whose steward is late, until Stage::kUnaskedCache.
+    Queue<std::uint64_t> stranded;  // Last copies that all have refused, until ask_again_at.
+    Queue<Backed> put_off;          // Until Stage::kFurtherCopies.
+    Queue<Backed> refused_by_all;   // Until ask_again_at.
+    Queue<Backed> short_of_nodes;   // Until the view changes.
+    bool was_refused = false;       // One of its copies has been stranded.
+    bool may_repeat = false;        // A number may be in `stranded` twice.
+    Time moved_at{};                // When its worker last answered, or moved bytes.
+    bool is_steward_late = false;   // So nothing waits for its hints.
+    bool has_questions = false;     // A handover may be waiting for its witnesses.
     Time remind_at = Time::min();
 
     Time ask_again_at = Time::min();
     int lapses = 0;  // How often answers have come too late. Each time doubles the limit.
     Time lapsed_at = Time::min();
+
+    Time wake_at = kNever;
+    bool needs_window = true;
+    Left counted;  // Its part of `left_`.
   };
 
   Line* line_of(OwnerId owner);
+  void wake(Line& line);
+  void wake_by(Line& line, Time time);
+  template <class Lines>
+  void wake_all(Lines& lines) {
+    while (!lines.empty()) wake(take_front(lines));
+  }
+  void erase(Line& line);
+  void erase_all();
   bool takes_part(const Line& line, const Copy& copy) const;
   void scan_all();
   void add(Line& line, std::uint64_t number);
@@ -178,8 +228,9 @@ class Handovers {
 
   template <class Act>
   void take_due(Delayed& delayed, Act act);
-  void follow_view();
-  bool advance(Line& line);
+  void advance(Line& line);
+  void follow_steward(Line& line);
+  bool schedule(Line& line);
   void release(Line& line);
   void scan(Line& line);
   void requeue_unanswered(Line& line, Time begun_by);
@@ -194,6 +245,8 @@ class Handovers {
   Duration owners_time_to_answer() const;
 
   // These are in handovers_in_drain.cc.
+  const Left& left() const;
+  Left count(const Line& line) const;
   bool has_lost_its_node(const Line& line) const;
   bool is_excused(const Line& line) const;
   bool has_stalled(const Line& line) const;
@@ -219,7 +272,15 @@ class Handovers {
   Vouches vouches_;
   DamagedPrimaries damaged_{context_, peers_, shares_};
 
-  std::map<OwnerId, Line> lines_;
+  StableMap<OwnerId, Line> lines_;
+  StableMap<PeerId, List<Line, AtNode>> by_node_;
+  List<Line, Ready> ready_;
+  std::set<std::pair<Time, OwnerId>> timers_;
+  List<Line, AwaitsStage> awaiting_stage_;
+  List<Line, AwaitsView> awaiting_view_;
+  List<Line, MayMove> may_move_;  // No other line moves last copies.
+  mutable List<Line, Uncounted> uncounted_;
+  mutable Left left_;                    // But for the changes of those.
   std::pair<OwnerId, Nodes> witnesses_;  // For that owner's next Demote.
   bool is_draining_ = false;             // From begin_drain() to end_drain().
   bool will_exit_ = false;
@@ -228,7 +289,7 @@ class Handovers {
   Delayed to_pass_on_;
   Delayed to_report_;
   Failure last_refusal_{};
-  std::size_t busy_lines_ = 0;  // As of the last flush.
+  std::size_t busy_lines_ = 0;  // They share the window.
   std::uint64_t view_seen_ = 0;
   std::size_t takers_seen_ = 0;
   Vouches::Serial last_serial_ = 0;

@@ -8,16 +8,47 @@ namespace plasmid {
 
 // What is left
 
-std::uint64_t Handovers::unconfirmed() const {
-  std::uint64_t count = damaged_.count();
-  for (const auto& [owner, line] : lines_) {
-    if (line.is_scanning()) return std::max<std::uint64_t>(store_.objects(), 1);
-    if (!is_excused(line)) count += line.waiting.size() + line.open.size();
-    if (!is_excused(line)) count += line.spilled.size() + line.put_off.size();
-    count += line.unasked.size() + line.stranded.size();
-    count += line.refused_by_all.size() + line.short_of_nodes.size();
+void Handovers::Left::add(const Left& part, std::int64_t times) {
+  for (const auto field : {&Left::scanning, &Left::unconfirmed, &Left::short_of_nodes, &Left::last,
+                           &Left::of_workers, &Left::expired, &Left::refused}) {
+    this->*field += part.*field * times;
   }
-  return count;
+}
+
+Handovers::Left Handovers::count(const Line& line) const {
+  if (line.is_scanning()) return {.scanning = 1};
+  const auto size = [](const auto&... queues) { return (std::ssize(queues) + ...); };
+  Left left{
+      .unconfirmed = size(line.unasked, line.stranded, line.refused_by_all, line.short_of_nodes),
+      .short_of_nodes = size(line.short_of_nodes)};
+  if (is_excused(line)) return left;
+  left.unconfirmed += size(line.waiting, line.open, line.spilled, line.put_off);
+  left.last = size(line.waiting, line.spilled, line.unasked, line.stranded);
+  left.refused = size(line.stranded);
+  for (const Handover& handover : std::views::values(line.open)) {
+    if (!handover.is_last()) continue;
+    ++left.last;
+    if (handover.tried && handover.tried->is_last_try()) ++left.refused;
+  }
+  if (!line.is_share) left.of_workers = left.last;
+  if (line.was_refused && leases_.is_orphan(line.owner)) left.expired = left.last;
+  return left;
+}
+
+// A worker that is excused or an orphan may be back at any moment, so its line is counted each
+// time.
+const Handovers::Left& Handovers::left() const {
+  for_each_member(uncounted_, [this](Line& line) {
+    left_.add(line.counted, -1);
+    left_.add(line.counted = count(line), 1);
+    if (line.counted.expired == 0 && !is_excused(line)) line.ListHook<Uncounted>::unlink();
+  });
+  return left_;
+}
+
+std::uint64_t Handovers::unconfirmed() const {
+  if (left().scanning > 0) return std::max<std::uint64_t>(store_.objects(), 1);
+  return damaged_.count() + left_.unconfirmed;
 }
 
 LastCopies Handovers::last_copies() const {
@@ -29,40 +60,27 @@ LastCopies Handovers::last_copies() const {
     }
     return last;
   }
-  for (const auto& [owner, line] : lines_) {
-    if (line.is_scanning()) {
-      return {.count = std::max<std::uint64_t>(store_.objects(), 1), .is_estimate = true};
-    }
-    if (is_excused(line)) continue;
-    std::uint64_t count =
-        line.waiting.size() + line.spilled.size() + line.unasked.size() + line.stranded.size();
-    last.refused += line.stranded.size();
-    for (const Handover& handover : std::views::values(line.open)) {
-      if (!handover.is_last()) continue;
-      ++count;
-      if (handover.tried && handover.tried->is_last_try()) ++last.refused;
-    }
-    last.count += count;
-    if (!line.is_share) last.of_workers += count;
-    if (line.was_refused && leases_.is_orphan(owner)) last.expired += count;
-  }
+  if (left().scanning > 0)
+    return {.count = std::max<std::uint64_t>(store_.objects(), 1), .is_estimate = true};
+  last.count = left_.last;
+  last.of_workers = left_.of_workers;
+  last.expired = left_.expired;
+  last.refused = left_.refused;
   return last;
 }
 
 std::uint64_t Handovers::short_of_nodes() const {
   if (takers_seen_ != takers_.count()) return 0;  // The view has changed, and flush() is to come.
-  std::uint64_t count = 0;
-  for (const auto& [owner, line] : lines_) count += line.short_of_nodes.size();
-  return count;
+  return left().short_of_nodes;
 }
 
 std::uint64_t Handovers::of_silent_owners() const {
-  std::uint64_t count = 0;
+  std::uint64_t sum = 0;
   for (const auto& [owner, line] : lines_) {
-    if (!line.is_share && !is_excused(line) && detector_.overdue(*line.watch) >= kAskAfter)
-      count += line.waiting.size() + line.open.size() + line.spilled.size() + line.put_off.size();
+    if (!line->is_share && detector_.overdue(*line->watch) >= kAskAfter)
+      sum += count(*line).unconfirmed;
   }
-  return count;
+  return sum;
 }
 
 // Another life has the name of the worker's node, as after a reboot. That is no proof of its end.
@@ -88,11 +106,11 @@ bool Handovers::is_excused(const Line& line) const {
 
 // The bytes that a handover moves say nothing of the worker.
 void Handovers::on_advanced(const ObjectId& id) {
-  const auto found = lines_.find(id.owner);
-  if (found == lines_.end()) return;
-  const Handover* handover = find_in(found->second.open, id.number);
-  if (handover == nullptr || !(handover->tried || handover->is_guess))
-    found->second.moved_at = context_.now;
+  Line* line = find_stable(lines_, id.owner);
+  const Handover* handover = line == nullptr ? nullptr : find_in(line->open, id.number);
+  if (line == nullptr || (handover != nullptr && (handover->tried || handover->is_guess))) return;
+  line->moved_at = context_.now;
+  wake(*line);
 }
 
 void Handovers::prepare_to_exit() {
@@ -169,19 +187,22 @@ bool Handovers::moves_last_copies(const Line& line) const {
 
 // While a job's last copy has found no room, a further copy must not take any that comes free.
 void Handovers::advance_stage() {
-  const auto moves = [this](const Line& line) { return moves_last_copies(line); };
-  if (stage_ == Stage::kFurtherCopies || std::ranges::any_of(std::views::values(lines_), moves))
-    return;
+  if (stage_ == Stage::kFurtherCopies) return;
+  for (; !may_move_.empty(); may_move_.pop_front()) {
+    if (moves_last_copies(may_move_.front())) return;
+  }
   if (stage_ == Stage::kOfStalledWorkers) {
     const LastCopies last = last_copies();
     if (last.count > last.of_workers) return;
   }
   stage_ = static_cast<Stage>(static_cast<int>(stage_) + 1);
   wake_at_ = context_.now;
-  if (!will_exit_ || stage_ != Stage::kOfStalledWorkers) return;
-  for (Line& line : std::views::values(lines_)) {
-    if (has_stalled(line)) requeue_unanswered(line, context_.now);
+  if (will_exit_ && stage_ == Stage::kOfStalledWorkers) {
+    for (Line& line : awaiting_stage_) {
+      if (has_stalled(line)) requeue_unanswered(line, context_.now);
+    }
   }
+  wake_all(awaiting_stage_);
 }
 
 void Handovers::note_answer(Handover& handover, const Vouches::Answer& answer) {
@@ -221,10 +242,12 @@ void Handovers::remind_steward(Line& line) {
   if (line.remind_at > context_.now) return;
   const Duration pause = owners_time_to_answer() / 8;
   line.remind_at = context_.now + pause;
+  line.has_questions = false;
   Numbers unanswered;
   for (const auto& [number, handover] : line.open) {
-    if (handover.awaits_witnesses() && handover.began <= context_.now - pause)
-      unanswered.push_back(number);
+    if (!handover.awaits_witnesses()) continue;
+    line.has_questions = true;
+    if (handover.began <= context_.now - pause) unanswered.push_back(number);
   }
   ask_owner(line, unanswered, {.has_no_primaries = true});
 }
@@ -285,11 +308,11 @@ void Handovers::find_takers(Line& line, const Copy& copy) {
 void Handovers::start_queued() {
   for (; !queued_.empty() && vouches_.may_move_more(); queued_.pop_front()) {
     const ObjectId id = queued_.front();
-    const auto found = lines_.find(id.owner);
-    if (found == lines_.end()) continue;
-    Line& line = found->second;
-    Handover* handover = find_in(line.open, id.number);
+    Line* found = find_stable(lines_, id.owner);
+    Handover* handover = found == nullptr ? nullptr : find_in(found->open, id.number);
     if (handover == nullptr || !std::exchange(handover->is_queued, false)) continue;
+    Line& line = *found;
+    wake(line);
     const Copy* copy = store_.find(id);
     if (copy != nullptr && takes_part(line, *copy)) {
       find_takers(line, *copy);
