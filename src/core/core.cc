@@ -248,8 +248,8 @@ OwnerId Core::add_worker(int process) {
   return id;
 }
 
-void Core::add_steward(OwnerId share, Buffer& inbox) {
-  links_.inboxes.emplace(share, &inbox);
+void Core::add_steward(OwnerId share, BuiltInLinks::Inbox inbox) {
+  links_.inboxes.emplace(share, std::move(inbox));
   workers_.emplace(share, std::make_unique<Worker>(tools_, share, 0, answered_));
   workers_.at(share)->owner()->on_new_roster();
 }
@@ -262,7 +262,7 @@ void Core::remove_steward(OwnerId share) {
 Layer::Seat Core::attach(Layer& layer) {
   layer_ = &layer;
   const OwnerId id = add_worker();
-  links_.inboxes.emplace(id, &for_layer_);
+  links_.inboxes.emplace(id, [this]() -> Buffer& { return for_layer_; });
   return {id, for_layer_};
 }
 

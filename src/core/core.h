@@ -8,6 +8,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <utility>
@@ -74,16 +75,18 @@ class Layer {
 // stewards of jobs' shares. The messages for those collect in buffers.
 class BuiltInLinks final : public WorkerLinks {
  public:
+  using Inbox = std::function<Buffer&()>;
+
   explicit BuiltInLinks(WorkerLinks& others) : others_(others) {}
 
   Buffer& outbox(OwnerId worker) override {
-    Buffer** inbox = find_in(inboxes, worker);
-    return inbox != nullptr ? **inbox : others_.outbox(worker);
+    const Inbox* inbox = find_in(inboxes, worker);
+    return inbox != nullptr ? (*inbox)() : others_.outbox(worker);
   }
   void recycle(Reservation room) override { others_.recycle(std::move(room)); }
   void renew(Renewal& renewal) override { others_.renew(renewal); }
 
-  Map<OwnerId, Buffer*> inboxes;
+  Map<OwnerId, Inbox> inboxes;
 
  private:
   WorkerLinks& others_;
@@ -136,7 +139,7 @@ class Core {
   void remove_worker(OwnerId id);
 
   // A share's steward is a worker under the share's id, whose messages collect in `inbox`.
-  void add_steward(OwnerId share, Buffer& inbox);
+  void add_steward(OwnerId share, BuiltInLinks::Inbox inbox);
   void remove_steward(OwnerId share);
 
   // Gives the layer a worker of its own. The Core is not used once the layer has been destroyed.

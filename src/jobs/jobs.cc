@@ -59,7 +59,7 @@ void Jobs::describe(const wire::Route& route, const wire::JobInfo& job, PeerId f
 std::uint64_t Jobs::detached_objects() const {
   std::uint64_t objects = 0;
   for (const auto& [id, steward] : stewards_) {
-    if (cluster_.shares.find(id)->job.id == kStandingJob) objects += steward->directory().objects();
+    if (cluster_.shares.find(id)->job.id == kStandingJob) objects += steward->objects();
   }
   return objects;
 }
@@ -76,17 +76,21 @@ Steward* Jobs::steward_for(Share& share) {
 
 Steward& Jobs::appoint(Share& share, bool is_founder, wire::NumberRange window) {
   auto& steward = stewards_[share.id] =
-      std::make_unique<Steward>(cluster_, share, is_founder, window);
-  core_.add_steward(share.id, steward->inbox());
+      std::make_unique<Steward>(cluster_, agenda_, share, is_founder, window);
+  core_.add_steward(share.id, [of = steward.get()]() -> Buffer& { return of->inbox(); });
   return *steward;
 }
 
 void Jobs::resign(OwnerId id) {
   if (!stewards_.contains(id)) return;
-  if (!cluster_.shares.find(id)->has_ended && directory_of(id).objects() > 0) audits_.on_resigned();
+  const Share& share = *cluster_.shares.find(id);
+  if (!share.has_ended && directory_of(id).objects() > 0) audits_.on_resigned();
   core_.remove_steward(id);
   stewards_.erase(id);
-  std::erase_if(own_, [&](const auto& entry) { return entry.second == id; });
+  for (const std::uint8_t copies : {std::uint8_t{0}, copies_of(id)}) {
+    const auto own = own_.find({share.job.id, copies});
+    if (own != own_.end() && own->second == id) own_.erase(own);
+  }
 }
 
 std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& message) {
@@ -324,12 +328,22 @@ void Jobs::on_time() {
   const Time now = cluster_.context.now;
   cluster_.started_at = std::min(cluster_.started_at, now);
   follow_view();
+  notice_pause();
+  agenda_.wake_the_due(now);
   if (ticks_.take_tick(now)) tick();
   if (rounds_.take_tick(now)) on_round();
+  review_some_shares();
   if (orphans_.has_work()) orphans_.drop_some();
   if (provisionals_.has_work()) provisionals_.drop_some();
   audits_.on_time();
   has_swept_ = false;
+}
+
+// The Core ticks while it guards any holder, so a longer gap was a pause of this node.
+void Jobs::notice_pause() {
+  const Context& context = cluster_.context;
+  if (guarded_at_ >= context.now - context.length_of((kTicksPerTimeout / 2) + 1)) return;
+  for (const auto& [id, steward] : stewards_) steward->directory().on_frozen(context.now);
 }
 
 void Jobs::tick() {
@@ -340,15 +354,14 @@ void Jobs::tick() {
   seeks_.tick();
   orphans_.tick();
   missed_frees_.tick();
-  for (auto next = stewards_.begin(); next != stewards_.end();) {
-    const OwnerId id = next->first;
-    Steward& steward = *(next++)->second;
+  agenda_.tick([this](Steward& steward) {
+    Share& share = steward.share();
     const auto window = steward.tick();
-    if (!window) continue;
+    if (!window) return;
     const bool must_pass_again = window->first > 0 && steward.must_pass_again();
-    resign(id);
-    appoint(*cluster_.shares.find(id), false, *window).must_pass_again() = must_pass_again;
-  }
+    resign(share.id);
+    appoint(share, false, *window).must_pass_again() = must_pass_again;
+  });
   turns_.tick();
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->tick();
 }
@@ -367,14 +380,13 @@ void Jobs::flush() {
   seeks_.flush();
   missed_frees_.flush();
   audits_.follow_drain();
-  bool needs_ticks = !ledger_.is_told() || orphans_.needs_ticks() || missed_frees_.needs_ticks() ||
-                     !calls_.empty() || seeks_.needs_ticks() || frees_.needs_ticks() ||
-                     reports_.needs_ticks() || provisionals_.needs_ticks() || turns_.needs_ticks();
-  for (const auto& steward : std::views::values(stewards_)) {
-    steward->flush();
-    needs_ticks = needs_ticks || steward->needs_ticks();
-  }
+  agenda_.take_ready(std::mem_fn(&Steward::flush));
+  const bool needs_ticks = agenda_.needs_ticks() || !ledger_.is_told() || orphans_.needs_ticks() ||
+                           missed_frees_.needs_ticks() || !calls_.empty() || seeks_.needs_ticks() ||
+                           frees_.needs_ticks() || reports_.needs_ticks() ||
+                           provisionals_.needs_ticks() || turns_.needs_ticks();
   const Time now = cluster_.context.now;
+  guarded_at_ = cluster_.tools.guards.idle() ? kNever : now;
   const bool has_records = !ledger_.empty() || !cluster_.shares.all().empty();
   ticks_.run_if(needs_ticks, now);
   rounds_.run_if(ledger_.has_living() || !cluster_.shares.all().empty(), now);
@@ -390,18 +402,15 @@ void Jobs::flush() {
 }
 
 bool Jobs::is_flushed() const {
-  return !cluster_.shares.has_changed() && resigning_.empty() &&
-         std::ranges::all_of(stewards_, [](const auto& of) { return of.second->is_flushed(); });
+  return !cluster_.shares.has_changed() && resigning_.empty() && !agenda_.has_ready();
 }
 
 Time Jobs::deadline() const {
   const bool has_steps = frees_.has_work() || orphans_.has_work() || missed_frees_.has_work() ||
-                         provisionals_.has_work() || seeks_.has_work();
+                         provisionals_.has_work() || seeks_.has_work() || !unreviewed_.empty();
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
-  Time deadline =
-      std::min({ticks_.deadline(), rounds_.deadline(), reports_.deadline(), audits_.deadline()});
-  for (const auto& [id, steward] : stewards_) deadline = std::min(deadline, steward->deadline());
-  return deadline;
+  return std::min({ticks_.deadline(), rounds_.deadline(), reports_.deadline(), audits_.deadline(),
+                   agenda_.deadline()});
 }
 
 // An offer may wait for room for a --full-timeout, and its share must be known when it gets it.
@@ -425,11 +434,18 @@ void Jobs::on_round() {
   ++round_count_;
   orphans_.note_open_uses();
   ledger_.tick();
-  std::vector<OwnerId> forgotten;
-  for (const auto& [id, share] : cluster_.shares.all()) {
-    if (is_forgotten_after_round(*share)) forgotten.push_back(id);
+  if (!unreviewed_.empty()) return;
+  for (const auto& [id, share] : cluster_.shares.all()) unreviewed_.push_back(id);
+}
+
+void Jobs::review_some_shares() {
+  constexpr int kInStep = 256;
+  for (int left = kInStep; left > 0 && !unreviewed_.empty(); --left) {
+    Share* share = cluster_.shares.find(unreviewed_.back());
+    unreviewed_.pop_back();
+    if (share != nullptr && is_forgotten_after_round(*share)) forget(share->id);
   }
-  for (const OwnerId id : forgotten) forget(id);
+  if (unreviewed_.empty()) unreviewed_.shrink_to_fit();
 }
 
 void Jobs::forget(OwnerId id) {

@@ -95,6 +95,8 @@ class Jobs {
   void end(Share& share);
   void tick();
   void on_round();
+  void review_some_shares();
+  void notice_pause();
   bool is_forgotten_after_round(Share& share);
 
   Core& core_;
@@ -108,12 +110,15 @@ class Jobs {
   Provisionals provisionals_{cluster_};
   Audits audits_{cluster_,
                  [this](std::uint32_t stamp) { return turns_.are_mended() && is_mended(stamp); }};
+  Agenda<Steward> agenda_;
   Stewards stewards_;
   Turns turns_{cluster_, stewards_, [this](Share& share) { steward_for(share); },
                [this](OwnerId share) { resign(share); }};
   std::map<std::pair<JobId, std::uint8_t>, OwnerId> own_;  // By job and copies.
   std::map<wire::Tag, Call*> calls_;
   std::vector<OwnerId> resigning_;
+  std::vector<OwnerId> unreviewed_;  // In this round.
+  Time guarded_at_ = kNever;         // The last flush, if some holders were guarded then.
   Map<Address, Time> refused_at_;
   Random random_;
   std::uint64_t view_version_ = 0;

@@ -17,8 +17,10 @@ void deliver_all(Buffer& messages, Handle handle) {
 
 }  // namespace
 
-Steward::Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRange window)
+Steward::Steward(Cluster& cluster, Agenda<Steward>& agenda, Share& share, bool is_founder,
+                 wire::NumberRange window)
     : cluster_(cluster),
+      agenda_(agenda),
       share_(share),
       is_founder_(is_founder),
       window_(window),
@@ -28,6 +30,7 @@ Steward::Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRa
                    return take_heap(bytes, is_optional ? Use::kOptional : Use::kReading);
                  }),
       roll_(cluster, share.route(), is_founder, window) {
+  directory().rely_on_node_for_pauses();
   if (share.unreached != kSelf) roll_.excuse(share.unreached);
 }
 
@@ -66,7 +69,7 @@ void Steward::claim(PeerId holder) {
 
 // News of the holder's restart is in the inbox, and must reach the directory first.
 void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
-  deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
+  deliver_all(inbox(), [this](const wire::Message& message) { return on_message(message); });
   std::vector<std::uint64_t> freed;
   std::vector<wire::Holding> live;
   live.reserve(report.items.size());
@@ -86,6 +89,7 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
 }
 
 void Steward::on_freed(std::span<const NumberSet::Run> runs) {
+  wake();
   unapplied_.insert(unapplied_.end(), runs.begin(), runs.end());
   detours_.watch();
 }
@@ -108,7 +112,7 @@ void Steward::free_some() {
 
 // Only a restart puts an heir at the founder's address, and its roll call tells the holder so.
 void Steward::on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask) {
-  is_founder_ ? commits_.on_ask(from, ask) : roll_.recount(from);
+  is_founder_ ? commits().on_ask(from, ask) : roll().recount(from);
 }
 
 std::vector<const Set<std::uint64_t>*> Steward::open_puts() const {
@@ -134,7 +138,7 @@ wire::ShareTotal Steward::total() const {
 }
 
 void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
-  if (!window_.is_all() && cluster_.store.has_ample_heap()) must_pass_again_ = true;
+  if (!window_.is_all() && cluster_.store.has_ample_heap()) must_pass_again() = true;
   if (!knows_all()) return;
   std::vector<Ref> refs;
   const auto open = open_puts();
@@ -329,6 +333,8 @@ void Steward::flush() {
   const Time now = cluster_.context.now;
   if (!is_held() && directory_.deadline() <= now) directory_.on_time(now);
   deliver_all(said_, [this](const wire::Message& message) { return pass_on(message); });
+  agenda_.schedule(*this, deadline(), needs_ticks());
+  if (!is_flushed()) wake();
 }
 
 Time Steward::deadline() const {
@@ -338,7 +344,7 @@ Time Steward::deadline() const {
 }
 
 void Steward::on_new_view() {
-  roll_.on_new_view();
+  roll().on_new_view();
   look_again();
   detours_.watch();
   must_pass_again_ = must_pass_again_ || !window_.is_all();
@@ -370,7 +376,7 @@ std::optional<wire::NumberRange> Steward::tick() {
 }
 
 bool Steward::is_spent_after_round() {
-  roll_.recount_if_heap_is_back();
+  roll().recount_if_heap_is_back();
   must_pass_again_ = must_pass_again_ || !window_.is_all();  // For damage, or heap that is back.
   const bool is_empty = !is_founder_ && roll_.is_complete() && directory_.objects() == 0;
   empty_rounds_ = is_empty ? empty_rounds_ + 1 : 0;

@@ -12,6 +12,7 @@
 #include <functional>
 #include <span>
 
+#include "base/agenda.h"
 #include "jobs/commits.h"
 #include "jobs/detours.h"
 #include "jobs/roll.h"
@@ -19,14 +20,18 @@
 
 namespace plasmid::jobs {
 
-class Steward {
+// It is flushed only after wake(), which all that can give it work must call.
+class Steward : public Agenda<Steward>::Entry {
  public:
-  Steward(Cluster& cluster, Share& share, bool is_founder, wire::NumberRange window);
+  Steward(Cluster& cluster, Agenda<Steward>& agenda, Share& share, bool is_founder,
+          wire::NumberRange window);
 
-  Buffer& inbox() { return heard_; }
-  Directory& directory() { return directory_; }
-  Roll& roll() { return roll_; }
-  Commits& commits() { return commits_; }
+  Share& share() const { return share_; }
+  Buffer& inbox() { return wake().heard_; }
+  Directory& directory() { return wake().directory_; }
+  Roll& roll() { return wake().roll_; }
+  Commits& commits() { return wake().commits_; }
+  std::size_t objects() const { return directory_.objects(); }
   bool knows_all() const { return is_founder_ || roll_.is_complete(); }
 
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
@@ -44,24 +49,28 @@ class Steward {
   // Passes messages both ways between the directory and its Worker.
   void flush();
   bool is_flushed() const { return heard_.empty() && said_.empty(); }
-  Time deadline() const;
   void on_new_view();
   // Returns the window with which to begin anew, if any.
   std::optional<wire::NumberRange> tick();
-  bool needs_ticks() const {
-    return roll_.needs_ticks() || commits_.needs_ticks() || is_passing_ || must_pass_again_;
-  }
   // It is in the middle of nothing, though it may have failed.
   bool is_at_rest() const {
     return !is_held() && !is_passing_ && is_flushed() && unapplied_.empty() &&
            cluster_.tools.workers.at(share_.id)->requests().empty();
   }
   // A loss may have come after an earlier window's turn.
-  bool& must_pass_again() { return must_pass_again_; }
+  bool& must_pass_again() { return wake().must_pass_again_; }
   // True once it has been empty for --orphan-time, and nothing can be put into it.
   bool is_spent_after_round();
 
  private:
+  Steward& wake() {
+    agenda_.wake(*this);
+    return *this;
+  }
+  Time deadline() const;
+  bool needs_ticks() const {
+    return roll_.needs_ticks() || commits_.needs_ticks() || is_passing_ || must_pass_again_;
+  }
   bool is_held() const { return !is_founder_ && roll_.is_counting(); }
   std::vector<const Set<std::uint64_t>*> open_puts() const;
   bool take_heap(std::uint64_t bytes, HeapBudget::Use use);
@@ -76,6 +85,7 @@ class Steward {
   void hint_again();
 
   Cluster& cluster_;
+  Agenda<Steward>& agenda_;
   Share& share_;
   const bool is_founder_;
   const wire::NumberRange window_;

@@ -440,12 +440,15 @@ void Directory::apply_news() {
   repairs_.apply_news();
 }
 
+void Directory::on_frozen(Time now) {
+  holders_.doubt_the_guarded();
+  for (const HolderIndex holder : repairs_.destinations()) holders_.doubt(holder);
+  schedule(now);
+}
+
 void Directory::on_time(Time now) {
   drops_.on_time(now);
-  if (has_been_frozen(now)) {
-    holders_.doubt_the_guarded();
-    for (const HolderIndex holder : repairs_.destinations()) holders_.doubt(holder);
-  }
+  if (has_been_frozen(now)) on_frozen(now);
   if (beats_.take_tick(now)) beat();
   if (ticks_.take_tick(now)) {
     holders_.tick();
@@ -481,7 +484,9 @@ void Directory::schedule(Time now) {
   const bool has_calls = !replications_.idle() || !holder_checks_.idle();
   if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || has_calls) due_ = now;
   ticks_.run_if(holders_.needs_tick() || holder_checks_.needs_tick(), now);
-  beats_.run_if(!holders_.idle() || !repairs_.idle() || has_calls, now);
+  // Beats tell a worker that it has been frozen, and the last one ends the guards.
+  const bool guards = holders_.is_guarding() && (notices_pauses_ || replicated_ == 0);
+  beats_.run_if(guards || !holders_.idle() || !repairs_.idle() || has_calls, now);
 }
 
 }  // namespace plasmid

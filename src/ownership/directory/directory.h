@@ -67,6 +67,9 @@ class Directory {
   std::size_t objects() const { return records_.size(); }
 
   // The rest is for the steward of a job's share, and mostly in holdings.cc.
+  // An idle directory then needs no beats, since its node calls on_frozen() after a pause.
+  void rely_on_node_for_pauses() { notices_pauses_ = false; }
+  void on_frozen(Time now);
   const Records& records() const { return records_; }
   const Holders& holders() const { return holders_; }
   const Drops& drops() const { return drops_; }
@@ -131,6 +134,7 @@ class Directory {
   Ticker beats_;
   Ticker ticks_{timeout_};
   Ticks beat_count_ = 0;
+  bool notices_pauses_ = true;
   bool is_loss_new_ = false;    // A holder has been lost since the last on_time().
   Time lost_at_ = Time::min();  // When the repairs after the latest loss began.
   Time warn_again_at_ = Time::min();

@@ -279,7 +279,8 @@ void Holders::stop_watching() {
 }
 
 void Holders::beat(bool anything_to_guard) {
-  idle_ = !anything_to_guard;  // Beats tell the owner that it has been frozen.
+  idle_ = true;
+  is_guarding_ = anything_to_guard;
   ++beats_;
   for (HolderIndex index = 0; index < holders_.size(); ++index) {
     Holder& holder = holders_[index];

@@ -176,6 +176,7 @@ class Holders {
   void stop_watching();
   void beat(bool anything_to_guard);
   bool idle() const { return idle_; }
+  bool is_guarding() const { return is_guarding_; }
 
  private:
   struct Holder {
@@ -239,6 +240,7 @@ class Holders {
   Beat beats_ = 0;
   bool has_news_ = false;
   bool idle_ = true;
+  bool is_guarding_ = false;
 };
 
 template <class Acceptable>

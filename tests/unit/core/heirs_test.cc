@@ -52,6 +52,18 @@ TEST_F(Heirs, AnUnknownObjectIsNeverTakenForFreed) {
   EXPECT_EQ(look_up(5).fate, wire::Fate::kFreed);
 }
 
+TEST_F(Heirs, SetNoTimerWhileTheirObjectsHaveAllTheirCopies) {
+  hear(1, encoded(wire::Holdings{share_, 1, 1, wire::kNoTerm, 0, 0, 0}, {}));
+  for (Ticks tick = 0; tick < 3 * kAskAfter; ++tick, pass(1)) {
+    for (const int member : {1, 2}) {
+      answer_roll_calls(member, {5});
+      answer_pings(member);
+    }
+  }
+  ASSERT_FALSE(core_.tools().guards.idle());
+  EXPECT_GT(core_.tools().jobs->deadline(), now_ + ticks_length(kTimeout, kAskAfter));
+}
+
 TEST_F(Heirs, AnObjectIsLostOnlyAfterAWholeCallWithNoReportOfIt) {
   EXPECT_FALSE(look_up(5).is_complete);
   answer_roll_calls(1, {});
