@@ -9,7 +9,6 @@ from node import CACHE, LEAVING, PRIMARY, Node
 MUTATIONS = (
     "a steward's word is enough",
     "a fellow that has let go says nothing",
-    "a free goes only to fellows",
 )
 
 
@@ -58,9 +57,3 @@ class FellowNode(Node):
     def on_told(self, sender: int, life: int, statement: tuple, tag: tuple) -> None:
         if self.confirmed.get(sender) == tag:
             self.confirmed[sender] = life, statement
-
-    def must_hear(self, fact: str) -> list[int]:
-        """A ref names only its home, so a free goes to every member, as the end of a job does."""
-        if fact == "freed" and self.mutated("a free goes only to fellows"):
-            return [index for index in self.members("up") if index in self.fellows]
-        return super().must_hear(fact)

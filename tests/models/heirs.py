@@ -1,18 +1,13 @@
 """The design with heirs: one steward keeps the directory, and holders report to it."""
 
-from node import NONE, RECORDERS, Node
+from node import NONE, Node
 
 MUTATIONS = (
     "a put's copies are final",
     "a put does not wait for its commit",
     "an absent record means a free",
     "a confirmed free is forgotten",
-    "a free is not recorded",
-    "a record is not passed on",
-    "a drain takes its records with it",
-    "a drain leaves its records with one node",
-    "a drain trusts old confirmations",
-    "a draining node counts as a recorder",
+    "an heir does not follow the frees",
     "a steward's word is enough",
     "a steward counts a former life's report",
     "a holder forgets its former steward",
@@ -124,14 +119,7 @@ class HeirNode(Node):
         roles = self.roles()
         return all(roles.get(index) == NONE for index in range(len(self.view)))
 
-    # The recorders: F1 and F3.
-
-    def must_hear(self, fact: str) -> list[int]:
-        if fact == "ended":
-            return super().must_hear(fact)
-        return self.members("up")[: 1 if self.mutated("a free is not recorded") else RECORDERS]
-
-    def is_recorded(self, fact: str) -> bool:
-        if fact == "freed" and self.mutated("a free is not recorded"):
-            return not self.yet_to_hear(fact)
-        return super().is_recorded(fact)
+    def follows(self, fact: str) -> bool:
+        if fact == "freed" and self.mutated("an heir does not follow the frees"):
+            return self is self.world.putter
+        return fact == "ended" or self.is_steward()

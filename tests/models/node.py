@@ -8,7 +8,6 @@ comments are those of the rules in journal/jobs.md.
 from typing import NamedTuple
 
 NONE, CACHE, PROVISIONAL, PRIMARY, LEAVING = "none", "cache", "provisional", "primary", "leaving"
-RECORDERS = 2  # Four in the product. So here a record must survive one crash.
 
 
 class Seen(NamedTuple):
@@ -28,7 +27,6 @@ class Node:
         self.handover: int | None = None
         self.vouchers: set[int] = set()
         self.facts: set[str] = set()  # "freed" and "ended". They only accumulate.
-        self.has_heard: set[tuple[int, Seen, str]] = set()  # Who, in what state, and which fact.
         self.put_stage: str | None = None
         self.put_targets: list[int] = []
         self.put_awaited: set[int] = set()
@@ -110,53 +108,24 @@ class Node:
     def fail_put(self) -> None:
         self.put_stage, self.put_awaited = None, set()
         if self.world.put_outcome is None:
-            self.world.put_outcome = "raised"
-            self.world.on_asked_to("freed")
+            self.world.put_outcome, self.put_stage = "raised", "failed"
             self.learn("freed")
 
-    # Frees and ends: F1 to F3, and the gossip of J2.
+    # Frees and ends. The catalog has them, and a tick may come at any time after that.
 
-    def must_hear(self, fact: str) -> list[int]:
-        """By default a fact goes to the next members, who pass it on, as gossip does."""
-        others = [index for index in self.members("up") if index != self.index]
-        later = [index for index in others if index > self.index]
-        return (later + [index for index in others if index < self.index])[
-            :RECORDERS
-        ] + self.members("draining")
-
-    def has_confirmed(self, index: int, fact: str) -> bool:
-        return (index, self.view[index], fact) in self.has_heard
-
-    def yet_to_hear(self, fact: str) -> list[int]:
-        others = [index for index in self.must_hear(fact) if index != self.index]
-        return [index for index in others if not self.has_confirmed(index, fact)]
+    def follows(self, fact: str) -> bool:
+        return True
 
     def learn(self, fact: str) -> None:
         self.facts.add(fact)
         self.set_copy(NONE)
 
     def tick_facts(self) -> None:
-        if self.mutated("a record is not passed on") and self.world.tellers.isdisjoint([self]):
-            return
-        for fact in sorted(self.facts):
-            for index in self.yet_to_hear(fact):
-                self.send(index, "fact", fact, self.is_draining)
-
-    def on_fact(self, sender: int, life: int, fact: str, is_for_drain: bool) -> None:
-        self.learn(fact)
-        is_draining = self.is_draining and not self.mutated("a draining node counts as a recorder")
-        self.send(sender, "heard", fact, is_for_drain, "draining" if is_draining else "up")
-
-    def on_heard(self, sender: int, life: int, fact: str, is_for_drain: bool, state: str) -> None:
-        if is_for_drain == self.is_draining or self.mutated("a drain trusts old confirmations"):
-            self.has_heard.add((sender, Seen(life, state), fact))
-            self.has_heard.add((sender, Seen(life, "draining"), fact))
-
-    def is_recorded(self, fact: str) -> bool:
-        """Whether a call may return, or a drain end. A draining node does not count itself."""
-        others = set(self.must_hear(fact)).intersection(self.members("up")) - {self.index}
-        stays = not self.is_draining or self.mutated("a drain leaves its records with one node")
-        return len(others) + stays >= RECORDERS and not self.yet_to_hear(fact)
+        if self.put_stage == "failed":
+            self.world.recorded.add("freed")
+        for fact in sorted(self.world.recorded):
+            if self.follows(fact):
+                self.learn(fact)
 
     # Repairs: R1 and R2.
 
@@ -220,10 +189,6 @@ class Node:
 
     def drain(self) -> None:
         self.is_draining = True
-        if not self.mutated("a drain trusts old confirmations"):
-            self.has_heard.clear()
 
     def may_exit(self) -> bool:
-        are_passed_on = all(self.is_recorded(fact) for fact in self.facts)
-        may_leave_records = self.mutated("a drain takes its records with it")
-        return self.is_draining and self.copy != PRIMARY and (are_passed_on or may_leave_records)
+        return self.is_draining and self.copy != PRIMARY

@@ -1,22 +1,24 @@
-"""The protocol of journal/jobs.md holds in its models, and fails there without any one rule."""
+"""The protocols of jobs and lists hold in their models, and fail there without any one rule."""
 
 import costs
 import fellows
 import handover
 import heirs
+import losses
 import pytest
 import search
+import shares
 import world
 
 MANY = 50_000
-# Where the search for a failure begins, for the mutations that few seeds show.
-FIRST_SEEDS = {
-    "a confirmed free is forgotten": 8643,
-    "a free is not recorded": 809,
-    "a drain takes its records with it": 1057,
-    "a drain leaves its records with one node": 10185,
-}
-SCRIPTED = ["a drain trusts old confirmations", "a draining node counts as a recorder"]
+SIZES = [
+    shares.Size(copies=1, puts=2, terms=5, holders=0, frees=True),
+    shares.Size(copies=2, puts=1, terms=3, holders=1, frees=True, restarts=True),
+    shares.Size(copies=2, puts=2, terms=3, holders=1),
+    shares.Size(copies=2, puts=1, terms=2),
+    shares.Size(copies=3, puts=1, terms=2),
+]
+LARGE_SIZES = [shares.Size(copies, puts=1, terms=3, restarts=True) for copies in (2, 3)]
 
 
 @pytest.mark.parametrize("copies", [1, 2, 3])
@@ -42,33 +44,30 @@ def test_heirs_keep_every_invariant():
     assert world.first_failure(heirs.HeirNode, range(1000)) is None
 
 
-@pytest.mark.parametrize("mutation", [name for name in heirs.MUTATIONS if name not in SCRIPTED])
+@pytest.mark.parametrize("mutation", heirs.MUTATIONS)
 def test_each_rule_of_heirs_is_needed(mutation):
-    first = FIRST_SEEDS.get(mutation, 0)
-    assert world.first_failure(heirs.HeirNode, range(first, first + MANY), mutation)
+    assert world.first_failure(heirs.HeirNode, range(MANY), mutation)
 
 
-class TwoRecordersDrain(world.World):
-    """Neither has heard that the other drains. The holder is cut off, and one more node crashes."""
-
-    def storm(self):
-        self.copies = 1
-        first, second, third, _, holder = self.nodes
-        first.put([holder.index])
-        self.settle([])
-        self.isolate(first, holder.index)
-        self.call(first, 1)
-        for step in (self.turn, self.turn, self.drain, self.turn, self.drain):
-            for node in (first, second):
-                step(node, 0)
-        self.crash(third, 0)
+@pytest.mark.parametrize(
+    "size", [*SIZES, *(pytest.param(size, marks=pytest.mark.soak) for size in LARGE_SIZES)]
+)
+def test_the_catalog_has_every_put_whenever_it_says_so(size):
+    assert shares.check(size).counter_example is None
 
 
-@pytest.mark.parametrize("mutation", SCRIPTED)
-def test_draining_recorders_must_not_count_on_each_other(mutation):
-    TwoRecordersDrain(heirs.HeirNode, 0, None).run()
-    with pytest.raises(world.Violation, match="a free or an end lasts"):
-        TwoRecordersDrain(heirs.HeirNode, 0, mutation).run()
+@pytest.mark.parametrize("mutation", shares.MUTATIONS)
+def test_each_rule_of_shares_is_needed(mutation):
+    assert any(shares.check(size, mutation).counter_example for size in SIZES)
+
+
+def test_no_order_of_moves_and_frees_makes_a_list_report_a_false_loss():
+    assert losses.check(3).counter_example is None
+
+
+@pytest.mark.parametrize("mutation", losses.MUTATIONS)
+def test_each_rule_of_losses_is_needed(mutation):
+    assert losses.check(3, mutation).counter_example
 
 
 def test_a_put_whose_node_dies_during_its_commit_can_leave_its_object():

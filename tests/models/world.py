@@ -45,15 +45,13 @@ class World:
         ]
         self.is_calm = False
         self.trace: list[str] = []
+        self.recorded: set[str] = set()  # The catalog's facts: "freed" and "ended".
         # What only the checks know.
+        self.asked: set[str] = set()
         self.putter = self.nodes[0]
         self.put_outcome: str | None = None
         self.has_committed = False
         self.crashed_primaries = 0
-        self.crashes_since: dict[str, int] = {}  # For each fact that somebody has asked for.
-        self.calls: list[tuple[Node, str]] = []
-        self.tellers: set[Node] = set()
-        self.returned: set[str] = set()
 
     def up(self) -> list[Node]:
         return [node for node in self.nodes if node]
@@ -83,10 +81,8 @@ class World:
         getattr(self.nodes[to], f"on_{kind}")(sender, life, *fields)
         self.check_step()
 
-    def on_asked_to(self, fact: str) -> None:
-        self.crashes_since.setdefault(fact, 0)
-
     def forget_everywhere(self, fact: str) -> None:
+        self.recorded.discard(fact)
         for node in self.up():
             node.facts.discard(fact)
 
@@ -133,8 +129,6 @@ class World:
     def crash(self, node: Node, other: int) -> None:
         if len(self.up()) > 1:
             self.crashed_primaries += node.copy == PRIMARY
-            for fact in self.crashes_since:
-                self.crashes_since[fact] += 1
             self.stop(node)
 
     def drain(self, node: Node, other: int) -> None:
@@ -167,13 +161,10 @@ class World:
     def call(self, node: Node, other: int) -> None:
         fact = "ended" if other == 0 else "freed"
         if fact == "freed" and self.put_outcome is None:
-            self.tellers.add(self.putter)
             self.putter.fail_put()
-        elif not node.is_draining and (fact == "ended" or self.put_outcome == "returned"):
-            self.on_asked_to(fact)
-            node.learn(fact)
-            self.calls.append((node, fact))
-            self.tellers.add(node)
+        elif fact == "ended" or self.put_outcome == "returned":
+            self.asked.add(fact)
+            self.recorded.add(fact)
 
     # The run.
 
@@ -207,7 +198,6 @@ class World:
         self.stalled.clear()
         for turn in range(MOST_CALM_ROUNDS):
             if turn == MOST_CALM_ROUNDS // 3 and self.putter.put_stage:
-                self.tellers.add(self.putter)
                 self.putter.fail_put()
             before = [(node, node.copy) for node in self.nodes if node]
             for index in restarted:
@@ -227,18 +217,14 @@ class World:
         raise Violation("it comes to rest")
 
     def check_step(self) -> None:
-        for node, fact in self.calls:
-            if node is self.nodes[node.index] and fact in node.facts and node.is_recorded(fact):
-                self.returned.add(fact)
-        is_wanted = self.put_outcome == "returned" and not self.crashes_since
+        is_wanted = self.put_outcome == "returned" and not self.asked
         if is_wanted and self.count(PRIMARY) + self.crashed_primaries < self.copies:
             raise Violation("only a crash costs a primary")
 
     def check_rest(self) -> None:
         is_empty = self.count(NONE) == len(self.up())
         is_known = any(node.facts for node in self.up())
-        must_last = any(self.crashes_since[fact] <= 1 for fact in self.returned)
-        if not is_empty and (is_known or must_last):
+        if not is_empty and (is_known or self.asked):
             raise Violation("a free or an end lasts")
         if not is_empty and self.put_outcome != "returned" and not self.has_committed:
             raise Violation("a put that failed before its commit leaves nothing")
