@@ -9,6 +9,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
+      # Each node counts the objects whose owner or steward it is.
+      - alert: PlasmidObjectsLost
+        expr: plasmid_objects_lost > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} objects of {{ $labels.instance }} have no copy on a node that is up"
+
+      - alert: PlasmidObjectsShortOfCopies
+        expr: plasmid_objects_short_of_copies > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} objects of {{ $labels.instance }} lack copies: free objects or add a node"
+
       # Cache is left out: a store that is full of it is a healthy one. Datasets count as pinned,
       # and nothing that is pinned spills.
       - alert: PlasmidStoreNearlyFull

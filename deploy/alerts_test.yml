@@ -15,6 +15,24 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'plasmid_objects_lost{instance="a"}', values: 0 3x8}
+      - {series: 'plasmid_objects_lost{instance="b"}', values: 0x6 3}
+      - {series: 'plasmid_objects_short_of_copies{instance="a"}', values: 0 90 20x8}
+      - {series: 'plasmid_objects_short_of_copies{instance="b"}', values: 0 90 50 20 0 0 90 20}
+    alert_rule_test:
+      - alertname: PlasmidObjectsLost
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: 3 objects of a have no copy on a node that is up}
+      - alertname: PlasmidObjectsShortOfCopies
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "20 objects of a lack copies: free objects or add a node"}
+
+  - interval: 1m
+    input_series:
       - {series: 'plasmid_store_capacity_bytes{instance="a"}', values: 100x20}
       - {series: 'plasmid_store_used_bytes{instance="a"}', values: 95x20}
       - {series: 'plasmid_store_evictable_bytes{instance="a"}', values: 0x20}

@@ -65,7 +65,7 @@ class DenseMap {
   // The same from the block that has `first`, until about `count` values have been visited. Returns
   // the number to go on from, or none at the end.
   template <class Visit>
-  std::optional<std::uint64_t> for_some(std::uint64_t first, std::size_t count, Visit visit) const {
+  std::optional<std::uint64_t> for_some(std::uint64_t first, std::size_t count, Visit visit) {
     std::size_t visited = 0;
     for (auto next = blocks_.lower_bound(first / kBlockLength); next != blocks_.end(); ++next) {
       if (visited >= count) return next->first * kBlockLength;
@@ -73,6 +73,11 @@ class DenseMap {
       visited += next->second.values.size();
     }
     return std::nullopt;
+  }
+  template <class Visit>
+  std::optional<std::uint64_t> for_some(std::uint64_t first, std::size_t count, Visit visit) const {
+    return const_cast<DenseMap*>(this)->for_some(
+        first, count, [&](std::uint64_t number, const Value& value) { visit(number, value); });
   }
 
   // The lowest `count` numbers, or all if there are fewer.

@@ -395,6 +395,8 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"spill_failures", spill_file_.failures()},
           {"objects", store_.objects()},
           {"last_copies", transfer_.handovers().last_copies().count},
+          {"objects_lost", tools_.lacking.lost},
+          {"objects_short_of_copies", tools_.lacking.short_of_copies},
           {"datasets", datasets.count},
           {"dataset_primaries", datasets.primaries},
           {"dataset_bytes", datasets.bytes},

@@ -10,6 +10,7 @@
 #include "datasets/core/datasets.h"
 #include "datasets/node/dataset_files.h"
 #include "node/cluster_files.h"
+#include "node/copies_log.h"
 #include "node/departure_log.h"
 #include "node/log.h"
 #include "node/memory/counted_heap.h"
@@ -188,7 +189,7 @@ class Node final : private IoThreads::Host,
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(),
                      reloader_.deadline(), name_check_.deadline(), trim_at_, ready_by_,
                      removals_.deadline(), core_.store().pager().has_work() ? page_at_ : kNever,
-                     departure_ ? departure_->deadline() : kNever});
+                     departure_ ? departure_->deadline() : kNever, copies_log_.deadline()});
   }
 
   void serve(os::Poller& poller) override {
@@ -227,6 +228,7 @@ class Node final : private IoThreads::Host,
     if (is_name_taken()) threads_.stop();
     if (departure_) depart(*departure_);
     core_.flush();
+    copies_log_.note(core_);
     become_ready_if_due(now);
     if (auto missing = members_.take_missing_hosts()) reloader_.set_missing(std::move(*missing));
     acquaintances_.flush(core_);
@@ -267,6 +269,7 @@ class Node final : private IoThreads::Host,
   AcquaintanceWriter acquaintances_;
   std::optional<Departure> departure_;
   DepartureLog departure_log_;
+  CopiesLog copies_log_;
   HashThreads hash_threads_{poller_, core_.checks()};
 };
 

@@ -85,6 +85,7 @@ struct WorkerTools {
   SumLists sum_lists{};
   WaitMeters meters{context, transfer.roster().shares()};
   jobs::Jobs* jobs = nullptr;
+  wire::Lacking lacking{};  // Of all the owners and stewards on this node.
   Guards guards{context, transfer.peers(), transfer.detector()};
 };
 

@@ -43,6 +43,16 @@ struct Guard {
   std::uint64_t is_wanted;
 };
 
+// An owner to its node, whenever these counts of its objects have changed.
+struct Lacking {
+  static constexpr std::uint32_t kKind = 490;
+  bool operator==(const Lacking&) const = default;
+
+  std::uint64_t lost = 0;             // No node that is up has a copy.
+  std::uint64_t short_of_copies = 0;  // The others that have too few primaries.
+};
+
+// Answers Guard.
 struct Overdue {
   static constexpr std::uint32_t kKind = 152;
   Route route;

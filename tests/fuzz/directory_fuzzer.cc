@@ -123,7 +123,7 @@ class Owner {
       const wire::Message message = wire::take_message(unread).value();
       const auto look = [this](const auto& answer) { check_answer(answer); };
       check(wire::FromOwnerKinds::dispatch(message, look) ||
-                wire::Kinds<wire::Place, wire::Cancel, wire::Probe, wire::Guard,
+                wire::Kinds<wire::Place, wire::Cancel, wire::Probe, wire::Guard, wire::Lacking,
                             wire::Pong>::dispatch(message, look),
             "it says only what owners may");
     }

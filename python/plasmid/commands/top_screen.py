@@ -133,7 +133,13 @@ def _totals(stats: dict) -> list[Line]:
         texts.insert(
             1, f"Files   {stats['datasets']:,} copies of datasets, {size['dataset_bytes']}"
         )
-    return [[(text, "")] for text in texts]
+    return _lacks(stats) + [[(text, "")] for text in texts]
+
+
+def _lacks(stats: dict) -> list[Line]:
+    lost, short = stats.get("objects_lost", 0), stats.get("objects_short_of_copies", 0)
+    text = f"{lost:,} lost, {short:,} short of copies"
+    return [[("Objects ", ""), (text, "down" if lost else "slow")]] if lost or short else []
 
 
 def _full_scale(nodes: list[dict], view: View) -> float:

@@ -416,13 +416,13 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
   Map<Address, Drops::Places> by_holder;
   for (std::size_t place = 0; place < numbers.size(); ++place) {
     const std::uint64_t number = numbers[place];
-    const Record* record = records_.find(number);
+    Record* record = records_.find(number);
     if (record == nullptr) continue;
     for (const Location& location : record->locations) {
       by_holder[holders_.address(location.holder())].push_back(static_cast<std::uint16_t>(place));
     }
     if (record->copies > 1) --replicated_;
-    repairs_.on_freed(number);
+    repairs_.on_freed(number, *record);
     bytes_ -= record->size;
     records_.erase(number);
   }
@@ -460,6 +460,7 @@ void Directory::on_time(Time now) {
   repairs_.flush(now < lost_at_ + promotion_grace(timeout_));
   replications_.flush();
   holder_checks_.flush();
+  if (std::exchange(told_, lacking()) != lacking()) wire::append(outbox_, told_);
   schedule(now);
   const bool has_steps =
       repairs_.can_sweep() || repairs_.has_work() || holder_checks_.is_scanning();
@@ -483,6 +484,7 @@ void Directory::beat() {
 void Directory::schedule(Time now) {
   const bool has_calls = !replications_.idle() || !holder_checks_.idle();
   if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || has_calls) due_ = now;
+  if (told_ != lacking()) due_ = now;
   ticks_.run_if(holders_.needs_tick() || holder_checks_.needs_tick(), now);
   // Beats tell a worker that it has been frozen, and the last one ends the guards.
   const bool guards = holders_.is_guarding() && (notices_pauses_ || replicated_ == 0);

@@ -65,6 +65,12 @@ class Directory {
     return std::min({drops_.deadline(), beats_.deadline(), ticks_.deadline(), due_});
   }
   std::size_t objects() const { return records_.size(); }
+  // The owner's node is told of each change.
+  wire::Lacking lacking() const {
+    wire::Lacking all = repairs_.lacking();
+    all.lost += unrecorded_lost_;
+    return all;
+  }
 
   // The rest is for the steward of a job's share, and mostly in holdings.cc.
   // An idle directory then needs no beats, since its node calls on_frozen() after a pause.
@@ -77,6 +83,14 @@ class Directory {
   bool has(std::uint64_t number) const { return records_.find(number) != nullptr; }
   bool has_reserved(std::uint64_t number) const { return number > 0 && number < next_number_; }
   bool has_copy_at_hand(std::uint64_t number) const;
+  bool is_lost(std::uint64_t number) const {
+    return has(number) && records_.find(number)->lack == Lack::kAllCopies;
+  }
+  // An heir has no record of the objects that no holder has reported.
+  void set_unrecorded_lost(std::uint64_t count, Time now) {
+    unrecorded_lost_ = count;
+    schedule(now);
+  }
   // Adopts the objects that it does not know. False if some copy could not be recorded.
   bool on_holdings(const Address& holder, std::span<const wire::Holding> holdings, bool is_anew,
                    std::uint8_t copies, Time now);
@@ -126,6 +140,8 @@ class Directory {
   Records records_;
   std::uint64_t bytes_ = 0;     // Of all their objects.
   std::size_t replicated_ = 0;  // The records that ask for several copies.
+  std::uint64_t unrecorded_lost_ = 0;
+  wire::Lacking told_;
   Drops drops_;
   Holders holders_;
   Repairs repairs_;

@@ -177,14 +177,18 @@ class Locations {
   Few few_ = none();
 };
 
+// See LackCounts.
+enum class Lack : std::uint8_t { kNone, kSomeCopies, kAllCopies };
+
 // One object. There may be millions, so it is packed.
 struct Record {
   static constexpr std::uint8_t kMostHistories = 63;
-  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 47) - 1;
+  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 45) - 1;
 
   Locations locations;
   std::uint64_t checksum = 0;
-  std::uint64_t size : 47 = 0;
+  std::uint64_t size : 45 = 0;
+  Lack lack : 2 = Lack::kNone;
   bool is_being_put : 1 = false;  // A call waits for it to have all its copies for the first time.
   std::uint8_t copies = 1;        // The primaries that it should have.
   bool damaged : 1 = false;       // It has had no primary since a copy failed its checksum.

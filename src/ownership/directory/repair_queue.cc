@@ -22,7 +22,8 @@ bool is_to_promote(const Location& at, bool lacked_primary) {
 
 }  // namespace
 
-void RepairQueue::look_at(std::uint64_t number, const Record& record, bool is_swept) {
+void RepairQueue::look_at(std::uint64_t number, Record& record, bool is_swept) {
+  lacks_.update(record);
   if (!LiveCopies(holders_, record).need_work() || stuck_.contains(number)) return;
   // A task takes several times the memory of a record, so work beyond two steps is left to a sweep.
   if (!is_swept && queue_.size() >= 2 * placements_.most()) return start_sweep();
@@ -135,7 +136,7 @@ void RepairQueue::sweep_some() {
   if (!sweep_from_) return;
   sweep_from_ = records_.for_some(
       *sweep_from_, step_for(records_.size()),
-      [this](std::uint64_t number, const Record& record) { look_at(number, record, true); });
+      [this](std::uint64_t number, Record& record) { look_at(number, record, true); });
   if (sweep_from_) return;
   if (std::exchange(sweeps_again_, false)) sweep_from_ = 0;
 }

@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "ownership/directory/lack_counts.h"
 #include "ownership/directory/placements.h"
 #include "ownership/directory/repair_task.h"
 #include "ownership/directory/stuck.h"
@@ -29,7 +30,9 @@ class RepairQueue {
       : records_(records), holders_(holders), placements_(placements), may_grow_(may_grow) {}
 
   // Gives the object a turn, if it needs work.
-  void look_at(std::uint64_t number, const Record& record, bool is_swept = false);
+  void look_at(std::uint64_t number, Record& record, bool is_swept = false);
+  LackCounts& lacks() { return lacks_; }
+  const LackCounts& lacks() const { return lacks_; }
   RepairTask* find(std::uint64_t number) { return find_in(tasks_, number); }
   bool has_tasks() const { return !tasks_.empty(); }
   bool is_short() const { return queue_.size() < placements_.most(); }
@@ -84,6 +87,7 @@ class RepairQueue {
   Placements& placements_;
   const MayGrow& may_grow_;
 
+  LackCounts lacks_{holders_};
   Map<std::uint64_t, RepairTask> tasks_;
   std::deque<std::uint64_t> queue_;
   std::vector<std::uint64_t> postponed_;

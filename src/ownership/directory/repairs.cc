@@ -29,7 +29,10 @@ void Repairs::flush(bool follows_loss) {
   placements_.set_follows_loss(follows_loss);
   queue_.begin_step();
   for (std::size_t step = 0; step < kAdvancedInStep && has_work(); ++step) {
-    if (const std::optional<std::uint64_t> number = queue_.take_turn()) advance(*number);
+    const std::optional<std::uint64_t> number = queue_.take_turn();
+    if (!number) continue;
+    advance(*number);
+    queue_.lacks().update(records_.at(*number));
   }
   placements_.send();
   demotions_.send(holders_, outbox_);
@@ -145,6 +148,7 @@ bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
       const bool has_waited = task->insists && placed.items[i].failure.cause == Cause::kNoRoom;
       if (has_waited && i < kMostScouts) task->look_for_room(holders_.beats());
       settle(placement.numbers[i], placement, placed.items[i].failure);
+      queue_.lacks().update(records_.at(placement.numbers[i]));
     } else if (!placed.items[i].failure) {
       on_placed_unawaited(placement.numbers[i], placement.to);
     }
@@ -250,7 +254,8 @@ void Repairs::on_leaving(std::uint64_t number, HolderIndex holder) {
 }
 
 // A copy that lands after this is reported by its holder, which is then told to drop it.
-void Repairs::on_freed(std::uint64_t number) {
+void Repairs::on_freed(std::uint64_t number, Record& record) {
+  queue_.lacks().forget(record);
   if (!idle()) queue_.finish(number);
 }
 
@@ -303,6 +308,7 @@ void Repairs::apply_news_to(std::uint64_t number, Record& record) {
     location.set_demoted(false);
     unseat_if_unlisted(record, location);
   }
+  if (has_news) queue_.lacks().update(record);
   // Last copies do not wait for the sweep, whose earlier repairs could evict them.
   if (has_news && queue_.is_short() && LiveCopies(holders_, record).are_only_cache()) {
     queue_.look_at(number, record, true);

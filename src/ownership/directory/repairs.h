@@ -34,14 +34,15 @@ class Repairs {
         placements_(holders, outbox) {}
 
   // After any change to a record.
-  void look_at(std::uint64_t number, const Record& record) { queue_.look_at(number, record); }
+  void look_at(std::uint64_t number, Record& record) { queue_.look_at(number, record); }
   // The holder has reported on its copy. That may be newer than the answer that is on its way.
   void on_reported(std::uint64_t number, HolderIndex holder, bool held);
   // The holder is draining, so a confirmation of its that is on its way no longer holds.
   void on_leaving(std::uint64_t number, HolderIndex holder);
   // Each destination is told, before its next placement, that a holder may have been lost.
   void warn_of_loss() { placements_.on_loss(); }
-  void on_freed(std::uint64_t number);
+  void on_freed(std::uint64_t number, Record& record);
+  wire::Lacking lacking() const { return queue_.lacks().totals(); }
   void on_link_lost(const Address& address);
   // False if it is malformed.
   bool on_placed(const wire::In<wire::Placed>& placed);

@@ -75,7 +75,7 @@ Buffer& OwnerPort::inbox() { return tools_.links.outbox(id_); }
 
 bool OwnerPort::takes_from_owner(const wire::Message& message) {
   return wire::FromOwnerKinds::include(message) ||
-         wire::Kinds<wire::Pong, wire::Probe, wire::Guard>::include(message);
+         wire::Kinds<wire::Pong, wire::Probe, wire::Guard, wire::Lacking>::include(message);
 }
 
 bool OwnerPort::from_owner(const wire::Message& message) {
@@ -83,6 +83,10 @@ bool OwnerPort::from_owner(const wire::Message& message) {
   if (is_roster_stale_) on_new_roster();
   if (const auto pong = message.as<wire::Pong>()) {
     pulse_.on_pong(pong->objects);
+    return true;
+  }
+  if (const auto lacking = message.as<wire::Lacking>()) {
+    set_lacking(*lacking);
     return true;
   }
   if (const auto probe = message.as<wire::Probe>()) {
@@ -105,6 +109,12 @@ bool OwnerPort::from_owner(const wire::Message& message) {
     peers.send(link_for(peers.id_of(decoded.route.node), message), decoded);
     return true;
   });
+}
+
+void OwnerPort::set_lacking(const wire::Lacking& lacking) {
+  tools_.lacking.lost += lacking.lost - lacking_.lost;
+  tools_.lacking.short_of_copies += lacking.short_of_copies - lacking_.short_of_copies;
+  lacking_ = lacking;
 }
 
 // An owner answers lookups in order, each with any number of Found and then one Listed.
@@ -181,11 +191,18 @@ void OwnerPort::on_restarted(PeerId peer) {
   wire::append(inbox(), wire::Restarted{{id_, tools_.transfer.peers().address(peer)}});
 }
 
+// An owner that can make no repair needs the roster only to count what it has lost.
 void OwnerPort::on_new_roster() {
-  if (!has_roster_ && !tools_.transfer.roster().shares().is_share(id_)) return;
+  const Roster& roster = tools_.transfer.roster();
+  const auto is_absent = [&](PeerId holder) {
+    return holder != kSelf && roster.is_absent(tools_.transfer.peers().address(holder));
+  };
+  if (!has_roster_ && !tools_.transfer.roster().shares().is_share(id_)) {
+    if (std::ranges::none_of(holders_, is_absent)) return;
+    has_roster_ = true;
+  }
   is_roster_stale_ = inbox().size() >= kMostUnread;
   if (is_roster_stale_) return;
-  const Roster& roster = tools_.transfer.roster();
   wire::append(inbox(),
                wire::Roster{.rack = tools_.context.settings.rack,
                             .first_partner = first_partner_.value_or(0)},
@@ -199,6 +216,7 @@ void OwnerPort::end() {
   for (const PeerId link : std::exchange(holders_, {})) {
     tools_.transfer.peers().send(link, wire::OwnerGone{id_, 1});
   }
+  set_lacking({});
   probes_.clear();
   for (const PeerId holder : std::exchange(guarded_, {})) tools_.guards.remove(holder);
 }

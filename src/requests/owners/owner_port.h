@@ -66,6 +66,7 @@ class OwnerPort {
 
  private:
   Buffer& inbox();
+  void set_lacking(const wire::Lacking& lacking);
   bool has_room_for(const wire::Message& message);
   PeerId link_for(PeerId peer, const wire::Message& message);
   bool is_concerned_with(PeerId peer) const;
@@ -74,6 +75,7 @@ class OwnerPort {
   OwnerId id_;
   Set<PeerId> holders_{kSelf};
   Set<PeerId> guarded_;
+  wire::Lacking lacking_;
   std::optional<std::uint32_t> first_partner_;  // Once the owner has copies to place.
   bool has_roster_ = false;
   bool is_roster_stale_ = false;  // It changed while the owner was not reading.

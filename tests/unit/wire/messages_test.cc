@@ -110,6 +110,7 @@ const Table kOfOwners{
     {149, {32, 8}},   // Primaries
     {150, {32, 0}},   // Throttle
     {151, {40, 0}},   // Guard
+    {490, {16, 0}},   // Lacking
     {152, {32, 0}},   // Overdue
 };
 

@@ -85,6 +85,13 @@ function nodesTile({ nodes, states }) {
     Object.fromEntries(shares));
 }
 
+// None while every object has its copies.
+function lackTiles({ objects_lost: lost, objects_short_of_copies: short }) {
+  if (!lost && !short) return [];
+  const figure = element("b", { className: lost ? "down" : "slow" }, `${count(lost)} lost`);
+  return [tile("Objects", figure, `${count(short)} short of copies`)];
+}
+
 function drawTiles({ cluster, scope }) {
   const { stats } = scope;
   const first = scope === cluster ? nodesTile(cluster) : tile("Node", stateOf(scope), scope.note);
@@ -92,6 +99,7 @@ function drawTiles({ cluster, scope }) {
   const cache = stats.store_evictable_bytes / stats.store_capacity_bytes;
   $("tiles").replaceChildren(
     first,
+    ...lackTiles(stats),
     tile(`Store, ${count(stats.objects)} copies`,
       `${size(stats.store_used_bytes)} of ${size(stats.store_capacity_bytes)}`,
       `${size(stats.store_pinned_bytes)} pinned, ${size(stats.store_evictable_bytes)} evictable` +
