@@ -34,4 +34,6 @@ Python does not record which thread started which. `threading.Thread.start` is t
 - **That a ref made on the task's thread is the task's own.** `[map(other_task, samples)]` makes its refs just there, and `all()` of them was true. An old test caught it. Beside an iterator that computes its items and has no proxy, no new ref is now known.
 - **That a ref made after the task began is the task's own.** A driver can feed a queue meanwhile. So the maker's thread counts too.
 - **That the refs under `unread` can be listed.** A queue or a generator brings more. If no other argument could hide a ref, such a task is not guarded.
+- **That unpickling is making.** An independent tester (a model) fed a task through a `multiprocessing` queue, and `bool(queue.get())` was true for 0. A ref that is unpickled outside a value's load is now unknown. Its other proposal, to doubt all new refs beside any argument that is not plain data, needs a list of plain classes, which is another guess.
+- **That both sides of `==` must be known.** The same tester's `functools.cache`, keyed by an `unread` ref, raised in a process's second task.
 - **That a task's threads cannot be followed.** The design had that among the cases with no fix. An independent tester (a model) refuted it.

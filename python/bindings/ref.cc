@@ -24,6 +24,7 @@ using RefType = PlainType<PythonRef>;
 std::uint64_t tasks_begun = 0;
 std::size_t running_tasks = 0;
 nb::handle check_use;
+nb::handle loading;  // A ContextVar.
 
 // False, with Python's error set, if a task may not use it so.
 bool may_use(PyObject* self, PyObject* other = nullptr) {
@@ -69,7 +70,6 @@ Py_hash_t hash(PyObject* self) {
 PyObject* compare(PyObject* self, PyObject* other, int operation) {
   if (!may_use(self, other)) return nullptr;
   if (!is_ref(other)) Py_RETURN_NOTIMPLEMENTED;
-  if (!may_use(other)) return nullptr;
   Py_RETURN_RICHCOMPARE(to_ref(self), to_ref(other), operation);
 }
 
@@ -86,10 +86,19 @@ std::string describe(nb::handle self) {
 
 Ref from_bytes(nb::handle data) { return unwrap(Ref::from_bytes(Buffer(data).bytes())); }
 
+bool is_loading_a_value() {
+  PyObject* load = nullptr;
+  return running_tasks > 0 && PyContextVar_Get(loading.ptr(), Py_None, &load) == 0 &&
+         !nb::steal(load).is_none();
+}
+
+// Pickle calls this. What a task gets from another process, as through a queue, is not its own.
 PyObject* construct(PyTypeObject* /*type*/, PyObject* arguments, PyObject* keywords) {
   static const nb::handle reader =
       nb::cpp_function(&from_bytes, nb::name("Ref"), "data"_a).release();
-  return PyObject_Call(reader.ptr(), arguments, keywords);
+  PyObject* ref = PyObject_Call(reader.ptr(), arguments, keywords);
+  if (ref != nullptr && !is_loading_a_value()) RefType::find_in(ref)->origin = {};
+  return ref;
 }
 
 template <class Function, class... Extra>
@@ -114,12 +123,13 @@ void bind_guard(nb::module_& module) {
       "How many tasks have begun, and this thread's native id. Zeros if no task runs.");
   module.def(
       "begin_guard",
-      [](nb::handle check) {
+      [](nb::handle check, nb::handle load) {
         if (!check_use.is(check)) check_use = check.inc_ref();
+        if (!loading.is(load)) loading = load.inc_ref();
         ++running_tasks;
         return ++tasks_begun;
       },
-      "check"_a,
+      "check"_a, "loading"_a,
       "Has each use of a ref call `check`, until end_guard(). Returns the task's number.");
   module.def("end_guard", [] { --running_tasks; }, "Ends one begin_guard().");
 }
@@ -193,6 +203,20 @@ void bind_ref(nb::module_& module) {
   add("__bytes__", &to_bytes, nb::is_method());
   add("__str__", [](nb::handle self) { return used(self).to_string(); }, nb::is_method());
   add("__repr__", &describe, nb::is_method());
+  add(
+      "__copy__",
+      [](nb::object self) {
+        used(self);
+        return self;
+      },
+      nb::is_method());
+  add(
+      "__deepcopy__",
+      [](nb::object self, nb::handle /*memo*/) {
+        used(self);
+        return self;
+      },
+      nb::is_method());
   const auto reduce = [](nb::handle self) {
     return nb::make_tuple(RefType::type(), nb::make_tuple(to_bytes(self)));
   };

@@ -12,7 +12,7 @@ from plasmid._native import Ref
 from plasmid.claims import Claim, Claims
 from plasmid.jobs import Job
 from plasmid.nesting import Nested, find_in, refuse_hidden, replace_in
-from plasmid.ref_guard import Guarded
+from plasmid.ref_guard import Guarded, make_known
 from plasmid.store import Store
 
 __all__ = ["Driver", "Handle"]
@@ -54,7 +54,8 @@ class Handle(Guarded):
     def _refs(self, timeout: float | None = None) -> Any:
         self.wait(timeout)
         self._driver._claims.count(self._claim)
-        return _unshared(self._claim.outcome.result())
+        make_known(find_in(refs := self._claim.outcome.result(), Ref))
+        return _unshared(refs)
 
     def __iter__(self) -> Iterator["Handle"]:
         if self._parts is None:

@@ -20,6 +20,7 @@ from typing import Any
 from plasmid import _native
 from plasmid.jobs import Job
 from plasmid.nesting import data_of, may_hold_data
+from plasmid.values import loading
 
 # These pass a user's code on to built-in functions, so what they use is the task's use.
 _RUNNERS = ("plasmid.tasks", "plasmid.iterators")
@@ -76,7 +77,7 @@ class _Guard:
                 seen[id(each)] = each
                 self.may_be_given_more |= hasattr(kind, "__next__") or not may_hold_data(kind)
                 unread += data_of(each) if may_hold_data(kind) else ()
-        self.began = _native.begin_guard(check)
+        self.began = _native.begin_guard(check, loading.current)
 
     def note_read(self, classes: list[type]) -> None:
         """If no other argument can hide a ref, any that turns up may have come under `unread`."""
@@ -85,11 +86,15 @@ class _Guard:
     def knows(self, ref: Any, other: Any) -> bool:
         if self.is_lenient or id(ref) in self.given:
             return True
+        if type(other) is type(ref):  # As when a cache compares an earlier task's key.
+            return self._has_made(ref) or self.knows(other, None)
+        return other is None and self._has_made(ref)
+
+    def _has_made(self, ref: Any) -> bool:
         made_at, maker = ref._origin
-        is_made_here = self.began <= made_at < self.own_until and (
+        return self.began <= made_at < self.own_until and (
             maker == threading.get_native_id() or any(maker == at.native_id for at in self.threads)
         )
-        return is_made_here and (other is None or type(other) is type(ref))
 
 
 _SCALARS = {int, float, str, bytes, bool, type(None)}
@@ -115,10 +120,16 @@ def guarding(unread: list[Any]) -> Iterator[_Guard]:
         _native.end_guard()
 
 
+def make_known(refs: list[Any]) -> None:
+    """The running task has asked for them as refs."""
+    for guard in _guards_of_this_thread():
+        guard.given.update((id(ref), ref) for ref in refs)
+
+
 def doubt_new_refs() -> None:
     """The running task has been given an iterator that may make some."""
     for guard in _guards_of_this_thread():
-        guard.own_until = min(guard.own_until, _native.begin_guard(check))
+        guard.own_until = min(guard.own_until, _native.begin_guard(check, loading.current))
         _native.end_guard()
 
 

@@ -5,6 +5,7 @@ import collections
 import copy
 import functools
 import itertools
+import multiprocessing
 import queue
 import threading
 import types
@@ -122,6 +123,26 @@ def test_a_ref_that_an_iterator_makes_on_the_tasks_thread_is_refused(here, job, 
         task = plasmid.task(lambda given, use=use: str(use(next(iter(given)))))
         with pytest.raises(TypeError, match="cannot be read"):
             task(argument(), job=job)
+
+
+def test_a_ref_from_another_process_is_refused(here, job):
+    near, far = multiprocessing.Pipe()
+    with near, far:
+        near.send(here.put_value(0, job=job))
+        with pytest.raises(TypeError, match="cannot be read"):
+            plasmid.task(lambda pipe: bool(pipe.recv()))(far, job=job)
+
+
+def test_a_cache_may_have_refs_for_keys(here, job):
+    load = functools.cache(lambda ref: plasmid.tasks.connection().get_value(ref))
+    task, ref = plasmid.task(lambda ref: load(ref), unread="ref"), here.put_value("A", job=job)
+    results = [task(plasmid.Ref.parse(str(ref)), job=job) for _ in range(2)]
+    assert (here.get_values(results), load.cache_info().hits) == (["A", "A"], 1)
+
+
+def test_a_task_may_take_the_ref_of_a_handle(here, job):
+    handle = plasmid.Driver(here, job).put("A")
+    assert here.get_value(plasmid.task(lambda: use_as_a_ref(handle.result()))(job=job)) is True
 
 
 def test_a_checked_iterator_leaves_a_task_its_own_refs(here, job):

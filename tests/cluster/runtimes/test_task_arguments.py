@@ -174,7 +174,7 @@ def test_a_handle_from_an_iterator_inside_a_list_is_refused(driver, monkeypatch)
                 ((each for _ in "a" for each in [[make()]]), lambda given: next(given)[0]),
             ):
                 with pytest.raises(TypeError, match="cannot be read"):
-                    plasmid.task(lambda given, take=take: next(take(given)) == 0)(
+                    plasmid.task(lambda given, take=take: bool(next(take(given))))(
                         nested, job=driver.job
                     )
 
