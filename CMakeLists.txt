@@ -48,10 +48,14 @@ plasmid_layer(owner FOLDERS ownership/directory LINKS plasmid::wire)
 plasmid_layer(core FOLDERS store cluster ownership/holder transfer replication requests jobs core
                            datasets/core
                    LINKS plasmid::owner)
+file(GLOB catalog_sources CONFIGURE_DEPENDS src/catalog/*.cc)  # Without its server.
+target_sources(plasmid_core PRIVATE ${catalog_sources})
+plasmid_group_by_folder(plasmid_core)
 plasmid_layer(os LINKS plasmid::base Threads::Threads)
 plasmid_layer(node FOLDERS node datasets/node
                    LINKS plasmid::core plasmid::os OpenSSL::SSL ${spdlog_library}
                          nlohmann_json::nlohmann_json)
+plasmid_layer(catalog_server FOLDERS catalog/server LINKS plasmid::node SQLite::SQLite3)
 plasmid_layer(client FOLDERS client datasets/client LINKS plasmid::owner plasmid::os)
 
 include(cmake/Page.cmake)
@@ -65,7 +69,7 @@ target_include_directories(plasmid_base PUBLIC
 
 add_executable(plasmid src/cli/main.cc src/cli/malloc.cc)
 target_include_directories(plasmid SYSTEM PRIVATE ${TOML_HEADERS})
-target_link_libraries(plasmid PRIVATE plasmid::node CLI11::CLI11)
+target_link_libraries(plasmid PRIVATE plasmid::catalog_server CLI11::CLI11)
 
 if(PLASMID_PYTHON)
   add_subdirectory(python)

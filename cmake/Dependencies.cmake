@@ -8,4 +8,5 @@ if(PLASMID_OPENSSL)
   include(${CMAKE_CURRENT_LIST_DIR}/OpenSSL.cmake)
 endif()
 find_package(spdlog REQUIRED)
+find_package(SQLite3 REQUIRED)
 find_path(TOML_HEADERS toml++/toml.h REQUIRED)  # As headers only: one library fewer at run time.

@@ -6,8 +6,8 @@ file(GLOB_RECURSE unit_sources CONFIGURE_DEPENDS unit/*.cc)
 add_executable(unit_tests ${unit_sources})
 plasmid_group_by_folder(unit_tests)
 target_include_directories(unit_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(unit_tests PRIVATE plasmid::node plasmid::client plasmid::all_messages
-                                         GTest::gmock_main)
+target_link_libraries(unit_tests PRIVATE plasmid::catalog_server plasmid::client
+                                         plasmid::all_messages GTest::gmock_main)
 add_test(NAME unit COMMAND unit_tests --gtest_brief=1)
 
 if(PLASMID_SANITIZE MATCHES fuzzer)

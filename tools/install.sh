@@ -13,6 +13,7 @@ build_packages=(
   ca-certificates cmake g++ iproute2 ninja-build pkgconf python3-dev python3-venv
   libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libsodium-dev libspdlog-dev libxxhash-dev
   libssl-dev libtomlplusplus-dev nlohmann-json3-dev debian-archive-keyring libzstd-dev zlib1g-dev
+  libsqlite3-dev
 )
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19

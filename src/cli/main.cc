@@ -14,6 +14,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <filesystem>
+#include <functional>
 #include <iterator>
 #include <set>
 #include <span>
@@ -23,6 +24,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "catalog/server/server.h"
 #include "node/memory/store_sweeper.h"
 #include "node/node.h"
 #include "os/fd.h"
@@ -184,6 +186,15 @@ void add_room(CLI::App& app, NodeOptions& options) {
       ->type_name("SIZE");
 }
 
+void add_secrets(CLI::App& app, NodeOptions& options) {
+  add_parsed(app, "--secret-file", options.secret_file, parse_path,
+             "The cluster's secrets, one on each line; required beyond loopback")
+      ->type_name("FILE");
+  app.add_flag("--encrypt,!--no-encrypt")
+      ->description("TLS between nodes, on all or none (default: on, unless on loopback)")
+      ->take_last();
+}
+
 void add_launchers_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
   app.add_flag("--slurm-task", options.is_slurm_task)->group("")->excludes("--exit-with");
@@ -201,12 +212,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--rack", options.rack,
                  "Its rack's name, so that copies go to different racks; give it to all nodes")
       ->type_name("NAME");
-  add_parsed(app, "--secret-file", options.secret_file, parse_path,
-             "The cluster's secrets, one on each line; required beyond loopback")
-      ->type_name("FILE");
-  app.add_flag("--encrypt,!--no-encrypt")
-      ->description("TLS between nodes, on all or none (default: on, unless on loopback)")
-      ->take_last();
+  add_secrets(app, options);
   app.add_option("--join", options.join, "Any members, through which to find the cluster")
       ->type_name("HOST:PORT[,...]");
   add_parsed(app, "--peers", options.peers_file, parse_path,
@@ -230,9 +236,6 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->type_name("N")
       ->check(CLI::Range(1, 64).description(""));
   add_launchers_options(app, options);
-  app.set_config("--config", "", "Options in TOML, such as store = \"64GiB\"; flags override it")
-      ->type_name("FILE");
-  app.config_formatter(std::make_shared<TomlOptions>(app));
 }
 
 void parse(CLI::App& app, Arguments arguments) {
@@ -247,27 +250,64 @@ void parse(CLI::App& app, Arguments arguments) {
   }
 }
 
-int node_command(Arguments arguments) {
-  NodeOptions options;
-  CLI::App app("Runs a node in the foreground. SIGTERM drains it, and SIGINT stops it at once.",
-               "plasmid node");
+// Adds --config, parses the arguments into `options`, and then calls `serve`.
+int run_service(CLI::App& app, Arguments arguments, NodeOptions& options,
+                const std::function<Result<int>()>& serve) {
   app.get_formatter()->column_width(32);
-  app.footer(
-      "SIGHUP reads --secret-file and --peers again.\n"
-      "A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
-  add_options(app, options);
+  app.set_config("--config", "", "Options in TOML, such as timeout = \"10s\"; flags override it")
+      ->type_name("FILE");
+  app.config_formatter(std::make_shared<TomlOptions>(app));
   try {
     parse(app, arguments);
     if (app.count("--encrypt") > 0) options.encrypt = app["--encrypt"]->as<bool>();
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {
-    complain("plasmid node: {}\n`plasmid node --help` lists the options.\n", error.what());
+    complain("{0}: {1}\n`{0} --help` lists the options.\n", app.get_name(), error.what());
     return kUsageError;
   }
-  const Result<int> status = run_node(options);
-  if (!status) complain("plasmid node: {}\n", status.error().message);
+  const Result<int> status = serve();
+  if (!status) complain("{}: {}\n", app.get_name(), status.error().message);
   return status.value_or(kFailure);
+}
+
+int node_command(Arguments arguments) {
+  NodeOptions options;
+  CLI::App app("Runs a node in the foreground. SIGTERM drains it, and SIGINT stops it at once.",
+               "plasmid node");
+  app.footer(
+      "SIGHUP reads --secret-file and --peers again.\n"
+      "A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
+  add_options(app, options);
+  return run_service(app, arguments, options, [&] { return run_node(options); });
+}
+
+// plasmid catalog
+
+int catalog_command(Arguments arguments) {
+  catalog::ServerOptions options;
+  NodeOptions& shared = options.shared;
+  CLI::App app(
+      "Runs the catalog, which records a cluster's members, jobs, saved objects and frees.",
+      "plasmid catalog");
+  app.footer("SIGHUP reads --secret-file again. A TIME is like 250ms, 10s, 5m or 1h.");
+  add_parsed(app, "--dir", options.dir, parse_path, "Where it keeps its records, on a local disk")
+      ->type_name("DIR");
+  app.add_flag("--init", options.initializes,
+               "Write a new cluster's id into an empty --dir, and exit")
+      ->configurable(false);
+  app.add_option("--listen", shared.listen, "Where nodes connect; HOST may be an interface")
+      ->type_name("HOST:PORT");
+  add_secrets(app, shared);
+  add_duration(app, "--timeout", shared.timeout, "The nodes' --timeout");
+  add_duration(app, "--retire-after", options.retire_after,
+               "A member that is down for this long leaves the list");
+  app.add_option("--http", shared.http, "Where to serve metrics and health")
+      ->type_name("HOST:PORT");
+  app.add_flag("--no-sync", options.skips_syncs,
+               "Never wait for the disk; only for a cluster that ends with this machine");
+  add_launchers_options(app, shared);
+  return run_service(app, arguments, shared, [&] { return catalog::run_server(options); });
 }
 
 // The other commands
@@ -317,6 +357,7 @@ struct Command {
 
 constexpr std::array kCommands{
     Command{"node", "Run a node in the foreground", node_command},
+    Command{"catalog", "Run a cluster's catalog in the foreground", catalog_command},
     Command{"up", "Start a cluster on this machine", python_command},
     Command{"down", "Stop the cluster that `up` started", python_command},
     Command{"slurm", "Run a command with a node on each machine of a Slurm job", python_command},
@@ -343,7 +384,7 @@ std::string usage() {
       "       plasmid --version\n\n"
       "Commands:\n";
   for (const Command& command : kCommands) {
-    text += fmt::format("  {:<8}{}\n", command.name, command.summary);
+    text += fmt::format("  {:<9}{}\n", command.name, command.summary);
   }
   return text +
          "\n`plasmid COMMAND --help` describes each. To try them, start with `plasmid up`.\n";

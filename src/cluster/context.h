@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/random.h"
@@ -27,9 +28,12 @@ struct Settings {
   Duration full_timeout{};
   Duration orphan_time{};
   wire::Rack rack{};
-  bool encrypts = false;           // Only for the statistics, by which a worker can tell.
-  std::vector<Address> roster{};   // The members to expect, from --peers.
-  std::vector<Address> seeds{};    // From --join.
+  bool encrypts = false;          // Only for the statistics, by which a worker can tell.
+  std::vector<Address> roster{};  // The members to expect, from --peers.
+  std::vector<Address> seeds{};   // From --join.
+  // Where to look for the catalog. Without this, the catalog is inside the node.
+  std::optional<std::vector<Address>> catalogs{};
+  Duration wall_offset{};          // Added to a Time, it gives the time since 1970.
   bool has_unknown_peers = false;  // Hosts in --peers that were not found, and so are not in it.
   bool may_share_name = false;     // See Dialbacks::doubts_name().
   // Earlier incarnations of this name that are proved to have ended. See LivesFile.

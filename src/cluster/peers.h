@@ -39,6 +39,15 @@ inline PeerId view_link_to(PeerId peer) {
 inline PeerId caller_link_from(PeerId peer) {
   return PeerId{static_cast<std::uint32_t>(peer) | kCallerLinkBits};
 }
+// A node's connection to a catalog, and that of a node which takes this one for a catalog.
+inline constexpr std::uint32_t kCatalogLinkBits = kProbeLinkBit | (1U << 22U);
+inline constexpr std::uint32_t kCatalogCallerBits = kCatalogLinkBits | (1U << 21U);
+inline PeerId catalog_link_to(PeerId catalog) {
+  return PeerId{static_cast<std::uint32_t>(catalog) | kCatalogLinkBits};
+}
+inline PeerId catalog_caller(PeerId peer) {
+  return PeerId{static_cast<std::uint32_t>(peer) | kCatalogCallerBits};
+}
 // A stripe carries grants one way and their pieces the other. Its reader dials it. See Routes. The
 // bits are the low ones of its Purpose. Stripe zero is the usual link.
 inline constexpr std::uint32_t kStripeShift = 23;
@@ -60,14 +69,20 @@ inline bool is_stripe_out(PeerId link) {
 }
 inline PeerId peer_at(PeerId link) {
   return PeerId{static_cast<std::uint32_t>(link) &
-                ~(kSpareLinkBits | kCallerLinkBits | kStripeBits)};
+                ~(kSpareLinkBits | kCallerLinkBits | kCatalogCallerBits | kStripeBits)};
 }
 inline bool is_view_link(PeerId link) { return link == view_link_to(link); }
 inline bool is_caller_link(PeerId link) { return link == caller_link_from(link); }
+inline bool is_catalog_link(PeerId link) { return link == catalog_link_to(link); }
+inline bool is_catalog_caller(PeerId link) { return link == catalog_caller(link); }
 inline bool is_spare_link(PeerId link) { return link == spare_link_to(link); }
 inline bool is_probe_link(PeerId link) { return link != peer_at(link); }
 
-inline bool is_dialed_by_peer(PeerId link) { return is_caller_link(link) || is_stripe_out(link); }
+inline bool is_dialed_by_peer(PeerId link) {
+  return is_caller_link(link) || is_catalog_caller(link) || is_stripe_out(link);
+}
+// Whether its handshake tells the Detector anything.
+inline bool proves_life(PeerId link) { return !is_stripe(link) && !is_catalog_link(link); }
 
 inline wire::Purpose purpose_of(PeerId link) {
   if (is_stripe(link)) {
@@ -76,12 +91,16 @@ inline wire::Purpose purpose_of(PeerId link) {
   }
   if (is_view_link(link))
     return is_caller_link(link) ? wire::Purpose::kCaller : wire::Purpose::kView;
+  if (is_catalog_link(link))
+    return is_catalog_caller(link) ? wire::Purpose::kCatalogCaller : wire::Purpose::kCatalog;
   if (is_spare_link(link)) return wire::Purpose::kSpare;
   return is_probe_link(link) ? wire::Purpose::kProbes : wire::Purpose::kUsual;
 }
 inline PeerId link_with(wire::Purpose purpose, PeerId peer) {
   if (is_stripe(purpose, wire::Purpose::kStripeIn) || is_stripe(purpose, wire::Purpose::kStripeOut))
     return stripe_from(peer, static_cast<std::uint32_t>(purpose));
+  if (purpose == wire::Purpose::kCatalog) return catalog_link_to(peer);
+  if (purpose == wire::Purpose::kCatalogCaller) return catalog_caller(peer);
   if (purpose == wire::Purpose::kCaller) return caller_link_from(peer);
   if (purpose == wire::Purpose::kView) return view_link_to(peer);
   if (purpose == wire::Purpose::kSpare) return spare_link_to(peer);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "catalog/uplink.h"
 #include "jobs/jobs.h"
 #include "requests/owners/owner_request.h"
 #include "requests/store_full.h"
@@ -26,6 +27,7 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
       restorer_(store_, spill_file_),
       admission_(store_, spiller_, settings.full_timeout, context_.now),
       transfer_(context_, {memory, heap_, store_, spill_file_, restorer_, admission_}, links),
+      uplink_(std::make_unique<catalog::Uplink>(context_, transfer_.peers())),
       ticker_(settings.timeout),
       links_(worker_links),
       tools_{context_,
@@ -53,6 +55,12 @@ void Core::set_time(Time now) {
   if (membership().is_caught_up()) context_.orphan_clock += passed;
 }
 
+catalog::Client& Core::catalog() const { return *uplink_; }
+
+Time Core::deadline() const {
+  return std::min({deadline_of_work(), transfer_.roster().deadline(), uplink_->deadline()});
+}
+
 Time Core::deadline_of_work() const {
   if (tools_.pace.has_work() || is_round_unfinished_) return context_.now;
   return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
@@ -62,7 +70,8 @@ Time Core::deadline_of_work() const {
 
 bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (is_view_link(link)) return transfer_.roster().on_message(link, message);
-  ++work_done_;
+  if (message.kind != wire::CatalogPing::kKind) ++work_done_;
+  if (is_catalog_link(link)) return uplink_->on_message(link, message);
   const PeerId peer = peer_at(link);
   if (const auto grant = message.as<wire::Grant>()) {
     // A stripe's piece may arrive though the usual link's messages never do.
@@ -215,6 +224,7 @@ void Core::on_new_roster() {
 
 void Core::on_reset(PeerId link, Cause cause) {
   if (is_view_link(link)) return transfer_.roster().on_reset(link, cause);
+  if (is_catalog_link(link)) return uplink_->on_reset(link, cause);
   ++work_done_;
   transfer_.on_reset(link, cause);
   if (is_probe_link(link)) return;
@@ -288,6 +298,7 @@ void Core::remove_worker(OwnerId id) {
 void Core::flush() {
   const Time now = context_.now;
   if (deadline_of_work() <= now) ++work_done_;
+  uplink_->flush();
   flush_roster();
   if (ticker_.take_tick(now)) tick();
   expire_orphans_if_short();
@@ -310,7 +321,7 @@ void Core::flush() {
     answered_.clear();  // Destroying a request releases its share of the backlog.
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (flush_transfers() || !answered_.empty() || !jobs_->is_flushed() ||
-           !tools_.deferred.empty() || (layer_ && layer_->flush()));
+           !tools_.deferred.empty() || (layer_ && layer_->flush()) || uplink_->flush());
   tools_.meters.end_round();
   ticker_.run_if(needs_ticks(), now);
 }

@@ -23,6 +23,11 @@
 
 namespace plasmid {
 
+namespace catalog {
+class Client;
+class Uplink;
+}  // namespace catalog
+
 // What the Core knows of src/datasets, which is built on it. The Core forwards dataset messages to
 // the layer, and the layer reaches objects as a worker does.
 class Layer {
@@ -102,7 +107,7 @@ class Core {
   void set_time(Time now);
   // Acts on all the events since the last call.
   void flush();
-  Time deadline() const { return std::min(deadline_of_work(), transfer_.roster().deadline()); }
+  Time deadline() const;
   // Counts all events but the view's, which go on in an idle node.
   std::uint64_t work_done() const { return work_done_; }
 
@@ -149,6 +154,7 @@ class Core {
   // Whether the worker is a part of the node, rather than a process.
   bool is_built_in(OwnerId worker) const { return links_.inboxes.contains(worker); }
 
+  catalog::Client& catalog() const;
   const WorkerTools& tools() const { return tools_; }
   WorkerLinks& worker_links() { return links_; }
   const Context& context() const { return context_; }
@@ -190,6 +196,7 @@ class Core {
   Restorer restorer_;
   Admission admission_;
   Transfer transfer_;
+  std::unique_ptr<catalog::Uplink> uplink_;
   Ticker ticker_;
   BuiltInLinks links_;
   Buffer for_layer_;

@@ -6,9 +6,11 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "catalog/client.h"
 #include "core/core.h"
 #include "datasets/core/datasets.h"
 #include "datasets/node/dataset_files.h"
+#include "node/catalog_log.h"
 #include "node/cluster_files.h"
 #include "node/copies_log.h"
 #include "node/departure_log.h"
@@ -147,6 +149,11 @@ class Node final : private IoThreads::Host,
   }
 
   void on_peers(std::vector<status::Member> peers) override {
+    if (!core_.catalog().is_embedded()) {
+      const std::vector<Address> catalogs = addresses_of(peers, true);
+      if (!catalogs.empty()) core_.catalog().set_addresses(catalogs);
+      std::erase_if(peers, std::mem_fn(&status::Member::is_seed));
+    }
     members_.set_peers(std::move(peers));
     core_.set_roster(addresses_of(members_.peers()), has_unknown(members_.peers()));
     core_.membership().join(addresses_of(members_.peers(), true));
@@ -229,6 +236,7 @@ class Node final : private IoThreads::Host,
     if (departure_) depart(*departure_);
     core_.flush();
     copies_log_.note(core_);
+    catalog_log_.note(core_.catalog());
     become_ready_if_due(now);
     if (auto missing = members_.take_missing_hosts()) reloader_.set_missing(std::move(*missing));
     acquaintances_.flush(core_);
@@ -270,6 +278,7 @@ class Node final : private IoThreads::Host,
   std::optional<Departure> departure_;
   DepartureLog departure_log_;
   CopiesLog copies_log_;
+  CatalogLog catalog_log_;
   HashThreads hash_threads_{poller_, core_.checks()};
 };
 

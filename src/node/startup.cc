@@ -21,6 +21,7 @@
 #include "os/process.h"
 #include "os/tcp.h"
 #include "os/unix_socket.h"
+#include "os/wall_clock.h"
 #include "transfer/flow/budget.h"
 
 namespace plasmid {
@@ -40,6 +41,17 @@ tl::unexpected<Error> refuse(fmt::format_string<Arguments...> format, Arguments&
               fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+Result<> take_clock(const NodeOptions& options, Resources& resources) {
+  if (options.timeout < kShortestTimeout || options.timeout > kLongestTimeout) {
+    return refuse("--timeout must be from 100ms to 24h");
+  }
+  if (sodium_init() < 0) return fail(ErrorCode::kSystem, "cannot get random numbers");
+  resources.settings.incarnation = os::unpredictable<std::uint64_t>();
+  resources.settings.timeout = options.timeout;
+  resources.settings.wall_offset = Duration(os::wall_clock_ns()) - os::now().time_since_epoch();
+  return {};
+}
+
 Result<> take_limits(const NodeOptions& options, Resources& resources) {
   if (options.store_bytes < kSmallestStore || options.store_bytes >= Layout::kLargestObject) {
     return refuse("--store must be from {} to below {}", format_size(kSmallestStore),
@@ -48,18 +60,12 @@ Result<> take_limits(const NodeOptions& options, Resources& resources) {
   if (options.inflight_bytes < Budget::kSmallest) {
     return refuse("--inflight must be at least {}", format_size(Budget::kSmallest));
   }
-  if (options.timeout < kShortestTimeout || options.timeout > kLongestTimeout) {
-    return refuse("--timeout must be from 100ms to 24h");
-  }
   if (options.orphan_time < options.timeout) {
     return refuse("--orphan-time must be at least --timeout: silence that brief proves nothing");
   }
-  if (sodium_init() < 0) return fail(ErrorCode::kSystem, "cannot get random numbers");
   Settings& settings = resources.settings;
-  settings.incarnation = os::unpredictable<std::uint64_t>();
   settings.inflight_bytes = options.inflight_bytes;
   settings.quota_bytes = options.quota_bytes;
-  settings.timeout = options.timeout;
   settings.full_timeout = options.full_timeout;
   settings.orphan_time = options.orphan_time;
   settings.first_grants = 128;  // They fit in the size that docs/memory.md gives for a connection.
@@ -85,6 +91,10 @@ Result<> take_secrets(const NodeOptions& options, Resources& resources) {
 Result<> take_peers(const NodeOptions& options, Resources& resources) {
   auto peers = read_peers(options);
   if (!peers) return fail(peers.error());
+  if (!options.peers_file.empty() && !options.join.empty()) {
+    resources.settings.catalogs = addresses_of(*peers, true);
+    std::erase_if(*peers, std::mem_fn(&status::Member::is_seed));
+  }
   resources.peers = std::move(*peers);
   return {};
 }
@@ -141,13 +151,23 @@ Result<> take_name(const NodeOptions& options, const status::Member& listen, Res
   return check_reachable(resources.self, resources.peers);
 }
 
-Result<> take_port(const NodeOptions& options, Resources& resources) {
+Result<status::Member> bind_port(const NodeOptions& options, Resources& resources) {
   auto listen = resolve_own("--listen", options.listen, resources.peers);
   if (!listen) return fail(listen.error());
-  if (auto safe = protect(options, *listen, resources); !safe) return safe;
+  if (auto safe = protect(options, *listen, resources); !safe) return fail(safe.error());
   resources.listening = os::bind_tcp(*listen->address, unacknowledged_limit(options.timeout));
   if (!resources.listening) return cannot_listen(options.listen, "--listen");
   listen->address->port = os::bound_port(resources.listening.get());
+  return listen;
+}
+
+Result<> take_nameless_port(const NodeOptions& options, Resources& resources) {
+  return bind_port(options, resources).map([](const status::Member& /*bound*/) {});
+}
+
+Result<> take_port(const NodeOptions& options, Resources& resources) {
+  const auto listen = bind_port(options, resources);
+  if (!listen) return fail(listen.error());
   // Any number can bind a port until one listens, and by then each would have committed a store.
   resources.port_claim = os::claim_name("plasmid-node-" + listen->address->to_string());
   if (!resources.port_claim && errno == EADDRINUSE)
@@ -304,6 +324,19 @@ Result<> ask_seeds(const NodeOptions& /*options*/, Resources& resources) {
   return {};
 }
 
+using Step = Result<> (*)(const NodeOptions&, Resources&);
+
+Result<Resources> take_steps(const NodeOptions& options, std::initializer_list<Step> steps) {
+  os::raise_descriptor_limit();
+  Resources resources;
+  for (const Step step : steps) {
+    if (auto taken = step(options, resources); !taken) return fail(taken.error());
+  }
+  return resources;
+}
+
+}  // namespace
+
 // Last, so that until the node can answer, peers are refused rather than kept waiting.
 Result<> start_listening(const NodeOptions& options, Resources& resources) {
   if (listen(resources.listening.get(), SOMAXCONN) != 0)
@@ -313,8 +346,6 @@ Result<> start_listening(const NodeOptions& options, Resources& resources) {
   resources.port_claim = {};
   return {};
 }
-
-}  // namespace
 
 std::uint64_t default_store_bytes() {
   const std::uint64_t half_of_free = os::free_memory().value_or(UINT64_MAX) / 2;
@@ -327,17 +358,16 @@ std::uint64_t default_inflight_bytes() {
 }
 
 Result<Resources> acquire_resources(const NodeOptions& options) {
-  os::raise_descriptor_limit();
-  os::sweep_datasets();  // First, since a killed node's files may take the room that this one
-                         // needs.
-  Resources resources;
-  for (const auto step :
-       {take_limits, take_secrets, take_peers, take_port, take_http_port, check_socket,
-        take_exit_with, take_spill_file, check_descriptors, check_name_is_free, ask_seeds,
-        size_heap, take_store, try_immutability, check_address_space, start_listening}) {
-    if (auto taken = step(options, resources); !taken) return fail(taken.error());
-  }
-  return resources;
+  os::sweep_datasets();  // First, since a killed node's files may take this one's room.
+  return take_steps(options, {take_clock, take_limits, take_secrets, take_peers, take_port,
+                              take_http_port, check_socket, take_exit_with, take_spill_file,
+                              check_descriptors, check_name_is_free, ask_seeds, size_heap,
+                              take_store, try_immutability, check_address_space, start_listening});
+}
+
+Result<Resources> acquire_ports(const NodeOptions& options) {
+  return take_steps(options, {take_clock, take_secrets, take_nameless_port, take_http_port,
+                              take_exit_with, check_descriptors});
 }
 
 }  // namespace plasmid

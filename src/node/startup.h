@@ -32,4 +32,8 @@ struct Resources {
 
 Result<Resources> acquire_resources(const NodeOptions& options);
 
+// What a catalog needs too: the secrets, the two ports and --exit-with. It does not listen yet.
+Result<Resources> acquire_ports(const NodeOptions& options);
+Result<> start_listening(const NodeOptions& options, Resources& resources);
+
 }  // namespace plasmid

@@ -20,7 +20,7 @@ namespace plasmid::wire {
 static_assert(std::endian::native == std::endian::little);
 
 // Peers and workers of any other version are refused.
-inline constexpr std::uint32_t kProtocolVersion = 34;
+inline constexpr std::uint32_t kProtocolVersion = 35;
 
 inline constexpr std::size_t kAlignment = 8;
 

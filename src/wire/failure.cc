@@ -5,6 +5,32 @@
 #include "base/units.h"
 
 namespace plasmid {
+namespace {
+
+std::string_view explain_catalog(Cause cause) {
+  switch (cause) {
+    case Cause::kCatalogAway:
+      return "it does not answer; check that `plasmid catalog` runs there, and read its log";
+    case Cause::kCatalogOld:
+      return "its directory is older than what a node has seen; restart it with the latest one. "
+             "Objects can still be read by their refs";
+    case Cause::kCatalogOther:
+      return "it is another cluster's, or its directory was made anew; restart it with this "
+             "cluster's directory. Objects can still be read by their refs";
+    case Cause::kCatalogEnded:
+      return "this node's cluster was ended by `plasmid stop --all`";
+    case Cause::kNotCatalog:
+      return "that is a node which has not reached a catalog yet; give --join a catalog's address";
+    case Cause::kAlone:
+      return "that node has no --join, so it is a cluster of one. Run `plasmid catalog --dir DIR "
+             "--init` and `plasmid catalog --dir DIR --listen HOST:PORT`, and give every node "
+             "--join HOST:PORT";
+    default:
+      return "no cause was given";
+  }
+}
+
+}  // namespace
 
 std::string_view explain(Cause cause) {
   switch (cause) {
@@ -60,16 +86,16 @@ std::string_view explain(Cause cause) {
     case Cause::kOutnumbered:
     case Cause::kUnlisted:
       return "try again, or `plasmid remove` the nodes that will not return";
-    case Cause::kNone:
-      break;
+    default:
+      return explain_catalog(cause);
   }
-  return "no cause was given";
 }
 
 namespace {
 
 // {0} is the object, {1} the node and {2} the cause.
 std::string_view pattern(const Failure& failure) {
+  if (failure.is_of_catalog()) return "object {0} needs the catalog at {1}: {2}";
   if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
   if (failure.cause == Cause::kNameInDoubt) return "the owner of object {0} is not on {1}: {2}";
   if (failure.cause == Cause::kNotJoined) return "object {0} cannot be looked for from {1}: {2}";
@@ -109,8 +135,10 @@ Error describe(const Failure& failure, const ObjectId& object) {
 }
 
 Error not_sent(const Failure& failure) {
-  return {failure.code, fmt::format("nothing could be sent to {}: {}", failure.node.to_string(),
-                                    explain(failure.cause))};
+  const char* what =
+      failure.is_of_catalog() ? "this call needs the catalog at" : "nothing could be sent to";
+  return {failure.code,
+          fmt::format("{} {}: {}", what, failure.node.to_string(), explain(failure.cause))};
 }
 
 Error never_fits(std::uint64_t needed, std::string_view node, std::uint64_t capacity) {

@@ -37,6 +37,12 @@ enum class Cause : std::uint8_t {
   kNotJoined,
   kOutnumbered,
   kUnlisted,  // A list of holders may be short without that node.
+  kCatalogAway,
+  kCatalogOld,    // Its history lacks what some node has seen.
+  kCatalogOther,  // It is another cluster's.
+  kCatalogEnded,  // This node's cluster was stopped, and the catalog has begun another.
+  kNotCatalog,    // A member, which passes on the catalogs that it knows.
+  kAlone,         // A node without --join.
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The
@@ -50,6 +56,8 @@ struct Failure {
   std::uint32_t too_large = 0;
 
   explicit operator bool() const { return code != ErrorCode{}; }
+
+  bool is_of_catalog() const { return cause >= Cause::kCatalogAway && cause <= Cause::kAlone; }
 
   // The node could not be heard from, which proves nothing about its copies.
   bool is_silence() const {

@@ -137,6 +137,7 @@ Cause Handshake::check_hello() {
   if (hello_.version != kProtocolVersion) return Cause::kWrongVersion;
   if (!find_key_of_hello()) return Cause::kWrongSecret;
   if (encrypts() != keyring_->encrypts) return Cause::kWrongEncryption;
+  if (purpose() == Purpose::kCatalog) return Cause::kNone;  // A catalog has no name.
   if (hello_.to != self_ || hello_.from == self_) return Cause::kWrongName;
   return Cause::kNone;
 }

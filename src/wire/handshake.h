@@ -41,6 +41,7 @@ struct Keyring {
 
 // A pair of nodes has at most one connection for each of the first three. See Detector. Each of the
 // two may also dial one for the view, which the other then knows as kCaller.
+// kCatalog is for a node's connection to the catalog, which a member knows as kCatalogCaller.
 // A reader may dial stripes, whose purposes are kStripeIn plus their numbers, from 1 up.
 enum class Purpose : std::uint8_t {
   kUsual,
@@ -48,6 +49,8 @@ enum class Purpose : std::uint8_t {
   kSpare,
   kView,
   kCaller,
+  kCatalog,
+  kCatalogCaller,
   kStripeIn = 32,
   kStripeOut = 48
 };
@@ -60,6 +63,7 @@ inline Purpose as_accepted(Purpose dialed) {
       static_cast<int>(Purpose::kStripeOut) - static_cast<int>(Purpose::kStripeIn);
   if (is_stripe(dialed, Purpose::kStripeIn))
     return static_cast<Purpose>(static_cast<int>(dialed) + kInToOut);
+  if (dialed == Purpose::kCatalog) return Purpose::kCatalogCaller;
   return dialed == Purpose::kView ? Purpose::kCaller : dialed;
 }
 

@@ -144,12 +144,13 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   greeter_.hang_up(greeted.peer);
   if (is_accepted) stale_before(peer) = greeted.began;
   if (is_accepted) name_proof_.on_opened(peer);
-  (is_view_link(peer) ? view_links_ : connected_).insert(peer);
-  if (!is_stripe(peer)) core_.transfer().detector().on_connected(peer);
+  if (!is_catalog_link(peer)) (is_view_link(peer) ? view_links_ : connected_).insert(peer);
+  if (proves_life(peer)) core_.transfer().detector().on_connected(peer);
   const int socket = greeted.socket.get();
-  const bool is_for_probes = is_probe_link(peer) && !is_view_link(peer) && !is_stripe(peer);
+  const bool is_for_probes = is_probe_link(peer) && !is_view_link(peer) && proves_life(peer);
   if (is_for_probes) probe_links_.insert(peer);
-  if (is_long(os::round_trip(socket))) core_.membership().note_slow_connection();
+  if (!is_catalog_link(peer) && is_long(os::round_trip(socket)))
+    core_.membership().note_slow_connection();
   if (kept_alive_.contains(peer))
     os::set_idle_limit(socket, os::short_idle_limit(unacknowledged_limit(settings_.timeout)));
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
@@ -161,12 +162,12 @@ bool Network::is_long(Duration round_trip) const {
 }
 
 void Network::on_opened(const Greeter::Endpoint& peer, Duration round_trip) {
-  if (is_long(round_trip) && !is_stripe(link_to(peer)))
+  if (is_long(round_trip) && proves_life(link_to(peer)))
     core_.transfer().detector().on_far_dial_opened(link_to(peer));
 }
 
 void Network::on_answered(const Greeter::Endpoint& peer, Time asked) {
-  if (!is_stripe(link_to(peer))) core_.transfer().detector().on_handshake(link_to(peer), asked);
+  if (proves_life(link_to(peer))) core_.transfer().detector().on_handshake(link_to(peer), asked);
 }
 
 bool Network::discounts_tick(const Greeter::Endpoint& peer) {
@@ -178,7 +179,7 @@ bool Network::discounts_tick(const Greeter::Endpoint& peer) {
 void Network::on_broken(Link& link) {
   const PeerId peer = link.peer();
   const bool was_short_lived = os::now() - link.attached_at() < kShortLived;
-  if (was_short_lived && !is_stripe(peer) && peers().address(peer) < settings_.self)
+  if (was_short_lived && proves_life(peer) && peers().address(peer) < settings_.self)
     resting_.insert(peer);
   if (!was_short_lived) may_be_dying_.insert(peer);
   reset(peer, Cause::kReset);
@@ -193,7 +194,8 @@ void Network::on_dial_failed(const Greeter::Endpoint& peer, Cause cause) {
   if (!is_probe_link(id) || is_misfit) log_failure(peer_at(id), cause);
   // A killed process closes its listener last, so the first dial is reset. The next is refused.
   const bool tries_again = may_be_dying_.erase(id) > 0 && cause == Cause::kUnreachable;
-  if (cause != Cause::kSilent && !tries_again) resting_.insert(id);
+  // The catalog's client paces its own dials.
+  if (cause != Cause::kSilent && !tries_again && !is_catalog_link(id)) resting_.insert(id);
   reset(id, cause);
 }
 
@@ -243,7 +245,7 @@ bool Network::may_be_a_namesake() {
 }
 
 void Network::dial(PeerId peer) {
-  if (!is_view_link(peer) && !is_spare_link(peer) && may_be_a_namesake())
+  if (!is_view_link(peer) && !is_spare_link(peer) && !is_catalog_link(peer) && may_be_a_namesake())
     return static_cast<void>(resting_.insert(peer));
   ++dials_in_round_;
   is_callers_turn_ = true;
@@ -368,8 +370,8 @@ bool Network::flush(Time now) {
     if (link.is_attached()) {
       link.write();
     } else if (needs_dial(link.peer()) && in_line_since_.try_emplace(link.peer(), now).second) {
-      is_view_link(link.peer()) ? to_dial_.push_front(link.peer())
-                                : to_dial_.push_back(link.peer());
+      is_view_link(link.peer()) || is_catalog_link(link.peer()) ? to_dial_.push_front(link.peer())
+                                                                : to_dial_.push_back(link.peer());
     }
   }
   dial_some(now);

@@ -50,6 +50,7 @@ Settings settings_for(NodeId id, World& world) {
                     .orphan_time = run.scenario.orphan_time,
                     .rack = rack_of(id, run.scenario),
                     .roster = std::move(roster),
+                    .catalogs = std::vector{address_of(run.scenario.catalog())},
                     .ended_lives = world.views.lives_of(id),
                     .quota_bytes = run.scenario.quota_bytes,
                     .spill_bytes = run.scenario.spill_bytes,

@@ -121,10 +121,11 @@ void Shell::dial(PeerId peer) {
     return world_.run.violate("protocol", "n{} dials a caller back", self_);
   const NodeId to = node_at(core_.transfer().peers().address(peer));
   world_.run.note("n{} dials n{}{}", self_, to,
-                  is_view_link(peer)    ? " for the view"
-                  : is_stripe(peer)     ? " for a stripe"
-                  : is_probe_link(peer) ? " for probes"
-                                        : "");
+                  is_view_link(peer)      ? " for the view"
+                  : is_catalog_link(peer) ? ", the catalog"
+                  : is_stripe(peer)       ? " for a stripe"
+                  : is_probe_link(peer)   ? " for probes"
+                                          : "");
   core_.on_dial(peer);
   ++dials_in_round_;
   process_.spend(costs::kDial + costs::kSend);
@@ -144,7 +145,7 @@ void Shell::greet(Line& line) {
     if (failed) return on_dial_failed(peer_of(line), cause);
     line.socket->write(kGreeting);
     line.is_unanswered_dial = true;
-    if (!is_stripe(peer_of(line)))
+    if (proves_life(peer_of(line)))
       core_.transfer().detector().on_handshake(peer_of(line), line.socket->established_at());
     return on_greeted(std::move(dials_.at(peer_of(line))));
   }
@@ -172,7 +173,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
   }
   if (line->was_accepted) stale_before_[peer] = line->began;
   if (line->was_accepted) name_proof_.on_opened(peer);
-  if (!is_stripe(peer)) core_.transfer().detector().on_connected(peer);
+  if (proves_life(peer)) core_.transfer().detector().on_connected(peer);
   line->stage = Line::Stage::kAttached;
   line->socket->keep_alive(kept_alive_.contains(peer));
   line->attached_at = world_.run.now();
@@ -184,13 +185,13 @@ void Shell::on_broken(Link& link) {
   const PeerId peer = link.peer;
   if (link.line->socket->has_hung_up()) core_.transfer().roster().on_hang_up(peer);
   const bool was_short_lived = world_.run.now() - link.line->attached_at < kShortLived;
-  if (was_short_lived && !is_stripe(peer) && link.line->socket->far_host() < self_)
+  if (was_short_lived && proves_life(peer) && link.line->socket->far_host() < self_)
     resting_.insert(peer);
   reset(peer, Cause::kReset);
 }
 
 void Shell::on_dial_failed(PeerId peer, Cause cause) {
-  if (cause != Cause::kSilent) resting_.insert(peer);
+  if (cause != Cause::kSilent && !is_catalog_link(peer)) resting_.insert(peer);
   reset(peer, cause);
 }
 
@@ -311,7 +312,8 @@ bool Shell::dial_and_write() {
     Link& link = take_front(to_flush_);
     if (!link.line) {
       const bool must_wait = world_.run.scenario.has_finite_cores() &&
-                             dials_in_round_ >= kMostDialsAtOnce && !is_view_link(link.peer);
+                             dials_in_round_ >= kMostDialsAtOnce && !is_view_link(link.peer) &&
+                             !is_catalog_link(link.peer);
       must_wait ? to_dial_.push_back(link) : dial(link.peer);
     } else if (!write(link)) {
       on_broken(link);

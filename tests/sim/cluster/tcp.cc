@@ -20,7 +20,7 @@ constexpr Duration kKeepaliveRetry = 1s;
 Fabric::Fabric(Run& in, Outages& cuts)
     : run(in),
       outages(cuts),
-      hosts(in.scenario.nodes, {in.scenario.bytes_per_second, in.scenario.latency}) {}
+      hosts(in.scenario.nodes + 1, {in.scenario.bytes_per_second, in.scenario.latency}) {}
 
 std::shared_ptr<Socket> Socket::dial(Fabric& fabric, NodeId from, NodeId to,
                                      wire::Purpose purpose) {

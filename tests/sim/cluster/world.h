@@ -9,6 +9,7 @@
 #include "sim/checks/spread.h"
 #include "sim/checks/views.h"
 #include "sim/checks/wiretap.h"
+#include "sim/cluster/catalog_host.h"
 #include "sim/cluster/tcp.h"
 #include "sim/engine/cores.h"
 #include "sim/truth/catalog.h"
@@ -24,6 +25,7 @@ struct World {
   Cores cores{run};
   Outages outages{run};
   Fabric fabric{run, outages};
+  CatalogHost catalog_host{run, fabric};
   Catalog catalog{run.scenario.nodes};
   Time room_demanded_at = Time::min();  // When a script last told the nodes that room is short.
 

@@ -97,10 +97,15 @@ std::string show(const wire::In<M>& message) {
   SHOW(number);
   SHOW(is_freed);
   SHOW(code);
+  SHOW(position);
+  SHOW(refusal);
   if constexpr (requires { message.sent; })
     text += fmt::format(" {:.3f}", seconds(Time(Duration(message.sent))));
-  if constexpr (wire::HasItems<M> && !std::is_same_v<M, wire::Rejected> &&
-                !std::is_same_v<M, wire::Stats> && !std::is_same_v<M, wire::Put>) {
+  if constexpr (std::is_same_v<M, wire::CatalogData>) {
+    for (Bytes rest = message.items; const auto inner = wire::take_message(rest);)
+      text += " [" + describe(*inner) + "]";
+  } else if constexpr (wire::HasItems<M> && !std::is_same_v<M, wire::Rejected> &&
+                       !std::is_same_v<M, wire::Stats> && !std::is_same_v<M, wire::Put>) {
     for (const auto& item : message.items.first(std::min(message.items.size(), kMostItemsShown))) {
       text += " " + words(item);
     }

@@ -60,6 +60,8 @@ struct Scenario {
 
   Kind kind = Kind::kOrdinary;
   Shape shape = Shape::kMixed;
+  NodeId catalog() const { return nodes; }  // Its place on the network.
+
   NodeId nodes = 0;
   std::vector<RackId> racks;  // Of each node. Empty if they have no labels.
   bool joins = false;         // The nodes are given the first one's address, and no list.

@@ -21,6 +21,14 @@ bool breaks(const Outage& outage, const Path& path) {
 
 Outage& Outages::begin(Outage outage) {
   outage.begin = run_.now();
+  if (outage.kind == Outage::Kind::kCut && outage.from.size() == run_.scenario.nodes) {
+    const auto weight = [](const std::vector<bool>& side) {
+      return std::pair(std::count(side.begin(), side.end(), true), side);
+    };
+    const bool is_with_senders = weight(outage.from) > weight(outage.to);
+    outage.from.push_back(!outage.has_detour && is_with_senders);
+    outage.to.push_back(!outage.has_detour && !is_with_senders);
+  }
   current_.push_back(&all_.emplace_back(std::move(outage)));
   return all_.back();
 }
@@ -74,7 +82,7 @@ bool Outages::was_widely_cut(NodeId node, Time since) const {
     if (outage.kind != Outage::Kind::kCut || outage.end < since) return false;
     if (!outage.from[node] && !outage.to[node]) return false;
     const std::vector<bool>& beyond = outage.from[node] ? outage.to : outage.from;
-    return 5 * std::count(beyond.begin(), beyond.end(), true) >= run_.scenario.nodes;
+    return 5 * std::count(beyond.begin(), beyond.end() - 1, true) >= run_.scenario.nodes;
   });
 }
 

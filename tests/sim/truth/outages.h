@@ -39,8 +39,11 @@ struct Path {
 class Outages {
  public:
   explicit Outages(const Run& run)
-      : run_(run), last_backlog_(run.scenario.nodes), short_of_heap_until_(run.scenario.nodes) {}
+      : run_(run),
+        last_backlog_(run.scenario.nodes + 1),
+        short_of_heap_until_(run.scenario.nodes) {}
 
+  // A cut that does not say on which side the catalog is leaves it with most of the nodes.
   Outage& begin(Outage outage);
   void end(Outage& outage);
 

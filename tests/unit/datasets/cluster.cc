@@ -151,7 +151,31 @@ void TestNode::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) 
   channel(peer).writer().add_piece(piece, offset);
 }
 
+void TestNode::hang_up_on_catalog() {
+  to_catalog_.clear();
+  from_catalog_.clear();
+  if (session_) cluster_.catalog_.close(*std::exchange(session_, {}));
+}
+
+bool TestNode::talk_to_catalog() {
+  TestCatalog& catalog = cluster_.catalog_;
+  const PeerId link = catalog_link_to(core_.transfer().peers().id_of(TestCatalog::address()));
+  if (is_cut_from_catalog) return false;
+  const Buffer heard = std::exchange(from_catalog_, {});
+  for (Bytes rest = heard; const auto message = wire::take_message(rest);)
+    EXPECT_TRUE(core_.on_peer_message(link, *message));
+  if (!catalog.is_alive() && (session_ || !to_catalog_.empty())) {
+    hang_up_on_catalog();
+    core_.on_reset(link, Cause::kRefused);
+  }
+  if (to_catalog_.empty() || catalog.is_paused) return !heard.empty();
+  if (!session_) session_ = catalog.open(from_catalog_);
+  catalog.hear(*session_, std::exchange(to_catalog_, {}), cluster_.now());
+  return true;
+}
+
 void TestNode::disconnect(PeerId link) {
+  if (is_catalog_link(link)) return hang_up_on_catalog();
   unsorted_[link].clear();
   channels_.erase(link);
   hung_up_.push_back(link);
@@ -267,6 +291,7 @@ bool TestNode::run(Time now) {
   bool any = files_.finish_jobs();
   any = read_replies() || any;
   any = spread_resets() || any;
+  any = talk_to_catalog() || any;
   for (const PeerId link : std::views::keys(unsorted_)) sort_messages(link);
   const auto all = std::views::keys(channels_);
   for (const PeerId link : std::vector(all.begin(), all.end())) any = send(link) || any;
@@ -295,6 +320,16 @@ void Cluster::kill(int number) {
   }
 }
 
+void Cluster::kill_catalog() {
+  catalog_.kill();
+  for (const auto& each : nodes_) {
+    if (!each || !each->session_) continue;
+    each->hang_up_on_catalog();
+    Peers& peers = each->core_.transfer().peers();
+    each->core_.on_reset(catalog_link_to(peers.id_of(TestCatalog::address())), Cause::kReset);
+  }
+}
+
 void Cluster::restart(int number, bool has_dns) {
   kill(number);
   Settings settings{.self = node(number),
@@ -303,6 +338,7 @@ void Cluster::restart(int number, bool has_dns) {
                     .timeout = kTimeout,
                     .full_timeout = kFullTimeout,
                     .orphan_time = 1000 * kTimeout,
+                    .catalogs = std::vector{TestCatalog::address()},
                     .has_unknown_peers = !has_dns,
                     .quota_bytes = options_.quota_bytes,
                     .has_fixed_roster = !options_.keeps_view};
@@ -319,7 +355,7 @@ void Cluster::settle() {
   constexpr int kMostRounds = 50;
   bool any = true;
   for (int round = 0; any && round < kMostRounds; ++round) {
-    any = false;
+    any = catalog_.run(now_);
     for (const auto& each : nodes_) any = (each && !each->is_paused && each->run(now_)) || any;
   }
 }

@@ -11,6 +11,7 @@
 #include "core/channel.h"
 #include "datasets/core/datasets.h"
 #include "unit/support.h"
+#include "unit/test_catalog.h"
 
 namespace plasmid::datasets {
 
@@ -56,6 +57,7 @@ class TestNode final : private Links, private WorkerLinks {
  public:
   TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes,
            HeapCounter* gauge);
+  ~TestNode() { hang_up_on_catalog(); }
 
   // These give the request's tag. A path's key makes an open, and any other a put.
   wire::Tag load(const Key& key, std::uint64_t size);
@@ -95,6 +97,7 @@ class TestNode final : private Links, private WorkerLinks {
   Core& core() { return core_; }
 
   bool is_paused = false;
+  bool is_cut_from_catalog = false;
   bool are_loaders_slow = false;
   bool asks_for_copies = true;
   bool has_bad_network_card = false;  // It damages all the payload that it receives.
@@ -102,12 +105,16 @@ class TestNode final : private Links, private WorkerLinks {
  private:
   friend class Cluster;
 
-  Buffer& outbox(PeerId link) override { return unsorted_[link]; }
+  Buffer& outbox(PeerId link) override {
+    return is_catalog_link(link) ? to_catalog_ : unsorted_[link];
+  }
   Buffer& outbox(OwnerId /*worker*/) override { return replies_; }
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId link) override;
 
   bool run(Time now);
+  bool talk_to_catalog();
+  void hang_up_on_catalog();
   bool spread_resets();
   bool read_replies();
   void on_outcome(wire::Tag tag, ErrorCode code);
@@ -127,6 +134,9 @@ class TestNode final : private Links, private WorkerLinks {
   std::map<PeerId, Buffer> unsorted_;
   std::map<PeerId, Channel> channels_;
   std::vector<PeerId> hung_up_;
+  Buffer to_catalog_;
+  Buffer from_catalog_;
+  std::optional<catalog::SessionId> session_;
   Core core_;
   FakeFiles files_{memory_};
   Datasets layer_{core_, files_};
@@ -177,6 +187,9 @@ class Cluster {
   bool drain(int number, Duration limit = 4 * kTimeout);
   int primaries(const Key& key);
 
+  TestCatalog& catalog() { return catalog_; }
+  void kill_catalog();  // catalog().start() brings it back.
+
   void reset_link(int one, int other);
   void kill(int number);
   // Without `has_dns`, the node finds none of the hosts in its --peers.
@@ -203,6 +216,7 @@ class Cluster {
 
   Options options_;
   Time now_{std::chrono::hours(1)};
+  TestCatalog catalog_{now_};
   std::map<Key, Key> names_;
   std::uint64_t lives_ = 0;
   std::vector<std::unique_ptr<TestNode>> nodes_;

@@ -209,12 +209,22 @@ const Table kOfJobs{
     {374, {8, 1}},    // SpilledBlock
 };
 
+const Table kOfCatalog{
+    {400, {56, 0}},   // CatalogHello
+    {401, {24, 18}},  // CatalogWelcome
+    {402, {16, 1}},   // CatalogData
+    {403, {8, 0}},    // CatalogCancel
+    {404, {16, 0}},   // CatalogPing
+    {405, {8, 1}},    // CatalogRefusal
+};
+
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
   Table pinned = kOfNodes;
   pinned.insert(kOfOwners.begin(), kOfOwners.end());
   pinned.insert(kOfWorkers.begin(), kOfWorkers.end());
   pinned.insert(kOfJobs.begin(), kOfJobs.end());
   pinned.insert(kOfDatasets.begin(), kOfDatasets.end());
+  pinned.insert(kOfCatalog.begin(), kOfCatalog.end());
   EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(pinned));
 }
 

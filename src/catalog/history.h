@@ -1,0 +1,39 @@
+// Which cluster a catalog belongs to, and which positions it has passed through.
+#pragma once
+
+#include <vector>
+
+#include "catalog/part.h"
+
+namespace plasmid::catalog {
+
+struct History {
+  // A start that writes nothing takes none, so a crash loop does not use them up.
+  static constexpr std::size_t kMostEpochs = 1024;
+  static constexpr std::size_t kMostFormerClusters = 64;
+
+  struct Epoch {
+    std::uint64_t id;
+    std::uint64_t first_revision;
+  };
+
+  wire::CatalogPosition position() const { return {epochs.back().id, revision}; }
+
+  // A position from before the oldest epoch that is remembered gets the benefit of the doubt.
+  bool has(const wire::CatalogPosition& seen) const {
+    std::uint64_t last = revision;
+    for (const Epoch& epoch : std::views::reverse(epochs)) {
+      if (epoch.id == seen.epoch) return seen.revision <= last;
+      last = epoch.first_revision - 1;
+    }
+    return seen.revision <= last;
+  }
+
+  std::uint64_t cluster = 0;
+  std::uint64_t revision = 0;
+  bool is_outdated = false;  // A node has proved that this is an old copy of the catalog.
+  std::vector<Epoch> epochs;
+  std::vector<std::uint64_t> former_clusters;
+};
+
+}  // namespace plasmid::catalog

@@ -1,0 +1,18 @@
+// The catalog's record of jobs.
+#pragma once
+
+#include "catalog/part.h"
+
+namespace plasmid::catalog {
+
+class JobsPart final : public Part {
+ public:
+  explicit JobsPart(Host& /*host*/) {}
+
+  bool load(Table /*table*/, FieldReader& /*key*/, FieldReader& /*value*/) override {
+    return false;
+  }
+  bool on_request(const Call& /*call*/, const wire::Message& /*request*/) override { return false; }
+};
+
+}  // namespace plasmid::catalog

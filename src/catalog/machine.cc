@@ -1,0 +1,283 @@
+#include "catalog/machine.h"
+
+#include <fmt/core.h>
+
+#include "base/units.h"
+#include "catalog/jobs_part.h"
+#include "catalog/members_part.h"
+#include "catalog/shares_part.h"
+#include "catalog/streams.h"
+
+namespace plasmid::catalog {
+namespace {
+
+constexpr Table kHead = Table::kHistory;       // Written at every commit.
+constexpr Table kLists = Table::kHistory + 1;  // The epochs and the former clusters.
+constexpr std::size_t kTablesOfPart = 16;
+
+std::string text_of(Bytes bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+template <class T>
+void push_bounded(std::vector<T>& list, const T& item, std::size_t most) {
+  if (list.size() >= most) list.erase(list.begin());
+  list.push_back(item);
+}
+
+}  // namespace
+
+Batch Machine::first_batch(std::uint64_t seed) {
+  Machine machine({.seed = seed}, {});
+  machine.history_.cluster = machine.draw_id();
+  machine.stamp();
+  return machine.take_round().batch;
+}
+
+Machine::Machine(const Options& options, Time now)
+    : options_(options), now_(now), random_(options.seed) {
+  make_parts();
+}
+
+Machine::~Machine() = default;
+
+void Machine::make_parts() {
+  parts_ = {std::make_unique<MembersPart>(*this), std::make_unique<JobsPart>(*this),
+            std::make_unique<SharesPart>(*this)};
+}
+
+MembersPart& Machine::members() { return static_cast<MembersPart&>(*parts_[0]); }
+JobsPart& Machine::jobs() { return static_cast<JobsPart&>(*parts_[1]); }
+SharesPart& Machine::shares() { return static_cast<SharesPart&>(*parts_[2]); }
+
+Result<> Machine::load(const Rows& rows) {
+  for (const auto& [row_key, row_value] : rows) {
+    FieldReader key(std::as_bytes(std::span(row_key)));
+    FieldReader value(std::as_bytes(std::span(row_value)));
+    const auto table = key.take<Table>();
+    const std::size_t part = static_cast<std::size_t>(table) / kTablesOfPart;
+    bool is_known = table == kHead || table == kLists;
+    if (is_known) load_history(table, value);
+    if (part > 0 && part <= parts_.size()) is_known = parts_[part - 1]->load(table, key, value);
+    if (is_known && !key.is_damaged() && !value.is_damaged()) continue;
+    return fail(ErrorCode::kSystem,
+                fmt::format("a row of table {} makes no sense: it is damaged, or a newer Plasmid's",
+                            static_cast<int>(table)));
+  }
+  if (history_.cluster == 0 || history_.epochs.empty())
+    return fail(ErrorCode::kSystem, "it has no cluster's id");
+  for (const auto& part : parts_) part->on_loaded();
+  return {};
+}
+
+void Machine::load_history(Table table, FieldReader& value) {
+  if (table == kHead) {
+    history_.cluster = value.take<std::uint64_t>();
+    history_.revision = value.take<std::uint64_t>();
+    history_.is_outdated = value.take<std::uint8_t>() != 0;
+  } else {
+    history_.epochs = value.take_list<std::vector<History::Epoch>>();
+    history_.former_clusters = value.take_list<std::vector<std::uint64_t>>();
+  }
+}
+
+void Machine::write_lists() {
+  put(kLists, {}, Fields().add_list(history_.epochs).add_list(history_.former_clusters));
+}
+
+wire::CatalogPosition Machine::stamp() {
+  if (!std::exchange(is_stamped_, true)) ++history_.revision;
+  if (!std::exchange(has_own_epoch_, true)) {
+    push_bounded(history_.epochs, {draw_id(), history_.revision}, History::kMostEpochs);
+    write_lists();
+  }
+  return history_.position();
+}
+
+void Machine::write(Table table, const Fields& key, const Fields* value) {
+  stamp();
+  auto& row = round_.batch.rows[text_of(bytes_of(table)) + text_of(key.bytes())];
+  row = value != nullptr ? std::optional(text_of(value->bytes())) : std::nullopt;
+  round_bytes_ += key.bytes().size() + (row ? row->size() : 0);
+}
+
+void Machine::put(Table table, const Fields& key, const Fields& value) {
+  write(table, key, &value);
+}
+void Machine::erase(Table table, const Fields& key) { write(table, key, nullptr); }
+
+// take_round() fills in the ping.
+Buffer& Machine::outbox(SessionId id) {
+  Buffer& said = round_.said[id];
+  if (said.empty()) wire::append(said, wire::CatalogPing{});
+  return said;
+}
+
+void Machine::send(SessionId session, wire::Tag tag, Bytes messages) {
+  const auto found = sessions_.find(session);
+  if (found == sessions_.end() || found->second.stage != Stage::kWelcomed) return;
+  append_data(outbox(session), tag, messages);
+  round_bytes_ += messages.size() + sizeof(wire::CatalogData);
+}
+
+const SessionId* Machine::session_of(std::uint64_t incarnation) const {
+  const auto found = by_incarnation_.find(incarnation);
+  return found == by_incarnation_.end() ? nullptr : &found->second;
+}
+
+Time Machine::heard_at(SessionId session) const {
+  const auto found = sessions_.find(session);
+  if (found == sessions_.end()) return Time::min();
+  return options_.is_embedded ? now_ : found->second.heard_at;
+}
+
+SessionId Machine::open() {
+  const SessionId id{++last_session_};
+  sessions_.emplace(id, Session{{id}});
+  return id;
+}
+
+bool Machine::on_message(SessionId id, const wire::Message& message) {
+  Session& session = sessions_.at(id);
+  session.heard_at = now_;
+  if (session.stage == Stage::kDismissed) return true;
+  if (session.stage == Stage::kAwaitsHello) {
+    return wire::Kinds<wire::CatalogHello>::dispatch(
+        message, [&](const auto& hello) { on_hello(session, hello); });
+  }
+  const wire::Cases cases{[&](const wire::CatalogPing&) { outbox(id); },
+                          [&](const wire::In<wire::CatalogData>& data) { on_data(session, data); },
+                          [&](const wire::CatalogCancel& cancel) {
+                            Call call = session.caller;
+                            call.tag = cancel.tag;
+                            for (const auto& part : parts_) part->on_cancel(call);
+                          }};
+  using FromNode = wire::Kinds<wire::CatalogPing, wire::CatalogData, wire::CatalogCancel>;
+  return FromNode::dispatch(message, cases);
+}
+
+void Machine::on_hello(Session& session, const wire::CatalogHello& hello) {
+  if (const Cause cause = objection_to(hello); cause != Cause::kNone)
+    return dismiss(session, cause);
+  if (const SessionId* older = session_of(hello.incarnation))
+    dismiss(sessions_.at(*older), Cause::kReset);
+  session.caller.node = hello.node;
+  session.caller.incarnation = hello.incarnation;
+  session.stage = Stage::kWelcomed;
+  by_incarnation_.emplace(hello.incarnation, session.caller.session);
+  wire::append(outbox(session.caller.session),
+               wire::CatalogWelcome{history_.cluster, options_.timeout.count()});
+}
+
+// Nodes that have seen less would accept an old copy, and take all that it lacks for ended or
+// freed. So one that has seen more stops it for all. That is for good if the node is simply ahead.
+// If both have gone their own ways, the node may be the one that has followed an old copy.
+Cause Machine::objection_to(const wire::CatalogHello& hello) {
+  if (hello.cluster != 0 && hello.cluster != history_.cluster) {
+    const bool has_ended = std::ranges::count(history_.former_clusters, hello.cluster) > 0;
+    return has_ended ? Cause::kCatalogEnded : Cause::kCatalogOther;
+  }
+  if (!history_.has(hello.seen)) {
+    disputer_ = hello.node;
+    disputed_until_ = now_ + options_.timeout;
+    if (hello.seen.revision > history_.revision && !std::exchange(history_.is_outdated, true))
+      stamp();
+    dismiss_all(Cause::kCatalogOld);
+  }
+  return disputer() ? Cause::kCatalogOld : Cause::kNone;
+}
+
+std::optional<Address> Machine::disputer() const {
+  return history_.is_outdated || now_ < disputed_until_ ? std::optional(disputer_) : std::nullopt;
+}
+
+void Machine::on_data(Session& session, const wire::In<wire::CatalogData>& data) {
+  if (round_bytes_ > kLargestRound) return dismiss(session, Cause::kReset);
+  if (session.request.size() <= wire::kLargestCatalogRequest) extend(session.request, data.items);
+  if (data.has_more != 0) return;
+  Call call = session.caller;
+  call.tag = data.tag;
+  const Buffer request = std::exchange(session.request, {});
+  // The next cluster must not hear of it, and this one is being erased.
+  if (!ends_cluster_) on_request(call, request);
+}
+
+void Machine::on_request(const Call& call, Bytes request) {
+  const bool is_too_large = request.size() > wire::kLargestCatalogRequest;
+  const auto message = wire::take_message(request);
+  const auto takes_it = [&](const auto& part) { return part->on_request(call, *message); };
+  if (!is_too_large && message && request.empty() && std::ranges::any_of(parts_, takes_it)) {
+    ++counts_.requests[message->kind];
+    return;
+  }
+  ++counts_.refusals;
+  refuse(call, ErrorCode::kInvalidArgument,
+         is_too_large ? fmt::format("a request to the catalog may have at most {}",
+                                    format_size(wire::kLargestCatalogRequest))
+                      : fmt::format("the catalog does not understand a request of kind {}; run the "
+                                    "same Plasmid as on the nodes",
+                                    message ? message->kind : 0));
+}
+
+void Machine::end(Session& session) {
+  if (std::exchange(session.stage, Stage::kDismissed) != Stage::kWelcomed) return;
+  session.request = {};
+  by_incarnation_.erase(session.caller.incarnation);
+  for (const auto& part : parts_) part->on_closed(session.caller);
+}
+
+void Machine::on_closed(SessionId id) {
+  end(sessions_.at(id));
+  sessions_.erase(id);
+  round_.said.erase(id);
+}
+
+// To close the connection here could destroy the replies that are on their way.
+void Machine::dismiss(Session& session, Cause cause) {
+  wire::append(outbox(session.caller.session), wire::CatalogWelcome{.refusal = cause});
+  end(session);
+}
+
+void Machine::dismiss_all(Cause cause) {
+  if (by_incarnation_.empty()) return;
+  for (auto& [id, session] : sessions_) {
+    if (session.stage == Stage::kWelcomed) dismiss(session, cause);
+  }
+}
+
+void Machine::begin_next_cluster() {
+  dismiss_all(Cause::kCatalogEnded);
+  make_parts();
+  round_.batch = {.erases_all = true};
+  push_bounded(history_.former_clusters, std::exchange(history_.cluster, draw_id()),
+               History::kMostFormerClusters);
+  write_lists();
+  for (const auto& part : parts_) part->on_loaded();
+}
+
+Machine::Round Machine::take_round() {
+  if (!disputer()) {
+    for (const auto& part : parts_) part->flush();
+  }
+  if (std::exchange(ends_cluster_, false)) begin_next_cluster();
+  if (is_stamped_) {
+    const std::uint8_t is_outdated = history_.is_outdated ? 1 : 0;
+    put(kHead, {}, Fields().add(history_.cluster).add(history_.revision).add(is_outdated));
+  }
+  const wire::CatalogPing ping{history_.position()};
+  for (auto& [id, said] : round_.said)
+    copy_bytes(bytes_of(ping), MutableBytes(said).subspan(sizeof(wire::Prefix)));
+  is_stamped_ = false;
+  round_bytes_ = 0;
+  return std::exchange(round_, {});
+}
+
+Time Machine::deadline() const {
+  if (is_stamped_ || ends_cluster_ || !round_.said.empty()) return now_;
+  if (disputer()) return history_.is_outdated ? kNever : disputed_until_;
+  Time earliest = kNever;
+  for (const auto& part : parts_) earliest = std::min(earliest, part->deadline());
+  return earliest;
+}
+
+}  // namespace plasmid::catalog

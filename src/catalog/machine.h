@@ -1,0 +1,118 @@
+// The catalog's decisions, without its I/O. The server, the simulator and a cluster of one drive it
+// in the same way:
+//
+//     set_time(now);  any events;  take_round();  commit its batch;  send what it has said
+//
+// Events may go on during a commit, and make up the next round. A commit that fails is repeated,
+// or else the Machine is thrown away.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/containers.h"
+#include "catalog/history.h"
+
+namespace plasmid::catalog {
+
+class Machine final : public Host {
+ public:
+  // A session that asks for more while its round is this large is told to connect again.
+  static constexpr std::size_t kLargestRound = 64 << 20;
+
+  struct Round {
+    Batch batch;
+    std::map<SessionId, Buffer> said;
+  };
+
+  struct Counts {
+    std::map<std::uint32_t, std::uint64_t> requests;  // By kind.
+    std::uint64_t refusals = 0;
+  };
+
+  // The rows of a new cluster's catalog.
+  static Batch first_batch(std::uint64_t seed);
+
+  Machine(const Options& options, Time now);
+  ~Machine();
+  // REQUIRES: it is the first call. After an error there is no other.
+  Result<> load(const Rows& rows);
+
+  void set_time(Time now) { now_ = now; }
+  SessionId open();
+  // False for a breach of the protocol: the connection must then be closed.
+  [[nodiscard]] bool on_message(SessionId id, const wire::Message& message);
+  void on_closed(SessionId id);
+
+  // REQUIRES: the last round has been committed.
+  Round take_round();
+  // When take_round() is next due.
+  Time deadline() const;
+
+  const History& history() const { return history_; }
+  const Counts& counts() const { return counts_; }
+  std::size_t connected() const { return by_incarnation_.size(); }
+  // Set while it serves nobody, since this node has seen what its history lacks.
+  std::optional<Address> disputer() const;
+
+  void put(Table table, const Fields& key, const Fields& value) override;
+  void erase(Table table, const Fields& key) override;
+  void send(SessionId session, wire::Tag tag, Bytes messages) override;
+  const Options& options() const override { return options_; }
+  Time now() const override { return now_; }
+  Random& random() override { return random_; }
+  wire::CatalogPosition stamp() override;
+  bool has_in_history(const wire::CatalogPosition& position) const override {
+    return history_.has(position);
+  }
+  const SessionId* session_of(std::uint64_t incarnation) const override;
+  Time heard_at(SessionId session) const override;
+  void end_cluster() override { ends_cluster_ = true; }
+  MembersPart& members() override;
+  JobsPart& jobs() override;
+  SharesPart& shares() override;
+
+ private:
+  enum class Stage : std::uint8_t { kAwaitsHello, kWelcomed, kDismissed };
+
+  struct Session {
+    Call caller;
+    Stage stage = Stage::kAwaitsHello;
+    Time heard_at{};
+    Buffer request{};  // The parts that have come.
+  };
+
+  void make_parts();
+  void load_history(Table table, FieldReader& value);
+  void write_lists();
+  void write(Table table, const Fields& key, const Fields* value);
+  std::uint64_t draw_id() { return 1 + random_.below(UINT64_MAX); }
+  Buffer& outbox(SessionId id);
+  void on_hello(Session& session, const wire::CatalogHello& hello);
+  Cause objection_to(const wire::CatalogHello& hello);
+  void on_data(Session& session, const wire::In<wire::CatalogData>& data);
+  void on_request(const Call& call, Bytes request);
+  void end(Session& session);
+  void dismiss(Session& session, Cause cause);
+  void dismiss_all(Cause cause);
+  void begin_next_cluster();
+
+  const Options options_;
+  Time now_;
+  Random random_;
+  History history_;
+  bool has_own_epoch_ = false;
+  bool ends_cluster_ = false;
+  Address disputer_;
+  Time disputed_until_ = Time::min();
+  std::uint64_t last_session_ = 0;
+  std::map<SessionId, Session> sessions_;
+  Map<std::uint64_t, SessionId> by_incarnation_;  // Those that are welcomed.
+  Round round_;
+  std::size_t round_bytes_ = 0;
+  bool is_stamped_ = false;
+  Counts counts_;
+  std::array<std::unique_ptr<Part>, 3> parts_;  // In the order of their tables.
+};
+
+}  // namespace plasmid::catalog

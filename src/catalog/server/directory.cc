@@ -1,0 +1,215 @@
+// The rows in one SQLite database, DIR/catalog.db. docs/catalog.md describes the format.
+#include <fmt/core.h>
+#include <sqlite3.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "catalog/server/storage.h"
+#include "os/fd.h"
+
+namespace plasmid::catalog {
+namespace {
+
+constexpr int kApplication = 0x504c534d;  // "PLSM"
+const std::string kDatabase = "catalog.db";
+const std::string kUnfinished = "catalog.new";
+
+using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
+
+// SQLite has no checksums of its own, and a flipped bit in a range could free an object.
+std::int64_t checksum_of_row(const std::string& key, const std::string& value) {
+  const auto of = [](const std::string& text) {
+    return checksum_of(std::as_bytes(std::span(text)));
+  };
+  return static_cast<std::int64_t>(of(key) ^ std::rotl(of(value), 1));
+}
+
+Result<os::Fd> lock(const std::string& dir) {
+  os::Fd opened(open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!opened) return os::last_error("open --dir " + dir);
+  if (flock(opened.get(), LOCK_EX | LOCK_NB) == 0) return opened;
+  if (errno != EWOULDBLOCK) return os::last_error("lock --dir " + dir);
+  return fail(ErrorCode::kInvalidArgument, fmt::format("another catalog is using --dir {}", dir));
+}
+
+class Database final : public Storage {
+ public:
+  explicit Database(std::string path, os::Fd locked = {})
+      : path_(std::move(path)), lock_(std::move(locked)) {
+    sqlite3* opened = nullptr;
+    sqlite3_open_v2(path_.c_str(), &opened, SQLITE_OPEN_READWRITE, nullptr);
+    db_.reset(opened);
+  }
+
+  // The lock is kept, so the log's index is in this process and needs no shared memory.
+  Result<> configure(bool syncs, const std::string& more = "") {
+    return run(fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = {}; {}",
+                           syncs ? "FULL" : "OFF", more));
+  }
+
+  Result<Rows> load() override {
+    if (auto known = check_format(); !known) return fail(known.error());
+    if (auto set = run("PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 8388608"); !set)
+      return fail(set.error());
+    Rows rows;
+    const Statement all = prepare("SELECT key, value, checksum FROM rows");
+    int status = SQLITE_ERROR;
+    while (all && (status = sqlite3_step(all.get())) == SQLITE_ROW) {
+      const auto row = rows.emplace_hint(rows.end(), column(all, 0), column(all, 1));
+      if (checksum_of_row(row->first, row->second) != sqlite3_column_int64(all.get(), 2))
+        return failure("a row fails its checksum");
+    }
+    if (status != SQLITE_DONE) return failure();
+    rows_ = rows.size();
+    return rows;
+  }
+
+  std::uint64_t rows() const override { return rows_; }
+
+  Result<> commit(const Batch& batch) override {
+    if (batch.empty()) return {};
+    Result<> done = write(batch);
+    if (!done) std::ignore = run("ROLLBACK");
+    return done;
+  }
+
+ private:
+  tl::unexpected<Error> failure(std::string why = "") const {
+    if (why.empty()) why = sqlite3_errmsg(db_.get());
+    return fail(ErrorCode::kSystem, fmt::format("cannot use {}: {}", path_, why));
+  }
+
+  Result<> run(const std::string& sql) {
+    if (sqlite3_exec(db_.get(), sql.c_str(), nullptr, nullptr, nullptr) == SQLITE_OK) return {};
+    return failure();
+  }
+
+  Statement prepare(const char* sql) {
+    sqlite3_stmt* statement = nullptr;
+    sqlite3_prepare_v2(db_.get(), sql, -1, &statement, nullptr);
+    return {statement, sqlite3_finalize};
+  }
+
+  static std::string column(const Statement& row, int index) {
+    const auto* data = static_cast<const char*>(sqlite3_column_blob(row.get(), index));
+    return {data, data + sqlite3_column_bytes(row.get(), index)};
+  }
+
+  Result<> check_format() {
+    const Statement row =
+        prepare("SELECT * FROM pragma_application_id, pragma_user_version, pragma_quick_check(1)");
+    if (!row || sqlite3_step(row.get()) != SQLITE_ROW) return failure();
+    if (sqlite3_column_int(row.get(), 0) != kApplication) return failure("it is not a catalog");
+    if (const int format = sqlite3_column_int(row.get(), 1); format != kFormat) {
+      return failure(fmt::format("it has format {}, and this Plasmid reads {}; run a newer one",
+                                 format, kFormat));
+    }
+    if (column(row, 2) != "ok") return failure("it is damaged: " + column(row, 2));
+    return {};
+  }
+
+  static bool change(const Statement& statement, const std::string& key,
+                     const std::optional<std::string>& value) {
+    sqlite3_reset(statement.get());
+    sqlite3_bind_blob64(statement.get(), 1, key.data(), key.size(), SQLITE_STATIC);
+    if (value) {
+      sqlite3_bind_blob64(statement.get(), 2, value->data(), value->size(), SQLITE_STATIC);
+      sqlite3_bind_int64(statement.get(), 3, checksum_of_row(key, *value));
+    }
+    return sqlite3_step(statement.get()) == SQLITE_DONE;
+  }
+
+  Result<> write(const Batch& batch) {
+    if (auto begun = run(batch.erases_all ? "BEGIN; DELETE FROM rows" : "BEGIN"); !begun)
+      return begun;
+    const Statement insert = prepare("INSERT INTO rows VALUES (?1, ?2, ?3)");
+    const Statement update = prepare("UPDATE rows SET value = ?2, checksum = ?3 WHERE key = ?1");
+    const Statement erase = prepare("DELETE FROM rows WHERE key = ?1");
+    if (!insert || !update || !erase) return failure();
+    std::uint64_t rows = batch.erases_all ? 0 : rows_;
+    for (const auto& [key, value] : batch.rows) {
+      if (!change(value ? update : erase, key, value)) return failure();
+      const bool was_there = sqlite3_changes(db_.get()) > 0;
+      if (value && !was_there && !change(insert, key, value)) return failure();
+      rows = rows + (value ? 1 : 0) - (was_there ? 1 : 0);
+    }
+    if (auto done = run("COMMIT"); !done) return done;
+    rows_ = rows;
+    int has_moved = 0;  // No later start would find what has been written.
+    sqlite3_file_control(db_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);
+    if (has_moved != 0) return failure("it has been removed or replaced while in use");
+    return {};
+  }
+
+  const std::string path_;
+  const os::Fd lock_;
+  std::uint64_t rows_ = 0;
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> db_{nullptr, sqlite3_close};
+};
+
+// Absolute, or SQLite would take a name that begins with "file:" for a URI.
+std::filesystem::path absolute_path(const std::string& dir) {
+  std::error_code ignored;
+  return std::filesystem::absolute(dir, ignored);
+}
+
+Result<> write_database(const std::string& path, const Batch& first, bool syncs) {
+  const os::Fd file(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file) return os::last_error("make " + path);
+  Database database(path);
+  const std::string schema = fmt::format(
+      "PRAGMA journal_mode = OFF;"
+      "PRAGMA application_id = {}; PRAGMA user_version = {};"
+      "CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB, checksum INTEGER) WITHOUT ROWID",
+      kApplication, kFormat);
+  auto written = database.configure(false, schema).and_then([&] { return database.commit(first); });
+  if (written && syncs && fsync(file.get()) != 0) return os::last_error("write " + path);
+  return written;
+}
+
+}  // namespace
+
+Result<> make_directory(const std::string& dir, const Batch& first, bool syncs) {
+  const std::filesystem::path path = absolute_path(dir);
+  std::error_code error;
+  std::filesystem::create_directories((path / "").parent_path().parent_path(), error);
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    return os::last_error("make --dir " + dir);
+  const Result<os::Fd> locked = lock(dir);
+  if (!locked) return fail(locked.error());
+  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+    const std::string name = entry.path().filename();
+    if (name == "lost+found" || name == kUnfinished) continue;
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("--dir {} is not empty: it has {}. --init is only for a new cluster; "
+                            "leave it out to run the catalog",
+                            dir, name));
+  }
+  if (auto written = write_database(path / kUnfinished, first, syncs); !written) return written;
+  const os::Fd parent(openat(locked->get(), "..", O_RDONLY | O_CLOEXEC));
+  if (rename((path / kUnfinished).c_str(), (path / kDatabase).c_str()) != 0 ||
+      (syncs && (fsync(locked->get()) != 0 || (parent && fsync(parent.get()) != 0)))) {
+    return os::last_error("write to --dir " + dir);
+  }
+  return {};
+}
+
+Result<std::unique_ptr<Storage>> open_directory(const std::string& dir, bool syncs) {
+  const std::filesystem::path path = absolute_path(dir) / kDatabase;
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("--dir {} has no catalog. If nodes are running, give their catalog's "
+                            "directory; for a new cluster, run this once with --init",
+                            dir));
+  }
+  Result<os::Fd> locked = lock(dir);
+  if (!locked) return fail(locked.error());
+  auto database = std::make_unique<Database>(path, std::move(*locked));
+  if (auto set = database->configure(syncs); !set) return fail(set.error());
+  return database;
+}
+
+}  // namespace plasmid::catalog

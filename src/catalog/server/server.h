@@ -1,0 +1,24 @@
+// The entry to `plasmid catalog`, which gives a Machine its sockets and its storage.
+#pragma once
+
+#include "node/node.h"
+
+namespace plasmid::catalog {
+
+struct ServerOptions {
+  // Of a node's options it has listen, http, secret_file, encrypt, timeout, exit_with and
+  // is_slurm_task.
+  NodeOptions shared;
+  std::string dir;
+  bool initializes = false;
+  // Never waits for the disk, which saves an fsync in each commit and three in --init. Off because
+  // a crash of the machine could then undo or damage what was confirmed. Turn it on if the cluster
+  // cannot outlive that machine, as `plasmid up` does. See journal/catalog.md.
+  bool skips_syncs = false;
+  Duration retire_after = std::chrono::minutes(5);
+};
+
+// Serves until SIGTERM or SIGINT, and gives the exit status.
+Result<int> run_server(const ServerOptions& options);
+
+}  // namespace plasmid::catalog

@@ -1,0 +1,270 @@
+#include "catalog/uplink.h"
+
+#include "catalog/machine.h"
+#include "catalog/streams.h"
+
+namespace plasmid::catalog {
+namespace {
+
+constexpr Ticks kIdlePing = 8;
+// Hanging up on a paused catalog gains nothing, unless there is another to try.
+constexpr Ticks kHangUpAfter = 12;
+constexpr Ticks kTryAnotherAfter = 5;
+constexpr SessionId kOnlySession{1};
+
+}  // namespace
+
+Pending::operator bool() const { return request_ && request_->uplink != nullptr; }
+
+void Pending::Cancel::operator()(Request* request) const {
+  const std::unique_ptr<Request> owned(request);
+  if (request->uplink != nullptr) request->uplink->cancel(*request);
+}
+
+Uplink::Uplink(const Context& context, Peers& peers)
+    : context_(context), peers_(peers), timeout_(context.settings.timeout) {
+  if (!is_embedded()) set_addresses(*context.settings.catalogs);
+}
+
+Uplink::~Uplink() {
+  for (const auto& [tag, request] : requests_) request->uplink = nullptr;
+}
+
+void Uplink::set_addresses(std::span<const Address> addresses) {
+  given_.assign(addresses.begin(), addresses.end());
+}
+
+Buffer& Uplink::outbox() { return is_embedded() ? to_embedded_ : peers_.links().outbox(link_); }
+
+Pending Uplink::ask_encoded(Buffer request, Patience patience, OnReply on_reply) {
+  auto made = std::make_unique<Request>();
+  made->uplink = this;
+  made->tag = ++last_tag_;
+  made->began = context_.now;
+  made->encoded = std::move(request);
+  made->on_reply = std::move(on_reply);
+  requests_.emplace(made->tag, made.get());
+  if (patience == Patience::kTimeout && !is_embedded()) impatient_.push_back(*made);
+  if (is_connected()) append_data(outbox(), made->tag, made->encoded);
+  return Pending(made.release());
+}
+
+void Uplink::cancel(Request& request) {
+  requests_.erase(request.tag);
+  if (is_connected()) wire::append(outbox(), wire::CatalogCancel{request.tag});
+}
+
+void Uplink::finish(Request& request, const Reply& reply) {
+  requests_.erase(request.tag);
+  request.unlink();
+  request.uplink = nullptr;
+  request.encoded = {};
+  if (const OnReply on_reply = std::move(request.on_reply)) on_reply(reply);
+}
+
+Time Uplink::away_since() const {
+  if (!is_connected()) return std::min(lost_at_, context_.now);
+  const bool is_late = owed_since_ != kNever && owed_since_ + length_of(kAskAfter) <= context_.now;
+  return is_late ? owed_since_ : kNever;
+}
+
+Time Uplink::gives_up_at(Time began) const {
+  if (is_embedded()) return kNever;
+  return std::max(std::max(began, heard_at_) + context_.length_of(kGiveUpAfter),
+                  woke_at_ + context_.length_of(kConnectWithin));
+}
+
+Failure Uplink::failure() const {
+  const Failure refused{ErrorCode::kNodeUnreachable, refusal_, address_};
+  return refused.is_of_catalog() ? refused : Failure{refused.code, Cause::kCatalogAway, address_};
+}
+
+Time Uplink::ping_at() const {
+  if (!is_connected()) return kNever;
+  return pinged_at_ + length_of(impatient_.empty() ? kIdlePing : kBriefly);
+}
+
+Time Uplink::hang_up_at() const {
+  if (stage_ == Stage::kHangsUp) return context_.now;
+  if (owed_since_ == kNever) return kNever;
+  const bool has_another = std::max(given_.size(), learned_.size()) > 1;
+  return owed_since_ + context_.length_of(has_another ? kTryAnotherAfter : kHangUpAfter);
+}
+
+Time Uplink::deadline() const {
+  if (is_embedded())
+    return embedded_ && to_embedded_.empty() ? embedded_->deadline() : context_.now;
+  return std::min({stage_ == Stage::kResting ? std::max(connect_at_, context_.now) : kNever,
+                   ping_at(), hang_up_at(),
+                   impatient_.empty() ? kNever : gives_up_at(impatient_.front().began)});
+}
+
+bool Uplink::flush() {
+  if (is_embedded()) return flush_embedded();
+  const Time now = context_.now;
+  if (due_at_ < now - context_.length_of(kBriefly)) {
+    woke_at_ = now;
+    if (owed_since_ != kNever) owed_since_ = now;
+  }
+  if (hang_up_at() <= now) {
+    peers_.links().disconnect(link_);
+    if (stage_ != Stage::kHangsUp) lose(Cause::kSilent);
+    stage_ = Stage::kResting;
+  }
+  if (stage_ == Stage::kResting && connect_at_ <= now) connect();
+  if (ping_at() <= now) {
+    wire::append(outbox(), wire::CatalogPing{});
+    pinged_at_ = now;
+    owed_since_ = std::min(owed_since_, now);
+  }
+  bool has_failed_any = false;
+  while (!impatient_.empty() && gives_up_at(impatient_.front().began) <= now) {
+    cancel(impatient_.front());
+    finish(impatient_.front(), {{}, failure(), not_sent(failure())});
+    has_failed_any = true;
+  }
+  due_at_ = deadline();
+  return has_failed_any;
+}
+
+bool Uplink::flush_embedded() {
+  const Settings& settings = context_.settings;
+  if (!embedded_) {
+    const Options options{.timeout = settings.timeout,
+                          .seed = ~settings.incarnation,
+                          .wall_offset = settings.wall_offset,
+                          .is_embedded = true};
+    embedded_ = std::make_unique<Machine>(options, context_.now);
+    Rows rows;
+    Machine::first_batch(settings.incarnation).apply_to(rows);
+    check(embedded_->load(rows) && embedded_->open() == kOnlySession, "a new catalog starts");
+    address_ = settings.self;
+    connect();
+  }
+  embedded_->set_time(context_.now);
+  if (to_embedded_.empty() && embedded_->deadline() > context_.now) return false;
+  const Buffer sent = std::exchange(to_embedded_, {});
+  for (Bytes rest = sent; const auto message = wire::take_message(rest);)
+    std::ignore = embedded_->on_message(kOnlySession, *message);
+  const Buffer said = std::move(embedded_->take_round().said[kOnlySession]);
+  for (Bytes rest = said; const auto message = wire::take_message(rest);) on_own_message(*message);
+  return !sent.empty() || !said.empty();
+}
+
+void Uplink::connect() {
+  const Time now = context_.now;
+  lost_at_ = std::min(lost_at_, now);
+  connect_at_ = now + context_.length_of(1);
+  if (!is_embedded()) {
+    if (given_.empty() && learned_.empty()) return;
+    turn_ %= learned_.size() + given_.size();
+    address_ = turn_ < learned_.size() ? learned_[turn_] : given_[turn_ - learned_.size()];
+    if (address_ == context_.settings.self) return static_cast<void>(++turn_);
+    link_ = catalog_link_to(peers_.id_of(address_));
+    owed_since_ = now;
+  }
+  stage_ = Stage::kAwaitsWelcome;
+  const Settings& settings = context_.settings;
+  wire::append(outbox(),
+               wire::CatalogHello{cluster_, position_, settings.incarnation, settings.self});
+}
+
+// A connection that worked is tried again before the next address is.
+void Uplink::lose(Cause cause) {
+  const bool is_silence = Failure{.cause = cause}.is_silence();
+  if (!is_connected() || !is_silence || cause == Cause::kSilent) ++turn_;
+  if (!is_connected() || !is_silence) refusal_ = is_silence ? Cause::kCatalogAway : cause;
+  if (!is_silence) connect_at_ = context_.now + context_.length_of(kBriefly);
+  lost_at_ = std::min({lost_at_, owed_since_, context_.now});
+  owed_since_ = kNever;
+  received_ = {};
+  stage_ = Stage::kHangsUp;
+}
+
+void Uplink::on_reset(PeerId link, Cause cause) {
+  if (link != link_ || stage_ == Stage::kResting) return;
+  if (stage_ != Stage::kHangsUp) lose(cause);
+  stage_ = Stage::kResting;
+}
+
+bool Uplink::on_message(PeerId link, const wire::Message& message) {
+  if (!is_catalog_caller(link)) return link == link_ && on_own_message(message);
+  return wire::Kinds<wire::CatalogHello>::dispatch(message, [&](const auto&) { pass_on(link); });
+}
+
+// A catalog on this machine may be known here by a loopback address, which leads others astray.
+void Uplink::pass_on(PeerId caller) {
+  std::vector<Address> known;
+  if (cluster_ != 0 && !is_embedded()) known = learned_.empty() ? given_ : learned_;
+  const Address& self = context_.settings.self;
+  for (Address& address : known) {
+    if (address.is_loopback() && !self.is_loopback()) address.ip = self.ip;
+  }
+  known.resize(std::min(known.size(), wire::kMostItems));
+  const Cause cause = is_embedded() ? Cause::kAlone : Cause::kNotCatalog;
+  wire::append(peers_.links().outbox(caller), wire::CatalogWelcome{.refusal = cause}, known);
+}
+
+bool Uplink::on_own_message(const wire::Message& message) {
+  if (stage_ == Stage::kResting || stage_ == Stage::kHangsUp) return true;
+  if (is_connected()) {
+    heard_at_ = context_.now;
+    owed_since_ = kNever;
+  }
+  const wire::Cases cases{
+      [&](const wire::CatalogPing& ping) {
+        (is_connected() ? position_ : offered_) = ping.position;
+      },
+      [&](const wire::In<wire::CatalogWelcome>& welcome) { on_welcome(welcome); },
+      [&](const wire::In<wire::CatalogData>& data) {
+        if (is_connected()) on_data(data);
+      }};
+  using FromCatalog = wire::Kinds<wire::CatalogPing, wire::CatalogWelcome, wire::CatalogData>;
+  return FromCatalog::dispatch(message, cases);
+}
+
+void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
+  if (welcome.refusal != Cause::kNone) lose(welcome.refusal);
+  if (!welcome.items.empty() && !std::ranges::equal(welcome.items, learned_)) {
+    if (learned_.empty()) connect_at_ = context_.now;
+    learned_.assign(welcome.items.begin(), welcome.items.end());
+    turn_ = 0;
+    refusal_ = Cause::kNone;
+  }
+  if (stage_ != Stage::kAwaitsWelcome) return;
+  cluster_ = welcome.cluster;
+  position_ = offered_;
+  timeout_ =
+      std::clamp(Duration(welcome.timeout), context_.length_of(1), context_.settings.timeout);
+  stage_ = Stage::kConnected;
+  refusal_ = Cause::kNone;
+  lost_at_ = owed_since_ = kNever;
+  pinged_at_ = context_.now - timeout_;  // So that a ping follows the requests.
+  const wire::Tag last_repeat = last_tag_;
+  for (Follower* follower : followers_) follower->on_catalog_connected();
+  for (const auto& [tag, request] : requests_) {
+    if (tag > last_repeat) break;
+    append_data(outbox(), tag, request->encoded);
+  }
+}
+
+void Uplink::on_data(const wire::In<wire::CatalogData>& data) {
+  extend(received_, data.items);
+  if (data.has_more != 0) return;
+  const Buffer whole = std::exchange(received_, {});
+  for (Bytes rest = whole; data.tag == 0;) {
+    const auto notice = wire::take_message(rest);
+    if (!notice) return;
+    for (Follower* follower : followers_) follower->on_catalog_notice(*notice);
+  }
+  const auto found = requests_.find(data.tag);
+  if (found == requests_.end()) return;
+  Reply reply{whole};
+  if (const auto refusal = reply.as<wire::CatalogRefusal>()) {
+    reply.failure = {refusal->code, Cause::kNone, address_};
+    reply.error = {refusal->code, {refusal->items.begin(), refusal->items.end()}};
+  }
+  finish(*found->second, reply);
+}
+
+}  // namespace plasmid::catalog

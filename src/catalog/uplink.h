@@ -1,0 +1,97 @@
+// The Client, as the Core drives it: it keeps one link to a catalog, or has a Machine of its own.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "catalog/client.h"
+#include "cluster/peers.h"
+
+namespace plasmid::catalog {
+
+class Machine;
+class Uplink;
+
+// The hook lists it among those that can fail, oldest first.
+struct Request : ListHook<Request> {
+  Uplink* uplink = nullptr;  // Null once it is over.
+  wire::Tag tag = 0;
+  Time began;
+  Buffer encoded;
+  Client::OnReply on_reply;
+};
+
+class Uplink final : public Client {
+ public:
+  Uplink(const Context& context, Peers& peers);
+  ~Uplink();
+
+  // False if the link must be reset. Both REQUIRE is_catalog_link(link).
+  bool on_message(PeerId link, const wire::Message& message);
+  void on_reset(PeerId link, Cause cause);
+  // True if it may have given the Core more to do.
+  bool flush();
+  Time deadline() const;
+
+  Pending ask_encoded(Buffer request, Patience patience, OnReply on_reply) override;
+  void cancel(Request& request);
+  void follow(Follower& follower) override { followers_.push_back(&follower); }
+  bool is_connected() const override { return stage_ == Stage::kConnected; }
+  Time away_since() const override;
+  Time gives_up_at(Time began) const override;
+  Failure failure() const override;
+  Cause last_refusal() const override { return refusal_; }
+  void set_addresses(std::span<const Address> addresses) override;
+  bool is_embedded() const override { return !context_.settings.catalogs; }
+  std::uint64_t cluster() const override { return cluster_; }
+  wire::CatalogPosition position() const override { return position_; }
+
+ private:
+  enum class Stage : std::uint8_t { kResting, kAwaitsWelcome, kConnected, kHangsUp };
+
+  Duration length_of(Ticks ticks) const { return ticks_length(timeout_, ticks); }
+  Time ping_at() const;
+  Time hang_up_at() const;
+  Buffer& outbox();
+  bool flush_embedded();
+  void connect();
+  void lose(Cause cause);
+  void pass_on(PeerId caller);
+  bool on_own_message(const wire::Message& message);
+  void on_welcome(const wire::In<wire::CatalogWelcome>& welcome);
+  void on_data(const wire::In<wire::CatalogData>& data);
+  void finish(Request& request, const Reply& reply);
+
+  const Context& context_;
+  Peers& peers_;
+  Duration timeout_;  // This node's or the catalog's, whichever is shorter.
+  std::vector<Address> given_;
+  std::vector<Address> learned_;  // From a member. They are tried first.
+  std::size_t turn_ = 0;          // Among both.
+  Address address_;
+  PeerId link_{};
+  Stage stage_ = Stage::kResting;
+  Cause refusal_ = Cause::kNone;
+  std::uint64_t cluster_ = 0;
+  wire::CatalogPosition position_;
+  wire::CatalogPosition offered_;  // By a catalog that has yet to welcome this node.
+
+  Time connect_at_ = Time::min();
+  Time lost_at_ = kNever;
+  Time pinged_at_;
+  Time heard_at_ = Time::min();  // Since a welcome, which alone may be followed by a crash.
+  Time owed_since_ = kNever;
+  Time woke_at_ = Time::min();  // From a pause of this node.
+  Time due_at_ = kNever;        // The deadline after the last flush().
+
+  std::vector<Follower*> followers_;
+  wire::Tag last_tag_ = 0;
+  std::map<wire::Tag, Request*> requests_;
+  List<Request> impatient_;
+  Buffer received_;  // The parts of a reply or a notice.
+
+  std::unique_ptr<Machine> embedded_;
+  Buffer to_embedded_;
+};
+
+}  // namespace plasmid::catalog

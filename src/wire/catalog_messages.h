@@ -1,0 +1,75 @@
+// The connection between a node and the catalog. Requests, replies and notices are the messages of
+// the catalog's parts, and travel inside these. docs/protocol.md has the rules.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "plasmid/address.h"
+#include "wire/codec.h"
+#include "wire/route.h"
+
+namespace plasmid::wire {
+
+inline constexpr std::size_t kLargestCatalogRequest = 4 << 20;
+
+// A place in the catalog's history. Each commit raises the revision, and the first after a start
+// draws a random epoch. So a catalog that is restored from a backup never repeats a position.
+struct CatalogPosition {
+  std::uint64_t epoch = 0;
+  std::uint64_t revision = 0;
+
+  bool operator==(const CatalogPosition&) const = default;
+};
+
+// The node's first message. It sends no request until it has been welcomed.
+struct CatalogHello {
+  static constexpr std::uint32_t kKind = 400;
+  std::uint64_t cluster;  // Zero, with `seen`, until the node has first been welcomed.
+  CatalogPosition seen;
+  std::uint64_t incarnation;
+  Address node;
+  std::array<std::uint8_t, 6> unused{};
+};
+
+// Also ends a connection, with a refusal. The catalog then ignores it, and the node hangs up.
+// Items, only from a member that was taken for a catalog: the catalogs that it knows.
+struct CatalogWelcome {
+  static constexpr std::uint32_t kKind = 401;
+  using Item = Address;
+  std::uint64_t cluster = 0;
+  std::int64_t timeout = 0;  // The catalog's, in nanoseconds.
+  Cause refusal{};
+  std::array<std::uint8_t, 7> unused{};
+};
+
+// Items: a part of a request from the node, or of a reply or a notice from the catalog. The parts
+// of one come in a row, so it may be larger than a frame.
+struct CatalogData {
+  static constexpr std::uint32_t kKind = 402;
+  using Item = std::byte;
+  Tag tag;  // Zero for a notice.
+  std::uint64_t has_more = 0;
+};
+
+struct CatalogCancel {
+  static constexpr std::uint32_t kKind = 403;
+  Tag tag;
+};
+
+// The catalog answers in kind, and heads all that it sends after a commit with one.
+struct CatalogPing {
+  static constexpr std::uint32_t kKind = 404;
+  CatalogPosition position{};
+};
+
+// The whole reply to a request that changed nothing. Items: why, in words.
+struct CatalogRefusal {
+  static constexpr std::uint32_t kKind = 405;
+  using Item = char;
+  ErrorCode code;
+  std::array<std::uint8_t, 8 - sizeof(ErrorCode)> unused{};
+};
+
+}  // namespace plasmid::wire

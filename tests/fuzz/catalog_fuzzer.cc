@@ -1,0 +1,143 @@
+// Feeds the catalog all that nodes can say, among closed connections, restarts and ticks.
+//
+// Whatever it hears, it answers a call at most once, never spins, changes nothing for a request
+// that no part takes, and writes only rows from which it can start again.
+#include <set>
+
+#include "catalog/machine.h"
+#include "catalog/streams.h"
+#include "forge.h"
+
+namespace plasmid::fuzz {
+namespace {
+
+constexpr Duration kTimeout = std::chrono::seconds(2);
+
+using Append = void (Forge::*)(Buffer&);
+
+template <class... Ms>
+std::vector<Append> messages_of_parts(wire::Kinds<Ms...> /*kinds*/) {
+  std::vector<Append> appends;
+  ((Ms::kKind >= wire::CatalogRefusal::kKind ? appends.push_back(&Forge::append<Ms>) : void()),
+   ...);
+  return appends;
+}
+
+class Scene {
+ public:
+  explicit Scene(Input& input) : input_(input) {
+    catalog::Machine::first_batch(1).apply_to(disk_);
+    for (std::uint64_t id = 1; id < 6; ++id) refs_.push_back({.id = {OwnerId{id}, id}});
+    restart();
+  }
+
+  void take_step() {
+    static constexpr std::array kSteps{&Scene::ask,   &Scene::ask,    &Scene::ask,
+                                       &Scene::ask,   &Scene::repeat, &Scene::connect,
+                                       &Scene::forge, &Scene::close,  &Scene::wait};
+    (this->*input_.pick(kSteps))();
+    if (!input_.one_in(4)) commit();
+    if (input_.one_in(32)) restart();
+  }
+
+  void wind_down() {
+    commit();
+    restart();
+  }
+
+ private:
+  void restart() {
+    sessions_.clear();
+    machine_.emplace(catalog::Options{kTimeout, 4 * kTimeout, ++starts_ + 1}, now_);
+    check(machine_->load(disk_).has_value(), "the catalog starts from its own rows");
+  }
+
+  void commit() {
+    const catalog::Machine::Round round = machine_->take_round();
+    round.batch.apply_to(disk_);
+    for (const auto& [id, said] : round.said) {
+      for (Bytes rest = said; const auto message = wire::take_message(rest);) {
+        const auto data = message->as<wire::CatalogData>();
+        if (!data || data->tag == 0 || data->has_more != 0) continue;
+        check(unanswered_.erase(data->tag) == 1, "a call has at most one reply");
+      }
+    }
+    check(machine_->deadline() > now_, "a round leaves nothing due");
+  }
+
+  void hear(catalog::SessionId id, Bytes messages) {
+    while (const auto message = wire::take_message(messages)) {
+      if (machine_->on_message(id, *message)) continue;
+      std::erase(sessions_, id);
+      return machine_->on_closed(id);
+    }
+  }
+
+  void connect() {
+    sessions_.push_back(machine_->open());
+    auto hello = forge_.make<wire::CatalogHello>();
+    if (!input_.one_in(16)) hello = {0, {}, hello.incarnation, hello.node};
+    Buffer encoded;
+    wire::append(encoded, hello);
+    hear(sessions_.back(), encoded);
+  }
+
+  void ask() {
+    static const std::vector<Append> kRequests = messages_of_parts(wire::AllKinds{});
+    request_.clear();
+    (forge_.*input_.pick(kRequests))(request_);
+    if (input_.one_in(32)) input_.flip_a_bit(request_);
+    repeat();
+  }
+
+  void repeat() {
+    if (sessions_.empty()) return connect();
+    const bool is_alone = input_.one_in(2);
+    if (is_alone) commit();
+    const auto before = std::pair(machine_->counts().refusals, machine_->history().revision);
+    Buffer data;
+    catalog::append_data(data, *unanswered_.insert(++last_tag_).first, request_);
+    hear(input_.pick(sessions_), data);
+    check(machine_->counts().refusals == before.first ||
+              machine_->history().revision == before.second,
+          "a bad request changes nothing");
+  }
+
+  void forge() {
+    using Kinds = wire::Kinds<wire::CatalogHello, wire::CatalogWelcome, wire::CatalogCancel,
+                              wire::CatalogPing>;
+    if (!sessions_.empty()) hear(input_.pick(sessions_), forge_.any_of(Kinds{}));
+  }
+
+  void close() {
+    if (sessions_.empty()) return;
+    const catalog::SessionId id = input_.pick(sessions_);
+    std::erase(sessions_, id);
+    machine_->on_closed(id);
+  }
+
+  void wait() {
+    for (std::size_t left = 1 + input_.below(40); left > 0; --left) {
+      machine_->set_time(now_ += kTimeout / 4);
+      commit();
+    }
+  }
+
+  Input& input_;
+  std::vector<Ref> refs_;
+  Forge forge_{input_, 4, refs_};
+  Time now_{std::chrono::hours(1)};
+  std::uint64_t starts_ = 0;
+  catalog::Rows disk_;
+  std::optional<catalog::Machine> machine_;
+  std::vector<catalog::SessionId> sessions_;
+  Buffer request_;
+  wire::Tag last_tag_ = 0;
+  std::set<wire::Tag> unanswered_;
+};
+
+}  // namespace
+
+void run(Input& input) { play<Scene>(input); }
+
+}  // namespace plasmid::fuzz

@@ -1,0 +1,294 @@
+// A node's link and the Machine, joined by hand. No part knows the requests here, so the reply to
+// each is a refusal.
+#include "catalog/uplink.h"
+#include "unit/test_catalog.h"
+
+namespace plasmid::catalog {
+namespace {
+
+constexpr Duration kTick = kTimeout / kTicksPerTimeout;
+
+struct LoneNode final : Links, Follower {
+  LoneNode(TestCatalog& of, int number, std::optional<std::vector<Address>> catalogs)
+      : catalog(of),
+        context({.self = node(number),
+                 .incarnation = 100U + number,
+                 .timeout = kTimeout,
+                 .catalogs = std::move(catalogs)}) {
+    uplink.follow(*this);
+  }
+  ~LoneNode() { disconnect(link); }
+
+  Buffer& outbox(PeerId to) override {
+    link = to;
+    return sent;
+  }
+  void send_piece(PeerId /*peer*/, wire::Piece /*piece*/, std::uint64_t /*offset*/) override {}
+  void disconnect(PeerId /*link*/) override {
+    sent.clear();
+    inbox.clear();
+    if (session) catalog.close(*std::exchange(session, {}));
+  }
+  void on_catalog_connected() override { ++connections; }
+  void on_catalog_notice(const wire::Message& notice) override {
+    notices.push_back(notice.body.size());
+  }
+
+  void reset(Cause cause = Cause::kReset) {
+    disconnect(link);
+    uplink.on_reset(link, cause);
+  }
+
+  void run(Time now) {
+    context.now = now;
+    const Buffer heard = std::exchange(inbox, {});
+    for (Bytes rest = heard; const auto message = wire::take_message(rest);)
+      EXPECT_TRUE(uplink.on_message(link, *message));
+    uplink.flush();
+    if (sent.empty() || peers.address(link) != TestCatalog::address()) return;
+    if (!catalog.is_alive()) return reset(Cause::kRefused);
+    if (!session) session = catalog.open(inbox);
+    catalog.hear(*session, std::exchange(sent, {}), now);
+  }
+
+  Pending ask(Patience patience, std::size_t bytes = 0) {
+    return uplink.ask(wire::CatalogRefusal{}, std::string(bytes, 'x'), patience,
+                      [this](const Reply& reply) { errors.push_back(reply.error); });
+  }
+
+  TestCatalog& catalog;
+  Context context;
+  Peers peers{context, *this};
+  PeerId link{};
+  Buffer sent;
+  Buffer inbox;
+  std::optional<SessionId> session;
+  int connections = 0;
+  std::vector<std::size_t> notices;
+  std::vector<Error> errors;
+  Uplink uplink{context, peers};
+};
+
+class Spine : public testing::Test {
+ protected:
+  LoneNode& add_node(std::optional<std::vector<Address>> catalogs = {{TestCatalog::address()}}) {
+    nodes_.push_back(std::make_unique<LoneNode>(catalog_, nodes_.size(), std::move(catalogs)));
+    pass(0);
+    return *nodes_.back();
+  }
+
+  void pass(Ticks ticks) {
+    for (const Time end = now_ + (ticks * kTick);; now_ += kTick) {
+      for (int round = 0; round < 4; ++round) {
+        for (const auto& each : nodes_) each->run(now_);
+        catalog_.run(now_);
+      }
+      if (now_ >= end) return;
+    }
+  }
+
+  void commit() {
+    catalog_.machine().stamp();
+    pass(0);
+  }
+
+  void restart(std::optional<Rows> disk = {}) {
+    for (const auto& each : nodes_) each->reset();
+    if (disk) catalog_.disk = *disk;
+    catalog_.start(now_);
+  }
+
+  Time now_{std::chrono::hours(1)};
+  TestCatalog catalog_{now_};
+  std::vector<std::unique_ptr<LoneNode>> nodes_;
+  LoneNode& first_ = add_node();
+};
+
+TEST_F(Spine, ANodeLearnsItsClusterAndStaysConnected) {
+  pass(10 * kTicksPerTimeout);
+  EXPECT_EQ(first_.connections, 1);
+  EXPECT_EQ(first_.uplink.cluster(), catalog_.machine().history().cluster);
+  EXPECT_EQ(first_.uplink.away_since(), kNever);
+  EXPECT_GT(catalog_.machine().heard_at(*first_.session), now_ - (kTimeout / 2));
+}
+
+TEST_F(Spine, BadAndOversizedRequestsAreRefusedAndChangeNothing) {
+  const Rows before = catalog_.disk;
+  const Pending unknown = first_.ask(Patience::kTimeout, kMiB);
+  const Pending large = first_.ask(Patience::kTimeout, wire::kLargestCatalogRequest);
+  pass(0);
+  ASSERT_THAT(first_.errors, SizeIs(2));
+  EXPECT_THAT(first_.errors[0].message, HasSubstr("does not understand"));
+  EXPECT_THAT(first_.errors[1].message, HasSubstr("at most 4"));
+  EXPECT_FALSE(unknown);
+  EXPECT_EQ(catalog_.disk, before);
+  EXPECT_EQ(first_.connections, 1);
+}
+
+TEST_F(Spine, ANoticeMayBeLargerThanAFrame) {
+  catalog_.machine().notify(*first_.session, wire::CatalogRefusal{}, std::string(kMiB, 'x'));
+  pass(0);
+  EXPECT_THAT(first_.notices, ElementsAre(kMiB + sizeof(wire::CatalogRefusal)));
+}
+
+TEST_F(Spine, ARequestIsRepeatedUntilItIsAnsweredOrDropped) {
+  catalog_.kill();
+  const Pending kept = first_.ask(Patience::kForever);
+  Pending dropped = first_.ask(Patience::kForever);
+  pass(5 * kTicksPerTimeout);
+  dropped = {};
+  EXPECT_TRUE(kept);
+  restart();
+  pass(2);
+  EXPECT_THAT(first_.errors, SizeIs(1));
+  EXPECT_EQ(catalog_.machine().counts().refusals, 1);
+}
+
+TEST_F(Spine, ACallNamesAPausedCatalogWithinTheTimeout) {
+  catalog_.is_paused = true;
+  const Pending call = first_.ask(Patience::kTimeout);
+  pass(kTicksPerTimeout / 2);
+  EXPECT_TRUE(call);
+  EXPECT_LT(first_.uplink.away_since(), now_);
+  pass((kTicksPerTimeout / 2) - 1);
+  ASSERT_THAT(first_.errors, SizeIs(1));
+  EXPECT_EQ(first_.errors[0].code, ErrorCode::kNodeUnreachable);
+  EXPECT_THAT(first_.errors[0].message, HasSubstr("catalog at 127.0.0.1:6999"));
+}
+
+TEST_F(Spine, ANodesOwnPauseFailsNoCall) {
+  const Pending call = first_.ask(Patience::kTimeout);
+  first_.uplink.flush();
+  now_ += 3 * kTimeout;
+  pass(0);
+  ASSERT_THAT(first_.errors, SizeIs(1));
+  EXPECT_EQ(first_.errors[0].code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(Spine, NoRequestOfAnOlderConnectionRunsAfterANewerOne) {
+  const SessionId older = *std::exchange(first_.session, {});
+  const Pending call = first_.ask(Patience::kForever);
+  const Buffer delayed = first_.sent;
+  first_.reset();
+  first_.context.now = now_ += kTick;
+  Buffer to_newer;
+  first_.uplink.flush();
+  catalog_.hear(catalog_.open(to_newer), std::exchange(first_.sent, {}), now_);
+  catalog_.hear(older, delayed, now_);
+  EXPECT_EQ(catalog_.machine().counts().refusals, 0);
+}
+
+TEST_F(Spine, AnOldDirectoryServesNobodyOnceANodeHasSeenMore) {
+  const Rows backup = catalog_.disk;
+  commit();
+  pass(kTicksPerTimeout);
+  const Rows latest = catalog_.disk;
+  restart(backup);
+  pass(2);
+  EXPECT_EQ(first_.uplink.last_refusal(), Cause::kCatalogOld);
+
+  first_.uplink.set_addresses({});
+  restart();
+  const LoneNode& newcomer = add_node();
+  pass(3 * kTicksPerTimeout);
+  EXPECT_EQ(newcomer.uplink.last_refusal(), Cause::kCatalogOld);
+
+  first_.uplink.set_addresses(std::array{TestCatalog::address()});
+  restart(latest);
+  pass(3);
+  EXPECT_TRUE(first_.uplink.is_connected());
+  EXPECT_TRUE(newcomer.uplink.is_connected());
+}
+
+TEST_F(Spine, ARestoredCatalogIsRefusedThoughNewNodesHavePushedItsRevisionOn) {
+  const Rows backup = catalog_.disk;
+  commit();
+  pass(kTicksPerTimeout);
+  first_.uplink.set_addresses({});
+  restart(backup);
+  const LoneNode& newcomer = add_node();
+  for (int i = 0; i < 5; ++i) commit();
+  first_.uplink.set_addresses(std::array{TestCatalog::address()});
+  pass(3 * kTicksPerTimeout);
+  EXPECT_EQ(first_.uplink.last_refusal(), Cause::kCatalogOld);
+  EXPECT_FALSE(newcomer.uplink.is_connected());
+
+  first_.uplink.set_addresses({});
+  pass(kTicksPerTimeout + 4);
+  EXPECT_TRUE(newcomer.uplink.is_connected());
+}
+
+TEST_F(Spine, ADirectoryThatWasMadeAnewIsRefused) {
+  Rows other;
+  Machine::first_batch(77).apply_to(other);
+  restart(other);
+  pass(2);
+  EXPECT_EQ(first_.uplink.failure().cause, Cause::kCatalogOther);
+}
+
+TEST_F(Spine, TheEpochsAreBoundedAndALongAbsentNodeReturns) {
+  first_.uplink.set_addresses({});
+  for (int i = 0; i < 100; ++i) restart();
+  EXPECT_THAT(catalog_.machine().history().epochs, SizeIs(1));
+  for (std::size_t i = 0; i < History::kMostEpochs + 10; ++i) {
+    restart();
+    commit();
+  }
+  EXPECT_THAT(catalog_.machine().history().epochs, SizeIs(History::kMostEpochs));
+  first_.uplink.set_addresses(std::array{TestCatalog::address()});
+  pass(2);
+  EXPECT_TRUE(first_.uplink.is_connected());
+}
+
+TEST_F(Spine, TheNodesOfAnEndedClusterAreToldSoEvenAfterARestart) {
+  const std::uint64_t ended = first_.uplink.cluster();
+  catalog_.machine().end_cluster();
+  pass(0);
+  EXPECT_EQ(first_.uplink.last_refusal(), Cause::kCatalogEnded);
+  restart();
+  pass(4);
+  EXPECT_EQ(first_.uplink.last_refusal(), Cause::kCatalogEnded);
+  EXPECT_THAT(add_node().uplink.cluster(), testing::Not(testing::AnyOf(0, ended)));
+}
+
+TEST_F(Spine, AMemberPassesOnItsCatalogAndAClusterOfOneRefuses) {
+  const auto join = [this](LoneNode& member) -> LoneNode& {
+    LoneNode& newcomer = add_node({{member.context.settings.self}});
+    const PeerId own = member.link;
+    EXPECT_TRUE(member.uplink.on_message(catalog_caller(PeerId{9}), first_in(newcomer.sent)));
+    newcomer.inbox = std::exchange(member.sent, {});
+    member.link = own;
+    pass(0);
+    return newcomer;
+  };
+  EXPECT_EQ(join(first_).uplink.cluster(), first_.uplink.cluster());
+  EXPECT_EQ(join(add_node(std::nullopt)).uplink.last_refusal(), Cause::kAlone);
+}
+
+TEST_F(Spine, AClusterOfOneHasItsCatalogInsideAndIsNeverWoken) {
+  LoneNode& alone = add_node(std::nullopt);
+  const Pending call = alone.ask(Patience::kTimeout);
+  pass(0);
+  EXPECT_THAT(alone.errors, SizeIs(1));
+  EXPECT_EQ(alone.connections, 1);
+  EXPECT_THAT(alone.sent, IsEmpty());
+  EXPECT_EQ(alone.uplink.deadline(), kNever);
+}
+
+TEST(CatalogRows, AnOlderRowReadsAsZeroAtItsEndAndACutOneAsDamaged) {
+  const Fields row = Fields().add(std::uint64_t{7}).add_list(std::string("label"));
+  FieldReader older(row.bytes());
+  EXPECT_EQ(older.take<std::uint64_t>(), 7);
+  EXPECT_EQ(older.take_list<std::string>(), "label");
+  EXPECT_EQ(older.take<std::uint32_t>(), 0);
+  EXPECT_THAT(older.take_list<std::vector<int>>(), IsEmpty());
+  EXPECT_FALSE(older.is_damaged());
+
+  FieldReader cut(row.bytes().first(row.bytes().size() - 1));
+  cut.take<std::uint64_t>();
+  EXPECT_EQ(cut.take_list<std::string>(), "");
+  EXPECT_TRUE(cut.is_damaged());
+}
+
+}  // namespace
+}  // namespace plasmid::catalog
