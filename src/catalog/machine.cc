@@ -192,7 +192,7 @@ std::optional<Address> Machine::disputer() const {
 }
 
 void Machine::on_data(Session& session, const wire::In<wire::CatalogData>& data) {
-  if (round_bytes_ > kLargestRound) return dismiss(session, Cause::kReset);
+  if (round_bytes_ > kLargestRound && !options_.is_embedded) return dismiss(session, Cause::kReset);
   if (session.request.size() <= wire::kLargestCatalogRequest) extend(session.request, data.items);
   if (data.has_more != 0) return;
   Call call = session.caller;

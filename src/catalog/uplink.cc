@@ -9,7 +9,7 @@ namespace {
 constexpr Ticks kIdlePing = 8;
 // Hanging up on a paused catalog gains nothing, unless there is another to try.
 constexpr Ticks kHangUpAfter = 12;
-constexpr Ticks kTryAnotherAfter = 5;
+constexpr Ticks kTryAnotherAfter = 4;
 constexpr SessionId kOnlySession{1};
 
 }  // namespace
@@ -28,10 +28,6 @@ Uplink::Uplink(const Context& context, Peers& peers)
 
 Uplink::~Uplink() {
   for (const auto& [tag, request] : requests_) request->uplink = nullptr;
-}
-
-void Uplink::set_addresses(std::span<const Address> addresses) {
-  given_.assign(addresses.begin(), addresses.end());
 }
 
 Buffer& Uplink::outbox() { return is_embedded() ? to_embedded_ : peers_.links().outbox(link_); }
@@ -75,8 +71,13 @@ Time Uplink::gives_up_at(Time began) const {
 }
 
 Failure Uplink::failure() const {
-  const Failure refused{ErrorCode::kNodeUnreachable, refusal_, address_};
-  return refused.is_of_catalog() ? refused : Failure{refused.code, Cause::kCatalogAway, address_};
+  const Failure refused{ErrorCode::kNodeUnreachable, refusal_, blamed_};
+  return refused.is_of_catalog() ? refused : Failure{refused.code, Cause::kCatalogAway, blamed_};
+}
+
+Time Uplink::connect_at() const {
+  if (stage_ != Stage::kResting) return kNever;
+  return addresses_.is_pass_over() ? std::max(next_pass_at_, context_.now) : context_.now;
 }
 
 Time Uplink::ping_at() const {
@@ -87,15 +88,13 @@ Time Uplink::ping_at() const {
 Time Uplink::hang_up_at() const {
   if (stage_ == Stage::kHangsUp) return context_.now;
   if (owed_since_ == kNever) return kNever;
-  const bool has_another = std::max(given_.size(), learned_.size()) > 1;
-  return owed_since_ + context_.length_of(has_another ? kTryAnotherAfter : kHangUpAfter);
+  return owed_since_ + context_.length_of(has_another_ ? kTryAnotherAfter : kHangUpAfter);
 }
 
 Time Uplink::deadline() const {
   if (is_embedded())
     return embedded_ && to_embedded_.empty() ? embedded_->deadline() : context_.now;
-  return std::min({stage_ == Stage::kResting ? std::max(connect_at_, context_.now) : kNever,
-                   ping_at(), hang_up_at(),
+  return std::min({connect_at(), ping_at(), hang_up_at(),
                    impatient_.empty() ? kNever : gives_up_at(impatient_.front().began)});
 }
 
@@ -111,7 +110,7 @@ bool Uplink::flush() {
     if (stage_ != Stage::kHangsUp) lose(Cause::kSilent);
     stage_ = Stage::kResting;
   }
-  if (stage_ == Stage::kResting && connect_at_ <= now) connect();
+  if (connect_at() <= now) connect();
   if (ping_at() <= now) {
     wire::append(outbox(), wire::CatalogPing{});
     pinged_at_ = now;
@@ -138,7 +137,7 @@ bool Uplink::flush_embedded() {
     Rows rows;
     Machine::first_batch(settings.incarnation).apply_to(rows);
     check(embedded_->load(rows) && embedded_->open() == kOnlySession, "a new catalog starts");
-    address_ = settings.self;
+    address_ = blamed_ = settings.self;
     connect();
   }
   embedded_->set_time(context_.now);
@@ -154,12 +153,13 @@ bool Uplink::flush_embedded() {
 void Uplink::connect() {
   const Time now = context_.now;
   lost_at_ = std::min(lost_at_, now);
-  connect_at_ = now + context_.length_of(1);
   if (!is_embedded()) {
-    if (given_.empty() && learned_.empty()) return;
-    turn_ %= learned_.size() + given_.size();
-    address_ = turn_ < learned_.size() ? learned_[turn_] : given_[turn_ - learned_.size()];
-    if (address_ == context_.settings.self) return static_cast<void>(++turn_);
+    if (addresses_.is_pass_over()) next_pass_at_ = now + context_.length_of(1);
+    const std::optional<Address> next = addresses_.take_next();
+    if (!next || *next == context_.settings.self) return;
+    address_ = *next;
+    if (refusal_ == Cause::kNone) blamed_ = address_;
+    has_another_ = addresses_.catalogs().size() > 1;
     link_ = catalog_link_to(peers_.id_of(address_));
     owed_since_ = now;
   }
@@ -169,12 +169,17 @@ void Uplink::connect() {
                wire::CatalogHello{cluster_, position_, settings.incarnation, settings.self});
 }
 
-// A connection that worked is tried again before the next address is.
+// A connection that has only broken is tried again before any other address is.
 void Uplink::lose(Cause cause) {
-  const bool is_silence = Failure{.cause = cause}.is_silence();
-  if (!is_connected() || !is_silence || cause == Cause::kSilent) ++turn_;
-  if (!is_connected() || !is_silence) refusal_ = is_silence ? Cause::kCatalogAway : cause;
-  if (!is_silence) connect_at_ = context_.now + context_.length_of(kBriefly);
+  const bool is_away = Failure{.cause = cause}.is_silence() || cause == Cause::kCatalogAway;
+  if (cause != Cause::kNone && (!is_connected() || cause != Cause::kReset)) {
+    if (is_connected()) addresses_.skip(address_);
+    // One catalog's refusal says more than another's silence.
+    const bool is_news = !is_away || address_ == blamed_ || refusal_ == Cause::kNone;
+    if (is_news) refusal_ = is_away ? Cause::kCatalogAway : cause;
+    if (is_news) blamed_ = address_;
+    if (!is_away) next_pass_at_ = context_.now + context_.length_of(kBriefly);
+  }
   lost_at_ = std::min({lost_at_, owed_since_, context_.now});
   owed_since_ = kNever;
   received_ = {};
@@ -195,7 +200,7 @@ bool Uplink::on_message(PeerId link, const wire::Message& message) {
 // A catalog on this machine may be known here by a loopback address, which leads others astray.
 void Uplink::pass_on(PeerId caller) {
   std::vector<Address> known;
-  if (cluster_ != 0 && !is_embedded()) known = learned_.empty() ? given_ : learned_;
+  if (cluster_ != 0 && !is_embedded()) known = addresses_.catalogs();
   const Address& self = context_.settings.self;
   for (Address& address : known) {
     if (address.is_loopback() && !self.is_loopback()) address.ip = self.ip;
@@ -224,14 +229,15 @@ bool Uplink::on_own_message(const wire::Message& message) {
 }
 
 void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
-  if (welcome.refusal != Cause::kNone) lose(welcome.refusal);
-  if (!welcome.items.empty() && !std::ranges::equal(welcome.items, learned_)) {
-    if (learned_.empty()) connect_at_ = context_.now;
-    learned_.assign(welcome.items.begin(), welcome.items.end());
-    turn_ = 0;
-    refusal_ = Cause::kNone;
+  if (!welcome.items.empty()) {
+    addresses_.learn(address_, welcome.items);
+    if (address_ == blamed_) refusal_ = Cause::kNone;
+    lose(Cause::kNone);
+  } else if (welcome.refusal != Cause::kNone) {
+    lose(welcome.refusal);
   }
   if (stage_ != Stage::kAwaitsWelcome) return;
+  addresses_.on_welcomed(blamed_ = address_);
   cluster_ = welcome.cluster;
   position_ = offered_;
   timeout_ =

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "catalog/addresses.h"
 #include "catalog/client.h"
 #include "cluster/peers.h"
 
@@ -41,7 +42,9 @@ class Uplink final : public Client {
   Time gives_up_at(Time began) const override;
   Failure failure() const override;
   Cause last_refusal() const override { return refusal_; }
-  void set_addresses(std::span<const Address> addresses) override;
+  void set_addresses(std::span<const Address> addresses) override {
+    addresses_.set_given(addresses);
+  }
   bool is_embedded() const override { return !context_.settings.catalogs; }
   std::uint64_t cluster() const override { return cluster_; }
   wire::CatalogPosition position() const override { return position_; }
@@ -50,6 +53,7 @@ class Uplink final : public Client {
   enum class Stage : std::uint8_t { kResting, kAwaitsWelcome, kConnected, kHangsUp };
 
   Duration length_of(Ticks ticks) const { return ticks_length(timeout_, ticks); }
+  Time connect_at() const;
   Time ping_at() const;
   Time hang_up_at() const;
   Buffer& outbox();
@@ -65,10 +69,10 @@ class Uplink final : public Client {
   const Context& context_;
   Peers& peers_;
   Duration timeout_;  // This node's or the catalog's, whichever is shorter.
-  std::vector<Address> given_;
-  std::vector<Address> learned_;  // From a member. They are tried first.
-  std::size_t turn_ = 0;          // Among both.
-  Address address_;
+  Addresses addresses_;
+  Address address_;           // Of the link.
+  Address blamed_;            // The last that was tried, and was not a member.
+  bool has_another_ = false;  // Catalog to try.
   PeerId link_{};
   Stage stage_ = Stage::kResting;
   Cause refusal_ = Cause::kNone;
@@ -76,7 +80,7 @@ class Uplink final : public Client {
   wire::CatalogPosition position_;
   wire::CatalogPosition offered_;  // By a catalog that has yet to welcome this node.
 
-  Time connect_at_ = Time::min();
+  Time next_pass_at_ = Time::min();
   Time lost_at_ = kNever;
   Time pinged_at_;
   Time heard_at_ = Time::min();  // Since a welcome, which alone may be followed by a crash.

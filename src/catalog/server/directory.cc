@@ -45,6 +45,7 @@ class Database final : public Storage {
 
   // The lock is kept, so the log's index is in this process and needs no shared memory.
   Result<> configure(bool syncs, const std::string& more = "") {
+    syncs_ = syncs;
     return run(fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = {}; {}",
                            syncs ? "FULL" : "OFF", more));
   }
@@ -53,6 +54,10 @@ class Database final : public Storage {
     if (auto known = check_format(); !known) return fail(known.error());
     if (auto set = run("PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 8388608"); !set)
       return fail(set.error());
+    // A catalog that was killed may have left a commit in the page cache, which nodes now get to
+    // see.
+    const os::Fd log(open((path_ + "-wal").c_str(), O_RDONLY | O_CLOEXEC));
+    if (syncs_ && log && fsync(log.get()) != 0) return os::last_error("write " + path_ + "-wal");
     Rows rows;
     const Statement all = prepare("SELECT key, value, checksum FROM rows");
     int status = SQLITE_ERROR;
@@ -145,6 +150,7 @@ class Database final : public Storage {
 
   const std::string path_;
   const os::Fd lock_;
+  bool syncs_ = true;
   std::uint64_t rows_ = 0;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> db_{nullptr, sqlite3_close};
 };

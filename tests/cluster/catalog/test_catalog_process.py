@@ -11,7 +11,7 @@ import pytest
 
 import plasmid
 from catalogs import SECRET, Catalog
-from support import plain_and_encrypted, random_bytes, run, wait_until
+from support import PATIENCE_SECONDS, ROOT, plain_and_encrypted, random_bytes, run, wait_until
 
 
 @pytest.fixture
@@ -138,3 +138,23 @@ def test_it_stops_with_the_process_that_it_watches(catalog):
 def test_options_can_be_in_a_file(catalog, scratch):
     (scratch / "catalog.toml").write_text('retire-after = "1s"')
     assert "--retire-after must be" in catalog.init().refusal(f"--config={scratch}/catalog.toml")
+
+
+def test_systemd_accepts_the_unit_and_is_told_when_the_catalog_is_ready(catalog, scratch):
+    unit = (ROOT / "deploy/plasmid-catalog.service").read_text()
+    (scratch / "a.service").write_text(unit.replace("/usr/local/bin/plasmid", catalog.program[0]))
+    verified = run("systemd-analyze", "verify", scratch / "a.service")
+    assert verified.returncode == 0 and "a.service" not in verified.stdout + verified.stderr
+
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(f"{scratch}/notify")
+        systemd.settimeout(PATIENCE_SECONDS)
+        catalog.command.append(f"--config={ROOT}/deploy/catalog.toml")  # The flags override it.
+        catalog.init().start("env", f"NOTIFY_SOCKET={scratch}/notify")
+        assert systemd.recv(100) == b"READY=1"
+
+
+def test_prometheus_accepts_the_metrics(catalog):
+    catalog.init().start().start_nodes(1)
+    checked = run("promtool", "check", "metrics", input=catalog.get("/metrics")[1])
+    assert checked.returncode == 0, checked.stderr

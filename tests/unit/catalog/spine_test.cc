@@ -45,7 +45,11 @@ struct LoneNode final : Links, Follower {
     for (Bytes rest = heard; const auto message = wire::take_message(rest);)
       EXPECT_TRUE(uplink.on_message(link, *message));
     uplink.flush();
-    if (sent.empty() || peers.address(link) != TestCatalog::address()) return;
+    if (sent.empty()) return;
+    if (peers.address(link) != TestCatalog::address()) {
+      if (answer_elsewhere) answer_elsewhere(peers.address(link));
+      return;
+    }
     if (!catalog.is_alive()) return reset(Cause::kRefused);
     if (!session) session = catalog.open(inbox);
     catalog.hear(*session, std::exchange(sent, {}), now);
@@ -63,6 +67,7 @@ struct LoneNode final : Links, Follower {
   Buffer sent;
   Buffer inbox;
   std::optional<SessionId> session;
+  std::function<void(const Address&)> answer_elsewhere;
   int connections = 0;
   std::vector<std::size_t> notices;
   std::vector<Error> errors;
@@ -263,6 +268,52 @@ TEST_F(Spine, AMemberPassesOnItsCatalogAndAClusterOfOneRefuses) {
   };
   EXPECT_EQ(join(first_).uplink.cluster(), first_.uplink.cluster());
   EXPECT_EQ(join(add_node(std::nullopt)).uplink.last_refusal(), Cause::kAlone);
+}
+
+TEST_F(Spine, WhileTheCatalogIsDeadAMemberIsSeldomAskedAndNeverBlamed) {
+  LoneNode& newcomer = add_node({{node(50)}});
+  int asked = 0;
+  newcomer.answer_elsewhere = [&](const Address& /*member*/) {
+    ++asked;
+    newcomer.sent.clear();
+    newcomer.inbox =
+        encoded(wire::CatalogWelcome{.refusal = Cause::kNotCatalog}, {TestCatalog::address()});
+  };
+  pass(0);
+  ASSERT_TRUE(newcomer.uplink.is_connected());
+  catalog_.kill();
+  for (int tick = 0; tick < 100; ++tick) {
+    pass(1);
+    EXPECT_EQ(newcomer.uplink.failure().node, TestCatalog::address());
+    EXPECT_EQ(newcomer.uplink.failure().cause, Cause::kCatalogAway);
+  }
+  EXPECT_THAT(asked, testing::AllOf(testing::Gt(1), testing::Lt(8)));
+}
+
+TEST_F(Spine, ACallFindsTheLeaderBehindASilentCatalogAndAStandby) {
+  LoneNode& newcomer = add_node({{node(50), node(51), TestCatalog::address()}});
+  newcomer.answer_elsewhere = [&](const Address& other) {
+    newcomer.sent.clear();
+    if (other == node(51))
+      newcomer.inbox = encoded(wire::CatalogWelcome{.refusal = Cause::kCatalogAway});
+  };
+  const Pending call = newcomer.ask(Patience::kTimeout);
+  pass(kTicksPerTimeout / 4);
+  ASSERT_THAT(newcomer.errors, SizeIs(1));
+  EXPECT_EQ(newcomer.errors[0].code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(Spine, BehindASlowDiskARoundStopsGrowingAndEveryRequestIsStillAnswered) {
+  catalog_.is_paused = true;
+  const std::string notice(kMiB, 'x');
+  for (std::size_t bytes = 0; bytes <= Machine::kLargestRound; bytes += notice.size())
+    catalog_.machine().notify(*first_.session, wire::CatalogRefusal{}, notice);
+  const Pending call = first_.ask(Patience::kForever);
+  pass(0);
+  EXPECT_EQ(catalog_.machine().counts().refusals, 0);
+  catalog_.is_paused = false;
+  pass(2);
+  EXPECT_THAT(first_.errors, SizeIs(1));
 }
 
 TEST_F(Spine, AClusterOfOneHasItsCatalogInsideAndIsNeverWoken) {
