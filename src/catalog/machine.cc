@@ -164,6 +164,9 @@ void Machine::on_hello(Session& session, const wire::CatalogHello& hello) {
   session.caller.node = hello.node;
   session.caller.incarnation = hello.incarnation;
   session.stage = Stage::kWelcomed;
+  session.timeout = std::chrono::milliseconds(std::max(hello.timeout_ms, 100U));
+  timeouts_.insert(session.timeout);
+  adopt_timeout();
   by_incarnation_.emplace(hello.incarnation, session.caller.session);
   wire::append(outbox(session.caller.session),
                wire::CatalogWelcome{history_.cluster, options_.timeout.count()});
@@ -179,7 +182,8 @@ Cause Machine::objection_to(const wire::CatalogHello& hello) {
   }
   if (!history_.has(hello.seen)) {
     disputer_ = hello.node;
-    disputed_until_ = now_ + options_.timeout;
+    disputed_until_ =
+        now_ + std::max<Duration>(options_.timeout, std::chrono::milliseconds(hello.timeout_ms));
     if (hello.seen.revision > history_.revision && !std::exchange(history_.is_outdated, true))
       stamp();
     dismiss_all(Cause::kCatalogOld);
@@ -219,9 +223,15 @@ void Machine::on_request(const Call& call, Bytes request) {
                                     message ? message->kind : 0));
 }
 
+void Machine::adopt_timeout() {
+  if (options_.takes_nodes_timeout && !timeouts_.empty()) options_.timeout = *timeouts_.rbegin();
+}
+
 void Machine::end(Session& session) {
   if (std::exchange(session.stage, Stage::kDismissed) != Stage::kWelcomed) return;
   session.request = {};
+  timeouts_.erase(timeouts_.find(session.timeout));
+  adopt_timeout();
   by_incarnation_.erase(session.caller.incarnation);
   for (const auto& part : parts_) part->on_closed(session.caller);
 }

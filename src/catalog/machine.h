@@ -9,6 +9,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 
 #include "base/containers.h"
 #include "catalog/history.h"
@@ -78,6 +79,7 @@ class Machine final : public Host {
   struct Session {
     Call caller;
     Stage stage = Stage::kAwaitsHello;
+    Duration timeout{};
     Time heard_at{};
     Buffer request{};  // The parts that have come.
   };
@@ -92,12 +94,13 @@ class Machine final : public Host {
   Cause objection_to(const wire::CatalogHello& hello);
   void on_data(Session& session, const wire::In<wire::CatalogData>& data);
   void on_request(const Call& call, Bytes request);
+  void adopt_timeout();
   void end(Session& session);
   void dismiss(Session& session, Cause cause);
   void dismiss_all(Cause cause);
   void begin_next_cluster();
 
-  const Options options_;
+  Options options_;
   Time now_;
   Random random_;
   History history_;
@@ -108,6 +111,7 @@ class Machine final : public Host {
   std::uint64_t last_session_ = 0;
   std::map<SessionId, Session> sessions_;
   Map<std::uint64_t, SessionId> by_incarnation_;  // Those that are welcomed.
+  std::multiset<Duration> timeouts_;              // Of the same.
   Round round_;
   std::size_t round_bytes_ = 0;
   bool is_stamped_ = false;

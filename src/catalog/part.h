@@ -32,8 +32,10 @@ struct Call {
 struct Options {
   Duration timeout = std::chrono::seconds(10);
   Duration retire_after = std::chrono::minutes(5);
-  std::uint64_t seed = 0;    // Random, and new at every start.
-  Duration wall_offset{};    // Added to a Time, it gives the time since 1970.
+  std::uint64_t seed = 0;  // Random, and new at every start.
+  Duration wall_offset{};  // Added to a Time, it gives the time since 1970.
+  // `timeout` then changes: it is the longest of those of the connected nodes.
+  bool takes_nodes_timeout = false;
   bool is_embedded = false;  // In its only node.
 };
 

@@ -165,8 +165,9 @@ void Uplink::connect() {
   }
   stage_ = Stage::kAwaitsWelcome;
   const Settings& settings = context_.settings;
-  wire::append(outbox(),
-               wire::CatalogHello{cluster_, position_, settings.incarnation, settings.self});
+  wire::CatalogHello hello{cluster_, position_, settings.incarnation, settings.self};
+  hello.timeout_ms = static_cast<std::uint32_t>(settings.timeout / std::chrono::milliseconds(1));
+  wire::append(outbox(), hello);
 }
 
 // A connection that has only broken is tried again before any other address is.

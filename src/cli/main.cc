@@ -299,7 +299,10 @@ int catalog_command(Arguments arguments) {
   app.add_option("--listen", shared.listen, "Where nodes connect; HOST may be an interface")
       ->type_name("HOST:PORT");
   add_secrets(app, shared);
-  add_duration(app, "--timeout", shared.timeout, "The nodes' --timeout");
+  add_parsed(app, "--timeout", shared.timeout, parse_duration,
+             "How long it waits for a silent node (default: the nodes' --timeout)")
+      ->type_name("TIME")
+      ->each([&](const std::string& /*text*/) { options.has_timeout = true; });
   add_duration(app, "--retire-after", options.retire_after,
                "A member that is down for this long leaves the list");
   app.add_option("--http", shared.http, "Where to serve metrics and health")

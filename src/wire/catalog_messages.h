@@ -30,7 +30,8 @@ struct CatalogHello {
   CatalogPosition seen;
   std::uint64_t incarnation;
   Address node;
-  std::array<std::uint8_t, 6> unused{};
+  std::uint16_t unused = 0;
+  std::uint32_t timeout_ms = 0;
 };
 
 // Also ends a connection, with a refusal. The catalog then ignores it, and the node hangs up.

@@ -132,9 +132,9 @@ Result<int> serve(const ServerOptions& options) {
   Result<Resources> resources = acquire_ports(options.shared);
   if (!resources) return fail(resources.error());
   const Settings& settings = resources->settings;
-  Machine machine(
-      {settings.timeout, options.retire_after, settings.incarnation, settings.wall_offset},
-      os::now());
+  Machine machine({settings.timeout, options.retire_after, settings.incarnation,
+                   settings.wall_offset, !options.has_timeout},
+                  os::now());
   {
     const Result<Rows> rows = (*storage)->load();
     if (!rows) return fail(rows.error());
@@ -174,8 +174,6 @@ Result<int> run_server(const ServerOptions& options) {
     return make_directory(options.dir, first, !options.skips_syncs).map([] { return 0; });
   }
   if (options.shared.listen.empty()) return refuse("--listen is required, unless with --init");
-  if (options.retire_after < options.shared.timeout)
-    return refuse("--retire-after must be at least --timeout");
   Result<int> served;
   try {
     served = serve(options);

@@ -10,6 +10,7 @@ struct ServerOptions {
   // is_slurm_task.
   NodeOptions shared;
   std::string dir;
+  bool has_timeout = false;  // Or else it takes that of its nodes.
   bool initializes = false;
   // Never waits for the disk, which saves an fsync in each commit and three in --init. Off because
   // a crash of the machine could then undo or damage what was confirmed. Turn it on if the cluster

@@ -136,8 +136,8 @@ def test_it_stops_with_the_process_that_it_watches(catalog):
 
 
 def test_options_can_be_in_a_file(catalog, scratch):
-    (scratch / "catalog.toml").write_text('retire-after = "1s"')
-    assert "--retire-after must be" in catalog.init().refusal(f"--config={scratch}/catalog.toml")
+    (scratch / "catalog.toml").write_text("exit-with = -1")
+    assert "--exit-with" in catalog.init().refusal(f"--config={scratch}/catalog.toml")
 
 
 def test_systemd_accepts_the_unit_and_is_told_when_the_catalog_is_ready(catalog, scratch):

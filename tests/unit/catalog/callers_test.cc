@@ -21,8 +21,9 @@ class DeafNode : public testing::Test {
 
   void SetUp() override {
     const os::Fd& socket = socket_ = os::dial_tcp(address_, std::chrono::minutes(5));
-    Connection connection =
-        Connection::dial(resources_.keyring, node(1), address_, wire::Purpose::kCatalog);
+    const Time after_the_listener = os::now() + std::chrono::hours(1);  // Or it must dial again.
+    Connection connection = Connection::dial(resources_.keyring, node(1), address_,
+                                             wire::Purpose::kCatalog, after_the_listener);
     while (!connection.is_open()) {
       ASSERT_EQ(connection.shake_hands(socket.get(), os::is_readable(socket.get())), Cause::kNone);
       serve();

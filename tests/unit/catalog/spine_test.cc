@@ -326,6 +326,22 @@ TEST_F(Spine, AClusterOfOneHasItsCatalogInsideAndIsNeverWoken) {
   EXPECT_EQ(alone.uplink.deadline(), kNever);
 }
 
+TEST_F(Spine, WithoutATimeoutOfItsOwnTheCatalogTakesTheLongestOfItsNodes) {
+  Machine machine({.takes_nodes_timeout = true}, now_);
+  ASSERT_TRUE(machine.load(catalog_.disk));
+  const auto connect = [&](std::uint32_t ms) {
+    const SessionId id = machine.open();
+    const Buffer hello = encoded(wire::CatalogHello{.incarnation = ms, .timeout_ms = ms});
+    EXPECT_TRUE(machine.on_message(id, first_in(hello)));
+    return id;
+  };
+  const SessionId patient = connect(30'000);
+  connect(1000);
+  EXPECT_EQ(machine.options().timeout, std::chrono::seconds(30));
+  machine.on_closed(patient);
+  EXPECT_EQ(machine.options().timeout, std::chrono::seconds(1));
+}
+
 TEST(CatalogRows, AnOlderRowReadsAsZeroAtItsEndAndACutOneAsDamaged) {
   const Fields row = Fields().add(std::uint64_t{7}).add_list(std::string("label"));
   FieldReader older(row.bytes());
