@@ -76,6 +76,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [A node answers for the cluster only once it has caught up, and no view ends a job](catching-up.md) | Stands |
 | [A congested node gets no further connections](congestion.md) | Stands |
 | [The owner makes extra copies, repairs them and drains nodes, all as one job](durability.md) | Stands, but [a draining node moves a job's objects itself](drains.md) |
+| [Cache in doubt is never evicted, and only the owners that an eviction comes to are asked](cache-in-doubt.md) | Stands |
 | [Further copies go to eight partners on one ring](placement.md) | Stands |
 | [Jobs: a steward keeps the directory, and only the holders keep the data safe](jobs.md) | Stands |
 | [Ends are kept as ranges, and a holder asks before an orphan gives way](ends-and-orphans.md) | Stands |

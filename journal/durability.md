@@ -114,6 +114,8 @@ It sends at most 16 such pings a tick, so beyond 128 holders each is asked less 
 | A reset loses `Leaving` or `Demote` | A drain asks again until it has no primaries. The owner repeats a `Demote` after each reset, until the holder has asked about that copy. |
 
 ## The rules for cache in doubt
+Superseded in part: since version 3.0 [no such copy is evicted, and owners are asked only on demand](cache-in-doubt.md).
+
 A loss can turn a cached copy into its object's last. Room goes by one order: a known last copy, a possible one, a second copy, other cache. [The manual](../docs/durability.md#sparing-last-copies) has the rules, and these are the reasons.
 
 **When a doubt begins.** At first only an offer that followed a loss began one, so [readers and other jobs' copies evicted survivors](bugs/store-last-copies-were-evicted-after-a-crash.md). Now a broken link or a change of the view does too.

@@ -5,10 +5,6 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [In a full cluster with no disk, a silent worker's last copies can give way](store-silent-workers-last-copies-give-way.md)
-- [In a full cluster with no disk, a vanished worker's last copies hold up repairs](owners-vanished-workers-cache-delays-repairs.md)
-- [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
-- [A get can evict last copies before its node has any sign of their holder's loss](store-get-before-any-sign-of-a-loss-evicts.md)
 - [`refs` and `jobs` leave out lost objects once the node that put them has ended](jobs-lists-forget-lost-objects.md)
 - [Lists leave out what members make together after they were cut off in turn](jobs-lists-miss-late-company.md)
 - [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
@@ -77,6 +73,12 @@ with which an independent review first showed the bug. The README's [known issue
 ### Drains
 
 ### Last copies and repairs
+- [A silent worker's last copies gave way in a full cluster](store-silent-workers-last-copies-give-way.md)
+
+These have no fix, and are in the [failure model](../../docs/guarantees.md#failure-model):
+- [In a full cluster with no disk, a vanished worker's last copies hold up repairs](owners-vanished-workers-cache-delays-repairs.md)
+- [The kernel can still kill a node for a neighbour's overrun](node-killed-for-a-neighbours-overrun.md)
+- [A get can evict last copies before its node has any sign of their holder's loss](store-get-before-any-sign-of-a-loss-evicts.md)
 
 ### Members
 

@@ -1,6 +1,6 @@
 # The kernel can still kill a node for a neighbour's overrun
 
-Status: open.
+Status: no fix exists. It is in the [failure model](../../docs/guarantees.md#failure-model), and an independent tester (a model) has checked the argument. It is the kill that has none: a store that outlived its process would keep the objects.
 
 **Who found it.** It is what remains of [an earlier bug](node-killed-for-a-neighbour.md).
 
@@ -12,6 +12,6 @@ Status: open.
 
 No fix can close the rest. The kernel chooses by size and score alone, and lets no process without privileges lower its own score or raise another user's. A cgroup of its own protects a node, as does `CAP_SYS_RESOURCE`.
 
-**Test.** `test_a_neighbour_that_overruns_the_cgroup_at_once_does_not_cost_the_node`. It is expected to fail with a paused node. With a running one it is a race, and so is in `make soak`. `CgroupArrivals.AreMovesAndNewGroupsButNoOtherChange` is not.
+**Test.** `test_two_copies_outlast_a_neighbour_that_overruns_while_the_node_gets_no_core` shows the remedy. `test_a_neighbour_that_overruns_the_cgroup_at_once_does_not_cost_a_running_node` is a race, and so is in `make soak`. `CgroupArrivals.AreMovesAndNewGroupsButNoOtherChange` is not.
 
 **Cost.** A node with a thirty-second or more of its cgroup takes one of its user's instances of inotify.

@@ -397,6 +397,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"store_primary_bytes", store_.primary_bytes()},
           {"store_evictable_bytes", store_.cache_bytes() + datasets.evictable_bytes},
           {"store_pinned_bytes", store_.pinned_bytes() - datasets.evictable_bytes},
+          {"store_doubted_bytes", store_.sheltered_bytes()},
           {"store_moved_bytes", admission_.moved_bytes()},
           {"heap_bytes", heap_.used()},
           {"heap_limit_bytes", heap_.limit()},

@@ -8,23 +8,20 @@
 namespace plasmid {
 namespace {
 
-// An owner has its verdict on a silent holder within this time.
-constexpr Ticks kLongestWait = kTicksPerTimeout * 3 / 2;
-
-// A stopping node does not know when it will be killed. A spot machine's shortest notice is 30 s,
-// which leaves so long for a silent owner to come back.
-constexpr Duration kLastCopyWaits = std::chrono::seconds(12);
+// A step is the review of one sheltered copy.
+constexpr std::size_t kStepsAtOnce = 4096;
+constexpr std::size_t kStepsForQuestion = 16;
+constexpr Duration kBetweenInquirySteps = std::chrono::milliseconds(1);
 
 }  // namespace
 
 // Losses
 
-// A node that lacks descriptors closes links to make new ones, such as those for a round. So a
-// peer's further resets begin a round only when a copy is placed.
+// A link can break any number of times, so only its first reset in a view begins a round at once.
 void PromotionGate::on_reset(PeerId peer) {
   if (!detector_.has_carried(peer)) return;
   on_loss(context_.now);
-  if (have_reset_.insert(peer).second) store_.set_has_unchecked_loss(true);
+  if (have_reset_.insert(peer).second) begin_round();
 }
 
 void PromotionGate::follow_view() {
@@ -34,221 +31,170 @@ void PromotionGate::follow_view() {
     if (member.is_heard_of() && !member.is_suspect() && !member.is_absent())
       lives.insert(member.record.incarnation);
   }
-  if (!std::ranges::all_of(sound_lives_, [&](auto life) { return lives.contains(life); })) {
-    on_loss(context_.now);
-    store_.set_has_unchecked_loss(true);
-  }
-  std::erase_if(stopping_since_, [&](const auto& of) { return !lives.contains(of.first); });
+  if (!std::ranges::all_of(sound_lives_, [&](auto life) { return lives.contains(life); }))
+    begin_round();
   sound_lives_ = std::move(lives);
   have_reset_.clear();
 }
 
-// A reader waits for no answers, so they must be here before it evicts. But a store that is far
-// from full asks nobody yet, nor does an overloaded node.
-bool PromotionGate::is_round_due() const {
-  return store_.has_unchecked_loss() &&
-         (store_.used() > store_.capacity() / 4 || store_.sheltered_bytes() > 0 ||
-          !store_.has_ample_heap()) &&
-         !roster_.membership().is_overloaded();
+void PromotionGate::begin_round() {
+  began_ = context_.now;
+  store_.note_loss();
 }
 
-void PromotionGate::flush() {
-  if (std::exchange(view_seen_, roster_.version()) != roster_.version()) follow_view();
-  if (store_.has_unchecked_loss() && !may_have_cache()) store_.set_has_unchecked_loss(false);
-  if (is_round_due() && may_begin_round()) begin_round();
-  if (store_.take_has_met_doubt()) ask_the_passed_over(false);
+// A new round voids the answers that are on their way, so it leaves them the time that they need.
+Time PromotionGate::next_round_at() const {
+  const Duration timeout = context_.settings.timeout;
+  if (lost_at_ <= began_) return kNever;
+  return began_ + (is_answer_stale_ ? timeout / 2 : promotion_grace(timeout));
 }
 
 // Room
 
-Time PromotionGate::closed_until(std::uint64_t bytes, Time since, Need need) {
-  if (!may_have_cache()) return Time::min();
-  const Duration grace = promotion_grace(context_.settings.timeout);
-  if (may_evict(bytes, kGranule)) {
-    if (!is_checked(since) && !may_begin_round()) return context_.now + grace;
-    before_taking_room(bytes, since, kGranule, need);
-    // Prompt answers save the spilling.
-    const std::uint64_t wanted = bytes + (context_.now < began_ + (2 * grace)
-                                              ? store_.doubted_bytes()
-                                              : store_.spared_bytes(Store::Evicts::kNoneInDoubt));
-    const bool needs_answers =
-        wanted > admission_.obtainable_within_limit() || !store_.has_ample_heap();
-    if (needs_answers && wait_ends_at_ > context_.now) {
-      return std::min(wait_ends_at_, context_.now + grace);
-    }
-  }
-  return promoted_at_ + grace;
-}
-
 // A round that began after the copy was ordered will do, so later losses cannot starve that copy.
-void PromotionGate::before_taking_room(std::uint64_t bytes, Time since, std::uint64_t alignment,
-                                       Need need) {
-  if (!may_evict(bytes, alignment)) return;
-  if (!is_checked(since)) begin_round();
-  const auto is_held_up = [&] { return is_doubt_in_the_way(bytes) || !store_.has_ample_heap(); };
-  ask_the_passed_over(is_held_up());
-  if (wait_ends_at_ > context_.now) return;
-  for (const Need tried : {std::min(need, Need::kNoOtherRoom), need}) {
-    for (const OwnerId owner : std::views::keys(passed_over_)) {
-      if (is_held_up() && gives_way(owner, tried)) store_.end_doubt(owner);
-    }
-  }
-}
-
-// Whether cache for which nobody has answered may go all the same. A worker's is of use only if
-// that worker comes back, which is unlikely once its node refuses. A job's gets an heir, who will
-// answer.
-bool PromotionGate::gives_way(OwnerId owner, Need need) const {
-  if (leases_.shares().is_share(owner)) return false;
-  const std::optional<PeerId> node = leases_.node_of(owner);
-  if (!node || need == Need::kLastCopy) return true;
-  return need == Need::kNoOtherRoom && detector_.is_absent(*node) &&
-         detector_.blame(ErrorCode::kOwnerDied, *node).cause == Cause::kRefused;
-}
-
-// A drain by hand can fail instead, which loses nothing.
-PromotionGate::Need PromotionGate::need_of(PeerId sender, const wire::Offer& offer) {
-  const membership::Member* member = member_at(sender);
-  if (member != nullptr && member->record.has(membership::Record::kStopping)) {
-    const Time since =
-        stopping_since_.try_emplace(member->record.incarnation, context_.now).first->second;
-    if (offer.resort != wire::Resort::kNone && context_.now - since >= kLastCopyWaits)
-      return Need::kLastCopy;
-  }
-  return offer.keep == wire::Keep::kIfRoomy ? Need::kCanGoElsewhere : Need::kNoOtherRoom;
+Time PromotionGate::closed_until(std::uint64_t bytes, Time since) {
+  if (next_round_at() <= context_.now) begin_round();
+  return since > began_ && lost_at_ > began_ && may_evict(bytes) ? next_round_at() : Time::min();
 }
 
 // Pinned memory may be cache too: a copy that is in use, or a dataset.
-bool PromotionGate::may_have_cache() const {
-  return store_.cache_bytes() > 0 || store_.pinned_bytes() > 0 || store_.sheltered_bytes() > 0;
-}
-
-bool PromotionGate::may_evict(std::uint64_t bytes, std::uint64_t alignment) const {
-  return !store_.allocator().best_fit(bytes, alignment) || !store_.has_ample_heap() ||
+bool PromotionGate::may_evict(std::uint64_t bytes) const {
+  if (store_.cache_bytes() + store_.pinned_bytes() == 0) return false;
+  return !store_.allocator().best_fit(bytes, kGranule) || !store_.has_ample_heap() ||
          admission_.headroom_may_take_last_copies(bytes);
 }
 
+void PromotionGate::on_declined(std::uint64_t bytes) {
+  if (is_doubt_in_the_way(bytes)) lacked_at_ = context_.now;
+  wanted_at_ = context_.now;
+}
+
 bool PromotionGate::is_doubt_in_the_way(std::uint64_t bytes) const {
-  const std::uint64_t spared = store_.spared_bytes(Store::Evicts::kNoneInDoubt);
-  return spared > 0 && bytes + spared > admission_.obtainable_within_limit();
+  return store_.sheltered_bytes() > 0 &&
+         bytes > admission_.obtainable_within_limit() + admission_.awaited_cache();
 }
 
-// Asking the owners
+// Inquiries
 
-// A new round voids the answers that are on their way, so it waits for the owners that are alive.
-bool PromotionGate::may_begin_round() const {
-  const auto is_silent = [this](const auto& watch) { return detector_.overdue(watch) >= kBriefly; };
-  return began_ + promotion_grace(context_.settings.timeout) <= context_.now &&
-         std::ranges::all_of(std::views::values(awaited_), is_silent);
-}
-
-void PromotionGate::begin_round() {
-  ++round_;
-  began_ = context_.now;
-  store_.set_has_unchecked_loss(false);
-  age_ = 0;
-  wait_ends_at_ = kNever;
-  passed_over_.clear();
-  std::erase_if(relied_on_for_, [this](OwnerId owner) { return !store_.holds_any_of(owner); });
-  for (const Party& owner : leases_.owners()) {
-    if (store_.begin_doubt(*owner.owner)) awaited_.try_emplace(*owner.owner, detector_, owner);
+void PromotionGate::flush() {
+  const Time now = context_.now;
+  if (std::exchange(view_seen_, roster_.version()) != roster_.version()) follow_view();
+  if (next_round_at() <= now) begin_round();
+  if (store_.take_has_wanted_room() || !admission_.idle()) wanted_at_ = now;
+  if (is_room_wanted()) due_.splice(due_.end(), resting_);
+  if (now >= step_at_) steps_ = kStepsAtOnce;
+  if (steps_ == 0 || !has_steps()) return;
+  if (now >= step_at_) step_at_ = now + kBetweenInquirySteps;
+  store_.review_shelters(steps_);
+  while (const auto owner = steps_ > 0 ? store_.take_newly_sheltered() : std::nullopt) {
+    inquiries_.erase(*owner);
+    step(find_or_make(inquiries_, *owner, *owner));
+    admission_.await_answers(context_.settings.timeout);
   }
+  while (steps_ > 0 && !due_.empty()) step(due_.front());
+}
+
+// None if its copies are about to be dropped anyway.
+std::optional<Party> PromotionGate::party_of(OwnerId owner) {
   Shares& shares = leases_.shares();
-  for (const auto& [id, share] : shares.all()) {
-    if (share->has_ended || !store_.begin_doubt(id)) continue;
-    awaited_.try_emplace(id, detector_, Party{shares.steward_of(id)});
-  }
-  for (const OwnerId owner : std::views::keys(awaited_)) ask(owner);
-  end_wait_if_answered();
+  if (const Share* share = shares.find(owner))
+    return share->has_ended ? std::nullopt : std::optional(Party{shares.steward_of(owner)});
+  const std::optional<PeerId> node = leases_.node_of(owner);
+  return node && !leases_.is_orphan(owner) ? std::optional(Party{*node, owner}) : std::nullopt;
 }
 
-// An answer covers only the copies that the owner has heard of.
-void PromotionGate::ask(OwnerId owner) {
-  if (Share* share = leases_.shares().find(owner)) {
-    return leases_.shares().ask_to_check(*share, round_);
+// It rests while nothing wants room, so a dead owner costs an idle node nothing.
+void PromotionGate::step(Inquiry& inquiry) {
+  const OwnerId owner = inquiry.owner;
+  spend(1);
+  inquiry.unlink();
+  const std::optional<Party> party = party_of(owner);
+  if (!party) store_.end_doubt(owner);
+  if (!party || !store_.shelters_any_of(owner)) return void(inquiries_.erase(owner));
+  if (inquiry.age > kAskAfter && !is_room_wanted()) {
+    inquiry.watch.reset();
+    inquiry.age = 0;
+    inquiry.lists.clear();
+    return resting_.push_back(inquiry);
   }
-  if (!leases_.report_to(owner)) return;
-  peers_.send(*leases_.node_of(owner), wire::CheckHolders{{owner}, round_});
+  open_.push_back(inquiry);
+  if (!inquiry.watch) inquiry.watch.emplace(detector_, *party);
+  if (inquiry.age % kAskAfter == 0) ask(owner);
+  if (inquiry.age++ >= kBriefly) ask_holders(inquiry);
+}
+
+// The owner's answer depends on which copies it has heard of.
+void PromotionGate::ask(OwnerId owner) {
+  spend(kStepsForQuestion);
+  if (Share* share = leases_.shares().find(owner)) {
+    return leases_.shares().ask_to_check(*share, round());
+  }
+  const bool has_unreported = !leases_.report_to(owner);
+  peers_.send(*leases_.node_of(owner), wire::CheckHolders{{owner}, round(), has_unreported});
+}
+
+// An answer from before the latest loss is of no use, and its question is put again.
+bool PromotionGate::is_current(OwnerId owner, std::uint64_t answered) {
+  is_answer_stale_ = answered != round();
+  if (is_answer_stale_ && store_.shelters_any_of(owner) && party_of(owner)) ask(owner);
+  return !is_answer_stale_;
 }
 
 void PromotionGate::on_checked(const wire::HoldersChecked& checked) {
-  const OwnerId owner = checked.route.owner;
-  if (checked.round != round_) return;
-  store_.end_doubt(owner);
-  passed_over_.erase(owner);
-  if (awaited_.erase(owner) > 0) end_wait_if_answered();
+  if (!is_current(checked.route.owner, checked.round)) return;
+  store_.end_doubt(checked.route.owner);
 }
 
-void PromotionGate::end_wait_if_answered() {
-  if (awaited_.empty()) wait_ends_at_ = context_.now + promotion_grace(context_.settings.timeout);
-}
-
-void PromotionGate::tick() {
-  if (awaited_.empty()) return;
-  ++age_;
-  std::erase_if(awaited_, [this](const auto& entry) {
-    const auto& [owner, watch] = entry;
-    if (!store_.is_in_doubt(owner)) return true;
-    // A node that the view has down has been silent for its observers' patience already.
-    const PeerId node = watch.node();
-    const bool is_away = detector_.is_unreachable(node) || detector_.is_absent(node);
-    const bool has_failed = detector_.overdue(watch) >= (is_away ? kBriefly : Detector::kPatience);
-    if (!has_failed && age_ < kLongestWait) return false;
-    const bool is_node_silent = has_failed && (is_away || detector_.is_silent_with_an_owner(node));
-    pass_over(owner, is_node_silent ? std::optional(node) : std::nullopt);
-    return true;
-  });
-  end_wait_if_answered();
-  if (age_ % kAskAfter != 0) return;
-  for (const OwnerId owner : std::views::keys(awaited_)) ask(owner);
+bool PromotionGate::on_unsaved(const wire::In<wire::Unsaved>& unsaved) {
+  if (!std::ranges::all_of(unsaved.items, &NumberSet::Run::is_valid)) return false;
+  if (is_current(unsaved.route.owner, unsaved.round))
+    store_.end_doubt_but_for(unsaved.route.owner, unsaved.items);
+  return true;
 }
 
 // Asking the holders
 
-// The primaries on a worker's own silent node have ended with that worker, or will be back with it,
-// unless a drain was moving them. So this node lists those in its place.
-void PromotionGate::pass_over(OwnerId owner, std::optional<PeerId> silent_node) {
-  Lists& lists = passed_over_[owner];
-  for (const PeerId home : leases_.homes_of(owner)) {
-    const membership::Member* member = member_at(home);
-    const bool was_draining =
-        member != nullptr && member->record.has(membership::Record::kDraining);
-    if (home != kSelf) lists.emplace(home == silent_node && !was_draining ? kSelf : home, 0);
-  }
-  ask_again_at_ = Time::min();
-  has_asked_all_members_ = false;
+bool PromotionGate::is_silent(PeerId node, const Inquiry& inquiry) const {
+  const membership::Member* member = roster_.view().find(peers_.address(node));
+  if (member != nullptr && member->record.has(membership::Record::kDraining)) return false;
+  const Ticks overdue = detector_.overdue(*inquiry.watch);
+  const bool is_away = detector_.is_unreachable(node) || detector_.is_absent(node) ||
+                       (member != nullptr && member->is_suspect());
+  return node == inquiry.watch->node() &&
+         (is_away ? overdue > 0
+                  : overdue >= Detector::kPatience && detector_.is_silent_with_an_owner(node));
 }
 
-// Only while something wants room, so a dead owner costs an idle node nothing. Drains and repairs
-// move primaries to any member, but all are asked only for a copy that needs the room.
-void PromotionGate::ask_the_passed_over(bool asks_all_members) {
-  if (passed_over_.empty()) return;
-  const bool widens = asks_all_members && !std::exchange(has_asked_all_members_, true);
-  if (!widens && ask_again_at_ > context_.now) return;
-  ask_again_at_ = context_.now + context_.length_of(kAskAfter);
-  std::erase_if(passed_over_, [this](const auto& of) { return !store_.is_in_doubt(of.first); });
-  for (auto& [owner, lists] : passed_over_) {
-    ask(owner);
-    for (const Address& member :
-         roster_.nodes().first(asks_all_members ? roster_.nodes().size() : 0)) {
-      if (member != context_.settings.self) lists.emplace(peers_.id_of(member), 0);
-    }
-    for (auto& [holder, from] : lists) {
-      if (widens) from = 0;
-      if (from == wire::Primaries::kEnd || roster_.is_absent(peers_.address(holder))) continue;
-      peers_.send(holder, wire::AskPrimaries{owner, round_, from, has_asked_all_members_});
-    }
+// The primaries on a worker's own silent node have ended with that worker, or will be back with it,
+// unless a drain was moving them. So this node lists those in its place. Drains and repairs move
+// primaries to any member, but all are asked only while room is lacking.
+void PromotionGate::ask_holders(Inquiry& inquiry) {
+  const bool asks_all = lacked_at_ >= context_.now - context_.settings.timeout ||
+                        admission_.has_waited_in_vain(context_.length_of(1));
+  const bool is_anew = std::exchange(inquiry.lists_round, round()) != round() ||
+                       (asks_all && (!inquiry.asks_all || inquiry.age % kTicksPerTimeout == 0));
+  if (is_anew) inquiry.lists.clear();
+  inquiry.asks_all = asks_all;
+  const bool repeats = inquiry.age % kAskAfter == 0;
+  const auto ask_holder = [&](PeerId holder) {
+    const auto [list, is_new] = inquiry.lists.try_emplace(holder, 0);
+    if (!is_new && (!repeats || list->second == wire::Primaries::kEnd)) return;
+    if (roster_.is_absent(peers_.address(holder))) return;
+    spend(kStepsForQuestion);
+    peers_.send(holder, wire::AskPrimaries{inquiry.owner, round(), list->second, asks_all});
+  };
+  for (const PeerId home : leases_.homes_of(inquiry.owner)) {
+    if (home != kSelf) ask_holder(is_silent(home, inquiry) ? kSelf : home);
   }
-  if (!widens) return;
-  wait_ends_at_ =
-      std::max(wait_ends_at_, context_.now + promotion_grace(context_.settings.timeout));
+  if (!asks_all || !(is_anew || repeats)) return;
+  for (const Address& member : roster_.nodes()) {
+    if (member != context_.settings.self) ask_holder(peers_.id_of(member));
+  }
 }
 
 void PromotionGate::on_ask_primaries(PeerId asker, const wire::AskPrimaries& request) {
-  if (context_.draining) return;
+  if (context_.draining && asker != kSelf) return;
   const bool lists_cache = request.wants_cache != 0 && asker != kSelf;
-  if (lists_cache && store_.has_unchecked_loss() && store_.holds_any_of(request.owner))
-    begin_round();
   std::vector<std::uint64_t> numbers;
   std::vector<std::uint64_t> cached;
   const auto next = store_.for_some_copies_of(
@@ -260,7 +206,7 @@ void PromotionGate::on_ask_primaries(PeerId asker, const wire::AskPrimaries& req
           cached.push_back(copy.id.number);
         }
       });
-  if (!cached.empty()) relied_on_for_.insert(request.owner);
+  if (!cached.empty()) store_.note_relied_on_for(request.owner);
   for_each_part(cached, wire::kMostItems, [&](auto part) {
     peers_.send(asker, wire::Primaries{request.owner, request.round, request.from, 1}, part);
   });
@@ -271,12 +217,12 @@ void PromotionGate::on_ask_primaries(PeerId asker, const wire::AskPrimaries& req
 }
 
 void PromotionGate::on_primaries(PeerId holder, const wire::In<wire::Primaries>& primaries) {
-  const auto owner = passed_over_.find(primaries.owner);
-  if (primaries.round != round_ || owner == passed_over_.end()) return;
-  const auto list = owner->second.find(holder);
-  if (list == owner->second.end()) return;
+  Inquiry* inquiry = find_stable(inquiries_, primaries.owner);
+  if (primaries.round != round() || inquiry == nullptr) return;
+  const auto list = inquiry->lists.find(holder);
+  if (list == inquiry->lists.end()) return;
   // Holders must not rely on each other's cache in a circle. The first in it by address refuses to.
-  if (primaries.are_cache == 0 || !relied_on_for_.contains(primaries.owner) ||
+  if (primaries.are_cache == 0 || !store_.is_relied_on_for(primaries.owner) ||
       peers_.address(holder) < context_.settings.self) {
     store_.end_doubt(primaries.owner, primaries.items);
   }
@@ -284,7 +230,7 @@ void PromotionGate::on_primaries(PeerId holder, const wire::In<wire::Primaries>&
   list->second = primaries.next;
   if (primaries.next == wire::Primaries::kEnd) return;
   peers_.send(holder,
-              wire::AskPrimaries{primaries.owner, round_, primaries.next, has_asked_all_members_});
+              wire::AskPrimaries{primaries.owner, round(), primaries.next, inquiry->asks_all});
 }
 
 }  // namespace plasmid

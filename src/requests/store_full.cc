@@ -85,6 +85,13 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
                                  ? ""
                                  : fmt::format(" Those include {} that scatters have yet to send.",
                                                format_size(store.staged_bytes()));
+  const std::string sheltered =
+      store.sheltered_bytes() == 0
+          ? ""
+          : fmt::format(
+                " Cache of {} counts as primary: a loss may have left no other copy, and "
+                "its owners have not answered for it.",
+                format_size(store.sheltered_bytes()));
   const std::uint64_t promised = tools.transfer.bookings().booked_memory();
   const std::string booked =
       promised == 0
@@ -97,8 +104,8 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
               "Of its {}, idle primary copies hold {}, and views, drafts, datasets and transfers "
               "hold {}.{}{} {}",
               format_size(needed), node, format_size(store.capacity()),
-              format_size(store.idle_bytes()), format_size(store.pinned_bytes()), staged + booked,
-              holders(tools), state_of_disk(tools))};
+              format_size(store.idle_bytes()), format_size(store.pinned_bytes()),
+              staged + sheltered + booked, holders(tools), state_of_disk(tools))};
 }
 
 Error not_booked(const WorkerTools& tools, const Bookings::Refusal& refusal) {

@@ -75,32 +75,8 @@ void Admission::retry(AllocationRequest& request) {
   changed_ = true;
 }
 
-// No call may fail for a shelter. So the disk must have room for all that could be spilled, and
-// what waits only for the Reclaimer is cache again as soon as nobody wants room.
-Store::Shelter Admission::best_shelter() const {
-  using enum Store::Shelter;
-  const std::uint64_t doubted =
-      store_.has_unchecked_loss() ? store_.cache_bytes() : store_.doubted_bytes();
-  if (doubted + store_.sheltered_bytes() == 0 || !store_.has_ample_heap()) return kNone;
-  if (spiller_.can_spill() && spiller_.room_on_disk() >= store_.idle_bytes() + doubted &&
-      store_.sheltered_bytes() + doubted <= 2 * store_.capacity()) {
-    return kOnDisk;
-  }
-  return reclaimer_ != nullptr && reclaimer_->has_spare_cache() ? kWhileReclaiming : kNone;
-}
-
-void Admission::choose_shelter() {
-  using enum Store::Shelter;
-  const Store::Shelter shelter = best_shelter();
-  store_.set_shelter(shelter);
-  if (shelter == kNone || (shelter == kWhileReclaiming && idle())) store_.end_shelter_in_memory();
-}
-
-// A request can come in the same round as the sign of a loss.
 Allocated Admission::ask(AllocationRequest& request) {
-  if (store_.has_unchecked_loss()) store_.set_shelter(best_shelter());
   Allocated taken = request.try_allocate();
-  if (!taken) taken.error().evicts = request.evicts();
   request.is_unfinished_ = !taken && taken.error().is_unfinished;
   has_unfinished_ = has_unfinished_ || request.is_unfinished_;
   return taken;
@@ -144,7 +120,6 @@ void Admission::continue_attempt(AllocationRequest& request, Line& line) {
 
 bool Admission::admit_waiting() {
   if (has_unfinished_) return false;
-  choose_shelter();
   const Store::News news = store_.take_news();
   changed_ = changed_ || store_.releases() != releases_seen_;
   if (!idle()) {
@@ -373,15 +348,22 @@ Admission::Attempt Admission::attempt(AllocationRequest& request, Line& line) {
 
 // Nothing is evicted for a request that would still not fit.
 bool Admission::reclaim(std::uint64_t bytes, const Shortfall& shortfall) {
-  const std::uint64_t other =
-      std::max(spiller_.spillable(), std::min(store_.sheltered_bytes(), store_.idle_bytes()));
-  const std::uint64_t least = shortfall.is_of_heap ? 0 : bytes - std::min(bytes, other);
-  return reclaimer_ != nullptr && reclaimer_->reclaim(bytes, least, shortfall.evicts);
+  const std::uint64_t least =
+      shortfall.is_of_heap ? 0 : bytes - std::min(bytes, spiller_.spillable());
+  return reclaimer_ != nullptr && reclaimer_->reclaim(bytes, least);
+}
+
+bool Admission::shelters_hold(const Shortfall& shortfall) const {
+  return store_.sheltered_bytes() > 0 && shortfall.lacking <= store_.sheltered_bytes();
 }
 
 // True if room is being made.
 bool Admission::make_room(const Shortfall& shortfall, Line& line, bool leads) {
   if (shortfall.is_out_of_date()) return true;
+  if (awaited_cache() > 0 && shelters_hold(shortfall) && !store_.has_more_to_evict()) {
+    line.turn_at = std::min(line.turn_at, std::max(answers_due_at_, now_ + Compactor::kPause));
+    return true;
+  }
   if (shortfall.lacking > 0)
     return reclaim(shortfall.lacking, shortfall) || spiller_.make_room(shortfall.lacking);
   if (store_.has_more_to_evict()) {

@@ -22,6 +22,7 @@
 
 #include "base/containers.h"
 #include "base/time.h"
+#include "base/timeouts.h"
 #include "store/compactor.h"
 #include "store/copy.h"
 #include "store/progress.h"
@@ -87,7 +88,6 @@ struct Shortfall {
   std::uint64_t footprint = 0;  // Of the object that found no hole.
   bool is_of_heap = false;      // The store has room, but the node has no heap for more copies.
   bool is_unfinished = false;   // The attempt has more steps to take.
-  Store::Evicts evicts{};       // The request's.
 
   bool is_out_of_date() const { return lacking == 0 && footprint == 0 && !is_of_heap; }
 };
@@ -141,9 +141,6 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   // requests. After unfinished() it is called again in later rounds, until it says something else.
   virtual Allocated try_allocate() = 0;
 
-  // What the Reclaimer may evict for it.
-  virtual Store::Evicts evicts() const { return Store::Evicts::kAnyCache; }
-
   // How many objects try_allocate() looks at.
   virtual std::size_t objects() const { return 1; }
 
@@ -170,9 +167,7 @@ class Reclaimer {
   // True if `bytes` are on their way back to the store, or as many as it has. It lets go of nothing
   // if it has fewer than `least`, and spills what it keeps only for those. It must not touch the
   // store before the call has returned.
-  virtual bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) = 0;
-  // Whether it has, or is giving back, any that is not in doubt.
-  virtual bool has_spare_cache() const = 0;
+  virtual bool reclaim(std::uint64_t bytes, std::uint64_t least) = 0;
   // Whether it has cache, in use or not, that a loss could turn into a last copy.
   virtual bool may_have_last_copies() const = 0;
 
@@ -277,6 +272,17 @@ class Admission {
            store_.make_entries(1, HeapBudget::Use::kSaving);
   }
 
+  // An owner has just been asked about its sheltered copies. Nothing is spilled for their room
+  // while a prompt answer may come, and no request fails for it before the holders are asked too.
+  void await_answers(Duration timeout) {
+    answers_due_at_ = now_ + promotion_grace(timeout);
+    answers_end_at_ = now_ + (kAskAfter * promotion_grace(timeout));
+  }
+  // The sheltered bytes, while they are expected to become cache again at any moment.
+  std::uint64_t awaited_cache() const {
+    return now_ < answers_due_at_ || store_.has_newly_sheltered() ? store_.sheltered_bytes() : 0;
+  }
+
   // Requests may have come to fit, for a reason that the store does not show.
   void note_change() { changed_ = true; }
 
@@ -366,8 +372,7 @@ class Admission {
     bool is_making_room;
   };
   Allocated ask(AllocationRequest& request);
-  Store::Shelter best_shelter() const;
-  void choose_shelter();
+  bool shelters_hold(const Shortfall& shortfall) const;
   Attempt attempt(AllocationRequest& request, Line& line);
   void continue_attempt(AllocationRequest& request, Line& line);
   void note_failure_of_head(const Line& line, const Shortfall& shortfall);
@@ -406,6 +411,9 @@ class Admission {
   std::optional<Stall> stall_;
   bool shortfall_is_due_ = false;  // The workers' line has opened, and its head is yet to be tried.
   std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
+
+  Time answers_due_at_ = Time::min();
+  Time answers_end_at_ = Time::min();
 
   std::size_t met_in_round_ = 0;  // Objects.
   std::uint16_t closings_ = 0;

@@ -79,6 +79,7 @@ void Admission::meet_or_fail(AllocationRequest& request, Line& line) {
 void Admission::fail_unless_excused(AllocationRequest& request, Line& line, const Attempt& last) {
   if (last.is_making_room || awaits_compaction(last.taken.error(), last_progress(request, line)))
     return;
+  if (now_ < answers_end_at_ && shelters_hold(last.taken.error())) return;
   changed_ = true;
   if (request.leads_ && begin_lull(line.head, last.taken.error())) return;
   if (request.give_up()) request.unlink();

@@ -50,7 +50,7 @@ class Copy : public ListHook<Copy> {
   Storage own;  // Empty if it was adopted.
   std::uint32_t pins = 0;
   std::uint32_t adopters : 30 = 0;
-  bool sheltered : 1 = false;  // Cache in doubt that is spilled like a primary. See Store::Shelter.
+  bool sheltered : 1 = false;            // Cache that may be the last copy. See Store::note_loss().
   bool is_homed_with_owner : 1 = false;  // Its home is its worker's node. Leases sets this.
   std::uint64_t size : 44 = 0;
   bool primary : 1 = false;   // Never evicted.
@@ -213,8 +213,6 @@ class LruList {
 
   // A copy leaves by unlinking itself.
   void add(Copy& copy) { copies_.push_back(copy); }
-  // Takes all of `older`.
-  void prepend(LruList& older) { copies_.splice(copies_.begin(), older.copies_); }
   Copy* oldest() { return copies_.empty() ? nullptr : &copies_.front(); }
   // The oldest whose footprint is at most `bytes`. Null if none of the first `most` is.
   Copy* oldest_within(std::uint64_t bytes, std::size_t most);

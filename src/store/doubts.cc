@@ -3,90 +3,117 @@
 
 namespace plasmid {
 
-bool Store::begin_doubt(OwnerId owner) {
-  Holdings* holdings = find_in(owners_, owner);
-  if (holdings == nullptr) return false;
-  doubted_bytes_ += holdings->cached_bytes - holdings->doubted_bytes;
-  holdings->doubted_bytes = holdings->cached_bytes;
-  holdings->saved_elsewhere = {};
-  return holdings->is_in_doubt = holdings->cached_bytes > 0;
+bool Store::is_in_doubt(const Copy& copy) const {
+  const Holdings& holdings = owners_.at(copy.id.owner);
+  if (holdings.checked == losses_) return false;
+  const Doubt* doubt = holdings.doubt.get();
+  if (doubt == nullptr || doubt->as_of != losses_) return true;
+  return !doubt->saved_elsewhere.contains(copy.id.number) &&
+         (!doubt->unsaved || doubt->unsaved->contains(copy.id.number));
+}
+
+Store::Doubt& Store::doubt_of(Holdings& holdings) {
+  if (!holdings.doubt) holdings.doubt = std::make_unique<Doubt>();
+  Doubt& doubt = *holdings.doubt;
+  if (std::exchange(doubt.as_of, losses_) != losses_) {
+    doubt.saved_elsewhere = {};
+    doubt.unsaved.reset();
+  }
+  return doubt;
+}
+
+bool Store::shelter_if_in_doubt(const Pin& copy) {
+  has_wanted_room_ = true;
+  if (!is_in_doubt(*copy)) return false;
+  Doubt& doubt = doubt_of(owners_.at(copy->id.owner));
+  if (doubt.count++ == 0) newly_sheltered_.push_back(copy->id.owner);
+  doubt.sheltered.push_back(copy->id.number);
+  copy->sheltered = true;
+  sheltered_bytes_ += copy->layout().footprint();
+  note_change(*copy);
+  return true;
+}
+
+std::optional<OwnerId> Store::take_newly_sheltered() {
+  if (newly_sheltered_.empty()) return std::nullopt;
+  const OwnerId owner = newly_sheltered_.front();
+  newly_sheltered_.pop_front();
+  return owner;
+}
+
+bool Store::shelters_any_of(OwnerId owner) const {
+  const auto found = owners_.find(owner);
+  return found != owners_.end() && found->second.doubt && found->second.doubt->count > 0;
 }
 
 void Store::end_doubt(OwnerId owner) {
   Holdings* holdings = find_in(owners_, owner);
-  if (holdings == nullptr || !std::exchange(holdings->is_in_doubt, false)) return;
-  doubted_bytes_ -= std::exchange(holdings->doubted_bytes, 0);
-  holdings->saved_elsewhere = {};
-  cache_.recall_the_spared();
-  ++releases_;
-  end_shelter(owner, std::vector(holdings->sheltered.begin(), holdings->sheltered.end()));
+  if (holdings == nullptr) return;
+  holdings->checked = losses_;
+  if (holdings->doubt) begin_review(*holdings);
+}
+
+void Store::end_doubt_but_for(OwnerId owner, std::span<const NumberSet::Run> runs) {
+  Holdings* holdings = find_in(owners_, owner);
+  if (holdings == nullptr) return;
+  NumberSet& unsaved = doubt_of(*holdings).unsaved.emplace();
+  for (const NumberSet::Run& run : runs) unsaved.add(run);
+  begin_review(*holdings);
 }
 
 void Store::end_doubt(OwnerId owner, std::span<const std::uint64_t> numbers) {
-  if (!is_in_doubt(owner)) return;
-  end_shelter(owner, numbers);
-  if (!holds_any_of(owner)) return;
-  Holdings& holdings = owners_.at(owner);
   for (const std::uint64_t number : numbers) {
-    Copy* copy = holdings.copies.find(number);
-    if (copy == nullptr || !holdings.doubts(*copy)) continue;
-    count_cached(holdings, *copy, -1);
-    const std::uint64_t word = number / NumberSet::kWordBits;
-    holdings.saved_elsewhere.add(
-        {word, word + 1, std::uint64_t{1} << (number % NumberSet::kWordBits)});
-    count_cached(holdings, *copy, 1);
-    cache_.recall_the_spared();
-    ++releases_;
-  }
-  if (holdings.doubted_bytes == 0) end_doubt(owner);
-}
-
-bool Store::is_in_doubt(OwnerId owner) const {
-  const auto found = owners_.find(owner);
-  return found != owners_.end() && found->second.is_in_doubt;
-}
-
-void Store::shelter(Copy& copy) {
-  const Pin pin(*this, copy, Pin::NoUse{});
-  copy.sheltered = may_shelter_in_memory_ = true;
-  owners_.at(copy.id.owner).sheltered.insert(copy.id.number);
-  sheltered_bytes_ += copy.layout().footprint();
-}
-
-// One that is only on disk is evicted.
-void Store::end_shelter(OwnerId owner, std::span<const std::uint64_t> numbers) {
-  for (const std::uint64_t number : numbers.first(sheltered_bytes_ == 0 ? 0 : numbers.size())) {
     Copy* copy = find({owner, number});
-    if (copy == nullptr || !copy->sheltered) continue;
-    const Pin pin(*this, *copy, Pin::NoUse{});
-    set_retained(*copy, false);
+    if (copy == nullptr || !is_in_doubt(*copy)) continue;
+    const std::uint64_t word = number / NumberSet::kWordBits;
+    doubt_of(owners_.at(owner))
+        .saved_elsewhere.add({word, word + 1, std::uint64_t{1} << (number % NumberSet::kWordBits)});
+    if (copy->sheltered) return_to_cache(*copy);
   }
 }
 
-void Store::end_shelter_in_memory() {
-  if (!std::exchange(may_shelter_in_memory_, false)) return;
-  std::map<OwnerId, std::vector<std::uint64_t>> unspilled;
-  for (const auto& [owner, holdings] : owners_) {
-    for (const std::uint64_t number : holdings.sheltered) {
-      if (!find({owner, number})->own.is_spilled()) unspilled[owner].push_back(number);
+void Store::begin_review(Holdings& holdings) {
+  Doubt& doubt = *holdings.doubt;
+  doubt.sheltered.erase(doubt.sheltered.begin() + static_cast<std::ptrdiff_t>(doubt.kept),
+                        doubt.sheltered.begin() + static_cast<std::ptrdiff_t>(doubt.reviewed));
+  doubt.kept = doubt.reviewed = 0;
+  if (!std::exchange(doubt.is_in_review, true)) in_review_.push_back(holdings.owner);
+}
+
+// The owner's last copy may go in any step, and its Doubt with it.
+void Store::review_shelters(std::size_t& steps) {
+  for (; steps > 0 && !in_review_.empty(); --steps) {
+    Holdings* holdings = find_in(owners_, in_review_.front());
+    Doubt* doubt = holdings == nullptr ? nullptr : holdings->doubt.get();
+    if (doubt == nullptr || doubt->reviewed == doubt->sheltered.size()) {
+      in_review_.pop_front();
+      if (doubt == nullptr) continue;
+      doubt->sheltered.resize(doubt->reviewed = doubt->kept);
+      doubt->is_in_review = false;
+      if (doubt->count == 0 && holdings->checked == losses_) holdings->doubt.reset();
+      continue;
     }
+    const std::uint64_t number = doubt->sheltered[doubt->reviewed++];
+    Copy* copy = holdings->copies.find(number);
+    if (copy == nullptr || !copy->sheltered) continue;
+    is_in_doubt(*copy) ? void(doubt->sheltered[doubt->kept++] = number) : return_to_cache(*copy);
   }
-  for (const auto& [owner, numbers] : unspilled) end_shelter(owner, numbers);
 }
 
-// Every change of a copy's role passes here, and ends its shelter.
-void Store::count_cached(Holdings& holdings, Copy& copy, int change) {
-  if (copy.sheltered) {
-    copy.sheltered = false;
-    holdings.sheltered.erase(copy.id.number);
-    sheltered_bytes_ -= copy.layout().footprint();
-  }
-  if (copy.primary || copy.retained) return;
-  const std::int64_t bytes = change * static_cast<std::int64_t>(copy.layout().footprint());
-  holdings.cached_bytes += bytes;
-  if (!holdings.doubts(copy)) return;
-  holdings.doubted_bytes += bytes;
-  doubted_bytes_ += bytes;
+// It is as cold as it was. One that is only on disk is evicted.
+void Store::return_to_cache(Copy& copy) {
+  const ObjectId id = copy.id;
+  end_shelter(*Pin(*this, copy, Pin::NoUse{}));
+  Copy* left = find(id);
+  if (left != nullptr && left->is_linked() && !left->must_be_kept()) cache_.make_cold(*left);
+}
+
+void Store::end_shelter(Copy& copy) {
+  if (!copy.sheltered || copy.is_dropped()) return;
+  copy.sheltered = false;
+  --owners_.at(copy.id.owner).doubt->count;
+  sheltered_bytes_ -= copy.layout().footprint();
+  note_change(copy);
 }
 
 }  // namespace plasmid

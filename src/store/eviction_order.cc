@@ -18,31 +18,25 @@ std::uint64_t ghost_hash(const Copy& copy) { return checksum_of(bytes_of(copy.id
 }  // namespace
 
 // A copy that was pushed has its reader still to come.
+bool EvictionOrder::is_wanted(const Copy& copy) {
+  return copy.reads() > 1 || (copy.reads() == 0 && copy.was_pushed());
+}
+
 void EvictionOrder::add(Copy& copy) {
   if (copy.reads() == 1 && was_lately_evicted(copy)) copy.count_read();
-  const bool is_wanted = copy.reads() > 1 || (copy.reads() == 0 && copy.was_pushed());
-  (is_wanted ? wanted_ : spent_).add(copy);
+  (is_wanted(copy) ? wanted_ : spent_).add(copy);
+}
+
+void EvictionOrder::make_cold(Copy& copy) {
+  copy.unlink();
+  (is_wanted(copy) ? cold_wanted_ : cold_spent_).add(copy);
 }
 
 Copy* EvictionOrder::next() {
-  for (LruList* list : {&spent_, &wanted_, &spared_spent_, &spared_wanted_}) {
+  for (LruList* list : {&cold_spent_, &spent_, &cold_wanted_, &wanted_}) {
     if (Copy* oldest = list->oldest()) return oldest;
   }
   return nullptr;
-}
-
-bool EvictionOrder::spare_next() {
-  const bool is_spent = spent_.oldest() != nullptr;
-  Copy* oldest = (is_spent ? spent_ : wanted_).oldest();
-  if (oldest == nullptr) return false;
-  oldest->unlink();
-  (is_spent ? spared_spent_ : spared_wanted_).add(*oldest);
-  return true;
-}
-
-void EvictionOrder::recall_the_spared() {
-  spent_.prepend(spared_spent_);
-  wanted_.prepend(spared_wanted_);
 }
 
 // A turnover is the eviction of as many bytes as the store has.

@@ -18,10 +18,8 @@ class EvictionOrder {
   void add(Copy& copy);
   // Null if there is none.
   Copy* next();
-  // Puts next() behind all that have not been spared. False if it has been spared already.
-  bool spare_next();
-  // Gives the spared their old places.
-  void recall_the_spared();
+  // For one that has been next before, and was added again.
+  void make_cold(Copy& copy);
   void on_evicted(const Copy& copy);
 
  private:
@@ -33,6 +31,7 @@ class EvictionOrder {
     std::uint32_t evicted_at = 0;
   };
 
+  static bool is_wanted(const Copy& copy);
   std::uint32_t clock() const;
   bool is_fresh(const Ghost& ghost) const;
   bool was_lately_evicted(const Copy& copy) const;
@@ -40,8 +39,8 @@ class EvictionOrder {
   std::uint64_t capacity_;
   LruList spent_;
   LruList wanted_;
-  LruList spared_spent_;
-  LruList spared_wanted_;
+  LruList cold_spent_;
+  LruList cold_wanted_;
   std::vector<Ghost> ghosts_;  // By hash. Empty until the first eviction.
   std::uint64_t evicted_bytes_ = 0;
 };

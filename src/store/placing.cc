@@ -16,8 +16,7 @@ constexpr std::uint64_t kShareOfHoles = 16;
 // A large object evicts only until there are pages enough for it. If that takes a quarter more than
 // its size, the holes are too small, and the Compactor gets a turn. A smaller object evicts until
 // it has a hole, since the next objects will fill the holes that were too small.
-std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment,
-                                          Evicts evicts) {
+std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment) {
   const Layout layout(size);
   const std::uint64_t bytes = layout.footprint(alignment);
   const bool is_large = !layout.is_small() && bytes >= capacity() / kShareToPageAtOnce;
@@ -25,12 +24,10 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
   std::uint64_t page_at = is_large ? bytes : most_free;
   const std::uint64_t sheltered = sheltered_bytes_;
   has_more_to_evict_ = false;
-  for (std::size_t evicted = 0;
-       bytes + spared_bytes(evicts) <= obtainable() && !has_more_to_evict_;) {
+  for (std::size_t evicted = 0; bytes <= obtainable() && !has_more_to_evict_;) {
     std::optional<Extent> extent = allocator_.allocate(bytes, alignment);
     const std::uint64_t free = capacity() - used();
-    const bool is_last_try =
-        !can_evict(evicts) || (is_large && free >= most_free && !are_holes_joined_);
+    const bool is_last_try = !can_evict() || (is_large && free >= most_free && !are_holes_joined_);
     if (!extent && (is_last_try || (!layout.is_small() && free >= page_at))) {
       extent = pager_.allocate(bytes, is_large);
       page_at = free + (bytes / 32);
@@ -69,8 +66,7 @@ void Store::move(Copy& copy, std::uint64_t to) {
   ++releases_;
 }
 
-bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside,
-                         Evicts evicts) {
+bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside) {
   has_more_to_evict_ = false;
   if (heap_ == nullptr) return true;
   const auto lacking = [&] { return pool_.growth_for(count); };
@@ -78,12 +74,12 @@ bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t
     const std::uint64_t rest = (count * kIndexBytes) + beside;
     return heap_->take(lacking() + rest, lacking() > 0 ? to_grow : HeapBudget::Use::kCalls);
   };
-  if (!can_evict(evicts)) return take(use);
+  if (!can_evict()) return take(use);
   // Cache gives way early, since a call that finds no heap cannot wait for it to be evicted.
   if (take(HeapBudget::Use::kKeepingCache)) return true;
   // If there are places enough, the heap itself is short, and only emptied slabs give it back.
   const bool wants_places = lacking() > 0;
-  for (std::size_t evicted = 0; can_evict(evicts) && !has_more_to_evict_;) {
+  for (std::size_t evicted = 0; can_evict() && !has_more_to_evict_;) {
     evict_coldest();
     if (wants_places && lacking() == 0) break;
     has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;

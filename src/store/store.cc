@@ -21,20 +21,11 @@ Pin Store::pin(const ObjectId& id) {
   return copy == nullptr ? Pin() : Pin(*this, *copy);
 }
 
-// One step: it may only set a copy aside. One that is also on disk loses nothing but its memory.
+// One step: it may only shelter a copy. One that is also on disk loses nothing but its memory.
 void Store::evict_coldest() {
-  Copy& oldest = *cache_.next();
-  if (has_unchecked_loss_ && shelter_ != Shelter::kNone && !oldest.must_be_kept() &&
-      !is_in_doubt(oldest)) {
-    begin_doubt(oldest.id.owner);
-  }
-  if (doubted_bytes_ > 0 && !oldest.must_be_kept() && owners_.at(oldest.id.owner).doubts(oldest)) {
-    has_met_doubt_ = true;
-    if (cache_.spare_next()) return;
-    if (shelter_ != Shelter::kNone) return shelter(oldest);
-  }
-  cache_.on_evicted(oldest);
-  const Pin coldest(*this, oldest, Pin::NoUse{});
+  const Pin coldest(*this, *cache_.next(), Pin::NoUse{});
+  if (!coldest->must_be_kept() && shelter_if_in_doubt(coldest)) return;
+  cache_.on_evicted(*coldest);
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
 }
 
@@ -71,13 +62,13 @@ ExpectedPrimary::~ExpectedPrimary() { store_.count_footprint(footprint_, -1); }
 
 Copy& Store::add_to_table(const Ref& ref) {
   Holdings& holdings = owners_[ref.id.owner];
+  if (holdings.copies.empty()) holdings.checked = losses_;
   holdings.owner = ref.id.owner;
   Copy& copy = holdings.copies.insert(ref.id.number, pool_.make());
   copy.id = ref.id;
   copy.size = ref.size & Copy::kSizeMask;
   copy.checksum = ref.checksum;
   holdings.bytes += copy.layout().footprint();
-  count_cached(holdings, copy, 1);
   ++objects_;
   return copy;
 }
@@ -110,16 +101,16 @@ Pin Store::adopt(const Ref& ref, const Pin& source) {
   return {*this, copy};
 }
 
-Pin Store::pin_or_add(const Ref& ref, Evicts evicts) {
+Pin Store::pin_or_add(const Ref& ref) {
   if (Pin here = pin(ref.id)) return here;
-  std::optional<Reservation> reservation = reserve(ref.size, kGranule, evicts);
+  std::optional<Reservation> reservation = reserve(ref.size);
   return reservation ? add(ref, std::move(*reservation)) : Pin();
 }
 
 void Store::make_primary(const Pin& copy) {
   if (copy->primary) return;
   Holdings& holdings = owners_.at(copy->id.owner);
-  count_cached(holdings, *copy, -1);
+  end_shelter(*copy);
   copy->primary = true;
   note_change(*copy);
   count_footprint(*copy, 1);
@@ -141,10 +132,8 @@ void Store::count_footprint(std::uint64_t footprint, int change) {
 }
 
 void Store::set_retained(Copy& copy, bool is_retained) {
-  Holdings& holdings = owners_.at(copy.id.owner);
-  count_cached(holdings, copy, -1);
+  end_shelter(copy);
   copy.retained = is_retained;
-  count_cached(holdings, copy, 1);
 }
 
 void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
@@ -214,7 +203,9 @@ void Store::remove_from_table(Copy& copy, ErrorCode why) {
   auto& copies = owner->second.copies;
   const std::uint64_t bytes = copy.layout().footprint();
   owner->second.bytes -= bytes;
-  count_cached(owner->second, copy, -1);
+  const bool was_sheltered = copy.sheltered;
+  end_shelter(copy);
+  copy.sheltered = was_sheltered;  // For its replacement, if any.
   if (copy.primary) count_footprint(copy, -1);
   if (copy.primary) count_primary(owner->second, -static_cast<std::int64_t>(bytes));
   copies.take(copy.id.number).release()->dropped = why;
@@ -326,6 +317,10 @@ Pin Store::add_replacement(const Copy& old, const Pin& source) {
   if (old.was_pushed()) replacement->mark_pushed();
   set_retained(*replacement, old.retained);
   if (old.primary) make_primary(replacement);
+  if (old.sheltered) {
+    owners_.at(old.id.owner).checked = losses_ - 1;  // It may have been the owner's only copy.
+    shelter_if_in_doubt(replacement);
+  }
   return replacement;
 }
 

@@ -16,6 +16,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <limits>
 #include <map>
@@ -65,13 +66,6 @@ class Store {
   // A larger copy never moves, since that would pause the node.
   static constexpr std::uint64_t kLargestMovable = 8 * kMiB;
 
-  // What may be evicted for a new copy. See begin_doubt().
-  enum class Evicts : std::uint8_t { kAnyCache, kNoneInDoubt };
-
-  // While there is another way to make room, an eviction that comes to a copy in doubt *shelters*
-  // it instead. It is then kept as a primary is, but only until the doubt or that other way ends.
-  enum class Shelter : std::uint8_t { kNone, kWhileReclaiming, kOnDisk };
-
   // A `quota` of zero is none.
   explicit Store(MutableBytes memory, std::uint64_t quota = 0, HeapBudget* heap = nullptr)
       : memory_(memory), quota_(quota), heap_(heap), allocator_(memory.size()) {}
@@ -90,12 +84,10 @@ class Store {
   bool holds_any_of(OwnerId owner) const { return owners_.contains(owner); }
 
   // Reserves an extent for an object of `size`, evicting cache if it must. It may be an alias.
-  std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule,
-                                     Evicts evicts = Evicts::kAnyCache);
+  std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
-  bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0,
-                    Evicts evicts = Evicts::kAnyCache);
+  bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);
   // Whether a few more copies are sure to get their entries without evicting.
   bool has_ample_heap() const { return heap_ == nullptr || heap_->is_ample(); }
   // Takes heap to watch an object for its loss, on a node that has so many `fetches`. It evicts
@@ -127,7 +119,7 @@ class Store {
   // A new copy of a small object, made from `bytes`. Empty if there is no room.
   Pin add_whole(const Ref& ref, Bytes bytes);
   // The copy that is here, or else a new one. Empty if there is no room.
-  Pin pin_or_add(const Ref& ref, Evicts evicts = Evicts::kAnyCache);
+  Pin pin_or_add(const Ref& ref);
   void make_primary(const Pin& copy);
   // Does nothing unless the store has a primary of this object.
   void make_cache(const ObjectId& id);
@@ -138,31 +130,32 @@ class Store {
   // Keeps a cached copy from eviction, until let_go().
   void retain(const ObjectId& id);
 
-  // A cached copy is *in doubt* while it may be its object's last, and is then evicted last. That
-  // begins for all of an owner's at once, and is false if there are none. It ends for all or some.
-  bool begin_doubt(OwnerId owner);
+  // From a sign of a loss, each cached copy is *in doubt*: it may be its object's last. An eviction
+  // that comes to one *shelters* it instead. It is then kept as a primary is, and may be spilled,
+  // until its doubt ends. That ends for all of an owner's copies, all but some, or some.
+  void note_loss() { ++losses_; }
+  std::uint32_t losses() const { return losses_; }
+  bool is_in_doubt(const Copy& copy) const;
+  // REQUIRES: it is cache.
+  bool shelter_if_in_doubt(const Pin& copy);
   void end_doubt(OwnerId owner);
+  void end_doubt_but_for(OwnerId owner, std::span<const NumberSet::Run> runs);
   void end_doubt(OwnerId owner, std::span<const std::uint64_t> numbers);
-  // From a sign of a loss until the owners are asked about it, any cached copy may be the last. An
-  // eviction that could shelter a copy then begins its owner's doubt by itself.
-  void set_has_unchecked_loss(bool has) { has_unchecked_loss_ = has; }
-  bool has_unchecked_loss() const { return has_unchecked_loss_; }
-  bool is_in_doubt(OwnerId owner) const;
-  bool is_in_doubt(const Copy& copy) const { return owners_.at(copy.id.owner).doubts(copy); }
-  // The part of cache_bytes() that is in doubt. It errs high while such copies are pinned.
-  std::uint64_t doubted_bytes() const {
-    return std::min(doubted_bytes_ - sheltered_bytes_, cache_bytes_);
-  }
-  // The part whose room `evicts` rules out.
-  std::uint64_t spared_bytes(Evicts evicts) const {
-    return evicts == Evicts::kAnyCache || shelter_ == Shelter::kOnDisk ? 0 : doubted_bytes();
-  }
-  void set_shelter(Shelter shelter) { shelter_ = shelter; }
+  // After the first two, sheltered copies become cache again in so many of these steps.
+  void review_shelters(std::size_t& steps);
+  // The next owner that has come to have a sheltered copy.
+  std::optional<OwnerId> take_newly_sheltered();
+  bool has_newly_sheltered() const { return !newly_sheltered_.empty(); }
+  bool has_shelter_work() const { return has_newly_sheltered() || !in_review_.empty(); }
+  bool shelters_any_of(OwnerId owner) const;
   std::uint64_t sheltered_bytes() const { return sheltered_bytes_; }
-  // Those that have not been spilled become cache again.
-  void end_shelter_in_memory();
-  // Whether an eviction has come to a copy in doubt, since the last call.
-  bool take_has_met_doubt() { return std::exchange(has_met_doubt_, false); }
+  // Whether any cache was to be evicted since the last call.
+  bool take_has_wanted_room() { return std::exchange(has_wanted_room_, false); }
+  // Another node may have let go of that owner's cache for this one's.
+  void note_relied_on_for(OwnerId owner) { owners_.at(owner).is_relied_on = true; }
+  bool is_relied_on_for(OwnerId owner) const {
+    return holds_any_of(owner) && owners_.at(owner).is_relied_on;
+  }
 
   // The table's order is not that of memory, so the copies are fetched into cache a few at a time.
   template <class Visit>
@@ -323,20 +316,28 @@ class Store {
 
   static constexpr std::uint64_t kFarBeyondCapacity = std::uint64_t{1} << 62;
 
-  struct Holdings {
-    bool doubts(const Copy& copy) const {
-      return is_in_doubt && !saved_elsewhere.contains(copy.id.number);
-    }
+  // Of an owner that has had a copy sheltered.
+  struct Doubt {
+    std::uint32_t as_of = 0;  // The loss since which the next two have been learnt.
+    NumberSet saved_elsewhere;
+    std::optional<NumberSet> unsaved;  // By the owner's word, only these may be the last.
+    // Coldest first. Some are no longer sheltered, and `count` are.
+    std::vector<std::uint64_t> sheltered;
+    std::size_t count = 0;
+    // A review has looked at so many, and has moved those that stay to the front.
+    std::size_t reviewed = 0;
+    std::size_t kept = 0;
+    bool is_in_review = false;
+  };
 
+  struct Holdings {
     OwnerId owner{};
     NumberMap<Copy, Pool<Copy>::Deleter> copies;
     std::uint64_t bytes = 0;
     std::uint64_t primary_bytes = 0;
-    std::uint64_t cached_bytes = 0;  // Neither primary nor retained.
-    std::uint64_t doubted_bytes = 0;
-    NumberSet saved_elsewhere;
-    Set<std::uint64_t> sheltered;
-    bool is_in_doubt = false;
+    std::unique_ptr<Doubt> doubt;
+    std::uint32_t checked = 0;  // No copy is in doubt until there is a later loss than this.
+    bool is_relied_on = false;
   };
 
   struct JobAccount {
@@ -345,12 +346,13 @@ class Store {
     std::size_t shares = 0;
   };
 
-  bool can_evict(Evicts evicts) const { return cache_bytes_ > spared_bytes(evicts); }
+  bool can_evict() const { return cache_bytes_ > 0; }
   Reservation hold(Extent extent);
   void evict_coldest();
-  void count_cached(Holdings& holdings, Copy& copy, int change);
-  void shelter(Copy& copy);
-  void end_shelter(OwnerId owner, std::span<const std::uint64_t> numbers);
+  Doubt& doubt_of(Holdings& holdings);
+  void begin_review(Holdings& holdings);
+  void return_to_cache(Copy& copy);
+  void end_shelter(Copy& copy);
   void set_retained(Copy& copy, bool is_retained);
   Copy& add_to_table(const Ref& ref);
   Pin add_replacement(const Copy& old, const Pin& source);
@@ -381,8 +383,10 @@ class Store {
   bool are_holes_joined_ = false;  // As far as they can be, since a large object last got room.
   Pool<Copy> pool_;
   bool has_more_to_evict_ = false;
-  bool has_met_doubt_ = false;
-  bool has_unchecked_loss_ = false;
+  bool has_wanted_room_ = false;
+  std::uint32_t losses_ = 0;
+  std::deque<OwnerId> newly_sheltered_;
+  std::deque<OwnerId> in_review_;
   // Keyed by owner first, so that dropping one owner's copies costs nothing for the others'.
   Map<OwnerId, Holdings> owners_;
   Map<OwnerId, JobId> job_of_;
@@ -403,10 +407,7 @@ class Store {
   std::uint64_t primary_bytes_ = 0;
   std::map<std::uint64_t, std::int64_t> large_primaries_;
   std::uint64_t small_primaries_bound_ = 0;
-  std::uint64_t doubted_bytes_ = 0;
-  std::uint64_t sheltered_bytes_ = 0;  // Of those.
-  Shelter shelter_ = Shelter::kNone;
-  bool may_shelter_in_memory_ = false;
+  std::uint64_t sheltered_bytes_ = 0;
   std::uint64_t cache_bytes_ = 0;
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;

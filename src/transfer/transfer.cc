@@ -253,7 +253,7 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
   using ToHolder = wire::Kinds<wire::Confirm, wire::Drop, wire::Found, wire::Listed, wire::Demote,
                                wire::Witnesses, wire::Advanced, wire::HolderLost,
-                               wire::HoldersChecked, wire::AskAgain>;
+                               wire::HoldersChecked, wire::Unsaved, wire::AskAgain>;
   const wire::Cases cases{
       [&](const wire::In<wire::Confirm>& confirm) {
         drop_freed(confirm.route.owner, confirm.items);
@@ -272,6 +272,7 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Advanced& advanced) { drain_.on_advanced(peer, advanced); },
       [&](const wire::HolderLost&) { promotion_gate_.on_loss(context_.now); },
       [&](const wire::HoldersChecked& checked) { promotion_gate_.on_checked(checked); },
+      [&](const wire::In<wire::Unsaved>& unsaved) { return promotion_gate_.on_unsaved(unsaved); },
       [&](const wire::AskAgain&) {
         leases_.ask_again(peer);
         handovers_.ask_again(peer);
@@ -414,7 +415,7 @@ bool Transfer::flush() {
 Time Transfer::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), leases_.deadline(),
                    fetcher_.deadline(), arrivals_.deadline(), pushes_.deadline(),
-                   handovers_.deadline(), peers_.deadline()});
+                   handovers_.deadline(), peers_.deadline(), promotion_gate_.deadline()});
 }
 
 Transfer::Counts Transfer::counts() const {

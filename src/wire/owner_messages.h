@@ -175,6 +175,6 @@ using ToOwnerKinds = Kinds<Report, Dropped, Locate, Lookup, Free, Leaving, Repli
 // From an owner's own node, and never from a peer.
 using NoticeKinds = Kinds<Ping, Probed, Overdue, LinkLost, Restarted, Roster, Placed>;
 using FromOwnerKinds = Kinds<Confirm, Drop, Located, Found, Listed, Freed, Demote, Replicated,
-                             Census, Witnesses, Advanced, HolderLost, HoldersChecked>;
+                             Census, Witnesses, Advanced, HolderLost, HoldersChecked, Unsaved>;
 
 }  // namespace plasmid::wire

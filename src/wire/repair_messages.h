@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "base/number_set.h"
 #include "plasmid/ref.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
@@ -160,16 +161,25 @@ struct HolderLost {
   Route route;
 };
 
-// A holder to an owner: "A repair is about to evict cache here. Have you lost any holder?"
+// A holder to an owner: "Cache is to be evicted here. Have you lost any holder?"
 struct CheckHolders {
   static constexpr std::uint32_t kKind = 138;
   Route route;
   std::uint64_t round;
+  std::uint64_t has_unreported = 0;  // Not zero: the asker may cache any of the objects.
 };
 
-// Each has answered a new probe or is taken for dead, and none of the asker's cache is a last copy.
+// Each object that the asker caches has a primary on a node that has answered a new probe.
 struct HoldersChecked {
   static constexpr std::uint32_t kKind = 139;
+  Route route;
+  std::uint64_t round;
+};
+
+// Answers CheckHolders meanwhile. Items: the only objects that have no such primary.
+struct Unsaved {
+  static constexpr std::uint32_t kKind = 491;
+  using Item = NumberSet::Run;
   Route route;
   std::uint64_t round;
 };

@@ -19,8 +19,8 @@ void Dataset::touch() {
   account();
 }
 
-void Dataset::make_image(const wire::Shape& shape, std::optional<Image::Order> order) {
-  image_ = images_.make(key_, shape, keeps_room(), order);
+void Dataset::make_image(const wire::Shape& shape, bool takes_headroom) {
+  image_ = images_.make(key_, shape, keeps_room(), takes_headroom);
   image_made_at_ = site_.now();
 }
 
@@ -35,8 +35,12 @@ void Dataset::on_progress(Use& loader, bool has_finished) {
   image_->on_loaded();
 }
 
-// It may have been retained since the Ledger last heard of it.
+// It may have been retained since the Ledger last heard of it. A path's copy is never the last.
 void Dataset::evict() {
+  if (!key_.is_path() && is_visible() && !is_kept() && !is_in_use() && !held()->is_dropped() &&
+      site_.core().store().shelter_if_in_doubt(image_->copy())) {
+    site_.core().admission().note_change();
+  }
   if (!keeps_room() && !is_in_use()) drop_image();
   account();
 }
@@ -123,7 +127,6 @@ void Dataset::account() {
   if (is_whole() && !is_in_use() && can_yield && amounts.in_writing == 0) {
     (keeps_room() ? amounts.spillable_bytes : amounts.evictable_bytes) = amounts.bytes;
     entry.last_use = last_use_;
-    entry.share = is_kept() ? OwnerId{} : share();
   }
   ledger_.replace(key_, std::exchange(accounted_, entry), entry);
 }

@@ -75,7 +75,9 @@ class Dataset {
   bool is_damaged() const { return is_whole() && image_->is_damaged(); }
   bool is_primary() const { return held() != nullptr && held()->primary; }
   // Whether its copy stays even when nobody uses it.
-  bool is_kept() const { return is_to_be_primary() || (held() != nullptr && held()->retained); }
+  bool is_kept() const {
+    return is_to_be_primary() || (held() != nullptr && (held()->retained || held()->sheltered));
+  }
   // Whether its image could be evicted or spilled if nobody used it.
   bool could_yield_room() const {
     return !is_kept() || (can_be_spilled(key_) && spiller().can_spill());
@@ -91,8 +93,6 @@ class Dataset {
  protected:
   // What it takes of the node, if it is a primary or is about to be.
   virtual std::optional<Need> need_as_primary() const { return std::nullopt; }
-  // The share whose doubt it is in. A path's copy is never the last.
-  virtual OwnerId share() const { return {}; }
 
   // The store's copy, if that is spilled and no image has it.
   virtual const Copy* only_on_disk() const { return nullptr; }
@@ -107,7 +107,7 @@ class Dataset {
   bool keeps_room() const { return is_kept() && !is_spilled(); }
   bool is_to_be_primary() const { return need_as_primary().has_value(); }
   bool is_in(Image::Stage stage) const { return image_ && image_->stage() == stage; }
-  void make_image(const wire::Shape& shape, std::optional<Image::Order> order = std::nullopt);
+  void make_image(const wire::Shape& shape, bool takes_headroom = false);
   void begin_load(Use& loader);
   // Workers that are using the image keep its files.
   void drop_image();

@@ -290,8 +290,8 @@ void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
 
 // Memory.
 
-bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) {
-  const std::uint64_t available = images_.returning_bytes() + ledger_.evictable_bytes(evicts);
+bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least) {
+  const std::uint64_t available = images_.returning_bytes() + ledger_.totals().evictable_bytes;
   if (available < least) {
     const Spiller& spiller = site_.core().tools().spiller;
     // A write has just ended, and this layer has yet to count that image.
@@ -301,7 +301,6 @@ bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts e
     return !spiller.is_failing();
   }
   if (available == 0) return false;
-  if (bytes > bytes_to_reclaim_) reclaim_evicts_ = evicts;
   bytes_to_reclaim_ = std::max(bytes_to_reclaim_, bytes);
   return true;
 }
@@ -318,7 +317,7 @@ void Datasets::follow_store() {
 void Datasets::evict() {
   const std::uint64_t wanted = std::exchange(bytes_to_reclaim_, 0);
   for (std::size_t left = kKeysInSlice; left > 0 && images_.returning_bytes() < wanted; --left) {
-    const std::optional<Key> oldest = ledger_.least_recently_used(reclaim_evicts_);
+    const std::optional<Key> oldest = ledger_.least_recently_used();
     if (!oldest) break;
     dataset_for(*oldest).evict();
   }

@@ -36,10 +36,7 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   std::uint64_t open_bytes(OwnerId worker) const override;
 
  private:
-  bool reclaim(std::uint64_t bytes, std::uint64_t least, Store::Evicts evicts) override;
-  bool has_spare_cache() const override {
-    return images_.returning_bytes() + ledger_.evictable_bytes(Store::Evicts::kNoneInDoubt) > 0;
-  }
+  bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
   bool may_have_last_copies() const override { return ledger_.totals().cached_puts > 0; }
   void follow_store();
   void evict();
@@ -79,7 +76,7 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   std::set<Key> changed_;
   std::set<Key> awaited_;  // By a call or an order.
   Schedule schedule_;
-  Ledger ledger_{site_.core().store()};
+  Ledger ledger_;
   Images images_;
   ByKey datasets_;
   std::map<RequestId, Use> uses_;
@@ -96,7 +93,6 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   Time next_slice_ = Time::min();
   Time clears_headroom_at_ = Time::min();
   std::uint64_t bytes_to_reclaim_ = 0;
-  Store::Evicts reclaim_evicts_{};
   std::uint64_t read_bytes_ = 0;
 };
 

@@ -14,9 +14,12 @@ std::ptrdiff_t mappings_of(const wire::Shape& shape) { return std::ssize(shape.p
 
 }  // namespace
 
-Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
-             std::optional<Order> order)
-    : images_(images), key_(key), shape_(std::move(shape)), is_kept_(is_kept), order_(order) {
+Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept, bool takes_headroom)
+    : images_(images),
+      key_(key),
+      shape_(std::move(shape)),
+      is_kept_(is_kept),
+      takes_headroom_(takes_headroom) {
   if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
     give_up();
   } else {
@@ -24,30 +27,20 @@ Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
   }
 }
 
-Store::Evicts Image::evicts() const {
-  return is_kept_ && order_ ? Store::Evicts::kNoneInDoubt : Store::Evicts::kAnyCache;
-}
-
 Allocated Image::try_allocate() {
   Store& store = images_.store();
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
   const Admission& admission = images_.site_.core().admission();
-  const bool leaves_headroom = is_kept_ && !(order_ && order_->takes_headroom);
+  const bool leaves_headroom = is_kept_ && !takes_headroom_;
   // Only a free can help. A lack of more than the whole store makes Admission evict nothing.
   if (leaves_headroom && !images_.can_keep(key_, needed))
     return short_of_bytes(store.capacity() + 1);
-  const Store::Evicts evicts = this->evicts();
-  if (is_kept_ && order_) {
-    images_.site_.core().transfer().promotion_gate().before_taking_room(needed, order_->since,
-                                                                        kPage);
-  }
-  const std::uint64_t wanted = std::max(leaves_headroom ? admission.with_headroom(needed, 0) : 0,
-                                        needed + store.spared_bytes(evicts));
+  const std::uint64_t wanted = leaves_headroom ? admission.with_headroom(needed, 0) : needed;
   if (wanted > store.obtainable()) return short_of_bytes(wanted - store.obtainable());
   if (std::cmp_less(store.pager().spare_mappings(), mappings_of(shape_))) return short_of_bytes(1);
   const auto use = key_.is_path() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
-  if (!store.make_entries(1, use, kHeapBytes, evicts)) return short_of_heap();
-  std::optional<Reservation> space = store.reserve(shape_.room(), kPage, evicts);
+  if (!store.make_entries(1, use, kHeapBytes)) return short_of_heap();
+  std::optional<Reservation> space = store.reserve(shape_.room(), kPage);
   if (!space) return short_of_holes(needed + kPage - kGranule, needed + kPage - kGranule);
   take_room(std::move(*space));
   return {};
@@ -277,8 +270,8 @@ Images::Images(Site& site, Layer::Seat seat, FileHost& files,
       directory_({seat.worker, site.self()}, site.settings().timeout, said_) {}
 
 std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_kept,
-                                    std::optional<Image::Order> order) {
-  return {new Image(*this, key, std::move(shape), is_kept, order), [this](Image* image) {
+                                    bool takes_headroom) {
+  return {new Image(*this, key, std::move(shape), is_kept, takes_headroom), [this](Image* image) {
             retired_.emplace_back(image);
             image->retire();
           }};

@@ -75,15 +75,8 @@ class Image final : private AllocationRequest, private RestoreWaiter {
     kFailed,
   };
 
-  // The offer of a primary for which an image is made.
-  struct Order {
-    Time since;
-    bool takes_headroom;  // See wire::Resort.
-  };
-
-  // One that has an `order` evicts no copy that is in doubt, for as long as it is kept.
-  Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
-        std::optional<Order> order);
+  // See wire::Resort for `takes_headroom`.
+  Image(Images& images, const Key& key, wire::Shape shape, bool is_kept, bool takes_headroom);
 
   Stage stage() const { return stage_; }
   const wire::Shape& shape() const { return shape_; }
@@ -131,7 +124,6 @@ class Image final : private AllocationRequest, private RestoreWaiter {
 
   Allocated try_allocate() override;
   bool give_up() override;
-  Store::Evicts evicts() const override;
   void on_restored(Restored result) override;
   void take_room(Reservation space);
   bool is_room_in_use() const { return room_->adopters > 0 || room_->pins > 1; }
@@ -168,7 +160,7 @@ class Image final : private AllocationRequest, private RestoreWaiter {
   bool has_failed_check_ = false;
   std::optional<Time> disk_failed_at_;
   bool is_kept_;
-  std::optional<Order> order_;
+  bool takes_headroom_;
   bool is_retired_ = false;
   Beats retired_at_ = 0;
   bool is_returning_ = false;  // Its room counts among Images::returning_bytes().
@@ -183,8 +175,7 @@ class Images {
   Images(Site& site, Layer::Seat seat, FileHost& files, std::function<void(const Key&)> on_change);
 
   // The image is removed, in the background, when the last pointer to it has gone.
-  std::shared_ptr<Image> make(const Key& key, wire::Shape shape, bool is_kept,
-                              std::optional<Image::Order> order);
+  std::shared_ptr<Image> make(const Key& key, wire::Shape shape, bool is_kept, bool takes_headroom);
   void note_change(const Key& key) const { on_change_(key); }
 
   OwnerId owner() const { return directory_.id(); }

@@ -29,14 +29,10 @@ class Ledger {
 
   struct Entry {
     Amounts amounts;
-    // These two only if it is evictable or spillable.
-    Time last_use;
-    OwnerId share{};
+    Time last_use;  // Only if it is evictable or spillable.
 
     bool operator==(const Entry&) const = default;
   };
-
-  explicit Ledger(const Store& store) : store_(store) {}
 
   void replace(const Key& key, const Entry& old, const Entry& latest) {
     if (old == latest) return;
@@ -46,16 +42,8 @@ class Ledger {
           &Amounts::in_writing, &Amounts::cached_puts}) {
       totals_.*field += latest.amounts.*field - old.amounts.*field;
     }
-    if (old.amounts.evictable_bytes > 0) {
-      Cache& cache = caches_.at(old.share);
-      cache.by_age.erase({old.last_use, key});
-      if ((cache.bytes -= old.amounts.evictable_bytes) == 0) caches_.erase(old.share);
-    }
-    if (latest.amounts.evictable_bytes > 0) {
-      Cache& cache = caches_[latest.share];
-      cache.by_age.emplace(latest.last_use, key);
-      cache.bytes += latest.amounts.evictable_bytes;
-    }
+    if (old.amounts.evictable_bytes > 0) evictable_.erase({old.last_use, key});
+    if (latest.amounts.evictable_bytes > 0) evictable_.emplace(latest.last_use, key);
     if (old.amounts.spillable_bytes > 0) spillable_.erase({old.last_use, key});
     if (latest.amounts.spillable_bytes > 0) {
       spillable_[{latest.last_use, key}] = latest.amounts.spillable_bytes;
@@ -67,23 +55,8 @@ class Ledger {
     return quota == 0 || need.quota <= quota - std::min(quota, totals_.quota_bytes);
   }
 
-  std::uint64_t evictable_bytes(Store::Evicts evicts) const {
-    std::uint64_t bytes = 0;
-    for (const auto& [share, cache] : caches_) bytes += may_evict(share, evicts) ? cache.bytes : 0;
-    return bytes;
-  }
-
-  // Those in doubt go last.
-  std::optional<Key> least_recently_used(Store::Evicts evicts) const {
-    if (evicts == Store::Evicts::kAnyCache) {
-      if (const auto other = least_recently_used(Store::Evicts::kNoneInDoubt)) return other;
-    }
-    const std::pair<Time, Key>* oldest = nullptr;
-    for (const auto& [share, cache] : caches_) {
-      const auto& first = *cache.by_age.begin();
-      if (may_evict(share, evicts) && (oldest == nullptr || first < *oldest)) oldest = &first;
-    }
-    return oldest == nullptr ? std::nullopt : std::optional(oldest->second);
+  std::optional<Key> least_recently_used() const {
+    return evictable_.empty() ? std::nullopt : std::optional(evictable_.begin()->second);
   }
 
   // The least recently used that fit in so much of the disk, until they come to the bytes `wanted`.
@@ -107,19 +80,8 @@ class Ledger {
   }
 
  private:
-  // The evictable copies of one share, or of all paths.
-  struct Cache {
-    std::set<std::pair<Time, Key>> by_age;
-    std::uint64_t bytes = 0;
-  };
-
-  bool may_evict(OwnerId share, Store::Evicts evicts) const {
-    return evicts == Store::Evicts::kAnyCache || !store_.is_in_doubt(share);
-  }
-
-  const Store& store_;
   Amounts totals_;
-  std::map<OwnerId, Cache> caches_;
+  std::set<std::pair<Time, Key>> evictable_;
   std::map<std::pair<Time, Key>, std::uint64_t> spillable_;
 };
 

@@ -148,12 +148,8 @@ void NamedDataset::prepare_image() {
   if (is_in(Stage::kEmpty) && !image_->is_writable()) drop_image();
   if (!image_) {
     asked_for_room_at_ = site_.beats();
-    std::optional<Image::Order> order;
-    if (waiters_.empty()) {
-      const ImageOrder& first = orders_.front();
-      order = {first.since, first.offer.resort == wire::Resort::kPastHeadroom};
-    }
-    make_image(source_->shape, order);
+    make_image(source_->shape,
+               waiters_.empty() && orders_.front().offer.resort == wire::Resort::kPastHeadroom);
   }
   if (image_->is_writable()) image_->begin_arrival(ref());
 }

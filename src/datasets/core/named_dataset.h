@@ -42,7 +42,7 @@ class NamedDataset final : public Dataset, private Leases::Waiter {
 
  private:
   std::optional<Need> need_as_primary() const override;
-  OwnerId share() const override { return named_.share.owner; }
+  OwnerId share() const { return named_.share.owner; }
   const Copy* only_on_disk() const override;
   std::uint64_t room_of_image() const override { return source_->shape.room(); }
 

@@ -167,6 +167,7 @@ constexpr std::array kMetrics{
     Metric{"store_primary_bytes", "Primary copies, in memory or spilled."},
     Metric{"store_evictable_bytes", "Memory that is given up as soon as it is needed."},
     Metric{"store_pinned_bytes", "Memory that views, drafts and transfers hold in place."},
+    Metric{"store_doubted_bytes", "Cache that is not evicted, since it may be the last copies."},
     Metric{"store_moved_bytes", "Moved within the store to join its holes.", kCounter},
     Metric{"heap_bytes", "Private memory, for the records of objects and calls."},
     Metric{"heap_limit_bytes", "The part of --heap that new work may take."},

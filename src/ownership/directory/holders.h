@@ -111,6 +111,9 @@ class Holders {
     return is_down(index) && holders_[index].disputed_for > kBeatsToGiveUp;
   }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
+  bool is_suspect(HolderIndex index) const {
+    return holders_[index].health == wire::Health::kSuspect;
+  }
   bool is_late(HolderIndex index) const { return holders_[index].late; }
   // One beat of silence may be only a probe that was sent just before it.
   bool is_silent(HolderIndex index) const { return holders_[index].probe_age > 1; }

@@ -72,14 +72,6 @@ std::optional<PeerId> Leases::node_of(OwnerId owner) const {
   return lease == nullptr ? std::nullopt : std::optional(lease->node);
 }
 
-std::vector<Party> Leases::owners() const {
-  std::vector<Party> owners;
-  for (const auto& [owner, lease] : leases_) {
-    if (store_.holds_any_of(owner) && !lease->is_orphan) owners.push_back({lease->node, owner});
-  }
-  return owners;
-}
-
 bool Leases::is_orphan(OwnerId owner) const {
   const Lease* lease = find_stable(leases_, owner);
   return lease != nullptr && lease->is_orphan;

@@ -67,8 +67,6 @@ class Leases {
   // Known for as long as a copy of that owner's is visible.
   std::optional<PeerId> node_of(OwnerId owner) const;
   bool is_orphan(OwnerId owner) const;
-  // All that have a copy here, other than an orphan.
-  std::vector<Party> owners() const;
 
   // The nodes on which that owner's objects that have come here were first saved.
   using Homes = boost::container::flat_set<PeerId>;

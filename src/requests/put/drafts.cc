@@ -165,7 +165,7 @@ void Drafts::give_second_room() {
       admission_.with_headroom(bytes) > store_.obtainable() - (store_.cache_bytes() / 2)) {
     return on_renewed(false);
   }
-  auto room = store_.reserve(sizes_.front(), kGranule, Store::Evicts::kNoneInDoubt);
+  auto room = store_.reserve(sizes_.front());
   if (!room && store_.has_more_to_evict()) {
     return wire::append(outbox(), wire::Done{tag_},
                         std::array{wire::Outcome{0, {ErrorCode::kTimeout}}});

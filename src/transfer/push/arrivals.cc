@@ -161,6 +161,7 @@ void Arrivals::tick() {
       tell_of_progress(queue);
       tell_of_wait(queue);
       end_wait_of_handover(queue);
+      end_wait_for_answers(queue);
       tell_of_stalled_disk(queue, 0);
       tell_of_failures(queue);
       monitor_waiting(queue, 0);  // Copies may have been evicted, and heap given back.
@@ -220,24 +221,14 @@ bool Arrivals::awaits_dial(Arrival& arrival) {
 }
 
 // A loss starts both new copies and promotions, and the room for a new copy may be that of a last
-// one. An offer that still needs such room after its wait is declined, unless it is meant to wait.
+// one.
 bool Arrivals::awaits_promotions(Arrival& arrival) {
   const wire::Offer& offer = arrival.offer;
   if (arrival.outcome || !wire::is_placement(offer.keep)) return false;
   if (store_.find(offer.ref.id) != nullptr) return false;
-  const std::uint64_t bytes = Layout(offer.ref.size).footprint();
-  Time until = promotion_gate_.closed_until(bytes, arrival.since,
-                                            promotion_gate_.need_of(arrival.queue.peer, offer));
-  if (offer.is_handover != 0 && offer.keep != wire::Keep::kReplica &&
-      promotion_gate_.is_doubt_in_the_way(bytes)) {  // A drain has no time for a silent owner.
-    until = std::min(until, arrival.since + 2 * promotion_grace(context_.settings.timeout));
-  }
-  if (until <= context_.now) {
-    if (offer.keep != wire::Keep::kReplica && promotion_gate_.is_doubt_in_the_way(bytes)) {
-      arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
-    }
-    return false;
-  }
+  const Time until =
+      promotion_gate_.closed_until(Layout(offer.ref.size).footprint(), arrival.since);
+  if (until <= context_.now) return false;
   resume_at_ = std::min(resume_at_, until);
   return true;
 }
@@ -249,6 +240,8 @@ void Arrivals::start_more(OfferQueue& queue) {
   while (queue.started < queue.offers.size() && !queue.waits_for_room()) {
     Arrival& next = queue.offers[queue.started];
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
+    if (next.outcome && next.outcome->code == ErrorCode::kStoreFull)
+      promotion_gate_.on_declined(room_for(next));
     if (awaits_dial(next) || awaits_promotions(next)) return;
     const Copy* here = store_.find(next.offer.ref.id);
     if (next.outcome || is_for_image_maker(next) || here != nullptr) {
@@ -268,14 +261,12 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   const std::uint64_t bytes = Layout(ref.size).footprint();
   if (const std::uint64_t lacking = lacking_for(arrival)) return short_of_bytes(lacking);
-  const Store::Evicts evicts = arrival.evicts();
   const auto use = arrival.is_primary() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
-  if (store_.find(ref.id) == nullptr &&
-      !store_.make_entries(1, use, HeapBudget::kFetchBytes, evicts)) {
+  if (store_.find(ref.id) == nullptr && !store_.make_entries(1, use, HeapBudget::kFetchBytes)) {
     return short_of_heap();
   }
   arrival.has_joined = store_.find(ref.id) != nullptr && !interrupted_.contains(ref.id);
-  arrival.copy = store_.pin_or_add(ref, evicts);
+  arrival.copy = store_.pin_or_add(ref);
   if (!arrival.copy) return short_of_holes(bytes, bytes);
   arrival.stop();
   if (!arrival.copy->matches(ref)) {
@@ -383,7 +374,7 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
 bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   if (!arrival.is_primary() || !arrival.copy || !arrival.copy->is_visible()) return true;
   if (arrival.offer.keep == wire::Keep::kPromoted && !arrival.copy->must_be_kept()) {
-    promotion_gate_.on_promoting();
+    promotion_gate_.on_loss(arrival.since);
   }
   if (!arrival.recheck) {
     arrival.recheck = std::make_unique<Recheck>(store_, leases_, spill_buffers_, restorer_,

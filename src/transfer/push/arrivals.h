@@ -74,10 +74,6 @@ class Arrivals {
     void on_party_failed(const Failure& failure) override { on_fetched(failure); }
     void stop();
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
-    Store::Evicts evicts() const {
-      return wire::is_placement(offer.keep) ? Store::Evicts::kNoneInDoubt
-                                            : Store::Evicts::kAnyCache;
-    }
     // A drain's placements look the same as the further copies of a put.
     bool may_be_for_a_call() const {
       return is_primary() && offer.keep != wire::Keep::kPromoted && offer.follows_loss == 0 &&
@@ -117,7 +113,6 @@ class Arrivals {
         : arrivals(of), peer(from), id(number) {}
     Allocated try_allocate() override;
     bool give_up() override;
-    Store::Evicts evicts() const override { return offers[started].evicts(); }
     bool waits_for_room() const { return ListHook<AllocationRequest>::is_linked(); }
     void note_change() { enlist(arrivals.changed_, *this); }
 
@@ -200,6 +195,7 @@ class Arrivals {
   }
   std::uint64_t room_for(const Arrival& arrival) const;
   void end_wait_of_handover(OfferQueue& queue);
+  void end_wait_for_answers(OfferQueue& queue);
   Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};

@@ -38,8 +38,7 @@ std::uint64_t Arrivals::lacking_for(const Arrival& arrival) const {
   const Ref& ref = arrival.offer.ref;
   if (store_.find(ref.id) != nullptr) return 0;
   if (const std::uint64_t lacking = overdraft(arrival)) return lacking;
-  const std::uint64_t wanted = std::max(
-      room_for(arrival), Layout(ref.size).footprint() + store_.spared_bytes(arrival.evicts()));
+  const std::uint64_t wanted = room_for(arrival);
   return wanted - std::min(wanted, store_.obtainable());
 }
 
@@ -51,7 +50,21 @@ void Arrivals::end_wait_of_handover(OfferQueue& queue) {
   const std::uint64_t bytes = room_for(first);
   const bool awaits_disk =
       bytes > store_.obtainable() && bytes <= admission_.obtainable_within_limit();
-  if (++first.waited_for >= (awaits_disk ? kTicksPerTimeout : kBriefly)) queue.give_up();
+  if (++first.waited_for < (awaits_disk ? kTicksPerTimeout : kBriefly)) return;
+  promotion_gate_.on_declined(bytes);
+  queue.give_up();
+}
+
+// Cache that the offer had counted on is sheltered, and its owners are late. Only an offer that is
+// meant to wait goes on waiting.
+void Arrivals::end_wait_for_answers(OfferQueue& queue) {
+  if (!queue.waits_for_room()) return;
+  Arrival& first = queue.offers[queue.started];
+  const wire::Keep keep = first.offer.keep;
+  if (first.outcome || !wire::is_placement(keep) || keep == wire::Keep::kReplica) return;
+  if (!promotion_gate_.is_doubt_in_the_way(room_for(first))) return;
+  promotion_gate_.on_declined(room_for(first));
+  first.on_fetched(failure_here(ErrorCode::kStoreFull, Cause::kCrowded));
 }
 
 // At every tick, since only the sender knows what has joined the queue beyond its offers.
@@ -92,7 +105,7 @@ Failure Arrivals::why_no_room(const Arrival& arrival, const Copy* copy) const {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   if (offer.keep == wire::Keep::kReplica || arrival.charge) return {};
-  const std::uint64_t room = admission_.obtainable_within_limit();
+  const std::uint64_t room = admission_.obtainable_within_limit() + admission_.awaited_cache();
   if (copy == nullptr && room < room_for(arrival)) {
     const bool is_in_use = offer.keep == wire::Keep::kIfItFits && admission_.fits_unpinned(bytes);
     context_.has_refused_for_room =

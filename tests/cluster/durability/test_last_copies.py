@@ -1,5 +1,6 @@
-"""Cache that may be an object's last copy goes last, and other cache holds up no new copy."""
+"""Cache that may be an object's last copy stays, and other cache holds up no new copy."""
 
+import contextlib
 import os
 import signal
 import time
@@ -58,7 +59,9 @@ def test_a_repair_evicts_the_cache_of_a_dead_owner_whose_home_has_the_primaries(
     wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
 
 
-def test_a_put_evicts_the_cache_of_an_owner_that_died_with_its_home(start_cluster):
+def test_a_put_evicts_the_cache_of_an_owner_that_died_with_its_home_once_that_is_proved(
+    start_cluster,
+):
     cluster = start_cluster(5, store="64MiB", timeout=1, full_timeout=5)
     keeper, _, reader, owner, home = map(cluster.connect, range(5))
     for ref in owner.scatter(SMALL * 2, [home.node] * 40):
@@ -66,6 +69,9 @@ def test_a_put_evicts_the_cache_of_an_owner_that_died_with_its_home(start_cluste
     keeper.put(b"so that the owner hears of a loss", copies=5)
     for index in (1, 3, 4):
         cluster.nodes[index].kill()
+    with pytest.raises(plasmid.StoreFull):
+        keeper.put(bytes(36 * MIB), copies=2)
+    keeper.remove_node(owner.node, force=True)
     assert reader.node in keeper.locations(keeper.put(bytes(36 * MIB), copies=2))
 
 
@@ -138,12 +144,21 @@ def test_a_silent_workers_cache_holds_up_nothing_though_its_home_has_left(
     assert reader.get(result) == data
 
 
-def test_the_cache_of_a_node_that_has_crashed_gives_way_to_a_repair(start_cluster, tmp_path):
-    cluster = start_cluster(5, store="64MiB", timeout=1)
-    reader, _ = crowd(cluster, tmp_path, "object", home=1)
+def test_a_repair_waits_and_says_so_beside_the_last_copies_of_a_node_that_refuses(
+    start_cluster, tmp_path
+):
+    """A firewall that rejects connections looks like a crash."""
+    cluster = start_cluster(5, store="64MiB", timeout=1, full_timeout=1)
+    reader, refs = crowd(cluster, tmp_path, "object", home=1)
+    keeper = cluster.connect(0)
     cluster.nodes[3].kill()
     cluster.nodes[1].kill()
-    wait_until(lambda: primary_bytes(reader) >= 46 * MIB, "the repair is made")
+    wait_until(lambda: reader.stats()["store_doubted_bytes"], "the repair has come to that cache")
+    time.sleep(4)
+    assert all(map(reader.contains, refs))
+    assert keeper.stats()["objects_short_of_copies"] == 1
+    cluster.nodes[3].restart()  # Which proves that the worker has ended.
+    wait_until(lambda: not keeper.stats()["objects_short_of_copies"], "the repair is made")
 
 
 def test_the_last_copies_of_a_silent_node_give_way_only_at_its_removal(start_cluster, tmp_path):
@@ -199,9 +214,9 @@ def test_a_repair_is_made_and_a_silent_workers_last_copies_are_kept(
 
 
 @pytest.mark.parametrize("way_out", ["a disk", "an unused dataset"])
-def test_a_reader_evicts_last_copies_only_if_there_is_no_other_way(start_cluster, scratch, way_out):
+def test_a_reader_never_evicts_last_copies(start_cluster, scratch, way_out):
     options = {"spill_dir": scratch} if way_out == "a disk" else {}
-    cluster = start_cluster(3, store="32MiB", timeout="10m", **options)
+    cluster = start_cluster(3, store="32MiB", timeout="2m", full_timeout=3, **options)
     maker, reader, other = map(cluster.connect, range(3))
     if not options:
         (scratch / "file").write_bytes(bytes(10 * MIB))
@@ -211,14 +226,32 @@ def test_a_reader_evicts_last_copies_only_if_there_is_no_other_way(start_cluster
     time.sleep(3)  # Nothing shows that the doubt has begun.
     reader.get(other.put(bytes(8 * MIB))).release()
     assert all(map(reader.contains, refs))
-    reader.get(other.put(bytes(13 * MIB))).release()
-    assert all(map(reader.contains, refs)) == bool(options)
+    refused = pytest.raises(plasmid.StoreFull, match="a loss may have left no other copy")
+    for call in lambda data: reader.get(other.put(data)).release(), reader.put:
+        with contextlib.nullcontext() if options else refused:
+            call(bytes(13 * MIB))
+        assert all(map(reader.contains, refs))
+
+
+@pytest.mark.parametrize("owner", ["worker", "job"])
+def test_a_reader_evicts_other_cache_without_waiting_for_a_silent_holder(start_cluster, owner):
+    cluster = start_cluster(5, store="32MiB", timeout=40)
+    maker, reader, home, silent, crashed = map(cluster.connect, range(5))
+    job = maker.job("split", copies=1, detached=True) if owner == "job" else None
+    last = maker.scatter(SMALL[:10], [silent.node] * 10, job=job)
+    others = maker.scatter(SMALL, [home.node] * 20, job=job)
+    cache_on(reader, crashed.put(b"so that its crash breaks a link"), *last, *others)
+    wanted = maker.put(bytes(15 * MIB))
+    with frozen(cluster.nodes[3]):
+        cluster.nodes[4].kill()
+        reader.get(wanted).release()
+        assert silent.node in reader.nodes(), "it has not been found down yet"
+        assert all(map(reader.contains, last))
 
 
 def test_a_large_get_spills_the_last_copies_of_a_store_that_was_nearly_empty(
     start_cluster, scratch
 ):
-    """Such a node asks no owner about a loss until its store fills."""
     cluster = start_cluster(3, store="32MiB", timeout="10m", spill_dir=scratch)
     maker, reader, other = map(cluster.connect, range(3))
     cache_on(reader, *(refs := maker.put_many(SMALL[:6], detached=True)))
@@ -242,21 +275,24 @@ def test_a_get_just_after_a_crash_evicts_no_last_copy(scratch):
             assert all(map(reader.contains, refs))
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/store-get-before-any-sign-of-a-loss-evicts.md", raises=AssertionError
-)
-def test_a_get_just_after_a_machine_has_vanished_evicts_no_last_copy(start_cluster, scratch):
-    cluster = start_cluster(3, store="32MiB", timeout="10m", spill_dir=scratch)
-    maker, reader, other = map(cluster.connect, range(3))
-    refs = maker.put_many(SMALL, detached=True)
+def test_two_copies_outlast_an_eviction_before_any_sign_of_a_loss(start_cluster):
+    cluster = start_cluster(4, store="32MiB", timeout=4)
+    maker, reader, other, _ = stores = list(map(cluster.connect, range(4)))
+    for store in reader, other:
+        store.drain()
+    refs = maker.put_many(SMALL, detached=True, copies=2)
+    for store in stores[1:3]:
+        store.resume()
     cache_on(reader, *refs)
     wanted = other.put(bytes(13 * MIB))
     with frozen(cluster.nodes[0]):
         reader.get(wanted).release()
-        assert all(map(reader.contains, refs))
+        assert not all(map(reader.contains, refs))
+        assert reader.get_many(refs) == SMALL
 
 
-def stop_beside_cache_in_doubt(start_cluster, start_owner):
+def test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy(start_cluster, start_owner):
+    """It stays with its own last copy until that worker has answered."""
     cluster = start_cluster(3, store="32MiB", timeout=2)
     reader = cluster.connect(1)
     with plasmid.Store(cluster.nodes[0].socket) as loader:
@@ -265,22 +301,11 @@ def stop_beside_cache_in_doubt(start_cluster, start_owner):
     cache_on(reader, *refs)
     worker.send_signal(signal.SIGSTOP)
     cluster.nodes[2].freeze()
-    began = time.monotonic()
     cluster.nodes[0].process.terminate()
-    wait_until(lambda: primary_bytes(reader) >= len(data), "the last copy has moved")
-    assert time.monotonic() - began > 10, "the owner had no time to come back"
-    cluster.nodes[0].process.wait()
-    return reader.get(result) == data, all(map(reader.contains, refs))
-
-
-def test_a_stopping_nodes_last_copy_outranks_cache_in_doubt(start_cluster, start_owner):
-    is_saved, _ = stop_beside_cache_in_doubt(start_cluster, start_owner)
-    assert is_saved
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/store-silent-workers-last-copies-give-way.md", raises=AssertionError
-)
-def test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy(start_cluster, start_owner):
-    _, is_spared = stop_beside_cache_in_doubt(start_cluster, start_owner)
-    assert is_spared
+    time.sleep(16)
+    assert all(map(reader.contains, refs))
+    assert cluster.nodes[0].process.poll() is None
+    assert "event=staying" in cluster.nodes[0].log.read_text()
+    worker.kill()
+    assert cluster.nodes[0].process.wait() == 0
+    assert reader.get(result) == data

@@ -7,10 +7,8 @@ import time
 from pathlib import Path
 
 import pytest
-from test_last_copies import crowd
 
 import plasmid
-from load import primary_bytes
 from support import MIB, PROGRAM, run
 
 # With a short timeout, a stalled machine may also fail a call of the set-up.
@@ -42,18 +40,6 @@ def test_the_last_node_stops_though_its_sigterm_comes_late(start_cluster):
     status_after_sigterm(cluster.nodes[1], 35)
     time.sleep(3)
     assert status_after_sigterm(cluster.nodes[0], 35) is not None
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/owners-vanished-workers-cache-delays-repairs.md", raises=WRONG
-)
-def test_a_vanished_workers_cache_costs_no_other_object_its_repair(start_cluster, tmp_path):
-    cluster = start_cluster(5, store="64MiB", timeout=1)
-    reader, _ = crowd(cluster, tmp_path, "object", home=1)
-    cluster.nodes[3].freeze()
-    cluster.nodes[1].kill()
-    time.sleep(10)
-    assert primary_bytes(reader) >= 46 * MIB
 
 
 @pytest.mark.xfail(

@@ -28,25 +28,30 @@ def test_cached_inodes_leave_its_room_to_a_heap_of_no_given_size(confine, cgroup
                 store.put_many([b"x"] * 5000)
 
 
-KILLED = pytest.mark.xfail(reason="journal/bugs/node-killed-for-a-neighbours-overrun.md")
-
-
 @measures_memory
-@pytest.mark.parametrize(
-    "is_paused", [pytest.param(False, marks=pytest.mark.soak), pytest.param(True, marks=KILLED)]
-)
-def test_a_neighbour_that_overruns_the_cgroup_at_once_does_not_cost_the_node(cgroup, is_paused):
+@pytest.mark.soak
+def test_a_neighbour_that_overruns_the_cgroup_at_once_does_not_cost_a_running_node(cgroup):
     set_limit(cgroup, 128 * MIB)
     with plasmid.LocalCluster(1, store="96MiB", inflight="1MiB") as cluster:
         restart_under(cluster.nodes[0], *inside(cgroup))
         store = cluster.connect()
         ref = store.put(b"GATTACA")
-        if is_paused:
-            cluster.nodes[0].freeze()
         for _ in range(5):
             run(*inside(cgroup), "dd", "if=/dev/zero", "of=/dev/null", "bs=64M", "count=1")
-        cluster.nodes[0].thaw()
         assert store.get(ref) == b"GATTACA"
+
+
+@measures_memory
+def test_two_copies_outlast_a_neighbour_that_overruns_while_the_node_gets_no_core(cgroup):
+    set_limit(cgroup, 128 * MIB)
+    with plasmid.LocalCluster(2, store="96MiB", inflight="1MiB") as cluster:
+        restart_under(cluster.nodes[0], *inside(cgroup))
+        ref = cluster.connect(0).put(b"GATTACA", detached=True, copies=2)
+        cluster.nodes[0].freeze()
+        for _ in range(5):
+            run(*inside(cgroup), "dd", "if=/dev/zero", "of=/dev/null", "bs=64M", "count=1")
+        cluster.nodes[0].kill()  # Unless the kernel has.
+        assert cluster.connect(1).get(ref) == b"GATTACA"
 
 
 @pytest.mark.xfail(reason="journal/bugs/store-single-puts-book-nothing.md", raises=plasmid.Error)

@@ -210,8 +210,9 @@ TEST(CachedCopies, AreInDoubtWhileTheirPrimaryIsPaused) {
     // As for a repair after the loss of some node that has no part in this.
     PromotionGate& gate = cluster[1].core().transfer().promotion_gate();
     gate.on_loss(cluster.now());
-    EXPECT_GT(gate.closed_until(kMiB, cluster.now(), PromotionGate::Need::kNoOtherRoom),
-              cluster.now());
+    std::ignore = gate.closed_until(cluster[1].core().store().capacity(), cluster.now());
+    Store& store = cluster[1].core().store();
+    ASSERT_TRUE(store.shelter_if_in_doubt(store.pin(cluster[1].copy_of(crowded.cached)->id)));
     EXPECT_FALSE(cluster.pass_until(3 * Cluster::kBeat, is_clear)) << "key " << number;
     cluster[0].is_paused = false;
     EXPECT_TRUE(cluster.pass_until(Cluster::kBeat, is_clear)) << "key " << number;

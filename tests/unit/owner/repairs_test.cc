@@ -95,6 +95,28 @@ TEST_F(Repair, ACheckProbesUnwatchedHoldersAndIsAnsweredAfterThePromotions) {
   EXPECT_EQ(take<wire::HoldersChecked>(outbox_).at(0).round, 5U);
 }
 
+TEST_F(Repair, ACheckThatAwaitsAHolderIsToldAfterATickWhichObjectsDependOnIt) {
+  Ref ref{.size = 1, .home = node(7)};
+  directory_.issue(ref);
+  hear(encoded(wire::Report{from(8)}, {{1, wire::Change::kHeld}, {2, wire::Change::kHeld}}));
+  hear(encoded(wire::CheckHolders{from(8), 5}));
+  take_probes();
+  answer_probe(node(1), true);
+  ASSERT_THAT(take<wire::Unsaved>(outbox_), IsEmpty());
+  directory_.on_time(now_ += tick_length(kTimeout));
+  EXPECT_THAT(take<wire::Unsaved>(outbox_).at(0).items, ElementsAre(NumberSet::Run{0, 1, 1 << 2}));
+  EXPECT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
+}
+
+TEST_F(Repair, AnAskerWithUnreportedCopiesIsToldOfEveryObjectWithoutAPrimary) {
+  Ref ref{.size = 1, .home = node(7)};
+  directory_.issue(ref);
+  hear(encoded(wire::CheckHolders{from(8), 5, 1}));
+  for (const Address& holder : take_probes()) answer_probe(holder, holder != node(7));
+  EXPECT_THAT(take<wire::Unsaved>(outbox_).at(0).items, ElementsAre(NumberSet::Run{0, 1, 1 << 2}));
+  EXPECT_THAT(take<wire::HoldersChecked>(outbox_), IsEmpty());
+}
+
 TEST_F(Repair, ACheckIsAnsweredOnlyAfterASilentReaderHasBeenPassedOver) {
   Ref last{.size = 1, .home = node(7)};
   directory_.issue(last);

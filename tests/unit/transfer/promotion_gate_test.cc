@@ -14,25 +14,34 @@ class Gated : public CoreFixture {
                                 .keep = keep,
                                 .queue = wire::QueueId{1},
                                 .follows_loss = follows_loss}));
+    pass(0);
   }
 
   void pass_with_live_owner(Ticks ticks) {
     for (; ticks > 0; --ticks, pass(1)) {
       answer_pings(2);
       answer_as_owner({});
+      if (answers_checks_) answer_checks();
     }
   }
 
-  void answer_check(OwnerId owner) {
-    const auto checks = take<wire::CheckHolders>(sent_to(1));
-    hear(1, encoded(wire::HoldersChecked{{owner}, checks.at(0).round}));
+  void answer_checks() {
+    for (const wire::CheckHolders& check : take<wire::CheckHolders>(sent_to(1)))
+      hear(1, encoded(wire::HoldersChecked{check.route, check.round}));
+  }
+
+  void break_link(int node) {
+    core_.transfer().detector().on_read(peer(node), kMiB);
+    reset(node);
   }
 
   bool is_cache_here() { return store_.find({kOwner, 8}) != nullptr; }
+
+  bool answers_checks_ = false;
 };
 
 TEST_F(Gated, ARepairEvictsNothingUntilTheOwnersHaveCheckedTheirHolders) {
-  offer(2 * kLarge, true);
+  offer(2 * kLarge, true, wire::Keep::kReplica);
   pass_with_live_owner(kTicksPerTimeout);
   const auto checks = take<wire::CheckHolders>(sent_to(1));
   ASSERT_GT(checks.size(), 1U);  // The first may have been lost.
@@ -58,7 +67,7 @@ TEST_F(Gated, ARepairThatWaitsForRoomGetsItWhenTheOwnerAnswersAtLast) {
   ASSERT_TRUE(is_cache_here());
   sent_to(1).clear();
   pass_with_live_owner(kAWhile);  // The question may have been lost.
-  answer_check(kOwner);
+  answer_checks();
   pass_with_live_owner(kAWhile);
   EXPECT_FALSE(is_cache_here());
 }
@@ -68,20 +77,72 @@ TEST_F(Gated, ACopyThatCannotFitIsRefusedInTimeThoughOneDoubtFollowsAnother) {
   offer(7 * kLarge / 2, false, wire::Keep::kReplica);
   for (std::uint32_t round = 0; round < 6; ++round) {
     hear(2, encoded(wire::HolderLost{{kOwner}}));
-    core_.transfer().detector().on_read(peer(3), kMiB);
-    reset(3);
+    break_link(3);
     core_.set_roster({node(0), node(1), node(2), node(10 + static_cast<int>(round))});
     pass_with_live_owner(2);
-    answer_check(kOwner);
+    answer_checks();
     pass_with_live_owner(kAWhile);
   }
   EXPECT_THAT(take<wire::Full>(sent_to(2)), testing::Not(IsEmpty()));
 }
 
-TEST_F(Gated, AReaderMayEvictWhatIsInDoubt) {
-  offer(2 * kLarge, true);
+TEST_F(Gated, AReaderEvictsNothingInDoubtUntilItsOwnerHasAnswered) {
+  break_link(3);
+  EXPECT_FALSE(store_.reserve(2 * kLarge));
   pass_with_live_owner(2 * kTicksPerTimeout);
+  EXPECT_FALSE(store_.reserve(2 * kLarge));
+  answer_checks();
   EXPECT_TRUE(store_.reserve(2 * kLarge));
+}
+
+TEST_F(Gated, AnAnswerFromBeforeALaterLossClearsNothingAndIsAskedForAgain) {
+  break_link(3);
+  ASSERT_FALSE(store_.reserve(2 * kLarge));
+  pass_with_live_owner(1);
+  break_link(4);
+  answer_checks();
+  EXPECT_FALSE(store_.reserve(2 * kLarge));
+  answer_checks();
+  pass(1);
+  EXPECT_TRUE(store_.reserve(2 * kLarge));
+}
+
+TEST_F(Gated, AnOwnerThatAwaitsAHolderClearsTheOtherObjects) {
+  add_copy(ref_of(9, kLarge / 2));
+  break_link(3);
+  ASSERT_FALSE(store_.reserve(kLarge));
+  ASSERT_FALSE(store_.reserve(3 * kLarge / 4));
+  pass_with_live_owner(1);
+  const std::uint64_t round = take<wire::CheckHolders>(sent_to(1)).at(0).round;
+  hear(1, encoded(wire::Unsaved{{kOwner}, round}, {{0, 1, 1 << 8}}));
+  EXPECT_TRUE(store_.reserve(3 * kLarge / 4));
+  EXPECT_TRUE(is_cache_here());
+  EXPECT_EQ(store_.find({kOwner, 9}), nullptr);
+}
+
+TEST_F(Gated, ALossAsksNobodyAndAnEvictionOnlyTheOwnersThatItComesTo) {
+  store_.drop(*store_.find({kOwner, 8}), ErrorCode::kObjectFreed);
+  add_copy(ref_of(8, 3 * kLarge));
+  for (std::uint64_t owner = 100; owner < 1100; ++owner)
+    add_copy({.id = {OwnerId{owner}, 1}, .size = 8, .owner_node = node(1), .home = node(1)});
+  break_link(3);
+  pass_with_live_owner(kAskAfter);
+  EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), IsEmpty());
+  ASSERT_FALSE(store_.reserve(2 * kLarge));
+  pass_with_live_owner(1);
+  EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), SizeIs(1));
+}
+
+TEST_F(Gated, ASilentOwnerIsNotAskedWhileNothingWantsRoom) {
+  break_link(3);
+  ASSERT_FALSE(store_.reserve(2 * kLarge));
+  pass_with_live_owner(2 * kTicksPerTimeout);
+  sent_to(1).clear();
+  pass_with_live_owner(2 * kTicksPerTimeout);
+  EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), IsEmpty());
+  offer(2 * kLarge, false);
+  pass_with_live_owner(1);
+  EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), SizeIs(1));
 }
 
 // The older half of the store is the cache of a silent owner on node 3, whose home is node 4.
@@ -98,8 +159,8 @@ class GatedBySilence : public Gated {
 
   void offer_and_answer(std::uint64_t size, wire::Keep keep = wire::Keep::kReplica) {
     offer(size, true, keep);
+    answers_checks_ = true;
     pass_with_live_owner(kAskAfter);
-    answer_check(kOwner);
   }
 
   bool is_silent_cache_here() { return store_.find({kSilent, 1}) != nullptr; }
@@ -151,12 +212,16 @@ TEST_F(GatedBySilence, OnlyTheCopiesThatNobodyHasListedStayInDoubt) {
   EXPECT_TRUE(is_silent_cache_here());
 }
 
-TEST_F(GatedBySilence, AReaderEvictsItsCacheLast) {
+TEST_F(GatedBySilence, AReaderEvictsOnlyTheOtherCache) {
   cache_from(4);
-  offer_and_answer(4 * kLarge - kMiB);
+  break_link(5);
+  ASSERT_FALSE(store_.reserve(3 * kLarge / 2));
+  answers_checks_ = true;
+  pass_with_live_owner(2 * kTicksPerTimeout);
   const auto first = store_.reserve(3 * kLarge / 2);
-  EXPECT_TRUE(first && is_silent_cache_here());
-  EXPECT_TRUE(store_.reserve(3 * kLarge / 2));
+  EXPECT_TRUE(first);
+  EXPECT_FALSE(store_.reserve(3 * kLarge / 2));
+  EXPECT_TRUE(is_silent_cache_here());
 }
 
 // This node's address is the lower.
@@ -194,23 +259,31 @@ TEST_F(Gated, ANodeListsOnlyItsSoundPrimaries) {
   EXPECT_EQ(answers.at(1).next, wire::Primaries::kEnd);
 }
 
-TEST_F(Gated, AnOwnerIsAskedOnlyAfterItHasBeenToldOfEveryCopy) {
+TEST_F(Gated, AnOwnerIsToldIfItHasNotHeardOfEveryCopy) {
   pass(1);  // The first report is open.
   add_copy(ref_of(1, kKiB));
-  offer(2 * kLarge, true);
-  EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), IsEmpty());
+  offer(2 * kLarge, true, wire::Keep::kReplica);
+  EXPECT_EQ(take<wire::CheckHolders>(sent_to(1)).at(0).has_unreported, 1);
   pass_with_live_owner(kAWhile);
-  EXPECT_FALSE(take<wire::CheckHolders>(sent_to(1)).empty());
+  EXPECT_EQ(take<wire::CheckHolders>(sent_to(1)).back().has_unreported, 0);
 }
 
-TEST_F(Gated, TheOwnersAreAskedThoughAllCacheIsPinned) {
-  const Pin view = store_.pin({kOwner, 8});
-  hear(2, encoded(wire::Offer{.ref = ref_of(9, 2 * kLarge),
-                              .held = 1,
-                              .keep = wire::Keep::kReplica,
-                              .queue = wire::QueueId{1},
-                              .follows_loss = 1}));
+TEST_F(Gated, ALinkThatBreaksAgainPutsTheCacheInDoubtAgain) {
+  for (int round = 0; round < 2; ++round) {
+    break_link(3);
+    pass(1);
+    EXPECT_TRUE(store_.is_in_doubt(*store_.find({kOwner, 8})));
+    store_.end_doubt(kOwner);
+  }
+}
+
+TEST_F(Gated, CacheThatWasPinnedAtTheLossIsInDoubtToo) {
+  Pin view = store_.pin({kOwner, 8});
+  offer(2 * kLarge, true, wire::Keep::kReplica);
   pass_with_live_owner(2);
+  view = {};
+  pass_with_live_owner(kAWhile);
+  EXPECT_TRUE(is_cache_here());
   EXPECT_FALSE(take<wire::CheckHolders>(sent_to(1)).empty());
 }
 

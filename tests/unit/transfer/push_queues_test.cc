@@ -281,36 +281,35 @@ TEST_F(Offered, ANewCopyAfterALossEvictsNothingWhileLastCopiesAreBeingPromoted) 
   };
   for (std::uint64_t number = 1; number <= 4; ++number) add_copy(last_copy(number), false);
   add_copy(ref_of(8, 3 * kLarge), false);
-  hear(2, encoded(wire::Offer{.ref = ref_of(9, 2 * kLarge),
-                              .held = 1,
-                              .keep = Keep::kIfRoomy,
-                              .queue = QueueId{1},
-                              .follows_loss = 1}));
-  hear(1,
-       encoded(wire::HoldersChecked{{kOwner}, take<wire::CheckHolders>(sent_to(1)).at(0).round}));
   for (std::uint64_t number = 1; number <= 4; ++number) {
-    pass_time(3 * promotion_grace(kTimeout) / 4);
-    answer_pings(2);
     offer(last_copy(number), false, Keep::kPromoted, QueueId{2});
     ASSERT_THAT(take<wire::Stored>(sent_to(2)), SizeIs(1));
+    if (number == 1) offer(ref_of(9, 2 * kLarge), true, Keep::kReplica, QueueId{1});
+    pass_time(3 * promotion_grace(kTimeout) / 4);
+    answer_pings(2);
   }
+  pass(1);
   EXPECT_EQ(store_.find({kOwner, 9}), nullptr);
-  pass_time(promotion_grace(kTimeout));
+  while (store_.find({kOwner, 8}) != nullptr) {
+    const wire::CheckHolders check = take<wire::CheckHolders>(sent_to(1)).at(0);
+    hear(1, encoded(wire::HoldersChecked{{kOwner}, check.round}));
+  }
   EXPECT_NE(store_.find({kOwner, 9}), nullptr);
 }
 
 TEST_F(Offered, ANewCopyAfterALossWaitsForOwnersIfItMayEvictForHeap) {
   add_copy(ref_of(1, kKiB), false);
-  gauge_.reading = {90 * kMiB, 10 * kMiB};
+  gauge_.reading = {90 * kMiB, 0};
   pass_time(kTimeout / 4);
   hear(2, encoded(wire::Offer{.ref = ref_of(9, kKiB),
                               .held = 1,
                               .keep = Keep::kIfRoomy,
                               .queue = QueueId{1},
                               .follows_loss = 1}));
+  pass(0);
   EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), SizeIs(1));
   pass_time(promotion_grace(kTimeout));
-  EXPECT_EQ(store_.find({kOwner, 9}), nullptr);
+  EXPECT_NE(store_.find({kOwner, 1}), nullptr);
 }
 
 TEST_F(Offered, APlacementThatWaitsForRoomIsToldOfAndAPushIsNot) {

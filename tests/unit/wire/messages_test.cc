@@ -103,7 +103,7 @@ const Table kOfOwners{
     {134, {8, 0}},    // AskOwners
     {136, {8, 0}},    // Sync
     {137, {24, 0}},   // Renew
-    {138, {40, 0}},   // CheckHolders
+    {138, {48, 0}},   // CheckHolders
     {139, {40, 0}},   // HoldersChecked
     {140, {32, 0}},   // HolderLost
     {148, {32, 0}},   // AskPrimaries
@@ -111,6 +111,7 @@ const Table kOfOwners{
     {150, {32, 0}},   // Throttle
     {151, {40, 0}},   // Guard
     {490, {16, 0}},   // Lacking
+    {491, {40, 24}},  // Unsaved
     {152, {32, 0}},   // Overdue
 };
 
