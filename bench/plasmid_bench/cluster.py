@@ -10,7 +10,7 @@ from typing import Self
 from plasmid import launch
 from plasmid_bench import machine
 from plasmid_bench.mailbox import FOR_PLASMID
-from plasmid_bench.network import Loopback, Network
+from plasmid_bench.network import CATALOG, Loopback, Network
 from plasmid_bench.racks import Racks
 from plasmid_bench.report import BenchError, describe_size, progress
 from plasmid_bench.workers import Role, Worker, answers
@@ -68,8 +68,8 @@ class Cluster:
     """Node i runs on host i with a store of stores[i] bytes, under the command prefixes[i] if any.
 
     `options` go to every node. Those in `relayed` listen on the port after their name's, which is
-    left for a relay. With `joins`, nodes have no list and join through the first.
-    Nodes and workers end with this process, even by `kill -9`.
+    left for a relay. The catalog has a host of its own.
+    All processes end with this process, even by `kill -9`.
     """
 
     envelope = FOR_PLASMID
@@ -81,7 +81,6 @@ class Cluster:
         options: Sequence[str],
         prefixes: Mapping[int, Sequence[str]] | None = None,
         relayed: Sequence[int] = (),
-        joins: bool = False,
     ) -> None:
         require_room(memory_needed(stores, workers=len(stores)))
         progress(f"  starting {len(stores):,} nodes, {describe_size(sum(stores))} of stores")
@@ -91,16 +90,19 @@ class Cluster:
         self._starting: list[Worker] = []
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(launch.scratch_directory())
-            self.nodes = launch.plan(directory, self.names, options)
+            address = f"{network.address(CATALOG)}:{port}"
+            self.catalog, self.nodes = launch.plan(
+                directory, address, self.names, options, syncs=True
+            )
             cleanup.callback(self._kill_all)
+            self.catalog.command.append(f"--exit-with={os.getpid()}")
+            with network.inside(CATALOG):
+                self.catalog.begin()
             own_store = any(option.partition("=")[0] == "--store" for option in options)
             for host, node in enumerate(self.nodes):
                 node.command += [] if own_store else [f"--store={stores[host]}"]
                 if network.racks and network.racks.labelled:
                     node.command.append(f"--rack=rack{network.racks.of(host)}")
-                if joins:
-                    at = node.command.index("--peers")
-                    node.command[at : at + 2] = [f"--join={self.names[0]}"] if host else []
                 if host in relayed:
                     listen = f"{network.address(host)}:{port + 1}"
                     node.command[node.command.index(node.name)] = listen
@@ -111,8 +113,7 @@ class Cluster:
                     node.command.append(f"--exit-with={os.getpid()}")
                 with network.inside(host):
                     node.start()
-            for node in self.nodes:
-                node.wait_until_ready()
+            launch.wait_until_whole(self.nodes)
             self._cleanup = cleanup.pop_all()
         self.pids = [node.pid for node in self.nodes]
 
@@ -145,7 +146,7 @@ class Cluster:
 
     def _kill_all(self) -> None:
         # All at once, so that their memory is freed in parallel and none has time to react.
-        started = [node.process for node in self.nodes if node.process]
+        started = [each.process for each in (*self.nodes, self.catalog) if each.process]
         for process in [*started, *self._workers]:
             process.kill()
         for process in [*started, *self._workers]:

@@ -80,6 +80,7 @@ def add_host_options(add: Callable[..., object]) -> None:
     add("--hosts", type=Path, metavar="FILE", help="run across machines: one HOST[:PORT] a line")
     add("--rank", type=parse.at_least(0), help="with --hosts: this host's line, from 0")
     add("--secret-file", type=Path, metavar="FILE", help="with --hosts: the same on all of them")
+    add("--catalog-port", type=parse.at_least(0), default=0, help="with --hosts: on rank 0; any")
     add("--node-log", type=Path, metavar="FILE", help="with --hosts: keep the node's output here")
     add("--patience", type=parse.seconds, default=600, help="with --hosts: for a step; 600s")
 

@@ -18,6 +18,8 @@ from typing import NamedTuple, Self
 from plasmid_bench.racks import Racks
 
 MAX_HOSTS = 1023  # The ports of one Linux bridge.
+# A further host, for the catalog. It is the switch itself, so it has no link to cap or cut.
+CATALOG = -1
 
 _MTU = 9000
 _QUEUE_BYTES = 8 << 20
@@ -108,6 +110,8 @@ def allow_many_descriptors() -> None:
 
 
 def _address(prefix: str, number: int) -> str:
+    if number == CATALOG:
+        return f"{prefix}.255.254"
     return f"{prefix}.{number // 250}.{number % 250 + 1}"
 
 
@@ -145,7 +149,7 @@ def _cap_connections(device: str, rate: float, link_rate: float | None) -> list[
 
 
 def _mac(host: int) -> str:
-    return f"02:00:00:00:{host >> 8:02x}:{host & 255:02x}"
+    return f"02:00:00:00:{host >> 8 & 255:02x}:{host & 255:02x}"
 
 
 class Loopback:
@@ -220,7 +224,7 @@ class Network:
 
     def address(self, host: int) -> str:
         """The host's IPv4 address."""
-        return _address("10.99", self._numbers[host])
+        return _address("10.99", host if host == CATALOG else self._numbers[host])
 
     def in_address_order(self, hosts: Iterable[int]) -> list[int]:
         """The hosts, from the lowest address to the highest."""
@@ -232,7 +236,7 @@ class Network:
 
     def inside(self, host: int) -> contextlib.AbstractContextManager[None]:
         """Sockets and processes that this thread makes in the block belong to the host."""
-        return self._hosts[host].entered()
+        return (self._switch if host == CATALOG else self._hosts[host]).entered()
 
     def traffic(self) -> list[Traffic]:
         """What each host has sent and received so far, as the switch counted it."""
@@ -309,24 +313,30 @@ class Network:
             # Every bridge is told the way to every host, so that none floods a packet.
             ways = [f"port{host}", *(f"spine{r}" if r == home else f"uplink{r}" for r in racks)]
             routes += [f"fdb add {_mac(host)} dev {port} master static" for port in ways]
+        links.append(f"link set switch address {_mac(CATALOG)}")
+        links.append(f"addr add {self.address(CATALOG)}/16 dev switch")
+        links += ["link set lo up", *self._neighbours_of(CATALOG, "switch")]
+        routes += [f"fdb add {_mac(CATALOG)} dev uplink{rack} master static" for rack in racks]
         self._switch.run("ip", links)
         self._switch.run("bridge", routes)
         self._switch.run("tc", caps)
 
-    def _build_host(self, host: int) -> None:
-        # Neighbours are static because the bridge would copy every ARP request to every host.
-        neighbours = (
-            f"neigh add {self.address(other)} lladdr {_mac(other)} dev eth0 nud permanent"
-            for other in range(len(self._hosts))
+    def _neighbours_of(self, host: int, device: str) -> list[str]:
+        """They are static because the bridge would copy every ARP request to every host."""
+        return [
+            f"neigh add {self.address(other)} lladdr {_mac(other)} dev {device} nud permanent"
+            for other in (CATALOG, *range(len(self._hosts)))
             if other != host
-        )
+        ]
+
+    def _build_host(self, host: int) -> None:
         links = [
             "link set lo up",
             "link set eth0 addrgenmode none",
             f"addr add {self.address(host)}/16 dev eth0",
             "link set eth0 up",
         ]
-        self._hosts[host].run("ip", [*links, *neighbours])
+        self._hosts[host].run("ip", [*links, *self._neighbours_of(host, "eth0")])
         rate = self._rates[host]
         caps = _cap("eth0", rate) + _cap_connections("eth0", self._connection_rate, rate)
         self._hosts[host].run("tc", caps)

@@ -12,14 +12,14 @@ DEFAULT_STORE_BYTES = 256 * machine.MIB
 
 
 class LocalCluster:
-    """Starts `nodes` node processes on this machine, and returns once all are ready.
+    """Starts a catalog and `nodes` nodes on this machine, and returns once all are ready.
 
     Keywords are the options of `plasmid node`, with underscores for dashes. Sizes are bytes or text
     and times are seconds or text: `LocalCluster(8, store="1GiB", inflight="16MiB", timeout=2)`.
     A store is 256 MiB by default, or less if the machine or the cgroup is short of memory.
 
     `cluster.nodes[i]` has a node's `name`, `socket`, `pid` and `log`, and can `kill()`, `freeze()`,
-    `thaw()` and `restart()` it.
+    `thaw()` and `restart()` it. `cluster.catalog` can do the same, and has an `address`.
 
     Nothing is left behind after close(), or when this process ends, even by `kill -9`.
     """
@@ -35,8 +35,11 @@ class LocalCluster:
 
         with contextlib.ExitStack() as cleanup:
             self.directory = cleanup.enter_context(launch.scratch_directory())
-            self.nodes = launch.plan(self.directory, launch.claim_names(nodes, cleanup), flags)
+            *names, catalog = launch.claim_names(nodes + 1, cleanup)
+            self.catalog, self.nodes = launch.plan(self.directory, catalog, names, flags)
+            cleanup.callback(launch.stop, [self.catalog])
             cleanup.callback(launch.stop, self.nodes)
+            self.catalog.begin()
             for node in self.nodes:
                 node.start()
             launch.wait_until_whole(self.nodes)
@@ -63,7 +66,7 @@ class LocalCluster:
         return self._cleanup.enter_context(Store(self.nodes[index].socket))
 
     def close(self) -> None:
-        """Stops the nodes and removes their files. In a forked child it does nothing."""
+        """Stops the cluster and removes its files. In a forked child it does nothing."""
         if os.getpid() == self._pid:
             atexit.unregister(self.close)
             self._cleanup.close()

@@ -22,6 +22,7 @@ import pytest
 import plasmid
 from faults import DROPS, TIMEOUT, NamespacedTestbed, RelayedTestbed
 from machines import Machines
+from plasmid import launch
 from support import PROGRAM, run
 
 # A shell starts background jobs with Ctrl-C ignored, and what the tests start would inherit that.
@@ -47,6 +48,8 @@ def checked_cluster(nodes: int, **options):
             node.process.send_signal(signal.SIGINT)
         for node in cluster.nodes:
             assert node.process.wait() in (0, -signal.SIGKILL), node.log.read_text()
+        launch.stop([catalog := cluster.catalog])
+        assert catalog.process.wait() in (0, -signal.SIGKILL), catalog.log.read_text()
 
 
 @pytest.fixture(autouse=True)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -31,8 +32,12 @@ DROPS = {
 NODE_FAULTS = [*RELAYED_FAULTS, *DROPS]
 
 
+def _set_option(server: launch.Server, option: str, value: str) -> None:
+    server.command[server.command.index(option) + 1] = value
+
+
 def _move(node: launch.Node, listen: str, name: str) -> None:
-    node.command[node.command.index("--listen") + 1] = listen
+    _set_option(node, "--listen", listen)
     node.command += ["--advertise", name]
     node.name = name
     node.restart()
@@ -48,7 +53,7 @@ def _can_list(store: plasmid.Store) -> bool:
 
 class Testbed:
     def __init__(self, cluster: plasmid.LocalCluster) -> None:
-        self.nodes = cluster.nodes
+        self.nodes, self.catalog = cluster.nodes, cluster.catalog
         self.connect = cluster.connect
 
     def wait_until_in_touch(self) -> None:
@@ -77,11 +82,17 @@ class Testbed:
 class RelayedTestbed(Testbed):
     def __init__(self, cluster: plasmid.LocalCluster, cleanup: contextlib.ExitStack) -> None:
         super().__init__(cluster)
-        listening = launch.claim_names(len(self.nodes), cleanup)
+        *listening, catalog = launch.claim_names(len(self.nodes) + 1, cleanup)
+        names = [*cluster.names, self.catalog.address]
+        _set_option(self.catalog, "--listen", catalog)
+        self.catalog.restart()
+        for node in self.nodes:
+            node.kill()
+        self.relays = Relays(names, [*listening, catalog])
+        cleanup.callback(self.relays.close)
         for node, listen in zip(self.nodes, listening, strict=True):
             _move(node, listen, node.name)
-        self.relays = cleanup.enter_context(contextlib.closing(Relays(cluster.names, listening)))
-        self.wires = self.relays.wires
+        self.wires = [row[:-1] for row in self.relays.wires[:-1]]  # Those between nodes.
 
     def settle(self) -> None:
         """For a test that counts connections: a node that has just started may be dialed twice.
@@ -108,13 +119,12 @@ class RelayedTestbed(Testbed):
             wire.bytes_a_second = None
 
     def cut(self, index: int, fault: str) -> Callable[[], None]:
-        return self.separate(index, range(len(self.nodes)))
+        return self.separate(index, [*range(len(self.nodes)), network.CATALOG])
 
     def separate(self, index: int, others: Iterable[int]) -> Callable[[], None]:
-        """Cuts only the links between one node and the others that are named."""
-        wires = [
-            w for other in others for w in (self.wires[index][other], self.wires[other][index])
-        ]
+        """Cuts only the links between one node and the others, which may be network.CATALOG."""
+        every = self.relays.wires
+        wires = [w for other in others for w in (every[index][other], every[other][index])]
         for wire in wires:
             wire.open.clear()
 
@@ -131,7 +141,18 @@ class NamespacedTestbed(Testbed):
         if not network.can_make_namespaces():
             pytest.skip("dropping packets takes network namespaces, which need root")
         self._network = cleanup.enter_context(network.Network([None] * len(self.nodes)))
+        # Its nodes get new names, so it begins as a new cluster.
+        for server in *self.nodes, self.catalog:
+            server.kill()
+        shutil.rmtree(self.catalog.directory)
+        for lives in cluster.directory.glob("*.lives"):
+            lives.unlink()
+        self.catalog.address = f"{self._network.address(network.CATALOG)}:7000"
+        _set_option(self.catalog, "--listen", self.catalog.address)
+        with self._network.inside(network.CATALOG):
+            self.catalog.begin()
         for index, node in enumerate(self.nodes):
+            _set_option(node, "--join", self.catalog.address)
             name = f"{self._network.address(index)}:7000"
             with self._network.inside(index):
                 _move(node, name, name)

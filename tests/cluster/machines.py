@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import plasmid
-from plasmid import machine
+from plasmid import launch, machine
 from plasmid_bench import network
 from support import run, wait_until
 from watching import running
@@ -23,6 +23,7 @@ class Machines:
             pytest.skip("network namespaces need root")
         self._network = cleanup.enter_context(network.Network([None] * count))
         self._scratch, self._cleanup, self._started = scratch, cleanup, 0
+        self._catalogs = 0
         self.wrapper = []  # The words before each node's command.
         self.inside = self._network.inside
         self.secret = scratch / "secret"
@@ -32,6 +33,19 @@ class Machines:
     def ip(self, host: int, *commands: str) -> None:
         with self.inside(host):
             run("ip", "-batch", "-", input="\n".join(commands), check=True)
+
+    def start_catalog(self, *options: str) -> str:
+        """Makes a new cluster, whose catalog is then `self.catalog`. Gives its --join."""
+        self._catalogs += 1
+        (directory := self._scratch / f"catalog-{self._catalogs}").mkdir()
+        address = f"{self._network.address(network.CATALOG)}:{7000 + self._catalogs}"
+        self.catalog = launch.Catalog(
+            directory, address, [f"--secret-file={self.secret}", *options]
+        )
+        self._cleanup.callback(launch.stop, [self.catalog])
+        with self.inside(network.CATALOG):
+            self.catalog.begin()
+        return f"--join={address}"
 
     def peers(self, *names: str) -> str:
         (path := self._scratch / "peers").write_text("\n".join(names))

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from plasmid_bench import options as parse
 from plasmid_bench.faults import checker, record
-from plasmid_bench.faults.host import run_host
+from plasmid_bench.faults.host import run_host, running_catalog
 from plasmid_bench.faults.plan import Plan
 from plasmid_bench.faults.rounds import run_rounds
 from plasmid_bench.faults.verdict import Promise, Verdict
@@ -66,9 +66,15 @@ def _be_one_host(options: argparse.Namespace) -> None:
     if None in (options.rank, options.start, options.records) or options.rank >= len(addresses):
         raise BenchError("--hosts needs --start, --records, and the --rank of one of them")
     shared = ("port", "seed", "start", "seconds", "timeout", "cuts", "clock_error", "scarce")
-    plan = Plan(addresses, **{name: getattr(options, name) for name in (*shared, "bad_disks")})
+    given = {name: getattr(options, name) for name in (*shared, "bad_disks")}
+    plan = Plan(addresses, catalog=f"{addresses[0]}:{options.port + 1}", **given)
     Path(options.records).mkdir(parents=True, exist_ok=True)
-    run_host(plan, options.rank, Path(options.records), options.node_options)
+    with contextlib.ExitStack() as cleanup:
+        if options.rank == 0:
+            cleanup.enter_context(
+                running_catalog(plan, Path(options.records), options.node_options)
+            )
+        run_host(plan, options.rank, Path(options.records), options.node_options)
     progress("done: copy every host's records under one directory, and run --check on it")
 
 

@@ -54,11 +54,28 @@ def fork(target: Callable[[], object]) -> multiprocessing.Process:
     return process
 
 
+def _with_common(plan: Plan, options: Sequence[str]) -> list[str]:
+    return [f"--timeout={plan.timeout * 1000:.0f}ms", f"--exit-with={os.getpid()}", *options]
+
+
+@contextlib.contextmanager
+def running_catalog(plan: Plan, records: Path, node_options: Sequence[str]) -> Iterator[None]:
+    """It suffers no faults here. The promise check has those."""
+    with launch.scratch_directory() as scratch:
+        catalog = launch.Catalog(scratch, plan.catalog, _with_common(plan, node_options))
+        catalog.log = records / catalog.log.name
+        try:
+            catalog.begin()
+            yield
+        finally:
+            launch.stop([catalog])
+
+
 def run_host(plan: Plan, rank: int, records: Path, node_options: Sequence[str]) -> None:
     """Returns at the plan's end."""
     with launch.scratch_directory() as scratch, contextlib.ExitStack() as cleanup:
-        options = [f"--timeout={plan.timeout * 1000:.0f}ms", f"--exit-with={os.getpid()}"]
-        options += [f"--store={plan.store_bytes}", f"--inflight={INFLIGHT_BYTES}", *node_options]
+        options = [f"--store={plan.store_bytes}", f"--inflight={INFLIGHT_BYTES}"]
+        options += launch.options_for_nodes(_with_common(plan, node_options), plan.catalog)
         if rank % 3 == 0:  # Links this slow would never make a node add threads.
             options.insert(0, "--threads=3")
         if plan.scarce:  # In memory, since the stalls of a shared disk could not be measured.

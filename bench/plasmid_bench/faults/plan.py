@@ -43,6 +43,7 @@ class Plan:
 
     addresses: list[str]
     port: int
+    catalog: str
     seed: int
     start: float
     seconds: float

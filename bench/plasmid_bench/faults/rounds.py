@@ -11,10 +11,10 @@ from pathlib import Path
 
 from plasmid import launch
 from plasmid_bench.faults import checker, record
-from plasmid_bench.faults.host import fork, run_host
+from plasmid_bench.faults.host import fork, run_host, running_catalog
 from plasmid_bench.faults.plan import Plan, now
 from plasmid_bench.faults.verdict import Verdict
-from plasmid_bench.network import Loopback, Network
+from plasmid_bench.network import CATALOG, Loopback, Network
 from plasmid_bench.report import BenchError, progress
 
 _LINK_RATE = 200e6  # Slow enough that faults often land in the middle of a transfer.
@@ -57,14 +57,16 @@ def _round(
 ) -> None:
     directory.mkdir(parents=True)
     network = Network([_LINK_RATE] * options.nodes) if options.cuts else Loopback()
-    with network, launch.scratch_directory() as scratch:
+    with network, launch.scratch_directory() as scratch, contextlib.ExitStack() as cleanup:
         secret = scratch / "secret"
         secret.touch(mode=0o600)
         secret.write_text(secrets.token_hex(32))
         node_options = [f"--secret-file={secret}", *options.node_options]
+        port = random.SystemRandom().randrange(10_000, 30_000)
         plan = Plan(
             addresses=[network.address(host) for host in range(options.nodes)],
-            port=random.SystemRandom().randrange(10_000, 30_000),
+            port=port,
+            catalog=f"{network.address(CATALOG)}:{port}",
             seed=seed,
             start=now() + _SECONDS_TO_START,
             seconds=options.seconds,
@@ -74,6 +76,8 @@ def _round(
             scarce=options.scarce,
             bad_disks=options.bad_disks,
         )
+        with network.inside(CATALOG):
+            cleanup.enter_context(running_catalog(plan, directory, node_options))
         hosts = []
         for rank in plan.hosts:
             with network.inside(rank):

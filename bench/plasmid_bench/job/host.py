@@ -7,6 +7,7 @@ import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -77,14 +78,15 @@ class Host:
         own_store = any(option.partition("=")[0] == "--store" for option in given)
         directory = self._cleanup.enter_context(launch.scratch_directory())
         (directory / "peers").write_text("".join(f"{name}\n" for name in self.hosts.names))
+        common = [f"--secret-file={self.hosts.secret_file}", f"--exit-with={os.getpid()}", *given]
+        catalog = self._start_catalog(directory, common) if self.rank == 0 else None
+        catalog = self.meeting.step("starting the catalog", catalog, lambda said: said[0])
         options = [
             f"--advertise={self.hosts.names[self.rank]}",
             f"--peers={directory / 'peers'}",
-            f"--secret-file={self.hosts.secret_file}",
-            f"--exit-with={os.getpid()}",
             *([] if own_store else [f"--store={store}"]),
             *more,
-            *given,
+            *launch.options_for_nodes(common, catalog),
         ]
         progress("  starting the node")
         self.node = launch.Node(directory, 0, "{}:{}".format(*self.hosts.own_address()), options)
@@ -96,6 +98,13 @@ class Host:
         self._cleanup.callback(os.close, ended)
         self._cleanup.enter_context(self._watch)
         self._watch.enter_context(self.meeting.watching(ended, self._report_end))
+
+    def _start_catalog(self, directory: Path, options: list[str]) -> str:
+        listen = f"{self.hosts.own_address()[0]}:{self._options.catalog_port}"
+        catalog = launch.Catalog(directory, listen, options, syncs=True)
+        self._cleanup.callback(launch.stop, [catalog])
+        catalog.begin()
+        return f"{self.hosts.names[0].rpartition(':')[0]}:{catalog.address.rpartition(':')[2]}"
 
     def expect_end(self) -> None:
         """Lets the node end without failing the benchmark."""

@@ -21,7 +21,6 @@ _TIMEOUTS_TO_GIVE_UP = 12
 def add_options(add: Callable[..., object]) -> None:
     """Declares the scenario's options."""
     add("--nodes", type=parse.at_least(3), default=200, help="default: 200")
-    add("--listed", action="store_true", help="give all nodes --peers, instead of --join")
     add("--owners", type=parse.at_least(0), default=0, help="idle owners of copies, on one node")
     add("--duration", type=parse.seconds, default=10, help="of the idle time; default: 10s")
     add("--timeout", type=parse.seconds, default=10, help="of the nodes; default: 10s")
@@ -34,13 +33,10 @@ def run(options: Namespace) -> dict[str, object]:
     began = time.monotonic()
     with (
         Loopback() as network,
-        Cluster(network, stores, node_options, joins=not options.listed) as cluster,
+        Cluster(network, stores, node_options) as cluster,
     ):
-        figures: dict[str, object] = {"seconds_to_start": time.monotonic() - began}
+        figures: dict[str, object] = {"seconds_to_complete_views": time.monotonic() - began}
         views = {node: plasmid.Store(node.socket) for node in cluster.nodes}
-        figures["seconds_to_complete_views"] = (
-            _wait_for(list(views.values()), len(views), options) - began
-        )
         figures |= _idle(cluster, options)
         tenth = max(1, options.nodes // 10)
         for name, count in (("one", 1), ("a_tenth", tenth)):

@@ -1,8 +1,9 @@
 """`plasmid slurm`: a node on each machine of a Slurm job, for as long as one command runs.
 
 The nodes are one job step, whose tasks run this module. Each task picks a free port and prints its
-name, reads the secret and all the names from srun's standard input, and then becomes the node.
+name, reads the secret and the catalog's address from srun's standard input, and becomes the node.
 An empty line there stops the nodes, since `scancel` cannot signal a job that is being cancelled.
+The catalog runs beside the command, since the job ends with that machine anyway.
 src/node/memory/oom_guard.cc knows this module's name, and spares its processes.
 """
 
@@ -22,7 +23,7 @@ import subprocess
 import sys
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import IO
 
 from plasmid import launch, machine
@@ -169,17 +170,57 @@ def _nodes(options: list[str], interface: str, limit: int) -> Iterator[None]:
     assert srun.stdin and srun.stdout
     os.set_inheritable(srun.stdin.fileno(), True)  # The command may outlive this process.
     log = _Log(srun.stdout)
+    cleanup = contextlib.ExitStack()
     try:
         names = sorted(found[1] for found in log.wait_for(_NAMED, count))
-        cluster = {"secret": secrets.token_hex(32), "peers": names}
+        secret = secrets.token_hex(32)
+        catalog = cleanup.enter_context(_catalog(options, names, secret))
+        cluster = {"secret": secret, "catalog": catalog, "peers": names}
         print(json.dumps(cluster), file=srun.stdin, flush=True)
         log.wait_for(_READY, count)
         print(f"plasmid slurm: {count} of {count} nodes are ready", file=sys.stderr, flush=True)
         yield
     finally:
         log.is_stopping = True
-        _stop(srun, srun.stdin)
-        log.join()
+        with cleanup:
+            _stop(srun, srun.stdin)
+            log.join()
+
+
+@contextlib.contextmanager
+def _catalog(options: list[str], nodes: list[str], secret: str) -> Iterator[str]:
+    """Gives its address, which is on the way from here to the nodes."""
+    hosts = (node.rpartition(":")[0] for node in nodes)
+    with launch.scratch_directory() as directory:
+        if not _has_secret(options):
+            (directory / "secret").touch(mode=0o600)
+            (directory / "secret").write_text(secret)
+            options = [*options, f"--secret-file={directory / 'secret'}"]
+        catalog = launch.Catalog(directory, f"{_address_towards(hosts) or machine.HOST}:0", options)
+        catalog.command.append("--slurm-task")
+        catalog.init()
+        with _ignoring_warnings():
+            catalog.start(stdin=subprocess.PIPE)
+        assert catalog.process and catalog.process.stdin
+        os.set_inheritable(catalog.process.stdin.fileno(), True)
+        with catalog.process:
+            try:
+                catalog.wait_until_ready()
+                yield catalog.address
+            finally:
+                catalog.kill()
+
+
+@contextlib.contextmanager
+def _ignoring_warnings() -> Iterator[None]:
+    """A program that starts meanwhile goes on ignoring them."""
+    numbers = (*_WARNINGS, *range(signal.SIGRTMIN, signal.SIGRTMAX + 1))
+    before = {number: signal.signal(number, signal.SIG_IGN) for number in numbers}
+    try:
+        yield
+    finally:
+        for number, handler in before.items():
+            signal.signal(number, handler)
 
 
 class _Log(threading.Thread):
@@ -252,12 +293,18 @@ def _own_address(interface: str) -> str:
             return machine.HOST
         # Debian resolves a machine's own name to loopback, so ask for the route to another.
         hosts = subprocess.check_output(["scontrol", "show", "hostnames"], text=True).split()
-        for host in (os.environ["SLURM_LAUNCH_NODE_IPADDR"], *hosts):
-            with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as route:
-                route.connect((host, 1))  # This sends nothing.
-                if not ipaddress.ip_address(address := route.getsockname()[0]).is_loopback:
-                    return str(address)
+        if address := _address_towards([os.environ["SLURM_LAUNCH_NODE_IPADDR"], *hosts]):
+            return address
     raise ClusterError("cannot tell which address the job's other machines reach: give --interface")
+
+
+def _address_towards(hosts: Iterable[str]) -> str | None:
+    for host in hosts:
+        with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as route:
+            route.connect((host, 1))  # This sends nothing.
+            if not ipaddress.ip_address(address := route.getsockname()[0]).is_loopback:
+                return str(address)
+    return None
 
 
 def _as_file(text: str) -> str:
@@ -275,12 +322,14 @@ def _become_node(interface: str, options: list[str]) -> None:
     if not (line := sys.stdin.readline().strip()):
         return
     cluster = json.loads(line)
-    options += [f"--listen={host}:{port}", "--peers", _as_file("\n".join(cluster["peers"]))]
+    options = launch.options_for_nodes([*options, f"--listen={host}:{port}"], cluster["catalog"])
+    options += ["--peers", _as_file("\n".join(cluster["peers"]))]
     if not _has_secret(options):
         options += ["--secret-file", _as_file(cluster["secret"])]
-    for number in (*_WARNINGS, *range(signal.SIGRTMIN, signal.SIGRTMAX + 1)):
-        signal.signal(number, signal.SIG_IGN)
-    os.execv(machine.native_binary(), ["plasmid", "node", "--last-life", "--slurm-task", *options])
+    with _ignoring_warnings():
+        os.execv(
+            machine.native_binary(), ["plasmid", "node", "--last-life", "--slurm-task", *options]
+        )
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import os
 import re
+import shutil
 import signal
 import stat
 import sys
@@ -21,8 +22,8 @@ DEFAULT_STORE_BYTES = 1024 * machine.MIB
 
 # The first file that `up` makes and the last that `down` removes, so it marks a directory as ours.
 RECORD = "processes"
-_RECORD_TEXT = re.compile(rb"(\d+ [-0-9a-f]+/\d+\n)*")
-_OTHER_FILES = re.compile(r"secret|peers|node-\d+\.(log|sock(\.lives)?(~\d*)?)")
+_RECORD_TEXT = re.compile(rb"(\d+ [-0-9a-f]+/\d+( catalog)?\n)*")
+_OTHER_FILES = re.compile(r"secret|peers|catalog\.log|node-\d+\.(log|sock(\.lives)?(~\d*)?)")
 
 
 def up(argv: list[str]) -> int:
@@ -80,10 +81,16 @@ def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]
     (directory / RECORD).touch()
     with contextlib.ExitStack() as claims, contextlib.ExitStack() as undo:
         undo.callback(_remove, directory)
-        nodes = launch.plan(directory, launch.claim_names(count, claims), options)
+        *names, address = launch.claim_names(count + 1, claims)
+        catalog, nodes = launch.plan(directory, address, names, options)
+        undo.callback(launch.stop, [catalog])
         undo.callback(launch.stop, nodes)
-        # Line by line, so that `down` finds the nodes even if this command is killed midway.
+        # Line by line, so that `down` finds them all even if this command is killed midway.
         with (directory / RECORD).open("w", buffering=1) as record:
+            catalog.init()
+            catalog.start(detach=True)
+            print(*Process.of(catalog.pid), "catalog", file=record)
+            catalog.wait_until_ready()
             for node in nodes:
                 node.start(detach=True)
                 print(*Process.of(node.pid), file=record)
@@ -92,19 +99,25 @@ def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]
     return nodes
 
 
-def _running(directory: Path) -> list[Process]:
+def _running(directory: Path, *kind: str) -> list[Process]:
+    """The nodes, or else the processes of that kind."""
     record = directory / RECORD
     lines = record.read_text().splitlines() if record.exists() else []
-    recorded = (Process(int(pid), birth) for pid, birth in map(str.split, lines))
+    recorded = (
+        Process(int(pid), birth) for pid, birth, *of in map(str.split, lines) if of == list(kind)
+    )
     return [process for process in recorded if not process.has_ended()]
 
 
 def _remove(directory: Path) -> None:
     """Files that a user has put there stay, and the record with them."""
     stop(_running(directory))
+    stop(_running(directory, "catalog"))
     sweep_datasets()
     if not directory.exists():
         return
+    if (directory / "catalog").is_dir():
+        shutil.rmtree(directory / "catalog")
     for file in directory.iterdir():
         if _OTHER_FILES.fullmatch(file.name):
             file.unlink()

@@ -65,14 +65,15 @@ int share_of(std::uint64_t all) {
   return static_cast<int>(std::min(bytes, all) / (pages * os::page_size())) + 1;
 }
 
-// A node, or `plasmid slurm` or its srun, whose end would be that of all the job's nodes.
+// A node, a catalog, or `plasmid slurm` or its srun, whose end would be that of all the job's
+// nodes.
 bool keeps_objects_alive(pid_t pid) {
   using namespace std::string_view_literals;
   std::string words;
   std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), words);
   return pid == getpid() ||
          std::ranges::any_of(
-             std::array{"plasmid\0node\0"sv, "-m\0plasmid\0slurm\0"sv,
+             std::array{"plasmid\0node\0"sv, "plasmid\0catalog\0"sv, "-m\0plasmid\0slurm\0"sv,
                         "-m\0plasmid.commands.slurm\0"sv},
              [&](std::string_view each) { return words.find(each) != std::string::npos; });
 }
