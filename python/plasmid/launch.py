@@ -24,7 +24,7 @@ START_SECONDS = 600  # A large store takes long to commit. A node that cannot st
 
 
 # Of the options for nodes, these go to their catalog too.
-_SHARED_OPTIONS = ("timeout", "encrypt", "no-encrypt", "secret-file", "exit-with")
+_SHARED_OPTIONS = ("encrypt", "no-encrypt", "secret-file", "exit-with")
 _READY = re.compile(rb"event=ready .*catalog=(\S+).*\n")
 
 

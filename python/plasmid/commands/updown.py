@@ -22,8 +22,11 @@ DEFAULT_STORE_BYTES = 1024 * machine.MIB
 
 # The first file that `up` makes and the last that `down` removes, so it marks a directory as ours.
 RECORD = "processes"
-_RECORD_TEXT = re.compile(rb"(\d+ [-0-9a-f]+/\d+( catalog)?\n)*")
-_OTHER_FILES = re.compile(r"secret|peers|catalog\.log|node-\d+\.(log|sock(\.lives)?(~\d*)?)")
+_CATALOG_RECORD = "catalog.process"
+_RECORD_TEXT = re.compile(rb"(\d+ [-0-9a-f]+/\d+\n)*")
+_OTHER_FILES = re.compile(
+    r"secret|peers|catalog\.(log|process)|node-\d+\.(log|sock(\.lives)?(~\d*)?)"
+)
 
 
 def up(argv: list[str]) -> int:
@@ -85,12 +88,12 @@ def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]
         catalog, nodes = launch.plan(directory, address, names, options)
         undo.callback(launch.stop, [catalog])
         undo.callback(launch.stop, nodes)
-        # Line by line, so that `down` finds them all even if this command is killed midway.
+        catalog.init()
+        catalog.start(detach=True)
+        (directory / _CATALOG_RECORD).write_text("{} {}\n".format(*Process.of(catalog.pid)))
+        catalog.wait_until_ready()
+        # Line by line, so that `down` finds the nodes even if this command is killed midway.
         with (directory / RECORD).open("w", buffering=1) as record:
-            catalog.init()
-            catalog.start(detach=True)
-            print(*Process.of(catalog.pid), "catalog", file=record)
-            catalog.wait_until_ready()
             for node in nodes:
                 node.start(detach=True)
                 print(*Process.of(node.pid), file=record)
@@ -99,20 +102,17 @@ def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]
     return nodes
 
 
-def _running(directory: Path, *kind: str) -> list[Process]:
-    """The nodes, or else the processes of that kind."""
-    record = directory / RECORD
+def _running(directory: Path, name: str = RECORD) -> list[Process]:
+    record = directory / name
     lines = record.read_text().splitlines() if record.exists() else []
-    recorded = (
-        Process(int(pid), birth) for pid, birth, *of in map(str.split, lines) if of == list(kind)
-    )
+    recorded = (Process(int(pid), birth) for pid, birth in map(str.split, lines))
     return [process for process in recorded if not process.has_ended()]
 
 
 def _remove(directory: Path) -> None:
     """Files that a user has put there stay, and the record with them."""
     stop(_running(directory))
-    stop(_running(directory, "catalog"))
+    stop(_running(directory, _CATALOG_RECORD))
     sweep_datasets()
     if not directory.exists():
         return
