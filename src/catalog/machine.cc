@@ -70,6 +70,12 @@ Result<> Machine::load(const Rows& rows) {
   return {};
 }
 
+void Machine::await_witnesses() {
+  if (history_.revision > 1) started_at_ = now_;
+}
+
+Time Machine::opens_at() const { return started_at_ + (redial_period(options_.timeout) * 3 / 2); }
+
 void Machine::load_history(Table table, FieldReader& value) {
   if (table == kHead) {
     history_.cluster = value.take<std::uint64_t>();
@@ -79,6 +85,13 @@ void Machine::load_history(Table table, FieldReader& value) {
     history_.epochs = value.take_list<std::vector<History::Epoch>>();
     history_.former_clusters = value.take_list<std::vector<std::uint64_t>>();
   }
+}
+
+// It takes no revision of its own. Nodes that saw one of an old copy would refuse the latest.
+void Machine::write_head() {
+  const std::uint8_t is_outdated = history_.is_outdated ? 1 : 0;
+  const Fields head = Fields().add(history_.cluster).add(history_.revision).add(is_outdated);
+  round_.batch.rows[text_of(bytes_of(kHead))] = text_of(head.bytes());
 }
 
 void Machine::write_lists() {
@@ -185,7 +198,7 @@ Cause Machine::objection_to(const wire::CatalogHello& hello) {
     disputed_until_ =
         now_ + std::max<Duration>(options_.timeout, std::chrono::milliseconds(hello.timeout_ms));
     if (hello.seen.revision > history_.revision && !std::exchange(history_.is_outdated, true))
-      stamp();
+      write_head();
     dismiss_all(Cause::kCatalogOld);
   }
   return disputer() ? Cause::kCatalogOld : Cause::kNone;
@@ -266,14 +279,13 @@ void Machine::begin_next_cluster() {
 }
 
 Machine::Round Machine::take_round() {
+  if (now_ < opens_at()) return {};
+  started_at_ = Time::min();
   if (!disputer()) {
     for (const auto& part : parts_) part->flush();
   }
   if (std::exchange(ends_cluster_, false)) begin_next_cluster();
-  if (is_stamped_) {
-    const std::uint8_t is_outdated = history_.is_outdated ? 1 : 0;
-    put(kHead, {}, Fields().add(history_.cluster).add(history_.revision).add(is_outdated));
-  }
+  if (is_stamped_) write_head();
   const wire::CatalogPing ping{history_.position()};
   for (auto& [id, said] : round_.said)
     copy_bytes(bytes_of(ping), MutableBytes(said).subspan(sizeof(wire::Prefix)));
@@ -283,7 +295,8 @@ Machine::Round Machine::take_round() {
 }
 
 Time Machine::deadline() const {
-  if (is_stamped_ || ends_cluster_ || !round_.said.empty()) return now_;
+  if (now_ < opens_at()) return opens_at();
+  if (!round_.batch.empty() || is_stamped_ || ends_cluster_ || !round_.said.empty()) return now_;
   if (disputer()) return history_.is_outdated ? kNever : disputed_until_;
   Time earliest = kNever;
   for (const auto& part : parts_) earliest = std::min(earliest, part->deadline());

@@ -38,6 +38,8 @@ class Machine final : public Host {
   ~Machine();
   // REQUIRES: it is the first call. After an error there is no other.
   Result<> load(const Rows& rows);
+  // Says nothing until every node in reach has dialed, since one may know the rows to be old.
+  void await_witnesses();
 
   void set_time(Time now) { now_ = now; }
   SessionId open();
@@ -84,6 +86,8 @@ class Machine final : public Host {
     Buffer request{};  // The parts that have come.
   };
 
+  Time opens_at() const;
+  void write_head();
   void make_parts();
   void load_history(Table table, FieldReader& value);
   void write_lists();
@@ -106,6 +110,7 @@ class Machine final : public Host {
   History history_;
   bool has_own_epoch_ = false;
   bool ends_cluster_ = false;
+  Time started_at_ = Time::min();  // If it awaits witnesses.
   Address disputer_;
   Time disputed_until_ = Time::min();
   std::uint64_t last_session_ = 0;

@@ -1,10 +1,16 @@
 // How requests, replies and notices of any size travel in frames.
 #pragma once
 
+#include "base/timeouts.h"
 #include "wire/catalog_messages.h"
 #include "wire/frame.h"
 
 namespace plasmid::catalog {
+
+// How often a node dials a catalog that is away.
+inline Duration redial_period(Duration timeout) {
+  return std::min<Duration>(tick_length(timeout), std::chrono::milliseconds(500));
+}
 
 inline void append_data(Buffer& out, wire::Tag tag, Bytes messages) {
   do {

@@ -154,7 +154,7 @@ void Uplink::connect() {
   const Time now = context_.now;
   lost_at_ = std::min(lost_at_, now);
   if (!is_embedded()) {
-    if (addresses_.is_pass_over()) next_pass_at_ = now + context_.length_of(1);
+    if (addresses_.is_pass_over()) next_pass_at_ = now + redial_period(context_.settings.timeout);
     const std::optional<Address> next = addresses_.take_next();
     if (!next || *next == context_.settings.self) return;
     address_ = *next;
@@ -179,7 +179,6 @@ void Uplink::lose(Cause cause) {
     const bool is_news = !is_away || address_ == blamed_ || refusal_ == Cause::kNone;
     if (is_news) refusal_ = is_away ? Cause::kCatalogAway : cause;
     if (is_news) blamed_ = address_;
-    if (!is_away) next_pass_at_ = context_.now + context_.length_of(kBriefly);
   }
   lost_at_ = std::min({lost_at_, owed_since_, context_.now});
   owed_since_ = kNever;

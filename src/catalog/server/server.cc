@@ -143,6 +143,8 @@ Result<int> serve(const ServerOptions& options) {
                   fmt::format("cannot use --dir {}: {}", options.dir, loaded.error().message));
     }
   }
+  machine.set_time(os::now());
+  machine.await_witnesses();
   if (auto begun = start_listening(options.shared, *resources); !begun) return fail(begun.error());
   const std::string name = os::local_end(resources->listening.get()).to_string();
   Server server(options.shared, *resources, std::move(hangups), machine, **storage);

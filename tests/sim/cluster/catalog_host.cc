@@ -18,6 +18,7 @@ class CatalogHost::Server final : public Process {
         host_(host) {
     if (const Result<> loaded = machine.load(host.disk); !loaded)
       run_.violate("catalog loads", "{}", loaded.error().message);
+    machine.await_witnesses();
     listener() = [this](std::shared_ptr<Socket> socket) {
       const catalog::SessionId id = machine.open();
       Caller& caller = callers_.try_emplace(id, *this, id, std::move(socket)).first->second;

@@ -205,6 +205,36 @@ TEST_F(Spine, AnOldDirectoryServesNobodyOnceANodeHasSeenMore) {
   EXPECT_TRUE(newcomer.uplink.is_connected());
 }
 
+TEST_F(Spine, ANodeThatHasAcceptedAnOldDirectoryAcceptsTheLatestAgain) {
+  const Rows backup = catalog_.disk;
+  commit();
+  LoneNode& witness = add_node();
+  const Rows latest = catalog_.disk;
+  witness.uplink.set_addresses({});
+  restart(backup);
+  pass(1);
+  ASSERT_TRUE(first_.uplink.is_connected());
+  witness.uplink.set_addresses(std::array{TestCatalog::address()});
+  pass(1);
+  ASSERT_EQ(first_.uplink.last_refusal(), Cause::kCatalogOld);
+  restart(latest);
+  pass(2);
+  EXPECT_TRUE(first_.uplink.is_connected());
+}
+
+TEST_F(Spine, AnOldDirectoryAnswersNobodyBeforeEveryNodeInReachHasDialed) {
+  commit();
+  const Rows backup = catalog_.disk;
+  commit();
+  add_node();
+  restart(backup);
+  catalog_.machine().await_witnesses();
+  LoneNode& newcomer = add_node();
+  const Pending call = newcomer.ask(Patience::kForever);
+  pass(kTicksPerTimeout);
+  EXPECT_THAT(newcomer.errors, IsEmpty());
+}
+
 TEST_F(Spine, ARestoredCatalogIsRefusedThoughNewNodesHavePushedItsRevisionOn) {
   const Rows backup = catalog_.disk;
   commit();
