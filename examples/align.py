@@ -14,10 +14,11 @@ import contextlib
 import gzip
 import itertools
 import logging
+import os
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import distributed
@@ -30,17 +31,19 @@ READS_IN_SHARD = 500
 FASTQ_LINES = 4
 
 
-def bowtie2(index: Path, reads: bytes | memoryview, run: Callable = subprocess.run) -> bytes:
+def bowtie2(index: Path, reads: bytes | memoryview) -> bytes:
     """SAM records, without the header, which names the command."""
     command = ["bowtie2", "--mm", "--quiet", "--no-hd", "-x", index / "genome", "-U", "-"]
-    return run(command, input=reads, stdout=subprocess.PIPE, check=True).stdout
+    return subprocess.run(command, input=reads, stdout=subprocess.PIPE, check=True).stdout
 
 
 def align(index: str, reads: plasmid.Ref) -> plasmid.Ref:
     """The task. The first on each node fetches the index, from whichever nodes have parts of it."""
-    with plasmid.connect() as store, plasmid.datasets.cover(store, index) as cover:
+    with plasmid.connect() as store:
+        with plasmid.datasets.snapshot(store, index) as path:  # It is checked at the block's end.
+            records = bowtie2(path, store.get(reads))
         # Detached, it belongs to the node, and outlives this connection.
-        return store.put(bowtie2(cover.paths[0], store.get(reads), cover.run), detached=True)
+        return store.put(records, detached=True)
 
 
 def local_node() -> str:
@@ -52,7 +55,7 @@ def align_everywhere(
     store: plasmid.Store, client: distributed.Client, index: Path, shards: list[bytes]
 ) -> bytes:
     places = list(itertools.islice(itertools.cycle(client.run(local_node).items()), len(shards)))
-    # An index on a shared filesystem needs no put: the tasks could cover it by its path.
+    # An index on a shared filesystem needs no put: the tasks could name it by its path.
     name = plasmid.datasets.put(store, index)
     with store.scope(), contextlib.ExitStack() as cleanup:  # The scope frees the reads.
         cleanup.callback(plasmid.datasets.free, store, name)
@@ -117,9 +120,12 @@ def main() -> int:
     args = parser.parse_args()
 
     shards = split(args.reads)
+    is_root = os.geteuid() == 0  # It is given the nodes' files only if it cannot write them.
     with (
         built_index(args.reference) as index,
-        plasmid.LocalCluster(1 + args.nodes, store=args.store) as cluster,
+        plasmid.LocalCluster(
+            1 + args.nodes, store=args.store, immutable_datasets=is_root
+        ) as cluster,
         dask_beside(cluster) as client,
     ):
         records = align_everywhere(cluster.connect(0), client, index, shards)

@@ -3,11 +3,14 @@
 .venv/bin/python examples/hello.py
 """
 
+import os
+import subprocess
 from pathlib import Path
 
 import plasmid
 
-with plasmid.LocalCluster(nodes=3, store="16MiB") as cluster:
+# Root is given the nodes' files only if it cannot write them.
+with plasmid.LocalCluster(nodes=3, store="16MiB", immutable_datasets=os.geteuid() == 0) as cluster:
     driver, producer, task = (cluster.connect(index) for index in range(3))
 
     # A ref is a small value. Hand it to any process on any node, by any means.
@@ -19,9 +22,9 @@ with plasmid.LocalCluster(nodes=3, store="16MiB") as cluster:
     for read in map(bytes, views):
         print(read.decode(), "occurs", bytes(reference).count(read), "times")
 
-    # A tool that knows nothing of the store finds this file in the node's memory, by its own name.
-    with plasmid.datasets.cover(task, __file__) as cover:
-        same = cover.run(["cmp", __file__, "-"], input=Path(__file__).read_bytes()).returncode == 0
+    # A tool that knows nothing of the store reads this directory from the node's memory.
+    with plasmid.datasets.snapshot(task, Path(__file__).parent) as examples:
+        same = subprocess.run(["cmp", __file__, examples / "hello.py"], check=False).returncode == 0
     print("cmp finds the file", "the same" if same else "different")
 
     driver.free(genome)

@@ -96,10 +96,11 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [A range gets a room of its own, and follows the object's fetch](ranges.md) | Stands |
 | [Run asyncio's calls as fibers behind one completion queue](completion-queue.md) | Stands |
 | [A Dask result enters the store only when plain Dask would serialize it](dask.md) | Stands |
-| [A dataset is one object mapped over real files, and has no owner](datasets.md) | Partly: [a put is now a job's object](one-durability-protocol.md), and tools get [a mount](covers.md) |
-| [Tools get the master copy's own name, with the node's copy mounted over it](covers.md) | Stands |
-| [No warden answers system calls for the programs under a cover](warden.md) | Stands |
-| [A path's copy looks like its master copy, or is not made](master-copies.md) | Stands |
+| [A dataset is one object mapped over real files, and has no owner](datasets.md) | Partly: [a put is now a job's object](one-durability-protocol.md), and tools get [a snapshot](snapshots.md) |
+| [Tools get the master copy's own name, with the node's copy mounted over it](covers.md) | Replaced by [snapshots](snapshots.md) |
+| [No warden answers system calls for the programs under a cover](warden.md) | Gone with covers |
+| [A path's copy looks like its master copy, or is not made](master-copies.md) | Partly: [links are followed again](snapshots.md) |
+| [A file is the original, or an honest copy under a name of its own](snapshots.md) | Stands |
 | [The wheel is linked statically for glibc 2.28, with Zig as its compiler](wheels.md) | Stands |
 | [One node surveys the cluster through the others' ordinary ports](operations.md) | Stands |
 | [TLS follows the existing handshake, and a secret changes in three reloads](encryption.md) | Stands |

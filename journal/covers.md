@@ -1,6 +1,6 @@
 # Tools get the master copy's own name, with the node's copy mounted over it
 
-2027-01-08. **Stands.** It revisits how [datasets](datasets.md) reach tools.
+2027-01-08. **Replaced** by [snapshots](snapshots.md). It revisits how [datasets](datasets.md) reach tools.
 
 ## The problem
 Version 1 gave a tool a second name for its files, in `/dev/shm`, which lived only as long as a cache entry. Under the Snakemake plugin, 16 of 21 ordinary cases gave another result than

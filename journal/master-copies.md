@@ -1,6 +1,6 @@
 # A path's copy looks like its master copy, or is not made
 
-2027-01-08. **Stands.** It replaced the watch for writers and the updating of directories' times.
+2027-01-08. **Stands** for the choice of filesystems. [Snapshots](snapshots.md) changed links, modes, directories' times and the rule for puts. It replaced the watch for writers and the updating of directories' times.
 
 ## The problem
 Version 1 promised a snapshot of any path, under a second name. Two things cannot be had that way, and each grew a mechanism that still left a known issue.

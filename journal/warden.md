@@ -1,6 +1,6 @@
 # No warden answers system calls for the programs under a cover
 
-2027-01-09. **Stands.** It adds to [covers](covers.md).
+2027-01-09. **Gone** with covers, which [snapshots](snapshots.md) replaced. It adds to [covers](covers.md).
 
 ## The problem
 Four open bugs had one root: a cover gives a program another inode, in another user namespace. Programs saw [other groups](bugs/covers-user-namespace-hides-groups.md), [other locks](bugs/covers-brief-locks-go-unseen.md),

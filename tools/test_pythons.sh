@@ -11,7 +11,7 @@ shift
 tests=(
   tests/cluster/*/test_{aio,aio_parity,closing,drafts,error_cycles,forks,lifetimes,refs,workers}.py
   tests/cluster/*/test_{scopes,values}*.py
-  tests/cluster/*/test_{commands,cover,run}.py -k 'not hundred_thousand'
+  tests/cluster/*/test_{commands,snapshots,run}.py -k 'not great_many'
 )
 
 if ! conda=$(type -P micromamba || type -P mamba || type -P conda); then

@@ -105,7 +105,8 @@ struct DatasetOptions {
   Wait wait{};
   // It is kept on this many nodes, and a lost copy is made again. Nothing means a job's default.
   std::optional<std::uint32_t> copies{};
-  std::string label{};  // For listings. The default is the path.
+  std::string label{};                // For listings. The default is the path,
+  std::vector<std::string> labels{};  // or for the first paths of put_datasets(), these.
 };
 
 struct GetOptions {
@@ -220,7 +221,7 @@ class PendingPut {
 
 // A dataset on this node: read-only files, which take the place of pages of the store. They last
 // for as long as the Dataset lives, even after a free or the node's death. Other programs read them
-// under a Cover (plasmid/cover.h).
+// in a Snapshot (plasmid/snapshot.h).
 class Dataset {
  public:
   struct State;
@@ -481,7 +482,7 @@ class Client {
   [[nodiscard]] Result<> resume(const Wait& wait = {});
 
  private:
-  friend class Cover;
+  friend class Snapshot;
 
   explicit Client(std::unique_ptr<State> state);
 

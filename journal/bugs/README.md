@@ -7,18 +7,8 @@ with which an independent review first showed the bug. The README's [known issue
 ## Still open
 - [`refs` and `jobs` leave out lost objects once the node that put them has ended](jobs-lists-forget-lost-objects.md)
 - [Lists leave out what members make together after they were cut off in turn](jobs-lists-miss-late-company.md)
-- [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
-- [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
-- [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
-- [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
-- [A container that a command leaves running can keep an input's old bytes](covers-left-container-keeps-old-bytes.md)
-- [Root's unmount of a recursive bind takes a cover's mounts along](covers-unmounted-jail-takes-a-put.md)
-- [A write to the node's copy that is undone fails no command](covers-undone-write-to-a-copy-goes-unseen.md)
-- [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
-- [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
-- [A signal to the process group of `plasmid run` reaches the command twice](commands-groups-signal-arrives-twice.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
 - [Repairs can fill a node so that its gets raise `StoreFull`](owners-repairs-take-the-readers-room.md)
@@ -69,6 +59,16 @@ with which an independent review first showed the bug. The README's [known issue
 - [A library that wrote to a read-only value could crash its process](client-stray-write-can-crash.md)
 
 ### Files
+- [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
+- [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
+- [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)
+- [A brief lock on a covered file does not exclude one on its master copy](covers-brief-locks-go-unseen.md)
+- [A container that a command leaves running can keep an input's old bytes](covers-left-container-keeps-old-bytes.md)
+- [Root's unmount of a recursive bind takes a cover's mounts along](covers-unmounted-jail-takes-a-put.md)
+- [A write to the node's copy that is undone fails no command](covers-undone-write-to-a-copy-goes-unseen.md)
+- [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
+- [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
+- [A signal to the process group of `plasmid run` reaches the command twice](commands-groups-signal-arrives-twice.md)
 
 ### Drains
 

@@ -1,6 +1,6 @@
 # A signal that only asks for progress costs a run its outputs
 
-Status: open.
+Status: has no fix, and is now a documented rule with an option.
 
 **Who found it.** An independent tester (a model).
 
@@ -12,4 +12,7 @@ Status: open.
 
 **Why no more is possible.** Take two programs that catch the signal, print a line, write for another minute and exit with 0. One has finished its work, and the other only its present batch. They make the same system calls, and 10g forbids saving the second's output. The run says at once that it will save nothing. A signal that is sent to the command itself does no harm.
 
-**Test.** `test_a_signal_that_only_asks_for_progress_costs_no_output`, expected to fail.
+**What was done.** Only the command's author knows which kind it is, so `--harmless-signal USR1` lets the author say. Without it the run still saves nothing, since the other default would save cut-off outputs.
+We also weighed a grace period, after which a command that still runs counts as unharmed. A tool that finishes its present batch outlasts any such period.
+
+**Test.** `test_a_signal_that_is_named_as_harmless_costs_no_output`. It replaces one that expected the same without the option, which contradicted `test_a_command_that_stops_gracefully_at_a_signal_saves_nothing`.

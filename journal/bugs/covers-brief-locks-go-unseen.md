@@ -1,6 +1,6 @@
 # A brief lock on a covered file does not exclude one on its master copy
 
-Status: open.
+Status: ended with covers, which [snapshots](../snapshots.md) replaced. A lock on the master's path is a lock on the master: `test_the_master_copy_and_the_commands_identity_stay_as_they_are`. That also ends a case which an independent tester (a model) found later: `/proc/locks` leaves out the locks of other PID namespaces, so in a container even a lasting lock went unseen. The rest of this entry describes version 2.
 
 **How it shows.** It is what remains of [hidden locks](covers-hid-locks-and-attributes.md), which an independent tester (a model) found. A file that is not empty had no lock when the command started. Then the command and a process outside both lock it, and one lets go before the next check. Neither waits.
 If the outsider changes any covered file, the command still fails. So this matters only where a data file serves as the lock for something else.

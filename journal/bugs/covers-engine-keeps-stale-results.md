@@ -1,6 +1,6 @@
 # An engine that runs under one cover can keep results of an old input
 
-Status: open.
+Status: ended with covers, which [snapshots](../snapshots.md) replaced. The master's path is always the master. `test_the_masters_own_path_never_gives_old_bytes` shows that. An engine that is run inside one snapshot still keeps what it made from that, as it would from a `cp -r`, so the manual takes the snapshot inside each rule. The rest of this entry describes version 2.
 
 **How it shows.** An independent tester (a model) ran `plasmid run --input refs -- snakemake`, as the manual suggested, and overwrote the reference between two jobs. The second job read the old bytes. The run failed with 125,
 but that job's output was newer than the reference, so the next run had nothing to do. `make` does the same.

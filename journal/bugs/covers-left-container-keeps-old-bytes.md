@@ -1,6 +1,6 @@
 # A container that a command leaves running can keep an input's old bytes
 
-Status: open.
+Status: ended with covers, which [snapshots](../snapshots.md) replaced. The master's path is always the master, in any container: `test_the_masters_own_path_never_gives_old_bytes`. The rest of this entry describes version 2.
 
 **Who found it.** An independent tester (a model), in 3 of 3 runs.
 

@@ -1,6 +1,6 @@
 # A program that stays on one filesystem can pass over covered files
 
-Status: open.
+Status: ended with covers, which [snapshots](../snapshots.md) replaced. Nothing is mounted. `test_a_program_that_compares_devices_by_itself_sees_no_mount` now passes. The rest of this entry describes version 2.
 
 **How it shows.** An independent tester (a model) found it. `du -x` leaves out files that have mounts of their own. `find -xdev`, `tar --one-file-system` and `rsync -x`, started above an input of over 4,096 files, leave out all of it. The status is 0.
 A program that remembers inodes is misled too: another tester showed that `git diff-index` called a clean tree changed.

@@ -1,6 +1,6 @@
 # A write to the node's copy that is undone fails no command
 
-Status: open.
+Status: ended with covers, which [snapshots](../snapshots.md) replaced. A snapshot holds a read lease on each file, which any open for writing breaks first. `test_a_write_to_the_nodes_copy_that_is_undone_is_noticed` now passes. The rest of this entry describes version 2.
 
 **Who found it.** It is what remains of [unseen writes through a mapping](covers-mapped-write-to-a-copy-goes-unseen.md), which an independent tester (a model) found.
 

@@ -1,6 +1,6 @@
 # Root's unmount of a recursive bind takes a cover's mounts along
 
-Status: open.
+Status: ended with covers, which [snapshots](../snapshots.md) replaced. A put is no mount any more, so no unmount can take it. The rest of this entry describes version 2.
 
 **Who found it.** An independent tester (a model), as a regression of [the fix for containers that are left running](covers-left-container-keeps-old-bytes.md).
 

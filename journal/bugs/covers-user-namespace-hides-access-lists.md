@@ -1,6 +1,6 @@
 # Under a user namespace, a copy of a file loses its access list
 
-Status: open.
+Status: ended with covers, which [snapshots](../snapshots.md) replaced. There is no user namespace any more. `test_tools_beside_a_snapshot_open_their_results_to_the_same_users` has the case that was expected to fail. The rest of this entry describes version 2.
 
 **Who found it.** A test, during [the fix of hidden groups](covers-user-namespace-hides-groups.md).
 

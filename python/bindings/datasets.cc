@@ -17,7 +17,7 @@
 #include "os/accounts.h"
 #include "os/dataset_home.h"
 #include "os/temporary_directory.h"
-#include "plasmid/cover.h"
+#include "plasmid/snapshot.h"
 #include "wire/dataset_names.h"
 
 namespace plasmid::python {
@@ -49,8 +49,7 @@ struct Closable {
 };
 
 using PythonDataset = Closable<Dataset>;
-using PythonCover = Closable<Cover>;
-using Paths = std::vector<std::filesystem::path>;
+using PythonSnapshot = Closable<Snapshot>;
 
 nb::object decoded(const std::string& path) {
   return result_of(PyUnicode_DecodeFSDefaultAndSize(path.data(), std::ssize(path)));
@@ -107,14 +106,11 @@ nb::object open_file(const PythonDataset& self, const std::filesystem::path& nam
   return opened;
 }
 
-PythonCover make_cover(nb::handle store, const Paths& sources, const Paths& outputs, bool may_mount,
-                       Timeout timeout, const std::filesystem::path& program,
-                       const std::filesystem::path& temporary_directory) {
+PythonSnapshot take_snapshot(nb::handle store, const std::filesystem::path& source, Timeout timeout,
+                             const std::filesystem::path& temporary_directory) {
   Client& client = client_of(store);
-  return {std::make_shared<Cover>(unwrap(blocking(timeout, [&](const Wait& wait) {
-    return Cover::make(
-        client, {sources.begin(), sources.end()},
-        {wait, {outputs.begin(), outputs.end()}, program, may_mount, temporary_directory});
+  return {std::make_shared<Snapshot>(unwrap(blocking(timeout, [&](const Wait& wait) {
+    return Snapshot::take(client, source, {wait, temporary_directory});
   })))};
 }
 
@@ -130,9 +126,10 @@ PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeou
 
 std::vector<std::string> put(nb::handle store, const std::vector<std::filesystem::path>& paths,
                              std::optional<std::int64_t> copies, const nb::bytes& label,
-                             Timeout timeout) {
+                             Timeout timeout, const std::vector<std::filesystem::path>& labels) {
   Client& client = client_of(store);
   DatasetOptions options{.copies = std::nullopt, .label = from_bytes(label)};
+  options.labels.assign(labels.begin(), labels.end());
   if (copies)
     options.copies =
         static_cast<std::uint32_t>(std::in_range<std::uint32_t>(*copies) ? *copies : 0);
@@ -181,7 +178,7 @@ void bind_dataset(nb::module_& module) {
           "A name that works in any program, but does not lead to the node's memory.\n\n"
           "It is the master copy's own. A put is first copied to $TMPDIR, or else to /var/tmp,\n"
           "until close() or else the process's exit. To read from memory, use open() or\n"
-          "datasets.cover().")
+          "datasets.snapshot().")
       .def("open", &open_file, "name"_a = "", "mode"_a = "rb", "options"_a,
            "Opens one of files() in the node's memory, as the built-in open() would for reading.")
       .def(
@@ -210,49 +207,30 @@ void bind_dataset(nb::module_& module) {
       .attr("__module__") = "plasmid";
 }
 
-void bind_cover(nb::module_& module) {
-  nb::class_<PythonCover>(module, "Cover", "What plasmid.datasets.Cover is made of.")
-      .def_prop_ro("paths",
-                   [](const PythonCover& self) { return all_decoded(self.opened()->paths()); })
-      .def_prop_ro("notes",
-                   [](const PythonCover& self) { return all_decoded(self.opened()->notes()); })
-      .def("enter",
-           [](const PythonCover& self) {
-             if (!self.opened()->enter()) raise_errno(errno, "the cover's mount namespace");
-           })
+void bind_snapshot(nb::module_& module) {
+  nb::class_<PythonSnapshot>(module, "Snapshot", "What plasmid.datasets.Snapshot is made of.")
+      .def_prop_ro("path",
+                   [](const PythonSnapshot& self) { return decoded(self.opened()->path()); })
+      .def_prop_ro("note",
+                   [](const PythonSnapshot& self) { return decoded(self.opened()->note()); })
       .def("check",
-           [](const PythonCover& self) {
-             self.call([](Cover& it, const Wait& wait) { return it.check(wait); });
+           [](const PythonSnapshot& self) {
+             self.call([](Snapshot& it, const Wait& wait) { return it.check(wait); });
            })
-      .def("refresh",
-           [](const PythonCover& self) {
-             self.call([](Cover& it, const Wait& wait) { return it.refresh(wait); });
-           })
-      .def("processes",
-           [](const PythonCover& self) {
-             return self.call(
-                 [](Cover& it, const Wait&) { return Result<std::vector<pid_t>>(it.processes()); });
-           })
-      .def(
-          "copy_out",
-          [](const PythonCover& self, const std::filesystem::path& path) {
-            self.call([&](Cover& it, const Wait& wait) { return it.copy_out(path, wait); });
-          },
-          "path"_a)
-      .def("release", [](const PythonCover& self) { self.opened()->release(); })
-      .def("close", &PythonCover::close);
-  module.def("make_cover", &make_cover, "store"_a, "sources"_a, "outputs"_a, "may_mount"_a,
-             "timeout"_a = nb::none(), "program"_a = "", "temporary_directory"_a = "");
+      .def("close", &PythonSnapshot::close);
+  module.def("take_snapshot", &take_snapshot, "store"_a, "source"_a, "timeout"_a = nb::none(),
+             "temporary_directory"_a = "");
 }
 
 }  // namespace
 
 void bind_datasets(nb::module_& module) {
   bind_dataset(module);
-  bind_cover(module);
+  bind_snapshot(module);
   const auto timeout = "timeout"_a = nb::none();
   module.def("open_dataset", &open, "store"_a, "source"_a, timeout, "verify"_a = true);
-  module.def("put_datasets", &put, "store"_a, "paths"_a, "copies"_a.none(), "label"_a, timeout);
+  module.def("put_datasets", &put, "store"_a, "paths"_a, "copies"_a.none(), "label"_a, timeout,
+             "labels"_a = nb::tuple());
   module.def("free_dataset", &free, "store"_a, "name"_a, timeout);
   module.def("list_datasets", &list, "store"_a, timeout);
   module.def(

@@ -8,9 +8,11 @@ import asyncio
 import contextlib
 import json
 import os
+import sys
 from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable, Sized
 from concurrent.futures import Future
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import plasmid
@@ -230,6 +232,17 @@ class AsyncStore:
         """As plasmid.datasets.open: brings a dataset to this node, until the result is closed."""
         call = partial(datasets.open, self.store, source, verify=verify)
         return await self._run(call, None, timeout)
+
+    @contextlib.asynccontextmanager
+    async def snapshot(
+        self, source: str | os.PathLike, timeout: float | None = None
+    ) -> AsyncIterator[Path]:
+        """`async with store.snapshot(source) as path:` is as plasmid.datasets.snapshot."""
+        taken = await self._run(partial(datasets.snapshot, self.store, source), None, timeout)
+        try:
+            yield taken.path
+        finally:
+            await asyncio.to_thread(taken.__exit__, *sys.exc_info())
 
     def adopt(
         self, ref: Ref, timeout: float | None = None, *, job: Job | None = None

@@ -1,7 +1,7 @@
 """Files and directories that tools open by path, kept in each node's store from job to job.
 
->>> with plasmid.datasets.cover(store, "/refs/hg38") as cover:  # Read once for the whole cluster.
-...     cover.run(["bwa", "mem", "/refs/hg38/genome.fa", "reads.fq"], check=True)
+>>> with plasmid.datasets.snapshot("/refs/hg38") as index:  # Read once for the whole cluster.
+...     subprocess.run(["bowtie2", "--mm", "-x", index / "genome", "-U", "reads.fq"], check=True)
 
 >>> with plasmid.datasets.open(store, "/refs/hg38") as index, index.open("genome.fa") as file:
 ...     file.readline()
@@ -10,24 +10,19 @@
 >>> plasmid.datasets.free(store, name)
 """
 
+import contextlib
 import os
 import pwd
-import subprocess
 import warnings
-from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NoReturn
 
+import plasmid
 from plasmid import _native
 from plasmid._native import Dataset, Store
-from plasmid.closed_files import why_no_user_namespace
-from plasmid.cover_watch import watch_while_running, watching_child
-from plasmid.errors import InvalidArgument, results_as
-from plasmid.scripts import why_not_to_mount
+from plasmid.errors import results_as
 
-__all__ = ["Cover", "cover", "free", "is_name", "ls", "open", "put"]
-
-_Paths = str | os.PathLike | Iterable[str | os.PathLike]
+__all__ = ["Snapshot", "free", "is_name", "ls", "open", "put", "snapshot"]
 
 
 def open(
@@ -45,120 +40,69 @@ def open(
     return _native.open_dataset(store, os.fspath(source), timeout, verify)
 
 
-class Cover:
-    """Runs programs that find datasets in the node's memory under ordinary names. See cover()."""
+class Snapshot:
+    """From snapshot(). In a `with`, it gives its `path`, and is checked and closed at the end."""
 
-    def __init__(self, native: _native.Cover, may_mount: bool = True) -> None:
-        self._native, self._may_mount = native, may_mount
+    def __init__(self, native: _native.Snapshot, own_store: Store | None = None) -> None:
+        self._native, self._own_store = native, own_store
 
     @property
-    def paths(self) -> list[Path]:
-        """What each source is called under the cover. A put's name works nowhere else."""
-        return [Path(path) for path in self._native.paths]
-
-    def run(self, args: Any, **options: Any) -> subprocess.CompletedProcess:
-        """As subprocess.run, under the cover. Whatever the program's status, check() follows."""
-        args = list(args) if isinstance(args, Iterator) else args
-        options = self._entering(args, options)
-        try:
-            done = self._run_watched(args, options)
-        except subprocess.SubprocessError:
-            self.check()
-            raise
-        self.check()
-        return done
-
-    def _run_watched(self, args: Any, options: dict[str, Any]) -> subprocess.CompletedProcess:
-        """subprocess.run would not say which process it has started."""
-        sent, timeout = options.pop("input", None), options.pop("timeout", None)
-        must_succeed = options.pop("check", False)
-        piped = ["stdout", "stderr"] if options.pop("capture_output", False) else []
-        for stream in piped + ["stdin"] * (sent is not None):
-            if options.get(stream) is not None:
-                raise ValueError(f"{stream} is already taken by `input` or `capture_output`")
-            options[stream] = subprocess.PIPE
-        with subprocess.Popen(args, **options) as child:
-            try:
-                with watching_child(self._native, child):
-                    outputs = child.communicate(sent, timeout)
-            finally:
-                child.kill()  # It does nothing to one that has ended.
-        done = subprocess.CompletedProcess(args, child.returncode, *outputs)
-        if must_succeed:
-            done.check_returncode()
-        return done
-
-    def popen(self, args: Any, **options: Any) -> subprocess.Popen:
-        """As subprocess.Popen, under the cover. Call check() once the program has ended."""
-        args = list(args) if isinstance(args, Iterator) else args
-        process = subprocess.Popen(args, **self._entering(args, options))
-        watch_while_running(self._native, process.pid)
-        return process
-
-    def _entering(self, args: Any, options: dict[str, Any]) -> dict[str, Any]:
-        """subprocess changes the user and the directory before the child can enter."""
-        paths, cwd, then = self.paths, options.get("cwd"), options.get("preexec_fn")
-        if options.get("user") is not None:
-            raise InvalidArgument("a cover is its maker's: change the user inside, as with setpriv")
-        self._native.refresh()
-        place = Path(os.fsdecode(cwd or "."))
-        texts = [" ".join(map(os.fsdecode, _listed(args)))] if self._may_mount else []
-        if why := why_not_to_mount(texts) or why_no_user_namespace(texts, paths, str(place)):
-            warnings.warn(f"it reads the master copies, since {why}", RuntimeWarning, stacklevel=3)
-            for path in paths:
-                self._native.copy_out(path)  # A mounted put is nowhere else.
-            return options
-        is_in_put = any(map(place.is_relative_to, paths)) and not place.exists()
-
-        def enter() -> None:
-            self._native.enter()
-            if is_in_put:
-                os.chdir(place)
-            if then is not None:
-                then()
-
-        return options | {"preexec_fn": enter, "cwd": None if is_in_put else cwd}
+    def path(self) -> Path:
+        """A directory that any program can read until close(). For a put of one file, that file."""
+        return Path(self._native.path)
 
     def check(self) -> None:
-        """Raises if a covered master copy has changed, or the files that programs were given.
-
-        Programs that are running at such a change are ended soon after it.
-        """
+        """Raises if the source has changed, or if anything could have changed the files."""
         self._native.check()
 
     def close(self) -> None:
-        """Lets the node evict the files. Programs that still run then see the master copies."""
+        """Lets the node evict the files. End the programs that use them first."""
         self._native.close()
+        if self._own_store is not None:
+            self._own_store.close()
 
-    def __enter__(self) -> Self:
-        return self
+    def __fspath__(self) -> str:
+        return self._native.path
 
-    def __exit__(self, *args: object) -> None:
-        self.close()
+    def __enter__(self) -> Path:
+        return self.path
+
+    def __exit__(self, kind: type[BaseException] | None, *exception: object) -> None:
+        try:
+            if kind is None or issubclass(kind, Exception):  # A change may have been its cause.
+                self.check()
+        finally:
+            self.close()
 
 
-def cover(
-    store: Store,
-    sources: _Paths,
+def snapshot(
+    store: Store | str | os.PathLike | None = None,
+    source: str | os.PathLike | None = None,
     timeout: float | None = None,
-    *,
-    writable: _Paths = (),
-    mount: bool = True,
-) -> Cover:
-    """Brings a dataset, or a list of them, to this node for other programs to read.
+) -> Snapshot:
+    """A temporary, read-only `cp -RLp` of a directory or a put, which all jobs on a node share.
 
-    In a mount namespace that only those programs enter, the node's copy of each file is mounted
-    read-only over the master copy. `writable` names what they will write among the sources.
-    Whatever cannot be mounted is read from disk, with a RuntimeWarning.
-
-    Unless this process is root's, that takes a user namespace, where set-uid programs have no
-    privileges. With mount=False they read the master copies, and real copies of puts.
+    Call it as snapshot(store, source), or as snapshot(source) for the node of plasmid.connect().
+    A caller that cannot have the node's copy gets the directory itself, or a private copy of the
+    put, with a RuntimeWarning.
     """
-    native = _native.make_cover(store, _listed(sources), _listed(writable), mount, timeout)
-    made = Cover(native, mount and bool(native.paths))
-    for note in native.notes:
-        warnings.warn(note, RuntimeWarning, stacklevel=2)
-    return made
+    if source is None and isinstance(store, str | os.PathLike):
+        store, source = None, store
+    if source is None or isinstance(store, str | os.PathLike):
+        raise TypeError("call it as snapshot(source), or as snapshot(store, source)")
+    with contextlib.ExitStack() as undo:
+        used = store if store is not None else undo.enter_context(plasmid.connect())
+        native = _native.take_snapshot(used, source, timeout)
+        undo.callback(native.close)
+        if native.note:
+            warnings.warn(native.note, RuntimeWarning, stacklevel=2)
+        undo.pop_all()
+    return Snapshot(native, used if store is None else None)
+
+
+def __getattr__(name: str) -> NoReturn:
+    gone = ": use `with plasmid.datasets.snapshot(source) as path:`" * (name.lower() == "cover")
+    raise AttributeError(f"module {__name__!r} has no attribute {name!r}{gone}")
 
 
 def put(
@@ -221,10 +165,6 @@ def _to_datasets(rows: list) -> list[dict[str, Any]]:
 def is_name(text: str | os.PathLike) -> bool:
     """Is this a name that put() gives, rather than a path?"""
     return _native.is_dataset_name(text)
-
-
-def _listed(paths: _Paths) -> list[str | os.PathLike]:
-    return [paths] if isinstance(paths, str | bytes | os.PathLike) else list(paths)
 
 
 def _user_name(uid: int) -> str:

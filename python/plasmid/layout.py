@@ -41,17 +41,6 @@ def cluster_directory() -> str:
     return os.path.join(path, "plasmid-cluster")
 
 
-def vouch_for(socket: str | Path) -> dict[str, str]:
-    """The variables with which a worker in a user namespace trusts a socket that this process does.
-
-    The namespace will hide the socket's owner, so they name the file itself.
-    """
-    found = os.stat(socket)
-    is_trusted = str(found.st_uid) in ("0", os.environ.get("PLASMID_NODE_UID"))
-    identity = f"{found.st_dev}:{found.st_ino}:{found.st_ctime_ns}"
-    return {"PLASMID_SOCKET_ID": identity} if is_trusted else {}
-
-
 def _may_be_planted(directory: Path) -> bool:
     """Whether anyone could have made it, and a user namespace hides who did."""
     is_in_public = bool(os.lstat(directory.parent).st_mode & stat.S_IWOTH)

@@ -102,9 +102,7 @@ Result<> check_node_user(os::Fd& socket, const std::string& path) {
   const uid_t user = node.uid;
   const bool is_hidden = os::stands_for_many_users(user);
   if ((user == geteuid() && !is_hidden) || user == 0 || !could_be_planted(path, node)) return {};
-  // `plasmid run` sets the variable, since it can see whose the socket is and its command cannot.
-  if (os::Fd known =
-          is_hidden ? os::connect_if_known(path, std::getenv("PLASMID_SOCKET_ID")) : os::Fd()) {
+  if (os::Fd known = is_hidden ? os::connect_if_own(path) : os::Fd()) {
     socket = std::move(known);
     return {};
   }
@@ -118,6 +116,15 @@ Result<> check_node_user(os::Fd& socket, const std::string& path) {
                      fmt::format("it is another user's, in a directory where anyone could have "
                                  "put it; if you trust {}, set PLASMID_NODE_UID={}",
                                  whom, user));
+}
+
+void keep_desk_if_needed(Greeting& greeting) {
+  struct stat store{};
+  struct stat ours{};
+  fstat(greeting.store_file.get(), &store);
+  greeting.has_other_shm = stat("/dev/shm", &ours) != 0 || ours.st_dev != store.st_dev;
+  const bool is_owner = greeting.user == geteuid() && !os::stands_for_many_users(greeting.user);
+  if (is_owner && !greeting.has_other_shm) greeting.file_desk = {};
 }
 
 bool control(const os::Fd& epoll, int operation, const os::Fd& fd, std::uint32_t events) {
@@ -139,10 +146,11 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
   // Only the first message is read. Others may follow at once, and those are the session's.
   Buffer first(sizeof(wire::Prefix));
   os::Fd page;
+  const std::array files{&greeting.store_lock, &greeting.store_file, &greeting.file_desk, &page};
   for (std::size_t filled = 0; filled < first.size();) {
     pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
     poll(&readable, 1, os::milliseconds_until(std::min(patience.wake_at(), deadline.wake_at())));
-    os::Fd& next = filled == 0 ? greeting.store_lock : filled == 1 ? greeting.store_file : page;
+    os::Fd& next = *files.at(std::min(filled, files.size() - 1));
     const ssize_t count =
         os::receive_with_fd(readable.fd, MutableBytes(first).subspan(filled), next);
     if (count > 0) {
@@ -162,6 +170,7 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     if (patience.has_run_out(os::now())) return unreachable(socket_path, explain(Cause::kSilent));
   }
   greeting.size = first.size();
+  keep_desk_if_needed(greeting);
   auto hatches = os::Mapping::map(page.get(), Hatch::kBoth, os::Mapping::Access::kWrite);
   if (page && hatches) greeting.hatches = std::move(*hatches);
   return take_greeting(first, socket_path, greeting).map([&] { return std::move(greeting); });

@@ -19,8 +19,10 @@ struct Greeting {
   os::Fd socket;
   os::Fd store_lock;  // These two are as in os/store_file.h.
   os::Fd store_file;
-  os::Mapping hatches{};   // Empty if either side could not spare the page.
-  std::uint64_t size = 0;  // The bytes that have been read from the socket.
+  os::Fd file_desk{};          // See os/file_desk.h. Empty unless this worker may need it.
+  bool has_other_shm = false;  // Its /dev/shm is not the node's.
+  os::Mapping hatches{};       // Empty if either side could not spare the page.
+  std::uint64_t size = 0;      // The bytes that have been read from the socket.
   wire::Welcome welcome{};
   std::string node;
   std::shared_ptr<const PeerList> peers;

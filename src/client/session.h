@@ -51,6 +51,9 @@ class Session final : private os::ForkObserver {
   const Address& address() const { return greeting_.welcome.self.node; }
   uid_t node_user() const { return greeting_.user; }
   gid_t node_group() const { return greeting_.group; }
+  int file_desk() const { return greeting_.file_desk.get(); }
+  bool has_other_shm() const { return greeting_.has_other_shm; }
+  bool are_datasets_immutable() const { return greeting_.welcome.are_datasets_immutable != 0; }
   std::int64_t connected_at_ns() const { return connected_at_ns_; }
   OwnerId owner() const { return greeting_.welcome.self.owner; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }

@@ -86,8 +86,8 @@ class Node final : private IoThreads::Host,
         network_(resources.settings, resources.keyring, poller_, std::move(resources.listening),
                  resources.store, threads_, core_,
                  std::bind_front(&status::Service::on_visitor, &status_)),
-        workers_({os::find_group(options.group), oom_guard_}, poller_, std::move(for_workers),
-                 resources.store, core_, status_, *this),
+        workers_({os::find_group(options.group), oom_guard_, resources.are_datasets_immutable},
+                 poller_, std::move(for_workers), resources.store, core_, status_, *this),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
                                                  resources.store.bytes(), core_)

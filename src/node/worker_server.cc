@@ -99,7 +99,8 @@ bool WorkerServer::welcome(Connection& connection, os::Fd for_mapping) {
                               settings.timeout.count(),
                               core_.store().capacity(),
                               settings.spill_bytes,
-                              core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U};
+                              core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U,
+                              options_.are_datasets_immutable ? 1U : 0U};
   wire::append(buffer, message, names_);
   std::uint64_t sent = 0;
   const auto send = [&](const os::Fd& file) {
@@ -107,6 +108,7 @@ bool WorkerServer::welcome(Connection& connection, os::Fd for_mapping) {
     return os::send_with_fd(connection.socket.get(), byte, file.get()) == 1;
   };
   if (!send(connection.store_file) || !send(std::exchange(for_mapping, {}))) return false;
+  if (!send(file_desk_.for_workers())) return false;
   // Without this page the worker is only slower.
   const os::Fd page = os::make_page_for_hatches();
   auto hatches = os::Mapping::map(page.get(), Hatch::kBoth, os::Mapping::Access::kWrite);

@@ -12,6 +12,7 @@
 #include "node/memory/oom_guard.h"
 #include "node/memory/store_sweeper.h"
 #include "node/status/service.h"
+#include "os/file_desk.h"
 #include "os/process.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"
@@ -24,6 +25,7 @@ class WorkerServer final : public WorkerLinks {
   struct Options {
     std::optional<gid_t> group;  // Whose members are admitted too.
     const OomGuard& oom_guard;
+    bool are_datasets_immutable;
   };
 
   class Host {
@@ -143,6 +145,7 @@ class WorkerServer final : public WorkerLinks {
   Core& core_;
   status::Service& status_;
   Host& host_;
+  os::FileDesk file_desk_{poller_, options_.group};
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <grp.h>
-#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -59,46 +57,13 @@ gid_t overflow_group() {
   return std::ifstream("/proc/sys/kernel/overflowgid") >> set ? set : 65534;
 }
 
-std::vector<gid_t> further_groups() {
-  std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
-  groups.resize(std::max(getgroups(static_cast<int>(groups.size()), groups.data()), 0));
-  std::erase(groups, getegid());
-  std::erase(groups, overflow_group());
-  return groups;
-}
-
-bool has_private_group() {
-  std::string of_user(16384, '\0');
-  std::string of_group = of_user;
-  passwd user{};
-  group primary{};
-  passwd* found_user = nullptr;
-  group* found_group = nullptr;
-  getpwuid_r(geteuid(), &user, of_user.data(), of_user.size(), &found_user);
-  if (getgrgid_r(getegid(), &primary, of_group.data(), of_group.size(), &found_group) == ERANGE) {
-    return false;
-  }
-  const std::string_view name = found_user != nullptr ? user.pw_name : "";
-  for (char** member = primary.gr_mem; found_group != nullptr && *member != nullptr; ++member) {
-    if (*member != name) return false;
-  }
-  return found_group != nullptr && found_user != nullptr ? primary.gr_name == name
-                                                         : getegid() == geteuid();
-}
-
 std::optional<ino_t> inode_if_own(const std::filesystem::path& path) {
   return inode_of_own(Fd(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)));
 }
 
-Fd connect_if_known(const std::string& path, const char* vouched) {
+Fd connect_if_own(const std::string& path) {
   const Fd entry(open(path.c_str(), O_PATH | O_CLOEXEC));
-  struct stat status{};
-  if (!entry || fstat(entry.get(), &status) != 0) return {};
-  // Another user might get a removed socket's inode number, but not its time of change.
-  const std::string identity = fmt::format("{}:{}:{}{:09}", status.st_dev, status.st_ino,
-                                           status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-  const bool is_known = (vouched != nullptr && identity == vouched) || inode_of_own(entry);
-  return is_known ? connect_unix(entry.path()) : Fd();
+  return inode_of_own(entry) ? connect_unix(entry.path()) : Fd();
 }
 
 }  // namespace plasmid::os

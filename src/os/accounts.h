@@ -7,7 +7,6 @@
 #include <filesystem>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "os/fd.h"
 
@@ -23,19 +22,12 @@ bool stands_for_many_users(uid_t user);
 // The same may be true of this group.
 gid_t overflow_group();
 
-// This process's groups but for the primary one, and for any that a user namespace hides already.
-std::vector<gid_t> further_groups();
-// Whether the primary group is the user's alone: it has the user's name, or for want of names the
-// user's number, and lists nobody else.
-bool has_private_group();
-
 // Of a regular file, a directory or a socket that this user owns and may read, though his id may
 // stand for many.
 std::optional<ino_t> inode_if_own(const std::filesystem::path& path);
 
-// Connects to a socket whose user a namespace hides, if its file is this user's, or has the
-// identity `vouched` (device:inode:ctime in nanoseconds), which may be null. It connects through
-// the very file that it has checked, so nothing can take that file's place in between.
-Fd connect_if_known(const std::string& path, const char* vouched);
+// Connects to a socket whose user a namespace hides, if its file is this user's. It connects
+// through the very file that it has checked, so nothing can take that file's place in between.
+Fd connect_if_own(const std::string& path);
 
 }  // namespace plasmid::os

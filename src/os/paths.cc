@@ -1,7 +1,5 @@
 #include "os/paths.h"
 
-#include <sys/sysmacros.h>
-
 #include <algorithm>
 #include <deque>
 #include <fstream>
@@ -71,13 +69,11 @@ Mount mount_of(const std::filesystem::path& path) {
     std::istringstream fields(line);
     std::string field;
     if (!(fields >> field) || field != number) continue;
-    unsigned high = 0;
-    unsigned low = 0;
-    (fields >> field >> high).ignore() >> low;
     while (fields >> field && field != "-") {
     }
-    Mount mount{.device = makedev(high, low), .type = {}, .source = {}};
-    fields >> mount.type >> mount.source;
+    Mount mount;
+    fields >> mount.type >> mount.source >> field;
+    mount.is_read_only = field == "ro" || field.starts_with("ro,");
     return mount;
   }
   return {};

@@ -26,9 +26,9 @@ bool is_in_public_directory(const std::filesystem::path& path);
 
 // As /proc/self/mountinfo has it.
 struct Mount {
-  dev_t device = 0;
   std::string type;
   std::string source;
+  bool is_read_only = false;  // The filesystem itself, and not just this mount of it.
 };
 
 // The one that has this file. Empty if the file has gone.

@@ -71,7 +71,12 @@ struct FdMessage {
 std::optional<gid_t> find_group(const std::string& name) {
   if (name.empty()) return std::nullopt;
   const group* entry = getgrnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): at start only
-  return entry == nullptr ? std::nullopt : std::optional(entry->gr_gid);
+  if (entry != nullptr) return entry->gr_gid;
+  gid_t number = 0;  // As for chown, a name comes first. A pod's group often has none.
+  const char* end = name.c_str() + name.size();
+  const auto [rest, error] = std::from_chars(name.c_str(), end, number);
+  const bool is_number = error == std::errc() && rest == end && number != ~gid_t{0};
+  return is_number ? std::optional(number) : std::nullopt;
 }
 
 Fd connect_unix(const std::string& path) {

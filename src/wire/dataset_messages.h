@@ -133,7 +133,10 @@ struct OpenDataset {
   Tag tag;
   DatasetKey key;
   std::uint64_t unpacked_bytes = 0;
-  std::uint64_t verify = 0;  // Not zero: a copy that is here already is hashed first.
+  std::uint32_t verify = 0;  // Not zero: a copy that is here already is hashed first.
+  // Not zero: it is rejected unless that copy passes. The worker is using the copy already, so a
+  // wait for room, or for a turn, would be a wait for itself.
+  std::uint32_t only_checks = 0;
   // A worker's puts with one `batch`, unless that is zero, are sealed together. One that `has_more`
   // is answered by an empty Done once it is loaded, and the last has an outcome for each.
   std::uint32_t batch = 0;

@@ -24,7 +24,6 @@ constexpr std::uint64_t kSmallestPart = 4 * kPage;
 constexpr std::uint64_t kBytesForEntry = 1280;
 constexpr std::uint64_t kBytesForIndex = 768;  // Only if it has several pages.
 constexpr std::uint64_t kLeastForEntry = 768;  // Its inode and its name take more on any kernel.
-constexpr std::size_t kShortestLinkInPage = 128;
 
 struct Header {
   std::uint32_t entries;
@@ -38,7 +37,7 @@ struct StoredEntry {
   std::uint32_t parent;
   std::uint32_t same_as;
   std::uint16_t name_length;
-  std::uint16_t link_length;
+  std::uint16_t unused;
   std::uint16_t mode;
   std::uint16_t kind;
 };
@@ -82,11 +81,8 @@ tl::unexpected<Error> unsound(std::string_view why) {
 }
 
 bool is_possible(const Entry& entry) {
-  const bool is_link = entry.kind == Kind::kLink;
-  return entry.kind <= Kind::kOther && (entry.kind == Kind::kFile || entry.size == 0) &&
-         entry.mode <= (entry.kind == Kind::kDirectory ? 03777 : 0777) &&
-         is_link != entry.link.empty() && entry.link.size() < PATH_MAX &&
-         entry.link.find('\0') == std::string::npos && !(is_link && entry.is_root());
+  return entry.kind <= Kind::kDirectory && (entry.kind == Kind::kFile || entry.size == 0) &&
+         entry.mode <= (entry.kind == Kind::kDirectory ? 03777 : 0777);
 }
 
 bool is_further_name(const Entry& entry, const Entry& first) {
@@ -95,7 +91,7 @@ bool is_further_name(const Entry& entry, const Entry& first) {
 }
 
 Result<> check_entries(const std::vector<Entry>& entries) {
-  if (entries.empty() || entries.front().kind == Kind::kOther) return unsound("it is empty");
+  if (entries.empty()) return unsound("it is empty");
   std::vector<std::size_t> levels(entries.size());
   std::uint64_t bytes = 0;
   for (std::size_t i = 0; i < entries.size(); ++i) {
@@ -110,7 +106,7 @@ Result<> check_entries(const std::vector<Entry>& entries) {
       if (entry.size > Layout::kLargestObject - bytes) return unsound("a size is impossible");
       bytes += entry.size;
     }
-    if (entry.is_root()) continue;
+    if (i == 0 && entry.is_root()) continue;
     if (entry.parent >= i || entries[entry.parent].kind != Kind::kDirectory) {
       return unsound("an entry is not in a directory");
     }
@@ -164,11 +160,9 @@ Buffer Manifest::encode() const {
                                 static_cast<std::uint32_t>(label.size()), user}));
   for (const Entry& entry : entries) {
     extend(bytes, bytes_of(StoredEntry{entry.size, entry.modified_ns, entry.parent, entry.same_as,
-                                       static_cast<std::uint16_t>(entry.name.size()),
-                                       static_cast<std::uint16_t>(entry.link.size()), entry.mode,
+                                       static_cast<std::uint16_t>(entry.name.size()), 0, entry.mode,
                                        static_cast<std::uint16_t>(entry.kind)}));
     extend(bytes, std::as_bytes(std::span(entry.name)));
-    extend(bytes, std::as_bytes(std::span(entry.link)));
   }
   extend(bytes, std::as_bytes(std::span(label)));
   return bytes;
@@ -183,8 +177,7 @@ Result<Manifest> Manifest::decode(Bytes pack) {
     const auto stored = cursor.take<StoredEntry>();
     manifest.entries.push_back({cursor.take_text(stored.name_length), stored.parent,
                                 static_cast<Kind>(stored.kind), stored.mode, stored.size,
-                                stored.modified_ns, cursor.take_text(stored.link_length),
-                                stored.same_as});
+                                stored.modified_ns, stored.same_as});
   }
   manifest.label = cursor.take_text(header.label_length);
   if (cursor.ran_short()) return unsound("it is cut short");
@@ -196,7 +189,7 @@ Manifest::Plan Manifest::plan() const {
   std::vector<std::uint32_t> large;
   std::uint64_t pack_size = sizeof(Header) + label.size();
   for (std::uint32_t i = 0; i < entries.size(); ++i) {
-    pack_size += sizeof(StoredEntry) + entries[i].name.size() + entries[i].link.size();
+    pack_size += sizeof(StoredEntry) + entries[i].name.size();
     if (entries[i].has_own_bytes() && entries[i].size >= kSmallestPart) large.push_back(i);
   }
   std::ranges::sort(large, std::greater(), [&](auto i) { return std::pair(entries[i].size, i); });
@@ -213,10 +206,10 @@ Manifest::Plan Manifest::plan() const {
     path_lengths[i] = (entry.is_root() ? 0 : path_lengths[entry.parent] + 1) + entry.name.size();
     const bool has_index = entry.has_own_bytes() && entry.size > kPage;
     const std::uint64_t estimate = kBytesForEntry + (has_index ? kBytesForIndex : 0) +
-                                   (2 * (entry.name.size() + entry.link.size() + path_lengths[i]));
-    plan.shape.unpacked_bytes += estimate + (entry.link.size() >= kShortestLinkInPage ? kPage : 0);
+                                   (2 * (entry.name.size() + path_lengths[i]));
+    plan.shape.unpacked_bytes += estimate;
     if (plan.places[i].part != 0) continue;
-    const bool has_inode = entry.kind != Kind::kOther && entry.same_as == kNoEntry;
+    const bool has_inode = entry.same_as == kNoEntry;
     plan.most_slack += estimate - (has_inode ? kLeastForEntry : 0);
     if (entry.same_as != kNoEntry) plan.places[i] = plan.places[entry.same_as];
     if (!entry.has_own_bytes()) continue;

@@ -24,8 +24,6 @@ namespace plasmid::wire {
 inline constexpr std::size_t kMostParts = 4096;
 inline constexpr std::size_t kMostLevels = 200;
 inline constexpr std::size_t kLongestLabel = 4096;
-// A directory of more files is covered with one mount, so its copy must have the master's times.
-inline constexpr std::size_t kMostCoveredSingly = 4096;
 
 struct DatasetKey {
   // How many primaries to keep. Zero for a path's dataset, which has a master copy instead.
@@ -62,14 +60,9 @@ struct Manifest {
   static constexpr std::uint32_t kNoEntry = ~std::uint32_t{0};
   static constexpr std::uint32_t kNoParent = kNoEntry;
 
-  enum class Kind : std::uint8_t {
-    kFile,
-    kDirectory,
-    kLink,   // Only in a path's dataset.
-    kOther,  // The master copy has it, and the node's copy does not.
-  };
+  enum class Kind : std::uint8_t { kFile, kDirectory };
 
-  // The first is the dataset's root. Further roots have what its links lead to.
+  // The first is the dataset's root.
   struct Entry {
     std::string name;                  // One component of a path.
     std::uint32_t parent = kNoParent;  // An earlier entry.
@@ -79,7 +72,6 @@ struct Manifest {
     std::uint16_t mode = 0;
     std::uint64_t size = 0;
     std::int64_t modified_ns = 0;
-    std::string link;                  // Its text.
     std::uint32_t same_as = kNoEntry;  // For a file's further name: the first.
 
     bool is_root() const { return parent == kNoParent; }
@@ -106,13 +98,13 @@ struct Manifest {
   // The start of the pack.
   Buffer encode() const;
   // Anyone may have made `pack`. No name in a manifest that this accepts leads out of its root,
-  // or through a link, and no file of it is set-uid.
+  // and no file of it is set-uid.
   static Result<Manifest> decode(Bytes pack);
 
   Plan plan() const;
   // About what an entry adds to a plan's room, if it is among the largest or is small.
   static std::uint64_t room_for(const Entry& entry);
-  // For each entry, its path from the directory that holds the roots.
+  // For each entry, its path from the directory that holds the root.
   std::vector<std::string> paths() const;
   // A file of several names counts once.
   std::uint64_t file_bytes() const;

@@ -38,7 +38,8 @@ struct Welcome {
   std::uint64_t spill_bytes;  // What it can keep beyond that.
   // Not zero: connections that have ended left so many pushes that this one's may be rejected at
   // any time. It must see each taken before it promises anything, and else Throttle and try again.
-  std::uint64_t must_confirm_pushes;
+  std::uint32_t must_confirm_pushes;
+  std::uint32_t are_datasets_immutable;
 };
 
 // Comes unasked when the members or their states have changed. Items: as in Welcome.

@@ -28,9 +28,6 @@ from support import PROGRAM, run
 # A shell starts background jobs with Ctrl-C ignored, and what the tests start would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
-if os.geteuid() != 0:  # A developer is usually in further groups, and would get no covers.
-    os.environ["PLASMID_HIDE_GROUPS"] = "1"
-
 
 def pytest_collection_finish():
     """Or a full garbage collection would stop the relays and the timed calls for over 0.1 s."""

@@ -1,4 +1,4 @@
-// For LD_PRELOAD in `plasmid run`. The directories "current" and "other" in the working directory
+// For LD_PRELOAD in a loader. The directories "current" and "other" in the working directory
 // have changed places whenever a file called "b" is looked up, and are back for one called "a".
 // Each time they also get new times, as from a file that came and went in them.
 #include <dlfcn.h>

@@ -1,4 +1,4 @@
-// For LD_PRELOAD in `plasmid run`. Every filesystem then keeps whole seconds only. It also
+// For LD_PRELOAD in a loader. Every filesystem then keeps whole seconds only. It also
 // forges the manifest of any dataset that has a file called "xxxxxxxxxxxxx".
 #include <dlfcn.h>
 #include <fcntl.h>

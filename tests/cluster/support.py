@@ -250,5 +250,13 @@ def read_dataset(store: plasmid.Store, source: str | Path) -> dict[str, bytes | 
         return contents_of(dataset._copy)
 
 
+def on_nodes_copy(socket: object, source: object, *command: object) -> list[object]:
+    """The words that open a dataset and run a command on the node's copy, {X}, even as root."""
+    script = """import plasmid, subprocess, sys
+with plasmid.datasets.open(plasmid.connect(sys.argv[1]), sys.argv[2]) as dataset:
+    exit(subprocess.call([word.replace("{X}", str(dataset._copy)) for word in sys.argv[3:]]))"""
+    return [sys.executable, "-c", script, socket, source, *command]
+
+
 def total_of(counter: str, stores: list[plasmid.Store]) -> int:
     return sum(store.stats()[counter] for store in stores)

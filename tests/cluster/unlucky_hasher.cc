@@ -1,14 +1,10 @@
 // For LD_PRELOAD. It stands for a writer with mappings of the files `a` and `b`, that gets its turn
-// just before each read of either. It sets `b` to 1 only while `a` is 1. With $TURNS, it
-// rests after so many turns.
+// just before each read of either. It sets `b` to 1 only while `a` is 1.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-
-#include <climits>
-#include <cstdlib>
 
 namespace {
 
@@ -32,17 +28,15 @@ struct Flag {
 
 const Flag a("a");
 const Flag b("b");
-long turns =
-    std::getenv("TURNS") != nullptr ? std::strtol(std::getenv("TURNS"), nullptr, 10) : LONG_MAX;
 
 }  // namespace
 
 extern "C" ssize_t pread(int file, void* buffer, size_t count, off_t offset) {
-  if (a.is(file) && turns-- > 0) {
+  if (a.is(file)) {
     *b.byte = '0';
     *a.byte = '0';
   }
-  if (b.is(file) && turns-- > 0) {
+  if (b.is(file)) {
     *a.byte = '1';
     *b.byte = '1';
   }

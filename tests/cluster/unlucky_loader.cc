@@ -1,4 +1,4 @@
-// For LD_PRELOAD in `plasmid run`. All files then seem to have been written in the same tick. And
+// For LD_PRELOAD in a loader. All files then seem to have been written in the same tick. And
 // the first time that a file called "flipped" is opened, the links "current" and "other" in the
 // working directory change places for just that moment.
 #include <dlfcn.h>

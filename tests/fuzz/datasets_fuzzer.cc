@@ -110,6 +110,7 @@ struct Machine {
     bool is_loading = false;
     bool is_sealed = false;
     bool has_more = false;
+    bool only_checks = false;
     std::optional<Extent> held{};
   };
 
@@ -279,7 +280,7 @@ class Scene : ClusterScene {
     open.is_answered = true;
     if (const auto opened = message.as<wire::DatasetOpened>()) open.held = image_at(opened->items);
     check(
-        open.held || !open.key.is_path() ||
+        open.held || !open.key.is_path() || open.only_checks ||
             message.as<wire::Rejected>()->code == static_cast<std::uint64_t>(ErrorCode::kStoreFull),
         "a path fails only for want of room");
     check_bytes(machine, open);
@@ -294,10 +295,14 @@ class Scene : ClusterScene {
 
   void open(Machine& machine, const Key& key, const wire::Shape& shape, std::uint32_t batch = 0,
             std::uint32_t has_more = 0) {
-    machine.opens[machine.next_tag] = {.key = key, .has_more = has_more != 0};
+    const bool is_put = !key.is_path() && !shape.parts.empty();
+    const std::uint32_t only_checks = !is_put && machine.next_tag % 10 == 9 ? 1 : 0;
+    machine.opens[machine.next_tag] = {
+        .key = key, .has_more = has_more != 0, .only_checks = only_checks != 0};
     const wire::Tag tag = machine.next_tag++;
-    machine.say(wire::OpenDataset{tag, key, shape.unpacked_bytes, tag % 2, batch, has_more},
-                shape.parts);
+    machine.say(wire::OpenDataset{tag, key, shape.unpacked_bytes, tag % 2 != 0 ? 1U : 0U,
+                                  only_checks, batch, has_more},
+                only_checks != 0 ? std::vector<std::uint64_t>() : shape.parts);
   }
 
   Key any_put() { return puts_.empty() ? key_of(1, 0) : input_.pick(puts_); }

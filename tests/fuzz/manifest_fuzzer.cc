@@ -21,9 +21,8 @@ Buffer make_pack(Input& input) {
     };
     manifest.entries.push_back({.name = std::string(input.pick(kNames)),
                                 .parent = some_entry(),
-                                .kind = static_cast<Manifest::Kind>(input.below(4)),
+                                .kind = static_cast<Manifest::Kind>(input.below(3)),
                                 .size = input.pick(kSizes),
-                                .link = std::string(input.one_in(4) ? input.pick(kNames) : ""),
                                 .same_as = some_entry()});
   }
   Buffer pack = input.one_in(16) ? input.rest() : manifest.encode();
@@ -44,7 +43,7 @@ void run(Input& input) {
     check(path.lexically_normal().string() == "/home/" + paths[i], "a path means what it says");
     const Manifest::Entry& entry = manifest->entries[i];
     check(entry.is_root() || manifest->entries.at(entry.parent).kind == Manifest::Kind::kDirectory,
-          "no path leads through a link");
+          "no path leads through a file");
     check(entry.kind != Manifest::Kind::kFile || (entry.mode & 07000) == 0, "no file is set-uid");
     const std::uint64_t part = plan.shape.parts.at(plan.places[i].part);
     check(

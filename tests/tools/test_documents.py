@@ -15,6 +15,7 @@ JOURNAL = sorted(ROOT.glob("journal/**/*.md"))
 # The journal is history, so it may name what has since been removed.
 CURRENT = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "examples/README.md"])
 OPTIONS_OF_OTHER_PROGRAMS = {"--mem", "--memory-limit", "--overlap", "--shm-size", "--temp-dir"}
+OPTIONS_THAT_HAVE_GONE = {"--no-mount", "--writable"}
 
 
 def each_of(documents: list[Path]):
@@ -96,7 +97,8 @@ def test_every_option_that_is_named_by_itself_exists():
     known = OPTIONS_OF_OTHER_PROGRAMS.union(*map(options_of, commands))
     for document in CURRENT:
         named = options_in(" ".join(code for code in code_in(document) if code.startswith("--")))
-        assert named - known == set(), document
+        gone = OPTIONS_THAT_HAVE_GONE if document.name == "CHANGELOG.md" else set()
+        assert named - known - gone == set(), document
 
 
 @each_of(CURRENT)

@@ -1,7 +1,6 @@
 """Every node runs `plasmid run` on one path at once: how soon do the commands start?"""
 
 import os
-import shutil
 import statistics
 import subprocess
 import tempfile
@@ -19,6 +18,7 @@ from plasmid_bench.report import BenchError, describe_rate, describe_size, print
 
 _SPARE_BYTES_A_FILE = 20_000  # A small one takes whole pages, and its bytes a second time.
 _NODES_TIMED_WARM = 10
+_AS_A_USER = ("unshare", "--map-user=1", "--map-group=1")  # Root would be given the master copy.
 _COMPARE = 'diff -rq "$X" "$0" && test "$(find "$X" -type f -exec stat -fc%T {} + | uniq)" = tmpfs'
 
 
@@ -41,15 +41,13 @@ def run(options: Namespace) -> dict[str, object]:
         Cluster(network, stores, options.node_options) as cluster,
     ):
         source = _make_source(Path(scratch, "index"), options)
-        # Under `plasmid run`, the source's own name leads to the node's copy.
-        master = shutil.copytree(source, Path(scratch, "master"), copy_function=os.link)
         reading = _seconds_to_read_and_hash(cluster.nodes[0], source, options.size)
         progress("  the clock runs")
         cold = _seconds_to_start(cluster.nodes, source)
         counters = _sum_counters(cluster.nodes)
         warm = [_seconds_to_start([node], source) for node in cluster.nodes[:_NODES_TIMED_WARM]]
         moved_warm = _sum_counters(cluster.nodes)["received_bytes"] - counters["received_bytes"]
-        _start_all(cluster.nodes, source, "sh", "-c", _COMPARE, master)
+        _start_all(cluster.nodes, source, "sh", "-c", _COMPARE, source)
     limit = options.size * 8 / options.rate
     figures = {
         "cold_seconds": cold,
@@ -97,7 +95,7 @@ def _seconds_to_start(nodes: Sequence[launch.Node], source: Path) -> float:
 
 def _start_all(nodes: Sequence[launch.Node], source: Path, *command: object) -> list[bytes]:
     """Gives what each printed."""
-    words = [native_binary(), "run", f"--input=X={source}"]
+    words = [*_AS_A_USER, native_binary(), "run", f"--snapshot=X={source}"]
     runs = [
         subprocess.Popen(
             [*words, f"--socket={node.socket}", "--", *map(str, command)], stdout=subprocess.PIPE

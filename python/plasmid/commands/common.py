@@ -7,7 +7,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from plasmid import Store
 from plasmid._native import format_size, parse_duration, put_datasets
@@ -75,14 +75,19 @@ def progress(label: str, total: int | None, done: Callable[[], int]) -> Iterator
 
 
 def put_into(
-    saved: list[str], store: Store, paths: list[str], copies: int | None, label: str
+    saved: list[str],
+    store: Store,
+    paths: list[str],
+    copies: int | None,
+    label: bytes = b"",
+    labels: Sequence[str] = (),
 ) -> None:
     """Puts all these datasets or none, and adds their names to `saved`.
 
     No line of Python runs between the put's return and their entry there, so no signal's exception
     can come between them.
     """
-    put = itertools.starmap(put_datasets, [(store, paths, copies, os.fsencode(label))])
+    put = itertools.starmap(put_datasets, [(store, paths, copies, label, None, labels)])
     saved.extend(itertools.chain.from_iterable(put))
 
 

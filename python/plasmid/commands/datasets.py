@@ -59,7 +59,7 @@ def put(argv: list[str]) -> int:
                 if path == "-":
                     path, label = _spool_input(store, cleanup), label or "standard input"
                 with _progress("Reading", store, "dataset_read_bytes"):
-                    put_into(saved, store, [path], args.copies, label)
+                    put_into(saved, store, [path], args.copies, os.fsencode(label))
                 write_and_block_signals(output, f"{saved[0]}\n".encode())
                 saved.clear()  # A name that was given must stay good.
         except BaseException:

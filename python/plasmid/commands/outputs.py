@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import stat
 from pathlib import Path
 
@@ -33,3 +34,19 @@ def link_targets(path: str) -> set[str]:
                     if not Path(entry).is_relative_to(target):  # The put refuses a loop.
                         unlisted.append(target)
     return targets
+
+
+def stage(path: str, to: Path, going: tuple[str, ...]) -> None:
+    """Makes what a put takes for `path`, but needs nothing under the directories that are `going`.
+
+    Their files are copied, and all others are linked to.
+    """
+    os.stat(path)  # A loop of links ends here.
+    real = os.path.realpath(path)
+    if not os.path.isdir(real):
+        (shutil.copy2 if real.startswith(going) else os.symlink)(real, to)
+        return
+    to.mkdir(0o700)
+    for name in os.listdir(real):
+        stage(os.path.join(path, name), to / name, going)
+    shutil.copystat(real, to)

@@ -2,23 +2,21 @@
 
 import argparse
 import contextlib
+import itertools
 import os
 import re
-import resource
 import shlex
-import shutil
 import signal
 import sys
 import time
 from pathlib import Path
 
 import plasmid
-from plasmid import datasets, layout
-from plasmid._native import Cover, make_cover, pidfd_send_signal
-from plasmid.closed_files import why_no_user_namespace
+from plasmid import datasets
+from plasmid._native import Snapshot, sweep_datasets, take_snapshot
 from plasmid.commands.common import copy_count, describe, node_parser, put_into
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
-from plasmid.commands.outputs import link_targets
+from plasmid.commands.outputs import link_targets, stage
 from plasmid.commands.supervise import (
     IGNORED_SIGNALS,
     OUR_FAILURE,
@@ -28,13 +26,15 @@ from plasmid.commands.supervise import (
     supervise,
 )
 from plasmid.commands.writers import Writers
-from plasmid.cover_watch import watching
 from plasmid.janitor import janitor
-from plasmid.scripts import why_not_to_mount, with_its_scripts
 
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died before the names were written.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
+GONE = {
+    "--writable": "leave it out, since --input now gives a path as it is",
+    "--no-mount": "leave it out, since nothing is mounted any more",
+}
 
 
 def run(argv: list[str]) -> int:
@@ -44,17 +44,14 @@ def run(argv: list[str]) -> int:
             if args.output:
                 _check_copies(store, args.copies or 1)
                 writers = Writers([path for _, path in args.output])
-            open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-            resource.setrlimit(resource.RLIMIT_NOFILE, (open_files[1],) * 2)  # Each input has one.
-            has_puts = any(datasets.is_name(source) for _, source in args.input)
+            has_puts = any(datasets.is_name(source) for _, source in args.input + args.snapshot)
             spool = _make_spool(args, held) if has_puts else None
-            cover = _cover(store, args, spool)
-            held.callback(cover.close)
-            status = _run_command(args, cover, open_files)
+            snapshots = _take_snapshots(store, args, spool, held)
+            status = _run_command(args, snapshots)
             if status == 0 and args.output:
-                status = _release_and_save(args, cover, spool, writers)
+                status = _release_and_save(args, list(snapshots.values()), spool, writers, held)
     except (plasmid.Error, OSError) as error:
-        return complain(describe(error))
+        status = complain(describe(error))
     exit_as(status)
 
 
@@ -67,7 +64,7 @@ def _check_copies(store: plasmid.Store, copies: int) -> None:
 
 
 def _make_spool(args: argparse.Namespace, held: contextlib.ExitStack) -> Path:
-    """A directory for puts to appear in, which goes even if this process is killed."""
+    """A directory for private copies of inputs, which goes even if this process is killed."""
     spool = Path(os.path.realpath(spool_path("run")))
     _refuse_to_save(spool, {os.path.realpath(path) for _, path in args.output})
     held.enter_context(janitor(spool))
@@ -87,64 +84,61 @@ def _refuse_to_save(spool: Path, saved: set[str]) -> None:
         )
 
 
-def _cover(store: plasmid.Store, args: argparse.Namespace, spool: Path | None) -> Cover:
-    sources = [source for _, source in args.input]
-    writable = [path for _, path in args.output] + args.writable + [args.names] * bool(args.names)
-    program = shutil.which(args.command[0]) or ""
-    texts = with_its_scripts(args.command, sources) if args.mount and sources else []
-    if why := why_not_to_mount(texts) or why_no_user_namespace(texts, sources):
-        complain(f"nothing is mounted, since {why}")
-        args.mount = False
-    cover = make_cover(store, sources, writable, args.mount, None, program, spool or "")
-    for note in cover.notes:
-        complain(note)
-    return cover
+def _take_snapshots(
+    store: plasmid.Store, args: argparse.Namespace, spool: Path | None, held: contextlib.ExitStack
+) -> dict[str, Snapshot]:
+    """Puts come first, since a path that finds no room can be read where it is."""
+    puts = [(name, source) for name, source in args.input if datasets.is_name(source)]
+    for _, path in (each for each in args.input if each not in puts):
+        if not os.access(path, os.R_OK, effective_ids=True):
+            os.stat(path)
+            raise plasmid.InvalidArgument(f"{path}: Permission denied")
+    written = [path for _, path in args.output] + [args.names] * bool(args.names)
+    for (_, source), path in itertools.product(args.snapshot, written):
+        if Path(os.path.realpath(path)).is_relative_to(os.path.realpath(source)):
+            raise plasmid.InvalidArgument(
+                f"{path} is in {source}, which must not change while its snapshot is in use"
+            )
+    snapshots = {}
+    for name, source in puts + sorted(args.snapshot, key=lambda it: not datasets.is_name(it[1])):
+        snapshots[name] = snapshot = take_snapshot(store, source, None, spool or "")
+        held.callback(snapshot.close)
+        if snapshot.note and (name, source) in args.snapshot:
+            complain(snapshot.note)
+    return snapshots
 
 
-def _run_command(args: argparse.Namespace, cover: Cover, open_files: tuple[int, int]) -> int:
-    named = zip((name for name, _ in args.input), cover.paths, strict=True)
-    typed = dict(args.output) | {name: path for name, path in named if name}
+def _run_command(args: argparse.Namespace, snapshots: dict[str, Snapshot]) -> int:
+    typed = dict(args.output)
+    typed |= {name: _absolute(path) for name, path in args.input if name}
+    typed |= {name: snapshot.path for name, snapshot in snapshots.items()}
     paths = {name: _from_anywhere(path) for name, path in typed.items()}
     command = [_fill_in(word, paths, typed) for word in args.command]
-
-    variables = dict(paths)
-    if args.input and args.mount and os.geteuid() != 0:  # A user namespace hides whose the node is.
-        with contextlib.suppress(OSError):
-            variables |= layout.vouch_for(args.socket or layout.default_socket())
-
-    def prepare() -> None:
-        cover.enter()
-        resource.setrlimit(resource.RLIMIT_NOFILE, open_files)
-
-    sent: list[int] = []
-
-    def watch(pidfd: int) -> contextlib.AbstractContextManager:
-        def signal_command(number: int) -> None:  # It may have left the cover's namespace.
-            sent.append(number)
-            with contextlib.suppress(ProcessLookupError, PermissionError):
-                if number == signal.SIGKILL:
-                    pidfd_send_signal(pidfd, number)
-
-        return watching(cover, signal_command)
-
-    environment = _environment(variables)
-    status = supervise(command, environment, prepare, watch, waits_for_all=bool(args.output))
+    status, has_left_some = supervise(
+        command,
+        _environment(paths),
+        waits_for_all=bool(args.output),
+        harmless=args.harmless_signal,
+        after_all=sweep_datasets if snapshots else None,
+    )
     try:
-        cover.check()
+        for snapshot in snapshots.values():
+            snapshot.check()
     except plasmid.Error as error:
         failure = complain(str(error))
-        return status if status < 0 and not sent else failure  # A status of 1 may be an answer.
+        status = status if status < 0 else failure  # A status of 1 may be an answer.
+    if has_left_some:
+        exit_as(status)  # Closing nothing, so that the guard keeps the files for them.
     return status
 
 
 def _parse(argv: list[str]) -> argparse.Namespace:
     parser = node_parser(
         "run",
-        "Runs a command whose inputs come from this node's memory: the node's copy of each file "
-        "is mounted read-only over the master copy, for this command alone. {NAME} in its "
-        "arguments, and $NAME in its environment, are the path of an input or an output. The exit "
-        f"status is the command's, or {OUR_FAILURE} if an input could not be had or has changed, "
-        "or an output could not be saved.",
+        "Runs a command with inputs from this node's memory. {NAME} in its arguments, and $NAME in "
+        "its environment, are the path of a snapshot, an input or an output. The exit status is "
+        f"the command's, or {OUR_FAILURE} if an input could not be had, a snapshot or its source "
+        "has changed, or an output could not be saved.",
     )
     _add_input_options(parser)
     parser.add_argument(
@@ -168,24 +162,46 @@ def _parse(argv: list[str]) -> argparse.Namespace:
         metavar="FILE",
         help="where to write a line of NAME=DATASET for each output; default: standard error",
     )
+    parser.add_argument(
+        "--harmless-signal",
+        metavar="SIGNAL",
+        help="one such as USR1 that never makes this command stop early, so that its outputs are "
+        "saved all the same; may be repeated",
+        action="append",
+        default=[],
+        type=_signal,
+    )
     parser.add_argument("command", nargs=argparse.REMAINDER, metavar="-- COMMAND ...")
     args = parser.parse_args(argv)
+    for option, step in GONE.items():
+        if vars(args)[option] is not None:
+            parser.error(f"{option} has gone: {step}. To read from memory, use --snapshot NAME=DIR")
     if args.command[:1] == ["--"]:
         del args.command[0]
     if not args.command:
         parser.error("give a command to run, after --")
-    names = [name for name, _ in args.input + args.output if name]
+    names = [name for name, _ in args.snapshot + args.input + args.output if name]
     if len(set(names)) < len(names):
-        parser.error("each --input and --output needs a name of its own")
+        parser.error("each --snapshot, --input and --output needs a name of its own")
     return args
 
 
 def _add_input_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
+        "-s",
+        "--snapshot",
+        metavar="NAME=SOURCE",
+        help="a directory or a name from `plasmid put`, which is given as a read-only copy in "
+        "memory that all jobs on this node share; may be repeated",
+        action="append",
+        default=[],
+        type=_named,
+    )
+    parser.add_argument(
         "-i",
         "--input",
         metavar="[NAME=]SOURCE",
-        help="the path of a file or a directory, or with NAME= a name from `plasmid put`; "
+        help="a path, which is given as it is, or with NAME= a name from `plasmid put`; "
         "may be repeated",
         action="append",
         default=[],
@@ -200,21 +216,17 @@ def _add_input_options(parser: argparse.ArgumentParser) -> None:
         dest="input",
         type=_unnamed,
     )
-    parser.add_argument(
-        "--writable",
-        metavar="PATH",
-        help="what else the command writes inside an input, which is then left uncovered",
-        action="extend",
-        nargs="*",
-        default=[],
-    )
-    parser.add_argument(
-        "--no-mount",
-        help="read the master copies, and real copies of puts. This needs no user namespace, "
-        "in which set-uid programs such as sudo have no privileges",
-        action="store_false",
-        dest="mount",
-    )
+    for option in GONE:
+        parser.add_argument(option, dest=option, nargs="*", help=argparse.SUPPRESS)
+
+
+def _signal(text: str) -> int:
+    try:
+        if text.isdigit():
+            return signal.Signals(int(text))
+        return signal.Signals["SIG" + text.upper().removeprefix("SIG")]
+    except (KeyError, ValueError):
+        raise argparse.ArgumentTypeError(f"{text!r} is not a signal") from None
 
 
 def _input(text: str) -> tuple[str, str]:
@@ -246,11 +258,14 @@ def _named(text: str) -> tuple[str, str]:
     return name, value
 
 
+def _absolute(path: str) -> str:
+    return path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
+
+
 def _from_anywhere(path: str) -> str:
     """Absolute, unless that would add words that a shell splits, and the user has never typed."""
-    if os.path.isabs(path) or shlex.quote(os.getcwd()) != os.getcwd():
-        return path
-    return os.path.join(os.getcwd(), path)
+    is_plain = os.path.isabs(path) or shlex.quote(os.getcwd()) == os.getcwd()
+    return _absolute(path) if is_plain else path
 
 
 def _fill_in(word: str, paths: dict[str, str], typed: dict[str, str]) -> str:
@@ -271,16 +286,33 @@ def _environment(variables: dict[str, str]) -> list[bytes]:
 
 
 def _release_and_save(
-    args: argparse.Namespace, cover: Cover, spool: Path | None, writers: Writers
+    args: argparse.Namespace,
+    snapshots: list[Snapshot],
+    spool: Path | None,
+    writers: Writers,
+    held: contextlib.ExitStack,
 ) -> int:
-    """The outputs may need the inputs' room."""
+    """The outputs may need the inputs' room, so what they link to in those is copied first."""
     writers.end_pipes(args.names)
     if status := run_undoably(lambda: _check_outputs(args, writers)):
         return status
-    if spool and (status := run_undoably(lambda: _copy_linked(args, cover, spool))):
+    shared = [snapshot for snapshot in snapshots if not snapshot.note]
+    going = tuple(f"{os.path.dirname(snapshot.path)}/" for snapshot in shared)
+    staged = {}
+    for number, (_, path) in enumerate(args.output if snapshots else []):
+        targets = link_targets(path)
+        if any(f"{target}/".startswith(going) for target in targets):
+            spool = spool or _make_spool(args, held)
+            staged[path] = f"{spool}/{number}/{os.path.basename(os.path.abspath(path))}"
+        if spool:
+            _refuse_to_save(spool, targets)
+    if staged and (status := run_undoably(lambda: _copy_linked(staged, going))):
         return status
-    cover.release()
-    return run_undoably(lambda: _save_outputs(args))
+    for snapshot in shared:
+        if staged:
+            snapshot.check()
+        snapshot.close()
+    return run_undoably(lambda: _save_outputs(args, staged))
 
 
 def _check_outputs(args: argparse.Namespace, writers: Writers) -> int:
@@ -301,26 +333,26 @@ def _check_outputs(args: argparse.Namespace, writers: Writers) -> int:
     return 0
 
 
-def _copy_linked(args: argparse.Namespace, cover: Cover, spool: Path) -> int:
-    """An output may link to a put, whose path worked only for the command."""
-    targets = set().union(*(link_targets(path) for _, path in args.output))
+def _copy_linked(staged: dict[str, str], going: tuple[str, ...]) -> int:
     try:
-        _refuse_to_save(spool, targets)
-        for target in sorted(targets):
-            cover.copy_out(target)
-    except plasmid.Error as error:
-        return complain(f"cannot save what an output links to: {error}")
+        for path, copy in staged.items():
+            os.mkdir(os.path.dirname(copy))
+            stage(path, Path(copy), going)
+    except OSError as error:
+        return complain(f"cannot save what an output links to: {describe(error)}")
     return 0
 
 
-def _save_outputs(args: argparse.Namespace) -> int:
+def _save_outputs(args: argparse.Namespace, staged: dict[str, str]) -> int:
     """Saves all or none. It connects anew, since the node may have restarted during the command."""
     saved: list[str] = []
+    paths = [staged.get(path, path) for _, path in args.output]
+    labels = [os.path.abspath(path) if path in staged else "" for _, path in args.output]
     try:
         with plasmid.connect(args.socket) as store:
             try:
                 try:
-                    put_into(saved, store, [path for _, path in args.output], args.copies, "")
+                    put_into(saved, store, paths, args.copies, labels=labels)
                     _write_names(args, saved)
                 finally:  # The one KeyboardInterrupt may come even here, but no later.
                     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())

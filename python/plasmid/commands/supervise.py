@@ -3,7 +3,8 @@
 A process that is killed can tell nobody. So a guard stands between the two. The kernel tells it of
 our death, and it ends all that the command has started, which would otherwise hold memory that the
 node has counted as free. The guard has a session of its own, so it is spared when our whole group
-is killed. The command stays in our group.
+is killed. The command stays in our group, and so does a witness, which tells whether a signal was
+sent to all of that.
 """
 
 import contextlib
@@ -14,10 +15,10 @@ import resource
 import select
 import shutil
 import signal
+import socket
 import sys
 import traceback
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -36,21 +37,23 @@ ASKS_FOR_PROGRESS = {("dd", signal.SIGUSR1), ("xz", signal.SIGUSR1)}
 # In this, the native program lists the signals that its caller ignored and Python ignores anyway.
 IGNORED_SIGNALS = "_PLASMID_IGNORED_SIGNALS"
 QUIET_SECONDS = 5  # A longer wait for the command's descendants is explained.
+WITNESS_SECONDS = 2
 
 
 def supervise(
     command: list[str],
     environment: list[bytes],
-    prepare: Callable[[], None],
-    meanwhile: Callable[[int], AbstractContextManager],
     *,
     waits_for_all: bool,
-) -> int:
+    harmless: Collection[int],
+    after_all: Callable[[], None] | None,
+) -> tuple[int, bool]:
     """Returns the exit status, or minus the signal that ended it. Signals stay blocked.
 
     With `waits_for_all`, a command has succeeded only if no fatal signal came meanwhile, and once
-    all that it started has ended too. `prepare` is called in the command's process, just before the
-    command takes it over. The command runs in the block of `meanwhile`, which is given its pidfd.
+    all that it started has ended too. With `after_all`, the guard stays for as long as anything
+    that the command has left running, with this process's locks, and then calls that. The second
+    result says whether it has stayed.
     """
     ignored = os.environ.get(IGNORED_SIGNALS, "").split()
     actions: dict[int, Any] = {
@@ -67,7 +70,7 @@ def supervise(
         os.close(tells_pid)
         if not os.read(gate, 1):
             return CANNOT_RUN
-        return _execute(command, environment, actions, mask, prepare)
+        return _execute(command, environment, actions, mask)
 
     def guard() -> int:
         os.close(opens_gate)
@@ -75,7 +78,11 @@ def supervise(
         child = _fork(execute, signal.SIGKILL)
         os.setsid()
         os.write(tells_pid, b"%d" % child)
-        return _guard(child, runner, waits_for_all)
+        status = _guard(child, runner, waits_for_all)
+        if after_all and _has_children():
+            _stay_for_descendants(lambda: _report(runner, tells_pid, status))
+            after_all()
+        return status
 
     with contextlib.ExitStack() as descriptors:
         for descriptor in (hears_pid, gate, opens_gate):
@@ -83,11 +90,12 @@ def supervise(
         guard_pid = _fork(guard, ORPHANED)
         os.close(tells_pid)
         if not (pid := os.read(hears_pid, 32)):
-            return _wait_for(guard_pid)
+            return _wait_for(guard_pid), False
         descriptors.callback(os.close, pidfd := _native.pidfd_open(int(pid)))
-        descriptors.enter_context(meanwhile(pidfd))
+        relay = _Relay(guard_pid, hears_pid, int(pid), pidfd)
+        descriptors.callback(relay.close)
         os.write(opens_gate, b"\n")
-        return _relay_signals(guard_pid, int(pid), pidfd, waits_for_all)
+        return relay.run(waits_for_all, harmless), relay.reported is not None
 
 
 def run_undoably(body: Callable[[], int]) -> int:
@@ -199,7 +207,6 @@ def _execute(
     environment: list[bytes],
     actions: dict[int, Any],
     mask: set,
-    prepare: Callable[[], None],
 ) -> int:
     for number, action in actions.items():
         signal.signal(number, action)
@@ -209,7 +216,6 @@ def _execute(
     try:
         if not command[0]:  # As from an unset variable.
             raise FileNotFoundError(errno.ENOENT, "the command's name is empty")
-        prepare()
         _become(list(map(os.fsencode, command)), environment)
     except OSError as error:
         print(f"plasmid run: cannot run {command[0]}: {error.strerror}", file=sys.stderr)
@@ -252,30 +258,99 @@ def _is_running(child: int) -> bool:
     return os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
 
 
-def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) -> int:
-    """Until the guard ends. A signal that finds only the command's descendants ends them."""
-    has_ended = select.poll()
-    has_ended.register(pidfd, select.POLLIN)
-    cut_short_by = 0
-    while _is_running(guard):
-        info = signal.sigwaitinfo(WATCHED)
-        if info.si_signo == signal.SIGCHLD:
-            continue
-        if not has_ended.poll(0):
-            is_harmless = (program_of(command), info.si_signo) in ASKS_FOR_PROGRESS
-            is_harmless |= info.si_signo not in _fatal_signals()
-            with contextlib.suppress(ProcessLookupError, PermissionError):
-                _pass_on(info, command, pidfd)
-            if waits_for_all and not cut_short_by and not is_harmless:
-                cut_short_by = info.si_signo
-                complain(f"no output will be saved, since signal {cut_short_by} may cut it short")
-        elif waits_for_all and info.si_signo in _fatal_signals():
-            os.kill(guard, ORPHANED)
-            status = _wait_for(guard)
-            return -info.si_signo if status in (0, -signal.SIGKILL) else status
-        if info.si_signo == signal.SIGTSTP:
-            _stop_until_continued(None if has_ended.poll(0) else command)
-    return _wait_for(guard) or -cut_short_by
+class _Relay:
+    """Passes on signals until the guard ends, or reports that the command has."""
+
+    def __init__(self, guard: int, reports: int, command: int, pidfd: int) -> None:
+        self._guard, self._reports, self._command, self._pidfd = guard, reports, command, pidfd
+        self.reported: int | None = None
+        self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            self._witness = _fork(lambda: _witness(theirs), signal.SIGKILL)
+
+    def close(self) -> None:
+        os.kill(self._witness, signal.SIGKILL)
+        _wait_for(self._witness)
+        self._line.close()
+
+    def run(self, waits_for_all: bool, harmless: Collection[int]) -> int:
+        """A signal that finds only the command's descendants ends them."""
+        cut_short_by = 0
+        while not self._has_report() and _is_running(self._guard):
+            info = signal.sigwaitinfo(WATCHED)
+            if info.si_signo == signal.SIGCHLD:
+                continue
+            is_fatal = waits_for_all and info.si_signo in _fatal_signals().difference(harmless)
+            if not _is_readable(self._pidfd):
+                is_fatal &= (program_of(self._command), info.si_signo) not in ASKS_FOR_PROGRESS
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    self._pass_on(info)
+                if is_fatal and not cut_short_by:
+                    cut_short_by = info.si_signo
+                    complain(
+                        f"no output will be saved, since signal {cut_short_by} may cut it short"
+                    )
+            elif is_fatal:
+                os.kill(self._guard, ORPHANED)
+                _is_readable(self._reports, None)
+                status = self._status()
+                return -info.si_signo if status in (0, -signal.SIGKILL) else status
+            if info.si_signo == signal.SIGTSTP:
+                _stop_until_continued(None if _is_readable(self._pidfd) else self._command)
+        return self._status() or -cut_short_by
+
+    def _has_report(self) -> bool:
+        if _is_readable(self._reports) and (report := os.read(self._reports, 32)):
+            self.reported = int(report)
+        return self.reported is not None
+
+    def _status(self) -> int:
+        self._has_report()
+        return _wait_for(self._guard) if self.reported is None else self.reported
+
+    def _pass_on(self, info: signal.struct_siginfo) -> None:
+        """A terminal signals our whole group, but for a hang-up, which only a leader gets."""
+        is_from_terminal = info.si_code > 0
+        is_leaders_hang_up = info.si_signo == signal.SIGHUP and os.getsid(0) == os.getpid()
+        is_to_group = not is_leaders_hang_up if is_from_terminal else self._was_to_group(info)
+        group = os.getpgid(self._command)
+        if group == self._command and is_from_terminal:
+            os.killpg(group, info.si_signo)
+        elif not is_to_group or group != os.getpgrp():
+            _native.pidfd_send_signal(self._pidfd, info.si_signo)
+
+    def _was_to_group(self, info: signal.struct_siginfo) -> bool:
+        """In doubt it was not, since a lost signal is worse than a second one.
+
+        The kernel signals a group's youngest first. A kill by name or by parent reaches the witness
+        too, but not before the guard, which is older and is in no group of ours.
+        """
+        with contextlib.suppress(OSError):
+            self._line.send(b"%d" % info.si_signo)
+            if not _is_readable(self._line.fileno(), WITNESS_SECONDS):
+                self._line.close()  # A late answer would be taken for the next.
+            elif self._line.recv(32) == b"%d" % info.si_pid:
+                return not _is_pending(self._guard, info.si_signo)
+        return False
+
+
+def _witness(line: socket.socket) -> int:
+    """Says who has sent it the signal that it is asked about."""
+    while number := line.recv(32):
+        info = signal.sigtimedwait([int(number)], 0)
+        line.send(b"%d" % (info.si_pid if info else -1))
+    return 0
+
+
+def _is_pending(process: int, number: int) -> bool:
+    pending = Path(f"/proc/{process}/status").read_bytes().partition(b"\nShdPnd:")[2].split()[0]
+    return bool(int(pending, 16) >> (number - 1) & 1)
+
+
+def _is_readable(descriptor: int, seconds: int | None = 0) -> bool:
+    ready = select.poll()
+    ready.register(descriptor, select.POLLIN)
+    return bool(ready.poll(seconds and seconds * 1000))
 
 
 def _stop_until_continued(command: int | None) -> None:
@@ -291,17 +366,6 @@ def _stop_until_continued(command: int | None) -> None:
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTSTP])
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTSTP])
     signal_its_group(signal.SIGCONT)
-
-
-def _pass_on(info: signal.struct_siginfo, command: int, pidfd: int) -> None:
-    """A terminal signals our whole group, but for a hang-up, which only a session's leader gets."""
-    is_from_terminal = info.si_code > 0
-    is_leaders_hang_up = info.si_signo == signal.SIGHUP and os.getsid(0) == os.getpid()
-    group = os.getpgid(command)
-    if group == command and is_from_terminal:
-        os.killpg(group, info.si_signo)
-    elif not is_from_terminal or is_leaders_hang_up or group != os.getpgrp():
-        _native.pidfd_send_signal(pidfd, info.si_signo)
 
 
 def _guard(command: int, runner: int, waits_for_all: bool) -> int:
@@ -328,6 +392,35 @@ def _guard(command: int, runner: int, waits_for_all: bool) -> int:
                         return status
         except ChildProcessError:
             return 0
+
+
+def _has_children() -> bool:
+    try:
+        while os.waitpid(-1, os.WNOHANG)[0] != 0:
+            pass
+    except ChildProcessError:
+        return False
+    return True
+
+
+def _report(runner: int, pipe: int, status: int) -> None:
+    with contextlib.suppress(OSError):
+        os.write(pipe, b"%d" % status)
+        os.kill(runner, signal.SIGCHLD)
+
+
+def _stay_for_descendants(report: Callable[[], None]) -> None:
+    """It keeps nothing that the caller gave it, such as a pipe whose end is awaited."""
+    os.chdir("/")
+    for number in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if os.get_inheritable(number):
+                os.close(number)
+    report()
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            os.wait()
+    os.closerange(0, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
 
 
 def _explain_wait() -> None:

@@ -3,10 +3,13 @@
 #include <sched.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <atomic>
+#include <fstream>
 #include <future>
+#include <numeric>
+#include <sstream>
 
-#include "os/file_locks.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -18,13 +21,18 @@ constexpr unsigned kUnshareFirst = 2;
 
 constexpr Duration kBetweenSteps = std::chrono::milliseconds(2);
 
-// A container may allow only one of the two calls. The new table must not keep open what the
-// program closes meanwhile.
-bool take_own_descriptors(int kept) {
-  const int last = std::max(kept, STDERR_FILENO);
-  if (syscall(kCloseRange, last + 1, ~0U, kUnshareFirst) != 0) return unshare(CLONE_FILES) == 0;
-  if (last > STDERR_FILENO + 1) syscall(kCloseRange, STDERR_FILENO + 1, last - 1, 0);
-  return true;
+// A line is "1: POSIX  ADVISORY  WRITE 723 fe:01:1234 0 EOF". The kernel gives a page at a time,
+// and skips a line if an earlier one goes in between, so the list is read twice.
+bool has_record_locks() {
+  for (int reading = 0; reading < 2; ++reading) {
+    std::ifstream list("/proc/locks");
+    for (std::string line; std::getline(list, line);) {
+      std::array<std::string, 5> field;
+      std::istringstream(line) >> field[0] >> field[1] >> field[2] >> field[3] >> field[4];
+      if (field[1] == "POSIX" && field[4] == std::to_string(getpid())) return true;
+    }
+  }
+  return false;
 }
 
 // The thread, and the steps that the caller has yet to take for it.
@@ -51,7 +59,7 @@ struct ApartThread {
 };
 
 // Nothing if there can be no such thread.
-std::optional<Result<>> try_apart(int kept, const SourceStep& step,
+std::optional<Result<>> try_apart(const std::vector<int>& kept, const SourceStep& step,
                                   const std::function<Result<>(const SourceStep&)>& work) {
   const os::Uncancellable until_it_is_joined;
   std::packaged_task<std::optional<Result<>>(ApartThread&)> task([&](ApartThread& own) {
@@ -75,10 +83,31 @@ std::optional<Result<>> try_apart(int kept, const SourceStep& step,
 
 }  // namespace
 
-Result<> run_apart(int kept, const SourceStep& step,
+// A container may allow only one of the two calls. The new table must not keep open what the
+// program closes meanwhile.
+bool take_own_descriptors(std::vector<int> kept) {
+  std::ranges::sort(kept);
+  const int last = kept.empty() ? -1 : kept.back();
+  std::vector<int> others(last + 1);
+  std::iota(others.begin(), others.end(), 0);
+  if (syscall(kCloseRange, last + 1, ~0U, kUnshareFirst) != 0) {
+    if (unshare(CLONE_FILES) != 0) return false;
+    std::error_code error;
+    for (const auto& open : std::filesystem::directory_iterator("/proc/thread-self/fd", error)) {
+      others.push_back(std::stoi(open.path().filename()));
+    }
+  }
+  for (const int other : others) {
+    if (!std::ranges::binary_search(kept, other)) close(other);
+  }
+  return true;
+}
+
+Result<> run_apart(std::vector<int> kept, const SourceStep& step,
                    const std::function<Result<>(const SourceStep&)>& work) {
+  kept.insert(kept.end(), {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO});
   if (std::optional<Result<>> done = try_apart(kept, step, work)) return *done;
-  if (!os::FileLocks().has_record_locks(getpid())) return work(step);
+  if (!has_record_locks()) return work(step);
   return fail(ErrorCode::kSystem,
               "cannot start a thread with descriptors of its own, and without one, reading files "
               "could end this process's locks on them");

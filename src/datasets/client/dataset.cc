@@ -10,7 +10,7 @@
 #include "datasets/client/node_tree.h"
 #include "os/accounts.h"
 #include "os/dataset_home.h"
-#include "os/mount_namespace.h"
+#include "os/read_only_view.h"
 
 namespace plasmid {
 namespace {
@@ -64,15 +64,15 @@ int tree_to_open(const Dataset::State& dataset) {
 
 Dataset::State& indexed(Dataset::State& dataset) {
   std::call_once(dataset.is_indexed, [&] {
-    if (dataset.lock && !dataset.is_only_read)
+    if (dataset.lock && !dataset.is_only_read && !dataset.stand_in)
       dataset.view = os::read_only_view(dataset.lock.get(), dataset.root.parent_path().filename());
     if (dataset.given.empty()) {
       dataset.listing = NodeTree(dataset).list().value_or(std::vector<std::string>());
       std::ranges::sort(dataset.listing);
     } else if (dataset.master && dataset.lock) {
-      if (!dataset.snapshot) dataset.snapshot.emplace(*dataset.master);
+      dataset.path_files.emplace(*dataset.master);
     } else {
-      dataset.snapshot.emplace(dataset.given);
+      dataset.path_files.emplace(dataset.given);
     }
   });
   return dataset;
@@ -125,7 +125,7 @@ Result<fs::path> own_directory(Dataset::State& dataset) {
 int safe_to_hand_on(Dataset::State& dataset, int file) {
   struct stat status{};
   struct stat tree{};
-  if (file < 0 || dataset.view || !dataset.lock || dataset.is_only_read ||
+  if (file < 0 || dataset.view || !dataset.lock || dataset.is_only_read || dataset.stand_in ||
       fstat(file, &status) != 0 || fstat(dataset.lock.get(), &tree) != 0 ||
       status.st_dev != tree.st_dev || !S_ISREG(status.st_mode) ||
       faccessat(AT_FDCWD, ("/proc/self/fd/" + std::to_string(file)).c_str(), W_OK, AT_EACCESS) !=
@@ -179,7 +179,7 @@ Result<std::string> Dataset::make_path(const Wait& wait) const {
   Deadline deadline(wait);
   const std::string root = state_->root.filename();
   const auto fill = [&](const fs::path& partial) {
-    return NodeTree(*state_).copy(root, partial / root, NodeTree::Modes::kReadOnly, deadline);
+    return NodeTree(*state_).copy(partial / root, NodeTree::Modes::kReadOnly, deadline);
   };
   return copy_once(*own / "put", deadline, fill).map([&] {
     return (*own / "put" / root).string();
@@ -194,11 +194,12 @@ std::string Dataset::path() const {
 Result<> Dataset::copy_to(const std::string& path, const Wait& wait) const {
   if (!state_->given.empty()) return fail(ErrorCode::kInvalidArgument, "only a put is copied");
   Deadline deadline(wait);
-  return NodeTree(*state_).copy(state_->root.filename(), path, NodeTree::Modes::kAsNew, deadline);
+  return NodeTree(*state_).copy(path, NodeTree::Modes::kAsNew, deadline);
 }
 
 int Dataset::open(const std::string& name) const {
-  const fs::path normal = fs::path(name).lexically_normal();
+  fs::path normal = fs::path(name).lexically_normal();
+  if (normal == ".") normal.clear();
   if (normal.is_absolute() || std::ranges::count(normal, "..") > 0) {
     errno = EINVAL;
     return -1;
@@ -206,13 +207,13 @@ int Dataset::open(const std::string& name) const {
   State& dataset = indexed(*state_);
   const fs::path root = dataset.root.filename();
   return safe_to_hand_on(
-      dataset, dataset.snapshot ? dataset.snapshot->open(tree_to_open(dataset), name)
-                                : open_in_put(dataset, normal.empty() ? root : root / normal));
+      dataset, dataset.path_files ? dataset.path_files->open(tree_to_open(dataset), normal)
+                                  : open_in_put(dataset, normal.empty() ? root : root / normal));
 }
 
 Result<std::vector<std::string>> Dataset::files() const {
   const bool is_put = state_->given.empty();
-  auto names = is_put ? NodeTree(*state_).list() : indexed(*state_).snapshot->files();
+  auto names = is_put ? NodeTree(*state_).list() : indexed(*state_).path_files->files();
   if (names && is_put) {
     std::erase_if(*names, [](const std::string& path) { return path.ends_with('/'); });
     for (std::string& path : *names) path.erase(0, state_->root.filename().native().size() + 1);

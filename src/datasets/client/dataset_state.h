@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "client/session.h"
-#include "datasets/client/snapshot.h"
+#include "datasets/client/path_files.h"
 #include "datasets/client/source_tree.h"
 #include "os/fd.h"
 #include "os/temporary_directory.h"
@@ -29,15 +29,17 @@ struct Dataset::State {
   Call call;
   wire::DatasetKey name;
   std::filesystem::path given;       // For a path: the source made absolute, with its links.
-  std::optional<SourceTree> master;  // For a path: the scan that the copy matches.
+  std::optional<SourceTree> master;  // For a path: its scan, unless it kept changing.
   std::filesystem::path root;        // Of the node's copy. Empty if there is none.
   std::string why_no_copy;
   std::uint64_t entries = 0;
   os::Fd lock;  // On the directory that has the root.
+  // With another /dev/shm than the node's, `lock` is on this copy of that directory.
+  std::optional<os::TemporaryDirectory> stand_in;
 
   // Made when they are first needed: the second for a path, and the third for a put.
-  os::Fd view;  // The same directory, through a read-only mount. Empty if there can be none.
-  std::optional<Snapshot> snapshot;
+  os::Fd view;  // The same directory, through a read-only mount. Only for root.
+  std::optional<PathFiles> path_files;
   std::vector<std::string> listing;  // Empty if a cleaner came first.
   std::once_flag is_indexed;
 
@@ -52,11 +54,21 @@ struct Dataset::State {
   mutable std::atomic<bool> is_only_read = false;
 };
 
-// Says why a master copy that has been scanned is not to be brought to the node, or else nothing.
-using Objection = std::function<std::string(const SourceTree&)>;
+inline constexpr const char* kHasOtherShm = "this process has another /dev/shm than its node";
 
-// As Client::open_dataset. After an objection, the dataset has no copy.
-Result<Dataset> open_to_cover(std::shared_ptr<Session> session, const std::string& path,
-                              Deadline& deadline, const Objection& objection);
+struct OpenTerms {
+  bool verify = true;
+  bool has_dated_key = false;  // See SourceTree::dated_key().
+  // Says why a master copy is not to be brought to the node, or else nothing. If this is given, a
+  // node that cannot take the copy is no error either.
+  std::function<std::string(const SourceTree&)> objection{};
+};
+
+// As Client::open_dataset.
+Result<std::unique_ptr<Dataset::State>> open_dataset(std::shared_ptr<Session> session,
+                                                     const std::string& source, Deadline& deadline,
+                                                     const OpenTerms& terms);
+// Has the node hash its copy again. False unless that is sound, and is still this one.
+Result<bool> has_sound_copy(const Dataset::State& dataset, Deadline& deadline);
 
 }  // namespace plasmid

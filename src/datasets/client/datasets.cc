@@ -1,17 +1,16 @@
 // A worker's calls on datasets. Only a worker ever reads a master copy, with its own permissions.
 #include <fmt/format.h>
 
-#include <atomic>
 #include <map>
 
 #include "client/client_state.h"
 #include "client/put/new_objects.h"
 #include "client/session.h"
 #include "datasets/client/dataset_state.h"
+#include "datasets/client/node_tree.h"
 #include "datasets/client/source_tree.h"
 #include "os/accounts.h"
 #include "os/dataset_home.h"
-#include "os/mount_namespace.h"
 #include "os/process.h"
 #include "wire/dataset_messages.h"
 #include "wire/dataset_names.h"
@@ -38,12 +37,6 @@ Result<wire::DatasetKey> parse_name(std::string_view name) {
   return fail(ErrorCode::kInvalidArgument, fmt::format("'{}' is not the name of a dataset", name));
 }
 
-bool can_mount() {
-  static std::atomic<bool> has_mounted = false;
-  if (has_mounted) return true;
-  return has_mounted = os::can_make_views();
-}
-
 // Puts that are sealed together.
 struct PutBatch {
   std::uint32_t number = os::unpredictable<std::uint32_t>() | 1;
@@ -61,25 +54,30 @@ class Opener {
   Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }
 
   // A master copy that keeps changing is handed over as it is, as a tool would find it anyway.
-  Result<Dataset> open_path(const Objection& objection = {}) {
-    return load_path(objection).map([&](Opened opened) {
-      std::error_code ignored;  // The scan has made it absolute before.
-      opened->given = std::filesystem::absolute(source_, ignored);
-      if (!objection && opened->lock && Snapshot::needs_own_look(*opened->master)) {
-        opened->snapshot.emplace(*opened->master);
-      }
-      return Dataset(std::move(opened));
-    });
+  Result<Opened> open_path(const OpenTerms& terms) {
+    const uid_t node_user = session_->node_user();
+    const bool is_owner = geteuid() == node_user && !os::stands_for_many_users(node_user);
+    for (int load = 0; load < kMostLoads; ++load) {
+      Result<SourceTree> tree = scan(is_owner ? Purpose::kPath : Purpose::kPathOfMember);
+      if (!tree) return fail(tree.error());
+      if (tree->is_torn()) continue;
+      Result<Opened> opened = open_scanned(*tree, terms);
+      if (opened && !*opened) continue;
+      if (opened) (*opened)->master = std::move(*tree);
+      return opened;
+    }
+    return without_copy(std::string(kKeptChanging));
   }
 
   // Makes the first copy, and fills in the id of `ref`.
-  Result<Opened> put(Ref& ref, const Saving& saving, Unclaimed& unclaimed, PutBatch& batch) {
+  Result<Opened> put(Ref& ref, const Saving& saving, const std::string& label, Unclaimed& unclaimed,
+                     PutBatch& batch) {
     batch_ = &batch;
     for (int load = 0; load < kMostLoads; ++load) {
       Result<SourceTree> tree = scan(Purpose::kPut);
       if (!tree) return fail(tree.error());
       if (tree->is_torn()) continue;
-      if (!saving.label.empty()) tree->set_label(saving.label);
+      if (!label.empty()) tree->set_label(label.substr(0, wire::kLongestLabel));
       const Result<> named = name_in_job(*session_, std::span(&ref, 1), saving, deadline_);
       if (!named) return fail(about(source_, named.error()));
       unclaimed.add(std::span(&ref, 1));
@@ -90,24 +88,16 @@ class Opener {
   }
 
  private:
-  Result<Opened> load_path(const Objection& objection) {
-    const uid_t node_user = session_->node_user();
-    Purpose purpose = Purpose::kPathOfMember;
-    if (geteuid() == node_user && !os::stands_for_many_users(node_user)) {
-      purpose = objection || can_mount() ? Purpose::kPath : Purpose::kReadOnlyPath;
-    }
-    for (int load = 0; load < kMostLoads; ++load) {
-      Result<SourceTree> tree = scan(purpose);
-      if (!tree) return fail(tree.error());
-      if (tree->is_torn()) continue;
-      std::string why_not = tree->why_no_copy();
-      if (why_not.empty() && objection) why_not = objection(*tree);
-      Result<Opened> opened = why_not.empty() ? open(tree->key(), &*tree) : without_copy(why_not);
-      if (opened && !*opened) continue;
-      if (opened) (*opened)->master = std::move(*tree);
-      return opened;
-    }
-    return without_copy(std::string(kKeptChanging));
+  Result<Opened> open_scanned(const SourceTree& tree, const OpenTerms& terms) {
+    std::string why_not = terms.objection ? terms.objection(tree) : "";
+    if (why_not.empty()) why_not = tree.why_no_copy();
+    if (why_not.empty() && session_->has_other_shm()) why_not = kHasOtherShm;
+    if (!why_not.empty()) return without_copy(why_not);
+    Result<Opened> opened = open(terms.has_dated_key ? tree.dated_key() : tree.key(), &tree);
+    if (opened || !terms.objection) return opened;
+    const ErrorCode code = opened.error().code;
+    if (code != ErrorCode::kStoreFull && code != ErrorCode::kSystem) return opened;
+    return without_copy(opened.error().message);
   }
 
   Result<> check_deadline() {
@@ -193,6 +183,7 @@ class Opener {
   }
 
   Result<> keep(Dataset::State& dataset) const {
+    if (session_->has_other_shm()) return make_stand_in(dataset, deadline_);
     const std::filesystem::path& root = dataset.root;
     const Result<os::DatasetHome> home = home_of(root.parent_path());
     if (!home) return fail(about(source_, home.error()));
@@ -201,8 +192,10 @@ class Opener {
   }
 
   Result<bool> load(const SourceTree& tree, const std::filesystem::path& directory, Call& call) {
+    SourceTree::Destination to{directory, nullptr, session_->file_desk(), session_->timeout()};
     const Result<os::DatasetHome> home = home_of(directory);
-    if (!home) return fail(about(source_, home.error()));
+    if (!home && !session_->has_other_shm()) return fail(about(source_, home.error()));
+    if (home) to.home = &*home;
     Time next_report;
     std::uint64_t unreported = 0;
     const SourceTree::Step step = [&](std::uint64_t bytes) -> Result<> {
@@ -213,7 +206,7 @@ class Opener {
       if (usable) next_report = os::now() + kBetweenReports;
       return usable;
     };
-    Result<bool> is_sound = tree.copy_to(*home, directory.filename(), step);
+    Result<bool> is_sound = tree.copy_to(to, step);
     if (is_sound && *is_sound) call.send(wire::DatasetProgress{0, unreported, 1});
     return is_sound;
   }
@@ -252,18 +245,32 @@ void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
 
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
 
-Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait, bool verify) {
-  Deadline deadline(wait);
-  Opener opener(state_->session, source, deadline, verify);
-  if (const auto key = wire::DatasetKey::parse(source)) {
-    return opener.open_name(*key).map([](Opened opened) { return Dataset(std::move(opened)); });
-  }
-  return opener.open_path();
+Result<Opened> open_dataset(std::shared_ptr<Session> session, const std::string& source,
+                            Deadline& deadline, const OpenTerms& terms) {
+  Opener opener(std::move(session), source, deadline, terms.verify);
+  if (const auto key = wire::DatasetKey::parse(source)) return opener.open_name(*key);
+  Result<Opened> opened = opener.open_path(terms);
+  std::error_code ignored;  // The scan has made it absolute before.
+  if (opened) (*opened)->given = std::filesystem::absolute(source, ignored);
+  return opened;
 }
 
-Result<Dataset> open_to_cover(std::shared_ptr<Session> session, const std::string& path,
-                              Deadline& deadline, const Objection& objection) {
-  return Opener(std::move(session), path, deadline).open_path(objection);
+Result<bool> has_sound_copy(const Dataset::State& dataset, Deadline& deadline) {
+  Call call(*dataset.session);
+  call.send(wire::OpenDataset{.tag = 0, .key = dataset.name, .verify = 1, .only_checks = 1});
+  const auto reply = call.wait_for_whole<wire::DatasetOpened>(deadline);
+  if (!reply && (deadline.check() || reply.error().code == ErrorCode::kNodeUnreachable)) {
+    return fail(reply.error());
+  }
+  const bool is_sound = reply && std::ranges::equal(reply->items, dataset.root.native());
+  call.cancel();
+  return is_sound;
+}
+
+Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait, bool verify) {
+  Deadline deadline(wait);
+  return plasmid::open_dataset(state_->session, source, deadline, {.verify = verify})
+      .map([](Opened opened) { return Dataset(std::move(opened)); });
 }
 
 Result<std::string> Client::put_dataset(const std::string& path, const DatasetOptions& options) {
@@ -296,7 +303,10 @@ Result<std::vector<std::string>> Client::put_datasets(std::span<const std::strin
   for (const std::string& path : paths) {
     Ref& ref = *made.emplace_back(Ref());
     batch.has_more = made.size() < paths.size();
-    Result<Opened> one = Opener(state_->session, path, deadline).put(ref, saving, unclaimed, batch);
+    const bool has_own_label = options.label.empty() && ids.size() < options.labels.size();
+    const std::string& label = has_own_label ? options.labels[ids.size()] : options.label;
+    Result<Opened> one =
+        Opener(state_->session, path, deadline).put(ref, saving, label, unclaimed, batch);
     if (!one && ref.id == ObjectId{}) return fail(one.error());
     ids.push_back(ref.id);
     names.push_back(wire::name_of(ref.id, ref.owner_node).to_string());

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "os/file_desk.h"
 
 namespace plasmid {
 namespace {
@@ -52,6 +53,14 @@ class DiskConfirmation {
   os::Fd first_of_rest_;  // It hears of all errors since it was opened.
 };
 
+Result<> check_finished(const os::Fd& file, const struct stat& before, const std::string& name) {
+  struct stat after{};
+  if (is_finished_file(before) && fstat(file.get(), &after) == 0 && is_finished_file(after))
+    return {};
+  return fail(ErrorCode::kSystem,
+              "something changed " + name + " in /dev/shm while it was in use: try again");
+}
+
 Result<> finish_copy(const fs::path& path, const struct stat& original, NodeTree::Modes modes) {
   const std::array times{original.st_atim, original.st_mtim};
   if (modes == NodeTree::Modes::kReadOnly) chmod(path.c_str(), mode_for_copy(original) & 0555);
@@ -59,7 +68,44 @@ Result<> finish_copy(const fs::path& path, const struct stat& original, NodeTree
   return os::last_error("set the time of " + path.string());
 }
 
+Result<> copy_from_desk(const os::DeskClient& desk, const fs::path& from, const fs::path& to,
+                        Deadline& deadline, DiskConfirmation& disk) {
+  const std::optional<os::DeskClient::Entry> entry = desk.read(from);
+  if (const auto ended = deadline.check()) return fail(gave_up(*ended, to));
+  if (!entry) return os::last_error("get " + from.filename().string() + " from the node");
+  if (entry->file) {
+    os::Fd file(open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (!file) return os::last_error("make " + to.string());
+    if (auto copied = copy_contents(entry->file, file, to, deadline); !copied) return copied;
+    if (!disk.add(std::move(file))) return os::last_error("write " + to.string());
+    if (auto sound = check_finished(entry->file, entry->status, from.filename()); !sound)
+      return sound;
+  } else if (mkdir(to.c_str(), 0700) != 0) {
+    return os::last_error("make " + to.string());
+  }
+  for (const std::string& name : entry->names) {
+    if (auto copied = copy_from_desk(desk, from / name, to / name, deadline, disk); !copied)
+      return copied;
+  }
+  return finish_copy(to, entry->status, NodeTree::Modes::kReadOnly);
+}
+
 }  // namespace
+
+Result<> make_stand_in(Dataset::State& dataset, Deadline& deadline) {
+  auto made = os::TemporaryDirectory::create(os::TemporaryDirectory::default_parent(), {});
+  if (!made) return fail(made.error());
+  const os::DeskClient desk(dataset.session->file_desk(), dataset.session->timeout(),
+                            [&] { return !deadline.check(); });
+  DiskConfirmation disk;
+  const fs::path copy = made->path() / dataset.root.filename();
+  if (auto copied = copy_from_desk(desk, dataset.root, copy, deadline, disk); !copied)
+    return copied;
+  dataset.lock = os::Fd(open(made->path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!dataset.lock || !disk.finish()) return os::last_error("write " + copy.string());
+  dataset.stand_in.emplace(std::move(*made));
+  return NodeTree(dataset).list().map([](const auto& /*entries*/) {});
+}
 
 bool is_finished_file(const struct stat& status) {
   return (status.st_mode & S_IWUSR) == 0 && !is_same_time(status.st_mtim, status.st_ctim);
@@ -124,16 +170,14 @@ Result<std::vector<std::string>> NodeTree::list() {
   return paths;
 }
 
-Result<> NodeTree::copy(const std::string& from, const fs::path& to, Modes modes,
-                        Deadline& deadline) {
+Result<> NodeTree::copy(const fs::path& to, Modes modes, Deadline& deadline) {
   watch(".");
   const Result<std::vector<std::string>> paths = list();
   if (!paths) return fail(paths.error());
   std::vector<std::pair<fs::path, struct stat>> directories;
   DiskConfirmation disk;
   for (const std::string& path : *paths) {
-    if (path != from && !path.starts_with(from + '/')) continue;
-    const fs::path copy = to.native() + path.substr(from.size());
+    const fs::path copy = to.native() + path.substr(dataset_.root.filename().native().size());
     const os::Fd original(openat(dataset_.lock.get(), path.c_str(), O_RDONLY | O_CLOEXEC));
     struct stat status{};
     if (!original || fstat(original.get(), &status) != 0) {
@@ -152,11 +196,7 @@ Result<> NodeTree::copy(const std::string& from, const fs::path& to, Modes modes
     });
     if (!copied) return copied;
     if (!disk.add(std::move(file))) return os::last_error("write " + copy.string());
-    if (!is_finished_file(status) || fstat(original.get(), &status) != 0 ||
-        !is_finished_file(status)) {
-      return fail(ErrorCode::kSystem,
-                  "something changed " + path + " in /dev/shm while it was in use: try again");
-    }
+    if (auto sound = check_finished(original, status, path); !sound) return sound;
   }
   for (const auto& [copy, status] : std::views::reverse(directories)) {
     if (auto finished = finish_copy(copy, status, modes); !finished) return finished;

@@ -1,197 +1,284 @@
-#include "datasets/client/snapshot.h"
+#include "plasmid/snapshot.h"
 
-#include <sys/stat.h>
+#include <fmt/core.h>
 
 #include <algorithm>
-#include <deque>
+#include <map>
 
+#include "base/layout.h"
+#include "client/client_state.h"
+#include "datasets/client/dataset_state.h"
+#include "datasets/client/file_traits.h"
+#include "datasets/client/node_tree.h"
+#include "datasets/client/tree_guard.h"
 #include "os/file_times.h"
-#include "os/paths.h"
 
 namespace plasmid {
 namespace {
 
 namespace fs = std::filesystem;
-using Kind = wire::Manifest::Kind;
 
-constexpr int kToRead = O_RDONLY | O_NOCTTY | O_CLOEXEC;
-// A link may lead to a whole filesystem. Further entries are judged by their ctimes alone.
-constexpr std::size_t kMostEntriesBeyond = 20'000;
+// The room of the snapshots that this process has. A wait for that room would never end.
+class HeldRoom {
+ public:
+  HeldRoom(const Session& session, const wire::DatasetKey& key, std::uint64_t bytes) {
+    const std::scoped_lock lock(all().mutex);
+    entry_ = all().rooms.emplace(std::pair(session.address(), key), bytes);
+  }
+  HeldRoom(const HeldRoom&) = delete;
+  HeldRoom& operator=(const HeldRoom&) = delete;
+  ~HeldRoom() {
+    const std::scoped_lock lock(all().mutex);
+    all().rooms.erase(entry_);
+  }
 
-int refuse_open(int why) {
-  errno = why;
-  return -1;
+  static std::uint64_t beside(const Session& session, const wire::DatasetKey& key) {
+    const std::scoped_lock lock(all().mutex);
+    std::map<wire::DatasetKey, std::uint64_t> others;
+    for (const auto& [place, bytes] : all().rooms) {
+      if (place.first == session.address() && place.second != key) others[place.second] = bytes;
+    }
+    std::uint64_t sum = 0;
+    for (const auto& [other, bytes] : others) sum += bytes;
+    return sum;
+  }
+
+ private:
+  using Rooms = std::multimap<std::pair<Address, wire::DatasetKey>, std::uint64_t>;
+
+  struct All final : os::ForkObserver {
+    void before_fork() override { mutex.lock(); }
+    void after_fork_in_parent() override { mutex.unlock(); }
+    void after_fork_in_child() override { mutex.unlock(); }
+
+    std::mutex mutex;
+    Rooms rooms;
+    os::ForkSubscription forks{*this};
+  };
+
+  // Never destroyed, since other threads may still use it while the process exits.
+  static All& all() {
+    static auto* const one = new All;
+    return *one;
+  }
+
+  Rooms::iterator entry_;
+};
+
+std::uint64_t room_of(const SourceTree& tree) {
+  const wire::Shape shape = tree.manifest().plan().shape;
+  return shape.is_sound() ? Layout(shape.room()).footprint(kPage) : Layout::kLargestObject;
 }
 
-// Nothing, with errno, if it cannot be listed. As os.walk does, this passes over a directory such
-// as lost+found.
-std::optional<std::vector<std::string>> children_of(const std::string& directory) {
-  std::error_code error;
-  std::vector<std::string> children;
-  for (fs::directory_iterator next(directory, error); !error && next != end(next);
-       next.increment(error)) {
-    children.push_back(next->path().filename());
+bool has_times_of_directories(const Dataset::State& dataset) {
+  const wire::Manifest& manifest = dataset.master->manifest();
+  const std::vector<std::string> paths = manifest.paths();
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    struct stat status{};
+    if (manifest.entries[i].kind == wire::Manifest::Kind::kDirectory &&
+        fstatat(dataset.lock.get(), paths[i].c_str(), &status, 0) == 0 &&
+        !os::has_mtime(status, manifest.entries[i].modified_ns)) {
+      return false;
+    }
   }
-  if (errno = error.value(); error && errno != EACCES) return std::nullopt;
-  return children;
+  return true;
+}
+
+SourceStep steps_within(Deadline& deadline, const std::string& source) {
+  return [&](std::uint64_t /*bytes*/) -> Result<> {
+    if (const auto ended = deadline.check()) return fail(gave_up(*ended, source));
+    return {};
+  };
+}
+
+// A further kind of source needs a way to a Dataset::State, and a way to tell that it has changed.
+Result<> check_kind(const std::string& source) {
+  std::error_code error;
+  const fs::file_status status = fs::status(source, error);
+  if (is_dataset_name(source) || fs::is_directory(status)) return {};
+  if (source.find("://") != std::string::npos && !fs::exists(status)) {
+    return refuse(source, "a snapshot is of a directory or of a put, and cannot be of a URL yet");
+  }
+  if (error) return refuse(source, error.message());
+  return refuse(source, "a snapshot is of a whole directory: name the one that has this file");
 }
 
 }  // namespace
 
-bool Snapshot::needs_own_look(const SourceTree& master) {
-  return std::ranges::any_of(master.manifest().entries, [](const wire::Manifest::Entry& entry) {
-    return entry.kind == Kind::kLink || entry.kind == Kind::kOther;
+class Snapshot::State {
+ public:
+  State(std::shared_ptr<Session> session, std::string source)
+      : session_(std::move(session)), source_(std::move(source)) {}
+
+  Result<> take(const SnapshotOptions& options) {
+    Deadline deadline(options.wait);
+    const Result<std::string> why_not = share(deadline);
+    if (!why_not) return fail(why_not.error());
+    if (why_not->empty()) return {};
+    guard_.reset();
+    stamps_.reset();
+    if (dataset_ && !dataset_->given.empty()) {
+      path = given_ = dataset_->given;
+      master_ = std::move(dataset_->master);
+    }
+    dataset_.reset();
+    note = fmt::format("{} is read from {}: {}", source_,
+                       path.empty() ? "a private copy" : "its master copy", *why_not);
+    return path.empty() ? copy_put(options.temporary_directory, deadline) : Result<>();
+  }
+
+  Result<> check(const Wait& wait) const {
+    const std::string changed = stamps_ ? stamps_->find_change() : "";
+    if (!changed.empty() || (guard_ && !guard_->is_intact())) {
+      return fail(ErrorCode::kSystem, fmt::format("something {} in {} while it was in use",
+                                                  changed.empty() ? "opened a file for writing"
+                                                                  : "changed or removed " + changed,
+                                                  fs::path(path).parent_path().string()));
+    }
+    if (!master_) return {};
+    Deadline deadline(wait);
+    const Result<fs::path> file = master_->find_change(given_, steps_within(deadline, source_));
+    if (!file) return fail(file.error());
+    if (file->empty()) return {};
+    return fail(ErrorCode::kInvalidArgument,
+                file->string() +
+                    " changed while its snapshot was in use, so what was made may be out of date");
+  }
+
+  std::string path;
+  std::string note;
+
+ private:
+  // Why this process can have no copy of the node's, or else nothing.
+  std::string objection_to_caller() const {
+    if (session_->has_other_shm()) return kHasOtherShm;
+    if (geteuid() != 0 || session_->are_datasets_immutable()) return {};
+    return "root could write the node's copy, since the node lacks --immutable-datasets";
+  }
+
+  std::string objection_to(const SourceTree& tree) const {
+    if (!tree.left_out().empty()) {
+      return tree.left_out().front().path.string() + ": " + tree.left_out().front().why;
+    }
+    if (std::string why = objection_to_caller(); !why.empty()) return why;
+    const std::uint64_t held = HeldRoom::beside(*session_, tree.key());
+    if (held == 0 || held + room_of(tree) <= session_->capacity()) return {};
+    return "the store has no room for it beside this process's other snapshots";
+  }
+
+  // Gives the reason if it cannot. The copy is hashed only once it is guarded, so that no write can
+  // fall between the two. If it is damaged, the next try has the node replace it first.
+  Result<std::string> share(Deadline& deadline) {
+    constexpr int kMostTries = 5;
+    if (std::string why = objection_to_caller(); !why.empty() && is_dataset_name(source_))
+      return why;
+    OpenTerms terms{false, false, [this](const SourceTree& tree) { return objection_to(tree); }};
+    for (int tries = 0; tries < kMostTries; ++tries) {
+      guard_.reset();
+      dataset_.reset();
+      auto opened = open_dataset(session_, source_, deadline, terms);
+      if (!opened) return fail(opened.error());
+      dataset_ = std::move(*opened);
+      if (!dataset_->lock) return dataset_->why_no_copy;
+      const bool was_verified = std::exchange(terms.verify, true);
+      Result<std::vector<std::string>> names = NodeTree(*dataset_).list();
+      if (!names) continue;
+      if (dataset_->master && !has_times_of_directories(*dataset_)) {
+        terms.has_dated_key = was_verified;
+        continue;
+      }
+      if (std::string why = objection_to_copy(*names); !why.empty()) return why;
+      stamps_.emplace(dataset_->root.parent_path(), *names, TreeStamps::Of::kNodesCopy);
+      const std::uint64_t room =
+          dataset_->master ? room_of(*dataset_->master) : bytes_of_put(*names);
+      auto guard = LeaseGuard::start(
+          {dataset_->lock.get(), std::move(*names), session_->file_desk(), session_->timeout()},
+          steps_within(deadline, source_));
+      if (!guard && guard.error().code != ErrorCode::kSystem) return fail(guard.error());
+      if (!guard) return guard.error().message;
+      guard_.emplace(std::move(*guard));
+      const Result<bool> is_sound = has_sound_copy(*dataset_, deadline);
+      if (!is_sound) return fail(is_sound.error());
+      if (!*is_sound || !stamps_->find_change().empty() ||
+          !os::is_named(dataset_->root.parent_path(), dataset_->lock)) {
+        continue;
+      }
+      path = dataset_->root;
+      given_ = dataset_->given;
+      master_ = std::move(dataset_->master);
+      room_.emplace(*session_, master_ ? master_->key() : dataset_->name, room);
+      return "";
+    }
+    return "something keeps changing the node's copy";
+  }
+
+  struct stat status_of(const std::string& name) const {
+    struct stat status{};
+    fstatat(dataset_->lock.get(), name.c_str(), &status, 0);
+    return status;
+  }
+
+  std::uint64_t bytes_of_put(const std::vector<std::string>& names) const {
+    std::uint64_t sum = 0;
+    for (const std::string& name : names) {
+      const struct stat status = status_of(name);
+      if (S_ISREG(status.st_mode) && status.st_nlink > 0) sum += status.st_size / status.st_nlink;
+    }
+    return sum;
+  }
+
+  // A node with --group has a put's private files so. `cp` would open them to the caller's group.
+  std::string objection_to_copy(const std::vector<std::string>& names) const {
+    const auto is_private = [this](auto& name) {
+      return depends_on_group(status_of(name).st_mode);
+    };
+    if (!dataset_->master && std::ranges::any_of(names, is_private)) return "it has private files";
+    if (faccessat(dataset_->lock.get(), ".", W_OK, AT_EACCESS) != 0) return {};
+    return "this process could write the node's copy";
+  }
+
+  Result<> copy_put(const fs::path& parent, Deadline& deadline) {
+    const auto put = open_dataset(session_, source_, deadline, {});
+    if (!put) return fail(put.error());
+    NodeTree tree(**put);
+    Result<std::vector<std::string>> names = tree.list();
+    if (!names) return fail(names.error());
+    auto made = os::TemporaryDirectory::create(
+        parent.empty() ? os::TemporaryDirectory::default_parent() : parent, {});
+    if (!made) return fail(made.error());
+    const fs::path& top = private_copy_.emplace(std::move(*made)).path();
+    path = top / (*put)->root.filename();
+    return tree.copy(path, NodeTree::Modes::kReadOnly, deadline).map([&] {
+      stamps_.emplace(top, std::move(*names), TreeStamps::Of::kPrivateCopy);
+    });
+  }
+
+  std::shared_ptr<Session> session_;
+  std::string source_;
+  fs::path given_;  // These two are for a path.
+  std::optional<SourceTree> master_;
+  std::unique_ptr<Dataset::State> dataset_;  // These three are for the node's copy.
+  std::optional<HeldRoom> room_;
+  std::optional<LeaseGuard> guard_;
+  std::optional<os::TemporaryDirectory> private_copy_;
+  std::optional<TreeStamps> stamps_;
+};
+
+Result<Snapshot> Snapshot::take(Client& client, const std::string& source,
+                                const SnapshotOptions& options) {
+  auto state = std::make_unique<State>(client.state_->session, source);
+  return check_kind(source).and_then([&] { return state->take(options); }).map([&] {
+    return Snapshot(std::move(state));
   });
 }
 
-Snapshot::Snapshot(const SourceTree& master) : root_(master.master_path(0)) {
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME_COARSE, &now);  // No later change gets an earlier time.
-  taken_at_ = std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec);
-  std::vector<std::string> copies = master.manifest().paths();
-  std::vector<Known*> by_number(copies.size());
-  for (std::size_t i = 0; i < copies.size(); ++i) {
-    const wire::Manifest::Entry& entry = master.manifest().entries[i];
-    if (!entry.is_root()) by_number[entry.parent]->children->push_back(entry.name);
-    by_number[i] = &(by_real_path_[master.master_path(i)] = {master.version(i), entry.link});
-    if (entry.kind == Kind::kFile) by_number[i]->copy = std::move(copies[i]);
-    if (entry.kind == Kind::kDirectory) by_number[i]->children.emplace();
-  }
-  if (needs_own_look(master)) look_beyond();
-}
+Snapshot::Snapshot(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Snapshot::Snapshot(Snapshot&&) noexcept = default;
+Snapshot& Snapshot::operator=(Snapshot&&) noexcept = default;
+Snapshot::~Snapshot() = default;
 
-Snapshot::Snapshot(const fs::path& root) {
-  std::error_code has_no_real_path;  // As with a pipe.
-  root_ = fs::canonical(root, has_no_real_path);
-  if (has_no_real_path) root_ = root;
-}
-
-// Notes the ways that links take, and what is in the directories that have no copy.
-void Snapshot::look_beyond() {
-  const OnUnknown note = [this](const std::string& real) {
-    Known& known = by_real_path_[real] = {SourceTree::version_at(real)};
-    std::error_code has_gone;
-    if (S_ISLNK(known.version.mode)) known.link = fs::read_symlink(real, has_gone);
-  };
-  std::deque<fs::path> ways;
-  for (const auto& [real, known] : by_real_path_) {
-    if (known.copy.empty() && !known.children) ways.emplace_back(real);
-  }
-  for (std::size_t left = ways.size() + kMostEntriesBeyond; !ways.empty() && left-- > 0;
-       ways.pop_front()) {
-    int links = 0;
-    const fs::path real = resolve(ways.front().parent_path(), ways.front().filename(), links, note);
-    if (find(real) == nullptr) note(real);
-    Known& known = by_real_path_.at(real);
-    if (!S_ISDIR(known.version.mode) || known.children) continue;
-    known.children = children_of(real);
-    if (!known.children) continue;
-    for (const std::string& child : *known.children) ways.push_back(real / child);
-  }
-}
-
-const Snapshot::Known* Snapshot::find(const std::string& real) const {
-  const auto found = by_real_path_.find(real);
-  return found == by_real_path_.end() ? nullptr : &found->second;
-}
-
-int Snapshot::why_absent(const fs::path& real) const {
-  fs::path above = real;
-  std::string name;
-  for (; above.has_filename() && find(above) == nullptr; above = above.parent_path()) {
-    name = above.filename();
-  }
-  const Known* known = find(above);
-  if (known == nullptr) return 0;
-  if (known->version.mode == 0) return access(above.c_str(), F_OK) == 0 ? ENOENT : errno;
-  if (name.empty()) return 0;
-  if (!S_ISDIR(known->version.mode)) return ENOTDIR;
-  return known->children && std::ranges::count(*known->children, name) == 0 ? ENOENT : 0;
-}
-
-bool Snapshot::may_have_changed(const std::string& real) const {
-  const Known* known = find(real);
-  const SourceTree::Version now = SourceTree::version_at(real);
-  const mode_t mode = known != nullptr ? known->version.mode : now.mode;
-  if (!S_ISREG(mode) && !S_ISDIR(mode)) return false;
-  return known != nullptr ? now.status != known->version.status : now.changed() >= taken_at_;
-}
-
-// The kernel cannot do this: the node's links may lead out of its copy, and the master's may have
-// changed since.
-std::string Snapshot::resolve(fs::path real, const fs::path& name, int& links,
-                              const OnUnknown& on_unknown) const {
-  for (const fs::path& part : name) {
-    if (part.empty() || part == ".") continue;
-    const fs::path next = part == ".." ? real.parent_path() : real / part;
-    if (on_unknown && find(next) == nullptr) on_unknown(next);
-    std::error_code is_no_link;
-    fs::path target;
-    if (const Known* known = find(next); known != nullptr) {
-      target = known->link;
-    } else if (why_absent(next) == 0) {
-      target = fs::read_symlink(next, is_no_link);
-    }
-    const bool follows = !target.empty() && ++links <= os::kMostLinks;
-    real = follows ? fs::path(resolve(real, target, links, on_unknown)) : next;
-  }
-  return real;
-}
-
-int Snapshot::open(int tree, const std::string& name) const {
-  int links = 0;
-  const std::string real = resolve(root_, name, links);
-  if (links > os::kMostLinks) return refuse_open(ELOOP);
-  if (const int why = why_absent(real); why != 0) return refuse_open(why);
-  if (const Known* known = find(real); known != nullptr && !known->copy.empty()) {
-    const int file = openat(tree, known->copy.c_str(), kToRead | O_NOFOLLOW);
-    if (file < 0 && os::is_out_of_descriptors()) return -1;
-    struct stat status{};
-    if (fstat(file, &status) == 0 && std::cmp_equal(status.st_size, known->version.size()) &&
-        os::has_mtime(status, known->version.modified().count())) {
-      return file;
-    }
-    // A cleaner has taken it, or something has written to it.
-    if (file >= 0) close(file);
-  }
-  return may_have_changed(real) ? refuse_open(ESTALE) : ::open(real.c_str(), kToRead);
-}
-
-Result<std::vector<std::string>> Snapshot::files() const {
-  std::vector<std::string> above;
-  std::vector<std::string> names;
-  return list(root_, {}, above, names).map([&] { return std::move(names); });
-}
-
-// Links are followed, as a put would, but not into a directory that they are in.
-Result<> Snapshot::list(const std::string& real, const fs::path& name,
-                        std::vector<std::string>& above, std::vector<std::string>& names) const {
-  const Known* known = find(real);
-  if (known == nullptr && why_absent(real) != 0) return {};
-  std::error_code error;
-  if (known != nullptr ? S_ISREG(known->version.mode) : fs::is_regular_file(real, error)) {
-    names.push_back(name);
-  }
-  const bool is_directory =
-      known != nullptr ? S_ISDIR(known->version.mode) : fs::is_directory(real, error);
-  if (!is_directory || std::ranges::count(above, real) > 0) return {};
-  auto children = known != nullptr ? known->children : std::nullopt;
-  if (!children) {
-    children = children_of(real);
-    if (children && may_have_changed(real)) {
-      children.reset();
-      errno = ESTALE;
-    }
-    if (!children) return os::last_error("list " + real);
-  }
-  above.push_back(real);
-  for (const std::string& child : *children) {
-    int links = 0;
-    if (auto listed = list(resolve(real, child, links), name / child, above, names); !listed)
-      return listed;
-  }
-  above.pop_back();
-  return {};
-}
+const std::string& Snapshot::path() const { return state_->path; }
+const std::string& Snapshot::note() const { return state_->note; }
+Result<> Snapshot::check(const Wait& wait) const { return state_->check(wait); }
 
 }  // namespace plasmid

@@ -11,12 +11,11 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <csignal>
 #include <fstream>
 
 #include "base/layout.h"
 #include "base/units.h"
-#include "os/fd.h"
+#include "os/file_desk.h"
 #include "os/paths.h"
 #include "os/process.h"
 
@@ -45,7 +44,10 @@ constexpr auto kNetworkTypes = std::to_array<std::string_view>(
 // of one NFS volume share a device, so only the file's own mount has the right source.
 Filesystem by_mount(const fs::path& path) {
   const os::Mount mount = os::mount_of(path);
-  if (std::ranges::count(kNetworkTypes, mount.type) == 0) return {};
+  if (mount.type == "ecryptfs") return {Filesystem::Kind::kStacked, {}};
+  if (std::ranges::count(kNetworkTypes, mount.type) == 0) {
+    return {mount.is_read_only ? Filesystem::Kind::kReadOnly : Filesystem::Kind::kUnknown, {}};
+  }
   return {mount.type.starts_with("nfs") ? Filesystem::Kind::kNfs : Filesystem::Kind::kOtherNetwork,
           mount.type + ' ' + mount.source};
 }
@@ -64,9 +66,8 @@ const std::string& this_boot() {
 // then be saved under the new key. Pages that are mapped cannot be dropped, nor on NFS any of a
 // file that is open for writing here, so the file is read directly. Gives the size for a read.
 std::uint64_t bypass_stale_pages(int file, Filesystem::Kind kind) {
-  if (kind != Filesystem::Kind::kNfs && kind != Filesystem::Kind::kOtherNetwork) return kReadAtOnce;
-  fcntl(file, F_SETFL, O_DIRECT);
-  return kReadDirectlyAtOnce;
+  const bool is_direct = !is_on_this_machine(kind) && fcntl(file, F_SETFL, O_DIRECT) == 0;
+  return is_direct ? kReadDirectlyAtOnce : kReadAtOnce;
 }
 
 }  // namespace
@@ -107,12 +108,11 @@ Filesystem Filesystem::of(const fs::path& path, const struct statx& status) {
   }
 }
 
-// Filesystems on disks can list a file's extents. So can some images, whose times are whole
-// seconds.
-bool is_on_a_disk(int file, const struct statx& status) {
+// Filesystems on disks can list a file's extents.
+bool is_on_a_disk(int file) {
   fiemap extents{};
   extents.fm_length = 1;
-  return status.stx_ctime.tv_nsec != 0 && ioctl(file, FS_IOC_FIEMAP, &extents) == 0;
+  return ioctl(file, FS_IOC_FIEMAP, &extents) == 0;
 }
 
 bool send_writes(int file) {
@@ -120,19 +120,14 @@ bool send_writes(int file) {
   return fcntl(file, F_SETFL, O_DIRECT) == 0;
 }
 
-// A writer that comes during the lease sends a signal, which must be a harmless one.
-bool has_no_writer(int file) {
-  if (fcntl(file, F_SETSIG, SIGURG) != 0 || fcntl(file, F_SETLEASE, F_RDLCK) != 0) return false;
-  fcntl(file, F_SETLEASE, F_UNLCK);
-  return true;
-}
-
 // A filesystem that cannot flush has nothing to flush, and one that fails to has still made the
 // pages clean.
 Result<> SourceReader::wait_for_writes(const File& file, const SourceStep& step) {
   if ((file.kind == Filesystem::Kind::kDisk || file.kind == Filesystem::Kind::kMemory) &&
-      has_no_writer(file.fd))
+      os::take_read_lease(file.fd)) {
+    fcntl(file.fd, F_SETLEASE, F_UNLCK);
     return {};
+  }
   for (std::uint64_t offset = 0; offset < file.status.stx_size; offset += kFlushedAtOnce) {
     sync_file_range(file.fd, static_cast<off_t>(offset), kFlushedAtOnce, kWholly);
     if (auto stepped = step(0); !stepped) return stepped;

@@ -31,12 +31,6 @@ tl::unexpected<Error> refuse(const std::filesystem::path& path, std::string_view
 // Gives errno as the reason.
 tl::unexpected<Error> unreadable(const std::filesystem::path& path);
 
-// Whether the one real path is the other, or is under it.
-inline bool is_within(std::string_view path, std::string_view directory) {
-  return path.starts_with(directory) &&
-         (path.size() == directory.size() || directory == "/" || path[directory.size()] == '/');
-}
-
 // Adds `bytes` to a running checksum.
 inline std::uint64_t chain(std::uint64_t sum, Bytes bytes) {
   return checksum_of(bytes_of(std::array{sum, checksum_of(bytes)}));
@@ -48,9 +42,11 @@ struct Filesystem {
     kOverlay,  // The pages belong to another filesystem, below this one.
     kNfs,
     kOtherNetwork,
-    // In these two, a file's bytes may change while its times stay.
+    // In the rest, a file's bytes may change while its times stay.
     kMemory,
     kUnknown,
+    kReadOnly,  // An unknown one that nothing on this machine can write.
+    kStacked,   // A mapping keeps only a file below this one open, so a lease does not see it.
   };
 
   // The one that has this file.
@@ -63,20 +59,21 @@ struct Filesystem {
 };
 
 inline bool shows_changes(Filesystem::Kind kind) { return kind < Filesystem::Kind::kMemory; }
+// Whether a process on this machine could change a file and leave its times.
+inline bool hides_writers(Filesystem::Kind kind) {
+  return !shows_changes(kind) && kind != Filesystem::Kind::kReadOnly;
+}
 inline bool is_on_this_machine(Filesystem::Kind kind) {
   return kind <= Filesystem::Kind::kOverlay || kind == Filesystem::Kind::kMemory;
 }
 
-// For a file in an overlay, which does not say what is below it. It errs towards no.
-bool is_on_a_disk(int file, const struct statx& status);
+// For a file in an overlay, which does not say what is below it. An image may count as a disk.
+bool is_on_a_disk(int file);
 
 // For a file of Kind::kOtherNetwork. What this machine has written through a mapping may change its
 // times only once it is sent, which NFS alone is known to do for each `stat`. False if the file
 // cannot be read past the page cache, whose pages may be older than its times.
 bool send_writes(int file);
-
-// True only if nobody has the file open or mapped for writing. Only its owner can find that out.
-bool has_no_writer(int file);
 
 // Reads the files of one load.
 class SourceReader {

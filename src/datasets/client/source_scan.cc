@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/check.h"
@@ -33,8 +34,9 @@ constexpr Duration kCoarseTick = seconds(2);
 // The file server's clock is taken to be no further behind this machine's.
 constexpr Duration kMostSkew = std::chrono::minutes(5);
 
-constexpr std::string_view kHidesChanges =
-    "it is in memory already, or in a filesystem whose times may hide a change";
+constexpr const char* kIsLoop = "it links to a directory that it is in";
+// A link may lead to a whole filesystem of such files.
+constexpr std::size_t kMostLeftOut = 20'000;
 
 Duration since_epoch(const statx_timestamp& time) {
   constexpr std::int64_t kFurthest = std::chrono::floor<seconds>(Duration::max()).count() - 1;
@@ -121,11 +123,20 @@ std::optional<std::vector<std::string>> names_in(const os::Fd& directory) {
 }
 
 // The copy has the master's mode but the node's user and group. Neither may be denied what the
-// master allows anybody, and the node's user must not lend its rights to a set-uid program.
+// master allows anybody.
 bool can_keep_mode(unsigned mode, bool is_for_member) {
   const unsigned needed = S_ISDIR(mode) || (mode & 0111) != 0 ? 05 : 04;
   const unsigned bits = (needed << 6) | (is_for_member ? needed << 3 : 0);
-  return (mode & bits) == bits && (mode & (S_ISDIR(mode) ? S_ISUID : 07000)) == 0;
+  return (mode & bits) == bits && (mode & S_ISUID) == 0;
+}
+
+wire::DatasetKey key_from(const crypto_generichash_state& so_far) {
+  crypto_generichash_state hash = so_far;
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> sum{};
+  crypto_generichash_final(&hash, sum.data(), sum.size());
+  wire::DatasetKey key;
+  std::copy_n(sum.begin(), key.digest.size(), key.digest.begin());
+  return key;
 }
 
 }  // namespace
@@ -137,28 +148,33 @@ class SourceTree::Scanner {
   }
 
   Result<> scan(const fs::path& root) {
-    // A parent sorts before all that is in it. A root may bring more targets.
-    for (targets_.insert(root); !targets_.empty();) {
-      if (auto added = add_root(targets_.extract(targets_.begin()).value()); !added) return added;
+    for (fs::path above = root; above.has_filename();) {
+      struct statx status{};
+      above = above.parent_path();
+      if (look_at(AT_FDCWD, above.c_str(), 0, status)) above_root_.push_back(identity_of(status));
     }
-    // Only a directory that is covered whole shows its copy's times. With them in every key, each
-    // lock file that came and went would make a new dataset.
-    if (files_ > wire::kMostCoveredSingly) digest(bytes_of(directory_times_));
-    std::array<std::uint8_t, crypto_generichash_BYTES_MIN> sum{};
-    crypto_generichash_final(&hash_, sum.data(), sum.size());
-    std::copy_n(sum.begin(), tree_.key_.digest.size(), tree_.key_.digest.begin());
+    digest(root.native());
+    if (auto added = add(AT_FDCWD, root, wire::Manifest::kNoParent, 0); !added) return added;
+    if (!has_file_ && !tree_.left_out_.empty()) give_up(tree_.left_out_.front());
+    tree_.key_ = key_from(hash_);
+    digest(bytes_of(directory_times_));
+    tree_.dated_key_ = key_from(hash_);
     tree_.settled_at_ = os::now() + longest_tick_;
     return {};
   }
 
  private:
+  // The parent of all that is in a directory which is left out.
+  static constexpr std::uint32_t kLeftOut = wire::Manifest::kNoParent - 1;
+
   // The entry that is being added.
   struct Found {
-    int at;  // The open directory that has it, or AT_FDCWD for a root.
+    int at;  // The open directory that has it, or AT_FDCWD for the root.
     const fs::path& path;
     fs::path name;  // From `at`.
     struct statx status{};
     os::Fd directory;
+    Filesystem::Kind kind = Filesystem::Kind::kUnknown;
   };
 
   bool is_put() const { return tree_.terms_.purpose == Purpose::kPut; }
@@ -191,7 +207,7 @@ class SourceTree::Scanner {
     }
   }
 
-  // The way to the first root is taken only once, so nothing that happens on it can mix two
+  // The way to the root is taken only once, so nothing that happens on it can mix two
   // versions. Each link below it takes a way of its own, which may lead through others.
   bool note_way_to(const fs::path& path, const struct statx& target) {
     return tree_.ways_.follow(path, identity_of(target), [this](const os::Fd& link) {
@@ -201,61 +217,65 @@ class SourceTree::Scanner {
     });
   }
 
-  // A link to a directory above the first root does not make all of that a part of the dataset.
-  Result<> add_root(const fs::path& root) {
-    if (!entries().empty() && is_within(tree_.roots_.at(0).native(), root.native())) return {};
-    for (fs::path above = root; above.has_filename(); above = above.parent_path()) {
-      if (roots_.contains(above)) return {};
-    }
-    roots_.insert(root);
-    tree_.roots_.emplace(entries().size(), root);
-    digest(root.native());
-    return add(AT_FDCWD, root, wire::Manifest::kNoParent);
+  void give_up(const LeftOut& cause) {
+    if (tree_.why_no_copy_.empty()) tree_.why_no_copy_ = cause.path.string() + ": " + cause.why;
   }
 
-  std::string name_for(const Found& found) {
-    if (entries().empty() || found.at != AT_FDCWD) return found.path.filename();
-    const std::string number = std::to_string(entries().size());
-    return number == entries().front().name ? number + '~' : number;
+  Result<> leave_out(const Found& found, std::string why, int error = 0) {
+    if (is_put()) return refuse(found.path, why);
+    tree_.left_out_.push_back({found.path, version_of(found.status), std::move(why), error,
+                               resolver_.resolve(found.path).value_or(found.path)});
+    if (tree_.left_out_.size() == kMostLeftOut) give_up(tree_.left_out_.front());
+    return {};
   }
 
-  Result<> add(int at, const fs::path& path, std::uint32_t parent) {
+  Result<> add(int at, const fs::path& path, std::uint32_t parent, std::size_t level) {
     if (auto stepped = step_(0); !stepped) return stepped;
     Found found{at, path, at == AT_FDCWD ? path : path.filename()};
-    const bool is_first = entries().empty();
     const bool is_there = look_at(at, found.name.c_str(), AT_SYMLINK_NOFOLLOW, found.status);
     const bool is_link = S_ISLNK(found.status.stx_mode);
-    const bool is_further = tree_.roots_.size() > 1;
-    const bool is_left_out = is_there && is_further && tree_.terms_.room == 0;
-    const bool is_readable = is_there && !is_left_out && reach(found);
-    if (!is_readable && !is_first && !is_link && !is_left_out && has_gone()) {
+    if (!is_there || !reach(found)) {
+      if (level == 0) return unreadable(path);
+      const int error = errno;
+      if (is_link || !has_gone())
+        return leave_out(found, std::generic_category().message(error), error);
       tree_.has_lost_entry_ = true;
       return {};
     }
-    if (!is_readable && (is_first || is_put())) return unreadable(path);
-
-    Entry entry{.name = name_for(found), .parent = parent, .kind = Kind::kOther};
-    Version version = version_of(found.status);
-    if (is_readable) {
-      if (auto described = describe(found, entry, version); !described) return described;
+    const bool is_directory = S_ISDIR(found.status.stx_mode);
+    if (!is_directory && !S_ISREG(found.status.stx_mode)) {
+      return leave_out(found, "it is neither a file nor a directory");
     }
-    digest(entry.name);
-    digest(bytes_of(std::array<std::uint32_t, 4>{parent, static_cast<std::uint32_t>(entry.kind),
-                                                 entry.mode, entry.same_as}));
-    const bool is_directory = entry.kind == Kind::kDirectory;
-    if (!is_directory) ++files_;
-    room_so_far_ += wire::Manifest::room_for(entry);
-    if (is_further && is_readable && room_so_far_ > tree_.terms_.room)
-      return refuse(path, "no room");
-    entries().push_back(std::move(entry));
-    tree_.versions_.push_back(version);
-    return is_directory ? add_children(found) : Result<>();
+    if (is_directory && std::ranges::count(above_, identity_of(found.status)) > 0) {
+      return leave_out(found, kIsLoop);
+    }
+    if (auto looked = find_kind(found); !looked) return looked;
+    const std::optional<unsigned> mode = parent == kLeftOut ? std::nullopt : mode_of_copy(found);
+    const char* why_not = why_not_copied(found, is_link);
+    if (why_not == nullptr && !mode) why_not = "it is set-uid or private, and no copy can be so";
+    std::uint32_t self = kLeftOut;
+    if (why_not == nullptr) {
+      has_link_ |= is_link && !is_put();
+      self = add_entry(found, parent, mode.value_or(0));
+    } else {
+      if (auto left = leave_out(found, why_not); !left) return left;
+      tree_.left_out_.back().is_listed = is_directory;
+      if (level == 0) give_up(tree_.left_out_.front());
+    }
+    return is_directory ? add_children(found, self, level + 1) : Result<>();
   }
 
-  // Follows a put's link, and opens a directory. False, with errno, if the caller cannot read it.
+  const char* why_not_copied(const Found& found, bool is_link) const {
+    if (std::ranges::count(above_root_, identity_of(found.status)) > 0) return kIsLoop;
+    if (is_put()) return nullptr;
+    if (is_link && tree_.terms_.room == 0) return "the store has no room for what links lead to";
+    if (found.directory || shows_changes(found.kind)) return nullptr;
+    return "it is in memory already, or where its times may hide a change";
+  }
+
+  // Follows a link, and opens a directory. False, with errno, if the caller cannot read it.
   bool reach(Found& found) {
     const bool is_link = S_ISLNK(found.status.stx_mode);
-    if (is_link && !is_put()) return true;
     if (is_link) resolver_.resolve(found.path);  // For the names that NFS has cached.
     if ((is_link && !look_at(found.at, found.name.c_str(), 0, found.status)) ||
         faccessat(AT_FDCWD, found.path.c_str(), R_OK, AT_EACCESS) != 0) {
@@ -271,92 +291,76 @@ class SourceTree::Scanner {
     return !is_link || found.at == AT_FDCWD || note_way_to(found.path, found.status);
   }
 
-  Result<> leave_out(const Found& found, std::string_view why) {
-    if (is_put()) return refuse(found.path, why);
-    if (entries().empty()) tree_.why_no_copy_ = why;
-    return {};
-  }
-
-  // Finds out what only an open file shows.
-  Result<> open_and_look(Found& found, Version& version) {
+  // Some of that shows only in an open file.
+  Result<> find_kind(Found& found) {
     using enum Filesystem::Kind;
-    if (version.kind != kOverlay && version.kind != kOtherNetwork) return {};
+    found.kind = filesystem_of(found).kind;
+    if (found.directory || (found.kind != kOverlay && found.kind != kOtherNetwork)) return {};
     const Result<os::Fd> file = open_to_read(found.path, step_);
     if (!file) {
       const bool is_lost = file.error().code == ErrorCode::kInvalidArgument && has_gone();
       tree_.has_lost_entry_ |= is_lost;
       return is_lost ? Result<>() : fail(file.error());
     }
-    if (version.kind == kOverlay) {
-      if (!is_on_a_disk(file->get(), found.status)) version.kind = kUnknown;
+    if (found.kind == kOverlay) {
+      // An image's times are whole seconds, and its maker's choice. Only a key depends on them.
+      const bool has_times = is_put() || found.status.stx_ctime.tv_nsec != 0;
+      if (!has_times || !is_on_a_disk(file->get())) found.kind = kStacked;
       return {};
     }
-    if (!send_writes(file->get())) version.kind = kUnknown;
-    tree_.has_lost_entry_ |= !look_at(file->get(), "", AT_EMPTY_PATH, found.status) ||
-                             found.status.stx_ino != version.inode();
-    version.status = status_of(found.status);
+    if (!send_writes(file->get())) found.kind = kUnknown;
+    const ino_t inode = found.status.stx_ino;
+    tree_.has_lost_entry_ |=
+        !look_at(file->get(), "", AT_EMPTY_PATH, found.status) || found.status.stx_ino != inode;
     return {};
   }
 
-  // Every member of the node's group could read the copy.
-  bool is_closed_to_node_group(const Found& found) const {
+  // Neither the copy, nor what `cp -p` makes of it, may be open to anyone whom the master shuts
+  // out. Nothing if the caller could then not read it.
+  std::optional<unsigned> mode_of_copy(const Found& found) const {
+    const unsigned mode = found.status.stx_mode;
+    if (is_put()) {
+      const unsigned read_only = S_ISDIR(mode) || (mode & 0111) != 0 ? 0555 : 0444;
+      return is_public(found.path, mode) ? read_only : read_only & S_IRWXG;
+    }
     const gid_t group = found.status.stx_gid;
-    const bool is_nodes = group == tree_.terms_.node_group && group != overflow_group_;
-    return (depends_on_group(found.status.stx_mode) && !is_nodes) || has_access_list(found.path);
+    const bool has_nodes_group = group == tree_.terms_.node_group && group != overflow_group_;
+    const bool has_same_readers = has_access_list(found.path)
+                                      ? is_public(found.path, mode)
+                                      : has_nodes_group || !depends_on_group(mode);
+    const unsigned kept = has_same_readers ? mode : mode & ~(S_IRWXG | S_IRWXO);
+    if (!can_keep_mode(kept, tree_.terms_.purpose == Purpose::kPathOfMember)) return std::nullopt;
+    return kept & (S_ISDIR(mode) ? 03555 : 0555);
   }
 
-  Result<> describe(Found& found, Entry& entry, Version& version) {
-    const unsigned mode = found.status.stx_mode;
-    if (S_ISLNK(mode) && found.at != AT_FDCWD) return describe_link(found, entry);
-    if (!S_ISDIR(mode) && !S_ISREG(mode)) {
-      return leave_out(found, "it is neither a file nor a directory");
-    }
-    const Filesystem& filesystem = filesystem_of(found);
-    version.kind = filesystem.kind;
-    if (S_ISREG(mode)) {
-      if (auto looked = open_and_look(found, version); !looked) return looked;
-    }
-    if (!is_put() && !shows_changes(version.kind)) return leave_out(found, kHidesChanges);
-    const bool is_for_member = tree_.terms_.purpose == Purpose::kPathOfMember;
-    if ((!is_put() && !can_keep_mode(mode, is_for_member)) ||
-        (is_for_member && S_ISREG(mode) && is_closed_to_node_group(found))) {
-      return leave_out(found, "it is set-uid or private, and the node's copy cannot have its mode");
-    }
-    entry.mode =
-        static_cast<std::uint16_t>(is_put() ? mode_in_put(found.path, mode) : mode & 07777);
-    entry.modified_ns = since_epoch(found.status.stx_mtime).count();
-    entry.kind = S_ISDIR(mode) ? Kind::kDirectory : Kind::kFile;
-    if (S_ISDIR(mode)) {
+  std::uint32_t add_entry(const Found& found, std::uint32_t parent, unsigned mode) {
+    Version version = version_of(found.status);
+    version.kind = found.kind;
+    Entry entry{.name = found.path.filename(),
+                .parent = parent,
+                .kind = found.directory ? Kind::kDirectory : Kind::kFile,
+                .mode = static_cast<std::uint16_t>(mode),
+                .modified_ns = version.modified().count()};
+    if (found.directory) {
       directory_times_ = chain(directory_times_, bytes_of(entry.modified_ns));
       note_route(found.status);
-      return {};
+    } else {
+      has_file_ = true;
+      entry.size = version.size();
+      entry.same_as = earlier_name_of(version);
+      // The filesystem's name stands for the device's number, which differs between machines.
+      digest(std::as_bytes(std::span(version.status).subspan(2)));
+      digest(filesystem_of(found).name);
+      note_tick(found.status);
     }
-    if (tree_.terms_.purpose == Purpose::kReadOnlyPath) entry.mode &= 0555;
-    entry.size = found.status.stx_size;
-    entry.same_as = earlier_name_of(found, version);
-    // The filesystem's name stands for the device's number, which differs between machines.
-    digest(std::as_bytes(std::span(version.status).subspan(2)));
-    digest(filesystem.name);
-    note_tick(found.status);
-    return {};
-  }
-
-  Result<> describe_link(const Found& found, Entry& entry) {
-    std::error_code error;
-    entry.link = fs::read_symlink(found.path, error);
-    if (error) return {};
-    entry.kind = Kind::kLink;
-    entry.modified_ns = since_epoch(found.status.stx_mtime).count();
-    digest(entry.link);
-    digest(bytes_of(entry.modified_ns));
-    note_route(found.status);
-    std::optional<fs::path> real = resolver_.resolve(found.path);
-    struct statx target{};
-    if (real && look_at(found.at, found.name.c_str(), 0, target) &&
-        note_way_to(found.path, target) && is_same_file(*real, found.path)) {
-      targets_.insert(std::move(*real));
-    }
-    return {};
+    digest(entry.name);
+    digest(bytes_of(std::array<std::uint32_t, 4>{parent, static_cast<std::uint32_t>(entry.kind),
+                                                 entry.mode, entry.same_as}));
+    room_so_far_ += wire::Manifest::room_for(entry);
+    tree_.outgrows_room_ = has_link_ && room_so_far_ > tree_.terms_.room;
+    entries().push_back(std::move(entry));
+    tree_.versions_.push_back(version);
+    return static_cast<std::uint32_t>(entries().size() - 1);
   }
 
   const Filesystem& filesystem_of(const Found& found) {
@@ -366,25 +370,20 @@ class SourceTree::Scanner {
     return known->second;
   }
 
-  // A put's symbolic links give a file further names too. An unknown filesystem may give two files
-  // one number.
-  std::uint32_t earlier_name_of(const Found& found, const Version& version) {
-    if (version.kind == Filesystem::Kind::kUnknown || (!is_put() && found.status.stx_nlink < 2)) {
-      return wire::Manifest::kNoEntry;
-    }
+  // Symbolic links give a file further names too. An unknown filesystem may give two files one
+  // number.
+  std::uint32_t earlier_name_of(const Version& version) {
+    if (version.kind > Filesystem::Kind::kMemory) return wire::Manifest::kNoEntry;
     const auto self = static_cast<std::uint32_t>(entries().size());
     const auto [first, is_new] = first_names_.try_emplace(version.status, self);
     return is_new ? wire::Manifest::kNoEntry : first->second;
   }
 
-  Result<> add_children(const Found& found) {
-    const FileIdentity identity = identity_of(found.status);
-    if (std::ranges::count(above_, identity) > 0) {
-      return refuse(found.path, "it links to a directory that it is in");
-    }
-    if (above_.size() == wire::kMostLevels) {
-      return refuse(tree_.roots_.rbegin()->second,
-                    fmt::format("it is more than {} levels deep", wire::kMostLevels));
+  Result<> add_children(const Found& found, std::uint32_t self, std::size_t level) {
+    if (level > wire::kMostLevels) {
+      const std::string why = fmt::format("it is more than {} levels deep", wire::kMostLevels);
+      if (!has_link_ && self != kLeftOut) return refuse(tree_.root_, why);
+      give_up({tree_.root_, {}, why});
     }
     std::optional<std::vector<std::string>> names = names_in(found.directory);
     if (!names) {
@@ -393,10 +392,11 @@ class SourceTree::Scanner {
     }
     if (is_put()) std::ranges::sort(*names);
 
-    const auto self = static_cast<std::uint32_t>(entries().size() - 1);
-    above_.push_back(identity);
+    above_.push_back(identity_of(found.status));
     for (const std::string& name : *names) {
-      if (auto added = add(found.directory.get(), found.path / name, self); !added) return added;
+      if (!tree_.why_no_copy_.empty() || tree_.outgrows_room_) break;
+      if (auto added = add(found.directory.get(), found.path / name, self, level); !added)
+        return added;
     }
     above_.pop_back();
     return {};
@@ -407,14 +407,14 @@ class SourceTree::Scanner {
   const Step& step_;
   const gid_t overflow_group_ = os::overflow_group();
   PathResolver resolver_;
-  std::set<fs::path> roots_;
-  std::set<fs::path> targets_;  // Of links. Those that are in no root become roots.
-  std::vector<FileIdentity> above_;
+  std::vector<FileIdentity> above_;  // From the root down.
+  std::vector<FileIdentity> above_root_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, Filesystem> filesystems_;  // By device.
   std::map<Status, std::uint32_t> first_names_;
   std::uint64_t directory_times_ = 0;
   std::uint64_t room_so_far_ = 0;
-  std::size_t files_ = 0;  // All entries but the directories.
+  bool has_file_ = false;  // That is copied.
+  bool has_link_ = false;  // In a path, and copied.
   Duration longest_tick_{};
 };
 
@@ -428,19 +428,7 @@ SourceTree::Status SourceTree::status_of(const struct statx& status) {
 }
 
 SourceTree::Version SourceTree::version_of(const struct statx& status) {
-  return {.status = status_of(status),
-          .mode = status.stx_mode,
-          .owner = status.stx_uid,
-          .group = status.stx_gid,
-          .names = status.stx_nlink};
-}
-
-void SourceTree::refresh_names() const {
-  PathResolver resolver;
-  for (std::size_t i = 0; i < manifest_.entries.size(); ++i) {
-    const Entry& entry = manifest_.entries[i];
-    if (entry.is_root() || entry.kind == Kind::kDirectory) resolver.resolve(master_path(i));
-  }
+  return {.status = status_of(status), .mode = status.stx_mode};
 }
 
 Result<SourceTree> SourceTree::scan(const fs::path& path, const Terms& terms, const Step& step) {
@@ -448,7 +436,7 @@ Result<SourceTree> SourceTree::scan(const fs::path& path, const Terms& terms, co
   const auto work = [&](const Step& own) {
     return resolve_and_scan(path, terms, own).map([&](SourceTree made) { tree = std::move(made); });
   };
-  return run_apart(-1, step, work).map([&] { return std::move(tree); });
+  return run_apart({}, step, work).map([&] { return std::move(tree); });
 }
 
 // A put's last name stays as it was given, even if it is a link, since tools look at its suffix. So
@@ -475,15 +463,16 @@ Result<SourceTree> SourceTree::scan_from(const fs::path& root, Terms terms, cons
   check(root.is_absolute(), "a scan starts from an absolute path");
   SourceTree tree;
   tree.terms_ = terms;
+  tree.root_ = root;
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);  // No later change gets an earlier time.
+  tree.began_at_ = seconds(now.tv_sec) + Duration(now.tv_nsec);
   tree.manifest_.label = root.string().substr(0, wire::kLongestLabel);
   tree.manifest_.user = geteuid();
-  const Result<> scanned = Scanner(tree, step).scan(root);
-  if (scanned) return tree;
-  const bool is_refused = scanned.error().code == ErrorCode::kInvalidArgument;
-  if (is_refused && tree.roots_.size() > 1 && std::exchange(terms.room, 0) > 0) {
-    return scan_from(root, terms, step);
-  }
-  return fail(scanned.error());
+  if (auto scanned = Scanner(tree, step).scan(root); !scanned) return fail(scanned.error());
+  if (!tree.outgrows_room_) return tree;
+  terms.room = 0;
+  return scan_from(root, terms, step);
 }
 
 }  // namespace plasmid

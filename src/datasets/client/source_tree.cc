@@ -1,15 +1,16 @@
 #include "datasets/client/source_tree.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
+#include <fmt/core.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "datasets/client/apart.h"
+#include "datasets/client/file_leases.h"
 #include "os/process.h"
-#include "os/processes.h"
 
 namespace plasmid {
 namespace {
@@ -20,11 +21,18 @@ namespace fs = std::filesystem;
 constexpr Duration kLongestLeaseBreak = std::chrono::seconds(60);
 constexpr Duration kBetweenLooks = std::chrono::milliseconds(5);
 
-// Bytes that are read one after another may never have been there together. Two readings that agree
-// rule that out, unless a writer keeps going back to earlier bytes. If that writer cannot be seen,
-// each further reading still makes a mixture several times less likely.
-constexpr int kReadingsUnderAWriter = 16;
-constexpr Duration kLongestRereading = std::chrono::seconds(1);
+// A child that another thread has forked keeps a file open until it starts its program.
+constexpr Duration kLongestWaitForWriter = std::chrono::milliseconds(200);
+constexpr Duration kBetweenLooksAtLeases = std::chrono::milliseconds(250);
+
+tl::unexpected<Error> may_be_written(const fs::path& path) {
+  std::string_view why = "its filesystem cannot tell whether anything writes it: copy it first";
+  if (errno == EAGAIN) why = "a process has it open for writing: close it, or copy it first";
+  if (errno == EACCES) why = "only its owner can tell whether anything writes it: copy it first";
+  if (errno == EMFILE)
+    why = "each such file takes a descriptor: raise `ulimit -n`, or put a copy on a disk";
+  return refuse(path, fmt::format("its times could hide a change, and {}", why));
+}
 
 bool is_unlinked(const os::Fd& file) {
   struct stat status{};
@@ -36,13 +44,16 @@ bool is_unlinked(const os::Fd& file) {
 // One load's reading of the files.
 class SourceTree::Loader {
  public:
-  Loader(const SourceTree& tree, const os::DatasetHome& home, const fs::path& directory,
-         const Step& step)
-      : tree_(tree), home_(home), directory_(directory), step_(step) {}
+  Loader(const SourceTree& tree, const Destination& to, const Step& step)
+      : tree_(tree),
+        to_(to),
+        step_(step),
+        desk_(to.desk, to.patience, [&step] { return step(0).has_value(); }) {}
 
   // If the node has taken its files away, it has given up this load, and will say what to do
   // instead. The small files follow the manifest in the order of their entries.
   Result<bool> copy() {
+    if (Result<bool> held = keep_writers_out(); !held || !*held) return held;
     const wire::Manifest& manifest = tree_.manifest_;
     const os::Fd pack = open_part(0);
     if (!pack || !os::write_all(pack.get(), manifest.encode())) return cannot_write();
@@ -72,90 +83,103 @@ class SourceTree::Loader {
 
  private:
   os::Fd open_part(std::uint32_t part) const {
-    return home_.open_to_fill(directory_ / std::to_string(part));
+    const std::string name = std::to_string(part);
+    return to_.home != nullptr ? to_.home->open_to_fill(to_.directory.filename() / name)
+                               : desk_.open_to_fill(to_.directory / name);
   }
 
   tl::unexpected<Error> write_error() const {
-    return os::last_error("write to " + (home_.path() / directory_).string());
+    return os::last_error("write to " + to_.directory.string());
   }
 
   Result<bool> cannot_write() const {
     if (errno != ENOENT) return write_error();
-    if (home_.is_in_place()) return true;
+    if (to_.home == nullptr || to_.home->is_in_place()) return true;
     return fail(ErrorCode::kSystem, "the node has ended, or something has cleaned /dev/shm");
   }
 
   // False if the file is not the one that was scanned, or has other bytes than when last read.
   Result<bool> read(std::size_t entry, const SourceReader::Take& take) {
     const fs::path path = tree_.master_path(entry);
-    const Result<os::Fd> fd = open_to_read(path, step_);
+    const Filesystem::Kind kind = tree_.versions_[entry].kind;
+    // SMB chooses its way to read when the file is opened, and only then is a FUSE server told.
+    const int flags = kind == Filesystem::Kind::kOtherNetwork ? O_DIRECT : 0;
+    const Result<os::Fd> fd = open_to_read(path, step_, flags);
     if (!fd) return fail(fd.error());
     struct statx status{};
     if (!look_at(fd->get(), "", AT_EMPTY_PATH, status)) return unreadable(path);
     if (status_of(status) != tree_.versions_[entry].status) return false;
-    const SourceReader::File file{path, fd->get(), status, tree_.versions_[entry].kind};
+    const SourceReader::File file{path, fd->get(), status, kind};
     if (auto waited = reader_.wait_for_writes(file, step_); !waited) return fail(waited.error());
     if (shows_changes(file.kind)) return reader_.read(file, take).map([] { return true; });
 
-    may_have_writer_ |= file.kind != Filesystem::Kind::kMemory || !has_no_writer(file.fd);
     std::uint64_t sum = 0;
     const auto add_and_take = [&](Bytes bytes) {
       sum = chain(sum, bytes);
-      return take(bytes);
+      if (os::now() >= next_look_) {  // A writer waits for as long as the leases are kept.
+        has_writer_ = !leases_.are_intact();
+        next_look_ = os::now() + kBetweenLooksAtLeases;
+      }
+      return has_writer_ ? fail(ErrorCode::kCancelled, "a writer has come") : take(bytes);
     };
-    return reader_.read(file, add_and_take).map([&] {
-      return checksums_.try_emplace(entry, sum).first->second == sum;
-    });
+    const Result<> done = reader_.read(file, add_and_take);
+    if (has_writer_) return false;
+    return done.map([&] { return checksums_.try_emplace(entry, sum).first->second == sum; });
   }
 
-  Result<bool> read_all_again() {
-    for (const auto& [entry, sum] : checksums_) {
-      Result<bool> is_same = read(entry, [this](Bytes /*bytes*/) { return step_(0); });
-      if (!is_same || !*is_same) return is_same;
+  // Only a put copies files whose times may hide a change. A frozen writer looks just like one that
+  // writes in step with the readings, so there must be none. False if a file has been replaced.
+  Result<bool> keep_writers_out() {
+    for (std::size_t i = 0; i < tree_.versions_.size(); ++i) {
+      const Version& version = tree_.versions_[i];
+      if (tree_.manifest_.entries[i].size == 0 || !hides_writers(version.kind) ||
+          !tree_.manifest_.entries[i].has_own_bytes()) {
+        continue;
+      }
+      const fs::path path = tree_.master_path(i);
+      errno = EINVAL;
+      if (version.kind == Filesystem::Kind::kStacked) return may_be_written(path);
+      for (const Time until = os::now() + kLongestWaitForWriter;;) {
+        if (auto stepped = step_(0); !stepped) return fail(stepped.error());
+        os::Fd file = leases_.open(AT_FDCWD, path.c_str());
+        if (!file && errno == ENOENT) return false;
+        struct statx status{};
+        if (file && look_at(file.get(), "", AT_EMPTY_PATH, status)) {
+          if (status.stx_ino != version.inode()) return false;
+          if (leases_.add(std::move(file)) && leases_.flush()) break;
+        }
+        if (errno != EAGAIN || os::now() >= until) return may_be_written(path);
+        std::this_thread::sleep_for(kBetweenLooks);
+      }
     }
     return true;
   }
 
-  // Only a put copies files whose times may hide a change. It is a write through a mapping that
-  // they hide, so a reading is of one moment if no process that has one ran during it.
+  // No lease stops a device, or another client of a file server.
   Result<bool> reread() {
-    Result<bool> is_same = read_all_again();
-    if (!is_same || !*is_same || !may_have_writer_) return is_same;
-    std::set<std::pair<dev_t, ino_t>> files;
     for (const auto& [entry, sum] : checksums_) {
-      files.emplace(tree_.versions_[entry].device(), tree_.versions_[entry].inode());
+      Result<bool> is_same = read(entry, [this](Bytes /*bytes*/) { return step_(0); });
+      if (!is_same || !*is_same) return is_same;
     }
-    const std::vector<pid_t> writers = os::processes_mapping(files);
-    const Time until = os::now() + kLongestRereading;
-    bool have_rested = false;
-    for (int done = 0;
-         done == 0 || ((done < kReadingsUnderAWriter || !have_rested) && os::now() < until);
-         ++done) {
-      const std::optional<std::string> turns = os::turns_of(writers);
-      if (is_same = read_all_again(); !is_same || !*is_same) return is_same;
-      have_rested |= turns && turns == os::turns_of(writers);
-    }
-    if (have_rested) return std::ranges::includes(writers, os::processes_mapping(files));
-    return refuse(
-        tree_.master_path(0),
-        fmt::format("it may be changing: pid {} has it mapped for writing, and keeps running",
-                    fmt::join(writers, " or ")));
+    return leases_.are_intact();
   }
 
   const SourceTree& tree_;
-  const os::DatasetHome& home_;
-  const fs::path& directory_;
+  const Destination& to_;
   const Step& step_;
+  os::DeskClient desk_;
+  FileLeases leases_{desk_};
+  Time next_look_;
+  bool has_writer_ = false;
   SourceReader reader_;
   std::map<std::size_t, std::uint64_t> checksums_;  // By entry.
-  bool may_have_writer_ = false;
 };
 
 // The path may lead to a pipe by now, so the open must not block. It then fails if a file server
 // has a write lease on the file, but does tell that server to give the lease up.
-Result<os::Fd> SourceTree::open_to_read(const fs::path& path, const Step& step) {
+Result<os::Fd> SourceTree::open_to_read(const fs::path& path, const Step& step, int flags) {
   for (const Time until = os::now() + kLongestLeaseBreak;;) {
-    os::Fd file(open(path.c_str(), kToReadMaster));
+    os::Fd file(open(path.c_str(), kToReadMaster | flags));
     if (file) return file;
     if (errno != EWOULDBLOCK) return unreadable(path);
     if (os::now() >= until) return refuse(path, "another process keeps a lease on it");
@@ -166,44 +190,52 @@ Result<os::Fd> SourceTree::open_to_read(const fs::path& path, const Step& step) 
 
 fs::path SourceTree::master_path(std::size_t entry) const {
   const wire::Manifest::Entry& own = manifest_.entries.at(entry);
-  return own.is_root() ? roots_.at(entry) : master_path(own.parent) / own.name;
-}
-
-bool SourceTree::Version::looks_like(const Version& other) const {
-  return std::tie(status[3], status[4], mode, owner, group) ==
-         std::tie(other.status[3], other.status[4], other.mode, other.owner, other.group);
+  return own.is_root() ? root_ : master_path(own.parent) / own.name;
 }
 
 SourceTree::Version SourceTree::version_at(const fs::path& path) {
   struct statx status{};
-  look_at(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, status);
+  look_at(AT_FDCWD, path.c_str(), 0, status);
   return version_of(status);
 }
 
-SourceTree::Version SourceTree::present_version(std::size_t entry) const {
-  struct statx status{};
-  const int flags = terms_.purpose == Purpose::kPut ? 0 : AT_SYMLINK_NOFOLLOW;
-  const bool is_there = look_at(AT_FDCWD, master_path(entry).c_str(), flags, status);
-  return is_there ? version_of(status) : Version();
+// Of a file that was left out, only the size and the time of modification are believed.
+Result<fs::path> SourceTree::find_change(const fs::path& path, const Step& step) const {
+  const Result<SourceTree> now = scan(path, terms_, step);
+  if (!now && now.error().code != ErrorCode::kInvalidArgument) return fail(now.error());
+  if (!now) return path;
+  const auto looks_same = [](const LeftOut& one, const LeftOut& other) {
+    return one.path == other.path &&
+           (!S_ISREG(one.version.mode) || (one.version.size() == other.version.size() &&
+                                           one.version.modified() == other.version.modified()));
+  };
+  const auto [before, after] = std::ranges::mismatch(left_out_, now->left_out_, looks_same);
+  if (before != left_out_.end()) return before->path;
+  if (after != now->left_out_.end()) return after->path;
+  if (now->key_ == key_) return fs::path();
+  for (std::size_t i = 0; i < versions_.size(); ++i) {
+    fs::path file = master_path(i);
+    if (S_ISREG(versions_[i].mode) && version_at(file).status != versions_[i].status) return file;
+  }
+  return path;
 }
 
-Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& directory,
-                                 const Step& step) const {
+Result<bool> SourceTree::copy_to(const Destination& destination, const Step& step) const {
   bool is_sound = false;
   const auto work = [&](const Step& own) {
-    return copy_and_compare(home, directory, own).map([&](bool is_same) { is_sound = is_same; });
+    return copy_and_compare(destination, own).map([&](bool is_same) { is_sound = is_same; });
   };
-  return run_apart(home.descriptor(), step, work).map([&] { return is_sound; });
+  const int home = destination.home != nullptr ? destination.home->descriptor() : -1;
+  return run_apart({home, destination.desk}, step, work).map([&] { return is_sound; });
 }
 
 // A file that cannot be read may have been removed, which is only a change.
-Result<bool> SourceTree::copy_and_compare(const os::DatasetHome& home, const fs::path& directory,
-                                          const Step& step) const {
+Result<bool> SourceTree::copy_and_compare(const Destination& destination, const Step& step) const {
   Result<bool> copied = wait_until_changes_show(step).and_then(
-      [&] { return Loader(*this, home, directory, step).copy(); });
+      [&] { return Loader(*this, destination, step).copy(); });
   // The scans before and after show that all else was as it is now.
   if (Result<bool> in_place = ways_.are_in_place(step); !in_place || !*in_place) return in_place;
-  const Result<SourceTree> again = scan_from(roots_.at(0), terms_, step);
+  const Result<SourceTree> again = scan_from(root_, terms_, step);
   if (!again) return fail(again.error());
   return again->key_ == key_ && again->route_ == route_ ? copied : false;
 }

@@ -3,8 +3,14 @@
 #include "base/check.h"
 
 namespace plasmid::datasets {
+namespace {
+
+Error unsound_copy() { return {ErrorCode::kObjectCorrupt, "this node's copy has been dropped"}; }
+
+}  // namespace
 
 void Dataset::add_waiter(Use& use) {
+  if (use.only_checks && !is_whole()) return reject(use, unsound_copy());
   use.since = site_.beats();
   if (is_whole() && (use.verify || image_->flaw())) {
     use.checked = image_;
@@ -58,6 +64,9 @@ void Dataset::count_room_to_read(std::uint64_t bytes) {
 }
 
 void Dataset::drop_image() {
+  for_each_member(waiters_, [this](Use& use) {
+    if (use.only_checks) reject(use, unsound_copy());
+  });
   if (is_whole()) {
     const Copy& copy = *image_->copy();
     check(is_damaged() || !copy.must_be_kept() || is_spilled() ||

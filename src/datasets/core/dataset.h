@@ -23,7 +23,8 @@ struct Use : ListHook<Use> {
   Beats since = 0;
   bool is_loading = false;
   bool verify = false;
-  std::uint32_t batch = 0;  // These two are as in OpenDataset.
+  bool only_checks = false;  // These three are as in OpenDataset.
+  std::uint32_t batch = 0;
   bool has_more = false;
   bool is_loaded = false;  // A put that waits for the last of its batch.
   // The check that it waits for. An image that is installed during the call needs none.

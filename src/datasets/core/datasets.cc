@@ -148,7 +148,8 @@ bool Datasets::on_worker_message(OwnerId worker, const wire::Message& message) {
 
 bool Datasets::on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open) {
   wire::Shape shape{{open.items.begin(), open.items.end()}, open.unpacked_bytes};
-  if ((open.key.is_path() || !shape.parts.empty()) && !shape.is_sound()) return false;
+  const bool may_load = open.key.is_path() || !shape.parts.empty();
+  if (open.only_checks != 0 ? !shape.parts.empty() : may_load && !shape.is_sound()) return false;
   const auto [entry, is_new] = uses_.try_emplace({worker, open.tag});
   if (!is_new) return false;
   Use& use = entry->second;
@@ -158,9 +159,10 @@ bool Datasets::on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open) 
   use.asked_at = site_.now();
   use.shape = std::move(shape);
   use.verify = open.verify != 0;
+  use.only_checks = open.only_checks != 0;
   use.batch = open.batch;
   use.has_more = open.has_more != 0;
-  if (!must_wait_its_turn(use)) wait_for_dataset(use);
+  if (use.only_checks || !must_wait_its_turn(use)) wait_for_dataset(use);
   return true;
 }
 

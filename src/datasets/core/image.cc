@@ -144,9 +144,6 @@ void Image::install(bool is_loaded) {
   images_.files_.install(room_->own.extent, is_loaded, [=, this](Result<Contents> contents) {
     if (is_retired_) return;
     if (!contents) return fail_with(std::move(contents.error()));
-    if (contents->has_links && !key_.is_path()) {
-      return fail_with({ErrorCode::kObjectCorrupt, "its manifest is not sound: a put has a link"});
-    }
     contents_ = std::move(*contents);
     publish(is_loaded ? contents_.checksum : ref_.checksum);
   });

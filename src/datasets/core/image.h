@@ -29,7 +29,6 @@ struct Contents {
   std::uint64_t file_bytes = 0;
   std::uint64_t entries = 0;
   std::uint64_t checksum = 0;  // Of the image, if it was asked for.
-  bool has_links = false;
 };
 
 // Does the system calls for images, which it knows by their rooms. Jobs end in the order given,

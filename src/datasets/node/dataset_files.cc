@@ -148,16 +148,17 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
 
 void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Contents> done) {
   const auto work = [=, this](Placed& image) {
-    return install_tree(image).map([&](datasets::Contents contents) {
-      const std::uint64_t size = image.shape.image_size();
-      if (add_checksums) contents.checksum = hash_image(room.of(store_.bytes()), size);
-      return contents;
-    });
+    // Before the files are mapped anew, which takes their pages out of this process's tables.
+    const std::uint64_t size = image.shape.image_size();
+    const std::uint64_t checksum = add_checksums ? hash_image(room.of(store_.bytes()), size) : 0;
+    Result<datasets::Contents> contents = install_tree(image);
+    if (contents) contents->checksum = checksum;
+    return contents;
   };
   run_on(room, work, std::move(done));
 }
 
-Result<datasets::Contents> DatasetFiles::install_tree(const Placed& image) {
+Result<datasets::Contents> DatasetFiles::install_tree(Placed& image) {
   const auto manifest = manifest_of(image);
   // A loader that finds the pack unlinked stops, and leaves no manifest.
   if (!manifest && status_of(image.parts / "0").st_ino != image.inodes.front()) {
@@ -173,17 +174,16 @@ Result<datasets::Contents> DatasetFiles::install_tree(const Placed& image) {
   DatasetTree tree(image.tree, *manifest, group_);
   if (auto made = install_entries(image, plan, tree); !made) return fail(made.error());
   if (auto finished = tree.finish(); !finished) return fail(finished.error());
+  image.size_of_directories = tree.size_of_directories();
   if (are_immutable_) {
     if (auto made = tree.make_immutable(); !made) return fail(made.error());
   }
   os::remove_unless_kept(image.parts);  // The pack lives on in its mapping.
-  const auto is_link = [](const auto& entry) { return entry.kind == wire::Manifest::Kind::kLink; };
   return datasets::Contents{.root = image.name_of(image.tree) / manifest->entries.front().name,
                             .label = manifest->label,
                             .user = manifest->user,
                             .file_bytes = manifest->file_bytes(),
-                            .entries = tree.paths().size(),
-                            .has_links = std::ranges::any_of(manifest->entries, is_link)};
+                            .entries = tree.paths().size()};
 }
 
 Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
@@ -208,7 +208,7 @@ Result<> DatasetFiles::install_entries(const Placed& image, const wire::Manifest
   return {};
 }
 
-// The kernel refuses to run a program that anyone has mapped for writing.
+// While anyone has a file mapped for writing, the kernel gives no lease on it, and does not run it.
 Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::Entry& entry,
                                     wire::Manifest::Place place, const fs::path& path) const {
   const MutableBytes part = image.pages[place.part].of(store_.bytes());
@@ -221,7 +221,6 @@ Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::E
   if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0) {
     return cannot_make(path);
   }
-  if ((entry.mode & 0111) == 0) return {};
   const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file && os::map_over(part, file.get(), 0, Access::kRead)) return {};
   return cannot_make(path);
@@ -279,10 +278,9 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
       .map([&] { return (image.name_of(image.tree) / manifest->entries.front().name).string(); });
 }
 
-// Whatever is removed from a directory or added to it changes that directory's time.
 Result<> DatasetFiles::mend_entries(Placed& image, const wire::Manifest::Plan& plan,
                                     DatasetTree& tree) {
-  bool are_all_finished = true;
+  bool are_all_finished = tree.size_of_directories() == image.size_of_directories;
   for (const std::uint32_t i : tree.order_of_making()) {
     const wire::Manifest::Entry& entry = tree.entry(i);
     const fs::path path = tree.path(i);

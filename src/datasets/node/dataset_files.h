@@ -43,6 +43,7 @@ class DatasetFiles final : public datasets::FileHost {
     Extent slack;                    // What the room has taken back, since the files needed less.
     std::vector<Extent> pages;       // Of each part, in the store.
     std::vector<ino_t> inodes;       // Of the file that is mapped there.
+    std::uint64_t size_of_directories = 0;
     // The paths below lead through its descriptor.
     std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.
@@ -60,7 +61,7 @@ class DatasetFiles final : public datasets::FileHost {
   void run_on(Extent room, Work work, Done<T> done);
   Result<> give_directories(Placed& image);
   Result<std::string> create_parts(Extent room, const wire::Shape& shape);
-  Result<datasets::Contents> install_tree(const Placed& image);
+  Result<datasets::Contents> install_tree(Placed& image);
   Result<> install_entries(const Placed& image, const wire::Manifest::Plan& plan,
                            DatasetTree& tree);
   Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "os/dataset_home.h"
 #include "os/fd.h"
@@ -64,10 +65,8 @@ DatasetTree::DatasetTree(fs::path top, const wire::Manifest& manifest, std::opti
       made_names_(paths_.size(), kNoEntry) {}
 
 std::vector<std::uint32_t> DatasetTree::order_of_making() const {
-  std::vector<std::uint32_t> order;
-  for (std::uint32_t i = 0; i < paths_.size(); ++i) {
-    if (entry(i).kind != Kind::kOther) order.push_back(i);
-  }
+  std::vector<std::uint32_t> order(paths_.size());
+  std::iota(order.begin(), order.end(), 0);
   if (order.size() > 2 && lists_newest_first(top_.string() + ".probe")) std::ranges::reverse(order);
   std::ranges::stable_sort(order, {},
                            [this](auto i) { return entry(i).is_root() ? 0 : entry(i).parent + 1; });
@@ -79,10 +78,7 @@ std::uint32_t& DatasetTree::made_name_of(std::uint32_t file) {
 }
 
 bool DatasetTree::is_made(std::uint32_t i, const std::function<bool()>& has_right_bytes) {
-  std::error_code error;
   if (entry(i).kind == Kind::kDirectory) return S_ISDIR(status_of(path(i)).st_mode);
-  if (entry(i).kind == Kind::kLink)
-    return fs::read_symlink(path(i), error).native() == entry(i).link;
   std::uint32_t& made = made_name_of(i);
   if (made != kNoEntry) return status_of(path(i)).st_ino == status_of(path(made)).st_ino;
   if (has_right_bytes()) made = i;
@@ -93,20 +89,18 @@ Result<> DatasetTree::make(std::uint32_t i, const std::function<Result<>()>& mak
   const fs::path own = path(i);
   const auto outcome = [&](int status) { return status == 0 ? Result<>() : cannot_make(own); };
   if (entry(i).kind == Kind::kDirectory) return outcome(mkdir(own.c_str(), 0700));
-  if (entry(i).kind == Kind::kLink) return outcome(symlink(entry(i).link.c_str(), own.c_str()));
   std::uint32_t& made = made_name_of(i);
   if (made != kNoEntry) return outcome(link(path(made).c_str(), own.c_str()));
   made = i;
   return make_file();
 }
 
-// Members of the group, who may not be the master's, must not change the copy. Through a directory
-// they could even put a link where the node then writes.
+// No entry has a write bit, whatever a manifest says. Through a directory, members of the group
+// could put a link where the node then writes.
 mode_t DatasetTree::mode_of(const Entry& entry) const {
-  if (entry.kind == Kind::kLink) return ACCESSPERMS;
   const mode_t needed = entry.kind == Kind::kFile ? S_IRUSR : S_IRUSR | S_IXUSR;
   if (!group_ && (entry.mode & S_IRUSR) == 0) return ((entry.mode & S_IRWXG) << 3) | needed;
-  return (entry.mode | needed | ((entry.mode & S_IXGRP) << 3)) & ~(group_ ? S_IWGRP | S_IWOTH : 0);
+  return (entry.mode | needed | ((entry.mode & S_IXGRP) << 3)) & ~0222;
 }
 
 bool DatasetTree::is_finished(std::uint32_t i) const {
@@ -115,15 +109,21 @@ bool DatasetTree::is_finished(std::uint32_t i) const {
          os::has_mtime(status, entry(i).modified_ns);
 }
 
+std::uint64_t DatasetTree::size_of_directories() const {
+  std::uint64_t sum = 0;
+  for (std::size_t i = 0; i < paths_.size(); ++i) {
+    if (entry(i).kind == Kind::kDirectory) sum += status_of(path(i)).st_size;
+  }
+  return sum;
+}
+
 // Directories are finished last, since making an entry changes the time of the one that it is in.
 Result<> DatasetTree::finish() const {
   for (std::size_t i = paths_.size(); i-- > 0;) {
-    if (entry(i).kind == Kind::kOther) continue;
     const fs::path own = path(i);
-    const bool is_done =
-        (!group_ || lchown(own.c_str(), -1, *group_) == 0) &&
-        (entry(i).kind == Kind::kLink || chmod(own.c_str(), mode_of(entry(i))) == 0) &&
-        os::set_mtime(own, entry(i).modified_ns);
+    const bool is_done = (!group_ || lchown(own.c_str(), -1, *group_) == 0) &&
+                         chmod(own.c_str(), mode_of(entry(i))) == 0 &&
+                         os::set_mtime(own, entry(i).modified_ns);
     // An entry that root has taken for itself can still be read.
     if (!is_done && errno != EPERM) return cannot_make(own);
   }
@@ -144,10 +144,7 @@ void DatasetTree::keep_in_order(std::uint32_t i) const {
 }
 
 Result<> DatasetTree::remove_additions() const {
-  std::vector<std::string_view> known;
-  for (std::size_t i = 0; i < paths_.size(); ++i) {
-    if (entry(i).kind != Kind::kOther) known.emplace_back(paths_[i]);
-  }
+  std::vector<std::string_view> known(paths_.begin(), paths_.end());
   std::ranges::sort(known);
   std::error_code error;
   for (fs::recursive_directory_iterator next(top_, error); !error && next != end(next);
@@ -165,7 +162,6 @@ Result<> DatasetTree::remove_additions() const {
 // An entry that root has taken for itself can still be read.
 Result<> DatasetTree::make_immutable() const {
   for (std::size_t i = 0; i <= paths_.size(); ++i) {
-    if (i > 0 && entry(i - 1).kind >= Kind::kLink) continue;
     const fs::path own = i == 0 ? top_ : path(i - 1);
     if (!os::set_immutable(own, true) && errno != EPERM) return cannot_make(own);
   }

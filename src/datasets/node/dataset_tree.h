@@ -1,4 +1,4 @@
-// The directory in which a node shows a dataset: the names, links, modes, times and order of its
+// The directory in which a node shows a dataset: the names, modes, times and order of its
 // entries. The bytes of its files are DatasetFiles' business.
 #pragma once
 
@@ -46,7 +46,9 @@ class DatasetTree {
 
   // Whether the entry has its mode and its time.
   bool is_finished(std::uint32_t i) const;
-  // Gives those to all entries.
+  // In tmpfs that counts their entries, so it shows an addition after which a time was put back.
+  std::uint64_t size_of_directories() const;
+  // Gives modes and times to all entries.
   Result<> finish() const;
 
   Result<> make_immutable() const;

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -11,12 +10,10 @@ import pytest
 import plasmid
 from plasmid import datasets
 from plasmid.commands import datasets as commands
-from sites import needs_mounts
-from support import PROGRAM, contents_of, frozen, read_dataset, run, write_tree
+from support import contents_of, frozen, read_dataset, run, write_tree
 
 INTRUDER = 60011  # No test runs a node as this user, since a node would sweep his directories.
 TREE = {"a": b"1", "later": None, "later/b": b"2", "later/c": b"3"}
-MANY = {f"later/{number}": b"x" for number in range(4200)}  # So that it is covered whole.
 
 
 @pytest.fixture
@@ -64,18 +61,6 @@ def taken_over(node, copy: Path):
             shutil.rmtree(home, ignore_errors=True)
 
 
-@contextlib.contextmanager
-def waiting_job(source: object, script: str, output: Path):
-    command = [PROGRAM, "run", "-i", f"X={source}", "-o", f"OUT={output}", "sh", "-c"]
-    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
-    with subprocess.Popen([*command, f"echo; read -r _; {script}"], text=True, **pipes) as job:
-        try:
-            job.stdout.readline()
-            yield job
-        finally:
-            job.kill()
-
-
 def test_a_path_that_was_given_before_a_cleaning_leads_to_no_other_users_file(
     cluster, here, source
 ):
@@ -99,43 +84,6 @@ def test_an_open_dataset_gives_its_own_bytes_or_an_error_after_a_cleaning(
                     call()
         with pytest.raises(OSError, match="Stale"):  # Not FileNotFoundError, which tools pass over.
             dataset.open("a")
-
-
-@needs_mounts
-def test_a_command_keeps_its_covered_files_though_another_user_takes_their_name(
-    cluster, here, master, scratch
-):
-    with waiting_job(master, "cat $X/a $X/later/* | tee $OUT; read -r _", scratch / "out") as job:
-        with taken_over(cluster.nodes[0], copy_of(here, master)):
-            job.stdin.write("\n")
-            job.stdin.flush()
-            assert job.stdout.read(3) == "123"
-        assert "OUT=dataset-" in job.communicate("\n")[1] and job.returncode == 0
-
-
-@needs_mounts
-@pytest.mark.parametrize("is_made_again", [False, True], ids=["missing", "made again"])
-@pytest.mark.parametrize("kind", ["path", "put"])
-def test_a_command_that_has_lost_one_file_of_a_whole_directory_saves_nothing(
-    here, master, scratch, kind, is_made_again
-):
-    source = datasets.put(here, master, copies=1) if kind == "put" else write_tree(master, MANY)
-    with waiting_job(source, "cat $X/later/* >$OUT", scratch / "out") as job:
-        remove(copy_of(here, source) / "later/b")
-        if is_made_again:
-            assert read_dataset(here, source) == contents_of(master)
-        said = job.communicate("\n")[1]
-    assert job.returncode == 125 and "removed files of master from /dev/shm" in said
-    assert "OUT=" not in said
-
-
-@needs_mounts
-def test_a_command_whose_file_was_overwritten_in_dev_shm_saves_nothing(here, master, scratch):
-    os.utime(master / "a", (1000, 1000))
-    with waiting_job(master, "cat $X/a >$OUT", scratch / "out") as job:
-        (copy_of(here, master) / "a").write_text("0")
-        said = job.communicate("\n")[1]
-    assert job.returncode == 125 and "changed master/a" in said and "OUT=" not in said
 
 
 @pytest.mark.parametrize("strays", [0, 2])
@@ -168,13 +116,3 @@ def test_what_a_tool_adds_to_a_put_is_not_seen_by_a_job_that_began_earlier(here,
         dataset.path.chmod(0o755)  # Root need not.
         write_tree(dataset.path.resolve(), {"a.fai": b"half"})
         assert contents_of(path) == read_dataset(here, name) == TREE
-
-
-@needs_mounts
-@pytest.mark.parametrize("many", [{}, MANY], ids=["file by file", "whole"])
-def test_a_command_sees_only_what_another_has_added_to_the_master(here, master, scratch, many):
-    with waiting_job(write_tree(master, many), "ls $X | tee $OUT", scratch / "out") as job:
-        added = run(PROGRAM, "run", "-i", master, "touch", master / "a.fai")
-        assert ("Read-only" in added.stderr) == bool(many)
-        assert job.communicate("\n")[0].split() == sorted(os.listdir(master))
-    assert job.returncode == 0

@@ -20,10 +20,10 @@ from plasmid import datasets
 from support import (
     MIB,
     PATIENCE_SECONDS,
-    PROGRAM,
     contents_of,
     frozen,
     in_parallel,
+    on_nodes_copy,
     random_bytes,
     read_dataset,
     total_of,
@@ -97,9 +97,9 @@ def test_another_command_takes_over_from_a_loader_that_fails(start_cluster, scra
     cluster = start_cluster(2, store="600MiB", timeout=TIMEOUT)
     with (path := scratch / "index").open("wb") as file:
         file.seek(250 * MIB), file.write(b"end")
-    command = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={path}", "--"]
+    command = on_nodes_copy(cluster.nodes[0].socket, path, "tail", "-c3", "{X}")
     here = cluster.connect(0)
-    with subprocess.Popen([*command, "tail", "-c3", "{X}"], stdout=subprocess.PIPE) as loader:
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as loader:
         try:
             wait_until(lambda: here.stats()["dataset_read_bytes"] > 0, "it is loading")
             loader.send_signal(fault)

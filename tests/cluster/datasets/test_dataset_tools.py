@@ -12,6 +12,7 @@ import pytest
 
 import plasmid
 from plasmid import datasets
+from sites import sharing_options
 from slurm import one_machine_slurm
 from support import PROGRAM, ROOT, contents_of, run, write_tree
 
@@ -31,6 +32,11 @@ def tools_on_the_path(monkeypatch):
 
 
 @pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, timeout="10m", **sharing_options())
+
+
+@pytest.fixture
 def reference(scratch):
     return write_tree(scratch / "reference", TREE)
 
@@ -41,7 +47,7 @@ def with_reference(cluster, here, reference, scratch):
 
     def run_script(script: str) -> str:
         datasets.open(here, reference).close()
-        runner = [PROGRAM, "run", "--socket", cluster.nodes[1].socket, "-i", f"REF={reference}"]
+        runner = [PROGRAM, "run", "--socket", cluster.nodes[1].socket, "-s", f"REF={reference}"]
         done = run(*runner, "--", "sh", "-ec", script, cwd=scratch)
         assert done.returncode == 0, done.stderr
         return done.stdout

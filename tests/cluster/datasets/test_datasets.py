@@ -25,6 +25,7 @@ from support import (
     frozen,
     in_parallel,
     measures_memory,
+    on_nodes_copy,
     process_status,
     random_bytes,
     read_dataset,
@@ -103,7 +104,7 @@ def test_files_keep_their_times_and_modes_and_can_be_run(here, there, directory)
         with datasets.open(store, directory) as dataset:
             for path in [*directory.rglob("*"), directory]:
                 copy, original = (dataset._copy / path.relative_to(directory)).lstat(), path.stat()
-                assert copy.st_mode == original.st_mode
+                assert copy.st_mode == original.st_mode & ~0o222
                 assert copy.st_mtime_ns == original.st_mtime_ns
             assert run(dataset._copy / "program", "ran").stdout == "ran\n"
             assert run(dataset._copy / "script").stdout == "script\n"
@@ -200,12 +201,13 @@ def test_any_change_makes_a_new_dataset(here, there, directory, change):
 
 @pytest.fixture
 def run_oddly(cluster, scratch):
-    """Prints a file with `plasmid run`, under odd_loader.cc."""
+    """Prints a file from the node's copy, under odd_loader.cc."""
     if IS_SANITIZED:
         pytest.skip("a sanitizer must be the first library")
     preload = f"LD_PRELOAD={build_preload('odd_loader.cc', scratch)}"
-    runner = ["env", preload, PROGRAM, "run", "--socket", cluster.nodes[0].socket]
-    return lambda path: run(*runner, "-i", f"X={path}", "--", "cat", "{X}")
+    return lambda path: run(
+        "env", preload, *on_nodes_copy(cluster.nodes[0].socket, path, "cat", "{X}")
+    )
 
 
 def test_a_second_change_just_after_the_first_is_seen(here, scratch, run_oddly):
@@ -222,7 +224,7 @@ def test_a_forged_manifest_is_refused_and_leaves_nothing(here, scratch, run_oddl
     with datasets.open(here, __file__) as honest:
         home = honest._copy.parents[1]
     refused = run_oddly(write_tree(scratch / "forged", {"x" * 13: b"text"}))
-    assert refused.returncode == 125 and "manifest is not sound" in refused.stderr
+    assert refused.returncode == 1 and "manifest is not sound" in refused.stderr
     wait_until(lambda: len(list(home.iterdir())) == 1, "only the honest dataset is left")
 
 
@@ -291,14 +293,14 @@ def test_a_full_dev_shm_gives_a_clear_error_and_leaves_nothing(start_cluster, sc
     store, shm = cluster.connect(), Path(f"/proc/{node.pid}/root/dev/shm")
     many = write_tree(scratch / "many", {str(i): bytes(20 * KIB) for i in range(30)})
     with pytest.raises(plasmid.StoreFull, match="/dev/shm"):
-        datasets.open(store, many)
+        datasets.put(store, many)
     wait_until_empty(store)
     assert list(shm.glob("*/*")) == []
     assert store.get(store.put(bytes(7 * MIB))) == bytes(7 * MIB)
 
 
 def test_a_caller_with_another_dev_shm_is_told_so(cluster, here, directory):
-    runner = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={directory}"]
+    runner = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-s", f"X={directory}"]
     assert "another /dev/shm" in run(*with_own_shm("1m"), *runner, "--", "true").stderr
     wait_until_empty(here)
 

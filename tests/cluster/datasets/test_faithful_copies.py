@@ -1,4 +1,4 @@
-"""A path's copy is mounted over its master copy, so it must look the same to a tool."""
+"""A path's copy looks like a read-only `cp -RLp` of its master copy."""
 
 import json
 import os
@@ -12,7 +12,6 @@ import pytest
 from plasmid import datasets
 from support import KIB, MIB, acts_as_others, random_bytes, read_dataset, run, write_tree
 
-MOST_COVERED_SINGLY = 4096
 GENOME = random_bytes(10 * MIB)
 
 
@@ -27,9 +26,7 @@ def master(scratch):
     root = write_tree(scratch / "master", tree | {f"more/{i}": b"" for i in range(20)})
     for name, mode in {"genome": 0o640, "program": 0o750, "more": 0o2775, "void": 0o1777}.items():
         (root / name).chmod(mode)
-    links = {"in": "more/small", "up": "..", "nowhere": "gone/" * 40, "cycle": "cycle"}
-    for name, text in links.items():
-        (root / name).symlink_to(text)
+    (root / "in").symlink_to("more/small")
     for name in ("genome", "more/small"):
         (root / f"{name} again").hardlink_to(root / name)
     for age, path in enumerate([*root.rglob("*"), root]):
@@ -38,34 +35,35 @@ def master(scratch):
 
 
 def looks_of(root: Path) -> list[str]:
-    """In the order in which the directories list their entries."""
-    files = ["-type", "f", "-printf", "%P %M %T@ %s %n\n"]
-    return run("find", root, *files, "-o", "-printf", "%P %M %T@ %l\n").stdout.splitlines()
+    """In the order in which the directories list their entries, and without write bits."""
+    listed = run("find", "-L", root, "-printf", "%M %P %T@\n", "-type", "f", "-printf", "%s\n")
+    return [line[:10].replace("w", "-") + line[10:] for line in listed.stdout.splitlines()]
 
 
-def test_modes_times_links_and_order_are_the_masters(here, there, master):
+def test_modes_times_and_order_are_the_masters(here, there, master):
     for store in (here, there):
         with datasets.open(store, master) as dataset:
             assert looks_of(dataset._copy) == looks_of(master)
+            assert run("find", dataset._copy, "-perm", "/222", "-o", "-type", "l").stdout == ""
 
 
 def test_a_tree_that_is_made_again_looks_the_same(here, master):
     with datasets.open(here, master) as dataset:
         copy = dataset._copy
+    run("chmod", "u+w", copy, copy / "more", copy / "void", check=True)
     for name in ("in", "genome", "more/small again", "more/7"):
         (copy / name).unlink()
     write_tree(copy, {"void/added/index": b"1", "added": b"2"})
     (copy / "in").symlink_to("genome")
     with datasets.open(here, master) as dataset:
         assert looks_of(dataset._copy) == looks_of(master)
+    run("chmod", "-R", "u+w", copy.parent, check=True)
     shutil.rmtree(copy)
     with datasets.open(here, master) as dataset:
         assert looks_of(dataset._copy) == looks_of(master)
 
 
 def test_a_put_has_read_only_files_in_the_place_of_links(here, there, master):
-    for name in ("up", "nowhere", "cycle"):
-        (master / name).unlink()
     with datasets.open(there, datasets.put(here, master, copies=1)) as dataset:
         for path in master.rglob("*"):
             copy, original = (dataset._copy / path.relative_to(master)).lstat(), path.stat()
@@ -97,8 +95,9 @@ def test_what_links_lead_to_outside_is_copied_once(here, scratch):
     for name, text in links.items():
         (scratch / "1" / name).symlink_to(text)
     with datasets.open(here, scratch / "1") as dataset:
-        copies = [path for path in dataset._copy.parent.rglob("*") if not path.is_symlink()]
-        assert sorted(path.stat().st_size for path in copies if path.is_file()) == [2, len(GENOME)]
+        copies = list(dataset._copy.parent.rglob("*"))
+        sizes = {path.stat().st_ino: path.stat().st_size for path in copies if path.is_file()}
+        assert sorted(sizes.values()) == [2, len(GENOME)]
     (scratch / "notes/a").write_bytes(b"333")
     datasets.open(here, scratch / "1").close()
     assert here.stats()["dataset_read_bytes"] == 2 * len(GENOME) + 5
@@ -110,10 +109,10 @@ def test_a_link_to_what_cannot_be_copied_costs_only_that(here, scratch, obstacle
     project = write_tree(scratch / "project", {"notes": b"1"})
     (project / "raw").symlink_to(write_tree(scratch / "raw", outside))
     with datasets.open(here, project) as dataset:
-        assert (dataset._copy / "notes").read_bytes() == b"1" and (
-            dataset._copy / "raw"
-        ).is_symlink()
-    assert here.stats()["dataset_read_bytes"] == 1
+        assert dataset.files()[0] == "notes"
+        with dataset.open("notes") as file:
+            assert file.read() == b"1"
+    assert here.stats()["dataset_read_bytes"] == (obstacle == "large")
 
 
 def test_links_to_one_master_copy_share_one_dataset(here, master, scratch):
@@ -139,14 +138,6 @@ def test_a_lock_file_that_came_and_went_makes_no_new_dataset(here, master):
         (master / "lock").touch()
         (master / "lock").unlink()
     assert here.stats()["datasets"] == 1
-
-
-def test_a_directory_that_is_covered_whole_has_its_present_time(here, master):
-    write_tree(master, {f"many/{i}": b"" for i in range(MOST_COVERED_SINGLY)})
-    with datasets.open(here, master):
-        os.utime(master / "void", (1000, 1000))
-        with datasets.open(here, master) as later:
-            assert looks_of(later._copy) == looks_of(master)
 
 
 @acts_as_others

@@ -12,7 +12,17 @@ import pytest
 
 import plasmid
 from plasmid import datasets
-from support import IS_SANITIZED, MIB, PROGRAM, build_preload, read_dataset, run, write_tree
+from sites import OWNER, site_of
+from support import (
+    IS_SANITIZED,
+    MIB,
+    PROGRAM,
+    acts_as_others,
+    build_preload,
+    read_dataset,
+    run,
+    write_tree,
+)
 
 
 @pytest.fixture
@@ -41,7 +51,8 @@ def test_a_link_into_memory_is_not_copied(here, master, scratch):
     with (master / "counts").open("r+b") as file, mmap.mmap(file.fileno(), 1) as memory:
         for count in (b"1", b"2"):
             memory[0] += 1
-            assert read_dataset(here, links) == {"on disk": b"1" * 100, "counts": count}
+            with datasets.open(here, links) as dataset, dataset.open("counts") as counts:
+                assert counts.read() == count and os.listdir(dataset._copy) == ["on disk"]
     assert here.stats()["dataset_read_bytes"] == 100
 
 
@@ -92,49 +103,64 @@ def test_a_put_whose_writer_goes_back_and_forth_is_of_one_moment(here, master, s
                 datasets.free(here, name)
 
 
-def test_a_frozen_writer_keeps_no_put_from_being_made(here, master, start_worker):
-    write_tree(master, {"a": b"0", "b": b"1"})
-    script = """
-        import mmap, signal
-        mappings = [mmap.mmap(os.open(path, os.O_RDWR), 1) for path in sys.argv[1:]]
-        os.kill(os.getpid(), signal.SIGSTOP)
-    """
-    os.waitpid(start_worker(script, master / "a", master / "b").pid, os.WUNTRACED)
-    assert read_dataset(here, datasets.put(here, master, copies=1)) == {"a": b"0", "b": b"1"}
-
-
-@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
-def test_a_put_does_not_save_what_one_unlucky_reading_saw(cluster, here, master, scratch):
-    write_tree(master, {"a": b"0", "b": b"0"})
-    preload = f"LD_PRELOAD={build_preload('unlucky_hasher.cc', scratch)}"
-    put = [PROGRAM, "put", "--socket", cluster.nodes[0].socket, "."]
-    name = run("env", preload, "TURNS=2", *put, cwd=master, check=True).stdout.strip()
-    assert read_dataset(here, name) == {"a": b"1", "b": b"1"}
-
-
-def test_a_put_is_refused_while_a_process_that_could_write_unseen_keeps_running(
-    here, master, start_worker
-):
-    """To the put, it looks just like one that writes in step with the readings."""
-    write_tree(master, {"a": b"0"})
-    script = """
-        import mmap
-        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 1)
-        print()
-        while True:
-            mapping[0] = ord("0")
-    """
-    (writer := start_worker(script, master / "a")).stdout.readline()
-    with pytest.raises(plasmid.InvalidArgument, match=f"pid {writer.pid} has it mapped"):
-        datasets.put(here, master, copies=1)
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/datasets-put-misses-an-unseen-writer.md", raises=AssertionError
-)
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
 def test_a_put_whose_unseen_writer_keeps_step_is_of_one_moment(cluster, here, master, scratch):
     write_tree(master, {"a": b"0", "b": b"0"})
     preload = f"LD_PRELOAD={build_preload('unlucky_hasher.cc', scratch)}"
     done = run("env", preload, PROGRAM, "put", "--socket", cluster.nodes[0].socket, ".", cwd=master)
     assert done.returncode or read_dataset(here, done.stdout.strip()) != {"a": b"0", "b": b"1"}
+
+
+@pytest.mark.parametrize("keeps", ["os.open(path, os.O_RDWR)", "map_and_close(path)"])
+def test_a_put_is_refused_while_even_a_frozen_process_could_write_unseen(
+    here, master, start_worker, keeps
+):
+    """To the put, it looks just like one that writes in step with the readings."""
+    write_tree(master, {"a": b"0", "b": b"1"})
+    script = f"""
+        import ctypes, signal
+        def map_and_close(path):
+            ctypes.CDLL(None).mmap(None, 1, 3, 1, file := os.open(path, os.O_RDWR), 0)
+            os.close(file)
+        path = sys.argv[1]
+        {keeps}
+        os.kill(os.getpid(), signal.SIGSTOP)
+    """
+    os.waitpid((writer := start_worker(script, master / "b")).pid, os.WUNTRACED)
+    with pytest.raises(plasmid.InvalidArgument, match=r"/b: .* open for writing: close it"):
+        datasets.put(here, master, copies=1)
+    assert datasets.ls(here) == []
+    writer.kill(), writer.wait()
+    assert read_dataset(here, datasets.put(here, master, copies=1)) == {"a": b"0", "b": b"1"}
+
+
+@acts_as_others
+def test_a_put_of_another_users_file_in_memory_is_refused(master, scratch):
+    write_tree(master, {"calls": b"1"}).chmod(0o755)
+    with site_of(OWNER, scratch) as site:
+        done = site.sh("plasmid put $1", master)
+        assert done.returncode == 1 and "only its owner can tell" in done.stderr
+        site.output("cp -r $1 copy; plasmid put copy", master)
+
+
+def test_a_put_in_memory_needs_a_descriptor_for_each_file_but_only_the_hard_limit_counts(
+    cluster, master
+):
+    write_tree(master, {str(number): b"1" for number in range(200)})
+    put = [PROGRAM, "put", "--socket", cluster.nodes[0].socket, master]
+    assert run("prlimit", "--nofile=64:999", *put).returncode == 0
+    assert "raise `ulimit" in run("prlimit", "--nofile=64:64", *put).stderr
+
+
+def test_a_put_from_an_overlay_in_memory_is_refused_since_a_lease_misses_its_mappings(
+    cluster, scratch
+):
+    script = """mount -t tmpfs x .; cd "$PWD"; mkdir lower upper work merged
+        mount -t overlay x -o lowerdir=lower,upperdir=upper,workdir=work merged
+        printf a >merged/counts; exec "$@" """
+    inside = ["unshare", "-rm", "sh", "-ec", script, "sh"]
+    if run(*inside, "true", cwd=scratch).returncode != 0:
+        pytest.skip("cannot mount it")
+    put = [PROGRAM, "put", "--socket", cluster.nodes[0].socket, "merged"]
+    done = run(*inside, *put, cwd=write_tree(scratch, {"private": None}) / "private")
+    assert done.returncode == 1 and "its filesystem cannot tell" in done.stderr

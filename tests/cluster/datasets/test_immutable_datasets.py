@@ -2,11 +2,11 @@
 
 import os
 import shlex
-import tempfile
 
 import pytest
 
 from plasmid import datasets
+from sites import skip_unless_files_can_be_immutable
 from support import (
     MIB,
     PROGRAM,
@@ -31,9 +31,7 @@ def master(scratch):
 @pytest.fixture
 def service(start_cluster):
     """A cluster whose node has the unit's options, and no capability but the unit's."""
-    with tempfile.NamedTemporaryFile(dir="/dev/shm") as trial:
-        if run("sh", "-c", 'chattr +i "$0" && chattr -i "$0"', trial.name).returncode != 0:
-            pytest.skip("it takes chattr, CAP_LINUX_IMMUTABLE and Linux 6.0")
+    skip_unless_files_can_be_immutable()
     lines = (ROOT / "deploy/plasmid.service").read_text().splitlines()
     unit = dict(line.split("=", 1) for line in lines if "=" in line)
     cluster = start_cluster(1, store="8MiB", timeout="10m")

@@ -26,6 +26,8 @@ from support import (
     MIB,
     PROGRAM,
     build_preload,
+    contents_of,
+    on_nodes_copy,
     read_dataset,
     run,
     wait_until,
@@ -58,20 +60,19 @@ def read(request, here):
 
 
 @pytest.fixture
-def unlucky_runner(cluster, scratch):
+def unlucky(scratch):
     if IS_SANITIZED:
         pytest.skip("a sanitizer must be the first library")
     preload = f"LD_PRELOAD={build_preload('unlucky_loader.cc', scratch)}"
-    return ["env", preload, PROGRAM, "run", "--socket", cluster.nodes[0].socket]
+    return ["env", preload]
 
 
 def bytes_in_memory(dataset: plasmid.Dataset) -> list[bytes]:
-    """Of all the files that the node has for it, those outside its root too."""
     paths = dataset._copy.parent.rglob("*") if dataset._copy else []
-    return [path.read_bytes() for path in paths if not path.is_symlink() and path.is_file()]
+    return [path.read_bytes() for path in paths if path.is_file()]
 
 
-def test_files_at_one_path_of_two_private_filesystems_are_told_apart(unlucky_runner, scratch):
+def test_files_at_one_path_of_two_private_filesystems_are_told_apart(cluster, unlucky, scratch):
     """They get the same device, inode and times."""
     (scratch / "private").mkdir()
     inside = ["unshare", "-m", "sh", "-c", 'mount -o loop $0.disk private && exec "$@"']
@@ -80,20 +81,19 @@ def test_files_at_one_path_of_two_private_filesystems_are_told_apart(unlucky_run
         run("/sbin/mkfs.ext4", "-d", files, f"{files}.disk", "4M", check=True)
         if run(*inside, patient, "true", cwd=scratch).returncode != 0:
             pytest.skip("cannot mount a disk image")
-        done = run(
-            *inside, patient, *unlucky_runner, "-i", "X=private/sample", "cat", "{X}", cwd=scratch
-        )
+        cat = on_nodes_copy(cluster.nodes[0].socket, "private/sample", "cat", "{X}")
+        done = run(*inside, patient, *unlucky, *cat, cwd=scratch)
         assert done.stdout == patient, done.stderr
 
 
-def test_a_link_that_flips_and_flips_back_mixes_no_versions(here, unlucky_runner, scratch):
+def test_a_link_that_flips_and_flips_back_mixes_no_versions(cluster, here, unlucky, scratch):
     for link, release in (("current", "1"), ("other", "2")):
         write_tree(scratch / release, dict.fromkeys(["a", "flipped"], release.encode()))
         (scratch / link).symlink_to(release)
     cat = ["env", "-i", "cat", "{X}/a", "{X}/flipped"]  # It must not flip the links itself.
-    done = run(*unlucky_runner, "-i", "X=current", *cat, cwd=scratch)
+    done = run(*unlucky, *on_nodes_copy(cluster.nodes[0].socket, "current", *cat), cwd=scratch)
     assert done.stdout == "11", done.stderr
-    putter = ["put" if word == "run" else word for word in unlucky_runner]
+    putter = [*unlucky, PROGRAM, "put", "--socket", cluster.nodes[0].socket]
     name = run(*putter, "current", cwd=scratch, check=True).stdout.strip()
     assert read_dataset(here, name) == {"a": b"1", "flipped": b"1"}
 
@@ -151,7 +151,7 @@ def test_links_may_lead_up_and_through_others_and_through_proc(here, master):
         expected = {"up": b"1", "top": None, "top/a": b"1", "nameless": b"2", "root": b"1"}
         assert read_dataset(here, put(here, links)) == expected
         with plasmid.datasets.open(here, links) as dataset:
-            assert bytes_in_memory(dataset) == [b"1"]
+            assert contents_of(dataset._copy) == expected
 
 
 def test_links_may_lead_deeper_than_one_path_can_name(here, scratch):
@@ -165,7 +165,7 @@ def test_links_may_lead_deeper_than_one_path_can_name(here, scratch):
     (links / "genome").symlink_to(f"../{last}/genome")
     assert read_dataset(here, put(here, links)) == {"genome": b"GATTACA"}
     with plasmid.datasets.open(here, links) as dataset:
-        assert (dataset._copy / "genome").readlink() == (links / "genome").readlink()
+        assert bytes_in_memory(dataset) == [b"GATTACA"]
 
 
 def test_files_that_come_and_go_beside_a_master_copy_fail_no_open(read, master, background):

@@ -134,24 +134,20 @@ def site(scratch):
         yield site
 
 
-@pytest.mark.timeout(1800)  # It asks an emulated server about each name six times.
-@pytest.mark.parametrize("files", [2, 4100], ids=["file by file", "whole"])
-def test_an_ordinary_users_command_reads_nfs_from_memory(site, export, mounted, files):
+def test_an_ordinary_users_command_reads_nfs_from_memory(site, export, mounted):
     served = write_tree(export / "refs", {"0": b"1", "1": b"1"})
-    for name in range(2, files):  # An emulated machine is too slow to open so many.
-        (served / str(name)).hardlink_to(served / "1")
     with mounted("refs") as refs:
-        look = f"cat {refs}/0; stat -fc%T {refs}/1; ls -U {refs} | md5sum"
+        look = "cat $R/0; stat -fc%T $R/1; ls -U $R | md5sum"
 
-        def look_under_cover() -> str:
-            with site.started(f"plasmid run --input {refs} -- sh -c '{look}'") as job:
+        def look_in_snapshot() -> str:
+            with site.started(f"plasmid run --snapshot R={refs} -- sh -c '{look}'") as job:
                 printed, said = job.communicate()
             assert (job.returncode, said) == (0, "")
             return printed
 
-        assert look_under_cover() == site.output(look).replace("nfs", "tmpfs")
+        assert look_in_snapshot() == site.output(f"R={refs}; {look}").replace("nfs", "tmpfs")
         rewrite(served / "0", b"2")
-        assert look_under_cover().startswith("2tmpfs")
+        assert look_in_snapshot().startswith("2tmpfs")
 
 
 @pytest.mark.parametrize("change", ["rewritten", "renamed over", "directory replaced"])
@@ -159,7 +155,7 @@ def test_a_command_fails_if_another_client_changes_its_input(site, export, mount
     served = write_tree(export / "refs", {"hg38/a": b"1", "next/a": b"2"})
     with (
         mounted("refs") as refs,
-        site.started(f"plasmid run --input {refs}/hg38 -- sh -c 'echo; read _'") as job,
+        site.started(f"plasmid run --snapshot R={refs}/hg38 -- sh -c 'echo; read _'") as job,
     ):
         job.stdout.readline()
         if change == "rewritten":
@@ -169,5 +165,5 @@ def test_a_command_fails_if_another_client_changes_its_input(site, export, mount
         else:
             (served / "hg38").rename(served / "old")
             (served / "next").rename(served / "hg38")
-        assert "changed while the command ran" in job.communicate("\n")[1]
+        assert "changed while its snapshot was in use" in job.communicate("\n")[1]
         assert job.returncode == 125

@@ -1,8 +1,7 @@
-"""What a program that calls `datasets.open` or `datasets.cover` reads."""
+"""What a program that calls `datasets.open` reads."""
 
 import mmap
 import os
-import subprocess
 import tempfile
 from pathlib import Path
 
@@ -10,7 +9,7 @@ import pytest
 
 import plasmid
 from plasmid import datasets
-from sites import needs_mounts
+from sites import shares_open_files
 from support import (
     MIB,
     PROGRAM,
@@ -18,12 +17,10 @@ from support import (
     in_parallel,
     random_bytes,
     run,
-    wait_until,
     write_tree,
 )
 
 FILES = {"genome": random_bytes(MIB), "notes/empty": b"", "notes/small": b"small\n"}
-CAPTURED = {"capture_output": True, "text": True, "check": True}
 
 
 @pytest.fixture
@@ -42,7 +39,7 @@ def is_in_memory(file) -> bool:
     return os.fstat(file.fileno()).st_dev == os.stat("/dev/shm").st_dev
 
 
-@needs_mounts
+@shares_open_files
 def test_open_reads_the_nodes_copy(there, source, scratch):
     with datasets.open(there, source) as dataset:
         assert dataset.files() == sorted(FILES)
@@ -98,7 +95,7 @@ def test_files_that_the_node_has_no_copy_of_are_listed_and_read_too(here, master
                 assert dataset.files() == sorted([name, *others]) and file.read() == b"b"
 
 
-@needs_mounts
+@shares_open_files
 def test_a_lone_file_has_an_empty_name(here, master):
     for source in (master / "genome", datasets.put(here, master / "genome", copies=1)):
         with datasets.open(here, source) as dataset, dataset.open() as file:
@@ -162,46 +159,3 @@ def test_a_killed_programs_copy_is_swept_and_a_living_ones_is_not(
         worker.kill(), worker.wait()
         assert run(PROGRAM, "sweep").returncode == 0
         assert not os.path.exists(left) and contents_of(path) == contents_of(master)
-
-
-@needs_mounts
-def test_programs_under_a_cover_share_the_nodes_copy(there, source, scratch):
-    with datasets.open(there, source) as dataset, dataset.open("genome") as file:
-        inode = os.fstat(file.fileno()).st_ino
-    with datasets.cover(there, source) as cover:
-        look = ["stat", "-c%i", cover.paths[0] / "genome"]
-        printed = in_parallel(*[lambda: cover.run(look, **CAPTURED).stdout] * 8)
-        assert printed == [f"{inode}\n"] * 8
-        assert cover.run("pwd -P", shell=True, cwd=scratch, **CAPTURED).stdout == f"{scratch}\n"
-        inside = {"cwd": cover.paths[0], "preexec_fn": lambda: os.chdir("notes")}
-        assert cover.run(["stat", "-c%i", "../genome"], **inside, **CAPTURED).stdout == printed[0]
-        assert run(*look).stdout != printed[0]
-    with pytest.raises(plasmid.InvalidArgument, match="closed"):
-        cover.run(look)
-    assert not os.listdir(scratch / "tmp")
-    wait_until(lambda: there.stats()["store_pinned_bytes"] == 0, "the input is only cache")
-
-
-@needs_mounts
-def test_a_cover_notices_a_change_and_spares_what_is_writable(here, master):
-    with datasets.cover(here, master, writable=master / "notes") as cover:
-        cover.run(f"echo new >{master}/notes/small", shell=True, check=True)
-        with cover.popen(["cat"], stdin=subprocess.PIPE):
-            (master / "genome").write_text("new")
-        with pytest.raises(plasmid.Error, match="genome changed"):
-            cover.run(["true"])
-
-
-def test_without_mounts_a_cover_gives_masters_and_real_copies(here, master):
-    with datasets.cover(here, [master, datasets.put(here, master, copies=1)], mount=False) as cover:
-        assert cover.paths[0] == master and contents_of(cover.paths[1]) == contents_of(master)
-        cover.run(["rm", master / "genome"], check=True)
-
-
-def test_a_cover_warns_of_what_it_cannot_bring(here, scratch):
-    os.truncate(write_tree(scratch, {"large": b""}) / "large", 100 * MIB)
-    with (
-        pytest.warns(RuntimeWarning, match="read from"),
-        datasets.cover(here, scratch / "large") as cover,
-    ):
-        assert cover.run(["wc", "-c", *cover.paths], **CAPTURED).stdout.startswith(f"{100 * MIB} ")

@@ -84,10 +84,10 @@ def test_a_command_ignores_the_signals_that_its_caller_does(runner, how):
 
 def test_a_command_gets_no_variable_but_its_callers_and_its_paths(runner):
     caller = ["env", "-u", "PLASMID_BINARY", "-u", "LC_ALL", "LANG=C"]
-    alone, covered = (
+    alone, under = (
         set(run(*caller, *before, "env", "-0").stdout.split("\0")) for before in ([], runner)
     )
-    assert {entry.partition("=")[0] for entry in alone ^ covered} == {"INDEX"}
+    assert {entry.partition("=")[0] for entry in alone ^ under} == {"INDEX"}
 
 
 def test_signals_are_passed_on(start, there):
@@ -134,7 +134,7 @@ def test_nothing_is_left_after_kill_9(start, here, there, dataset, kill):
     wait_until(lambda: there.stats()["store_pinned_bytes"] == 0, "the input is only cache")
     datasets.free(here, dataset)
     wait_until_empty(here, there)
-    wait_until(lambda: not Path(path).parents[2].exists(), "the input's place has gone")
+    wait_until(lambda: not Path(path).parent.exists(), "the input's place has gone")
     assert not copy.parent.exists()
 
 
@@ -214,3 +214,46 @@ def test_no_output_is_saved_unless_the_command_succeeds_and_writes_all(
     done = run(*runner[:-1], *outputs, "--", "sh", "-c", script)
     assert done.returncode == status and "dataset-" not in done.stderr
     assert [listed["name"] for listed in datasets.ls(here)] == [dataset]
+
+
+def count_signals(runner, send) -> int:
+    """Real-time signals are queued, so they can be counted. `send` is given the runner's pid."""
+    counted, last = int(signal.SIGRTMIN), signal.SIGRTMIN + 1
+    script = f"""if True:
+        import signal
+        signal.pthread_sigmask(signal.SIG_BLOCK, [{counted}, {last}])
+        print(flush=True)
+        signal.sigwait([{last}])
+        print(len(list(iter(lambda: signal.sigtimedwait([{counted}], 0), None))))
+    """
+    command = [*runner, sys.executable, "-c", script]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, process_group=0) as process:
+        process.stdout.readline()
+        send(process.pid, counted)
+        process.send_signal(last)
+        return int(process.stdout.read())
+
+
+def test_a_signal_to_the_whole_group_arrives_once(runner):
+    assert count_signals(runner, os.killpg) == 1
+
+
+def test_signals_to_the_group_and_to_the_run_alone_each_arrive_once(runner):
+    def send(pid: int, number: int) -> None:
+        for kill in (os.kill, os.killpg, os.killpg, os.kill, os.killpg):
+            kill(pid, number)
+
+    assert count_signals(runner, send) == 5
+
+
+def test_a_signal_to_all_of_the_runs_own_processes_is_not_taken_for_the_groups(runner):
+    """So it is with a kill by name, which the command does not get."""
+
+    def send(pid: int, number: int) -> None:
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        name = Path(f"/proc/{pid}/comm").read_text()
+        namesakes = [it for it in children if Path(f"/proc/{it}/comm").read_text() == name]
+        for each in [*namesakes, pid]:
+            os.kill(int(each), number)
+
+    assert count_signals(runner, send) == 1

@@ -13,12 +13,13 @@ import pytest
 
 import plasmid
 from plasmid import datasets
+from sites import sharing_options
 from support import MIB, PROGRAM, contents_of, frozen, run, wait_until, write_tree
 
 
 @pytest.fixture
 def cluster(start_cluster, scratch, monkeypatch):
-    cluster = start_cluster(2, store="32MiB", timeout="1m", full_timeout=3)
+    cluster = start_cluster(2, store="32MiB", timeout="1m", full_timeout=3, **sharing_options())
     monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
     monkeypatch.chdir(scratch)
     return cluster
@@ -108,7 +109,7 @@ LARGE_OUTPUT = "mkdir out; head -c 15M /dev/zero >out/large; "
 def test_a_link_to_an_input_is_saved_with_an_output_that_needs_its_room(
     here, spool, put, outputs, kind
 ):
-    source = f"-iREF={put}" if kind == "put" else "-iREF=ref"
+    source = f"-iREF={put}" if kind == "put" else "-sREF=ref"
     script = LARGE_OUTPUT + "ln -s $REF/index out/index; touch -d @1000 out out/large"
     options = ["--copies=1", *(f"-o{n}={path}" for n, path in enumerate(outputs))]
     done = run(PROGRAM, "run", source, *options, "--names=names", "sh", "-c", script)
@@ -161,6 +162,7 @@ def test_nothing_is_saved_of_a_linked_input_that_is_cleaned_after_the_command(he
     with datasets.open(here, put) as dataset:
         unlucky = f"""import os, sys, plasmid.commands.run as r
 def clean_first(path, real=r.link_targets):
+    os.system("chattr -Rf -i {dataset._copy}/index")
     os.chmod("{dataset._copy}/index", 0o755)
     os.unlink("{dataset._copy}/index/small")
     return real(path)
@@ -168,7 +170,7 @@ r.link_targets = clean_first
 r.run(sys.argv[1:])"""
     script = "mkdir out; ln -s $REF/index out/index"
     done = run(sys.executable, "-c", unlucky, f"-iREF={put}", "-oOUT=out", "sh", "-c", script)
-    assert done.returncode == 125 and "something removed" in done.stderr, done.stderr
+    assert done.returncode == 125 and "changed or removed" in done.stderr, done.stderr
     assert outputs_on(here) == []
 
 

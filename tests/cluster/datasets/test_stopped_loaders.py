@@ -21,6 +21,7 @@ from support import (
     acts_as_others,
     is_running,
     link_of,
+    on_nodes_copy,
     read_dataset,
     run,
     total_of,
@@ -35,9 +36,9 @@ def test_a_stopped_loader_keeps_no_room_from_its_successor(start_cluster, scratc
     cluster = start_cluster(1, store="128MiB", timeout=TIMEOUT, full_timeout=20)
     with (path := scratch / "index").open("wb") as file:
         file.seek(100 * MIB), file.write(b"end")
-    command = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={path}", "--"]
+    command = on_nodes_copy(cluster.nodes[0].socket, path, "tail", "-c3", "{X}")
     here = cluster.connect(0)
-    with subprocess.Popen([*command, "tail", "-c3", "{X}"], stdout=subprocess.PIPE) as loader:
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as loader:
         try:
             wait_until(lambda: here.stats()["dataset_read_bytes"] > 0, "it is loading")
             loader.send_signal(signal.SIGSTOP)

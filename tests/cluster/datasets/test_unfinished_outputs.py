@@ -57,6 +57,17 @@ def test_a_command_that_stops_gracefully_at_a_signal_saves_nothing(here, number)
     assert runner.returncode == -number and datasets.ls(here) == []
 
 
+def test_a_signal_that_is_named_as_harmless_costs_no_output(here):
+    script = "trap 'echo busy' USR1; echo; until test -e go; do sleep 0.01; done; echo AC >out"
+    command = ["env", "--default-signal", *RUN.split()[:-1], "--harmless-signal=USR1"]
+    with subprocess.Popen([*command, "sh", "-c", script], stdout=subprocess.PIPE) as runner:
+        runner.stdout.readline()
+        runner.send_signal(signal.SIGUSR1)
+        assert runner.stdout.readline() == b"busy\n"
+        Path("go").touch()
+    assert (runner.returncode, saved(here)) == (0, b"AC\n")
+
+
 def test_dd_may_be_asked_for_its_progress(here):
     command = ["env", "--default-signal", *RUN.split(), "dd", "bs=1", "of=out"]
     with subprocess.Popen(

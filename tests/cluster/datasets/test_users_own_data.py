@@ -32,14 +32,13 @@ def cluster(start_cluster, monkeypatch):
     return cluster
 
 
-def cover_and_link(store: plasmid.Store, master) -> None:
-    with datasets.cover(store, master) as cover:
-        os.link(master / "db", master.with_name("link"))
-        cover.run(["true"])
+def snapshot(store: plasmid.Store, master) -> None:
+    with datasets.snapshot(store, master):
+        read_dataset(store, master)  # Root's snapshot reads no file.
 
 
 @pytest.mark.filterwarnings("ignore:.*master cop")
-@pytest.mark.parametrize("use", [datasets.put, read_dataset, cover_and_link])
+@pytest.mark.parametrize("use", [datasets.put, read_dataset, snapshot])
 def test_a_caller_keeps_its_locks_on_the_files_that_it_loads(here, scratch, use):
     master = write_tree(scratch / "master", {"db": b"rows", "genome": b"GATTACA"})
     try_lock = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+'), 6)"  # LOCK_EX | LOCK_NB

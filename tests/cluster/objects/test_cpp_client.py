@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 import plasmid
-from sites import needs_mounts
-from support import MIB, ROOT, random_bytes, run
+from sites import sharing_options
+from support import MIB, ROOT, random_bytes, run, write_tree
 
 STRESS = Path(os.environ.get("PLASMID_CLIENT_STRESS", ROOT / "build/release/tests/client_stress"))
 
@@ -40,12 +40,12 @@ def test_an_outside_project_builds_against_the_installed_client(cluster, here, s
     assert run(*command[:2], freed).stderr.startswith("ObjectFreed: ")
 
 
-@needs_mounts
-def test_an_outside_project_runs_a_command_under_a_cover(cluster, here, scratch):
-    program = build_outside_project(scratch).with_name("covered")
-    (master := scratch / "genome").write_text("GATTACA\n")
-    for source in (master, plasmid.datasets.put(here, master, copies=1)):
-        script = 'cat "$0"; stat -fc%T "$0"'
+def test_an_outside_project_runs_a_command_on_a_snapshot(start_cluster, scratch):
+    cluster = start_cluster(2, timeout="10m", **sharing_options())
+    program = build_outside_project(scratch).with_name("snapshot")
+    master = write_tree(scratch / "ref", {"genome": b"GATTACA\n"})
+    for source in (master, plasmid.datasets.put(cluster.connect(0), master, copies=1)):
+        script = 'cat "$0/genome"; stat -fc%T "$0"'
         done = run(program, cluster.nodes[1].socket, source, "sh", "-ec", script)
         assert (done.returncode, done.stdout, done.stderr) == (0, "GATTACA\ntmpfs\n", "")
 

@@ -13,7 +13,7 @@ DOCUMENTS = [str(path.relative_to(ROOT)) for path in [*ROOT.glob("*.md"), *ROOT.
 # The README's examples are run one by one. The benchmarks' is a fragment, and would need root.
 NOT_ONE_PROGRAM = {"README.md", "docs/benchmarks.md"}
 SHELL_OUTPUT = {
-    "README.md": " examples/hello.py\n",
+    "README.md": "/examples/hello.py\n",
     "docs/datasets.md": "GATTACA\n",
     "docs/guide.md": "GATTACA\n1\n",
 }

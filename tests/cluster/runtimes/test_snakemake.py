@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from plasmid import datasets
-from sites import needs_mounts
+from sites import sharing_options
 from support import MIB, PROGRAM, ROOT, contents_of, run, wait_until, write_tree
 
 CALLS = {"chr1.vcf": b"GATTACA\n", "chr2.vcf": b"CATTAG\n"}
@@ -21,8 +21,6 @@ GET_PUT = re.search(
     r"^rule get_put:.*?(?=^```)", (ROOT / "docs/datasets.md").read_text(), re.M | re.S
 )[0]
 SNAKEMAKE = [sys.executable, "-m", "snakemake", "--cores=1"]
-
-pytestmark = needs_mounts
 
 
 class Workflow:
@@ -58,7 +56,7 @@ class Workflow:
 
 @pytest.fixture
 def flow(start_cluster, scratch, monkeypatch):
-    cluster = start_cluster(2, store="32MiB", timeout="1m")
+    cluster = start_cluster(2, store="32MiB", timeout="1m", **sharing_options())
     monkeypatch.setenv("PATH", os.path.dirname(sys.executable), prepend=os.pathsep)
     monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
     monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
@@ -72,7 +70,7 @@ def test_find_tar_cp_and_links_give_results_that_outlast_the_nodes_copy(flow, ki
         directory = flow.put(directory)
     flow.rule([directory], "found", "find {input} -name '*.vcf' | sort | xargs -r cat >{output}")
     flow.rule([directory], "all.tar", "tar --sort=name -cf {output} {input}")
-    flow.rule([directory], "copy/", "cp -r {input} {output}; stat -fc%T {input}/chr1.vcf >where")
+    flow.rule([directory], "copy/", "cp -r {input} {output}")
     flow.rule([directory], "staged/", "mkdir {output}; ln -sr {input}/*.vcf {output}")
     flow.rule(["staged"], "merged", "find -L staged -name '*.vcf' | sort | xargs -r cat >{output}")
     flow.make("found", "all.tar", "copy", "staged")
@@ -81,7 +79,7 @@ def test_find_tar_cp_and_links_give_results_that_outlast_the_nodes_copy(flow, ki
     with tarfile.open(flow.work / "all.tar") as archive:
         packed = b"".join(archive.extractfile(each).read() for each in archive if each.isfile())
     assert flow.read("found") == packed == flow.read("merged") == BOTH
-    assert (flow.read("copy/chr1.vcf"), flow.read("where")) == (file.read_bytes(), b"tmpfs\n")
+    assert flow.read("copy/chr1.vcf") == file.read_bytes()
     for each in (flow.work / "copy").glob("*.vcf"):
         assert each.stat().st_mode & 0o200  # Or Snakemake would take it for a protected output.
         each.unlink()
@@ -134,8 +132,9 @@ def test_a_change_after_a_killed_run_is_noticed(flow):
 
 
 def test_inputs_that_together_outgrow_the_store_take_turns_in_it(flow):
-    write_tree(flow.master, {f"{sample}.bam": bytes(10 * MIB) for sample in "abcde"})
-    flow.rule([flow.master / "{sample}.bam"], "{sample}.where", "stat -fc%T {input} >{output}")
+    write_tree(flow.master, {f"{sample}/bam": bytes(10 * MIB) for sample in "abcde"})
+    command = "plasmid run --snapshot S={input} -- stat -fc%T {{S}}/bam >{output}"
+    flow.rule([flow.master / "{sample}"], "{sample}.where", command)
     flow.make(*(made := [f"{sample}.where" for sample in "abcde"]))
     assert set(map(flow.read, made)) == {b"tmpfs\n"}
 

@@ -26,7 +26,7 @@ from socket import socket as Socket
 import pytest
 
 import plasmid
-from plasmid import layout, machine
+from plasmid import machine
 from relay import ANSWER_BYTES, HELLO_BYTES, Relays, split_name
 from support import (
     PATIENCE_SECONDS,
@@ -378,19 +378,13 @@ def test_a_file_of_nobodys_that_takes_a_planted_sockets_place_does_not_vouch_for
 
 
 @needs_user_namespaces
-def test_a_worker_in_a_user_namespace_trusts_only_the_very_socket_that_was_vouched_for(
+def test_a_worker_in_a_user_namespace_trusts_no_socket_whose_user_is_hidden(
     start_node, monkeypatch
 ):
     socket, _ = start_node("service", "--group=root", user=DAEMON, extra_groups=[0])
     inside = ["unshare", "--map-current-user", PROGRAM, "ls", f"--socket={socket}"]
-    assert layout.vouch_for(socket) == {}
     monkeypatch.setenv("PLASMID_NODE_UID", str(DAEMON))
     assert "every user outside" in run(*inside).stderr
-    vouched = os.environ | layout.vouch_for(socket)
-    assert run(*inside, env=vouched).returncode == 0
-    planted, _ = start_node("squatter", "--group=root", user=INTRUDER, extra_groups=[0])
-    planted.replace(socket)
-    assert "every user outside" in run(*inside, env=vouched).stderr
 
 
 @needs_user_namespaces

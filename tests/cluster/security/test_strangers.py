@@ -218,14 +218,15 @@ def test_another_user_can_neither_connect_nor_open_the_store(cluster, start_work
 
 @acts_as_others
 @pytest.mark.parametrize("socket_mode", [None, 0o666], ids=["as made", "socket open to all"])
-def test_a_group_admits_its_members_and_no_others(start_cluster, start_worker, socket_mode):
-    group = grp.getgrnam("daemon")
-    cluster = start_cluster(1, group=group.gr_name)
+@pytest.mark.parametrize("name", ["daemon", "60103"], ids=["name", "number"])
+def test_a_group_admits_its_members_and_no_others(start_cluster, start_worker, socket_mode, name):
+    number = int(name) if name.isdigit() else grp.getgrnam(name).gr_gid
+    cluster = start_cluster(1, group=name)
     [node] = cluster.nodes
     cluster.directory.chmod(0o755)
     if socket_mode:
         os.chmod(node.socket, socket_mode)
-    for groups, verdict in [([], "refused\n"), ([group.gr_gid], "admitted\n")]:
+    for groups, verdict in [([], "refused\n"), ([number], "admitted\n")]:
         worker = start_worker(NOBODY, node.socket, store_file(node.pid), *groups)
         assert worker.communicate() == (verdict, "")
 

@@ -9,8 +9,10 @@ void DatasetCalls::ask(DatasetRecord& dataset, bool can_load) {
   const wire::Tag tag = client_.next_tag_++;
   const std::uint64_t size = dataset.content.size();
   opens_.emplace(tag, Open{dataset, can_load && !dataset.key.is_path()});
-  wire::append(client_.outbox(), wire::OpenDataset{tag, dataset.key, 0, world_.run.dice.below(2)},
-               std::span(&size, can_load ? 1 : 0));
+  wire::append(
+      client_.outbox(),
+      wire::OpenDataset{tag, dataset.key, 0, static_cast<std::uint32_t>(world_.run.dice.below(2))},
+      std::span(&size, can_load ? 1 : 0));
 }
 
 void DatasetCalls::put(DatasetRecord& dataset) {

@@ -23,6 +23,24 @@ TEST(DatasetWaits, AHolderThatFailedIsTriedAgainThoughOpensOverlap) {
   EXPECT_EQ(cluster.read(1, kName), kSuccess);
 }
 
+TEST(DatasetWaits, ACheckOfACopyInUseIsAnsweredAtOnceAndNeverReplacesIt) {
+  for (const Key& key : {kPath, kName}) {
+    Cluster cluster(2);
+    ASSERT_EQ(cluster.put(1, key, 600 * kKiB), kSuccess);
+    auto check = [&, tag = wire::Tag{1000}]() mutable {
+      cluster[0].say(wire::OpenDataset{++tag, cluster.name_for(key), 0, 1, 1});
+      cluster.settle();
+      return cluster[0].outcome(tag);
+    };
+    EXPECT_EQ(check(), ErrorCode::kObjectCorrupt);
+    const wire::Tag use = key.is_path() ? cluster[0].load(key, 600 * kKiB) : cluster[0].open(key);
+    ASSERT_TRUE(cluster.pass_until(kTimeout, [&] { return cluster[0].outcome(use) == kSuccess; }));
+    EXPECT_EQ(check(), kSuccess);
+    cluster[0].files().damage();
+    EXPECT_EQ(check(), ErrorCode::kObjectCorrupt);
+  }
+}
+
 TEST(DatasetWaits, AnOpenThatJoinsAWaitForRoomHasATimeoutOfItsOwn) {
   for (const Key& key : {kPath, kName}) {
     Cluster cluster(2);

@@ -46,11 +46,9 @@ TEST(Manifests, NoForgedNameLeadsOutOfTheRoot) {
 }
 
 TEST(Manifests, NothingIsMadeThroughALinkOrSetUid) {
-  const Entry link{.name = "link", .parent = 0, .kind = kLink, .link = "/etc"};
-  EXPECT_TRUE(is_accepted({kRoot, link}));
-  EXPECT_FALSE(is_accepted({kRoot, link, {.name = "in a link", .parent = 1}}));
-  EXPECT_FALSE(is_accepted({kRoot, link, {.name = "the link again", .parent = 0, .same_as = 1}}));
-  EXPECT_FALSE(is_accepted({{.name = "root", .kind = kLink, .link = "/etc"}}));
+  const auto once_a_link = static_cast<Manifest::Kind>(2);
+  EXPECT_FALSE(is_accepted({kRoot, {.name = "link", .parent = 0, .kind = once_a_link}}));
+  EXPECT_FALSE(is_accepted({kRoot, {.name = "a second root"}}));
   EXPECT_FALSE(is_accepted({{.name = "program", .mode = 04755}}));
   EXPECT_FALSE(is_accepted({{.name = "program", .mode = 02755}}));
 }
@@ -59,15 +57,17 @@ TEST(Manifests, AFurtherNameOfAFileTakesNoneOfItsBytes) {
   for (const std::uint64_t size : {std::uint64_t{100}, kMiB}) {
     const Entry first{.name = "first", .parent = 0, .size = size};
     const Manifest manifest{
-        .entries = {kRoot, first, {.name = "again", .size = size, .same_as = 1}}};
+        .entries = {kRoot, first, {.name = "again", .parent = 0, .size = size, .same_as = 1}}};
     ASSERT_TRUE(is_accepted(manifest.entries));
     const Manifest::Plan plan = manifest.plan();
     EXPECT_EQ(plan.places[2].part, plan.places[1].part);
     EXPECT_EQ(plan.places[2].offset, plan.places[1].offset);
     EXPECT_EQ(plan.shape.image_size(), round_up(manifest.encode().size() + size, kPage));
     EXPECT_EQ(manifest.file_bytes(), size);
-    EXPECT_FALSE(is_accepted({kRoot, first, {.name = "longer", .size = size + 1, .same_as = 1}}));
-    EXPECT_FALSE(is_accepted({kRoot, first, {.name = "itself", .size = size, .same_as = 2}}));
+    EXPECT_FALSE(is_accepted(
+        {kRoot, first, {.name = "longer", .parent = 0, .size = size + 1, .same_as = 1}}));
+    EXPECT_FALSE(
+        is_accepted({kRoot, first, {.name = "itself", .parent = 0, .size = size, .same_as = 2}}));
   }
 }
 
