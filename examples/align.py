@@ -33,7 +33,7 @@ FASTQ_LINES = 4
 
 def bowtie2(index: Path, reads: bytes | memoryview) -> bytes:
     """SAM records, without the header, which names the command."""
-    command = ["bowtie2", "--mm", "--quiet", "--no-hd", "-x", index / "genome", "-U", "-"]
+    command = ["bowtie2", "--mm", "--quiet", "--no-hd", "-x", f"{index}/genome", "-U", "-"]
     return subprocess.run(command, input=reads, stdout=subprocess.PIPE, check=True).stdout
 
 
