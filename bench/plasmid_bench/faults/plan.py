@@ -43,7 +43,6 @@ class Plan:
 
     addresses: list[str]
     port: int
-    catalog: str
     seed: int
     start: float
     seconds: float
@@ -52,6 +51,7 @@ class Plan:
     clock_error: float
     scarce: bool  # Stores are full, spill and have a quota; bits flip; nodes are drained.
     bad_disks: bool = False  # Of a scarce round: spill files are wiped as well.
+    catalog: str = ""  # Its address. A record does not need it.
 
     @property
     def store_bytes(self) -> int:

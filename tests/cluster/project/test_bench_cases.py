@@ -12,6 +12,7 @@ from collections import Counter
 
 import pytest
 
+import plasmid
 from benchmarks import BENCH, SMALL_JOB, bench, needs_root, refusal
 from plasmid_bench.job.workload import PROFILES, Workload
 from plasmid_bench.network import Network
@@ -170,7 +171,8 @@ def test_another_checkouts_package_and_node_are_the_ones_measured(tmp_path):
 @pytest.mark.parametrize("labels", ["", "--labels"])
 def test_nodes_are_told_their_rack_only_if_labels_are_asked_for(tmp_path, monkeypatch, labels):
     node = tmp_path / "node"
-    node.write_text('#!/bin/sh\necho "$@"\nexit 1\n')
+    catalog = f'[ "$1" = catalog ] && exec {plasmid.machine.native_binary()} "$@"'
+    node.write_text(f'#!/bin/sh\n{catalog}\necho "$@"\nexit 1\n')
     node.chmod(0o700)
     monkeypatch.setenv("PLASMID_BINARY", str(node))
     said = refusal(f"{SMALL_JOB} --rate 50Mbit --racks 2 {labels}")
