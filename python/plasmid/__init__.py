@@ -9,7 +9,15 @@ b'GATTACA'
 # A thousand workers may import this at once, so it loads only what a worker needs.
 import importlib
 import os
+import sys
 from typing import TYPE_CHECKING
+
+# A container's first process never gets a signal that it neither handles nor blocks. These two are
+# kept for the native program, which `python -m plasmid node` becomes.
+if os.getpid() == 1 and sys.argv[:2] == ["-m", "node"] and "plasmid" in sys.orig_argv:
+    import signal
+
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM, signal.SIGINT})
 
 from plasmid import layout
 from plasmid._native import Dataset, Draft, Push, Ref, Scope, Stream, __version__

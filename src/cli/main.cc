@@ -28,6 +28,7 @@
 #include "node/memory/store_sweeper.h"
 #include "node/node.h"
 #include "os/fd.h"
+#include "os/process.h"
 
 namespace plasmid::cli {
 namespace {
@@ -253,6 +254,7 @@ void parse(CLI::App& app, Arguments arguments) {
 // Adds --config, parses the arguments into `options`, and then calls `serve`.
 int run_service(CLI::App& app, Arguments arguments, NodeOptions& options,
                 const std::function<Result<int>()>& serve) {
+  os::end_at_stop_signals();
   app.get_formatter()->column_width(32);
   app.set_config("--config", "", "Options in TOML, such as timeout = \"10s\"; flags override it")
       ->type_name("FILE");

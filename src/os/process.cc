@@ -112,6 +112,17 @@ std::string process_name(pid_t pid) {
   return name;
 }
 
+void end_at_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT}) {
+    // The default is better where it works, since it also interrupts a long system call.
+    std::signal(number, getpid() == 1 ? [](int /*number*/) { _exit(0); } : SIG_DFL);
+    sigaddset(&signals, number);
+  }
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 Fd watch_stop_signals() {
   std::signal(SIGPIPE, SIG_IGN);
   return watch_signals({SIGTERM, SIGINT});

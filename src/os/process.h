@@ -34,6 +34,9 @@ int milliseconds_until(Time deadline);
 // Readable once the process has ended. Empty if it cannot be watched.
 Fd watch_process(pid_t pid);
 
+// From now on SIGTERM or SIGINT ends the process, also one that is pending. By default neither
+// would, in a container's first process or where the parent had them ignored or blocked.
+void end_at_stop_signals();
 // Readable at SIGTERM or SIGINT, which then do nothing else. Also ignores SIGPIPE.
 Fd watch_stop_signals();
 // The same for SIGHUP. It is readable until the signal is taken.
