@@ -9,12 +9,14 @@
 #include <string>
 #include <thread>
 
+#include "os/process.h"
 #include "os/tcp.h"
 
 namespace plasmid {
 namespace {
 
 constexpr int kLine = STDIN_FILENO;
+constexpr Duration kAfterSignal = std::chrono::seconds(1);
 constexpr int kStore = STDERR_FILENO + 1;
 
 // In a session of its own, so that what kills the node's process group spares it.
@@ -63,8 +65,13 @@ int StoreSweeper::run() {
   while (os::is_node_alive(kStore, size))
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   // A worker that has yet to narrow its lock may be dying too, and will then free nothing.
-  while (!os::free_pages_except(kStore, os::KeptPages(size)))
+  // It may also be suspended, and a supervisor restarts the node only once this has ended.
+  const os::Fd stops = os::watch_stop_signals();
+  for (Time ends_at = kNever; os::now() < ends_at;) {
+    if (os::free_pages_except(kStore, os::KeptPages(size))) break;
+    if (os::take_signal(stops.get())) ends_at = std::min(ends_at, os::now() + kAfterSignal);
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
   return 0;
 }
 

@@ -79,6 +79,10 @@ def test_systemd_accepts_the_unit(tmp_path):
     assert verified.returncode == 0 and "plasmid" not in verified.stdout + verified.stderr
 
 
+def test_the_unit_keeps_the_directory_that_containers_bind_across_restarts():
+    assert "\nRuntimeDirectoryPreserve=yes\n" in (ROOT / "deploy/plasmid.service").read_text()
+
+
 def test_the_log_is_structured_and_quiet_while_all_is_well(cluster):
     stores = [cluster.connect(index) for index in range(3)]
     run_small_job(stores)

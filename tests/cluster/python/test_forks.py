@@ -404,6 +404,18 @@ def test_a_sweeper_ends_with_the_worker_that_forked(cluster, here, start_worker)
     wait_until(lambda: not sweepers_of(node), "it has ended")
 
 
+def test_a_sweeper_that_waits_for_a_suspended_worker_ends_at_sigterm(start_cluster, start_worker):
+    cluster = start_cluster(1)
+    node = cluster.nodes[0]
+    with cluster.connect(0) as here:
+        worker = start_family(start_worker, node, here.put(b"A" * MIB), "releases")
+    [sweeper] = sweepers_of(node)
+    worker.send_signal(signal.SIGSTOP)
+    node.kill()
+    os.kill(sweeper, signal.SIGTERM)  # As systemd does, before it restarts the node.
+    wait_until(lambda: not is_running(sweeper), "the sweeper has ended")
+
+
 def test_a_dead_nodes_pages_are_freed_as_their_views_end(start_cluster, start_worker):
     cluster = start_cluster(1)
     node, here = cluster.nodes[0], cluster.connect(0)
