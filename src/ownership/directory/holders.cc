@@ -36,10 +36,19 @@ bool Holders::is_down_at(const Address& address) const {
 void Holders::on_roster(const wire::In<wire::Roster>& roster) {
   for (const HolderIndex index : roster_) holders_[index].listed = false;
   const std::vector<HolderIndex> before = std::exchange(roster_, {});
-  ring_ = Ring(roster.items);
+  // Most news is of health, and a node tells it to each of its stewards.
+  const bool has_same_places =
+      std::ranges::equal(roster.items, ring_.members(), [](const auto& one, const auto& other) {
+        return one.address == other.address && one.rack == other.rack;
+      });
+  if (!has_same_places) ring_ = Ring(roster.items);
+  roster_.reserve(roster.items.size());
   Set<wire::Rack> open_racks;
   for (const wire::RosterEntry& entry : roster.items) {
-    const HolderIndex index = roster_.emplace_back(index_of(entry.address));
+    const auto place = static_cast<Ring::Place>(roster_.size());
+    const HolderIndex index =
+        roster_.emplace_back(has_same_places ? before[place] : index_of(entry.address));
+    ring_.update(place, entry);
     holders_[index].listed = true;
     if (roster.first_partner != first_partner_) holders_[index].partner = roster.first_partner;
     if (entry.is_unheard == 0) on_rack(index, entry.rack);

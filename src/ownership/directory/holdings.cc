@@ -85,7 +85,8 @@ void Directory::note_role(std::uint64_t number, Record& record, HolderIndex hold
 void Directory::name_witnesses(const wire::In<wire::Leaving>& leaving) {
   apply_news();
   const HolderIndex holder = holders_.index_of(leaving.route.node);
-  holders_.shun(holder);  // The view may hear of its drain only after the new primary has reported.
+  // The view may hear of its drain only after the new primary has reported.
+  if (!holders_.is_closed(holder)) holders_.shun(holder);
   Demotions answer;
   for (const std::uint64_t number : leaving.items) {
     Record* record = records_.find(number);

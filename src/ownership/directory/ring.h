@@ -28,6 +28,8 @@ class Ring {
   static Ring of(std::vector<wire::RosterEntry> members);
 
   std::span<const wire::RosterEntry> members() const { return members_; }
+  // REQUIRES: only its health differs.
+  void update(Place place, const wire::RosterEntry& entry) { members_[place] = entry; }
   const wire::RosterEntry* find(const Address& node) const;
 
   // In order round the ring, whatever their health. A node that is no member has partners too.

@@ -15,9 +15,11 @@ void OwnerPulse::note_turned_away(PeerId peer) {
   ping_owner();
 }
 
-// In a small cluster, every peer that counts on the owner asks for itself.
+// In a small cluster, every peer that counts on the owner asks for itself. A steward is a part of
+// its node, so it cannot fall silent alone.
 void OwnerPulse::note_use() {
-  if (!tools_.transfer.roster().membership().is_large()) return;
+  Roster& roster = tools_.transfer.roster();
+  if (!roster.membership().is_large() || roster.shares().is_share(id_)) return;
   in_use_until_ = tools_.context.ticks + kTicksPerTimeout;
   if (!ticks_) ping_owner();
 }
