@@ -18,13 +18,11 @@ Status: open.
 | 20000004356, 20000028613 | A dataset's put raises `NodeUnreachable`. Not traced |
 | 23000023389 | `OwnerDied` for an owner that runs. Not traced |
 | 20000007651 | A put returns with a primary too few, since a holder finds its copy damaged as it confirms the commit |
-| 17000011493 | A node leaves with a pushed copy that it has only just shown, and whose only primary had died. The object is lost, though the drain might have saved it |
-| 20000024812 | `plasmid drain` succeeds on a node that has had SIGTERM, while a dataset that it read since then lacks copies |
 
 **What was tried.** Sweeps of about 150,000 seeds led to these fixes: [false losses](jobs-verdicts-on-incomplete-rolls.md), [hung puts](pushes-doubts-restarted-a-wait-for-room.md), [a livelock](jobs-home-was-promoted-for-ever.md),
 [a surplus](jobs-spare-was-promoted-for-ever.md), [leftovers](jobs-copies-from-stripes-had-no-job.md) and [late gathers](jobs-long-gathers-met-silence-anew.md).
 About 200,000 more led to those of [two](jobs-unjoined-node-saved-unannounced.md) [short counts](jobs-drained-node-was-a-witness.md), [a false `JobEnded`](members-unjoined-seed-forgot-whom-it-met.md),
 [a free that was lost](jobs-caller-did-not-teach-the-founder.md), [a list's false error](jobs-list-waited-for-a-share-that-was-gone.md) and [needless probes](transfer-vanished-owner-was-probed-for-nothing.md).
-No fix was built for those in the table. Earlier versions of this file have the seeds of earlier sweeps, some of which were never traced.
+Two more, 17000011493 and 20000024812, were [one bug of drains](drains-missed-copies-that-came-during-a-stop.md). No fix was built for those in the table. Earlier versions of this file have the seeds of earlier sweeps, some of which were never traced.
 
 **Test.** `test_jobs_keep_their_promises_in_many_seeds`, expected to fail, in `make soak`. It stops at the first seed that fails, so it does not show each of these.

@@ -37,12 +37,13 @@ class Agenda {
     if (due != kNever) timers_.insert(entry);
   }
 
-  // One that is woken meanwhile is left for the next call.
-  template <class Visit>
-  void take_ready(Visit visit) {
+  // One that is woken meanwhile is left for the next call, behind those for which it has no time.
+  template <class Visit, class HasTime = std::true_type>
+  void take_ready(Visit visit, HasTime has_time = {}) {
     List<Entry, Ready> taken;
     taken.swap(ready_);
-    while (!taken.empty()) visit(static_cast<T&>(take_front(taken)));
+    while (!taken.empty() && has_time()) visit(static_cast<T&>(take_front(taken)));
+    ready_.splice(ready_.begin(), taken);
   }
   // Wakes them too. `visit` may destroy the one that it is given.
   template <class Visit>

@@ -166,6 +166,10 @@ bool Core::forward_to_owner(PeerId link, const wire::Message& message) {
 
 bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   ++work_done_;
+  if (context_.draining && message.kind != wire::Ping::kKind && !is_built_in(worker) &&
+      !OwnerPort::takes_from_owner(message)) {
+    last_call_ = context_.now;
+  }
   if (const auto ask = message.as<wire::AskStats>()) {
     send_stats(worker, ask->tag);
     return true;

@@ -171,6 +171,8 @@ class Core {
   std::vector<std::pair<std::string_view, std::uint64_t>> stats() const;
   // A living worker here has made an object or a job, which might end with this node.
   bool is_in_use() const;
+  // Of any worker's process, while the node was draining.
+  Time last_call() const { return last_call_; }
 
  private:
   bool forward_to_owner(PeerId link, const wire::Message& message);
@@ -206,6 +208,7 @@ class Core {
   std::uint64_t next_owner_;
   bool is_round_unfinished_ = false;
   std::uint64_t work_done_ = 0;
+  Time last_call_ = Time::min();
   Time looks_for_orphans_at_ = Time::min();
   StableMap<OwnerId, Worker> workers_;
   // Requests that have replied. flush() destroys them, when none of their methods is running.

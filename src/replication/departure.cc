@@ -19,6 +19,8 @@ constexpr std::size_t kLookedForAtOnce = 16;
 // A process that is exiting may leave so many unanswered. Whatever does so for longer runs on, and
 // its address may later be vacant only because it is restarted.
 constexpr int kSearchesForAnExit = 3;
+// A worker that holds nothing, and has made no call for so long, is not about to save a result.
+constexpr Duration kIdleAfter = std::chrono::seconds(3);
 constexpr Duration kBetweenLooks = std::chrono::milliseconds(250);
 
 }  // namespace
@@ -42,10 +44,7 @@ void Departure::flush() {
   if (deadline() > now) return;
   poll_at_ = std::min(now + wire::Drain::kBetweenPolls, now < ends_at_ ? ends_at_ : kNever);
   Drain& drain = core_.transfer().drain();
-  // Workers that never stop reading must not keep the node, nor have it admit a loss.
-  const bool is_nearly_over =
-      now >= ends_at_ - std::min(kWaitForNewMembers, (ends_at_ - began_) / 4);
-  core_.transfer().handovers().add_new_copies(is_nearly_over || !has_workers());
+  add_new_copies(looked_at_);
   left_ = drain.take_step(wire::Drain::kPoll).objects;
   const bool is_safe = left_ == 0 || drain.has_saved_last_copies();
 
@@ -67,7 +66,7 @@ void Departure::flush() {
   hopeless_since_ = is_hopeless ? std::min(hopeless_since_, now) : kNever;
   const bool has_done_all = left_ == 0 || others == Company::kNone ||
                             (is_hopeless && now - hopeless_since_ >= kWaitForNewMembers);
-  if (now < ends_at_ && (!has_done_all || (!is_last && has_workers()))) return;
+  if (now < ends_at_ && (!has_done_all || (!is_last && has_busy_workers()))) return;
 
   const bool is_over =
       searched_since_ >= stopping_since_ && !has_met_a_new_life_ && may_have_restarted().empty();
@@ -75,9 +74,21 @@ void Departure::flush() {
       !drain.last_copies().is_estimate && (others == Company::kNone || is_over);
   if (!is_safe && !has_nowhere_to_go && !(is_firm_ && now >= ends_at_)) return;
   if (!have_all_answered && now < std::min(ends_at_, began_ + kWaitForNewMembers)) return;
+  if (add_new_copies(looked_before_leaving_at_)) return;
   may_lose_objects_ = !is_safe || drain.last_copies().count > 0 || owners_here_ > 0;
   const Outcome failure = is_hopeless ? Outcome::kTooFewNodes : Outcome::kOutOfTime;
   outcome_ = left_ == 0 ? Outcome::kDrained : failure;
+}
+
+// A copy that was read or pushed since the signal may become the last too. But readers that never
+// stop must not keep the node, nor have it admit a loss, so in the end it looks only now and then.
+bool Departure::add_new_copies(Time& last_look) {
+  const Time now = core_.context().now;
+  const bool is_late = now >= ends_at_ - std::min(kWaitForNewMembers, (ends_at_ - began_) / 4);
+  const Duration pause = std::min<Duration>((now - began_) / 8, kUsualTime);
+  if (is_late && (is_firm_ || last_look > now - pause)) return false;
+  last_look = now;
+  return core_.transfer().handovers().add_new_copies();
 }
 
 // A stop of the whole cluster is one run of signals, with no pause of over a timeout.
@@ -190,9 +201,16 @@ bool Departure::count_owners_here() {
   return have_all_answered;
 }
 
-bool Departure::has_workers() const {
-  return std::ranges::any_of(core_.workers(), [this](const auto& entry) {
-    return !core_.is_built_in(entry.first) && entry.second->owner() != nullptr;
+// Those that wait for their next task keep nobody. One that holds a view is likely to be in a task.
+bool Departure::has_busy_workers() const {
+  const Layer* layer = core_.layer();
+  const bool is_lively = owners_here_ > 0 || (layer != nullptr && !layer->waits().empty()) ||
+                         core_.context().now < std::max(began_, core_.last_call()) + kIdleAfter;
+  return std::ranges::any_of(core_.workers(), [&](const auto& entry) {
+    const auto& [id, worker] = entry;
+    if (core_.is_built_in(id) || worker->owner() == nullptr) return false;
+    return is_lively || !worker->requests().empty() || !worker->views().by_owner().empty() ||
+           (layer != nullptr && layer->open_bytes(id) > 0);
   });
 }
 

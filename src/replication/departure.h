@@ -1,7 +1,7 @@
 // What a node does between SIGTERM and its exit: a forced drain. The node serves its workers
 // meanwhile, since a task that is about to end can still save its result.
 //
-// It waits for its workers, and for further copies, only for a while. It stays for as long as it
+// It waits for busy workers, and for further copies, only for a while. It stays for as long as it
 // has last copies, unless it was given a deadline, or no node is left to take them.
 //
 // Its owner calls flush() ahead of the Core's, and stops the node once there is an outcome.
@@ -59,7 +59,8 @@ class Departure {
   bool was_lately_up(const membership::Member& member) const;
   std::vector<membership::Member> may_have_restarted() const;
   void look_among_the_gone();
-  bool has_workers() const;
+  bool add_new_copies(Time& last_look);
+  bool has_busy_workers() const;
   bool count_owners_here();
 
   Core& core_;
@@ -67,6 +68,8 @@ class Departure {
   const Time ends_at_;
   const bool is_firm_;
   Time poll_at_;
+  Time looked_at_ = Time::min();  // These two are for new copies.
+  Time looked_before_leaving_at_ = Time::min();
   Time hopeless_since_ = kNever;
   Time stopping_since_ = kNever;
   int searches_ = 0;                 // Since then.

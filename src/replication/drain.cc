@@ -11,6 +11,7 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
   handovers_.follow_damage();
   std::uint64_t objects = 0;
   if (is_for_good_) {
+    if (step == wire::Drain::kStart) handovers_.add_new_copies();
     objects = step == wire::Drain::kStop ? 1 : poll();
   } else if (step == wire::Drain::kStart) {
     lapses_after_ = kTicksPerTimeout;

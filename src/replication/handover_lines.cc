@@ -15,14 +15,17 @@ constexpr std::size_t kLeastWindow = 32;
 
 }  // namespace
 
+std::optional<PeerId> Handovers::node_of(OwnerId owner) {
+  return shares_.is_share(owner) ? shares_.steward_of(owner) : leases_.node_of(owner);
+}
+
 // Null if none of that owner's copies is visible.
 Handovers::Line* Handovers::line_of(OwnerId owner) {
-  const bool is_share = shares_.is_share(owner);
-  const std::optional<PeerId> node = is_share ? shares_.steward_of(owner) : leases_.node_of(owner);
+  const std::optional<PeerId> node = node_of(owner);
   if (!node) return nullptr;
   std::unique_ptr<Line>& line = lines_[owner];
   if (!line) {
-    line = std::make_unique<Line>(detector_, owner, *node, is_share);
+    line = std::make_unique<Line>(detector_, owner, *node, shares_.is_share(owner));
     line->moved_at = context_.now;
     find_or_make(by_node_, *node).push_back(*line);
     ++busy_lines_;
@@ -33,21 +36,13 @@ Handovers::Line* Handovers::line_of(OwnerId owner) {
 
 // Whatever changes a line from outside advance() calls this.
 void Handovers::wake(Line& line) {
-  enlist(ready_, line);
+  agenda_.wake(line);
   enlist(uncounted_, line);
   enlist(may_move_, line);
   wake_at_ = context_.now;
 }
 
-void Handovers::wake_by(Line& line, Time time) {
-  if (line.wake_at == time) return;
-  timers_.erase({line.wake_at, line.owner});
-  line.wake_at = time;
-  if (time != kNever) timers_.emplace(time, line.owner);
-}
-
 void Handovers::erase(Line& line) {
-  wake_by(line, kNever);
   left_.add(line.counted, -1);
   if (line.needs_window) --busy_lines_;
   lines_.erase(OwnerId{line.owner});
@@ -56,7 +51,6 @@ void Handovers::erase(Line& line) {
 
 void Handovers::erase_all() {
   lines_.clear();
-  timers_.clear();
   left_ = {};
   busy_lines_ = 0;
 }
@@ -81,7 +75,7 @@ bool Handovers::schedule(Line& line) {
   const bool was_refused = !line.stranded.empty() || !line.refused_by_all.empty();
   const bool is_busy = has_steps || was_refused || line.is_scanning() || !line.open.empty();
   const bool is_early = !line.put_off.empty() || !line.spilled.empty() || !line.unasked.empty();
-  if (has_steps) enlist(ready_, line);
+  if (has_steps) agenda_.wake(line);
   if (is_early || (!line.is_share && stage_ < Stage::kOfStalledWorkers))
     enlist(awaiting_stage_, line);
   if (line.is_share && !(line.stranded.empty() && line.short_of_nodes.empty()))
@@ -90,9 +84,9 @@ bool Handovers::schedule(Line& line) {
   enlist(may_move_, line);
   const bool asks_again =
       moves_itself(line) ? was_refused || !line.short_of_nodes.empty() : is_busy;
-  wake_by(line, moves_itself(line) && line.has_questions ? line.remind_at
-                : asks_again                             ? line.ask_again_at
-                                                         : kNever);
+  const Time asks_at = asks_again ? line.ask_again_at : kNever;
+  agenda_.schedule(line, moves_itself(line) && line.has_questions ? line.remind_at : asks_at,
+                   false);
   busy_lines_ -= line.needs_window;
   line.needs_window = line.is_scanning() || !line.waiting.empty() || !line.open.empty() ||
                       line.put_off.size() > kLeastWindow;

@@ -66,7 +66,7 @@ void Handovers::on_demote(const wire::In<wire::Demote>& hint) {
     // A steward repeats its hint until it hears why that is not followed. A mere answer needs no
     // report, which would only bring another try at a promotion.
     const bool stays = line->is_share && copy != nullptr && shares_.stays_at_home(*copy);
-    if (is_surplus && (stays || copy == nullptr || !copy->primary)) shares_.note_change(id);
+    if (is_surplus && (stays || copy == nullptr || !copy->primary)) report(id);
     if (stays) continue;
     // It may have vouched since an earlier handover began, so that one's answers are void.
     if (is_surplus && demote(id) && !is_draining_) {
@@ -91,8 +91,13 @@ void Handovers::on_demote(const wire::In<wire::Demote>& hint) {
 
 bool Handovers::demote(const ObjectId& id) {
   if (!store_.demote(id)) return false;
-  shares_.note_change(id);
+  report(id);
   return true;
+}
+
+// The copies of a node that stops go with it, and no steward counts on them meanwhile.
+void Handovers::report(const ObjectId& id) {
+  if (!will_exit_) shares_.note_change(id);
 }
 
 void Handovers::retain_until_saved(const ObjectId& id) {
@@ -143,6 +148,7 @@ void Handovers::ask_again(PeerId node) {
 
 void Handovers::begin_drain() {
   is_draining_ = true;
+  began_ = context_.now;
   stage_ = Stage::kInMemory;
   queued_.clear();
   last_refusal_ = {};
@@ -180,16 +186,20 @@ void Handovers::follow_damage() {
   damaged_.ask_owners();
 }
 
+// The lines of one node take their turns together, so that the messages to it share their packets.
 void Handovers::scan_all() {
+  std::vector<std::pair<PeerId, OwnerId>> owners;
   for (const auto& holdings : store_.shares()) {
-    if (Line* line = line_of(holdings.owner)) line->must_scan = true;
+    if (const auto node = node_of(holdings.owner)) owners.emplace_back(*node, holdings.owner);
   }
+  std::ranges::sort(owners);
+  for (const auto& [node, owner] : owners) line_of(owner)->must_scan = true;
 }
 
 Time Handovers::deadline() const {
   const bool has_new_view = !lines_.empty() && view_seen_ != shares_.version();
   if (has_new_view || vouches_.has_answers()) return context_.now;
-  return std::min(wake_at_, timers_.empty() ? kNever : timers_.begin()->first);
+  return std::min(wake_at_, agenda_.deadline());
 }
 
 template <class Act>
@@ -213,23 +223,16 @@ void Handovers::flush() {
   take_due(to_pass_on_, [this](const ObjectId& id) {
     if (demote(id)) retain_until_saved(id);
   });
-  take_due(to_report_, [this](const ObjectId& id) { shares_.note_change(id); });
-  while (!timers_.empty() && timers_.begin()->first <= context_.now) {
-    Line& line = *lines_.at(timers_.begin()->second);
-    wake_by(line, kNever);
-    wake(line);
-  }
+  take_due(to_report_, [this](const ObjectId& id) { report(id); });
+  agenda_.wake_the_due(context_.now);
   take_answers();
   start_queued();
-  List<Line, Ready> due;
-  due.swap(ready_);
-  while (!due.empty() && step_left_ > 0) advance(take_front(due));
-  ready_.splice(ready_.begin(), due);
-  wake_at_ = ready_.empty() ? kNever : context_.now + kBetweenSteps;
+  agenda_.take_ready([this](Line& line) { advance(line); }, [this] { return step_left_ > 0; });
+  wake_at_ = agenda_.has_ready() ? context_.now + kBetweenSteps : kNever;
   for (const Delayed* delayed : {&to_pass_on_, &to_report_}) {
     if (!delayed->empty()) wake_at_ = std::min(wake_at_, delayed->front().first);
   }
-  if (ready_.empty()) advance_stage();
+  if (!agenda_.has_ready()) advance_stage();
   vouches_.send();
 }
 
@@ -314,8 +317,8 @@ void Handovers::open_more(Line& line, bool is_further) {
     const bool is_only_primary = copy->primary && copies_of(line.owner) <= 1;
     if (moves_itself(line) && (is_only_primary || line.is_steward_late)) {
       move(line, number, nullptr);
-      // One question warns the steward of the new primaries, and finds out whether it is back.
-      if (others.empty()) others.push_back(number);
+      // One question finds out whether the steward is back.
+      if (line.is_steward_late && others.empty()) others.push_back(number);
     } else {
       (copy->primary ? primaries : others).push_back(number);
       if (will_exit_ && !is_further && has_stalled(line)) do_without_worker(line, *copy);
@@ -332,8 +335,9 @@ Handovers::Handover& Handovers::begin(Line& line, std::uint64_t number) {
   return line.open[number] = {.serial = ++last_serial_, .began = context_.now};
 }
 
-void Handovers::ask_owner(const Line& line, const Numbers& numbers, wire::Leaving question) {
-  if (line.is_share && !shares_.is_share(line.owner)) return;
+void Handovers::ask_owner(Line& line, const Numbers& numbers, wire::Leaving question) {
+  if (numbers.empty() || (line.is_share && !shares_.is_share(line.owner))) return;
+  line.has_asked = true;
   question.route = line.is_share ? shares_.find(line.owner)->route() : wire::Route{line.owner};
   question.is_in_service = line.is_share ? !is_draining_ : !context_.draining;
   for_each_part(numbers, wire::kMostItems,

@@ -20,9 +20,9 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
-#include <set>
 #include <vector>
 
+#include "base/agenda.h"
 #include "cluster/detector/detector.h"
 #include "ownership/holder/leases.h"
 #include "replication/damaged_primaries.h"
@@ -76,8 +76,8 @@ class Handovers {
   // A copy that is read during a drain by hand needs no handover, unless it replaces a damaged
   // primary.
   void follow_damage();
-  // After prepare_to_exit() it does, until this is called with `is_last`.
-  void add_new_copies(bool is_last);
+  // After prepare_to_exit() it does, and this begins those handovers. False if there are none.
+  bool add_new_copies();
   // An upper bound on the copies that a drain still waits for.
   std::uint64_t unconfirmed() const;
   // Those of them that every other member has taken, and that still have too few primaries.
@@ -112,7 +112,6 @@ class Handovers {
   static constexpr std::size_t kCopiesInStep = 65'536;
 
   // The lists that a Line can be in. See the members that hold them.
-  struct Ready;
   struct Uncounted;
   struct MayMove;
   struct AwaitsStage;
@@ -168,7 +167,7 @@ class Handovers {
 
   // One owner's copies on their way out. Only a window of them have handovers, since the node's
   // heap may be full.
-  struct Line : ListHook<Ready>,
+  struct Line : Agenda<Line>::Entry,
                 ListHook<Uncounted>,
                 ListHook<MayMove>,
                 ListHook<AwaitsStage>,
@@ -199,21 +198,21 @@ class Handovers {
     bool may_repeat = false;        // A number may be in `stranded` twice.
     Time moved_at{};                // When its worker last answered, or moved bytes.
     bool is_steward_late = false;   // So nothing waits for its hints.
-    bool has_questions = false;     // A handover may be waiting for its witnesses.
+    bool has_asked = false;
+    bool has_questions = false;  // A handover may be waiting for its witnesses.
     Time remind_at = Time::min();
 
     Time ask_again_at = Time::min();
     int lapses = 0;  // How often answers have come too late. Each time doubles the limit.
     Time lapsed_at = Time::min();
 
-    Time wake_at = kNever;
     bool needs_window = true;
     Left counted;  // Its part of `left_`.
   };
 
+  std::optional<PeerId> node_of(OwnerId owner);
   Line* line_of(OwnerId owner);
   void wake(Line& line);
-  void wake_by(Line& line, Time time);
   template <class Lines>
   void wake_all(Lines& lines) {
     while (!lines.empty()) wake(take_front(lines));
@@ -236,9 +235,10 @@ class Handovers {
   void requeue_unanswered(Line& line, Time begun_by);
   void open_more(Line& line, bool is_further);
   Handover& begin(Line& line, std::uint64_t number);
-  void ask_owner(const Line& line, const Numbers& numbers, wire::Leaving question);
+  void ask_owner(Line& line, const Numbers& numbers, wire::Leaving question);
   bool moves_itself(const Line& line) const { return line.is_share && is_draining_; }
   bool demote(const ObjectId& id);
+  void report(const ObjectId& id);
   void take_answers();
   void succeed(Line& line, std::uint64_t number);
   Ref ref_of(const Line& line, const Copy& copy) const;
@@ -274,8 +274,7 @@ class Handovers {
 
   StableMap<OwnerId, Line> lines_;
   StableMap<PeerId, List<Line, AtNode>> by_node_;
-  List<Line, Ready> ready_;
-  std::set<std::pair<Time, OwnerId>> timers_;
+  Agenda<Line> agenda_;
   List<Line, AwaitsStage> awaiting_stage_;
   List<Line, AwaitsView> awaiting_view_;
   List<Line, MayMove> may_move_;  // No other line moves last copies.
@@ -284,6 +283,7 @@ class Handovers {
   std::pair<OwnerId, Nodes> witnesses_;  // For that owner's next Demote.
   bool is_draining_ = false;             // From begin_drain() to end_drain().
   bool will_exit_ = false;
+  Time began_{};  // The latest drain.
   Stage stage_ = Stage::kFurtherCopies;
   std::deque<ObjectId> queued_;  // Open handovers that wait for their turn to move bytes.
   Delayed to_pass_on_;

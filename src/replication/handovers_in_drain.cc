@@ -119,16 +119,12 @@ void Handovers::prepare_to_exit() {
   leases_.new_copies().emplace();
 }
 
-// The source of a put that this node passes on is left to that put.
-void Handovers::add_new_copies(bool is_last) {
-  std::optional<std::vector<ObjectId>>& copies = leases_.new_copies();
-  if (!copies) return;
-  for (const ObjectId& id : std::exchange(*copies, {})) {
-    const Share* share = shares_.find(id.owner);
-    if (share != nullptr && share->owner_node == context_.settings.self) continue;
+bool Handovers::add_new_copies() {
+  const std::vector<ObjectId> copies = std::exchange(*leases_.new_copies(), {});
+  for (const ObjectId& id : copies) {
     if (Line* line = line_of(id.owner)) line->waiting.push_back(id.number);
   }
-  if (is_last) copies.reset();
+  return !copies.empty();
 }
 
 bool Handovers::has_stalled(const Line& line) const {
@@ -293,6 +289,9 @@ void Handovers::find_takers(Line& line, const Copy& copy) {
       handover.is_queued = true;
       return queued_.push_back(copy.id);
     }
+    // Until the view has the drain, a question must warn the steward of the new primaries.
+    if (line.is_share && !line.has_asked && context_.now < began_ + owners_time_to_answer())
+      ask_owner(line, {copy.id.number}, {.has_no_primaries = true});
     const Ref ref = ref_of(line, copy);
     const auto need = !handover.is_last()                    ? Takers::Need::kFurtherCopy
                       : copy.primary && handover.copies == 1 ? Takers::Need::kOnlyCopy

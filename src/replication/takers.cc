@@ -16,6 +16,7 @@ constexpr std::size_t kMostRefusals = 64;
 // In a rolling restart, a node that has had its turn will not have to pass the copy on. To give it
 // everything would only leave it with more than its own next drain can move.
 constexpr std::uint64_t kShareOfRestarted = 3;
+constexpr std::uint64_t kBytesInTurn = 256 * kKiB;
 constexpr Duration kLatelyRestarted = std::chrono::hours(1);
 
 }  // namespace
@@ -24,6 +25,8 @@ std::optional<PeerId> Takers::choose(Tried& tried, const Ref& ref, Need need) {
   while (true) {
     if (tried.refused.size() < (tried.is_last_try() ? 1 : kMostRefusals)) {
       if (const std::optional<PeerId> taker = best(tried, ref, need)) {
+        if (turn_.owner != ref.id.owner || turn_.taker != *taker) turn_ = {ref.id.owner, *taker};
+        turn_.bytes += Layout(ref.size).footprint();
         given_[*taker] += Layout(ref.size).footprint();
         return taker;
       }
@@ -71,7 +74,8 @@ std::optional<PeerId> Takers::best(const Tried& tried, const Ref& ref, Need need
     const std::array<std::uint64_t, 3> draw{static_cast<std::uint64_t>(ref.id.owner), ref.id.number,
                                             wire::digest_of(entry.address)};
     const std::tuple rank{is_poor, shares_rack(tried, entry), has_refused ? *refused : Time::min(),
-                          is_common ? checksum_of(bytes_of(draw)) : load_of(node), node};
+                          is_common ? checksum_of(bytes_of(draw)) : load_of(node, ref.id.owner),
+                          node};
     if (!found || rank < *found) found = rank;
     return !is_poor && ++good >= Ring::kPartners && std::get<Time>(*found) == Time::min();
   };
@@ -99,7 +103,10 @@ bool Takers::wastes_a_rack(const Tried& tried, PeerId node) const {
   });
 }
 
-std::uint64_t Takers::load_of(PeerId node) {
+// Each node that takes any of an owner's objects must learn of that owner, and report to it. So its
+// small objects stay together.
+std::uint64_t Takers::load_of(PeerId node, OwnerId owner) {
+  if (turn_.owner == owner && turn_.taker == node && turn_.bytes < kBytesInTurn) return 0;
   const membership::Member* member = roster_.view().find(peers_.address(node));
   const bool is_old = member == nullptr || member->restarted_at < context_.now - kLatelyRestarted;
   return given_[node] * (is_old ? kShareOfRestarted : 1);

@@ -57,13 +57,19 @@ class Takers {
  private:
   std::optional<PeerId> best(const Tried& tried, const Ref& ref, Need need);
   bool shares_rack(const Tried& tried, const wire::RosterEntry& entry) const;
-  std::uint64_t load_of(PeerId node);
+  std::uint64_t load_of(PeerId node, OwnerId owner);
 
   const Context& context_;
   Peers& peers_;
   const Roster& roster_;
   wire::Resort last_resort_ = wire::Resort::kPastQuota;
   Map<PeerId, std::uint64_t> given_;  // Bytes.
+  struct Turn {
+    OwnerId owner{};
+    PeerId taker{};
+    std::uint64_t bytes = 0;
+  };
+  Turn turn_;  // The latest run of one owner's objects to one node.
   Map<PeerId, Time> stalled_at_;
   Map<PeerId, Time> refused_at_;
   struct Stuck {

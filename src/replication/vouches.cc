@@ -14,7 +14,8 @@ constexpr std::uint64_t kMostVouchedAtOnce = 32 * kMiB;
 void Vouches::ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep,
                   wire::Resort resort) {
   check(witness != kSelf, "a node is not its own witness");
-  const auto entry = unsent_.try_emplace({witness, ref.id.owner, keep, resort}).first;
+  const OwnerId apart_for = ref.is_of_job() ? OwnerId{} : ref.id.owner;
+  const auto entry = unsent_.try_emplace({witness, apart_for, keep, resort}).first;
   Batch& batch = entry->second;
   batch.order->keep = keep;
   batch.order->resort = resort;
@@ -51,7 +52,10 @@ void Vouches::send(Batch batch) {
       (!ref.is_of_job() && order.keep == wire::Keep::kVouch) || takers_.is_last_resort(witness);
   sent->sent_at = context_.ticks;
   asked_.insert(witness);
-  shares_.describe_to(witness, ref.id.owner);
+  for (OwnerId last{}; const PushOrder::Item& item : order.items) {
+    if (std::exchange(last, item.ref.id.owner) != item.ref.id.owner)
+      shares_.describe_to(witness, last);
+  }
   pushes_.start(sent->order);
 }
 

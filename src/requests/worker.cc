@@ -329,6 +329,7 @@ void Worker::pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& sh
   const Address& self = tools_.context.settings.self;
   std::vector<std::uint64_t> numbers;
   for (const Pin& copy : copies) {
+    copy->mark_visible();  // So it is no new copy to the drain, which leaves it to this call.
     tools_.transfer.leases().publish(copy, self, self);
     numbers.push_back(copy->id.number);
   }

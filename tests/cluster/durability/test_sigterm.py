@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import subprocess
 
 import pytest
 
@@ -51,6 +52,27 @@ def test_it_serves_its_workers_and_cannot_be_put_back_in_service(start_cluster, 
     assert worker.get(owner.put(b"GATTACA")) == b"GATTACA"
     node.process.send_signal(signal.SIGINT) if end == "SIGINT" else worker.close()
     assert node.process.wait(PATIENCE_SECONDS) == 0
+
+
+def test_an_idle_worker_does_not_keep_it(start_cluster):
+    cluster = start_cluster(2, drain_time="1h")
+    worker = cluster.connect(1)
+    ref = worker.put(b"a result", detached=True)
+    terminate(cluster.nodes[1])
+    assert cluster.connect(0).get(ref) == b"a result"
+
+
+def test_a_quiet_task_that_holds_a_view_has_time_to_save_its_result(start_cluster):
+    cluster = start_cluster(2, drain_time="1h")
+    driver, task = cluster.connect(0), cluster.connect(1)
+    argument = task.get(driver.put(b"GATTACA"))
+    cluster.nodes[1].process.terminate()
+    with pytest.raises(subprocess.TimeoutExpired):
+        cluster.nodes[1].process.wait(6)
+    ref = task.put(argument[:3], detached=True)
+    del argument
+    assert cluster.nodes[1].process.wait(PATIENCE_SECONDS) == 0
+    assert driver.get(ref) == b"GAT"
 
 
 def test_it_exits_at_its_deadline_and_says_what_is_left(start_cluster):

@@ -288,6 +288,7 @@ TEST(Departures, SaveACopyThatWasReadAfterTheSignalAndHasBecomeTheLast) {
   Leaver leaver(cluster, 0);
   ASSERT_FALSE(leaver.leaves_within(Cluster::kBeat));
   ASSERT_EQ(cluster.read(0, key_of(1)), kSuccess);
+  cluster[0].open(key_of(1));  // So its worker is busy.
   ASSERT_FALSE(leaver.leaves_within(Departure::kUsualTime - (kTimeout / 3)));
   cluster[1].is_paused = true;
   ASSERT_TRUE(leaver.leaves_within(kLongAfterUsualTime));
