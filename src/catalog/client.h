@@ -95,7 +95,7 @@ class Client {
   // Since when the catalog has been disconnected, or has owed an answer for long. Else kNever.
   virtual Time away_since() const = 0;
   // When a call that began to wait at `began` is to fail with failure(). It moves on for as long as
-  // the catalog is heard, and after a pause of this node.
+  // the catalog answers, and after a pause of this node.
   virtual Time gives_up_at(Time began) const = 0;
   // A NodeUnreachable that names the catalog.
   virtual Failure failure() const = 0;

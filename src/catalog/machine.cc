@@ -158,7 +158,10 @@ bool Machine::on_message(SessionId id, const wire::Message& message) {
     return wire::Kinds<wire::CatalogHello>::dispatch(
         message, [&](const auto& hello) { on_hello(session, hello); });
   }
-  const wire::Cases cases{[&](const wire::CatalogPing&) { outbox(id); },
+  const wire::Cases cases{[&](const wire::CatalogPing& ping) {
+                            session.last_ping = ping.number;
+                            outbox(id);
+                          },
                           [&](const wire::In<wire::CatalogData>& data) { on_data(session, data); },
                           [&](const wire::CatalogCancel& cancel) {
                             Call call = session.caller;
@@ -286,9 +289,10 @@ Machine::Round Machine::take_round() {
   }
   if (std::exchange(ends_cluster_, false)) begin_next_cluster();
   if (is_stamped_) write_head();
-  const wire::CatalogPing ping{history_.position()};
-  for (auto& [id, said] : round_.said)
+  for (auto& [id, said] : round_.said) {
+    const wire::CatalogPing ping{history_.position(), sessions_.at(id).last_ping};
     copy_bytes(bytes_of(ping), MutableBytes(said).subspan(sizeof(wire::Prefix)));
+  }
   is_stamped_ = false;
   round_bytes_ = 0;
   return std::exchange(round_, {});

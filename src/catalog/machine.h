@@ -82,6 +82,7 @@ class Machine final : public Host {
     Call caller;
     Stage stage = Stage::kAwaitsHello;
     Duration timeout{};
+    std::uint64_t last_ping = 0;
     Time heard_at{};
     Buffer request{};  // The parts that have come.
   };

@@ -112,7 +112,7 @@ bool Uplink::flush() {
   }
   if (connect_at() <= now) connect();
   if (ping_at() <= now) {
-    wire::append(outbox(), wire::CatalogPing{});
+    wire::append(outbox(), wire::CatalogPing{.number = ++pings_});
     pinged_at_ = now;
     owed_since_ = std::min(owed_since_, now);
   }
@@ -212,13 +212,11 @@ void Uplink::pass_on(PeerId caller) {
 
 bool Uplink::on_own_message(const wire::Message& message) {
   if (stage_ == Stage::kResting || stage_ == Stage::kHangsUp) return true;
-  if (is_connected()) {
-    heard_at_ = context_.now;
-    owed_since_ = kNever;
-  }
   const wire::Cases cases{
       [&](const wire::CatalogPing& ping) {
         (is_connected() ? position_ : offered_) = ping.position;
+        if (ping.number > last_pong_) on_answer();
+        last_pong_ = std::max(last_pong_, ping.number);
       },
       [&](const wire::In<wire::CatalogWelcome>& welcome) { on_welcome(welcome); },
       [&](const wire::In<wire::CatalogData>& data) {
@@ -226,6 +224,11 @@ bool Uplink::on_own_message(const wire::Message& message) {
       }};
   using FromCatalog = wire::Kinds<wire::CatalogPing, wire::CatalogWelcome, wire::CatalogData>;
   return FromCatalog::dispatch(message, cases);
+}
+
+void Uplink::on_answer() {
+  heard_at_ = context_.now;
+  owed_since_ = kNever;
 }
 
 void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
@@ -255,6 +258,7 @@ void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
 }
 
 void Uplink::on_data(const wire::In<wire::CatalogData>& data) {
+  if (data.tag != 0) on_answer();
   extend(received_, data.items);
   if (data.has_more != 0) return;
   const Buffer whole = std::exchange(received_, {});

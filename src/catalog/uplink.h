@@ -62,6 +62,7 @@ class Uplink final : public Client {
   void lose(Cause cause);
   void pass_on(PeerId caller);
   bool on_own_message(const wire::Message& message);
+  void on_answer();
   void on_welcome(const wire::In<wire::CatalogWelcome>& welcome);
   void on_data(const wire::In<wire::CatalogData>& data);
   void finish(Request& request, const Reply& reply);
@@ -82,8 +83,11 @@ class Uplink final : public Client {
 
   Time next_pass_at_ = Time::min();
   Time lost_at_ = kNever;
+  std::uint64_t pings_ = 0;
+  std::uint64_t last_pong_ = 0;
   Time pinged_at_;
-  Time heard_at_ = Time::min();  // Since a welcome, which alone may be followed by a crash.
+  // The last sign that the catalog hears this node's requests. Notices and welcomes are none.
+  Time heard_at_ = Time::min();
   Time owed_since_ = kNever;
   Time woke_at_ = Time::min();  // From a pause of this node.
   Time due_at_ = kNever;        // The deadline after the last flush().

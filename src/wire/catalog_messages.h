@@ -63,6 +63,7 @@ struct CatalogCancel {
 struct CatalogPing {
   static constexpr std::uint32_t kKind = 404;
   CatalogPosition position{};
+  std::uint64_t number = 0;  // A node counts up from one. The catalog gives the last that it heard.
 };
 
 // The whole reply to a request that changed nothing. Items: why, in words.

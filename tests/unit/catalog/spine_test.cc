@@ -45,7 +45,7 @@ struct LoneNode final : Links, Follower {
     for (Bytes rest = heard; const auto message = wire::take_message(rest);)
       EXPECT_TRUE(uplink.on_message(link, *message));
     uplink.flush();
-    if (sent.empty()) return;
+    if (sent.empty() || is_mute) return;
     if (peers.address(link) != TestCatalog::address()) {
       if (answer_elsewhere) answer_elsewhere(peers.address(link));
       return;
@@ -68,6 +68,7 @@ struct LoneNode final : Links, Follower {
   Buffer inbox;
   std::optional<SessionId> session;
   std::function<void(const Address&)> answer_elsewhere;
+  bool is_mute = false;
   int connections = 0;
   std::vector<std::size_t> notices;
   std::vector<Error> errors;
@@ -159,6 +160,18 @@ TEST_F(Spine, ACallNamesAPausedCatalogWithinTheTimeout) {
   ASSERT_THAT(first_.errors, SizeIs(1));
   EXPECT_EQ(first_.errors[0].code, ErrorCode::kNodeUnreachable);
   EXPECT_THAT(first_.errors[0].message, HasSubstr("catalog at 127.0.0.1:6999"));
+}
+
+TEST_F(Spine, NoticesDoNotPutOffTheErrorOfANodeThatCannotSend) {
+  const Pending call = first_.ask(Patience::kTimeout);
+  for (Ticks tick = 0; tick < kTicksPerTimeout - 1; ++tick) {
+    if (first_.session) catalog_.machine().notify(*first_.session, wire::CatalogRefusal{});
+    catalog_.run(now_);
+    first_.is_mute = true;
+    first_.run(now_ += kTick);
+  }
+  ASSERT_THAT(first_.errors, SizeIs(1));
+  EXPECT_EQ(first_.errors[0].code, ErrorCode::kNodeUnreachable);
 }
 
 TEST_F(Spine, ANodesOwnPauseFailsNoCall) {

@@ -215,7 +215,7 @@ const Table kOfCatalog{
     {401, {24, 18}},  // CatalogWelcome
     {402, {16, 1}},   // CatalogData
     {403, {8, 0}},    // CatalogCancel
-    {404, {16, 0}},   // CatalogPing
+    {404, {24, 0}},   // CatalogPing
     {405, {8, 1}},    // CatalogRefusal
 };
 
