@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
+      - alert: PlasmidCatalogAway
+        expr: sum(plasmid_catalog_away) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes cannot use the catalog"
+
       # Each node counts the objects whose owner or steward it is.
       - alert: PlasmidObjectsLost
         expr: plasmid_objects_lost > 0

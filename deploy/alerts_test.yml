@@ -110,3 +110,14 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: nodes of different protocol versions refuse each other}
       - {alertname: PlasmidMixedProtocols, eval_time: 20m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - {series: 'plasmid_catalog_away{instance="a"}', values: 0 1 1 1}
+      - {series: 'plasmid_catalog_away{instance="b"}', values: 0 1 0 0}
+    alert_rule_test:
+      - alertname: PlasmidCatalogAway
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: 1 nodes cannot use the catalog}

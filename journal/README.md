@@ -70,6 +70,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | Decision | Does it stand? |
 |---|---|
 | [One failure detector decides who is alive, with a second connection for probes](failure-detector.md) | Stands |
+| [One small catalog records the cluster's facts, and answers only after its commit](catalog.md) | Stands |
 | [Every node keeps a view of the cluster, by five observers and flooding](membership.md) | Stands |
 | [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Stands |
 | [A list is whole only if fewer lives are unsettled than it has copies](whole-lists.md) | Stands |

@@ -19,6 +19,7 @@ from plasmid_bench.report import BenchError
 from plasmid_bench.scenarios import (
     broadcast,
     calls,
+    catalog,
     congestion,
     datasets,
     gather,
@@ -56,6 +57,7 @@ _SCENARIOS = {
     "overload": overload,
     "congestion": congestion,
     "members": members,
+    "catalog": catalog,
     "repair": repair,
     "restart": restart,
     "objects": objects,

@@ -1,8 +1,10 @@
 """Fresh nodes on a test network, and their workers, for the length of a `with` block."""
 
 import contextlib
+import http.client
 import os
 import random
+import re
 import shutil
 from collections.abc import Mapping, Sequence
 from typing import Self
@@ -95,7 +97,8 @@ class Cluster:
                 directory, address, self.names, options, syncs=True
             )
             cleanup.callback(self._kill_all)
-            self.catalog.command.append(f"--exit-with={os.getpid()}")
+            self._network, self._http = network, f"{network.address(CATALOG)}:{port + 2}"
+            self.catalog.command += [f"--exit-with={os.getpid()}", f"--http={self._http}"]
             with network.inside(CATALOG):
                 self.catalog.begin()
             own_store = any(option.partition("=")[0] == "--store" for option in options)
@@ -124,6 +127,17 @@ class Cluster:
         with self._cleanup:
             if isinstance(error, Exception):
                 self._report_dead_nodes()
+
+    def catalog_metrics(self) -> dict[str, float]:
+        """By their names without the prefix, each summed over its labels."""
+        connection = http.client.HTTPConnection(self._http)
+        with self._network.inside(CATALOG), contextlib.closing(connection):
+            connection.request("GET", "/metrics")
+            text = connection.getresponse().read().decode()
+        metrics: dict[str, float] = {}
+        for name, value in re.findall(r"^plasmid_catalog_(\w+)\S* (.*)", text, re.M):
+            metrics[name] = metrics.get(name, 0) + float(value)
+        return metrics
 
     def start_worker(self, node: int, role: Role) -> Worker:
         """Forks a worker. Call wait_for_workers() before asking it anything."""

@@ -433,6 +433,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"members_up", transfer_.roster().nodes().size() - transfer_.roster().closed()},
           {"silent_subjects", membership().silent_subjects()},
           {"out_of_touch", membership().is_long_out_of_touch() ? 1 : 0},
+          {"catalog_away", uplink_->away_since() != kNever ? 1 : 0},
           {"draining", context_.draining ? 1 : 0},
           {"workers", workers_.size() - links_.inboxes.size()}};
 }

@@ -159,10 +159,13 @@ def test_the_changelog_has_this_version_and_a_patch_release_keeps_its_protocol()
     assert {spoken for series, _, spoken in releases if series == minor} == {protocol}
 
 
-def test_the_table_of_log_events_has_those_that_a_node_logs():
-    table = (ROOT / "docs/operations.md").read_text().partition("| `event` |")[2]
+@pytest.mark.parametrize("page", ["operations", "catalog"])
+def test_the_table_of_log_events_has_those_that_are_logged(page):
+    table = (ROOT / f"docs/{page}.md").read_text().partition("| `event` |")[2].partition("\n\n")[0]
     listed = re.findall(r"`(\w+)`", " ".join(re.findall(r"^\| (`.*?) \|", table, re.M)))
-    code = "".join(path.read_text() for path in (ROOT / "src").rglob("*.cc"))
+    of_catalog = set((ROOT / "src/catalog").rglob("*.*"))
+    files = of_catalog if page == "catalog" else set((ROOT / "src").rglob("*.[ch]*")) - of_catalog
+    code = "".join(path.read_text() for path in files)
     assert set(listed) == set(re.findall(r'log::\w+\(\s*"(\w+)"', code))
 
 

@@ -84,14 +84,14 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
     if (!done) {
       ++commits_.failed;
       if (!std::exchange(commits_.is_failing, true)) {
-        log::warn("commit_failed", "the catalog answers nothing until it can write",
+        log::warn("storage_failed", "the catalog answers nothing until it can write",
                   {{"error", done.error().message}});
       }
       retry_at_ = os::now() + tick_length(machine_.options().timeout);
       return;
     }
     if (std::exchange(commits_.is_failing, false))
-      log::info("commit_back", "the catalog writes again");
+      log::info("storage_back", "the catalog writes again");
     ++commits_.done;
     commits_.time += os::now() - std::exchange(commits_.began, kNever);
     commits_.rows = storage_.rows();

@@ -191,6 +191,7 @@ constexpr std::array kMetrics{
     Metric{"members_suspect", "Members that have fallen silent, and are not yet down."},
     Metric{"members_draining", "Members that take no new primary copies."},
     Metric{"members_down", "Members that have stayed silent, and have not been removed."},
+    Metric{"catalog_away", "1 while the catalog is silent, or this node is not connected to it."},
     Metric{"draining", "1 while the node takes no new primary copies."},
     Metric{"spill_limit_bytes", "The most that may be spilled; 0 if nothing spills."},
     Metric{"spilled_bytes", "Primary copies in the spill file."},
