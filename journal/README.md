@@ -72,9 +72,10 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [One failure detector decides who is alive, with a second connection for probes](failure-detector.md) | Stands |
 | [One small catalog records the cluster's facts, and answers only after its commit](catalog.md) | Stands |
 | [Every node keeps a view of the cluster, by five observers and flooding](membership.md) | Stands |
-| [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Stands |
+| [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Partly: the lock stands, and [the catalog](members-in-the-catalog.md) gives names |
+| [The catalog says who is a member, and silence only retires or displaces one](members-in-the-catalog.md) | Stands |
 | [A list is whole only if fewer lives are unsettled than it has copies](whole-lists.md) | Stands |
-| [A node answers for the cluster only once it has caught up, and no view ends a job](catching-up.md) | Stands |
+| [A node answers for the cluster only once it has caught up, and no view ends a job](catching-up.md) | Partly: [the catalog](members-in-the-catalog.md) has replaced founding |
 | [A congested node gets no further connections](congestion.md) | Stands |
 | [The owner makes extra copies, repairs them and drains nodes, all as one job](durability.md) | Stands, but [a draining node moves a job's objects itself](drains.md) |
 | [Cache in doubt is never evicted, and only the owners that an eviction comes to are asked](cache-in-doubt.md) | Stands |
@@ -105,7 +106,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [The wheel is linked statically for glibc 2.28, with Zig as its compiler](wheels.md) | Stands |
 | [One node surveys the cluster through the others' ordinary ports](operations.md) | Stands |
 | [TLS follows the existing handshake, and a secret changes in three reloads](encryption.md) | Stands |
-| [A node joins through any member, and only a silent node can be removed](joining.md) | Stands |
+| [A node joins through any member, and only a silent node can be removed](joining.md) | Replaced by [the catalog](members-in-the-catalog.md) |
 
 ### Measuring
 | Decision | Does it stand? |

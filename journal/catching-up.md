@@ -1,6 +1,6 @@
 # A node answers for the cluster only once it has caught up, and no view ends a job
 
-2027-01-09. **Stands.** The code is `src/membership/catch_up.h`, `src/node/peers/removals.h` and `src/store/proof.h`.
+2027-01-09. **Partly stands:** [the catalog](members-in-the-catalog.md) has replaced founding. The code is `src/cluster/membership/membership.h`, `src/node/peers/removals.h` and `src/store/proof.h`.
 
 ## The problem
 Independent testers (models) showed some twenty losses and wrong answers with one cause: a node took what it happened to know for the truth about the cluster.

@@ -1,6 +1,6 @@
 # A node joins through any member, and only a silent node can be removed
 
-2027-01-08. **Stands.** This is the operator's side of the view of the cluster.
+2027-01-08. **Replaced** by [the catalog](members-in-the-catalog.md). This is the operator's side of the view of the cluster.
 
 ## The problem
 Adding a node meant editing `--peers` on every machine and reloading every node. Nothing could declare a dead node gone, so what its workers had owned stayed for `--orphan-time`.

@@ -1,6 +1,6 @@
 # Only a lock proves that a life has ended, and only a newcomer stops for its name
 
-2027-01-08. **Stands.** The code is `lives_file.h` and `name_check.h` in `src/node/peers`.
+2027-01-08. **Rule 1 stands,** in `src/node/peers/lives_file.h`. [The catalog](members-in-the-catalog.md) has replaced the rules on who gives way.
 
 ## The problem
 A new incarnation appears under a member's name. Either that member has restarted, or a second machine has its address, as behind a virtual machine's NAT.

@@ -352,17 +352,20 @@ class Client {
   // This node's name, as "HOST:PORT".
   const std::string& node() const;
   // The members of the cluster that are up, as this node sees them. With `all`, also those that are
-  // down or draining. Those in --peers come first, in its order.
+  // down or draining. They are in order of address.
   std::vector<std::string> nodes(bool all = false) const;
   // Declares a member gone for good: what waits for it fails, and its workers' objects are freed.
   // Unless forced, it is refused if that node answers.
   [[nodiscard]] Result<> remove_node(std::string_view node, bool force = false,
                                      const Wait& wait = {});
+  // Has this node drain and then stop, as SIGTERM does, and returns once that has begun. With
+  // `all`, it discards all the cluster's data instead, and every node stops at once.
+  [[nodiscard]] Result<> stop_node(bool all = false, const Wait& wait = {});
 
-  // The address that "HOST:PORT" stands for. A name in --peers has the address that the node last
-  // found for it. Any other is resolved once.
+  // The address that "HOST:PORT" stands for. A member's own name has that member's address. Any
+  // other is looked up.
   [[nodiscard]] Result<Address> address_of(std::string_view name, const Wait& wait = {}) const;
-  // The reverse of address_of(). If the wait ends first, it gives the address in digits.
+  // The reverse of address_of(). An address that is no member's is given in digits.
   std::string name_of(const Address& address, const Wait& wait = {}) const;
 
   // Copies the buffer into the store, and returns its ref once it is saved.

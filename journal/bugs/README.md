@@ -20,7 +20,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 - [On a link that loses a third of its large packets, a get can raise `ObjectLost` though bytes arrive](transfer-lossy-get-counts-as-a-stall.md)
 - [On very long paths, pushes get false and late errors](pushes-fail-on-very-long-paths.md)
-- [Gets can fail while two running nodes have one name](node-two-namesakes-fail-gets.md)
 - [A draft makes its node wait for every core of the machine](store-new-pages-wait-for-every-core.md)
 - [A seal can stall its node if a job that writes files fills their shared cgroup](client-seal-stalls-beside-a-writer.md)
 - [A get is refused if other calls fill the heap for over half a timeout](store-full-heap-refuses-gets.md)
@@ -42,14 +41,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
-- [A seed that restarts behind a cut without its memory founds a new cluster](members-restart-together-in-a-cut.md)
 - [A freed object comes back if all that heard of its free end together](jobs-free-dies-with-its-recorders.md)
-- [A thawed node brings back a member that has rebooted and left](members-thawed-node-brings-back-an-old-life.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 - [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
-- [A node that restarts behind a firewall that sends resets answers alone](members-restart-behind-a-resetting-firewall.md)
-- [A seed that restarts with other seeds, and without its file of lives, splits its cluster](members-seed-with-new-options-and-no-file.md)
 - [`jobs` raises while an heir's shares take turns](jobs-list-raises-while-shares-take-turns.md)
 - [Repairs stall where jobs fill the heirs' heaps](jobs-repairs-stall-in-heaps-that-jobs-fill.md)
 
@@ -81,6 +76,14 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A get can evict last copies before its node has any sign of their holder's loss](store-get-before-any-sign-of-a-loss-evicts.md)
 
 ### Members
+- [A seed that restarts behind a cut without its memory founds a new cluster](members-restart-together-in-a-cut.md)
+- [A node that restarts behind a firewall that sends resets answers alone](members-restart-behind-a-resetting-firewall.md)
+- [A seed that restarts with other seeds, and without its file of lives, splits its cluster](members-seed-with-new-options-and-no-file.md)
+- [A thawed node brings back a member that has rebooted and left](members-thawed-node-brings-back-an-old-life.md)
+- [Gets can fail while two running nodes have one name](node-two-namesakes-fail-gets.md)
+- [Copies went to another cluster's node at a reused address](members-copies-went-to-another-cluster.md)
+- [A scatter landed on another node than it named](members-names-led-to-other-nodes.md)
+- [A node waited for ever for an address that DNS had dropped](members-waited-for-a-dropped-address.md)
 
 ### Jobs and frees
 

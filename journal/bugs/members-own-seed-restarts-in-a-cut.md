@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** Such a node notes up to eight members in its [file of lives](../lives.md). Its next life, if it has the same options, founds no cluster alone until each of those refuses connections or has been removed. Under systemd the file is in the unit's `StateDirectory`, so it outlasts a reboot. A thread writes it, so a hung disk stops nothing.
 
 **Weighed.** To put the remembered members back in the view would take less code. But a new, smaller cluster on the same sockets would inherit dead members, and a lone node's puts would wait for a second copy.
-[A narrower case](members-restart-together-in-a-cut.md) is open.
+[A narrower case](members-restart-together-in-a-cut.md) stayed open until the catalog.
 
 **What failed.** The first fix lost the file at a second restart, since a life that had heard of no member removed it. A tester found that.
 

@@ -1,6 +1,6 @@
 # A node that restarts behind a firewall that sends resets answers alone
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model).
 
@@ -10,4 +10,6 @@ Status: open.
 
 **What was tried.** Nothing was built, since no evidence tells the two apart. The node could wait for one member that its file of lives names. The first node of every restarted cluster would then refuse to make a job until a second one ran, or all others were removed.
 
-**Test.** `test_a_node_that_restarts_behind_resets_lists_no_jobs_wrongly`, expected to fail.
+**Fix.** A reset from the catalog's address is no answer, so the node has not joined. A member takes refused dials for stopped peers only while it reaches the catalog. See [the decision](../members-in-the-catalog.md).
+
+**Test.** `test_a_node_that_restarts_in_a_cut_lists_no_jobs_wrongly`, `Members.RefusedDialsAreSilenceToANodeThatCannotReachTheCatalog`.

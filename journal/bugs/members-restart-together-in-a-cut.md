@@ -1,6 +1,6 @@
 # A seed that restarts behind a cut without its memory founds a new cluster
 
-Status: open.
+Status: fixed.
 
 **Who found it.** It is what remains of [a wider bug](members-own-seed-restarts-in-a-cut.md), which an independent tester (a model) found.
 
@@ -15,4 +15,6 @@ Status: open.
 
 To dial old acquaintances under any options would merge a node that is moved to another cluster with its old one. `--peers` avoids the bug.
 
-**Test.** `test_a_seed_that_has_lost_its_file_of_lives_lists_no_jobs_wrongly`, expected to fail.
+**Fix.** No node founds a cluster. One that cannot reach the catalog has not joined, and raises `NodeUnreachable`. See [the decision](../members-in-the-catalog.md).
+
+**Test.** `test_a_node_that_restarts_in_a_cut_lists_no_jobs_wrongly`, `test_nodes_that_restart_together_in_a_cut_found_no_cluster`.

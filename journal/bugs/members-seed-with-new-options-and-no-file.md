@@ -1,6 +1,6 @@
 # A seed that restarts with other seeds, and without its file of lives, splits its cluster
 
-Status: open.
+Status: fixed.
 
 **Who found it.** It is the price of [keeping two clusters apart](members-seeds-address-merges-clusters.md).
 
@@ -10,4 +10,6 @@ Status: open.
 
 **What was tried.** To welcome the members' dials merged two clusters that shared a secret, and lost objects when one of them was discarded.
 
-**Test.** `test_a_seed_with_new_options_and_no_file_of_lives_finds_its_members`, expected to fail.
+**Fix.** A cluster is known by its catalog's id, and not by a digest of options. Any `--join` that leads to the catalog or to a member finds it. See [the decision](../members-in-the-catalog.md).
+
+**Test.** `test_a_node_with_new_options_and_no_file_of_lives_finds_its_members`.

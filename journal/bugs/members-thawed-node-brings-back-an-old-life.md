@@ -1,6 +1,6 @@
 # A thawed node brings back a member that has rebooted and left
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model), in 3 of 4 runs.
 
@@ -11,4 +11,6 @@ Status: open.
 **What was tried.** Only on paper. To bury the first life when the second leaves would destroy the objects of a namesake that runs. To refuse the record leaves the views different for good, since the thawed node keeps it.
 A tombstone could carry its life's counter, and outrank older records everywhere. Every restart would then have to outbid one, which changes how nodes join.
 
-**Test.** `test_a_member_that_has_rebooted_and_left_stays_gone`, expected to fail.
+**Fix.** The catalog numbers the lives of a name, and records and tombstones carry that term. A later term outranks an earlier one everywhere, and no restart has to outbid anything. See [the decision](../members-in-the-catalog.md).
+
+**Test.** `test_a_member_that_has_rebooted_and_left_stays_gone`, `Members.AThawedNodeBringsBackNoEarlierLife`.

@@ -10,8 +10,7 @@ In 2 of 6 runs a get raised `ObjectLost` ("it no longer has a copy"). Nothing wa
 **Fix.** The check uses a spare link, which carries no grants. A node that has never been dialed, and whose view has a living rival at its name, also holds back its other dials for up to `T/2`.
 A node that has merely restarted is dialed within a round trip, since its first observer sees the new incarnation.
 
-**What is left.** A namesake that a hidden neighbour dials, or that is in no cluster, can still replace a connection until it is found out.
+**What was left.** A namesake that a hidden neighbour dialed, or that was in no cluster, could still replace a connection until it was found out.
+[The catalog](../members-in-the-catalog.md) has ended that, and replaced the fix above: a node that has not been given its name has no connections, and one that has lost it is another peer.
 
-**Test.** `test_a_namesake_that_keeps_restarting_fails_no_get`.
-
-**Cost.** A node that nobody can dial waits a few ticks after a restart, until its earlier life is suspect.
+**Test.** `test_a_namesake_that_keeps_restarting_is_refused_and_fails_no_get`, `test_a_displaced_node_hands_back_its_copies_and_fails_no_get_of_its_successors`.

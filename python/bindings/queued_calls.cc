@@ -252,6 +252,7 @@ void bind_queued_calls(nb::class_<Queue>& queue) {
       .def("overview", &queue_method<&Client::overview, std::string>, "node"_a)
       .def("remove_node", &queue_method<&Client::remove_node, std::string, bool>, "node"_a,
            "force"_a)
+      .def("stop_node", &queue_method<&Client::stop_node, bool>, "all"_a)
       .def("owned_here", owned)
       .def("drain", drain, nb::kw_only(), "force"_a = false, "patience"_a = 60.0)
       .def("resume", &queue_method<&Client::resume>);

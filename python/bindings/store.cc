@@ -237,6 +237,10 @@ class Store {
                     [&](const Wait& wait) { return client_->remove_node(node, force, wait); }));
   }
 
+  void stop_node(Timeout timeout, bool all) {
+    unwrap(blocking(timeout, [&](const Wait& wait) { return client_->stop_node(all, wait); }));
+  }
+
   void resume(Timeout timeout) {
     unwrap(blocking(timeout, [&](const Wait& wait) { return client_->resume(wait); }));
   }
@@ -403,6 +407,8 @@ void bind_store(nb::module_& module) {
       .def("remove_node", &Store::remove_node, "node"_a, timeout_argument(), nb::kw_only(),
            "force"_a = false,
            "Declares a member gone for good. Unless forced, it is refused if that node answers.")
+      .def("stop_node", &Store::stop_node, timeout_argument(), nb::kw_only(), "all"_a = false,
+           "Has this node drain and stop. With `all`, discards the cluster's data and stops all.")
       .def("stats", &Store::stats, timeout_argument(), "This node's counters, by name.")
       .def("overview", &Store::overview, "node"_a = "", timeout_argument(),
            "What `plasmid top` shows: of all the members, or of the one that is named.")

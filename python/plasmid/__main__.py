@@ -25,6 +25,7 @@ COMMANDS = {
     "run": ("plasmid.commands.run", "run"),
     "jobs": ("plasmid.commands.jobs", "jobs"),
     "drain": ("plasmid.commands.drain", "drain"),
+    "stop": ("plasmid.commands.stop", "stop"),
     "remove": ("plasmid.commands.remove", "remove"),
     "bench": ("plasmid_bench", "main"),
 }

@@ -322,6 +322,10 @@ class AsyncStore:
         """Declares a member gone for good. Unless forced, it is refused if that node answers."""
         await self._ask(timeout, Queue.remove_node, node, force=force)
 
+    async def stop_node(self, timeout: float | None = None, *, all: bool = False) -> None:
+        """Has this node drain and stop. With `all`, discards the cluster's data and stops all."""
+        await self._ask(timeout, Queue.stop_node, all=all)
+
     async def owned_here(self, timeout: float | None = None) -> list[dict[str, Any]]:
         """The objects that would die with this node, by owner."""
         return await self._ask(timeout, Queue.owned_here)

@@ -211,8 +211,6 @@ def plan(
     secret.write_text(secrets.token_hex(32))
     options = ["--secret-file", str(secret), *options]
     common = options_for_nodes(options, catalog)
-    (peers := directory / "peers").write_text("".join(f"{name}\n" for name in names))
-    common += ["--peers", str(peers)]
     nodes = [Node(directory, index, name, common) for index, name in enumerate(names)]
     # One port serves one node, whose page shows them all.
     if any(option.partition("=")[0] in ("--http", "--config") for option in options):

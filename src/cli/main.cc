@@ -196,6 +196,14 @@ void add_secrets(CLI::App& app, NodeOptions& options) {
       ->take_last();
 }
 
+void refuse_peers(const std::string& /*file*/) {
+  throw CLI::ValidationError(
+      "--peers and `peers` in --config have gone: a catalog knows the members. Run `plasmid "
+      "catalog "
+      "--dir DIR --init` once, keep `plasmid catalog --dir DIR --listen HOST:PORT` running, and "
+      "give every node --join HOST:PORT instead");
+}
+
 void add_launchers_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
   app.add_flag("--slurm-task", options.is_slurm_task)->group("")->excludes("--exit-with");
@@ -214,11 +222,9 @@ void add_options(CLI::App& app, NodeOptions& options) {
                  "Its rack's name, so that copies go to different racks; give it to all nodes")
       ->type_name("NAME");
   add_secrets(app, options);
-  app.add_option("--join", options.join, "Any members, through which to find the cluster")
+  app.add_option("--join", options.join, "The catalogs, or any member (default: a cluster of one)")
       ->type_name("HOST:PORT[,...]");
-  add_parsed(app, "--peers", options.peers_file, parse_path,
-             "The members to expect, one HOST:PORT on each line")
-      ->type_name("FILE");
+  app.add_option_function<std::string>("--peers", refuse_peers)->group("")->expected(0, 1);
   app.add_option("--http", options.http, "Where to serve metrics, health, status and a web page")
       ->type_name("HOST:PORT")
       ->take_last();
@@ -278,7 +284,7 @@ int node_command(Arguments arguments) {
   CLI::App app("Runs a node in the foreground. SIGTERM drains it, and SIGINT stops it at once.",
                "plasmid node");
   app.footer(
-      "SIGHUP reads --secret-file and --peers again.\n"
+      "SIGHUP reads --secret-file again.\n"
       "A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
   add_options(app, options);
   return run_service(app, arguments, options, [&] { return run_node(options); });
@@ -376,6 +382,8 @@ constexpr std::array kCommands{
     Command{"ls", "List the cluster's datasets", python_command},
     Command{"sweep", "Remove the files that killed nodes have left in /dev/shm", python_command},
     Command{"drain", "Move a node's objects to others, so that it can be stopped", python_command},
+    Command{"stop", "Drain this machine's node and stop it, or end the whole cluster",
+            python_command},
     Command{"jobs", "List the cluster's jobs, or end one", python_command},
     Command{"remove", "Declare a dead node gone, and reclaim what its workers owned",
             python_command},

@@ -171,16 +171,22 @@ Result<> Client::remove_node(std::string_view node, bool force, const Wait& wait
   return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
 }
 
+Result<> Client::stop_node(bool all, const Wait& wait) {
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::Stop{.is_for_all = all});
+  return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
+}
+
 Result<Address> Client::address_of(std::string_view name, const Wait& wait) const {
   if (state_->session->is_inherited()) return fail(state_->session->check_usable().error());
   Deadline deadline(wait);
   return state_->names.address_of(name, *state_->session->peers(), deadline);
 }
 
-std::string Client::name_of(const Address& address, const Wait& wait) const {
+std::string Client::name_of(const Address& address, const Wait& /*wait*/) const {
   if (state_->session->is_inherited()) return address.to_string();
-  Deadline deadline(wait);
-  return state_->names.name_of(address, *state_->session->peers(), deadline);
+  return state_->names.name_of(address, *state_->session->peers());
 }
 
 Result<bool> Client::contains(const Ref& ref, const Wait& wait) {

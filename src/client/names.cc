@@ -10,6 +10,8 @@ namespace {
 
 using Lookup = std::shared_future<Result<Address>>;
 
+constexpr Duration kRememberFor = std::chrono::seconds(1);
+
 bool is_numeric(std::string_view name) {
   return name.starts_with('[') || name.find_first_not_of("0123456789.:") == name.npos;
 }
@@ -48,6 +50,10 @@ Result<Address> Names::address_of(std::string_view name, const PeerList& peers,
 
 Result<Address> Names::look_up(std::string_view name, Deadline& deadline) {
   std::unique_lock lock(mutex_);
+  if (const Time now = os::now(); now >= forget_at_) {
+    addresses_.clear();
+    forget_at_ = now + kRememberFor;
+  }
   if (const auto known = addresses_.find(name); known != addresses_.end()) return known->second;
   Lookup& shared = lookups_[std::string(name)];
   if (!shared.valid() || has_failed(shared)) shared = start_lookup(name);
@@ -70,25 +76,10 @@ Result<Address> Names::look_up(std::string_view name, Deadline& deadline) {
   return addresses_.emplace(name, *lookup.get()).first->second;
 }
 
-std::string Names::name_of(const Address& address, const PeerList& peers, Deadline& deadline) {
+std::string Names::name_of(const Address& address, const PeerList& peers) const {
   if (address == own_address_) return own_name_;
-  if (const auto listed = peers.first_names.find(address); listed != peers.first_names.end())
-    return listed->second;
-  std::unique_lock lock(mutex_);
-  if (!names_.contains(address) && resolved_peers_ != peers.unknown) {
-    bool is_complete = true;
-    for (const std::string& name : peers.unknown) {
-      lock.unlock();
-      const Result<Address> peer = look_up(name, deadline);
-      is_complete = peer || !deadline.check();
-      lock.lock();
-      if (peer) names_.emplace(*peer, name);
-      if (!is_complete) break;
-    }
-    if (is_complete) resolved_peers_ = peers.unknown;
-  }
-  const std::string* name = find_in(names_, address);
-  return name != nullptr ? *name : address.to_string();
+  const auto member = peers.first_names.find(address);
+  return member != peers.first_names.end() ? member->second : address.to_string();
 }
 
 }  // namespace plasmid

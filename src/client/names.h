@@ -1,6 +1,5 @@
-// The addresses of nodes' names. For those in --peers the node's word holds, since a reload can
-// change them. A look-up cannot be interrupted, so it runs on a thread of its
-// own, which a caller may stop waiting for.
+// The addresses of nodes' names. For a member's own name the catalog's word holds. A look-up cannot
+// be interrupted, so it runs on a thread of its own, which a caller may stop waiting for.
 #pragma once
 
 #include <future>
@@ -8,9 +7,7 @@
 #include <mutex>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "base/containers.h"
 #include "client/deadline.h"
 #include "client/peer_list.h"
 
@@ -22,10 +19,10 @@ class Names {
   Names(std::string own_name, const Address& own_address)
       : own_name_(std::move(own_name)), own_address_(own_address) {}
 
-  // Any other name than a peer's is not looked up again once it has been found.
+  // Any other name is looked up again after a moment, since machines can swap addresses.
   Result<Address> address_of(std::string_view name, const PeerList& peers, Deadline& deadline);
-  // The one of `peers` that has this address, if that can be found out in time.
-  std::string name_of(const Address& address, const PeerList& peers, Deadline& deadline);
+  // The member's own name, or else the address in digits.
+  std::string name_of(const Address& address, const PeerList& peers) const;
 
  private:
   Result<Address> look_up(std::string_view name, Deadline& deadline);
@@ -35,8 +32,7 @@ class Names {
   std::mutex mutex_;
   std::map<std::string, Address, std::less<>> addresses_;
   std::map<std::string, std::shared_future<Result<Address>>, std::less<>> lookups_;
-  Map<Address, std::string> names_;
-  std::vector<std::string> resolved_peers_;
+  Time forget_at_{};  // All of `addresses_`.
 };
 
 }  // namespace plasmid

@@ -18,10 +18,7 @@ PeerList::PeerList(std::span<const char> items) {
     if (standing != wire::Standing::kGone) present.push_back(name);
     if (standing == wire::Standing::kUp) up.push_back(name);
     const Result<Address> address = os::resolve(line.erase(0, tab + 1));
-    if (!address) {
-      unknown.push_back(name);
-      continue;
-    }
+    if (!address) continue;
     addresses.emplace(name, *address);
     first_names.emplace(*address, name);
   }

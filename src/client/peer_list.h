@@ -17,7 +17,6 @@ struct PeerList {
   std::vector<std::string> names;    // Those that are gone too.
   std::vector<std::string> present;  // Those that are not gone.
   std::vector<std::string> up;       // Neither gone, down nor draining.
-  std::vector<std::string> unknown;  // Those that the node has not found.
   std::map<std::string, Address, std::less<>> addresses;
   std::map<Address, std::string> first_names;
 };

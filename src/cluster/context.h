@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/random.h"
@@ -29,16 +30,13 @@ struct Settings {
   Duration orphan_time{};
   wire::Rack rack{};
   bool encrypts = false;          // Only for the statistics, by which a worker can tell.
-  std::vector<Address> roster{};  // The members to expect, from --peers.
-  std::vector<Address> seeds{};   // From --join.
+  std::string name{};             // As people write it. Empty: `self` in digits.
+  std::vector<Address> roster{};  // Only with has_fixed_roster.
   // Where to look for the catalog. Without this, the catalog is inside the node.
   std::optional<std::vector<Address>> catalogs{};
-  Duration wall_offset{};          // Added to a Time, it gives the time since 1970.
-  bool has_unknown_peers = false;  // Hosts in --peers that were not found, and so are not in it.
-  bool may_share_name = false;     // See Dialbacks::doubts_name().
+  Duration wall_offset{};  // Added to a Time, it gives the time since 1970.
   // Earlier incarnations of this name that are proved to have ended. See LivesFile.
   std::vector<std::uint64_t> ended_lives{};
-  Time started_at{};
   std::uint64_t quota_bytes = 0;          // Of one owner's primaries. Zero: no limit.
   std::uint64_t spill_bytes = 0;          // The limit of the spill file, if there is a Disk.
   std::uint64_t spill_buffer_bytes = 0;   // For SpillBuffers, at the end of the memory.
@@ -92,7 +90,6 @@ struct Context {
   }
 
   const Settings settings;
-  bool has_unknown_peers = settings.has_unknown_peers;  // Replaced when --peers is read again.
   Time now;
   // What --orphan-time is measured by. It stands still while the node is paused or out of touch,
   // since the silence may then be its own.

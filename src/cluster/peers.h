@@ -23,12 +23,6 @@ inline constexpr std::uint32_t kProbeLinkBit = 1U << 31U;
 inline PeerId probe_link_to(PeerId peer) {
   return PeerId{static_cast<std::uint32_t>(peer) | kProbeLinkBit};
 }
-// A node asks about its name on a link of its own, the spare. If it is a namesake, that replaces no
-// connection which the rightful node uses.
-inline constexpr std::uint32_t kSpareLinkBits = kProbeLinkBit | (1U << 30U);
-inline PeerId spare_link_to(PeerId peer) {
-  return PeerId{static_cast<std::uint32_t>(peer) | kSpareLinkBits};
-}
 // A view link carries only the Membership's messages. One node dials it and the other knows it as a
 // caller's link, which that node never dials. To the network both are probe links that stay open.
 inline constexpr std::uint32_t kViewLinkBits = kProbeLinkBit | (1U << 29U);
@@ -69,13 +63,12 @@ inline bool is_stripe_out(PeerId link) {
 }
 inline PeerId peer_at(PeerId link) {
   return PeerId{static_cast<std::uint32_t>(link) &
-                ~(kSpareLinkBits | kCallerLinkBits | kCatalogCallerBits | kStripeBits)};
+                ~(kCallerLinkBits | kCatalogCallerBits | kStripeBits)};
 }
 inline bool is_view_link(PeerId link) { return link == view_link_to(link); }
 inline bool is_caller_link(PeerId link) { return link == caller_link_from(link); }
 inline bool is_catalog_link(PeerId link) { return link == catalog_link_to(link); }
 inline bool is_catalog_caller(PeerId link) { return link == catalog_caller(link); }
-inline bool is_spare_link(PeerId link) { return link == spare_link_to(link); }
 inline bool is_probe_link(PeerId link) { return link != peer_at(link); }
 
 inline bool is_dialed_by_peer(PeerId link) {
@@ -93,7 +86,6 @@ inline wire::Purpose purpose_of(PeerId link) {
     return is_caller_link(link) ? wire::Purpose::kCaller : wire::Purpose::kView;
   if (is_catalog_link(link))
     return is_catalog_caller(link) ? wire::Purpose::kCatalogCaller : wire::Purpose::kCatalog;
-  if (is_spare_link(link)) return wire::Purpose::kSpare;
   return is_probe_link(link) ? wire::Purpose::kProbes : wire::Purpose::kUsual;
 }
 inline PeerId link_with(wire::Purpose purpose, PeerId peer) {
@@ -103,7 +95,6 @@ inline PeerId link_with(wire::Purpose purpose, PeerId peer) {
   if (purpose == wire::Purpose::kCatalogCaller) return catalog_caller(peer);
   if (purpose == wire::Purpose::kCaller) return caller_link_from(peer);
   if (purpose == wire::Purpose::kView) return view_link_to(peer);
-  if (purpose == wire::Purpose::kSpare) return spare_link_to(peer);
   return purpose == wire::Purpose::kProbes ? probe_link_to(peer) : peer;
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "catalog/enrolment.h"
 #include "catalog/uplink.h"
 #include "jobs/jobs.h"
 #include "requests/owners/owner_request.h"
@@ -28,6 +29,7 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
       admission_(store_, spiller_, settings.full_timeout, context_.now),
       transfer_(context_, {memory, heap_, store_, spill_file_, restorer_, admission_}, links),
       uplink_(std::make_unique<catalog::Uplink>(context_, transfer_.peers())),
+      enrolment_(std::make_unique<catalog::Enrolment>(context_, *uplink_, transfer_.roster())),
       ticker_(settings.timeout),
       links_(worker_links),
       tools_{context_,
@@ -58,7 +60,8 @@ void Core::set_time(Time now) {
 catalog::Client& Core::catalog() const { return *uplink_; }
 
 Time Core::deadline() const {
-  return std::min({deadline_of_work(), transfer_.roster().deadline(), uplink_->deadline()});
+  return std::min({deadline_of_work(), transfer_.roster().deadline(), uplink_->deadline(),
+                   enrolment_->deadline()});
 }
 
 Time Core::deadline_of_work() const {
@@ -84,8 +87,7 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
     return layer_->on_peer_message(transfer_.peers().address(peer), message);
   }
-  // Owners would ask again on the usual link, which may yet prove to lead to a namesake.
-  if (!transfer_.dialbacks().checks_a_name_on(link)) note_incarnation(peer, message);
+  note_incarnation(peer, message);
   if (const auto is_understood = jobs_->on_peer_message(link, message)) return *is_understood;
   if (wire::Kinds<wire::OwnerPing, wire::Lookup>::include(message))
     return forward_to_owner(link, message);
@@ -201,11 +203,9 @@ bool Core::is_in_use() const {
   });
 }
 
-void Core::set_roster(const std::vector<Address>& roster, bool has_unknown_peers) {
+void Core::set_roster(const std::vector<Address>& roster) {
   membership().expect(roster);
-  membership().set_has_unknown_hosts(has_unknown_peers);
   transfer_.roster().refresh();
-  context_.has_unknown_peers = has_unknown_peers;
   on_new_roster();
 }
 
@@ -304,12 +304,10 @@ void Core::flush() {
   if (deadline_of_work() <= now) ++work_done_;
   uplink_->flush();
   flush_roster();
+  enrolment_->flush();
   if (ticker_.take_tick(now)) tick();
   expire_orphans_if_short();
   jobs_->on_time();
-  for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
-    std::ignore = on_peer_message(held.from, {held.kind, held.body});
-  }
   heap_.end_round();
   admission_.begin_round();
   tools_.pace.begin_round();

@@ -25,6 +25,7 @@ namespace plasmid {
 
 namespace catalog {
 class Client;
+class Enrolment;
 class Uplink;
 }  // namespace catalog
 
@@ -119,8 +120,8 @@ class Core {
   void on_reset(PeerId link, Cause cause);
   void on_dial(PeerId link) { transfer_.detector().on_dial(link); }
 
-  // Replaces Settings::roster. Copies on a node that has left it stay where they are.
-  void set_roster(const std::vector<Address>& roster, bool has_unknown_peers = false);
+  // Replaces Settings::roster. REQUIRES: Settings::has_fixed_roster
+  void set_roster(const std::vector<Address>& roster);
   membership::Membership& membership() { return transfer_.roster().membership(); }
   const membership::Membership& membership() const { return transfer_.roster().membership(); }
   // Rises whenever the members or their states have changed.
@@ -155,6 +156,7 @@ class Core {
   bool is_built_in(OwnerId worker) const { return links_.inboxes.contains(worker); }
 
   catalog::Client& catalog() const;
+  catalog::Enrolment& enrolment() const { return *enrolment_; }
   const WorkerTools& tools() const { return tools_; }
   WorkerLinks& worker_links() { return links_; }
   const Context& context() const { return context_; }
@@ -199,6 +201,7 @@ class Core {
   Admission admission_;
   Transfer transfer_;
   std::unique_ptr<catalog::Uplink> uplink_;
+  std::unique_ptr<catalog::Enrolment> enrolment_;
   Ticker ticker_;
   BuiltInLinks links_;
   Buffer for_layer_;

@@ -102,7 +102,6 @@ void Call::tick() {
 bool Call::is_witnessed(bool is_strict) const {
   if (!cluster_.roster.membership().has_joined()) return false;
   if (witnesses_ > 0) return true;
-  if (is_strict && context_.has_unknown_peers) return false;
   std::vector<std::pair<Time, bool>> falls;  // And whether each is known to have stopped.
   for (const Address& node : cluster_.roster.nodes()) {
     const membership::Member* member = cluster_.roster.view().find(node);
@@ -288,9 +287,9 @@ void FreeCall::start() {
   recorders_ = cluster_.shares.recorders_of(share.owner_node);
   if (share.has_ended || runs_.empty()) return finish({});
   const bool may_be_a_namesakes = share.owner_node == context_.settings.self &&
-                                  share.job.id == JobId{} && transfer_.dialbacks().doubts_name();
+                                  share.job.id == JobId{} && !cluster_.membership().has_joined();
   if (may_be_a_namesakes) {
-    return finish({ErrorCode::kNodeUnreachable, Cause::kNameInDoubt, share.owner_node});
+    return finish({ErrorCode::kNodeUnreachable, Cause::kNotJoined, share.owner_node});
   }
   jobs_.frees().remember(share);
   cluster_.peers.send(recorders_.front(), wire::Free{share.route(), number_},

@@ -17,14 +17,11 @@ std::vector<wire::JobInfo> Jobs::ended_by_removal_of(const Address& node) const 
   return jobs;
 }
 
-std::vector<wire::JobInfo> Jobs::remove_member(const Address& node) {
-  std::vector<wire::JobInfo> jobs = ended_by_removal_of(node);
+void Jobs::end_all(std::span<const wire::JobInfo> jobs) {
   for (const wire::JobInfo& job : jobs) {
     ledger_.end(job.id);
     for (const PeerId member : cluster_.everyone()) tell_of(job.id, member);
   }
-  core_.membership().remove(node);
-  return jobs;
 }
 
 // A member that is back asks this before its first put, and may fall silent again before it has

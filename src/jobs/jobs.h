@@ -54,8 +54,7 @@ class Jobs {
   // See OwnerPort::on_timed_out().
   void on_timed_out(PeerId node);
   void on_worker_ended(OwnerId worker);
-  // An operator's word: buries the member's lives, and ends and returns its present life's jobs.
-  std::vector<wire::JobInfo> remove_member(const Address& node);
+  void end_all(std::span<const wire::JobInfo> jobs);
   std::vector<wire::JobInfo> ended_by_removal_of(const Address& node) const;
 
   // This begins a round of the Core. flush() may follow several times.

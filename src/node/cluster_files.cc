@@ -10,6 +10,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "node/log.h"
+#include "node/peers/own_name.h"
 #include "os/accounts.h"
 #include "os/paths.h"
 #include "os/process.h"
@@ -24,7 +25,7 @@ constexpr std::size_t kShortestSecret = 16;
 constexpr std::size_t kMostSecrets = 16;
 constexpr std::string_view kHowToMakeOne = "head -c 32 /dev/urandom | base64 makes a good one";
 constexpr Duration kShortestRetry = std::chrono::seconds(1);
-constexpr Duration kLongestRetry = std::chrono::seconds(16);
+constexpr Duration kLongestRetry = std::chrono::seconds(4);
 
 tl::unexpected<Error> bad_file(std::string_view option, std::string_view path,
                                std::string_view why) {
@@ -127,61 +128,39 @@ std::string_view flaw_of(const std::string& name) {
   return "a host's name has only letters, digits, dots and dashes, and IPv6 goes in brackets";
 }
 
-Result<> add_names(std::string_view text, bool are_seeds, std::vector<status::Member>& members) {
+Result<> add_names(std::string_view text, std::vector<status::Member>& members) {
   std::vector<std::string> names;
   boost::split(names, text, boost::is_any_of(",; \t\r\n"));
   std::erase(names, "");
   for (const std::string& name : names) {
     if (const std::string_view flaw = flaw_of(name); !flaw.empty()) {
       return fail(ErrorCode::kInvalidArgument,
-                  fmt::format("{:?} is not a node's address: {}", name.substr(0, 80), flaw));
+                  fmt::format("{:?} is not an address: {}", name.substr(0, 80), flaw));
     }
-    members.push_back({.name = name, .is_seed = are_seeds});
+    members.push_back({.name = name});
   }
   return {};
 }
 
-// Of the lines that name one node, the first stays.
-void drop_repeats(std::vector<status::Member>& peers) {
-  std::set<std::pair<bool, std::string>> seen;
-  std::erase_if(peers, [&](const status::Member& peer) {
-    return !seen.emplace(peer.is_seed, peer.address ? peer.address->to_string() : peer.name).second;
-  });
-}
-
-void look_up(status::Member& member, std::span<const status::Member> earlier) {
-  const Result<Address> address = os::resolve(member.name);
-  if (address) return static_cast<void>(member.address = *address);
-  const auto known = std::ranges::find(earlier, member.name, &status::Member::name);
-  if (known != earlier.end()) member.address = known->address;
-  log::warn("peer_unknown",
-            member.address ? "its last address is kept" : "it is left out until it is found",
-            {{"peer", member.name}, {"error", address.error().message}});
-}
-
-bool needs_look_up(const std::set<Address>& missing, const status::Member& peer) {
-  return !peer.address || missing.contains(*peer.address);
-}
-
-// A name in --join may stand for many nodes, and the resolver puts this machine's own address
-// first.
-void add_other_addresses(std::vector<status::Member>& peers, const std::string& seed) {
-  const std::vector<os::LocalAddress> locals = os::local_addresses();
-  for (const Address& address : os::resolve_all(seed).value_or(std::vector<Address>())) {
-    const auto has_it = [&](const os::LocalAddress& local) { return local.host.ip == address.ip; };
-    if (!address.is_loopback() && std::ranges::none_of(locals, has_it))
-      peers.push_back({seed, address, true});
+// A host that is not found keeps its addresses, so that an outage of DNS loses none.
+std::vector<status::Member> look_up(std::span<const status::Member> earlier) {
+  std::vector<status::Member> seeds;
+  std::set<std::string> asked;
+  for (const status::Member& seed : earlier) {
+    if (!asked.insert(seed.name).second) continue;
+    const Result<std::vector<Address>> addresses = os::resolve_all(seed.name);
+    if (addresses) {
+      for (const Address& address : *addresses) seeds.push_back({seed.name, address});
+    } else {
+      std::ranges::copy_if(earlier, std::back_inserter(seeds),
+                           [&](const status::Member& each) { return each.name == seed.name; });
+    }
   }
-  drop_repeats(peers);
+  return seeds;
 }
 
-std::set<std::string> names_of_seeds(std::span<const status::Member> peers) {
-  std::set<std::string> names;
-  for (const status::Member& peer : peers) {
-    if (peer.is_seed && peer.address && peer.name != peer.address->to_string())
-      names.insert(peer.name);
-  }
-  return names;
+bool is_host_name(const status::Member& seed) {
+  return !seed.address || seed.name != seed.address->to_string();
 }
 
 // A pipe, as from a shell's <(...), would now be empty or would block.
@@ -221,129 +200,93 @@ Result<std::vector<wire::Key>> read_secrets(const std::string& path, const Users
   return keys;
 }
 
-Result<std::vector<status::Member>> read_peers(const NodeOptions& options,
-                                               std::span<const status::Member> earlier,
-                                               const Users& owners) {
-  const std::string& path = options.peers_file;
-  const auto lines =
-      path.empty() ? std::vector<std::string>() : read_lines(path, "--peers", owners);
-  if (!lines) return fail(lines.error());
-  std::vector<status::Member> peers;
-  for (std::size_t index = 0; index < lines->size(); ++index) {
-    const std::string line = (*lines)[index].substr(0, (*lines)[index].find('#'));
-    if (const Result<> added = add_names(line, false, peers); !added) {
-      return bad_file("--peers", path,
-                      fmt::format("line {} ({:.80}): {}", index + 1, line, added.error().message));
-    }
-  }
-  for (const std::string& seeds : options.join) {
-    if (const Result<> added = add_names(seeds, true, peers); !added) {
+Result<std::vector<status::Member>> read_seeds(const NodeOptions& options) {
+  std::vector<status::Member> named;
+  for (const std::string& names : options.join) {
+    if (const Result<> added = add_names(names, named); !added)
       return fail(ErrorCode::kInvalidArgument, "in --join: " + added.error().message);
-    }
   }
-  for (status::Member& peer : peers) look_up(peer, earlier);
-  for (const std::string& seed : names_of_seeds(peers)) add_other_addresses(peers, seed);
-  drop_repeats(peers);
-  return peers;
+  if (named.empty() && !options.join.empty())
+    return fail(ErrorCode::kInvalidArgument, "--join names no address; give it the catalog's");
+  std::vector<status::Member> seeds = look_up(named);
+  for (const status::Member& seed : seeds) {
+    if (!seed.address)
+      log::warn("peer_unknown", "it is left out until it is found", {{"peer", seed.name}});
+  }
+  return seeds;
 }
 
-Result<> check_reachable(const status::Member& self, std::span<const status::Member> peers) {
+Result<> check_reachable(const status::Member& self, std::span<const status::Member> seeds) {
   const auto is_on_loopback = [](const status::Member& member) {
     return member.address && member.address->is_loopback();
   };
   const auto remote = std::ranges::find_if(
-      peers, [&](const status::Member& peer) { return peer.address && !is_on_loopback(peer); });
-  if (!is_on_loopback(self) || remote == peers.end()) return {};
-  return fail(
-      ErrorCode::kInvalidArgument,
-      fmt::format("this node's name {} resolves to loopback, where its peer {} cannot reach "
-                  "it; give --listen and any --advertise an address of this machine on the "
-                  "network, or correct the name in /etc/hosts",
-                  self.name, remote->name));
+      seeds, [&](const status::Member& seed) { return seed.address && !is_on_loopback(seed); });
+  if (!is_on_loopback(self) || remote == seeds.end()) return {};
+  return fail(ErrorCode::kInvalidArgument,
+              fmt::format("this node's name {} resolves to loopback, where {} cannot reach "
+                          "it; give --listen and any --advertise an address of this machine on the "
+                          "network, or correct the name in /etc/hosts",
+                          self.name, remote->name));
 }
 
-void recognise_self(const status::Member& self, std::vector<status::Member>& peers) {
-  for (status::Member& peer : peers) {
-    const std::optional<Address> address = peer.address;
-    if (self.address->is_loopback()) break;
-    if (!address || !address->is_loopback() || address->port != self.address->port) continue;
-    if (peer.name != address->to_string()) peer.address = self.address;
-    if (peer.name.starts_with("localhost"))
-      peer.name = self.name;  // It means another node to others.
-  }
-  drop_repeats(peers);
-}
-
-bool has_unknown(std::span<const status::Member> peers) {
-  return std::ranges::any_of(peers, [](const status::Member& peer) { return !peer.address; });
-}
-
-std::vector<Address> addresses_of(std::span<const status::Member> peers, bool are_seeds) {
+std::vector<Address> addresses_of(std::span<const status::Member> seeds, const Address& self) {
   std::vector<Address> addresses;
-  for (const status::Member& peer : peers) {
-    if (peer.address && peer.is_seed == are_seeds) addresses.push_back(*peer.address);
+  const auto add = [&](const Address& address) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  };
+  for (const status::Member& seed : seeds) {
+    if (seed.address) add(*seed.address);
+    if (only_seems_public(seed)) add({self.ip, seed.address->port});
   }
   return addresses;
 }
 
-Reloader::Reloader(const NodeOptions& options, status::Member self,
-                   std::vector<status::Member> peers, os::Poller& poller, os::Fd hangups,
-                   Host& host)
+Reloader::Reloader(const NodeOptions& options, std::vector<status::Member> seeds,
+                   os::Poller& poller, os::Fd hangups, Host& host)
     : options_(options),
-      self_(std::move(self)),
       secrets_owners_(who_may_replace(options.secret_file)),
-      peers_owners_(who_may_replace(options.peers_file)),
-      peers_(std::move(peers)),
+      seeds_(std::move(seeds)),
       host_(host),
+      has_host_names_(std::ranges::any_of(seeds_, is_host_name)),
       backoff_(kShortestRetry),
       hangups_(poller, std::move(hangups), *this),
       secrets_thread_(poller),
-      peers_thread_(poller) {
-  plan_look_up(peers_);
-}
+      seeds_thread_(poller) {}
 
 void Reloader::on_ready(bool /*readable*/, bool /*writable*/) {
   if (!os::take_signal(hangups_.get())) return;
-  if (options_.secret_file.empty() && options_.peers_file.empty()) {
-    return log::warn("reload_failed", "the node has neither --secret-file nor --peers to read");
-  }
+  if (options_.secret_file.empty()) return log::warn("reload_failed", "there is no --secret-file");
   reload();
 }
 
 void Reloader::on_time(Time now) {
   if (now >= reload_at_) reload();
   if (now < look_up_at_) return;
-  is_looking_up_ =
-      peers_thread_.submit([this, missing = missing_] { look_up_again(missing); }).has_value();
-  look_up_at_ = is_looking_up_ ? kNever : now + backoff_;
+  look_up_at_ = kNever;
+  is_looking_up_ = seeds_thread_.submit([this] { look_up_again(); }).has_value();
+  backoff_ = std::min(2 * backoff_, kLongestRetry);
 }
 
-void Reloader::set_missing(std::set<Address> missing) {
-  const bool has_more = !std::ranges::includes(missing_, missing);
-  missing_ = std::move(missing);
-  if (!has_more) return;
-  backoff_ = kShortestRetry;
-  if (!is_looking_up_) look_up_at_ = std::min(look_up_at_, os::now() + backoff_);
+void Reloader::set_catalog_away(bool is_away) {
+  if (!is_away) {
+    backoff_ = kShortestRetry;
+    look_up_at_ = kNever;
+  } else if (has_host_names_ && !is_looking_up_ && look_up_at_ == kNever) {
+    look_up_at_ = os::now() + backoff_;
+  }
 }
 
 void Reloader::reload() {
   reload_at_ = kNever;
-  submit_reload(secrets_thread_, [this] {
-    if (!options_.secret_file.empty()) reload_secrets();
-    if (options_.peers_file.empty()) return;
-    secrets_thread_.hand_back([this] { submit_reload(peers_thread_, [this] { reload_peers(); }); });
-  });
-}
-
-void Reloader::submit_reload(JobThread& thread, JobThread::Job job) {
-  const Result<> taken = thread.submit(std::move(job));
+  const Result<> taken = secrets_thread_.submit([this] { reload_secrets(); });
   if (taken) return;
   log::warn("reload_failed", "the node tries again every second",
             {{"error", taken.error().message}});
   reload_at_ = os::now() + kShortestRetry;
 }
 
-// Both log only once the change is in force, so that an operator can wait for the line.
+// It logs only once the change is in force, so that an operator can wait for the line.
 void Reloader::reload_secrets() {
   const std::string& path = options_.secret_file;
   auto keys = check_can_reread(path, "--secret-file").and_then([&] {
@@ -357,62 +300,15 @@ void Reloader::reload_secrets() {
   });
 }
 
-void Reloader::reload_peers() {
-  const std::string& path = options_.peers_file;
-  auto peers = check_can_reread(path, "--peers").and_then([&] {
-    return read_peers(options_, peers_, peers_owners_);
-  });
-  if (!peers) return log_bad_file(peers.error());
-  // More likely a file that is being rewritten than a cluster of nobody.
-  const auto listed = [](const auto& all) {
-    return std::ranges::count(all, false, &status::Member::is_seed);
-  };
-  if (listed(*peers) == 0 && listed(peers_) > 0) {
-    return log_bad_file(bad_file("--peers", path, "it names no node").value());
-  }
-  if (const Result<> reachable = check_reachable(self_, *peers); !reachable) {
-    return log_bad_file(reachable.error());
-  }
-  peers_ = std::move(*peers);
-  recognise_self(self_, peers_);
-  peers_thread_.hand_back([this, read = peers_] {
-    host_.on_peers(read);
-    log::info("peers_reloaded", "the list is in use", {{"peers", std::to_string(read.size())}});
-    backoff_ = kShortestRetry;
-    plan_look_up(read);
-  });
-}
-
-void Reloader::plan_look_up(std::span<const status::Member> peers) {
-  const auto is_wanted = std::bind_front(needs_look_up, std::cref(missing_));
-  look_up_at_ = std::ranges::any_of(peers, is_wanted) ? os::now() + backoff_ : kNever;
-  backoff_ = std::min(2 * backoff_, kLongestRetry);
-}
-
-void Reloader::look_up_again(const std::set<Address>& missing) {
-  std::size_t found = 0;
-  for (status::Member& peer : peers_) {
-    if (!needs_look_up(missing, peer)) continue;
-    const Result<std::vector<Address>> all = os::resolve_all(peer.name);
-    if (!all || std::ranges::count(*all, peer.address) > 0) continue;
-    const status::Member known{peer.name, all->front(), peer.is_seed};
-    if (const Result<> reachable = check_reachable(self_, {&known, 1}); !reachable) {
-      log::warn("peer_unknown", "it is left out", {{"error", reachable.error().message}});
-      continue;
-    }
-    peer = known;
-    ++found;
-  }
-  const std::size_t before = peers_.size();
-  for (const std::string& seed : names_of_seeds(peers_)) add_other_addresses(peers_, seed);
-  found += peers_.size() - std::min(before, peers_.size());
-  recognise_self(self_, peers_);
-  peers_thread_.hand_back([this, found, peers = peers_] {
+void Reloader::look_up_again() {
+  const std::vector<status::Member> earlier = std::exchange(seeds_, look_up(seeds_));
+  const bool is_same = std::ranges::is_permutation(earlier, seeds_, {}, &status::Member::address,
+                                                   &status::Member::address);
+  seeds_thread_.hand_back([this, is_same, seeds = seeds_] {
     is_looking_up_ = false;
-    plan_look_up(peers);
-    if (found == 0) return;
-    host_.on_peers(peers);
-    log::info("peers_found", "they are now in use", {{"peers", std::to_string(found)}});
+    if (is_same) return;
+    host_.on_seeds(seeds);
+    log::info("peers_found", "a name in --join has other addresses, which are now in use");
   });
 }
 

@@ -51,7 +51,9 @@ void DepartureLog::note(const Departure& departure, Core& core) {
   const LastCopies& last = core.transfer().drain().last_copies();
   if (now < next_at_ || last.count == last.expired) return;
   next_at_ = now + kBetweenReportsOfStay;
-  log::warn("staying", "the node has copies that no other is known to have; SIGINT discards them",
+  log::warn("staying",
+            "the node has copies that no other is known to have; start a node to take them, or "
+            "discard them with `plasmid stop --all` or SIGINT",
             {{"last_copies", std::to_string(last.count)},
              {"reason", why_last_copies_stay(core.transfer())}});
 }

@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <system_error>
 
-#include "catalog/client.h"
+#include "catalog/enrolment.h"
 #include "core/core.h"
 #include "datasets/core/datasets.h"
 #include "datasets/node/dataset_files.h"
@@ -17,10 +17,9 @@
 #include "node/log.h"
 #include "node/memory/counted_heap.h"
 #include "node/memory/oom_guard.h"
-#include "node/peers/acquaintance_writer.h"
+#include "node/peers/admittance.h"
 #include "node/peers/lives_file.h"
 #include "node/peers/member_list.h"
-#include "node/peers/name_check.h"
 #include "node/peers/network.h"
 #include "node/peers/removals.h"
 #include "node/startup.h"
@@ -38,10 +37,6 @@ namespace {
 
 // With nothing to do for this long, a node gives back the private memory that its last job left.
 constexpr Duration kTrimAfter = std::chrono::seconds(1);
-
-// A node that cannot join is ready after this long, or --timeout, so that nodes can start in any
-// order. It is half of the least time for which a worker waits for its node's first answer.
-constexpr Duration kLongestWaitToJoin = std::chrono::seconds(5);
 
 struct Signals {
   os::Fd hangups;
@@ -68,8 +63,7 @@ class Node final : private IoThreads::Host,
                    private WorkerServer::Host,
                    private os::Poller::Handler {
  public:
-  Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers,
-       const LivesFile& lives)
+  Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers)
       : self_(resources.self),
         is_slurm_task_(options.is_slurm_task),
         drain_time_(options.drain_time),
@@ -78,9 +72,8 @@ class Node final : private IoThreads::Host,
         signals_(poller_, std::move(signals.stops), *this),
         exit_with_(poller_, is_slurm_task_ ? os::Fd(STDIN_FILENO) : std::move(resources.exit_with),
                    *this),
-        members_(self_, resources.peers, core_),
-        name_check_(options.advertise.empty() && resources.settings.self.is_loopback(),
-                    options.timeout),
+        members_(self_, resources.seeds, core_),
+        admittance_(core_, resources.seeds.size(), os::now(), options.timeout),
         status_(self_, options.rack, resources.keyring, std::move(resources.http), poller_, core_),
         removals_(core_, status_),
         network_(resources.settings, resources.keyring, poller_, std::move(resources.listening),
@@ -92,36 +85,33 @@ class Node final : private IoThreads::Host,
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
                                                  resources.store.bytes(), core_)
                   : nullptr),
-        reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
+        reloader_(options, resources.seeds, poller_, std::move(signals.hangups), *this),
         dataset_files_(poller_, resources.store, os::find_group(options.group),
                        resources.are_datasets_immutable),
         mapper_(resources.store),
         heap_(resources.heap_bytes, resources.bytes_beside_heap, options.heap_bytes != 0),
         core_(resources.settings, resources.store.bytes().first(resources.store.size), network_,
               workers_, disk_.get(), &heap_),
-        datasets_(core_, dataset_files_),
-        acquaintances_(poller_, lives) {
-    core_.membership().recall(lives.recalled());
+        datasets_(core_, dataset_files_) {
     core_.store().allow_paging(mapper_.space());
   }
 
   void run(std::function<void()> on_ready) {
     announce_ = std::move(on_ready);
-    ready_by_ = os::now() + std::min(core_.context().settings.timeout, kLongestWaitToJoin);
     has_more_to_do_ = true;
     threads_.run();
   }
-  bool is_name_taken() const { return name_check_.must_stop(); }
-  bool may_lose_objects() const { return departure_ && departure_->may_lose_objects(); }
-  bool may_leave_unheard() { return core_.membership().may_leave_unheard(); }
-  bool has_blocking_job() {
-    return (disk_ && disk_->is_busy()) || reloader_.is_busy() || acquaintances_.is_busy();
+  const Admittance& admittance() const { return admittance_; }
+  bool has_cluster_ended() const { return core_.catalog().last_refusal() == Cause::kCatalogEnded; }
+  bool may_lose_objects() const {
+    return !has_cluster_ended() && departure_ && departure_->may_lose_objects();
   }
+  bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
   void stop() {
     const std::lock_guard lock(threads_.core_lock());
     dataset_files_.close();
     workers_.stop();
-    core_.membership().leave();
+    core_.enrolment().leave(departure_ && departure_->outcome() == Departure::Outcome::kDrained);
     network_.flush(os::now());
   }
 
@@ -130,6 +120,10 @@ class Node final : private IoThreads::Host,
     const os::Signal signal = os::take_signal(signals_.get());
     if (is_slurm_task_ && signal.is_from_parent) return;
     if (signal.number != SIGTERM) return threads_.stop();
+    begin_departure();
+  }
+
+  void begin_departure() {
     if (departure_) return;
     log::info("draining", "the node saves its objects on others, and then stops");
     os::notify_supervisor("STOPPING=1");
@@ -148,30 +142,34 @@ class Node final : private IoThreads::Host,
     network_.set_keys(std::move(keys));
   }
 
-  void on_peers(std::vector<status::Member> peers) override {
-    if (!core_.catalog().is_embedded()) {
-      const std::vector<Address> catalogs = addresses_of(peers, true);
-      if (!catalogs.empty()) core_.catalog().set_addresses(catalogs);
-      std::erase_if(peers, std::mem_fn(&status::Member::is_seed));
-    }
-    members_.set_peers(std::move(peers));
-    core_.set_roster(addresses_of(members_.peers()), has_unknown(members_.peers()));
-    core_.membership().join(addresses_of(members_.peers(), true));
+  void on_seeds(std::span<const status::Member> seeds) override {
+    core_.catalog().set_addresses(addresses_of(seeds, *self_.address));
   }
 
-  // Workers, the log, the supervisor and /health all learn of it here.
-  void become_ready_if_due(Time now) {
-    if (ready_by_ == kNever || (now < ready_by_ && !core_.membership().has_joined())) return;
-    ready_by_ = kNever;
+  // Workers, the log, the supervisor and /health all learn of its readiness here. What a displaced
+  // node's workers have made cannot be handed on, and nobody has asked it to stop.
+  void follow_catalog(Time now) {
+    catalog_log_.note(core_.catalog());
+    reloader_.set_catalog_away(core_.catalog().away_since() != kNever);
+    admittance_.flush(now, network_.was_dialed());
+    if (has_cluster_ended() && on_ended_) std::exchange(on_ended_, {})({});
+    if (admittance_.refusal() || has_cluster_ended()) return threads_.stop();
+    if (admittance_.has_lost_name() && !core_.is_in_use()) begin_departure();
+    if (!is_identified_ && core_.membership().has_joined()) {
+      is_identified_ = true;
+      status_.set_cluster(core_.catalog().cluster());
+    }
+    if (!admittance_.is_ready()) return;
     status_.set_ready();
-    announce_();
+    if (announce_) std::exchange(announce_, {})();
+    admittance_.log_join();
   }
 
   void make_room() override { network_.find_descriptor(); }
 
   bool prepare_for_worker() override {
     publish_members();
-    return ready_by_ == kNever;
+    return !announce_;
   }
 
   void publish_members() {
@@ -181,7 +179,7 @@ class Node final : private IoThreads::Host,
     status_.set_members(std::move(*members));
   }
 
-  void remove(const Address& node, bool is_forced, std::function<void(Result<>)> reply) override {
+  void remove(const Address& node, bool is_forced, WorkerServer::Reply reply) override {
     removals_.begin(node, is_forced, [this, reply = std::move(reply)](const Result<>& result) {
       members_.invalidate();
       publish_members();
@@ -189,13 +187,26 @@ class Node final : private IoThreads::Host,
     });
   }
 
+  void stop(bool is_for_all, WorkerServer::Reply reply) override {
+    if (!is_for_all) {
+      begin_departure();
+      return reply({});
+    }
+    if (ending_) return reply(fail(ErrorCode::kTimeout, "another `plasmid stop --all` is waiting"));
+    on_ended_ = std::move(reply);
+    ending_ = core_.catalog().ask(
+        wire::EndCluster{}, catalog::Patience::kTimeout, [this](const catalog::Reply& done) {
+          std::exchange(on_ended_, {})(done.failure ? fail(done.error) : Result<>());
+        });
+  }
+
   bool linger() override { return workers_.linger(); }
 
   Time deadline() override {
     if (has_more_to_do_) return {};
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(),
-                     reloader_.deadline(), name_check_.deadline(), trim_at_, ready_by_,
-                     removals_.deadline(), core_.store().pager().has_work() ? page_at_ : kNever,
+                     reloader_.deadline(), admittance_.deadline(), trim_at_, removals_.deadline(),
+                     core_.store().pager().has_work() ? page_at_ : kNever,
                      departure_ ? departure_->deadline() : kNever, copies_log_.deadline()});
   }
 
@@ -231,16 +242,10 @@ class Node final : private IoThreads::Host,
     const Time now = os::now();
     core_.set_time(now);
     removals_.flush(now);
-    name_check_.flush(now, network_, core_);
-    if (is_name_taken()) threads_.stop();
     if (departure_) depart(*departure_);
     core_.flush();
     copies_log_.note(core_);
-    catalog_log_.note(core_.catalog());
-    become_ready_if_due(now);
-    if (auto missing = members_.take_missing_hosts()) reloader_.set_missing(std::move(*missing));
-    acquaintances_.flush(core_);
-    members_.notice_join(now, network_.was_dialed());
+    follow_catalog(now);
     // It takes a pass over the members, which a node with nobody to tell is spared.
     if (workers_.has_workers() || status_.serves_http()) publish_members();
     const bool has_lost_a_worker = workers_.flush(now);
@@ -252,8 +257,8 @@ class Node final : private IoThreads::Host,
   const std::optional<Duration> drain_time_;
   const OomGuard oom_guard_;
   bool has_more_to_do_ = false;
-  std::function<void()> announce_;
-  Time ready_by_;  // kNever once it is ready.
+  bool is_identified_ = false;
+  std::function<void()> announce_;  // Empty once it is ready.
   Time trim_at_ = kNever;
   Time page_at_;
   std::uint64_t work_done_ = 0;
@@ -262,7 +267,7 @@ class Node final : private IoThreads::Host,
   os::PolledFd signals_;
   os::PolledFd exit_with_;
   MemberList members_;
-  NameCheck name_check_;
+  Admittance admittance_;
   status::Service status_;
   Removals removals_;
   Network network_;
@@ -274,7 +279,8 @@ class Node final : private IoThreads::Host,
   CountedHeap heap_;
   Core core_;  // After the links, since its requests may still say something as they are destroyed.
   datasets::Datasets datasets_;
-  AcquaintanceWriter acquaintances_;
+  catalog::Pending ending_;  // For `plasmid stop --all`.
+  WorkerServer::Reply on_ended_;
   std::optional<Departure> departure_;
   DepartureLog departure_log_;
   CopiesLog copies_log_;
@@ -310,24 +316,21 @@ Result<int> serve(const NodeOptions& options) {
   Settings& settings = resources->settings;
   LivesFile lives(options.socket, settings.self, settings.incarnation);
   settings.ended_lives = lives.ended();
-  settings.started_at = os::now();
 
-  Node node(options, *resources, std::move(signals), std::move(*for_workers), lives);
+  Node node(options, *resources, std::move(signals), std::move(*for_workers));
   node.run([&] { announce(options, *resources); });
   os::notify_supervisor("STOPPING=1");
   node.stop();
-  if (options.is_last_life || !node.may_leave_unheard()) lives.remove();
+  // The catalog may not have heard that it has left, and its next life must then prove that.
+  const bool may_be_awaited = settings.catalogs && !node.has_cluster_ended();
+  if (options.is_last_life || !may_be_awaited) lives.remove();
   socket_file.remove();  // While it still listens, so that no successor has taken the path.
-  if (node.is_name_taken()) {
-    log::warn("name_taken",
-              "another node answers at this name, so this one stops; give each node an --advertise "
-              "of its own, that the others can connect to",
-              {{"node", resources->self.name}});
-    log::flush();
-    std::_Exit(1);
-  }
-  log::info("stopped", "the node has stopped");
-  const int status = node.may_lose_objects() ? kLeftLastCopies : 0;
+  if (const auto& refusal = node.admittance().refusal()) return fail(*refusal);
+  log::info("stopped", node.has_cluster_ended() ? "`plasmid stop --all` has ended the cluster"
+                                                : "the node has stopped");
+  const int status = node.may_lose_objects()             ? kLeftLastCopies
+                     : node.admittance().has_lost_name() ? 1
+                                                         : 0;
   // The disk or the log may hang, and nothing in the spill file outlives the node anyway.
   if (!log::flush() || node.has_blocking_job()) std::_Exit(status);
   return status;

@@ -35,13 +35,8 @@ struct NodeOptions {
   // cluster on loopback needs no set-up. Turn it on for any other address, which requires it. See
   // journal/encryption.md.
   std::string secret_file;
-  // The members to expect, so that one which never starts shows as down (no gain was measured). Off
-  // because only the operator knows them. Turn it on for a fixed set of machines. See
-  // journal/joining.md.
-  std::string peers_file;
-  // Members through which to find the cluster, so that no file has to change as nodes come and go
-  // (journal/joining.md has the times). Off because the first node has nobody to join. Turn it on
-  // for every other node that is not in the others' --peers.
+  // The catalogs, or members that pass on their addresses (journal/members-in-the-catalog.md has
+  // the times). Off so that one node needs no set-up. Turn it on for every node of a cluster.
   std::vector<std::string> join;
   // TLS between nodes: nobody on the path can read or alter payload or refs. Unless it is given, it
   // is on for a node that listens, or is named, beyond loopback. On loopback it is off, since only
@@ -102,8 +97,7 @@ struct NodeOptions {
 inline constexpr int kLeftLastCopies = 3;
 
 // Checks the options, then serves until SIGINT, or until the drain that SIGTERM begins is over.
-// Gives the exit status. An error says what to do about it. SIGHUP reads the secrets and the peers
-// again.
+// Gives the exit status. An error says what to do about it. SIGHUP reads the secrets again.
 Result<int> run_node(const NodeOptions& options);
 
 }  // namespace plasmid

@@ -4,8 +4,7 @@
 #include <sodium/core.h>
 #include <sodium/randombytes.h>
 
-#include <boost/algorithm/string/replace.hpp>
-#include <boost/algorithm/string/trim.hpp>
+#include <boost/algorithm/string.hpp>
 
 #include "node/cluster_files.h"
 #include "node/log.h"
@@ -88,15 +87,8 @@ Result<> take_secrets(const NodeOptions& options, Resources& resources) {
   return {};
 }
 
-Result<> take_peers(const NodeOptions& options, Resources& resources) {
-  auto peers = read_peers(options);
-  if (!peers) return fail(peers.error());
-  if (!options.peers_file.empty() && !options.join.empty()) {
-    resources.settings.catalogs = addresses_of(*peers, true);
-    std::erase_if(*peers, std::mem_fn(&status::Member::is_seed));
-  }
-  resources.peers = std::move(*peers);
-  return {};
+Result<> take_seeds(const NodeOptions& options, Resources& resources) {
+  return read_seeds(options).map([&](auto seeds) { resources.seeds = std::move(seeds); });
 }
 
 tl::unexpected<Error> cannot_listen(const std::string& where, std::string_view option) {
@@ -129,30 +121,36 @@ Result<> protect(const NodeOptions& options, const status::Member& address, Reso
 
 Result<> take_name(const NodeOptions& options, const status::Member& listen, Resources& resources) {
   const auto self = options.advertise.empty()
-                        ? name_for(listen, resources.peers)
-                        : resolve_own("--advertise", options.advertise, resources.peers);
+                        ? name_for(listen, resources.seeds)
+                        : resolve_own("--advertise", options.advertise, resources.seeds);
   if (!self) return fail(self.error());
   if (self->address->is_wildcard() || self->address->port == 0) {
     return refuse("--advertise {} is not an address that others can connect to", self->name);
   }
   resources.settings.self = *self->address;
   resources.self = *self;
-  recognise_self(resources.self, resources.peers);
-  resources.settings.roster = addresses_of(resources.peers);
-  resources.settings.seeds = addresses_of(resources.peers, true);
-  resources.settings.has_unknown_peers = has_unknown(resources.peers);
-  resources.settings.may_share_name = may_be_shared(resources.self, resources.peers);
-  if (resources.peers.empty() && only_seems_public(*self)) {  // That may be what is wanted.
+  resources.settings.name = self->name;
+  if (self->name.size() > wire::kLongestName ||
+      !boost::all(self->name, boost::is_from_range('!', '~')))
+    return refuse("{:?} cannot be a node's name; give it an --advertise", self->name.substr(0, 80));
+  if (!resources.seeds.empty())
+    resources.settings.catalogs = addresses_of(resources.seeds, *self->address);
+  if (resources.seeds.size() == 1 && resources.seeds.front().name == self->address->to_string()) {
+    return refuse(
+        "--join names only this node; give it the address of a `plasmid catalog`, or "
+        "leave it out for a cluster of one");
+  }
+  if (resources.seeds.empty() && only_seems_public(*self)) {  // That may be what is wanted.
     log::warn("name_local",
               "no other machine can reach it; give --listen an address on the network",
               {{"node", self->name}, {"address", self->address->to_string()}});
   }
   if (auto safe = protect(options, *self, resources); !safe) return safe;
-  return check_reachable(resources.self, resources.peers);
+  return check_reachable(resources.self, resources.seeds);
 }
 
 Result<status::Member> bind_port(const NodeOptions& options, Resources& resources) {
-  auto listen = resolve_own("--listen", options.listen, resources.peers);
+  auto listen = resolve_own("--listen", options.listen, resources.seeds);
   if (!listen) return fail(listen.error());
   if (auto safe = protect(options, *listen, resources); !safe) return fail(safe.error());
   resources.listening = os::bind_tcp(*listen->address, unacknowledged_limit(options.timeout));
@@ -177,7 +175,7 @@ Result<> take_port(const NodeOptions& options, Resources& resources) {
 
 Result<> take_http_port(const NodeOptions& options, Resources& resources) {
   if (options.http.empty()) return {};
-  const auto http = resolve_own("--http", options.http, resources.peers);
+  const auto http = resolve_own("--http", options.http, resources.seeds);
   if (!http) return fail(http.error());
   resources.http = os::bind_tcp(*http->address, kHttpUnacknowledgedLimit);
   if (!resources.http) return cannot_listen(options.http, "--http");
@@ -293,37 +291,6 @@ Result<> check_descriptors(const NodeOptions& /*options*/, Resources& resources)
   return fail(ErrorCode::kSystem, std::string(explain(Cause::kNoDescriptors)));
 }
 
-// Peers believe the name that a caller gives. They would save objects on a second node with that
-// name, and look for them on the first.
-Result<> check_name_is_free(const NodeOptions& options, Resources& resources) {
-  if (options.advertise.empty() ||
-      !status::has_namesake(resources.settings.self, resources.keyring, options.timeout / 2)) {
-    return {};
-  }
-  return refuse("another node answers at {}; give each node an --advertise of its own",
-                resources.self.name);
-}
-
-// A seed that is down may be about to start, so the node goes on. One that refuses it will do so
-// until somebody changes an option.
-Result<> ask_seeds(const NodeOptions& /*options*/, Resources& resources) {
-  constexpr std::size_t kMostAsked = 3;  // All of a cluster may be seeds, and all start at once.
-  std::vector<status::Member> seeds;
-  for (const status::Member& peer : resources.peers) {
-    if (peer.is_seed && peer.address != resources.self.address && seeds.size() < kMostAsked)
-      seeds.push_back(peer);
-  }
-  if (seeds.empty()) return {};
-  const std::vector<status::Answer> answers = status::survey(seeds, resources.keyring, {});
-  if (std::ranges::count(answers, "", &status::Answer::failure) > 0) return {};
-  if (std::ranges::all_of(answers, &status::Answer::is_mismatch)) {
-    return refuse("cannot join {}: {}", seeds.front().name, answers.front().failure);
-  }
-  log::warn("join_pending", "no member answers yet; the node keeps trying",
-            {{"peer", seeds.front().name}, {"error", answers.front().failure}});
-  return {};
-}
-
 using Step = Result<> (*)(const NodeOptions&, Resources&);
 
 Result<Resources> take_steps(const NodeOptions& options, std::initializer_list<Step> steps) {
@@ -358,11 +325,12 @@ std::uint64_t default_inflight_bytes() {
 }
 
 Result<Resources> acquire_resources(const NodeOptions& options) {
-  os::sweep_datasets();  // First, since a killed node's files may take this one's room.
-  return take_steps(options, {take_clock, take_limits, take_secrets, take_peers, take_port,
-                              take_http_port, check_socket, take_exit_with, take_spill_file,
-                              check_descriptors, check_name_is_free, ask_seeds, size_heap,
-                              take_store, try_immutability, check_address_space, start_listening});
+  os::sweep_datasets();  // First, since a killed node's files may take the room that this one
+                         // needs.
+  return take_steps(options,
+                    {take_clock, take_limits, take_secrets, take_seeds, take_port, take_http_port,
+                     check_socket, take_exit_with, take_spill_file, check_descriptors, size_heap,
+                     take_store, try_immutability, check_address_space, start_listening});
 }
 
 Result<Resources> acquire_ports(const NodeOptions& options) {

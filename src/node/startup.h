@@ -17,7 +17,7 @@ struct Resources {
   Settings settings;
   wire::Keyring keyring;
   status::Member self;
-  std::vector<status::Member> peers;  // With the seeds.
+  std::vector<status::Member> seeds;  // From --join.
   os::Fd listening;
   os::Fd port_claim;
   os::Fd http;  // Empty without --http.

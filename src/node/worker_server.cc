@@ -212,10 +212,13 @@ bool WorkerServer::Connection::on_message(const wire::Message& message) {
   const auto ask = message.as<wire::AskOverview>();
   if (ask) server.send_overview(id, ask->tag, {ask->items.data(), ask->items.size()});
   const auto removal = message.as<wire::Remove>();
-  if (removal) server.remove_member(id, *removal);
+  if (removal)
+    server.host_.remove(removal->node, removal->is_forced != 0, server.reply_to(id, removal->tag));
+  const auto stop = message.as<wire::Stop>();
+  if (stop) server.host_.stop(stop->is_for_all != 0, server.reply_to(id, stop->tag));
   const auto fork = message.as<wire::Forking>();
   if (fork) server.note_fork(*this);
-  return ask || removal || fork || server.core_.on_worker_message(id, message);
+  return ask || removal || stop || fork || server.core_.on_worker_message(id, message);
 }
 
 void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view node) {
@@ -229,13 +232,11 @@ void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view
   });
 }
 
-void WorkerServer::remove_member(OwnerId worker, const wire::Remove& request) {
-  host_.remove(request.node, request.is_forced != 0,
-               [this, worker, tag = request.tag](const Result<>& done) {
-                 if (!connections_.contains(worker)) return;
-                 done ? wire::append(outbox(worker), wire::Done{tag})
-                      : reject(worker, tag, done.error());
-               });
+WorkerServer::Reply WorkerServer::reply_to(OwnerId worker, wire::Tag tag) {
+  return [this, worker, tag](const Result<>& done) {
+    if (!connections_.contains(worker)) return;
+    done ? wire::append(outbox(worker), wire::Done{tag}) : reject(worker, tag, done.error());
+  };
 }
 
 void WorkerServer::reject(OwnerId worker, wire::Tag tag, const Error& error) {

@@ -28,6 +28,8 @@ class WorkerServer final : public WorkerLinks {
     bool are_datasets_immutable;
   };
 
+  using Reply = std::function<void(Result<>)>;
+
   class Host {
    public:
     // Before a descriptor is taken. Closes a link if they are short. If it cannot, a worker may use
@@ -35,9 +37,9 @@ class WorkerServer final : public WorkerLinks {
     virtual void make_room() = 0;
     // False if the worker is to wait. Otherwise set_names() has been given the latest.
     virtual bool prepare_for_worker() = 0;
-    // `reply` is called at once, or as an event of the node.
-    virtual void remove(const Address& node, bool is_forced,
-                        std::function<void(Result<>)> reply) = 0;
+    // In these two, `reply` is called at once, or as an event of the node.
+    virtual void remove(const Address& node, bool is_forced, Reply reply) = 0;
+    virtual void stop(bool is_for_all, Reply reply) = 0;
 
    protected:
     ~Host() = default;
@@ -130,7 +132,7 @@ class WorkerServer final : public WorkerLinks {
   void send_names(Connection& connection);
   void note_fork(Connection& connection);
   void note_call();
-  void remove_member(OwnerId worker, const wire::Remove& request);
+  Reply reply_to(OwnerId worker, wire::Tag tag);
   void reject(OwnerId worker, wire::Tag tag, const Error& error);
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
   void close_after_reading(Connection& connection);

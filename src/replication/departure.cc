@@ -114,7 +114,8 @@ Departure::Company Departure::company() const {
   const bool has_joined = core_.membership().has_joined();
   const std::vector<Member> others = other_members();
   if (others.empty())
-    return has_joined && !core_.context().has_unknown_peers ? Company::kNone : Company::kAway;
+    return has_joined && core_.membership().view().retired().empty() ? Company::kNone
+                                                                     : Company::kAway;
   if (std::ranges::any_of(others,
                           [](const Member& each) { return each.state() < State::kDraining; }))
     return Company::kInService;

@@ -16,7 +16,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       restorer_(memory.restorer),
       peers_(context, links),
       detector_(context, peers_, roster_),
-      dialbacks_(context, peers_),
+      dialbacks_(peers_),
       questions_(context, peers_, detector_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, roster_, detector_, store_),
@@ -38,22 +38,13 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (const auto gone = message.as<wire::OwnerGone>()) {
-    if (link != kSelf || gone->is_proved != 0 || !dialbacks_.doubts_name())
-      return on_owner_gone(link, *gone);
-    detector_.on_doubted({kSelf, gone->owner});
-    dialbacks_.hold(kSelf, message);
-    ask_members_to_dial();
+    on_owner_gone(peer_at(link), *gone);
     return true;
   }
   if (on_probe_message(link, message)) return true;
-  if (const auto request = message.as<wire::DialBack>()) {
-    dialbacks_.expect(link, request->incarnation);
+  if (message.as<wire::DialBack>()) {
     peers_.send(dialed_probe_link(peer_at(link)),
                 wire::NodePing{context_.now.time_since_epoch().count()});
-    return true;
-  }
-  if (const auto news = message.as<wire::NameTaken>()) {
-    dialbacks_.on_name_taken(*news);
     return true;
   }
   if (is_probe_link(link)) return on_question_message(link, message);
@@ -69,13 +60,9 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
       [&](const wire::NodePing& ping) {
         leases_.on_pinged(peer_at(link));
         const Settings& own = context_.settings;
-        peers_.send(
-            link,
-            wire::NodePong{
-                ping.sent, own.incarnation, own.rack, {}, (context_.now - own.started_at).count()});
+        peers_.send(link, wire::NodePong{ping.sent, own.incarnation, own.rack});
       },
       [&](const wire::NodePong& pong) {
-        if (dialbacks_.is_misled(link, pong)) misled_.insert(peer_at(link));
         peers_.set_rack(peer_at(link), pong.rack);
         on_pong(link, {}, time_of(pong.sent));
         drain_.on_pong(peer_at(link), pong);
@@ -89,36 +76,15 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
       message, cases);
 }
 
-// A node that merely does not know an owner may be a second one with the same name, so that is only
-// silence. If it is a caller, the name is dialed, which may lead to the owner. False if `link` must
-// be reset to make way for that dial.
-bool Transfer::on_owner_gone(PeerId link, const wire::OwnerGone& gone) {
-  const Party owner{peer_at(link), gone.owner};
-  if (gone.is_proved != 0 || link == kSelf) {
-    disowned_.erase(owner.node);
-    leases_.on_owner_gone(owner.node, gone.owner);
-    questions_.on_ended(owner);
-    detector_.on_ended(owner);
-    return true;
-  }
-  if (!peers_.links().was_accepted(link)) {
-    disowned_.erase(owner.node);
-    detector_.on_disowned(owner);
-    return true;
-  }
-  if (is_probe_link(link)) return false;
-  disowned_[link] = gone.owner;
-  peers_.send(dialed_probe_link(link),
-              wire::OwnerPing{context_.now.time_since_epoch().count(), gone.owner});
-  return true;
-}
-
-// Observers dial a member anyway, but a guest may have none.
-void Transfer::ask_members_to_dial() {
-  constexpr std::size_t kMostAsked = 4;
-  const std::span<const Address> members = roster_.nodes();
-  for (const Address& member : members.first(std::min(members.size(), kMostAsked)))
-    dialbacks_.may_hold_for(peers_.id_of(member));
+// An owner that a node merely does not know may be on a life that has lost the name to that node,
+// so that is only silence.
+void Transfer::on_owner_gone(PeerId node, const wire::OwnerGone& gone) {
+  const Party owner{node, gone.owner};
+  if (gone.is_proved == 0 && (node != kSelf || !roster_.membership().has_joined()))
+    return detector_.on_disowned(owner);
+  leases_.on_owner_gone(node, gone.owner);
+  questions_.on_ended(owner);
+  detector_.on_ended(owner);
 }
 
 // What is sent on it next goes to the node that answers at the peer's address.
@@ -131,14 +97,9 @@ PeerId Transfer::dialed_probe_link(PeerId peer) {
   return probes;
 }
 
-// If an owner that was disowned lives, the usual link leads to the wrong node.
 void Transfer::on_owner_pong(PeerId link, const wire::OwnerPong& pong) {
   leases_.on_answer(pong.owner);
   on_pong(link, pong.owner, time_of(pong.sent));
-  const OwnerId* disowned = find_in(disowned_, peer_at(link));
-  if (disowned == nullptr || *disowned != pong.owner) return;
-  disowned_.erase(peer_at(link));
-  if (peers_.links().was_accepted(peer_at(link))) misled_.insert(peer_at(link));
 }
 
 void Transfer::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
@@ -365,7 +326,6 @@ std::vector<PeerId> Transfer::tick() {
     const Ticks longest_wait = Detector::kPatience + Detector::kMostForDistance;
     if (detector_.overdue(peer) % longest_wait == 0) add(probe_link_to(peer));
   }
-  std::ranges::for_each(std::exchange(misled_, {}), add);
   for (const PeerId link : links) peers_.links().disconnect(link);
   return links;
 }
@@ -383,7 +343,7 @@ bool Transfer::needs_reset(PeerId suspect) const {
 
 bool Transfer::needs_ticks() const {
   return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !drain_.idle() ||
-         !dialbacks_.idle() || !promotion_gate_.idle() || !misled_.empty();
+         !dialbacks_.idle() || !promotion_gate_.idle();
 }
 
 void Transfer::flush_arrivals() {

@@ -96,8 +96,7 @@ class Transfer {
 
  private:
   bool on_probe_message(PeerId link, const wire::Message& message);
-  bool on_owner_gone(PeerId link, const wire::OwnerGone& gone);
-  void ask_members_to_dial();
+  void on_owner_gone(PeerId node, const wire::OwnerGone& gone);
   PeerId dialed_probe_link(PeerId peer);
   void on_owner_pong(PeerId link, const wire::OwnerPong& pong);
   void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);
@@ -112,8 +111,6 @@ class Transfer {
   Context& context_;
   Store& store_;
   Restorer& restorer_;
-  Map<PeerId, OwnerId> disowned_;  // By a peer that had dialed, while its address is being asked.
-  Set<PeerId> misled_;             // Their usual links are reset at the next tick.
 
   // In the order in which they depend on each other.
   Peers peers_;

@@ -77,12 +77,13 @@ std::string_view explain(Cause cause) {
              "detached objects of all nodes, even of dead ones, count as one owner's";
     case Cause::kDiskFailed:
       return "it cannot read the copy in its --spill-dir: the disk hangs, or its log says why";
-    case Cause::kNameInDoubt:
-      return "no member has reached this node by that name, so the owner may be on another "
-             "machine that has it too; start the other members, or give this node an --advertise "
-             "that they can connect to";
+    case Cause::kOtherCluster:
+      return "the node there is in another cluster; nodes share objects only if their --join names "
+             "the same catalog";
+    case Cause::kNoMember:
+      return "the node there has not been admitted by the catalog, or has lost its name to another";
     case Cause::kNotJoined:
-      return "it has not joined its cluster yet; try again, or check its --join and --peers";
+      return "it has not joined its cluster yet; check that the catalog in its --join runs";
     case Cause::kOutnumbered:
     case Cause::kUnlisted:
       return "try again, or `plasmid remove` the nodes that will not return";
@@ -97,7 +98,6 @@ namespace {
 std::string_view pattern(const Failure& failure) {
   if (failure.is_of_catalog()) return "object {0} needs the catalog at {1}: {2}";
   if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
-  if (failure.cause == Cause::kNameInDoubt) return "the owner of object {0} is not on {1}: {2}";
   if (failure.cause == Cause::kNotJoined) return "object {0} cannot be looked for from {1}: {2}";
   if (failure.cause == Cause::kOutnumbered)
     return "the free of object {0} may go unheard, since {1} reaches too few members; {2}";

@@ -32,7 +32,7 @@ enum class Cause : std::uint8_t {
   kUnreachable,  // A dial failed in another way, which says nothing of whether the node runs.
   kWrongEncryption,
   kFull,  // As kCrowded, but the object would not fit at all just now.
-  kNameInDoubt,
+  kOtherCluster,
   kNotBooked,  // The node has no room to spare, and the call has booked none there.
   kNotJoined,
   kOutnumbered,
@@ -43,6 +43,7 @@ enum class Cause : std::uint8_t {
   kCatalogEnded,  // This node's cluster was stopped, and the catalog has begun another.
   kNotCatalog,    // A member, which passes on the catalogs that it knows.
   kAlone,         // A node without --join.
+  kNoMember,      // The node that was dialed has not joined, or has lost its name.
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The
@@ -62,7 +63,8 @@ struct Failure {
   // The node could not be heard from, which proves nothing about its copies.
   bool is_silence() const {
     return cause == Cause::kSilent || cause == Cause::kRefused || cause == Cause::kReset ||
-           cause == Cause::kUnreachable;
+           cause == Cause::kUnreachable || cause == Cause::kOtherCluster ||
+           cause == Cause::kNoMember;
   }
 };
 

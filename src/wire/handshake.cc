@@ -1,8 +1,10 @@
 #include "wire/handshake.h"
 
 #include <sodium/crypto_generichash.h>
+#include <sodium/crypto_verify_16.h>
 #include <sodium/crypto_verify_32.h>
 
+#include <bit>
 #include <cstring>
 
 #include "wire/codec.h"
@@ -30,11 +32,23 @@ Key key_from_secret(std::string_view secret) {
 }
 
 Handshake Handshake::dial(const Keyring& keyring, const Address& self, const Address& peer,
-                          Nonce nonce, Purpose purpose) {
+                          Nonce nonce, Purpose purpose, std::uint32_t peer_term) {
   Handshake handshake(self, Step::kAnswer);
   handshake.key_ = keyring.keys.front();
   const std::uint8_t encrypts = keyring.encrypts ? 1 : 0;
-  handshake.hello_ = {kMagic, kProtocolVersion, encrypts, purpose, self, peer, {}, {}, 0, {}};
+  handshake.hello_ = {kMagic,
+                      kProtocolVersion,
+                      encrypts,
+                      purpose,
+                      self,
+                      peer,
+                      {},
+                      {},
+                      0,
+                      std::bit_cast<decltype(Hello::cluster)>(keyring.cluster),
+                      keyring.term,
+                      peer_term,
+                      {}};
   std::copy_n(nonce.begin(), handshake.hello_.nonce.size(), handshake.hello_.nonce.begin());
   handshake.set_source({});
   return handshake;
@@ -43,7 +57,7 @@ Handshake Handshake::dial(const Keyring& keyring, const Address& self, const Add
 void Handshake::set_source(const Address& source) {
   std::ranges::copy(std::span(source.ip).last<4>(), hello_.source_ip_end.begin());
   hello_.source_port = source.port;
-  hello_.signature = sign(Step::kHello);
+  std::copy_n(sign(Step::kHello).begin(), hello_.signature.size(), hello_.signature.begin());
   outbox_.clear();
   extend(outbox_, bytes_of(hello_));
 }
@@ -129,7 +143,7 @@ void Handshake::mark_filled(std::size_t count) {
 bool Handshake::find_key_of_hello() {
   return std::ranges::any_of(keyring_->keys, [this](const Key& key) {
     key_ = key;
-    return is_signed(Step::kHello, hello_.signature);
+    return crypto_verify_16(sign(Step::kHello).data(), hello_.signature.data()) == 0;
   });
 }
 
@@ -139,6 +153,10 @@ Cause Handshake::check_hello() {
   if (encrypts() != keyring_->encrypts) return Cause::kWrongEncryption;
   if (purpose() == Purpose::kCatalog) return Cause::kNone;  // A catalog has no name.
   if (hello_.to != self_ || hello_.from == self_) return Cause::kWrongName;
+  const auto cluster = std::bit_cast<std::uint64_t>(hello_.cluster);
+  if (hello_.from == kVisitor && cluster == 0) return Cause::kNone;
+  if (keyring_->cluster != 0 && cluster != keyring_->cluster) return Cause::kOtherCluster;
+  if (keyring_->term == 0 || keyring_->term < hello_.to_term) return Cause::kNoMember;
   return Cause::kNone;
 }
 
@@ -157,7 +175,8 @@ void Handshake::on_hello() {
 void Handshake::on_answer() {
   if (answer_.magic != kMagic) return end(Cause::kUnreachable);
   // A refusal is unsigned, so it is believed only as far as the wording of an error.
-  for (const Cause refusal : {Cause::kWrongVersion, Cause::kWrongEncryption, Cause::kWrongName}) {
+  for (const Cause refusal : {Cause::kWrongVersion, Cause::kWrongEncryption, Cause::kWrongName,
+                              Cause::kOtherCluster, Cause::kNoMember}) {
     if (answer_.refusal == static_cast<std::uint32_t>(refusal)) return end(refusal);
   }
   if (answer_.refusal != 0 || !is_signed(Step::kAnswer, answer_.signature)) {

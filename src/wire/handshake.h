@@ -1,7 +1,7 @@
 // Two nodes prove the shared secret to each other before anything else is parsed.
 //
-//   dialer:   Hello   who I am, whom I want, whether TLS is to follow, my nonce, my socket, all
-//                     signed
+//   dialer:   Hello   my cluster, who I am, whom I want, whether TLS is to follow, my nonce, my
+//                     socket, all signed
 //   acceptor: Answer  my nonce, and how long I have listened, signed together with the Hello
 //   dialer:   Proof   a signature over both, which a replay cannot make
 //
@@ -35,19 +35,21 @@ Key key_from_secret(std::string_view secret);
 struct Keyring {
   std::vector<Key> keys;  // Never empty.
   bool encrypts = false;  // Both ends must agree.
+  // The catalog's word on this node, or zeros until it has one. See Life.
+  std::uint64_t cluster = 0;
+  std::uint32_t term = 0;
 
   bool accepts(const Key& key) const { return std::ranges::find(keys, key) != keys.end(); }
 };
 
-// A pair of nodes has at most one connection for each of the first three. See Detector. Each of the
+// A pair of nodes has at most one connection for each of the first two. See Detector. Each of the
 // two may also dial one for the view, which the other then knows as kCaller.
 // kCatalog is for a node's connection to the catalog, which a member knows as kCatalogCaller.
 // A reader may dial stripes, whose purposes are kStripeIn plus their numbers, from 1 up.
 enum class Purpose : std::uint8_t {
   kUsual,
   kProbes,
-  kSpare,
-  kView,
+  kView = 3,
   kCaller,
   kCatalog,
   kCatalogCaller,
@@ -70,8 +72,10 @@ inline Purpose as_accepted(Purpose dialed) {
 class Handshake {
  public:
   // `nonce` must be unpredictable. An acceptor reads `keyring` when the Hello has come.
+  // `peer_term` is the latest that the dialer knows at that name: an earlier life refuses.
   static Handshake dial(const Keyring& keyring, const Address& self, const Address& peer,
-                        Nonce nonce, Purpose purpose = Purpose::kUsual);
+                        Nonce nonce, Purpose purpose = Purpose::kUsual,
+                        std::uint32_t peer_term = 0);
   // `listened` is at most the time for which this node has had its port.
   static Handshake accept(const Keyring& keyring, const Address& self, Nonce nonce,
                           Duration listened = Duration::max());
@@ -100,6 +104,8 @@ class Handshake {
 
   // The acceptor may believe these only once the handshake has succeeded.
   const Address& dialer() const { return hello_.from; }
+  // The other end's is at least this.
+  std::uint32_t peer_term() const { return is_dialer() ? hello_.to_term : hello_.from_term; }
   std::uint32_t dialer_version() const { return hello_.version; }
   Purpose purpose() const { return hello_.purpose; }
   bool encrypts() const { return hello_.encrypts != 0; }
@@ -126,7 +132,10 @@ class Handshake {
     std::array<std::uint8_t, 10> nonce;
     std::array<std::uint8_t, 4> source_ip_end;
     std::uint16_t source_port;
-    Signature signature;
+    std::array<std::uint8_t, 8> cluster;
+    std::uint32_t from_term;
+    std::uint32_t to_term;
+    std::array<std::uint8_t, 16> signature;  // The first half of one.
   };
   struct Answer {
     std::uint32_t magic;

@@ -38,21 +38,11 @@ struct NodePong {
   std::uint64_t incarnation;
   Rack rack{};  // For an owner whose view has not yet heard of this node.
   std::array<std::uint8_t, 6> unused{};
-  std::int64_t age = 0;  // Of the node, in nanoseconds.
 };
 
 // "No dial has reached me yet, so dial my name." Sent at every tick until one has. See Dialbacks.
 struct DialBack {
   static constexpr std::uint32_t kKind = 28;
-  std::uint64_t incarnation;
-};
-
-// The dial that this incarnation asked for has reached another.
-struct NameTaken {
-  static constexpr std::uint32_t kKind = 199;
-  std::uint64_t incarnation;
-  std::uint64_t other = 0;
-  std::int64_t age_of_other = 0;  // From its NodePong.
 };
 
 // The owner's node answers it, once the owner has shown that it lives.

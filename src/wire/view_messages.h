@@ -28,12 +28,11 @@ struct MemberSet {
   std::array<std::uint64_t, 2> bits{};
 };
 
-// What is said of one address. Of two records, the one with the higher counter stands.
+// What is said of one address. Of two records, the one with the higher term stands, then the one
+// with more lapses, and then the one with the higher counter.
 struct MemberRecord {
   static constexpr std::uint8_t kDraining = 1;
   static constexpr std::uint8_t kSilentOwner = 2;  // An owner there does not answer its node.
-  // Its own --peers leaves it out, so it gets copies only from the nodes that list it.
-  static constexpr std::uint8_t kGuest = 4;
   // A tombstone: this incarnation has ended for good, whatever its counter.
   static constexpr std::uint8_t kGone = 8;
   // The sender has it down. Only a node that has never heard from the member takes that over.
@@ -50,8 +49,9 @@ struct MemberRecord {
   static constexpr std::uint8_t kReplaced = 16;     // And others have as many copies as are wanted.
   static constexpr std::uint8_t kHeir = 32;         // Records that it may drop while it lives.
 
-  std::uint64_t incarnation = 0;  // Zero: somebody expects a node here, and none has been heard.
-  std::uint64_t origin = 0;       // A digest of its --join, or else of its --peers.
+  std::uint64_t incarnation = 0;  // Zero only in a fixed roster.
+  std::uint32_t term = 0;         // These two are the catalog's. See Life.
+  std::uint32_t lapses = 0;
   MemberSet holders{};        // Of the objects with several copies that it has been the steward of.
   std::uint32_t counter = 0;  // Only the member itself raises it.
   std::uint32_t stamp = 0;    // Orders accusations and tombstones, so that all forget the same.
@@ -66,18 +66,13 @@ struct MemberRecord {
   std::uint8_t claims = 0;
 
   bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
+  bool is_retired() const { return lapses % 2 == 1; }
   bool operator==(const MemberRecord&) const = default;
 };
 
 // The dialer's first message.
 struct Observe {
   static constexpr std::uint32_t kKind = 200;
-  std::uint64_t incarnation;  // The dialer's own.
-  // Not zero: the dialer is only looking for a member, which had this origin. A node of another
-  // cluster that now has the address closes the link.
-  std::uint64_t sought_origin = 0;
-  std::uint32_t has_left = 0;  // Not zero: that member is gone.
-  std::uint32_t is_seed = 0;   // Not zero: the dialer's --join names the address.
 };
 
 // From the dialer. `sent` is its clock, and comes back unchanged.
@@ -105,11 +100,6 @@ struct Gossip {
   using Item = MemberRecord;
 };
 
-// "I have joined the cluster, and you now have all of my view."
-struct Joined {
-  static constexpr std::uint32_t kKind = 206;
-};
-
-using ViewKinds = Kinds<Observe, Heartbeat, HeartbeatAck, Digests, Gossip, Joined>;
+using ViewKinds = Kinds<Observe, Heartbeat, HeartbeatAck, Digests, Gossip>;
 
 }  // namespace plasmid::wire

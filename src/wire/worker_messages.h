@@ -26,7 +26,7 @@ enum class Standing : char { kUp = 'u', kDraining = 'r', kDown = 'd', kGone = 'g
 
 // The node's first message, which brings the descriptor of the store. Items: the
 // node's name, then a line for each member: its Standing, its name, a tab, and its address in
-// digits if the node has found it.
+// digits.
 struct Welcome {
   static constexpr std::uint32_t kKind = 64;
   using Item = char;
@@ -379,6 +379,13 @@ struct Remove {
   Address node;
   std::uint16_t is_forced;  // Zero: it is refused if that node answers.
   std::uint32_t unused = 0;
+};
+
+// `plasmid stop`. It is answered like a Remove.
+struct Stop {
+  static constexpr std::uint32_t kKind = 420;
+  Tag tag;
+  std::uint64_t is_for_all;
 };
 
 // Items: JSON.

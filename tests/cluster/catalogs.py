@@ -81,9 +81,7 @@ class Catalog:
 
     def start_nodes(self, count: int, *options: str) -> list[launch.Node]:
         names = launch.claim_names(count, self.cleanup)
-        peers = self.scratch / f"peers-{len(self.nodes)}"
-        peers.write_text("\n".join(names))
-        options = [f"--join={self.address}", f"--peers={peers}", "--store=32MiB", *options]
+        options = [f"--join={self.address}", "--store=32MiB", *options]
         for name in names:
             node = launch.Node(self.scratch, len(self.nodes), name, [*self.shared, *options])
             self.nodes.append(node)

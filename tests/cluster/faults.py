@@ -43,6 +43,20 @@ def _move(node: launch.Node, listen: str, name: str) -> None:
     node.restart()
 
 
+def begin_anew(cluster: plasmid.LocalCluster, address: str) -> None:
+    """For nodes that are to get new names: kills them, and makes a new cluster at that address."""
+    for server in *cluster.nodes, cluster.catalog:
+        server.kill()
+    shutil.rmtree(cluster.catalog.directory)
+    for lives in cluster.directory.glob("*.lives"):
+        lives.unlink()
+    cluster.catalog.address = address
+    _set_option(cluster.catalog, "--listen", address)
+    cluster.catalog.begin()
+    for node in cluster.nodes:
+        _set_option(node, "--join", address)
+
+
 def _can_list(store: plasmid.Store) -> bool:
     try:
         store.jobs()
@@ -141,18 +155,9 @@ class NamespacedTestbed(Testbed):
         if not network.can_make_namespaces():
             pytest.skip("dropping packets takes network namespaces, which need root")
         self._network = cleanup.enter_context(network.Network([None] * len(self.nodes)))
-        # Its nodes get new names, so it begins as a new cluster.
-        for server in *self.nodes, self.catalog:
-            server.kill()
-        shutil.rmtree(self.catalog.directory)
-        for lives in cluster.directory.glob("*.lives"):
-            lives.unlink()
-        self.catalog.address = f"{self._network.address(network.CATALOG)}:7000"
-        _set_option(self.catalog, "--listen", self.catalog.address)
         with self._network.inside(network.CATALOG):
-            self.catalog.begin()
+            begin_anew(cluster, f"{self._network.address(network.CATALOG)}:7000")
         for index, node in enumerate(self.nodes):
-            _set_option(node, "--join", self.catalog.address)
             name = f"{self._network.address(index)}:7000"
             with self._network.inside(index):
                 _move(node, name, name)

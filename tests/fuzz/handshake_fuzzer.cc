@@ -30,7 +30,7 @@ wire::Key key_of(std::string_view secret) { return wire::key_from_secret(secret)
 
 // The dialer, then the acceptor, which encrypts and is about to change its secret.
 std::array<Side, 2> begin(const wire::Keyring& dialers, const Address& dialed, std::uint8_t day) {
-  static const wire::Keyring acceptors{{key_of("next"), key_of("ours")}, true};
+  static const wire::Keyring acceptors{{key_of("next"), key_of("ours")}, true, 0, 1};
   return {Side{wire::Handshake::dial(dialers, address_of(0), dialed, {day, 0})},
           Side{wire::Handshake::accept(acceptors, address_of(1), {day, 1})}};
 }

@@ -1,4 +1,5 @@
-// Feeds one node's Membership all that other nodes can say, among resets, reloads and ticks.
+// Feeds one node's Membership all that other nodes can say, among resets, ticks and the catalog's
+// news.
 //
 // Whatever it hears, it never dials a caller's link or itself, never spins, keeps its dials within
 // their budget and its memory bounded, and has a view that another node can agree with.
@@ -20,9 +21,9 @@ class Scene final : private membership::ViewLinks {
   explicit Scene(Input& input) : input_(input) {}
 
   void take_step() {
-    static constexpr std::array kSteps{&Scene::forge,  &Scene::forge,  &Scene::gossip,
-                                       &Scene::gossip, &Scene::greet,  &Scene::reset,
-                                       &Scene::wait,   &Scene::reload, &Scene::remove};
+    static constexpr std::array kSteps{&Scene::forge,  &Scene::forge, &Scene::gossip,
+                                       &Scene::gossip, &Scene::greet, &Scene::reset,
+                                       &Scene::wait,   &Scene::learn, &Scene::remove};
     (this->*input_.pick(kSteps))();
     if (!input_.one_in(4)) flush();
   }
@@ -104,9 +105,9 @@ class Scene final : private membership::ViewLinks {
     }
   }
 
-  void reload() {
-    const std::vector<Address> addresses = forge_.make_few<Address>();
-    input_.one_in(2) ? membership_.expect(addresses) : membership_.join(addresses);
+  void learn() {
+    membership_.learn(forge_.make<wire::Life>());
+    membership_.note_joined(false);
     membership_.set_draining(input_.one_in(4));
   }
 

@@ -4,7 +4,10 @@
 #include <map>
 
 #include "catalog/machine.h"
+#include "catalog/members_part.h"
+#include "catalog/streams.h"
 #include "unit/support.h"
+#include "wire/member_messages.h"
 
 namespace plasmid {
 
@@ -39,6 +42,18 @@ class TestCatalog {
     machine_->set_time(now);
     while (const auto message = wire::take_message(messages))
       EXPECT_TRUE(machine_->on_message(id, *message));
+  }
+
+  // As if that node had joined, and then vanished.
+  void admit(const Address& name, std::uint64_t incarnation, Time now) {
+    Buffer unread;
+    const catalog::SessionId id = open(unread);
+    Buffer said = encoded(wire::CatalogHello{0, {}, incarnation, name});
+    wire::Join join{kTimeout.count(), machine_->members().version(), 0, {}, {}};
+    name.to_string().copy(join.name.data(), wire::kLongestName);
+    catalog::append_data(said, 1, encoded(join));
+    hear(id, said, now);
+    close(id);
   }
 
   // Commits a round, and delivers it. True if anything was said.

@@ -81,9 +81,6 @@ def run_host(plan: Plan, rank: int, records: Path, node_options: Sequence[str]) 
         if plan.scarce:  # In memory, since the stalls of a shared disk could not be measured.
             spill_dir = cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
             options += [f"--spill-dir={spill_dir}", f"--quota={QUOTA_BYTES}"]
-        peers = scratch / "peers"
-        peers.write_text("".join(f"{plan.node_name(host)}\n" for host in plan.hosts))
-        options.append(f"--peers={peers}")
         node = launch.Node(scratch, rank, plan.node_name(rank), options)
         node.log = records / node.log.name
         host = _Host(plan, rank, records, node)

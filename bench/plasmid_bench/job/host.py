@@ -77,13 +77,11 @@ class Host:
         given = self._options.node_options
         own_store = any(option.partition("=")[0] == "--store" for option in given)
         directory = self._cleanup.enter_context(launch.scratch_directory())
-        (directory / "peers").write_text("".join(f"{name}\n" for name in self.hosts.names))
         common = [f"--secret-file={self.hosts.secret_file}", f"--exit-with={os.getpid()}", *given]
         catalog = self._start_catalog(directory, common) if self.rank == 0 else None
         catalog = self.meeting.step("starting the catalog", catalog, lambda said: said[0])
         options = [
             f"--advertise={self.hosts.names[self.rank]}",
-            f"--peers={directory / 'peers'}",
             *([] if own_store else [f"--store={store}"]),
             *more,
             *launch.options_for_nodes(common, catalog),

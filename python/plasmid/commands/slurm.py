@@ -175,7 +175,7 @@ def _nodes(options: list[str], interface: str, limit: int) -> Iterator[None]:
         names = sorted(found[1] for found in log.wait_for(_NAMED, count))
         secret = secrets.token_hex(32)
         catalog = cleanup.enter_context(_catalog(options, names, secret))
-        cluster = {"secret": secret, "catalog": catalog, "peers": names}
+        cluster = {"secret": secret, "catalog": catalog}
         print(json.dumps(cluster), file=srun.stdin, flush=True)
         log.wait_for(_READY, count)
         print(f"plasmid slurm: {count} of {count} nodes are ready", file=sys.stderr, flush=True)
@@ -323,7 +323,6 @@ def _become_node(interface: str, options: list[str]) -> None:
         return
     cluster = json.loads(line)
     options = launch.options_for_nodes([*options, f"--listen={host}:{port}"], cluster["catalog"])
-    options += ["--peers", _as_file("\n".join(cluster["peers"]))]
     if not _has_secret(options):
         options += ["--secret-file", _as_file(cluster["secret"])]
     with _ignoring_warnings():

@@ -6,6 +6,7 @@
 
 #include "catalog/server/callers.h"
 #include "catalog/server/monitor.h"
+#include "catalog/server/name_probes.h"
 #include "catalog/server/storage.h"
 #include "node/cluster_files.h"
 #include "node/log.h"
@@ -26,8 +27,9 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
         exit_with_(poller_, is_slurm_task_ ? os::Fd(STDIN_FILENO) : std::move(resources.exit_with),
                    *this),
         callers_(resources, poller_, machine),
-        reloader_(options, {}, {}, poller_, std::move(hangups), *this),
-        committer_(poller_) {
+        reloader_(options, {}, poller_, std::move(hangups), *this),
+        committer_(poller_),
+        name_probes_(resources.keyring, poller_, machine) {
     commits_.rows = storage.rows();
     committer_.start();
     if (!resources.http) return;
@@ -48,6 +50,7 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
       callers_.on_time(now);
       reloader_.on_time(now);
       if (!round_) begin_round();
+      name_probes_.flush();
       if (now >= retry_at_) commit();
     }
   }
@@ -59,8 +62,10 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
     const os::Signal signal = os::take_signal(stops_.get());
     if (!is_slurm_task_ || !signal.is_from_parent) is_stopping_ = true;
   }
-  void on_secrets(std::vector<wire::Key> keys) override { callers_.set_keys(std::move(keys)); }
-  void on_peers(std::vector<status::Member> /*peers*/) override {}
+  void on_secrets(std::vector<wire::Key> keys) override {
+    name_probes_.set_keys(keys);
+    callers_.set_keys(std::move(keys));
+  }
 
   void begin_round() {
     log_dispute();
@@ -122,6 +127,7 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
   bool is_disputed_ = false;
   bool is_stopping_ = false;
   JobThread committer_;
+  NameProbes name_probes_;
   std::optional<status::HttpServer> http_;
 };
 

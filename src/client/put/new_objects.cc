@@ -194,7 +194,7 @@ Result<> check_copies(const Session& session, std::uint32_t copies) {
     return fail(
         ErrorCode::kInvalidArgument,
         fmt::format(
-            "{} copies need other nodes, and {} knows none; start it with --peers or --join",
+            "{} copies need other nodes, and {} knows none; start more, all with the same --join",
             copies, session.node()));
   }
   return fail(ErrorCode::kInvalidArgument,

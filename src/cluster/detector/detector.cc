@@ -161,6 +161,9 @@ bool Detector::is_probing(PeerId link) const {
 }
 
 Failure Detector::blame(ErrorCode code, PeerId node) const {
+  // It can reach no other node, and a ref with its name may be another's.
+  if (!roster_.membership().has_joined())
+    return {ErrorCode::kNodeUnreachable, Cause::kNotJoined, context_.settings.self};
   const Node* known = find_node(node);
   return {code, known == nullptr ? Cause::kSilent : known->trouble, peers_.address(node)};
 }
@@ -169,8 +172,6 @@ Failure Detector::blame(const Record& record) const {
   const auto& [node, owner] = record.party;
   if (record.has_ended || record.is_buried)
     return {ErrorCode::kOwnerDied, Cause::kEnded, peers_.address(node)};
-  if (record.is_doubted)
-    return {ErrorCode::kNodeUnreachable, Cause::kNameInDoubt, peers_.address(node)};
   return blame(owner ? ErrorCode::kOwnerDied : ErrorCode::kNodeUnreachable, node);
 }
 

@@ -166,10 +166,6 @@ class Detector {
   // Its node cannot speak for it, so it is not presumed alive.
   void on_disowned(const Party& owner);
   void on_ended(const Party& owner);
-  // The owner has this node's name, and either has ended or is on another machine.
-  void on_doubted(const Party& owner) {
-    if (Record* record = find(owner)) record->is_doubted = true;
-  }
   // The view's entry for the node has changed.
   void on_view_changed(PeerId id);
   void on_dial(PeerId link);
@@ -213,7 +209,6 @@ class Detector {
     bool is_silent = false;          // An owner whose node has said so since its last proof.
     bool is_kept_alive = false;
     bool has_ended = false;
-    bool is_doubted = false;
     bool is_buried = false;  // An owner whose node is gone. It comes back if that node rejoins.
     std::uint32_t watches = 0;
     List<Wait> waits;

@@ -31,9 +31,7 @@ Roster::Roster(const Context& context, Peers& peers)
                    .ended_lives = context.settings.ended_lives},
                   context.now, *this),
       shares_(std::make_unique<Shares>(context, peers, *this)) {
-  membership_.expect(context.settings.roster);
-  membership_.join(context.settings.seeds);
-  membership_.set_has_unknown_hosts(context.settings.has_unknown_peers);
+  if (context.settings.has_fixed_roster) membership_.expect(context.settings.roster);
   refresh();
 }
 
@@ -61,7 +59,7 @@ bool Roster::has_no_second_member(const Address& draining) const {
         member.record.has(membership::Record::kDraining | membership::Record::kGone);
     if (!leaves && address != draining && ++staying == 2) return false;
   }
-  return membership_.has_joined() && !context_.has_unknown_peers;
+  return membership_.has_joined();
 }
 
 // A refresh sorts all members, and each owner is then sent them. So a burst of changes in a large
@@ -70,9 +68,10 @@ Roster::News Roster::flush(std::uint64_t free_bytes) {
   constexpr Duration kRestForMember = std::chrono::microseconds(50);
   membership_.set_draining(context_.draining);
   membership_.set_room(free_bytes);
+  const Duration rest = membership_.is_large() ? kRestForMember * std::ssize(nodes_) : Duration();
   News news;
   for (const Address& address : membership_.flush()) {
-    refresh_at_ = refreshed_at_ + (kRestForMember * nodes_.size());
+    refresh_at_ = std::min(refresh_at_, refreshed_at_ + rest);
     const std::optional<PeerId> peer = peers_.find(address);
     if (peer && peer != kSelf) news.peers.push_back(*peer);
   }
@@ -120,7 +119,7 @@ bool Roster::refresh() {
   const std::size_t were_gone = std::exchange(gone_, 0);
   for (const Member& member : membership_.members()) {
     if (member.state() == State::kGone) ++gone_;
-    if (member.state() == State::kGone && !member.is_listed) continue;
+    if (member.state() == State::kGone) continue;
     entries.push_back(entry_for(member));
     (member.state() < State::kDraining ? nodes : closed).push_back(member.record.address);
   }

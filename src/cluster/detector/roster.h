@@ -39,12 +39,11 @@ class Roster final : private membership::ViewLinks {
     membership_.on_reset(view_link(link), cause == Cause::kRefused);
   }
 
-  // The members, this node among them, or none if it is in no cluster. Those that are gone stay
-  // only if --peers lists them. The last closed() of them are down, draining or gone, and each part
-  // is in order of address.
+  // The members, this node among them, or none if it is in no cluster. The last closed() of them
+  // are down or draining, and each part is in order of address.
   std::span<const Address> nodes() const { return nodes_; }
   std::size_t closed() const { return closed_; }
-  // All that may hold something and are not absent, by address: guests and delisted nodes too.
+  // All that may hold something and are not absent, by address.
   const std::vector<Address>& everyone() const { return everyone_; }
   // Digests of their lives. The first leaves out suspects, and so agrees as soon as gossip has
   // spread. Neither is zero.
@@ -79,6 +78,7 @@ class Roster final : private membership::ViewLinks {
   News flush(std::uint64_t free_bytes);
   // Brings nodes() up to date at once. True if it has changed.
   bool refresh();
+  void refresh_soon() { refresh_at_ = context_.now; }
   Time deadline() const { return std::min(membership_.deadline(), refresh_at_); }
 
  private:

@@ -85,7 +85,7 @@ std::vector<Address> missed(const View& view, const Subject& subject,
     if (!is_unheard && (!has_fallen_silent(member) || record.stamp <= subject.stamp)) continue;
     // All who knew the claims of one that has not been heard of may have restarted.
     const bool saves_alone =
-        member.is_heard_of()
+        record.counter > 0 || record.settled_from == 0
             ? subject.copies == 1 || (record.claims & (subject.claims | Record::kMadeDo)) != 0
             : record.settled_from != 0;
     if (saves_alone && may_have_had_one_of(1, record)) needed.push_back(address);

@@ -6,38 +6,19 @@ namespace plasmid::membership {
 namespace {
 
 constexpr std::size_t kMostInMessage = 2048;  // Well inside one frame.
-constexpr int kFew = 16;
 
 }  // namespace
 
 void Gossip::take(const Record& record, Source source) {
-  const Member* known = view_.find(record.address);
-  // A put tries the members in --peers whatever the view says of them.
-  const bool is_new =
-      known == nullptr || (!known->is_listed && known->record.incarnation != record.incarnation);
   const View::News news = view_.merge(record);
   if (news == View::News::kNone) return;
   has_major_news_ = has_major_news_ || news == View::News::kMajor;
   if (record.has(Record::kGone)) return tombstones_.push_back({record, source});
-  if (is_new) hurry_if_few();
   // Accusations add up, and the sum is news to each of their sources.
   const Member* member = view_.find(record.address);
   const bool is_sum = member != nullptr && (member->record.accusers != record.accusers ||
                                             member->record.stamp != record.stamp);
   changed_[record.address] = is_sum ? Source{} : source;
-}
-
-// Among a few members, a put may need a new one as soon as that is ready. Namesakes can take turns
-// for ever, so this at most doubles the rate of messages.
-void Gossip::hurry_if_few() {
-  if (hurried_since_ + (kFew * spacing_) <= now_) hurried_ = 0;
-  if (hurried_ == kFew || sent_at_ + spacing_ <= now_) return;
-  int present = 0;
-  for (const auto& [address, member] : view_.members()) {
-    if (!member.is_absent() && ++present > kFew) return;
-  }
-  if (hurried_++ == 0) hurried_since_ = now_;
-  sent_at_ = Time::min();
 }
 
 void Gossip::on_records(const ViewLink& from, std::span<const Record> records) {
@@ -58,15 +39,8 @@ bool Gossip::on_digests(const ViewLink& from, std::span<const std::uint64_t> dig
     open_.emplace(from, ++last_source_);
   }
   send(from, view_.records_unlike(theirs));
-  if (vouches_) wire::append(links_.outbox(from), wire::Joined{});
   if (!from.is_dialed) compare(from);
   return true;
-}
-
-void Gossip::vouch() {
-  vouches_ = true;
-  send_news();
-  for (const auto& [link, number] : open_) wire::append(links_.outbox(link), wire::Joined{});
 }
 
 void Gossip::send_news() {

@@ -13,7 +13,7 @@ namespace plasmid::membership {
 class Gossip {
  public:
   // Major news goes out at once, but no more often than every `spacing`. So however much happens, a
-  // node sends a bounded number of messages. Only a few new members' records go sooner.
+  // node sends a bounded number of messages.
   Gossip(const Time& now, Duration spacing, View& view, ViewLinks& links)
       : now_(now), spacing_(spacing), view_(view), links_(links) {}
 
@@ -25,8 +25,6 @@ class Gossip {
   void compare(const ViewLink& link);
   // The link gets all news from here on. False if the digests are malformed.
   bool on_digests(const ViewLink& from, std::span<const std::uint64_t> digests);
-  // Tells each link, now and after each comparison, that the view which it was sent is whole.
-  void vouch();
   void on_closed(const ViewLink& link) { open_.erase(link); }
 
   void set_spacing(Duration spacing) { spacing_ = spacing; }
@@ -47,7 +45,6 @@ class Gossip {
   };
 
   void take(const Record& record, Source source);
-  void hurry_if_few();
   void send(const ViewLink& link, std::span<const Record> records);
 
   const Time& now_;
@@ -59,10 +56,7 @@ class Gossip {
   std::vector<Item> tombstones_;  // These two are the news.
   Map<Address, Source> changed_;
   bool has_major_news_ = false;
-  bool vouches_ = false;
   Time sent_at_ = Time::min();
-  int hurried_ = 0;
-  Time hurried_since_ = Time::min();
 };
 
 }  // namespace plasmid::membership

@@ -23,11 +23,6 @@ constexpr Ticks kTellRoomEvery = kTicksPerTimeout;
 
 std::uint8_t rough(std::uint64_t bytes) { return static_cast<std::uint8_t>(std::bit_width(bytes)); }
 
-std::uint64_t digest_of(std::vector<Address> addresses) {
-  std::ranges::sort(addresses);
-  return checksum_of(std::as_bytes(std::span(addresses)));
-}
-
 // Probes could grow with the square of the cluster, so a larger one is quicker to ration them.
 Duration lateness_of_overload(std::size_t members) {
   using std::chrono::milliseconds;
@@ -45,42 +40,62 @@ Membership::Membership(const Options& options, const Time& now, ViewLinks& links
       now_(now),
       links_(links),
       incarnation_(options.incarnation),
-      view_(now, options.most_absent),
+      view_(now, options.most_absent, options.self),
       gossip_(now, gossip_spacing(options.timeout), view_, links),
-      observer_(now, options.timeout, options.self, incarnation_, view_, gossip_, links),
+      observer_(now, options.timeout, options.self, view_, gossip_, links),
       ticker_(options.timeout) {
-  view_.set_listed(options.self, true);
+  view_.merge({.address = options.self});
   for (const std::uint64_t ended : options.ended_lives) bury(options.self, ended);
-  catch_up_.observe(options.is_fixed);
 }
 
 void Membership::expect(std::span<const Address> listed) {
-  const std::vector<Address> before = std::exchange(listed_, {listed.begin(), listed.end()});
-  std::ranges::sort(listed_);
-  if (!has_seeds_) origin_ = digest_of(listed_);
-  is_self_listed_ = listed_.empty() || std::ranges::binary_search(listed_, options_.self);
-  must_speak_ = true;
-  for (const Address& address : before) {
-    if (address != options_.self && !std::ranges::binary_search(listed_, address))
-      view_.set_listed(address, false);
+  is_cluster_of_one_ = listed.empty();
+  for (const Member& member : members()) {
+    const Address& address = member.record.address;
+    if (std::ranges::count(listed, address) == 0) view_.forget(address);
   }
-  for (const Address& address : listed_) {
-    gossip_.say({.address = address});
-    view_.set_listed(address, true);
-  }
+  for (const Address& address : listed) view_.merge({.address = address});
 }
 
-void Membership::set_has_unknown_hosts(bool has) {
-  has_unknown_hosts_ = has;
-  if (options_.is_fixed && !has) note_joined();
+// Every node is told the same, so none passes it on. Digests bring it to those that were not told.
+void Membership::learn(const wire::Life& life) {
+  if (life.incarnation == options_.incarnation) {
+    term_ = life.term;
+    if (life.fate == wire::LifeFate::kMember) lapses_ = life.lapses;
+    if (life.fate == wire::LifeFate::kDisplaced) is_displaced_ = true;
+  }
+  if (options_.is_fixed) return;
+  Record record{.incarnation = life.in_view(),
+                .term = life.term,
+                .lapses = life.lapses,
+                .stamp = life.fate == wire::LifeFate::kMember ? 0 : life.changed_at,
+                .address = life.address,
+                .rack = life.rack};
+  if (life.has_ended()) record.flags = Record::kGone;
+  if (life.fate == wire::LifeFate::kLeft && has_joined_) record.flags |= Record::kStopping;
+  view_.merge(record);
+  must_speak_ = true;
 }
 
-void Membership::join(std::vector<Address> seeds) {
-  has_seeds_ = !seeds.empty();
-  is_own_seed_ = std::ranges::count(seeds, options_.self) > 0;
-  origin_ = digest_of(has_seeds_ ? seeds : listed_);
-  must_speak_ = true;
-  observer_.set_seeds(std::move(seeds));
+void Membership::note_joined(bool is_cluster_of_one) {
+  if (std::exchange(has_joined_, true)) return;
+  is_cluster_of_one_ = is_cluster_of_one;
+  current_at_ = now_;
+  observer_.on_changed();
+}
+
+std::uint32_t Membership::term_of(const Address& address) const {
+  const Member* member = view_.find(address);
+  return member == nullptr ? 0 : member->record.term;
+}
+
+std::vector<Address> Membership::subjects_down() const {
+  std::vector<Address> down = observer_.silent(false);
+  std::erase_if(down, [&](const Address& address) {
+    const Member* member = view_.find(address);
+    return member == nullptr || member->state() != State::kDown;
+  });
+  return down;
 }
 
 void Membership::set_claim(std::uint8_t claim, bool is_made) {
@@ -107,19 +122,8 @@ void Membership::say(std::span<const Record> records) {
   gossip_.send_news();
 }
 
-bool Membership::remove_displaced(const Address& address) {
-  const Member* member = view_.find(address);
-  if (member == nullptr || member->restarted_at > now_ - options_.timeout) return false;
-  const std::vector<std::uint64_t> lives = view_.displaced_at(address);
-  for (const std::uint64_t life : lives) bury(address, life);
-  return !lives.empty();
-}
-
-bool Membership::remove(const Address& address) {
-  remove_displaced(address);
-  const Member* member = view_.find(address);
-  if (member != nullptr) bury(address, member->record.incarnation);
-  return member != nullptr;
+void Membership::remove(const Address& address) {
+  if (const Member* member = view_.find(address)) bury(address, member->record.incarnation);
 }
 
 void Membership::leave() {
@@ -128,71 +132,22 @@ void Membership::leave() {
   gossip_.send_news();
 }
 
-bool Membership::may_leave_unheard() const {
-  if (!observer_.acquaintances().empty()) return true;
-  return std::ranges::any_of(view_.members(), [](const auto& entry) {
-    return entry.second.is_heard_of() && entry.second.state() != State::kGone;
+// To be called before news of other members is taken, and at each flush.
+void Membership::note_contact() {
+  if (std::exchange(was_alone_, is_alone())) current_at_ = now_;
+  lapsed_at_ = lapsed_at();
+  current_at_ = std::max(current_at_, observer_.in_touch_at());
+}
+
+// A firewall can refuse dials too, so a refusal shows that a member has stopped only to a node that
+// reaches the catalog.
+std::vector<Address> Membership::missing() const {
+  std::vector<Address> silent = observer_.silent(!is_catalog_away_);
+  std::erase_if(silent, [this](const Address& address) {
+    const Member* member = view_.find(address);
+    return member == nullptr || member->state() == State::kGone || member->is_retired();
   });
-}
-
-CatchUp::Given Membership::given() const {
-  const auto is_gone = [this](const Address& seed) {
-    const Member* member = view_.find(seed);
-    return member != nullptr && member->state() == State::kGone;
-  };
-  return {.has_seeds = has_seeds_,
-          .is_named = has_seeds_ ? is_own_seed_ || std::ranges::all_of(observer_.seeds(), is_gone)
-                                 : is_self_listed_,
-          .has_unknown_hosts = has_unknown_hosts_,
-          .may_be_awaited = has_seeds_ || !options_.ended_lives.empty()};
-}
-
-void Membership::note_joined() {
-  if (has_joined()) return;
-  catch_up_.note_joined();
-  // After a change of options they may be another cluster's, and are not missed.
-  const bool is_same_cluster = recalled_.origin == origin_of_acquaintances();
-  for (const Address& address : observer_.silent()) {
-    if (is_same_cluster && observer_.is_acquaintance(address) && view_.find(address) == nullptr)
-      gossip_.say({.address = address, .claims = Record::kMadeDo});
-  }
-  observer_.set_acquaintances({});
-  gossip_.vouch();
-}
-
-// To be one's own only seed is the same as to be told of no node.
-std::uint64_t Membership::origin_of_acquaintances() const {
-  return is_own_seed_ && observer_.seeds().empty() ? digest_of(listed_) : origin_;
-}
-
-// With new options it may have been moved to another cluster, unless it is its own only seed: an
-// operator can make any member that.
-std::vector<Address> Membership::acquaintances_to_dial() const {
-  if (recalled_.origin == origin_of_acquaintances()) return recalled_.of_founder();
-  return is_own_seed_ && observer_.seeds().empty() ? recalled_.members : std::vector<Address>();
-}
-
-// Those that --peers does not name come first, and then those that were up last.
-Acquaintances Membership::acquaintances() const {
-  if (!has_joined() && !recalled_.members.empty()) return recalled_;
-  std::vector<Member> others = members();
-  std::erase_if(others, [this](const Member& member) {
-    const Address& address = member.record.address;
-    return address == options_.self || member.state() == State::kGone ||
-           ((member.is_listed || observer_.is_seed(address)) && !member.is_heard_of());
-  });
-  const auto end =
-      others.begin() + std::min<std::ptrdiff_t>(std::ssize(others), Acquaintances::kMost);
-  std::ranges::partial_sort(others, end, std::greater(), [](const Member& member) {
-    const Time up_at = member.is_absent() ? member.absent_since : kNever;
-    return std::tuple(!member.is_listed, up_at, member.hash);
-  });
-  Acquaintances known{.origin = others.empty() ? 0 : origin_of_acquaintances()};
-  for (const Member& member : std::span(others.begin(), end)) {
-    known.members.push_back(member.record.address);
-    if (could_found() && !member.is_listed) ++known.unlisted_of_founder;
-  }
-  return known;
+  return silent;
 }
 
 Time Membership::woke_at() const {
@@ -201,17 +156,14 @@ Time Membership::woke_at() const {
 
 Error Membership::not_caught_up() const {
   constexpr std::size_t kMostNamed = 8;
-  std::vector<Address> missing = catch_up_.missing();
-  if (missing.empty() && !has_joined()) missing = has_seeds_ ? observer_.seeds() : listed_;
+  std::vector<Address> missing = this->missing();
   std::string text = options_.self.to_string() + " cannot answer for the cluster, since it has " +
                      (has_joined() ? "been out of touch" : "not joined it yet");
   for (std::size_t i = 0; i < std::min(missing.size(), kMostNamed); ++i)
     text += (i == 0 ? "; it has no answer from " : ", ") + missing[i].to_string();
   if (missing.size() > kMostNamed)
     text += " and " + std::to_string(missing.size() - kMostNamed) + " more";
-  text += has_joined() || !observer_.acquaintances().empty()
-              ? "; try again, or `plasmid remove` the nodes that will not return"
-              : "; try again, or check its --join and --peers";
+  text += has_joined() ? "; try again" : "; check that the catalog in its --join runs";
   return {ErrorCode::kNodeUnreachable, text};
 }
 
@@ -225,9 +177,12 @@ void Membership::bury(const Address& address, std::uint64_t incarnation, std::ui
 }
 
 bool Membership::on_message(const ViewLink& link, const wire::Message& message) {
-  if (const auto observe = message.as<wire::Observe>()) return on_observe(link, *observe);
+  if (!link.is_dialed && message.as<wire::Observe>()) {
+    callers_[link.peer] = 0;
+    return true;
+  }
   if (!link.is_dialed && !callers_.contains(link.peer)) return false;
-  catch_up_.observe(is_alone());
+  note_contact();
   hang_ups_.erase(link.peer);
   const wire::Cases cases{
       [&](const wire::Heartbeat& heartbeat) {
@@ -251,34 +206,9 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
         gossip_.on_records(link, gossip.items);
         must_speak_ = true;
       },
-      [&](const wire::Joined& /*joined*/) { note_joined(); },
   };
-  return wire::Kinds<wire::Heartbeat, wire::HeartbeatAck, wire::Digests, wire::Gossip,
-                     wire::Joined>::dispatch(message, cases);
-}
-
-// Another cluster with the same secret may have had a member at this address. A node that was told
-// of no cluster may be a seed. Until it meets one, it may also be any member that has not said that
-// it left.
-bool Membership::is_sought(const Address& caller, const wire::Observe& observe) const {
-  const bool was_told_of_none = observer_.seeds().empty() && listed_.size() <= 1 && is_self_listed_;
-  const bool knew_caller = could_found() && std::ranges::count(recalled_.of_founder(), caller) > 0;
-  if (observe.is_seed != 0 && (was_told_of_none || knew_caller)) return true;
-  return observe.sought_origin == 0 || observe.sought_origin == origin_ ||
-         view_.find(caller) != nullptr || observer_.is_seed(caller) ||
-         (observe.has_left == 0 && view_.members().size() == 1 && !has_seeds_);
-}
-
-bool Membership::on_observe(const ViewLink& link, const wire::Observe& observe) {
-  if (link.is_dialed || !is_sought(link.peer, observe)) return false;
-  callers_[link.peer] = 0;
-  must_speak_ = true;
-  const Member* caller = view_.find(link.peer);
-  if (caller != nullptr && caller->is_heard_of() && caller->state() != State::kGone &&
-      caller->record.incarnation != observe.incarnation) {
-    observer_.dial_back(link.peer);
-  }
-  return true;
+  return wire::Kinds<wire::Heartbeat, wire::HeartbeatAck, wire::Digests, wire::Gossip>::dispatch(
+      message, cases);
 }
 
 // A dying process resets the links that have unread heartbeats, so only its subjects may see it
@@ -309,56 +239,37 @@ void Membership::on_reset(const ViewLink& link, bool is_vacant) {
     record.has_crashed = 1;
     if (record.incarnation != 0 && record.incarnation == hang_up->second.first) gossip_.say(record);
   }
-  // An expected member that has yet to start holds nothing.
-  if (const Member* member = view_.find(link.peer);
-      is_vacant && member != nullptr && !member->is_heard_of() && member->state() != State::kGone)
-    gossip_.say({.settled_from = 0, .address = link.peer, .claims = member->record.claims});
   link.is_dialed ? observer_.on_reset(link.peer, is_vacant)
                  : static_cast<void>(callers_.erase(link.peer));
 }
 
-// A second node may have been given this name by mistake, so only one that has been dialed outbids
-// another incarnation. A node that rejoins takes the number below its last: the ids of its owners,
-// which count up from its first, are then still its own.
+// A node that rejoins takes the number below its last: the ids of its owners, which count up from
+// its first, are then still its own. One that is retired waits for the catalog to take it back.
 void Membership::speak_for_self() {
   if (has_left_ || !std::exchange(must_speak_, false)) return;
-  while (incarnation_ == 0 || view_.is_gone(options_.self, incarnation_)) --incarnation_;
   const Member& known = *view_.find(options_.self);
-  const auto has_rejoined_as_known = [&](std::uint64_t ended) {
-    return known.is_heard_of() && known.record.incarnation != incarnation_ &&
-           could_own(known.record.incarnation, OwnerId{ended});
-  };
-  if (std::ranges::any_of(options_.ended_lives, has_rejoined_as_known))
-    bury(options_.self, known.record.incarnation);
-  if (known.is_heard_of() && known.state() != State::kGone &&
-      known.record.incarnation != incarnation_) {
-    rival_ = {known.record.incarnation, now_};
-    if (callers_.empty()) return;
-  }
+  if (term_ != 0 && known.record.term > term_) is_displaced_ = true;
+  if (is_displaced_) return;
+  while (incarnation_ == 0 || view_.is_gone(options_.self, incarnation_)) --incarnation_;
+  if (known.record.lapses > lapses_) return;
   if (counter_ == 0) room_ = rough(free_bytes_);
-  const bool is_guest = !has_seeds_ && !is_self_listed_;
-  Record own{.incarnation = incarnation_,
-             .origin = origin_,
-             .counter = counter_,
-             .address = options_.self,
-             .rack = options_.rack,
-             .room = room_,
-             .flags = static_cast<std::uint8_t>((is_draining_ ? Record::kDraining : 0) |
-                                                (silent_owner_for_ > 0 ? Record::kSilentOwner : 0) |
-                                                (congested_until_ > now_ ? Record::kCongested : 0) |
-                                                (is_guest ? Record::kGuest : 0))};
+  Record own{
+      .incarnation = incarnation_,
+      .term = options_.is_fixed ? 0 : term_,
+      .lapses = lapses_,
+      .counter = counter_,
+      .address = options_.self,
+      .rack = options_.rack,
+      .room = room_,
+      .flags = static_cast<std::uint8_t>((is_draining_ ? Record::kDraining : 0) |
+                                         (silent_owner_for_ > 0 ? Record::kSilentOwner : 0) |
+                                         (congested_until_ > now_ ? Record::kCongested : 0))};
   if (is_stopping_) own.flags |= Record::kStopping;
   own.claims = claims_;
   own.holders = holders_;
   if (own == known.record) return;
   own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
   gossip_.say(own);
-}
-
-bool Membership::has_living_rival() const {
-  const Member& known = *view_.find(options_.self);
-  return known.is_heard_of() && known.record.incarnation != incarnation_ && !known.is_suspect() &&
-         !known.is_absent();
 }
 
 void Membership::fall_behind() { behind_for_ = kBehindFor; }
@@ -424,7 +335,7 @@ void Membership::tick(Duration lateness) {
   if (ticks_ % kTellRoomEvery == 0) room_ = rough(free_bytes_);
   if (counts) view_.tick();
   observer_.tick(is_heartbeat, counts);
-  catch_up_.tick();
+  if (!observer_.hears_anybody() && missing().empty()) current_at_ = now_;
   follow_hang_ups();
   for (auto next = callers_.begin(); counts && next != callers_.end();) {
     const ViewLink link{next->first, false};
@@ -440,17 +351,15 @@ void Membership::tick(Duration lateness) {
 
 Set<Address> Membership::flush() {
   if (has_left_) return {};
-  if (!has_joined()) observer_.set_acquaintances(acquaintances_to_dial());
-  catch_up_.observe(is_alone());
+  note_contact();
   woke_at_ = woke_at();
   if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);
   speak_for_self();
   for (const Record& stand_in : view_.take_stand_ins()) {
     if (!view_.is_gone(stand_in.address, stand_in.incarnation)) gossip_.say(stand_in);
   }
-  if (view_.has_changed() && !is_alone()) observer_.on_changed();
-  observer_.flush();
-  if (!has_joined() && catch_up_.may_found(given())) note_joined();
+  if (view_.has_changed() && has_joined_ && !options_.is_fixed) observer_.on_changed();
+  if (has_joined_ && !options_.is_fixed) observer_.flush();
   gossip_.set_spacing(gossip_spacing(options_.timeout) * (is_behind() ? kSlowerIfBehind : 1));
   gossip_.flush();
   ticker_.run_if(!is_alone(), now_);
@@ -466,9 +375,9 @@ Time Membership::deadline() const {
 std::vector<Member> Membership::members() const {
   std::vector<Member> members;
   for (const auto& [address, member] : view_.members()) {
-    if (counts(member)) members.push_back(member);
+    members.push_back(member);
   }
-  if (members.size() == 1 && listed_.empty() && !has_seeds_) members.clear();
+  if (members.size() == 1 && is_cluster_of_one_) members.clear();
   std::ranges::sort(members, {}, [](const Member& member) { return member.record.address; });
   return members;
 }

@@ -4,8 +4,8 @@
 //     any events;  flush();  send what was queued;  sleep until deadline()
 //
 // The view is advice, and two nodes may disagree for any length of time. Only State::kGone is
-// proof. A node that has nobody to expect, no seed and no caller sends nothing and is never woken.
-// docs/membership.md has the rules.
+// proof. Who is a member is the catalog's word: see catalog::Enrolment. A node that has no other
+// member sends nothing and is never woken. docs/membership.md has the rules.
 #pragma once
 
 #include <map>
@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "cluster/membership/absences.h"
-#include "cluster/membership/acquaintances.h"
-#include "cluster/membership/catch_up.h"
+#include "cluster/membership/observer.h"
 #include "plasmid/error.h"
+#include "wire/member_messages.h"
 
 namespace plasmid::membership {
 
@@ -36,19 +36,13 @@ class Membership {
   // `now` is the caller's clock.
   Membership(const Options& options, const Time& now, ViewLinks& links);
 
-  // The members to expect, which is --peers. Each counts as up until it is found down. One that is
-  // taken off the list is left out of this node's roster until it restarts.
+  // Replaces the members of a fixed roster.
   void expect(std::span<const Address> listed);
-  // Any members, through which to find the others, which is --join.
-  void join(std::vector<Address> seeds);
-  // What its last life knew. It founds no cluster alone while one of those members is silent.
-  void recall(Acquaintances acquaintances) { recalled_ = std::move(acquaintances); }
-  // What its next life should recall.
-  Acquaintances acquaintances() const;
-  // Those of its last life's, until it has joined.
-  const std::vector<Address>& awaited_acquaintances() const { return observer_.acquaintances(); }
-  // Some hosts in those options were not found, and so are in neither list.
-  void set_has_unknown_hosts(bool has);
+  // What the catalog has recorded, of this node or of another.
+  void learn(const wire::Life& life);
+  // The catalog has admitted this node, and has told it of all members.
+  void note_joined(bool is_cluster_of_one);
+  void set_catalog_away(bool is_away) { is_catalog_away_ = is_away; }
   // What this node says of itself.
   void set_draining(bool is_draining) {
     must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
@@ -61,7 +55,7 @@ class Membership {
   void say(std::span<const Record> records);
   bool has_claimed(std::uint8_t claim) const { return (claims_ & claim) == claim; }
   void note_job(std::uint32_t stamp) { view_.note_job(stamp); }
-  // Dials an address once, since a new life there may know of no member.
+  // Dials an address once, out of turn.
   void look_for(const Address& address) {
     if (!options_.is_fixed) observer_.dial_once(address);
   }
@@ -76,22 +70,11 @@ class Membership {
   // promptly.
   void note_crowd();
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
-  // Puts a seed or an acquaintance in the view though it has never answered, so that it can be
-  // removed.
-  void expect_if_seed(const Address& address) {
-    if (observer_.is_seed(address) || observer_.is_acquaintance(address))
-      gossip_.say({.address = address});
-  }
-  // Declares all the member's incarnations gone. False if the view has no such member.
-  bool remove(const Address& address);
-  // The same for those that the present one has displaced. False if there are none, or if it has
-  // not had the name for a timeout, since two living nodes keep displacing each other.
-  bool remove_displaced(const Address& address);
+  // Declares the member's present incarnation gone.
+  void remove(const Address& address);
   // Declares this node gone, and queues that at once. REQUIRES: its workers' owners have ended, or
   // will never be heard from again.
   void leave();
-  // After leave(): other members may live, so its next life may have to tell them.
-  bool may_leave_unheard() const;
 
   // False if the link must be reset, as for a breach of the protocol.
   [[nodiscard]] bool on_message(const ViewLink& link, const wire::Message& message);
@@ -116,24 +99,29 @@ class Membership {
 
   // It differs from Options::incarnation once this node has been told that it is gone.
   std::uint64_t incarnation() const { return incarnation_; }
-  // The last other incarnation that the view had at this node's name.
-  struct Rival {
-    std::uint64_t incarnation = 0;
-    Time seen_at = Time::min();
-  };
-  const Rival& rival() const { return rival_; }
-  bool is_displaced() const {
-    return view_.find(options_.self)->record.incarnation != incarnation_;
+  // Zero until the catalog has admitted it.
+  std::uint32_t term() const { return term_; }
+  // That of the latest life at the address, or zero.
+  std::uint32_t term_of(const Address& address) const;
+  Set<Address> take_succeeded() { return view_.take_succeeded(); }
+  // Another node has been given its name. That is final.
+  bool is_displaced() const { return is_displaced_; }
+  bool has_joined() const { return has_joined_; }
+  // It has compared its view with those of its subjects, or has tried to.
+  bool has_tried_subjects() const {
+    return has_joined_ && (is_alone() || observer_.has_tried_all());
   }
-  // It is there now, and its observers have nothing against it.
-  bool has_living_rival() const;
-  // See CatchUp for these four.
-  bool has_joined() const { return catch_up_.has_joined(); }
-  bool is_caught_up() const { return catch_up_.is_caught_up(); }
-  Time lapsed_at() const { return catch_up_.lapsed_at(); }
+  // It has joined, and some member has lately answered it, or no other runs.
+  bool is_caught_up() const {
+    return has_joined_ && lapsed_at() <= now_ - ticks_length(options_.timeout, kBriefly);
+  }
+  // The last moment at which others may have had it down, and so have passed it over.
+  Time lapsed_at() const { return is_silent_for(kDownAfter) ? now_ : lapsed_at_; }
+  // The members that it observes, and has down.
+  std::vector<Address> subjects_down() const;
   // Or it may be on the smaller side of a cut.
   bool is_long_out_of_touch() const {
-    return catch_up_.is_long_out_of_touch() || may_be_outnumbered(view_);
+    return is_silent_for(kGiveUpAfter + kBriefly) || may_be_outnumbered(view_);
   }
   // When this node last resumed from a pause so long that others may have passed it over.
   Time woke_at() const;
@@ -166,22 +154,19 @@ class Membership {
   std::uint64_t dials() const { return observer_.dials(); }
 
  private:
-  bool on_observe(const ViewLink& link, const wire::Observe& observe);
-  bool is_sought(const Address& caller, const wire::Observe& observe) const;
-  void note_joined();
-  bool could_found() const { return is_own_seed_ || !has_seeds_; }
-  std::uint64_t origin_of_acquaintances() const;
-  std::vector<Address> acquaintances_to_dial() const;
+  bool is_silent_for(Ticks ticks) const {
+    return has_joined_ && !was_alone_ && current_at_ < now_ - ticks_length(options_.timeout, ticks);
+  }
+  void note_contact();
+  std::vector<Address> missing() const;
   void follow_hang_ups();
-  CatchUp::Given given() const;
   void bury(const Address& address, std::uint64_t incarnation, std::uint8_t flags = Record::kGone);
   void note_lateness(Duration lateness);
   void say_it_is_slow();
   void tick(Duration lateness);
   void speak_for_self();
   bool is_alone() const {
-    return options_.is_fixed || (view_.members().size() == 1 && !has_seeds_ && callers_.empty() &&
-                                 observer_.acquaintances().empty());
+    return options_.is_fixed || !has_joined_ || (view_.members().size() == 1 && callers_.empty());
   }
 
   const Options options_;
@@ -191,7 +176,6 @@ class Membership {
   View view_;
   Gossip gossip_;
   Observer observer_;
-  CatchUp catch_up_{now_, options_.timeout, view_, observer_};
   Ticker ticker_;
   Ticks ticks_ = 0;
   Ticks behind_for_ = 0;         // Counts down from the last tick that came late.
@@ -205,18 +189,19 @@ class Membership {
   std::size_t slow_connections_ = 0;  // In this timeout.
   Ticks silent_owner_for_ = 0;        // Counts down.
   std::map<Address, Ticks> callers_;  // Who has dialed this node, and for how long it is silent.
-  std::vector<Address> listed_;
-  Acquaintances recalled_;
-  std::uint64_t origin_ = 0;  // As in a record.
-  bool has_seeds_ = false;
-  bool is_own_seed_ = false;
-  bool has_unknown_hosts_ = false;
+  std::uint32_t term_ = 0;
+  std::uint32_t lapses_ = 0;
+  bool has_joined_ = options_.is_fixed;
+  bool is_cluster_of_one_ = options_.is_fixed;
+  bool is_displaced_ = false;
+  bool is_catalog_away_ = false;
+  bool was_alone_ = true;  // At the last look. It has no ticks then.
+  Time current_at_ = Time::min();
+  Time lapsed_at_ = Time::min();
   bool is_draining_ = false;
   bool is_stopping_ = false;
   bool has_left_ = false;
-  bool is_self_listed_ = true;  // Or there is no list.
-  bool must_speak_ = true;      // Its own record in the view may be out of date.
-  Rival rival_;
+  bool must_speak_ = true;  // Its own record in the view may be out of date.
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
   std::uint8_t claims_ = 0;

@@ -10,13 +10,10 @@ using std::chrono::milliseconds;
 
 // A link outlasts the need for it, so that a refutation or a reshuffle of the rings costs no dial.
 constexpr Ticks kLinger = kSilentAfter + 2;
-// Of dials in one lane. Each may hold a few sockets until it times out.
+// Each may hold a few sockets until it times out.
 constexpr std::size_t kMostDialsToAbsent = 4;
-// A member that has left is dialed again after this fraction of its absence.
-constexpr int kDialsInAbsence = 64;
 // Views that keep changing are compared in full after this many answers, even so.
 constexpr Ticks kLongestDifference = 30;
-constexpr std::uint64_t kUnknownOrigin = 1;
 
 // Where a member stands on a ring. This is SplitMix64.
 std::uint64_t place_on(std::size_t ring, std::uint64_t hash) {
@@ -26,40 +23,17 @@ std::uint64_t place_on(std::size_t ring, std::uint64_t hash) {
   return hash ^ (hash >> 31U);
 }
 
-// Nobody is expected at such an address, unless this node lists it.
-bool is_given_up(const Member& member) {
-  return !member.is_listed && member.is_absent() && !member.is_heard_of();
-}
-
-bool has_left(const Member* member) {
-  return member != nullptr && !member->is_listed && member->state() == State::kGone;
-}
-
 }  // namespace
 
-Observer::Observer(const Time& now, Duration timeout, const Address& self,
-                   const std::uint64_t& incarnation, View& view, Gossip& gossip, ViewLinks& links)
+Observer::Observer(const Time& now, Duration timeout, const Address& self, View& view,
+                   Gossip& gossip, ViewLinks& links)
     : now_(now),
       tick_(tick_length(timeout)),
       pause_(std::min<Duration>(tick_, milliseconds(500))),
       self_(self),
-      incarnation_(incarnation),
       view_(view),
       gossip_(gossip),
       links_(links) {}
-
-void Observer::set_seeds(std::vector<Address> seeds) {
-  seeds_ = std::move(seeds);
-  std::erase(seeds_, self_);
-  std::ranges::sort(seeds_);
-  if (!seeds_.empty()) on_changed();
-}
-
-void Observer::dial_back(const Address& address) {
-  Watch& watch = watches_[address];
-  const bool has_budget = budget_spent_until_ < now_ + std::chrono::seconds(1);
-  if (watch.stage == Stage::kClosed && has_budget) dial(address, watch);
-}
 
 // Choosing takes a pass over all members, so it is not done for each of a burst of changes.
 void Observer::plan_by(Time time) {
@@ -87,7 +61,7 @@ void Observer::choose_subjects() {
   for (std::size_t ring = 0; ring < kRings; ++ring) origin[ring] = place_on(ring, own);
   const auto for_each_distance = [&](auto visit) {
     for (const auto& [address, member] : view_.members()) {
-      if (member.hash == own || is_given_up(member)) continue;
+      if (member.hash == own || member.state() == State::kGone) continue;
       for (std::size_t ring = 0; ring < kRings; ++ring) {
         visit(member, ring, place_on(ring, member.hash) - origin[ring]);
       }
@@ -103,33 +77,11 @@ void Observer::choose_subjects() {
     if (distance <= reach[ring]) watches_[member.record.address].rings |= 1U << ring;
   });
   for (auto& [address, watch] : watches_) watch.is_wanted = watch.rings != 0;
-  choose_seeds();
 }
 
-// A seed that has restarted knows nobody, and one beyond a partition leads to the other side.
-void Observer::choose_seeds() {
-  for (const Address& seed : seeds_) {
-    const Member* member = view_.find(seed);
-    if (member == nullptr || member->is_absent()) watches_[seed].is_wanted = true;
-  }
-  for (const Address& address : acquaintances_) watches_[address].is_wanted = true;
-}
-
-Observer::Lane Observer::lane_of(const Address& address, const Member* member) const {
-  if (member == nullptr || is_seed(address)) return kSeeds;
-  if (!member->is_heard_of()) return kNeverHeard;
-  return member->state() == State::kGone ? kLeft : kFoundDown;
-}
-
-// The members that are thought to be alive come first. The absent take turns, one of each lane in
-// each pause. One that has been away half as long as another has twice the turns.
+// The members that are thought to be alive come first. The absent take turns, one in each pause.
+// One that has been away half as long as another has twice the turns.
 void Observer::dial_some() {
-  struct Line {
-    std::size_t dialing = 0;
-    double urgency = 0;
-    std::pair<const Address, Watch>* next = nullptr;
-  };
-  std::array<Line, kLanes> lines{};
   const Duration cost = Duration(std::chrono::seconds(1)) / kDialsPerSecond;
   const auto dial_at = [&](Time time, auto& subject) {
     if (budget_spent_until_ + cost > now_ + std::chrono::seconds(1))
@@ -137,30 +89,29 @@ void Observer::dial_some() {
     time <= now_ ? dial(subject.first, subject.second) : plan_by(time);
     return time <= now_;
   };
+  std::size_t dialing = 0;
+  double most_urgency = 0;
+  std::pair<const Address, Watch>* next = nullptr;
   for (auto& subject : watches_) {
     const Watch& watch = subject.second;
     const Member* member = view_.find(subject.first);
     const bool is_absent = member != nullptr && member->is_absent();
-    const Lane lane = lane_of(subject.first, member);
-    Line& line = lines[lane];
-    if (is_absent && watch.stage == Stage::kDialing) ++line.dialing;
+    if (is_absent && watch.stage == Stage::kDialing) ++dialing;
     if (!watch.is_wanted || watch.stage != Stage::kClosed) continue;
-    const Duration absence = is_absent && lane != kSeeds ? now_ - member->absent_since : Duration();
-    const Time due =
-        watch.dialed_at + std::max(pause_, has_left(member) ? absence / kDialsInAbsence : pause_);
+    const Time due = watch.dialed_at + pause_;
     if (due > now_ || (!is_absent && !watch.has_refused)) {
       dial_at(due, subject);
       continue;
     }
+    const Duration absence = is_absent ? now_ - member->absent_since : Duration();
     const std::chrono::duration<double> waited = now_ - std::max(watch.dialed_at, Time());
     const double urgency = waited / (absence + (kTicksPerTimeout * pause_));
-    if (line.next == nullptr || urgency > line.urgency) line = {line.dialing, urgency, &subject};
+    if (next != nullptr && urgency <= most_urgency) continue;
+    most_urgency = urgency;
+    next = &subject;
   }
-  for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    if (lines[lane].next == nullptr || lines[lane].dialing >= kMostDialsToAbsent) continue;
-    if (dial_at(lane_rests_until_[lane], *lines[lane].next))
-      plan_by(lane_rests_until_[lane] = now_ + pause_);
-  }
+  if (next != nullptr && dialing < kMostDialsToAbsent && dial_at(absent_rest_until_, *next))
+    plan_by(absent_rest_until_ = now_ + pause_);
 }
 
 void Observer::dial(const Address& address, Watch& watch) {
@@ -170,20 +121,9 @@ void Observer::dial(const Address& address, Watch& watch) {
   watch.stage = Stage::kDialing;
   watch.dialed_at = now_;
   watch.link_silent_for = watch.differed_for = watch.digests = 0;
-  wire::append(links_.outbox({address, true}), greeting_for(address));
+  wire::append(links_.outbox({address, true}), wire::Observe{});
   gossip_.compare({address, true});
   send_heartbeat(address, watch);
-}
-
-// Only at a configured address that has never had a member is any cluster welcome.
-wire::Observe Observer::greeting_for(const Address& address) const {
-  const Member* known = view_.find(address);
-  if (known != nullptr && known->is_heard_of()) {
-    return {incarnation_, std::max(known->origin, kUnknownOrigin), has_left(known),
-            is_seed(address)};
-  }
-  if (is_acquaintance(address) && !is_seed(address)) return {incarnation_, kUnknownOrigin, 1};
-  return {incarnation_};
 }
 
 void Observer::send_heartbeat(const Address& address, Watch& watch) {
@@ -247,19 +187,20 @@ bool Observer::has_tried_all() const {
   });
 }
 
-std::vector<Address> Observer::silent() const {
+std::vector<Address> Observer::silent(bool but_vacant) const {
   std::vector<Address> silent;
   for (const auto& [address, watch] : watches_) {
-    if (watch.is_wanted && !watch.is_vacant && !watch.answers()) silent.push_back(address);
+    if (watch.is_wanted && !(but_vacant && watch.is_vacant) && !watch.answers())
+      silent.push_back(address);
   }
   return silent;
 }
 
 std::size_t Observer::unconnected() const {
-  return std::ranges::count_if(watches_, [this](const auto& subject) {
-    return subject.second.is_wanted && subject.second.stage != Stage::kOpen &&
-           (is_seed(subject.first) || !has_left(view_.find(subject.first)));
+  const std::size_t count = std::ranges::count_if(watches_, [](const auto& subject) {
+    return subject.second.is_wanted && subject.second.stage != Stage::kOpen;
   });
+  return count == 0 && must_choose_ ? 1 : count;
 }
 
 // TCP ends a connection that is cut. Only one that a proxy or a frozen peer keeps up needs closing.

@@ -5,7 +5,6 @@
 // which replaces a dead observer without any message.
 #pragma once
 
-#include <array>
 #include <map>
 #include <vector>
 
@@ -20,23 +19,9 @@ inline constexpr int kDialsPerSecond = 20;
 
 class Observer {
  public:
-  Observer(const Time& now, Duration timeout, const Address& self, const std::uint64_t& incarnation,
-           View& view, Gossip& gossip, ViewLinks& links);
+  Observer(const Time& now, Duration timeout, const Address& self, View& view, Gossip& gossip,
+           ViewLinks& links);
 
-  // Each is dialed for as long as the view lacks it, or has it down or gone.
-  void set_seeds(std::vector<Address> seeds);
-  const std::vector<Address>& seeds() const { return seeds_; }
-  bool is_seed(const Address& address) const { return std::ranges::binary_search(seeds_, address); }
-  // Each is dialed like a seed, to see whether anything may still run there.
-  void set_acquaintances(const std::vector<Address>& members) {
-    if (std::exchange(acquaintances_, members) != members) on_changed();
-  }
-  const std::vector<Address>& acquaintances() const { return acquaintances_; }
-  bool is_acquaintance(const Address& address) const {
-    return std::ranges::count(acquaintances_, address) > 0;
-  }
-  // Dials an address at which the view has another incarnation than the one that has just spoken.
-  void dial_back(const Address& address);
   // Dials out of turn, unless there is a link already. The link closes after a few ticks.
   void dial_once(const Address& address) {
     if (Watch& watch = watches_[address]; watch.stage == Stage::kClosed) dial(address, watch);
@@ -63,17 +48,14 @@ class Observer {
   bool hears_anybody() const;
   // Each subject has answered, or has had its time to.
   bool has_tried_all() const;
-  // The subjects that do not answer, but for those where nothing listens.
-  std::vector<Address> silent() const;
-  // The members that it should watch, and has no working link to.
+  // The subjects that do not answer. `but_vacant` leaves out those where nothing listens.
+  std::vector<Address> silent(bool but_vacant) const;
+  // The members that it should watch, and has no working link to. Not zero until it has chosen.
   std::size_t unconnected() const;
   std::uint64_t dials() const { return dials_; }
 
  private:
   enum class Stage : std::uint8_t { kClosed, kDialing, kOpen };
-
-  // The absent are dialed in lanes, so that a crowd in one cannot keep another waiting.
-  enum Lane : std::uint8_t { kSeeds, kLeft, kFoundDown, kNeverHeard, kLanes };
 
   struct Watch {
     bool answers() const { return stage == Stage::kOpen && owed_for < kSilentAfter; }
@@ -97,12 +79,9 @@ class Observer {
 
   void plan_by(Time time);
   void choose_subjects();
-  void choose_seeds();
   bool is_passed_over(const Member& member) const;
-  Lane lane_of(const Address& address, const Member* member) const;
   void dial_some();
   void dial(const Address& address, Watch& watch);
-  wire::Observe greeting_for(const Address& address) const;
   void send_heartbeat(const Address& address, Watch& watch);
   void count_silence(const Address& address, Watch& watch);
   void close(const Address& address, Watch& watch);
@@ -111,18 +90,15 @@ class Observer {
   const Duration tick_;
   const Duration pause_;  // Between two dials to one address, and between any two to the absent.
   const Address self_;
-  const std::uint64_t& incarnation_;
   View& view_;
   Gossip& gossip_;
   ViewLinks& links_;
-  std::vector<Address> seeds_;
-  std::vector<Address> acquaintances_;
   std::map<Address, Watch> watches_;
   bool must_choose_ = false;
   Time plan_at_ = kNever;
   Time planned_at_ = Time::min();
   Time budget_spent_until_ = Time::min();
-  std::array<Time, kLanes> lane_rests_until_{};
+  Time absent_rest_until_{};
   Time in_touch_at_ = Time::min();
   std::uint64_t dials_ = 0;
 };

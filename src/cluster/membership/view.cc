@@ -11,10 +11,11 @@ bool has_majority(const Record& record) { return std::popcount(record.accusers) 
 
 std::uint64_t hash_of(const Address& address) { return checksum_of(bytes_of(address)); }
 
-// Any total order would do, as long as each member's own counter comes first.
+// After the first three, any total order would do.
 auto rank_of(const Record& record) {
-  return std::tuple(record.counter, record.incarnation, record.flags & ~Record::kDown, record.rack,
-                    record.room, record.claims, record.origin, record.holders.bits);
+  return std::tuple(record.term, record.lapses, record.counter, record.incarnation,
+                    record.flags & ~Record::kDown, record.rack, record.room, record.claims,
+                    record.holders.bits);
 }
 
 // A life that ended while it was silent may have saved more than it could tell.
@@ -29,7 +30,7 @@ void inherit(Record& tombstone, const Record& life) {
 
 State Member::state() const {
   if (record.has(Record::kGone)) return State::kGone;
-  if (record.has(Record::kDown)) return State::kDown;
+  if (record.has(Record::kDown) || is_retired()) return State::kDown;
   if (record.has(Record::kDraining)) return State::kDraining;
   return has_majority(record) ? State::kSuspect : State::kUp;
 }
@@ -41,11 +42,13 @@ std::uint64_t Member::room() const {
 }
 
 const Member* View::find(const Address& address) const {
-  const auto found = members_.find(address);
-  return found == members_.end() ? nullptr : &found->second;
+  if (const auto found = members_.find(address); found != members_.end()) return &found->second;
+  const auto found = retired_.find(address);
+  return found == retired_.end() ? nullptr : &found->second;
 }
 
 Member& View::member_at(const Address& address) {
+  if (Member* retired = find_in(retired_, address)) return *retired;
   const auto [entry, is_new] = members_.try_emplace(address);
   if (is_new) {
     entry->second = {.record = {.address = address}, .hash = hash_of(address)};
@@ -65,10 +68,11 @@ View::News View::merge(Record record) {
   if (is_gone(record.address, record.incarnation)) return add_to_tombstone(record);
   const Member* known = find(record.address);
   const Record old = known == nullptr ? Record{} : known->record;
-  if (old.has(Record::kGone) ? record.incarnation == 0 : rank_of(record) < rank_of(old)) {
+  if (old.has(Record::kGone) ? record.incarnation == 0 || record.term < old.term
+                             : rank_of(record) < rank_of(old)) {
     return News::kNone;
   }
-  const bool is_first = old.incarnation == 0 && record.has(Record::kDown);
+  const bool is_first = old.counter == 0 && record.counter > 0 && record.has(Record::kDown);
   record.flags &= ~Record::kDown;
   if (known != nullptr && rank_of(record) == rank_of(old)) {
     record.accusers |= old.accusers;
@@ -84,22 +88,24 @@ View::News View::merge(Record record) {
   if (falls && record.settled_from == UINT32_MAX)
     record.stamp = std::max(record.stamp, job_stamp_ + 1);
   replace(member_at(record.address), record);
+  refile(record.address);
   forget_oldest();
   const bool is_minor = known != nullptr && record.incarnation == old.incarnation &&
-                        record.accusers == old.accusers && record.flags == old.flags &&
-                        record.claims == old.claims && record.settled_from == old.settled_from &&
-                        record.holders == old.holders && record.has_crashed == old.has_crashed;
+                        record.lapses == old.lapses && record.accusers == old.accusers &&
+                        record.flags == old.flags && record.claims == old.claims &&
+                        record.settled_from == old.settled_from && record.holders == old.holders &&
+                        record.has_crashed == old.has_crashed;
   return is_minor ? News::kMinor : News::kMajor;
 }
 
-Record View::tombstone_of(const Address& address, std::uint64_t incarnation,
-                          std::uint32_t stamp) const {
-  const auto unsettled = unsettled_.find({address, incarnation});
+Record View::tombstone_of(const Life& life, const Tombstone& kept) const {
+  const auto unsettled = unsettled_.find(life);
   if (unsettled != unsettled_.end()) return unsettled->second;
-  return {.incarnation = incarnation,
-          .stamp = stamp,
+  return {.incarnation = life.second,
+          .term = kept.term,
+          .stamp = kept.stamp,
           .settled_from = 0,
-          .address = address,
+          .address = life.first,
           .flags = Record::kGone};
 }
 
@@ -115,11 +121,15 @@ View::News View::add_to_tombstone(const Record& record) {
 
 View::News View::bury(const Record& tombstone) {
   const Address& address = tombstone.address;
-  const auto [entry, is_new] = tombstones_.try_emplace({address, tombstone.incarnation}, 0);
-  const Record before = tombstone_of(address, tombstone.incarnation, entry->second);
+  const auto [entry, is_new] = tombstones_.try_emplace({address, tombstone.incarnation});
+  const Record before = tombstone_of(entry->first, entry->second);
   Member& member = member_at(address);
   Record kept = before;
-  kept.stamp = entry->second = std::max(entry->second, tombstone.stamp);
+  kept.stamp = std::max(before.stamp, tombstone.stamp);
+  kept.term = std::max(before.term, tombstone.term);
+  if (member.record.incarnation == kept.incarnation)
+    kept.term = std::max(kept.term, member.record.term);
+  entry->second = {kept.stamp, kept.term};
   kept.settled_from = std::min(tombstone.settled_from, is_new ? UINT32_MAX : before.settled_from);
   if (member.record.incarnation == kept.incarnation)
     kept.settled_from = std::min(kept.settled_from, member.record.settled_from);
@@ -138,12 +148,14 @@ View::News View::bury(const Record& tombstone) {
   if (is_new || kept.settled_from != before.settled_from || kept.holders != before.holders ||
       kept.claims != before.claims)
     changed_.insert(address);
-  displaced_.erase(entry->first);
   if (is_new && tombstone.has(Record::kStopping)) member.handed_on_at = now_;
-  if (member.origin == 0) member.origin = tombstone.origin;
   if (tombstone.has(Record::kStopping) && member.record.incarnation == kept.incarnation)
     member.stopping_since = std::min(member.stopping_since, now_);
-  if (!member.is_heard_of() || member.record.incarnation == kept.incarnation) replace(member, kept);
+  if (!member.is_heard_of() || member.record.incarnation == kept.incarnation ||
+      member.record.term < kept.term) {
+    replace(member, kept);
+  }
+  refile(address);
   forget_oldest();
   return is_news && is_gone(address, kept.incarnation) ? News::kMajor : News::kNone;
 }
@@ -153,12 +165,14 @@ void View::replace(Member& member, const Record& record) {
   const Member before = member;
   if (!before.record.has(Record::kGone)) account(before.record, false);
   member.record = record;
-  if (record.origin != 0) member.origin = record.origin;
   if (!record.has(Record::kGone)) account(record, true);
   const bool is_same_life = before.record.incarnation == record.incarnation;
   if (before.record.has(Record::kDraining) && (!is_same_life || record.has(Record::kGone)))
     member.handed_on_at = now_;
   if (!is_same_life) note_displaced(before.record, record);
+  if (before.record.term != 0 && before.record.term < record.term &&
+      !before.record.has(Record::kGone))
+    succeeded_.insert(record.address);
   if (!is_same_life) member.stopping_since = kNever;
   if (record.has(Record::kStopping))
     member.stopping_since = std::min(member.stopping_since, is_same_life ? now_ : Time::min());
@@ -173,22 +187,26 @@ void View::replace(Member& member, const Record& record) {
       could_own(record.incarnation, OwnerId{before.record.incarnation})) {
     member.returned_at = now_;
   }
-  if (!is_same_life && !member.is_absent() && before.is_heard_of()) {
-    member.was_unlisted = false;
-    member.restarted_at = now_;
-  }
+  if (!is_same_life && !member.is_absent() && before.is_heard_of()) member.restarted_at = now_;
   if (!is_same_life || before.state() != member.state() ||
       before.record.settled_from != record.settled_from ||
       (member.is_suspect() && before.record.has_crashed != record.has_crashed) ||
-      before.record.has(Record::kGuest) != record.has(Record::kGuest)) {
+      before.record.lapses != record.lapses) {
     changed_.insert(record.address);
   }
 }
 
+void View::refile(const Address& address) {
+  const bool is_retired = find(address)->is_retired() && address != self_;
+  auto& from = is_retired ? members_ : retired_;
+  const auto misplaced = from.find(address);
+  if (misplaced == from.end()) return;
+  (is_retired ? retired_ : members_).insert(*misplaced);
+  from.erase(misplaced);
+}
+
 void View::note_displaced(const Record& before, const Record& after) {
-  displaced_.erase({after.address, after.incarnation});
   if (before.incarnation == 0 || after.incarnation == 0 || before.has(Record::kGone)) return;
-  displaced_.emplace(before.address, before.incarnation);
   if (before.settled_from != 0) {
     stand_ins_.push_back({.incarnation = ~before.incarnation + (has_majority(before) ? 1 : 0),
                           .stamp = last_stamp_,
@@ -197,14 +215,6 @@ void View::note_displaced(const Record& before, const Record& after) {
                           .flags = Record::kGone});
     inherit(stand_ins_.back(), before);
   }
-  if (displaced_.size() > most_absent_) displaced_.erase(displaced_.begin());
-}
-
-std::vector<std::uint64_t> View::displaced_at(const Address& address) const {
-  std::vector<std::uint64_t> lives;
-  auto life = displaced_.lower_bound({address, 0});
-  for (; life != displaced_.end() && life->first == address; ++life) lives.push_back(life->second);
-  return lives;
 }
 
 void View::account(const Record& record, bool is_added) {
@@ -213,30 +223,36 @@ void View::account(const Record& record, bool is_added) {
   const std::uint64_t checksum = checksum_of(bytes_of(shared));
   digests_[hash_of(record.address) % kParts] ^= checksum;
   digest_ ^= checksum;
-  if (!record.has(Record::kGone) && !has_majority(record)) return;
+  if (!record.has(Record::kGone) && !record.is_retired()) return;
   const Absence absence{record.stamp, record.address, record.incarnation,
                         record.has(Record::kGone)};
   is_added ? static_cast<void>(absences_.insert(absence))
            : static_cast<void>(absences_.erase(absence));
 }
 
-// A listed member is expected anew, and so is soon found down again.
 void View::forget_oldest() {
   while (absences_.size() > most_absent_) {
     const auto [stamp, address, incarnation, is_tombstone] = *absences_.begin();
+    absences_.erase(absences_.begin());
     if (is_tombstone) {
-      tombstones_.erase({address, incarnation});
-      account(tombstone_of(address, incarnation, stamp), false);
-      unsettled_.erase({address, incarnation});
+      const auto tombstone = tombstones_.find({address, incarnation});
+      account(tombstone_of(tombstone->first, tombstone->second), false);
+      unsettled_.erase(tombstone->first);
+      tombstones_.erase(tombstone);
     }
-    Member* member = find_in(members_, address);
-    if (member == nullptr || member->record.incarnation != incarnation) continue;
-    replace(*member, {.address = address});
-    changed_.insert(address);
-    if (member->is_listed) continue;
-    account(member->record, false);
-    members_.erase(address);
+    const Member* member = find(address);
+    if (member != nullptr && member->record.incarnation == incarnation) forget(address);
   }
+}
+
+void View::forget(const Address& address) {
+  const Member* member = find(address);
+  if (member == nullptr || address == self_) return;
+  if (member->state() != State::kGone) account(member->record, false);
+  members_.erase(address);
+  retired_.erase(address);
+  suspected_for_.erase(address);
+  changed_.insert(address);
 }
 
 void View::tick() {
@@ -250,13 +266,6 @@ void View::tick() {
     record.flags |= Record::kDown;
     replace(member, record);
   }
-}
-
-void View::set_listed(const Address& address, bool is_listed) {
-  Member& member = member_at(address);
-  if (std::exchange(member.is_listed, is_listed) == is_listed) return;
-  member.was_unlisted = !is_listed;
-  changed_.insert(address);
 }
 
 bool View::has_ended(const Address& node, OwnerId owner) const {
@@ -278,13 +287,13 @@ std::vector<Record> View::records_unlike(const Digests& theirs) const {
   const auto differs = [&](std::uint64_t hash) {
     return digests_[hash % kParts] != theirs[hash % kParts];
   };
-  for (const auto& [life, stamp] : tombstones_) {
-    if (!differs(hash_of(life.first))) continue;
-    records.push_back(tombstone_of(life.first, life.second, stamp));
-    if (const Member* member = find(life.first)) records.back().origin = member->origin;
+  for (const auto& [life, kept] : tombstones_) {
+    if (differs(hash_of(life.first))) records.push_back(tombstone_of(life, kept));
   }
-  for (const auto& [address, member] : members_) {
-    if (differs(member.hash) && member.state() != State::kGone) records.push_back(member.record);
+  for (const auto* table : {&members_, &retired_}) {
+    for (const auto& [address, member] : *table) {
+      if (differs(member.hash) && member.state() != State::kGone) records.push_back(member.record);
+    }
   }
   return records;
 }

@@ -38,29 +38,22 @@ struct Member {
   bool is_suspect() const;  // Most of its observers accuse it.
   bool is_absent() const { return state() >= State::kDown; }
   bool is_heard_of() const { return record.incarnation != 0; }
-  // Whether it belongs to this node's cluster, in whatever state. Those that do not are guests,
-  // addresses that only other nodes expect, and nodes taken out of --peers.
-  bool counts() const {
-    return is_listed || (is_heard_of() && !was_unlisted && !record.has(Record::kGuest));
-  }
-  // That includes guests, delisted nodes, and those that a restarted seed remembers.
-  bool may_hold_any() const { return is_heard_of() || is_listed || record.claims != 0; }
-  bool may_answer() const { return !is_absent() && may_hold_any(); }
+  // The catalog has retired it, or given its name away. It is then down too.
+  bool is_retired() const { return record.is_retired(); }
+  bool counts() const { return !is_retired(); }
+  bool may_hold_any() const { return true; }
+  bool may_answer() const { return !is_absent(); }
   // Between half of its free bytes and all of them.
   std::uint64_t room() const;
 
   Record record;                    // With kDown if this node has it down.
   std::uint64_t hash = 0;           // Of the address.
-  std::uint64_t origin = 0;         // Of its last record that was no tombstone.
   Time absent_since{};              // When this node found it down or gone.
   Time restarted_at = Time::min();  // When this node last saw a new incarnation replace another.
   Time stopping_since = kNever;     // When it said so, or left. Time::min() if that is not known.
   Time accounted_at = Time::min();  // When this life last answered, or nothing listened there.
-  Time vacant_at = Time::min();     // When a dial last found that nothing listens there.
   Time handed_on_at = Time::min();  // When it last saw a life here end that had been draining.
   Time returned_at = Time::min();   // When it last saw this incarnation come back from an absence.
-  bool is_listed = false;           // It is in this node's --peers.
-  bool was_unlisted = false;        // It has been taken out of them.
 };
 
 class View {
@@ -71,8 +64,10 @@ class View {
   // What a record has changed. Minor news, such as of free room, can wait for a heartbeat.
   enum class News : std::uint8_t { kNone, kMinor, kMajor };
 
-  // Beyond `most_absent` suspects and tombstones, the oldest are forgotten.
-  View(const Time& now, std::size_t most_absent) : now_(now), most_absent_(most_absent) {}
+  // Beyond `most_absent` retired members and tombstones, the oldest are forgotten. `self` is always
+  // among members().
+  View(const Time& now, std::size_t most_absent, const Address& self = {})
+      : now_(now), most_absent_(most_absent), self_(self) {}
 
   News merge(Record record);
   // For a new accusation or tombstone.
@@ -87,11 +82,13 @@ class View {
   void note_accounted_for(const Address& address) {
     if (Member* member = find_in(members_, address)) member->accounted_at = now_;
   }
-  // A listed member is never forgotten.
-  void set_listed(const Address& address, bool is_listed);
+  // For a fixed roster.
+  void forget(const Address& address);
 
+  // It finds the retired too, so that nothing waits for them.
   const Member* find(const Address& address) const;
   const Map<Address, Member>& members() const { return members_; }
+  const Map<Address, Member>& retired() const { return retired_; }
   bool is_gone(const Address& address, std::uint64_t incarnation) const {
     return tombstones_.contains({address, incarnation});
   }
@@ -103,8 +100,6 @@ class View {
   Time returned_at() const { return returned_at_; }
   // Whether the owner ran in an incarnation that is gone, and has not rejoined.
   bool has_ended(const Address& node, OwnerId owner) const;
-  // The incarnations that another has taken the address from, with no proof that they have ended.
-  std::vector<std::uint64_t> displaced_at(const Address& address) const;
 
   const Digests& digests() const { return digests_; }
   std::uint64_t digest() const { return digest_; }
@@ -113,27 +108,36 @@ class View {
   // The addresses whose state, incarnation or part in the roster has changed, or that have a new
   // tombstone.
   Set<Address> take_changed() { return std::exchange(changed_, {}); }
+  // Those that have passed from one life to another.
+  Set<Address> take_succeeded() { return std::exchange(succeeded_, {}); }
   bool has_changed() const { return !changed_.empty(); }
 
  private:
   using Life = std::pair<Address, std::uint64_t>;
   using Absence = std::tuple<std::uint32_t, Address, std::uint64_t, bool>;  // Oldest first.
 
-  Record tombstone_of(const Address& address, std::uint64_t incarnation, std::uint32_t stamp) const;
+  struct Tombstone {
+    std::uint32_t stamp = 0;
+    std::uint32_t term = 0;
+  };
+
+  Record tombstone_of(const Life& life, const Tombstone& kept) const;
   News bury(const Record& tombstone);
   News add_to_tombstone(const Record& record);
   Member& member_at(const Address& address);
   void replace(Member& member, const Record& record);
+  void refile(const Address& address);
   void note_displaced(const Record& before, const Record& after);
   void account(const Record& record, bool is_added);
   void forget_oldest();
 
   const Time& now_;
   const std::size_t most_absent_;
+  const Address self_;
   Map<Address, Member> members_;
-  std::map<Life, std::uint32_t> tombstones_;  // With their stamps.
-  std::map<Life, Record> unsettled_;          // Those of them that are not settled for all jobs.
-  std::set<Life> displaced_;
+  Map<Address, Member> retired_;
+  std::map<Life, Tombstone> tombstones_;
+  std::map<Life, Record> unsettled_;  // Those of them that are not settled for all jobs.
   std::set<Absence> absences_;
   Map<Address, Ticks> suspected_for_;  // Of the suspects that are not yet down.
   Digests digests_{};
@@ -143,6 +147,7 @@ class View {
   Time returned_at_ = Time::min();
   std::uint32_t job_stamp_ = 0;
   Set<Address> changed_;
+  Set<Address> succeeded_;
 };
 
 }  // namespace plasmid::membership

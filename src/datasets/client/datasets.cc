@@ -347,7 +347,7 @@ Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
   if (!done->items.front().failure) return {};
   return fail(ErrorCode::kNodeUnreachable,
               fmt::format("no other node answers {}, which will go on telling them; if it has only "
-                          "just started, check its --peers or --join",
+                          "just started, check its --join",
                           state_->session->node()));
 }
 

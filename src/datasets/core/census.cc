@@ -25,7 +25,7 @@ Census::Census(Site& site, const Key& key)
 void Census::make_direct() {
   if (std::exchange(is_direct_, true)) return;
   has_more_holders_ = is_over_ = false;
-  const std::vector<Address> all = site_.whom_to_ask();
+  const std::vector<Address>& all = site_.members();
   delegates_.clear();
   slice_ = all.size();
   poll_in_slices(all);
@@ -66,7 +66,7 @@ void Census::on_status(const Address& from, bool is_whole) {
 void Census::on_leads(const wire::In<wire::DatasetLeads>& leads) {
   if (leads.number != number_ || delegates_.empty()) return;
   delegates_.clear();
-  const std::vector<Address> all = site_.whom_to_ask();
+  const std::vector<Address>& all = site_.members();
   const bool differs = leads.members != digest_of(all);
   if (differs && all.size() <= kFirstSlice * kSliceGrowth) return make_direct();
   has_more_holders_ = leads.has_more_holders != 0;
@@ -81,7 +81,7 @@ void Census::on_beat() {
   ask_delegates();
   for (const Address& node : awaited_) poll(node);
   if (slice_ == 0 && site_.beats() - began_ >= kAnswerWithin) {
-    poll_in_slices(ranked(key_, site_.whom_to_ask()));
+    poll_in_slices(ranked(key_, site_.members()));
   } else if (!unpolled_.empty()) {
     const bool seems_cut_off = !has_answer_ && !site_.core().membership().is_behind();
     slice_ = seems_cut_off ? slice_ * kSliceGrowth : kLeastSlice;
@@ -97,7 +97,7 @@ void Census::end_if_due() {
   is_over_ = awaited_.empty() || site_.beats() - began_ >= kCensusLasts;
   if (is_over_ && std::exchange(has_more_holders_, false) && !has_seen_copy_) {
     is_over_ = false;
-    poll_in_slices(ranked(key_, site_.whom_to_ask()));
+    poll_in_slices(ranked(key_, site_.members()));
   }
 }
 

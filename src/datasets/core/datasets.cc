@@ -46,7 +46,6 @@ Keeper* Datasets::find_keeper(const Key& key) {
 
 bool Datasets::on_peer_message(const Address& from, const wire::Message& message) {
   if (bool* is_refused = find_in(broken_, from)) *is_refused = false;  // It is back.
-  site_.on_heard(from);
   return wire::DatasetPeerKinds::dispatch(
       message,
       wire::Cases{
@@ -122,7 +121,6 @@ void Datasets::tell_the_rest_of_broken_links() {
 // After a further reset, keys repeat their messages by themselves, but listings would not.
 void Datasets::on_reset(const Address& peer, Cause cause) {
   const bool is_refused = cause == Cause::kRefused;
-  if (is_refused) site_.on_refused(peer);
   if (!is_refused && !asked_again_.insert(peer).second) {
     reset_again_.insert(peer);
     return;

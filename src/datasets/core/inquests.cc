@@ -13,7 +13,7 @@ void Inquests::on_ask(const Address& from, const wire::AskForLeads& question) {
   Inquest& inquest = inquests_[question.key];
   const bool begins = inquest.askers.empty() && inquest.repeats < kMostInquestsOfKey;
   if (begins) {
-    const std::vector<Address> all = site_.whom_to_ask();
+    const std::vector<Address>& all = site_.members();
     inquest = {site_.beats(), inquest.repeats + 1, digest_of(all), {all.begin(), all.end()}};
     for (const Address& node : all) site_.send(node, wire::DatasetPoll{question.key});
   }

@@ -90,13 +90,6 @@ class Site {
   std::vector<Address> keepers() const;
   void take_roster();
 
-  // For a question to all that may have a copy. A node that was taken out of --peers keeps its
-  // copies until it is drained, so it is asked until it refuses a dial, unless it has stayed
-  // silent.
-  std::vector<Address> whom_to_ask();
-  void on_heard(const Address& node);
-  void on_refused(const Address& node) { former_members_.erase(node); }
-
   template <class M, class... Items>
   void send(const Address& to, const M& message, const Items&... items) const {
     Peers& peers = core_.transfer().peers();
@@ -120,7 +113,6 @@ class Site {
   Serial serial_;
   std::uint64_t refusals_for_room_ = 0;
   std::vector<Address> members_;
-  std::map<Address, std::optional<Beats>> former_members_;  // Since when each owes an answer.
 };
 
 // Rendezvous hashing: each key puts the nodes in an order of its own, the same on every node.

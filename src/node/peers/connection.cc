@@ -7,8 +7,9 @@
 namespace plasmid {
 
 Connection Connection::dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
-                            wire::Purpose purpose, Time began) {
-  return {wire::Handshake::dial(keyring, self, peer, os::unpredictable<wire::Nonce>(), purpose),
+                            wire::Purpose purpose, Time began, std::uint32_t peer_term) {
+  return {wire::Handshake::dial(keyring, self, peer, os::unpredictable<wire::Nonce>(), purpose,
+                                peer_term),
           began, nullptr};
 }
 

@@ -20,7 +20,8 @@ class Connection {
  public:
   // `keyring` must last until the handshake has ended. `began` is from before the connect().
   static Connection dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
-                         wire::Purpose purpose = wire::Purpose::kUsual, Time began = os::now());
+                         wire::Purpose purpose = wire::Purpose::kUsual, Time began = os::now(),
+                         std::uint32_t peer_term = 0);
   // `guard` too must last that long.
   static Connection accept(const wire::Keyring& keyring, const Address& self,
                            PortGuard* guard = nullptr);

@@ -21,10 +21,11 @@ constexpr std::size_t kHedgesForASuccess = 4;
 // What is not a node at all, such as a scan of ports, is not worth a line.
 void log_refusal(const wire::Handshake& handshake, int socket) {
   const Cause cause = handshake.failure();
-  if (cause == Cause::kNone || cause == Cause::kUnreachable) return;
+  if (cause == Cause::kNone || cause == Cause::kUnreachable || cause == Cause::kNoMember) return;
   log::warn("peer_refused",
             cause == Cause::kWrongName ? "it dialed a name that is not this node's; see --advertise"
-                                       : explain(cause),
+            : cause == Cause::kOtherCluster ? "it is a node of another cluster"
+                                            : explain(cause),
             {{"host", os::remote_host_name(socket)},
              {"its_protocol", std::to_string(handshake.dialer_version())},
              {"protocol", std::to_string(wire::kProtocolVersion)}});
@@ -53,10 +54,10 @@ void Greeter::Hedge::on_ready(bool readable, bool writable) {
   greeting.on_ready(readable, writable);
 }
 
-void Greeter::dial(const Endpoint& peer, os::Fd connecting, Time began) {
-  Greeting& greeting =
-      find_or_make(dials_, peer, *this, std::move(connecting),
-                   Connection::dial(keyring_, settings_.self, peer.first, peer.second, began));
+void Greeter::dial(const Endpoint& peer, os::Fd connecting, Time began, std::uint32_t peer_term) {
+  Greeting& greeting = find_or_make(
+      dials_, peer, *this, std::move(connecting),
+      Connection::dial(keyring_, settings_.self, peer.first, peer.second, began, peer_term));
   greeting.dialed = peer;
   advance(greeting, false);
 }

@@ -47,7 +47,8 @@ class Greeter {
           const Address& listening = {});
 
   // `began` is from before the connect(). REQUIRES: this peer is not being dialed.
-  void dial(const Endpoint& peer, os::Fd connecting, Time began = os::now());
+  void dial(const Endpoint& peer, os::Fd connecting, Time began = os::now(),
+            std::uint32_t peer_term = 0);
   void hang_up(const Endpoint& peer) { dials_.erase(peer); }
   bool is_dialing(const Endpoint& peer) const { return dials_.contains(peer); }
   bool is_unopened(const Endpoint& peer) const {

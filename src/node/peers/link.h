@@ -42,6 +42,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   Time answered_at() const { return answered_at_; }
   // Of the secret that the peer has proved. REQUIRES: is_attached()
   const wire::Key& key() const { return connection_->handshake().key(); }
+  // See Handshake::peer_term(). REQUIRES: is_attached()
+  std::uint32_t term() const { return connection_->handshake().peer_term(); }
 
   // This node dialed, and has yet to see the peer use the connection. True only once.
   bool take_unanswered_dial() { return std::exchange(unanswered_dial_, false); }

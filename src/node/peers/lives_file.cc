@@ -19,21 +19,13 @@ struct WrittenLives {
   std::array<std::uint64_t, 63> latest_first{};
 };
 
-// It follows the lives, if the node has ever had any.
-struct WrittenAcquaintances {
-  std::uint64_t origin = 0;
-  Address name{};
-  std::array<Address, membership::Acquaintances::kMost> members{};
-  std::uint8_t unlisted_of_founder = 0;
-  std::array<std::uint8_t, 5> unused{};
-};
-
+// Version 2 wrote more after the lives.
 bool is_own_private_file(int file) {
+  constexpr off_t kSize = sizeof(WrittenLives);
   struct stat status{};
   return fstat(file, &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == geteuid() &&
          status.st_nlink == 1 && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0 &&
-         (status.st_size == 0 || status.st_size == sizeof(WrittenLives) ||
-          status.st_size == sizeof(WrittenLives) + sizeof(WrittenAcquaintances));
+         (status.st_size == 0 || (status.st_size >= kSize && status.st_size < 2 * kSize));
 }
 
 // Any child of a service inherits these variables, such as a LocalCluster under Jupyter.
@@ -50,7 +42,7 @@ std::string path_of_lives(const std::string& socket) {
 }  // namespace
 
 LivesFile::LivesFile(const std::string& socket, const Address& name, std::uint64_t incarnation)
-    : path_(path_of_lives(socket)), name_(name) {
+    : path_(path_of_lives(socket)) {
   std::string place;
   if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> place)) return;
   place += name.to_string();
@@ -68,23 +60,6 @@ LivesFile::LivesFile(const std::string& socket, const Address& name, std::uint64
                 after.latest_first.begin() + 1);
   }
   os::write_all(locked_.get(), bytes_of(after));
-
-  WrittenAcquaintances known;
-  if (pread(locked_.get(), &known, sizeof known, sizeof after) == sizeof known &&
-      known.name == name) {
-    recalled_.origin = known.origin;
-    recalled_.unlisted_of_founder = known.unlisted_of_founder;
-    std::ranges::remove_copy(known.members, std::back_inserter(recalled_.members), Address{});
-  }
-}
-
-void LivesFile::write(const membership::Acquaintances& acquaintances) const {
-  WrittenAcquaintances known{acquaintances.origin, name_};
-  known.unlisted_of_founder = acquaintances.unlisted_of_founder;
-  std::ranges::copy(acquaintances.members, known.members.begin());
-  const Bytes bytes = bytes_of(known);
-  if (locked_ && pwrite(locked_.get(), bytes.data(), bytes.size(), sizeof(WrittenLives)) > 0)
-    fdatasync(locked_.get());
 }
 
 void LivesFile::remove() {

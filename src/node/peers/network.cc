@@ -1,5 +1,6 @@
 #include "node/peers/network.h"
 
+#include "catalog/client.h"
 #include "node/log.h"
 #include "os/process.h"
 #include "os/tcp.h"
@@ -15,6 +16,17 @@ constexpr Duration kQuiet = std::chrono::milliseconds(20);
 // TCP's round trip can be nearly this long on any path, if the peer's process does not answer.
 constexpr Duration kDelayedAcknowledgement = std::chrono::milliseconds(50);
 
+// A life that has lost its name is another peer than its successor, so neither replaces the other's
+// connections or is taken for the holder of its copies. It is known by an address in 100::/64,
+// which leads nowhere (RFC 6666).
+Address name_of_displaced(const Address& name, std::uint32_t term) {
+  Address stand_in{{1}, name.port};
+  copy_bytes(bytes_of(term), std::as_writable_bytes(std::span(stand_in.ip).last<4>()));
+  return stand_in;
+}
+
+bool is_displaced(const Address& peer) { return load<std::uint64_t>(bytes_of(peer)) == 1; }
+
 }  // namespace
 
 Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& poller,
@@ -28,7 +40,11 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
       keyring_(std::move(keyring)),
       greeter_(settings, keyring_, poller, *this, os::local_end(listening.get())),
       listener_(
-          poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
+          poller, std::move(listening),
+          [this](os::Fd fd) {
+            take_identity();
+            greeter_.accept(std::move(fd));
+          },
           [this] { return find_descriptor(); }),
       ticker_(settings.timeout),
       rests_(std::min<Duration>(settings.timeout, std::chrono::seconds(10))),
@@ -130,8 +146,12 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   if (address == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);
   const bool is_accepted = !greeted.connection.handshake().is_dialer();
   if (is_accepted) greeted.peer.second = wire::as_accepted(greeted.peer.second);
+  if (is_accepted && greeted.peer.second != wire::Purpose::kCatalogCaller) {
+    const std::uint32_t term = greeted.connection.handshake().peer_term();
+    if (term < core_.membership().term_of(address))
+      greeted.peer.first = name_of_displaced(address, term);
+  }
   const PeerId peer = link_to(greeted.peer);
-  if (is_accepted && !was_dialed()) end_rests();
   if (is_accepted) name_proof_.on_dialed(os::now());
   if (is_accepted && greeted.began < stale_before(peer)) return;
   if (warned_.erase(peer) > 0)
@@ -235,24 +255,38 @@ void Network::dial_some(Time now) {
   }
 }
 
-// A namesake's dial would replace the peer's connection to the rightful node, and then deny that
-// node's copies. NameCheck has stopped it within half a timeout, and asks on a spare link.
-bool Network::may_be_a_namesake() {
-  if (!core_.transfer().dialbacks().doubts_name() || was_dialed()) return false;
-  if (!core_.membership().has_living_rival()) return false;
-  rivalled_since_ = std::min(rivalled_since_, os::now());
-  return os::now() < rivalled_since_ + (settings_.timeout / 2);
+void Network::take_identity() {
+  keyring_.cluster = core_.catalog().cluster();
+  const std::uint32_t term = core_.membership().has_joined() ? core_.membership().term() : 0;
+  if (std::exchange(keyring_.term, term) != term) end_rests();
+}
+
+void Network::drop_displaced_lives() {
+  for (const Address& name : core_.membership().take_succeeded()) {
+    const std::optional<PeerId> peer = peers().find(name);
+    if (!peer) continue;
+    const std::uint32_t term = core_.membership().term_of(name);
+    std::vector<PeerId> earlier;
+    for (const auto& [id, link] : links_) {
+      if (peer_at(id) == peer && !is_catalog_link(id) && link->is_attached() && link->term() < term)
+        earlier.push_back(id);
+    }
+    for (const PeerId id : earlier) reset(id, Cause::kReset);
+  }
 }
 
 void Network::dial(PeerId peer) {
-  if (!is_view_link(peer) && !is_spare_link(peer) && !is_catalog_link(peer) && may_be_a_namesake())
-    return static_cast<void>(resting_.insert(peer));
+  const Address& address = peers().address(peer);
+  if (keyring_.term == 0 && !is_catalog_link(peer)) return static_cast<void>(resting_.insert(peer));
+  if (is_displaced(address)) return on_dial_failed(endpoint_of(peer), Cause::kNoMember);
   ++dials_in_round_;
   is_callers_turn_ = true;
   core_.on_dial(peer);
   const Time began = os::now();
-  os::Fd socket = os::dial_tcp(peers().address(peer), unacknowledged_limit(settings_.timeout));
-  if (socket) return greeter_.dial(endpoint_of(peer), std::move(socket), began);
+  os::Fd socket = os::dial_tcp(address, unacknowledged_limit(settings_.timeout));
+  if (socket)
+    return greeter_.dial(endpoint_of(peer), std::move(socket), began,
+                         core_.membership().term_of(address));
   const Cause failure = errno == ECONNREFUSED ? Cause::kRefused : Cause::kUnreachable;
   on_dial_failed(endpoint_of(peer), os::is_out_of_descriptors() ? Cause::kNoDescriptors : failure);
 }
@@ -365,6 +399,8 @@ void Network::begin_round(Time now) {
 }
 
 bool Network::flush(Time now) {
+  take_identity();
+  drop_displaced_lives();
   while (!to_flush_.empty()) {
     Link& link = take_front(to_flush_);
     if (link.is_attached()) {

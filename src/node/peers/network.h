@@ -1,5 +1,5 @@
 // The real Links: one TCP connection for each pair of nodes, made by whichever first has something
-// to say, and used in both directions. A probe link, a spare or a view link is a further one.
+// to say, and used in both directions. A probe link or a view link is a further one.
 //
 // With fewer descriptors than peers, the peers take turns: dials wait in line, alternately with
 // callers, and each gets the descriptor of the link that needs it least.
@@ -34,15 +34,6 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool has_passed_large_packets(PeerId link) const override { return ended_moving_.contains(link); }
   bool take_path_trouble(PeerId link) override;
 
-  std::size_t open_links() const { return connected_.size() + view_links_.size(); }
-  // REQUIRES: index < open_links()
-  PeerId peer_of_open_link(std::size_t index) const {
-    const bool is_view = index >= connected_.size();
-    return peer_at(
-        *std::next((is_view ? view_links_ : connected_).begin(),
-                   static_cast<std::ptrdiff_t>(index - (is_view ? connected_.size() : 0))));
-  }
-
   // Ticks, and allows more dials.
   void begin_round(Time now);
   // Dials and writes. True if a link failed, which gives the Core more to do.
@@ -76,7 +67,8 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void log_failure(PeerId id, Cause cause);
   bool needs_dial(PeerId peer);
   void dial_some(Time now);
-  bool may_be_a_namesake();
+  void take_identity();
+  void drop_displaced_lives();
   void dial(PeerId peer);
   void report_starved_dials(Time now);
   void reset(PeerId peer, Cause cause);
@@ -119,7 +111,6 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;
   bool any_reset_ = false;
-  Time rivalled_since_ = kNever;
   NameProof name_proof_{settings_.timeout};
 };
 

@@ -25,13 +25,6 @@ bool has(const Locals& locals, const Address& address) {
   return std::ranges::any_of(locals, [&](const auto& each) { return each.host.ip == address.ip; });
 }
 
-bool is_on_subnet(const Address& address, const os::LocalAddress& local) {
-  for (std::size_t i = 0; i < address.ip.size(); ++i) {
-    if (((address.ip[i] ^ local.host.ip[i]) & local.netmask.ip[i]) != 0) return false;
-  }
-  return address.is_ipv4() == local.host.is_ipv4();
-}
-
 // Keeps those that pass the test, unless none does.
 template <class Test>
 void prefer(Locals& locals, Test test) {
@@ -46,23 +39,11 @@ std::vector<Member> telling(std::span<const Member> members) {
   return kept;
 }
 
-std::vector<Member> listed_among(const Locals& locals, std::uint16_t port,
-                                 std::span<const Member> members) {
-  std::vector<Member> listed = telling(members);
-  std::set<Address> seen;  // One may be in both --peers and --join.
-  std::erase_if(listed, [&](const Member& each) {
-    return each.address->port != port || !has(locals, *each.address) ||
-           !seen.insert(*each.address).second;
-  });
-  return listed;
-}
-
-// By the first of these that any of `locals` passes: it is listed; packets to a member come from
+// By the first of these that any of `locals` passes: packets to a member come from
 // it; it is meant for other machines. Several results mean that the evidence is ambiguous.
 std::vector<Member> candidates(Locals locals, std::uint16_t port, bool prefers_ipv4,
                                std::span<const Member> members) {
-  std::vector<Member> found = listed_among(locals, port, members);
-  if (!found.empty()) return found;
+  std::vector<Member> found;
   std::set<Address> hosts;
   for (const Member& member : telling(members)) {
     const std::optional<Address> source = os::source_towards(*member.address);
@@ -96,24 +77,11 @@ Result<Member> the_only(const std::vector<Member>& found, std::string_view optio
   return fail(ErrorCode::kInvalidArgument,
               fmt::format("{} {} could give this node any of the names {}; give --listen or "
                           "--advertise the address, or the interface, by which other nodes reach "
-                          "it, or list just that one in --peers",
+                          "it",
                           option, text, fmt::join(names, ", ")));
 }
 
 }  // namespace
-
-// No NAT lies within a subnet, so a name cannot repeat in a cluster that is all on this node's.
-bool may_be_shared(const Member& self, std::span<const Member> members) {
-  const Locals locals = os::local_addresses();
-  const auto own = std::ranges::find_if(locals, [&](const os::LocalAddress& local) {
-    return local.host.ip == self.address->ip && local.is_outward && !local.is_bridge;
-  });
-  const auto is_elsewhere = [&](const Member& each) {
-    return !each.address || (each.address != self.address && !each.address->is_loopback() &&
-                             (own == locals.end() || !is_on_subnet(*each.address, *own)));
-  };
-  return !self.address->is_loopback() && std::ranges::any_of(members, is_elsewhere);
-}
 
 bool only_seems_public(const Member& member) {
   return member.address && member.address->is_loopback() &&
@@ -142,12 +110,6 @@ Result<Member> name_for(const Member& listening, std::span<const Member> members
   Locals locals = os::local_addresses();
   const bool has_network = std::ranges::any_of(locals, &os::LocalAddress::is_outward);
   if (!bound.is_wildcard()) {
-    const auto listed = listed_among(locals, bound.port, members);
-    if (!listed.empty() && !listed.front().is_seed && !bound.is_loopback() &&
-        std::ranges::count(members, bound, &Member::address) == 0) {
-      log::warn("name_unlisted", "--peers has another address of this machine; check --listen",
-                {{"node", bound.to_string()}, {"listed", listed.front().name}});
-    }
     const std::string host = listening.name.substr(0, listening.name.rfind(':'));
     return Member{fmt::format("{}:{}", host, bound.port), bound};
   }

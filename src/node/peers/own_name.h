@@ -12,16 +12,13 @@
 namespace plasmid {
 
 // Resolves the HOST:PORT of `option`, in which HOST may be a network interface of this machine.
-// `members` are the nodes that this one has been told of, which may include itself.
+// `members` are the addresses in --join.
 Result<status::Member> resolve_own(std::string_view option, const std::string& text,
                                    std::span<const status::Member> members);
 
 // The name of a node that listens at `listening`, which may be a wildcard, and has no --advertise.
 Result<status::Member> name_for(const status::Member& listening,
                                 std::span<const status::Member> members);
-
-// Whether another machine could have the name too, and there is a member whose dial would tell.
-bool may_be_shared(const status::Member& self, std::span<const status::Member> members);
 
 // Such as a machine's own host name, which Debian resolves to 127.0.1.1.
 bool only_seems_public(const status::Member& member);

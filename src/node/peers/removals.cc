@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/enrolment.h"
 #include "jobs/jobs.h"
 #include "node/log.h"
 
@@ -20,84 +21,63 @@ std::string names_of_jobs(std::span<const wire::JobInfo> jobs) {
 }  // namespace
 
 void Removals::begin(const Address& node, bool is_forced, Reply reply) {
-  core_.membership().expect_if_seed(node);
-  const membership::Member* member = core_.membership().view().find(node);
-  if (member == nullptr || node == core_.context().settings.self) {
-    return reply(fail(ErrorCode::kInvalidArgument,
-                      node.to_string() +
-                          (member == nullptr ? " is not a member; `plasmid status` lists them"
-                                             : " is this node; stop it, and it leaves by itself")));
+  if (!core_.membership().has_joined()) return reply(fail(not_sent(core_.catalog().failure())));
+  const bool is_known = core_.membership().view().find(node) != nullptr;
+  if (!is_known || node == core_.context().settings.self) {
+    return reply(
+        fail(ErrorCode::kInvalidArgument,
+             node.to_string() + (is_known ? " is this node; stop it, and it leaves by itself"
+                                          : " is not a member; `plasmid status` lists them")));
   }
-  const Removal removal{node, member->record.incarnation, std::move(reply)};
-  if (is_forced) return carry_out(removal);
-  const Result<> begun = status_.probe(node, std::bind_front(&Removals::on_probed, this, removal));
+  Removal& removal = removals_.emplace_back(
+      Removal{{core_.enrolment().version(), node, is_forced, false}, std::move(reply)});
+  if (is_forced) return ask_catalog(removal);
+  const Result<> begun = status_.probe(node, [this, &removal](bool answers) {
+    removal.request.only_displaced = answers;
+    answers ? ask_catalog(removal)
+            : void(removal.until = core_.context().now + core_.context().settings.timeout);
+  });
+  removal.is_over = !begun;
   if (!begun) removal.reply(begun);
 }
 
-void Removals::on_probed(Removal removal, bool answers) {
-  if (!answers) {
-    removal.until = core_.context().now + core_.context().settings.timeout;
-    return waiting_.push_back(std::move(removal));
-  }
-  if (core_.membership().remove_displaced(removal.node)) {
-    log::info("member_removed", "its earlier lives are gone", {{"peer", removal.node.to_string()}});
-    return removal.reply({});
-  }
-  refuse(removal, "is running; stop it, and it leaves by itself");
-}
-
 void Removals::flush(Time now) {
-  waiting_.remove_if([&](const Removal& removal) { return decide(removal, now); });
+  removals_.remove_if(std::mem_fn(&Removal::is_over));
+  for (Removal& removal : removals_) {
+    const bool is_absent = core_.transfer().roster().is_absent(removal.request.address);
+    if (removal.until == kNever || (!is_absent && now < removal.until)) continue;
+    removal.until = kNever;
+    removal.request.only_displaced = !is_absent;
+    ask_catalog(removal);
+  }
 }
 
-// More members went down together with it than are still up.
-bool Removals::may_be_cut_off_from(const membership::Member& member) const {
-  const membership::Membership& membership = core_.membership();
-  if (membership.is_cut_off() && membership.is_caught_up()) return false;  // None of them runs.
-  std::ptrdiff_t balance = 0;
-  for (const membership::Member& other : membership.members()) {
-    const Duration apart = std::chrono::abs(other.absent_since - member.absent_since);
-    if (!other.is_absent()) ++balance;
-    if (other.state() == membership::State::kDown && other.is_heard_of() &&
-        apart <= 2 * core_.context().settings.timeout) {
-      --balance;
+void Removals::ask_catalog(Removal& removal) {
+  const Address node = removal.request.address;
+  const std::vector<wire::JobInfo> jobs = removal.request.only_displaced != 0
+                                              ? std::vector<wire::JobInfo>()
+                                              : core_.tools().jobs->ended_by_removal_of(node);
+  const auto on_reply = [this, &removal, node, jobs](const catalog::Reply& reply) {
+    removal.is_over = true;
+    if (reply.failure.code == ErrorCode::kInvalidArgument) {
+      const std::string names = names_of_jobs(core_.tools().jobs->ledger().made_on(node));
+      return removal.reply(
+          fail(ErrorCode::kInvalidArgument,
+               fmt::format("{} {}; --force would free its workers' objects{}{}", node.to_string(),
+                           reply.error.message, names.empty() ? "" : ", and end ", names)));
     }
-  }
-  return balance < 0;
+    if (reply.failure) return removal.reply(fail(reply.error));
+    core_.tools().jobs->end_all(jobs);
+    log::info("member_removed", "it is gone for good",
+              {{"peer", node.to_string()}, {"ended", names_of_jobs(jobs)}});
+    removal.reply({});
+  };
+  removal.pending = core_.catalog().ask(removal.request, catalog::Patience::kTimeout, on_reply);
 }
 
-bool Removals::decide(const Removal& removal, Time now) {
-  const membership::Membership& membership = core_.membership();
-  const membership::Member* member = membership.view().find(removal.node);
-  const bool may_judge =
-      member != nullptr && !(member->is_absent() && may_be_cut_off_from(*member));
-  if (member == nullptr || member->record.incarnation != removal.life) {
-    refuse(removal, "has just come back");
-  } else if (member->state() == membership::State::kGone || (member->is_absent() && may_judge)) {
-    carry_out(removal);
-  } else if (now >= removal.until) {
-    refuse(removal, may_judge
-                        ? "is running, though it did not answer this node"
-                        : "may be running, since this node has lost most of its members at once");
-  } else {
-    return false;
-  }
-  return true;
-}
-
-void Removals::carry_out(const Removal& removal) {
-  const std::vector<wire::JobInfo> ended = core_.tools().jobs->remove_member(removal.node);
-  log::info("member_removed", "it is gone for good",
-            {{"peer", removal.node.to_string()}, {"ended", names_of_jobs(ended)}});
-  removal.reply({});
-}
-
-void Removals::refuse(const Removal& removal, std::string_view why) const {
-  const std::string jobs = names_of_jobs(core_.tools().jobs->ledger().made_on(removal.node));
-  removal.reply(
-      fail(ErrorCode::kInvalidArgument,
-           fmt::format("{} {}; --force would free its workers' objects{}{}",
-                       removal.node.to_string(), why, jobs.empty() ? "" : ", and end ", jobs)));
+Time Removals::deadline() const {
+  const auto first = std::ranges::min_element(removals_, {}, &Removal::until);
+  return first == removals_.end() ? kNever : first->until;
 }
 
 }  // namespace plasmid

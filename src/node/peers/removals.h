@@ -1,11 +1,12 @@
 // `plasmid remove`. It cannot be undone, so unless it is forced, nothing may answer at the address,
-// and the view must have that very life down.
+// the view must have that very life down, and the catalog's own probe must go unanswered.
 #pragma once
 
 #include <functional>
 #include <list>
 #include <string_view>
 
+#include "catalog/client.h"
 #include "core/core.h"
 #include "node/status/service.h"
 
@@ -20,25 +21,22 @@ class Removals {
 
   void begin(const Address& node, bool is_forced, Reply reply);
   void flush(Time now);
-  Time deadline() const { return waiting_.empty() ? kNever : waiting_.front().until; }
+  Time deadline() const;
 
  private:
   struct Removal {
-    Address node;
-    std::uint64_t life;
+    wire::RemoveLives request;
     Reply reply;
-    Time until{};
+    Time until = kNever;  // Set while it waits for the view, which lags behind a death.
+    catalog::Pending pending{};
+    bool is_over = false;
   };
 
-  void on_probed(Removal removal, bool answers);
-  bool decide(const Removal& removal, Time now);
-  bool may_be_cut_off_from(const membership::Member& member) const;
-  void carry_out(const Removal& removal);
-  void refuse(const Removal& removal, std::string_view why) const;
+  void ask_catalog(Removal& removal);
 
   Core& core_;
   status::Service& status_;
-  std::list<Removal> waiting_;  // For the view, which lags behind a death by most of --timeout.
+  std::list<Removal> removals_;
 };
 
 }  // namespace plasmid

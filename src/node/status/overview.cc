@@ -117,11 +117,7 @@ class Builder {
     if (previous_ != nullptr && previous_->racks.contains(node.name)) {
       overview_.racks[node.name] = previous_->racks.at(node.name);
     }
-    if (!answer.failure.empty()) {
-      const bool has_left = member.standing == wire::Standing::kGone && !answer.is_mismatch;
-      return node.worsen("down", has_left ? "it has left or was removed, and is still in --peers"
-                                          : answer.failure);
-    }
+    if (!answer.failure.empty()) return node.worsen("down", answer.failure);
     try {
       read(parse_report(answer.report), node);
     } catch (const json::exception&) {
@@ -157,7 +153,7 @@ class Builder {
   }
 
  private:
-  // Nodes know each other by address, and people by the names in --peers.
+  // Nodes know each other by address, and people by their own names.
   json name_of(const json& address) const {
     const auto named = address.is_null() ? names_.end() : names_.find(address.get<std::string>());
     return named == names_.end() ? address : json(named->second);

@@ -25,7 +25,7 @@ Result<std::string_view> part_of(const Overview* overview, std::string_view node
   if (overview == nullptr) return fail(ErrorCode::kTimeout, std::string(kBusy));
   if (!overview->failure.empty()) return fail(ErrorCode::kSystem, overview->failure);
   if (node.empty()) return overview->cluster;
-  // The survey may have been made with another list of peers.
+  // The survey may have been made with other members.
   const auto part = overview->nodes.find(node);
   if (part != overview->nodes.end()) return part->second;
   return fail(ErrorCode::kInvalidArgument, std::string(kNoSuchNode));
@@ -57,10 +57,14 @@ void Service::set_keys(std::vector<wire::Key> keys) {
   keyring_.keys = std::move(keys);
 }
 
+void Service::set_cluster(std::uint64_t cluster) {
+  const std::lock_guard lock(mutex_);
+  keyring_.cluster = cluster;
+}
+
 void Service::set_members(std::vector<Member> members) {
-  std::erase_if(members, [](const Member& member) {
-    return member.standing == wire::Standing::kGone && !member.is_expected;
-  });
+  std::erase_if(members,
+                [](const Member& member) { return member.standing == wire::Standing::kGone; });
   if (std::ranges::count(members, self_.address, &Member::address) == 0) members.push_back(self_);
   const std::lock_guard lock(mutex_);
   members_ = std::move(members);

@@ -73,6 +73,7 @@ class Service {
   void on_visitor(int socket, Connection& connection);
 
   void set_keys(std::vector<wire::Key> keys);
+  void set_cluster(std::uint64_t cluster);
   void set_members(std::vector<Member> members);
   void set_ready() { is_ready_ = true; }
   // Whether clients that are no workers may ask for an overview.

@@ -36,7 +36,6 @@ class Visit {
     connect();
   }
 
-  void never_dial_again() { dials_again_ = false; }
   bool is_over() const { return !socket_; }
   pollfd interest() {
     return {socket_.get(), static_cast<short>(connection_.awaits_writable() ? POLLOUT : POLLIN), 0};
@@ -45,7 +44,9 @@ class Visit {
   void advance(bool is_ready) {
     if (is_over()) return;
     if (is_ready) connection_.is_open() ? read_report() : shake_hands();
-    if (!is_ready && os::now() > began_ + kPatience) end(kSilence);
+    if (is_ready || os::now() <= began_ + kPatience) return;
+    answer_.is_occupied = connection_.has_spoken();
+    end(kSilence);
   }
 
  private:
@@ -57,7 +58,7 @@ class Visit {
   }
 
   bool dial_again() {
-    if (!dials_again_ || os::now() > began_ + kPatience) return false;
+    if (os::now() > began_ + kPatience) return false;
     answer_.report.clear();
     connection_ = Connection::dial(keyring_, wire::kVisitor, node_);
     connect();
@@ -74,6 +75,8 @@ class Visit {
     if (failure == Cause::kReset && dial_again()) return;
     if (failure == Cause::kUnreachable) return on_break(explain(failure));
     answer_.is_mismatch = failure != Cause::kNone && !Failure{.cause = failure}.is_silence();
+    answer_.is_occupied =
+        answer_.is_mismatch || failure == Cause::kOtherCluster || connection_.is_open();
     if (failure != Cause::kNone) return end(explain(failure));
     if (!connection_.is_open()) return;
     // As in Greeter::is_trusted(). The other end cannot have closed yet, since it awaits the Proof.
@@ -108,7 +111,6 @@ class Visit {
   Address node_;
   Answer& answer_;
   Time began_ = os::now();
-  bool dials_again_ = true;  // After a reset.
   int breaks_ = 0;
   Connection connection_;
   os::Fd socket_;
@@ -145,21 +147,6 @@ std::vector<Answer> survey(std::span<const Member> members, const wire::Keyring&
     visits.remove_if([](const Visit& visit) { return visit.is_over(); });
   }
   return answers;
-}
-
-// A proxy with nobody behind it hangs up, so a reset is an answer too.
-bool has_namesake(const Address& name, const wire::Keyring& keyring, Duration patience) {
-  const std::optional<os::SocketTable> sockets =
-      keyring.accepts(wire::key_from_secret("")) ? os::SocketTable::open() : std::nullopt;
-  Answer answer;
-  Visit visit(keyring, sockets, name, answer);
-  visit.never_dial_again();
-  const Time until = os::now() + patience;
-  while (!visit.is_over() && answer.report.empty() && os::now() < until) {
-    pollfd interest = visit.interest();
-    visit.advance(poll(&interest, 1, kPollMilliseconds) > 0);
-  }
-  return !answer.report.empty();
 }
 
 void answer_visitor(int socket, Connection& connection, std::string_view report) {

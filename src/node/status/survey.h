@@ -19,8 +19,6 @@ namespace plasmid::status {
 struct Member {
   std::string name;
   std::optional<Address> address;  // None if its host was not found.
-  bool is_seed = false;            // It is from --join.
-  bool is_expected = true;         // Or else only the view knows of it.
   wire::Standing standing = wire::Standing::kUp;
 };
 
@@ -29,15 +27,12 @@ struct Answer {
   std::string failure;  // Why there is no report.
   Duration took{};
   bool is_mismatch = false;  // A node is there, and its options or this one's have to change.
+  bool is_occupied = false;  // Something took the dial, and is no newcomer to this cluster.
 };
 
 // Blocks for some seconds if nodes are silent. Gives an answer for each member.
 std::vector<Answer> survey(std::span<const Member> members, const wire::Keyring& keyring,
                            const std::stop_token& stop);
-
-// Whether a node of this cluster answers under that name. Blocks for no longer than a survey.
-// REQUIRES: this node does not listen yet.
-bool has_namesake(const Address& name, const wire::Keyring& keyring, Duration patience);
 
 // The other end. It never blocks, and keeps nothing.
 void answer_visitor(int socket, Connection& connection, std::string_view report);

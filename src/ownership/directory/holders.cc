@@ -58,7 +58,7 @@ void Holders::on_roster(const wire::In<wire::Roster>& roster) {
   on_rack(kOwnNode, roster.rack);
   open_racks_ = have_racks() ? open_racks.size() : 0;
   first_partner_ = roster.first_partner;
-  // A node that is no longer a member may be gone, or only taken out of --peers.
+  // A node that is no longer a member may be gone, or only retired.
   for (const HolderIndex index : before) {
     if (holders_[index].listed || holders_[index].is_absent()) continue;
     holders_[index].health = wire::Health::kUp;

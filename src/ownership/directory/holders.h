@@ -127,7 +127,7 @@ class Holders {
   bool is_listed(HolderIndex index) const {
     return roster_.empty() || index == kOwnNode || holders_[index].listed;
   }
-  // A node outside --peers may be gone with its job at any time. It counts only as the home that
+  // A node that is no member may be gone with its job at any time. It counts only as the home that
   // the user chose, and only for the copy that it was given.
   bool may_count_on(const Location& location) const {
     const bool was_given = location.may_be_primary() || location.may_be_surplus();

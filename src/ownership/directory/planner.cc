@@ -177,7 +177,7 @@ bool Planner::may_ask(HolderIndex holder) const {
 
 // A shunned holder's copy will do as a source, unless it is unreadable: then only asking finds out
 // whether the disk has recovered. One that is unsure has to be asked about too. A node
-// outside --peers is promoted only to keep the last copies from being evicted.
+// that is no member is promoted only to keep the last copies from being evicted.
 bool Planner::may_promote(const Location& location) const {
   if (location.role() == Role::kKept || task_.was_refused_by(location.holder())) return false;
   const bool is_welcome = holders_.may_count_on(location) && !holders_.is_closed(location.holder());

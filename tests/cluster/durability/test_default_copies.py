@@ -1,10 +1,9 @@
 """No view of the cluster lowers a default number of copies for good, and silence never does."""
 
-import signal
-
 import pytest
 
 import plasmid
+from plasmid import launch
 from support import PROGRAM, frozen, run, wait_until
 
 
@@ -78,12 +77,10 @@ def test_while_one_of_two_drains_a_default_has_one_copy_and_then_gets_its_second
 def put_alone_and_grow(start_cluster, maker_on):
     cluster = start_cluster(2, timeout=2)
     first, second = cluster.nodes
-    for node in cluster.nodes:
-        node.kill()
-        node.command = [word for word in node.command if "peers" not in word]
-    first.restart()
+    launch.stop([second])
+    with cluster.connect(0) as store:
+        wait_until(lambda: store.nodes(all=True) == [first.name], "the other has left")
     maker_on(first).put()
-    second.command.append(f"--join={first.name}")
     second.restart()
     return cluster
 
@@ -118,13 +115,10 @@ def test_a_drain_keeps_the_copies_that_a_put_asked_for(start_cluster, maker_on):
         cluster.connect(1).drain(patience=3)
 
 
-def test_a_node_that_was_taken_out_of_the_peers_holds_up_no_drain(start_cluster):
-    cluster = start_cluster(3, timeout=2)
+def test_a_node_that_was_retired_holds_up_no_drain(start_cluster):
+    cluster = start_cluster(3, timeout=2, retire_after=2)
     store = cluster.connect(0)
     store.put(b"GATTACA", job=store.job("default", detached=True))
     cluster.nodes[2].kill()
-    (cluster.directory / "peers").write_text("\n".join(cluster.names[:2]))
-    for node in cluster.nodes[:2]:
-        node.process.send_signal(signal.SIGHUP)
     wait_until(lambda: len(store.nodes(all=True)) == 2, "it is retired")
     store.drain(patience=20)

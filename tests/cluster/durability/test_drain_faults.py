@@ -1,6 +1,5 @@
 """A drain succeeds only when stopping the node loses nothing, whatever has happened meanwhile."""
 
-import contextlib
 import resource
 import signal
 
@@ -8,7 +7,6 @@ import pytest
 
 import plasmid
 from load import primary_bytes
-from plasmid import launch
 from support import (
     MIB,
     cache_on,
@@ -55,22 +53,6 @@ def test_the_last_cached_copy_is_saved_before_its_node_is_called_drained(start_c
     reader.drain()
     cluster.nodes[2].kill()
     assert owner.get(ref, timeout=20) == b"a result"
-
-
-def test_a_drain_moves_nothing_to_a_node_outside_the_list(cluster, here, there):
-    [ref] = here.scatter([b"a result"], [there.node])
-    with contextlib.ExitStack() as cleanup:
-        [name] = launch.claim_names(1, cleanup)
-        outside = launch.Node(cluster.directory, 3, name, cluster.nodes[0].command[6:])
-        cleanup.callback(launch.stop, [outside])
-        outside.start()
-        outside.wait_until_ready()
-        reader = cleanup.enter_context(plasmid.connect(outside.socket))
-        cache_on(reader, ref)
-        there.drain()
-        assert primary_bytes(reader) == 0
-    cluster.nodes[1].kill()
-    assert here.get(ref, timeout=20) == b"a result"
 
 
 @pytest.mark.parametrize("spilled", [False, True])

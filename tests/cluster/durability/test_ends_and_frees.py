@@ -25,7 +25,7 @@ def test_any_number_of_short_jobs_can_follow_each_other(start_cluster):
 @pytest.mark.soak
 def test_a_node_that_was_cut_off_for_long_brings_no_ended_job_back(machines):
     names = ["10.99.0.1:7000", "10.99.0.1:7001", "10.99.0.1:7002", "10.99.0.2:7000"]
-    options = [machines.peers(*names), "--timeout=1s", "--orphan-time=10s", "--full-timeout=2s"]
+    options = [machines.join, "--timeout=1s", "--orphan-time=10s", "--full-timeout=2s"]
     driver, reader, _, far = (
         machines.start(index // 3, f"--listen={name}", *options) for index, name in enumerate(names)
     )
@@ -116,7 +116,7 @@ def test_a_thawed_node_opens_no_dataset_that_was_freed(start_testbed, scratch, b
 
 def test_a_node_behind_a_firewall_confirms_no_free_and_no_end(machines):
     names = ["10.99.0.1:7000", "10.99.0.1:7001", "10.99.0.2:7000"]
-    options = [machines.peers(*names), f"--timeout={TIMEOUT}s"]
+    options = [machines.join, f"--timeout={TIMEOUT}s"]
     driver, _, far = (
         machines.start(index // 2, f"--listen={name}", *options) for index, name in enumerate(names)
     )
@@ -133,23 +133,9 @@ def test_a_node_behind_a_firewall_confirms_no_free_and_no_end(machines):
         far.end_job(job)
 
 
-def test_a_job_ends_with_its_driver_on_a_guest_too(start_cluster):
-    cluster = start_cluster(4, timeout=TIMEOUT)
-    (cluster.directory / "peers").write_text("".join(f"{name}\n" for name in cluster.names[:3]))
-    for step in ("kill", "start", "wait_until_ready"):
-        for node in cluster.nodes:
-            getattr(node, step)()
-    driver, guest = cluster.connect(0), cluster.connect(3)
-    ref = guest.put(b"GATTACA", job=(job := driver.job("cohort", copies=1)))
-    driver.close()
-    wait_until(lambda: not guest.contains(ref), "the guest has heard")
-    with pytest.raises(plasmid.JobEnded):
-        guest.put(b"ACGT", job=job)
-
-
 def test_one_of_two_nodes_confirms_no_free_behind_a_firewall(machines):
     names = ["10.99.0.1:7000", "10.99.0.2:7000"]
-    options = [machines.peers(*names), f"--timeout={TIMEOUT}s"]
+    options = [machines.join, f"--timeout={TIMEOUT}s"]
     driver, far = (machines.start(at, f"--listen={names[at]}", *options) for at in (0, 1))
     ref = driver.put(b"GATTACA", job=(job := driver.job("cohort", copies=2)))
     wait_until(lambda: not far.stats()["silent_subjects"], "it watches the other")

@@ -61,7 +61,7 @@ def test_a_listing_leaves_out_no_member_whose_dials_a_firewall_rejects(scratch):
     with contextlib.ExitStack() as cleanup:
         machines = Machines(4, scratch, cleanup)
         names = [f"10.99.0.{host + 1}:7000" for host in range(4)]
-        options = [machines.peers(*names), "--timeout=4"]
+        options = [machines.join, "--timeout=4"]
         driver, task, *_ = (
             machines.start(host, f"--listen={name}", *options) for host, name in enumerate(names)
         )
@@ -77,7 +77,7 @@ def test_a_listing_leaves_out_no_member_whose_dials_a_firewall_rejects(scratch):
 def test_refs_leaves_out_no_object_of_a_member_whose_firewall_rejects(machines, background):
     names = [*(f"10.99.0.1:{port}" for port in range(7000, 7005)), "10.99.0.2:7000"]
     driver, *_, far = (
-        machines.start(index // 5, f"--listen={name}", f"--join={names[0]}")
+        machines.start(index // 5, f"--listen={name}", machines.join)
         for index, name in enumerate(names)
     )
     wait_until(lambda: len(driver.nodes()) == 6, "all have joined")

@@ -15,7 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import plasmid
-from faults import TIMEOUT, _move
+from faults import TIMEOUT, _move, begin_anew
+from plasmid import launch
 from plasmid_bench import network
 from support import MIB
 
@@ -52,14 +53,19 @@ def far_apart(start_cluster, request):
     cut_ends, is_over = [], threading.Event()
     with network.Network([None, None]) as hosts, contextlib.ExitStack() as cleanup:
         ends = []
-        for index, node in enumerate(cluster.nodes):
+        for index in range(2):
             with hosts.inside(index):
-                ends.append(open_tunnel(address := f"10.98.0.{index + 1}"))
+                ends.append(open_tunnel(f"10.98.0.{index + 1}"))
                 cleanup.callback(os.close, ends[-1])
-                _move(node, f"{address}:7000", f"{address}:7000")
         pool = cleanup.enter_context(ThreadPoolExecutor(1))
         cleanup.callback(is_over.set)
         pool.submit(carry, ends, timeout / 20, cut_ends, is_over)
+        with hosts.inside(0):
+            begin_anew(cluster, "10.98.0.1:7100")
+        for index, node in enumerate(cluster.nodes):
+            with hosts.inside(index):
+                _move(node, name := f"10.98.0.{index + 1}:7000", name)
+        launch.wait_until_whole(cluster.nodes)
         # A sleep could make the cut too long.
         yield cluster, lambda: cut_ends.append(time.monotonic() + 0.48 * timeout)
 

@@ -32,10 +32,14 @@ def node_with_name(cluster, name: str, cleanup: contextlib.ExitStack) -> launch.
     return second
 
 
-def start_beside(rightful: launch.Node, second: launch.Node) -> None:
-    with frozen(rightful):  # Or else the second would find its name taken.
+def start_beside(rightful: launch.Node, second: launch.Node, cleanup) -> plasmid.Store:
+    """The second stays though it is refused its name, since a worker has made an object there."""
+    with frozen(rightful):  # Or else the second would be refused at once.
         second.start()
         second.wait_until_ready()
+        worker = cleanup.enter_context(plasmid.connect(second.socket))
+        worker.put(b"its own")
+    return worker
 
 
 def test_a_node_does_not_start_under_the_name_of_one_that_runs(cluster):
@@ -52,21 +56,21 @@ def test_a_drain_does_not_count_on_a_second_node_with_a_copied_name(start_cluste
     [ref] = owner.scatter([b"a result"], [leaving.node])
     owner.drain(force=True)  # So that the destination is not the owner's node.
     with contextlib.ExitStack() as cleanup:
-        second = node_with_name(cluster, cluster.names[2], cleanup)
-        start_beside(cluster.nodes[2], second)
-        cleanup.enter_context(plasmid.connect(second.socket)).locations(ref)
+        call_under_the_name_of(cluster, 2, owner, cleanup, ref)
         leaving.drain(timeout=20)
         cluster.nodes[1].kill()
     assert owner.get(ref, timeout=20) == b"a result"
 
 
-def call_under_the_name_of(cluster, rightful: int, called, cleanup) -> plasmid.Store:
-    """Gives a worker on a second node, which has taken the link of the node that it called."""
+def call_under_the_name_of(cluster, rightful: int, called, cleanup, ref=None) -> plasmid.Store:
+    """Gives a worker on a second node, which has tried to take the link of the called node."""
     second = node_with_name(cluster, cluster.names[rightful], cleanup)
-    start_beside(cluster.nodes[rightful], second)
-    worker = cleanup.enter_context(plasmid.connect(second.socket))
-    worker.locations(ref := called.put(b"a greeting"))
-    called.free(ref)
+    worker = start_beside(cluster.nodes[rightful], second, cleanup)
+    greeting = ref or called.put(b"a greeting")
+    with pytest.raises(plasmid.NodeUnreachable, match="has not joined"):
+        worker.locations(greeting)
+    if ref is None:
+        called.free(greeting)
     return worker
 
 
@@ -80,8 +84,7 @@ def test_a_second_node_with_a_copied_name_is_given_no_primary(start_cluster, cal
             [ref] = owner.scatter([b"a result"], [rightful.node])
         else:
             ref = owner.put(b"a result", copies=2)
-        with contextlib.suppress(plasmid.NodeUnreachable):  # It stops once it is found out.
-            assert primary_bytes(second) == 0
+        assert not second.contains(ref)
     assert rightful.contains(ref)
 
 
@@ -163,8 +166,7 @@ def test_a_second_node_with_a_copied_name_destroys_nothing(start_cluster, copied
 
     with contextlib.ExitStack() as cleanup:
         second = node_with_name(cluster, name, cleanup)
-        start_beside(cluster.nodes[cluster.names.index(name)], second)
-        worker = cleanup.enter_context(plasmid.connect(second.socket))
+        worker = start_beside(cluster.nodes[cluster.names.index(name)], second, cleanup)
         until = time.monotonic() + 1
         while time.monotonic() < until:
             with contextlib.suppress(plasmid.Error):

@@ -17,7 +17,7 @@ from watching import events, get_json
 
 
 class Joining:
-    """Nodes on loopback that share a secret, and have no --peers."""
+    """Nodes on loopback that share a secret, and their catalog."""
 
     def __init__(self, scratch, cleanup: contextlib.ExitStack) -> None:
         self._scratch, self._cleanup = scratch, cleanup
@@ -25,11 +25,15 @@ class Joining:
         secret.write_text("a secret that is long enough")
         self._common = ["--store=16MiB", f"--secret-file={secret}", f"--timeout={TIMEOUT}s"]
         self.nodes: list[launch.Node] = []
+        self.catalog = launch.Catalog(scratch, launch.claim_names(1, cleanup)[0], self._common)
+        cleanup.callback(launch.stop, [self.catalog])
+        self.catalog.begin()
 
-    def plan(self, *options: str) -> launch.Node:
+    def plan(self, *options: str, join: str | None = None) -> launch.Node:
         [name] = launch.claim_names(1, self._cleanup)
         self.nodes.append(node := launch.Node(self._scratch, len(self.nodes), name, self._common))
         node.command += options
+        node.command += [f"--join={join or self.catalog.address}"] * (join != "")
         self._cleanup.callback(lambda: node.process and node.kill())
         return node
 
@@ -42,10 +46,7 @@ class Joining:
         return self._cleanup.enter_context(plasmid.connect(node.socket))
 
     def grow_to(self, count: int, *options: str) -> list[plasmid.Store]:
-        stores = [self.start(first := self.plan(*options))]
-        stores += [
-            self.start(self.plan(f"--join={first.name}", *options)) for _ in range(count - 1)
-        ]
+        stores = [self.start(self.plan(*options)) for _ in range(count)]
         wait_until_seen(stores, self.nodes)
         return stores
 
@@ -69,8 +70,8 @@ def test_a_node_that_joins_is_used_from_its_first_call(joining):
     first = joining.start(seed := joining.plan())
     assert first.nodes() == first.nodes(all=True) == [seed.name]
     for count in (2, 3, 4):
-        store = joining.start(joining.plan(f"--join={joining.nodes[-1].name}"))
-        assert len(store.nodes()) >= 2
+        store = joining.start(joining.plan(join=joining.nodes[-1].name))
+        assert len(store.nodes()) == count
         wait_until_seen([store, first], joining.nodes)
         ref = store.put(b"GATTACA", copies=count)
         assert sorted(store.locations(ref)) == sorted(store.nodes())
@@ -78,21 +79,23 @@ def test_a_node_that_joins_is_used_from_its_first_call(joining):
     wait_until(lambda: "event=joined" in joining.nodes[-1].log.read_text(), "it has said so")
 
 
-def test_all_nodes_may_be_given_one_list_and_start_in_any_order(joining):
-    nodes = [joining.plan() for _ in range(4)]
-    for node in nodes:
-        node.command.append(f"--join={nodes[0].name},{nodes[1].name}")
-    early = joining.start(nodes[3])
-    assert early.nodes() == [nodes[3].name] and "event=join_pending" in nodes[3].log.read_text()
-    status = on(nodes[3], "status")
-    assert status.returncode == 1 and nodes[0].name in status.stdout
+def test_nodes_may_start_before_their_catalog(joining):
+    joining.catalog.kill()
+    early = joining.start(node := joining.plan())
+    assert early.nodes() == [node.name] and "event=join_pending" in node.log.read_text()
+    status = on(node, "status")
+    assert status.returncode == 1 and joining.catalog.address in status.stdout
     with pytest.raises(plasmid.NodeUnreachable):
         early.put(b"GATTACA", copies=2)
-    wait_until_seen([early, *map(joining.start, nodes[1:3])], nodes[1:], all=True)
-    wait_until_seen([early, joining.start(nodes[0])], nodes)
+    own, second = early.put(b"GATTACA"), joining.start(joining.plan(join=node.name))
+    with pytest.raises(plasmid.NodeUnreachable, match="--join"):
+        second.get(own)
+    joining.catalog.restart()
+    wait_until_seen([early, second], joining.nodes)
+    assert second.get(own) == b"GATTACA"
 
 
-def test_a_rolling_restart_can_name_a_new_seed(joining):
+def test_a_rolling_restart_can_name_a_member_in_place_of_the_catalog(joining):
     job = joining.grow_to(4)[-1].job("cohort", detached=True)
     old_seed, *rest = joining.nodes
     old_seed.process.terminate()
@@ -100,65 +103,77 @@ def test_a_rolling_restart_can_name_a_new_seed(joining):
     for node in rest:
         node.process.terminate()
         assert node.process.wait(PATIENCE_SECONDS) == 0
-        node.command[node.command.index(f"--join={old_seed.name}")] = f"--join={rest[0].name}"
+        node.command[-1] = f"--join={','.join(each.name for each in rest)}"
         store = joining.start(node)
         wait_until_seen([store], rest)
-    wait_until(lambda: store.stats()["members_unsettled"] == 0, "the restarts are audited")
-    assert store.jobs() == [job]
+    assert when_reachable(store.jobs) == [job]
 
 
 def test_a_free_does_not_succeed_on_a_node_that_has_yet_to_join(joining, scratch):
     _, holder = joining.grow_to(2)
     (path := scratch / "data").write_bytes(b"GATTACA")
     name = plasmid.datasets.put(holder, path, copies=1)
-    (seed := joining.nodes[0]).kill()
-    early = joining.start(joining.plan(f"--join={seed.name}"))
-    with pytest.raises(plasmid.NodeUnreachable, match="--join"):
+    joining.catalog.kill()
+    early = joining.start(joining.plan())
+    with pytest.raises(plasmid.NodeUnreachable, match=r"--join|catalog"):
         plasmid.datasets.free(early, name)
-    joining.start(seed)
+    joining.catalog.restart()
+    when_reachable(lambda: plasmid.datasets.free(early, name))
     wait_until(lambda: not plasmid.datasets.ls(holder), "the holder has been told")
-    plasmid.datasets.free(early, name)
 
 
 @pytest.mark.parametrize("form", ['"{},{}"', '["{}", "{}"]'])
 def test_the_members_to_join_may_be_in_the_file(joining, scratch, form):
     absent, seed = joining.plan(), joining.plan()
     (scratch / "node.toml").write_text(f"join = {form.format(absent.name, seed.name)}")
-    stores = [joining.start(seed), joining.start(joining.plan(f"--config={scratch}/node.toml"))]
+    stores = [
+        joining.start(seed),
+        joining.start(joining.plan(f"--config={scratch}/node.toml", join="")),
+    ]
     wait_until_seen(stores, joining.nodes[1:], all=True)
 
 
-def test_a_node_that_its_seed_refuses_says_why_and_does_not_start(joining, scratch):
-    store = joining.start(seed := joining.plan())
-    with pytest.raises(plasmid.Error, match=f"cannot join {seed.name}.*--no-encrypt"):
-        joining.start(joining.plan(f"--join={seed.name}", "--encrypt"))
+@pytest.mark.parametrize("through_a_member", [False, True])
+def test_a_node_that_is_refused_says_why_and_does_not_start(joining, scratch, through_a_member):
+    store = joining.start(member := joining.plan())
+    seed = member.name if through_a_member else joining.catalog.address
+    with pytest.raises(plasmid.Error, match=f"cannot join {seed}.*--no-encrypt"):
+        joining.start(joining.plan("--encrypt", join=seed))
     with pytest.raises(plasmid.Error, match=r"in --join.*without a scheme"):
-        joining.start(joining.plan(f"--join=tcp://{seed.name}"))
+        joining.start(joining.plan(join=f"tcp://{seed}"))
     (scratch / "secret").write_text("the secret of another cluster")
-    with pytest.raises(plasmid.Error, match=f"cannot join {seed.name}.*different secret"):
-        joining.start(joining.plan(f"--join={seed.name}"))
-    assert store.nodes(all=True) == [seed.name]
+    with pytest.raises(plasmid.Error, match=f"cannot join {seed}.*different secret"):
+        joining.start(joining.plan(join=seed))
+    assert store.nodes(all=True) == [member.name]
 
 
-def test_a_node_may_join_a_cluster_that_has_a_list(start_cluster, joining, scratch):
-    cluster = start_cluster(2)
-    (scratch / "secret").write_text((cluster.directory / "secret").read_text())
-    new = joining.start(node := joining.plan(f"--join={cluster.names[1]}"))
-    wait_until_seen([old := cluster.connect(0), new], [*cluster.nodes, node])
-    assert old.nodes() == [*cluster.names, node.name]
+def test_nobody_can_join_a_cluster_of_one(joining):
+    store = joining.start(lone := joining.plan(join=""))
+    with pytest.raises(plasmid.Error, match=r"cluster of one.*plasmid catalog --dir.*--join"):
+        joining.start(joining.plan(join=lone.name))
+    assert store.nodes(all=True) == [lone.name]
+    (own_seed := joining.plan(join="")).command.append(f"--join={own_seed.name}")
+    with pytest.raises(plasmid.Error, match=r"only this node.*plasmid catalog"):
+        joining.start(own_seed)
 
 
-def test_a_wildcard_listener_takes_the_address_that_reaches_its_seed(machines):
+@pytest.mark.parametrize("option", [["--peers", "peers"], ["--peers=peers"], ["--peers"]])
+def test_a_list_of_peers_is_refused_with_the_step_that_replaces_it(joining, option):
+    with pytest.raises(plasmid.Error, match=r"--peers.*plasmid catalog --dir DIR --init.*--join"):
+        joining.start(joining.plan(*option))
+
+
+def test_a_wildcard_listener_takes_the_address_that_reaches_its_catalog(machines):
     machines.ip(0, "address add 10.0.2.15/32 dev eth0")
     machines.ip(1, "address add 10.0.2.15/32 dev eth0")
-    options = ["--listen=0.0.0.0:7000", "--join=10.99.0.1:7000"]
+    options = ["--listen=0.0.0.0:7000", machines.join]
     stores = [machines.start(host, *options) for host in range(2)]
     names = ["10.99.0.1:7000", "10.99.0.2:7000"]
     wait_until(lambda: all(store.nodes() == names for store in stores), "both see both")
 
 
 def test_a_node_that_joins_under_a_name_that_leads_elsewhere_says_so(machines):
-    machines.start(0, "--listen=10.99.0.1:7000")
+    machines.start(0, "--listen=10.99.0.1:7000", machines.join)
     options = ["--listen=0.0.0.0:7000", "--advertise=10.0.2.15:7000", f"--timeout={TIMEOUT}s"]
     machines.start(1, "--join=10.99.0.1:7000", *options)
     wait_until(lambda: "event=name_unreached" in machines.log.read_text(), "it has noticed")
@@ -206,7 +221,6 @@ def test_removing_a_frozen_node_fails_what_waits_for_it(start_cluster, backgroun
     asyncio.run(AsyncStore(store).remove_node(frozen.name, force=True))
     assert store.nodes(all=True) == cluster.names[:2]
     assert isinstance(getting.exception(PATIENCE_SECONDS), plasmid.OwnerDied)
-    assert "still in --peers" in store.overview(frozen.name)["note"]
     frozen.thaw()
     wait_until_seen([store, cluster.connect(1), cluster.connect(2)], cluster.nodes)
 
@@ -237,7 +251,7 @@ def test_a_mistaken_removal_is_refused_and_loses_nothing(joining):
     wait_until_seen([here, there], [first, second])
 
 
-@pytest.mark.parametrize("which", [0, 2], ids=["the seed", "another"])
+@pytest.mark.parametrize("which", [0, 2], ids=["the first", "the last"])
 def test_a_node_that_is_killed_and_restarted_is_a_member_again(joining, which):
     stores = joining.grow_to(3)
     stores.pop(which).scatter([b"GATTACA"], [stores[0].node])
@@ -278,21 +292,13 @@ def test_the_page_and_the_metrics_of_a_node_without_workers_follow_the_view(join
         nodes = {node["node"]: node["state"] for node in get_json(http, "/cluster")["nodes"]}
         return nodes, stats["members"], stats["members_down"]
 
-    joining.start(other := joining.plan(f"--join={seed.name}"))
+    joining.start(other := joining.plan())
     wait_until(lambda: shown() == ({seed.name: "ok", other.name: "ok"}, 2, 0), "it has joined")
     assert json.loads(on(seed, "status", "--json", f"--node={other.name}").stdout)["state"] == "ok"
     other.kill()
     wait_until(lambda: shown() == ({seed.name: "ok", other.name: "down"}, 2, 1), "it is down")
     assert on(seed, "remove", other.name).returncode == 0
     wait_until(lambda: shown() == ({seed.name: "ok"}, 1, 0), "it is gone")
-
-
-def start_with_one_seed(joining, count: int) -> list[plasmid.Store]:
-    nodes = [joining.plan() for _ in range(count)]
-    for node in nodes:
-        node.command.append(f"--join={nodes[0].name}")
-    wait_until_seen(stores := [joining.start(node) for node in nodes], nodes)
-    return stores
 
 
 def when_reachable(call):
@@ -305,9 +311,9 @@ def when_reachable(call):
     return wait_until(attempt, "the call is answered")[0]
 
 
-@pytest.mark.parametrize("seed_returns", [True, False])
-def test_a_rolling_restart_keeps_the_job_of_a_running_driver(joining, seed_returns):
-    stores = start_with_one_seed(joining, 4)
+@pytest.mark.parametrize("first_returns", [True, False])
+def test_a_rolling_restart_keeps_the_job_of_a_running_driver(joining, first_returns):
+    stores = joining.grow_to(4)
     job = stores[1].job("cohort")
     refs = [store.put(b"GATTACA", job=job) for store in stores]
     for index, node in enumerate(joining.nodes):
@@ -318,7 +324,7 @@ def test_a_rolling_restart_keeps_the_job_of_a_running_driver(joining, seed_retur
             stores[index].close()
             node.process.terminate()
         node.process.wait()
-        if index > 0 or seed_returns:
+        if index > 0 or first_returns:
             with joining.start(node) as store:
                 assert [each.label for each in when_reachable(store.jobs)] == ["cohort"]
                 assert set(when_reachable(lambda: store.refs(job))) == set(refs)
@@ -330,8 +336,8 @@ def test_a_node_that_has_yet_to_join_gives_no_answer_about_the_cluster(joining, 
     job = driver.job("cohort")
     (path := scratch / "data").write_bytes(b"GATTACA")
     name = plasmid.datasets.put(driver, path, copies=1)
-    (seed := joining.nodes[0]).kill()
-    early = joining.start(joining.plan(f"--join={seed.name}"))
+    joining.catalog.kill()
+    early = joining.start(joining.plan())
     for call in (
         early.jobs,
         lambda: early.refs(job),
@@ -339,7 +345,7 @@ def test_a_node_that_has_yet_to_join_gives_no_answer_about_the_cluster(joining, 
         lambda: early.end_job(job),
         lambda: plasmid.datasets.ls(early),
     ):
-        with pytest.raises(plasmid.NodeUnreachable, match=seed.name):
+        with pytest.raises(plasmid.NodeUnreachable, match="catalog"):
             call()
     with pytest.raises(plasmid.NodeUnreachable, match="--join"):
         plasmid.datasets.open(early, name)
@@ -364,7 +370,8 @@ def test_a_node_with_another_secret_is_not_removed_and_its_job_is_named(joining,
     here, there = joining.grow_to(2)
     there.job("cohort")
     (scratch / "secret").write_text("a secret that only the first has read")
-    joining.nodes[0].process.send_signal(signal.SIGHUP)
+    for server in joining.catalog, joining.nodes[0]:
+        server.process.send_signal(signal.SIGHUP)
     wait_until_seen([here], joining.nodes[:1])
     with pytest.raises(plasmid.InvalidArgument, match=r'is running.*end job "cohort"'):
         here.remove_node(there.node)

@@ -1,6 +1,6 @@
-"""Only proof ends a life, and only a newcomer stops for its name. See journal/lives.md."""
+"""The catalog gives a name to one node at a time. See journal/members-in-the-catalog.md."""
 
-import os
+import contextlib
 import shutil
 import signal
 import time
@@ -8,31 +8,35 @@ import time
 import pytest
 
 import plasmid
-from support import build_preload, demand_all_room, wait_until
+from plasmid_bench.network import CATALOG
+from support import demand_all_room, wait_until
 
 SHARED = "10.0.2.15"
 NAME = f"{SHARED}:7000"
-SEED = "10.99.0.1:7000"
-ONLY_OBSERVER = "10.99.0.2:11002"  # It stands before NAME on every ring.
-HIDDEN_NEIGHBOUR = "10.0.2.16:7000"
+# These run beside the catalog, so no fault of the two machines touches them.
+READER, SPARE = "10.99.255.254:8000", "10.99.255.254:8001"
 TIMEOUT = 2
 
 
-def start(machines, host: int, name: str, *options: str) -> plasmid.Store:
-    join = [f"--join={SEED}"] * (name != SEED)
-    return machines.start(host, f"--listen={name}", f"--timeout={TIMEOUT}s", *join, *options)
+def options(machines, name: str, *more: str) -> list[str]:
+    return [f"--listen={name}", f"--timeout={TIMEOUT}s", machines.join, *more]
+
+
+def start(machines, host: int, name: str, *more: str) -> plasmid.Store:
+    return machines.start(host, *options(machines, name, *more))
+
+
+def lead_name_to(machines, host: int) -> None:
+    machines.ip(CATALOG, f"route replace {SHARED}/32 via 10.99.0.{host + 1}")
 
 
 @pytest.fixture
 def machines(machines):
-    """NAME leads to the first machine, until hide_name() gives it to the second too."""
-    machines.ip(0, f"address add {SHARED}/32 dev eth0")
-    machines.ip(1, f"route add {SHARED}/32 dev eth0")
+    """Both machines have NAME, as behind NAT. For the catalog and the reader it is the first."""
+    for host in range(2):
+        machines.ip(host, f"address add {SHARED}/32 dev lo")
+    lead_name_to(machines, 0)
     return machines
-
-
-def hide_name(machines) -> None:
-    machines.ip(1, f"address add {SHARED}/32 dev lo", "address add 10.0.2.16/32 dev lo")
 
 
 def put_all_kinds(rightful, other) -> list[plasmid.Ref]:
@@ -58,106 +62,122 @@ def assert_come_back(refs, *stores) -> None:
         wait_until(lambda store=store: can_read(store), "all objects can be read")
 
 
-def assert_gives_way(process) -> None:
-    wait_until(lambda: process.poll() is not None, "the newcomer has stopped")
-    assert process.returncode == 1
+def assert_ends(process, log, why: str) -> None:
+    wait_until(lambda: process.poll() is not None, "it has stopped")
+    assert process.returncode == 1 and why in log.read_text()
 
 
-@pytest.mark.parametrize("is_paused", [False, True])
-@pytest.mark.parametrize("had_reached_it", [False, True])
-def test_a_namesake_that_the_only_observer_reaches_ends_nothing(
-    machines, is_paused, had_reached_it
+def test_a_namesake_that_keeps_restarting_is_refused_and_fails_no_get(machines):
+    reader, rightful = start(machines, CATALOG, READER), start(machines, 0, NAME)
+    refs = put_all_kinds(rightful, reader)
+    for _ in range(10):
+        process, log = machines.launch(1, *options(machines, NAME))
+        while process.poll() is None:
+            assert reader.get(rightful.put(b"CATTAG")) == b"CATTAG"
+        assert_ends(process, log, "--advertise of its own")
+        assert "event=ready" not in log.read_text()
+    assert reader.get_many(refs) == [b"GATTACA"] * len(refs)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_namesake_gets_no_name_that_leads_to_a_paused_node(machines, is_cut):
+    reader, rightful = start(machines, CATALOG, READER), start(machines, 0, NAME)
+    refs, paused = put_all_kinds(rightful, reader), machines.process
+    paused.send_signal(signal.SIGSTOP)
+    process, log = machines.launch(1, *options(machines, NAME))
+    wait_until(lambda: "event=name_shared" in log.read_text(), "it has been probed")
+    machines.ip(1, f"link set eth0 {'down' if is_cut else 'up'}")
+    time.sleep(3 * TIMEOUT)
+    machines.ip(1, "link set eth0 up")
+    paused.send_signal(signal.SIGCONT)
+    assert_ends(process, log, "--advertise of its own")
+    assert "event=joined" not in log.read_text()
+    assert reader.get_many(refs) == rightful.get_many(refs) == [b"GATTACA"] * len(refs)
+
+
+def test_a_namesake_that_was_used_before_it_reached_the_catalog_keeps_its_workers(machines):
+    reader, rightful = start(machines, CATALOG, READER), start(machines, 0, NAME)
+    refs = put_all_kinds(rightful, reader)
+    machines.ip(1, "link set eth0 down")
+    store, namesake, log = start(machines, 1, NAME), machines.process, machines.log
+    own = store.put(b"CATTAG")
+    for call in (store.get, store.free):
+        with pytest.raises(plasmid.NodeUnreachable, match="--join"):
+            call(refs[2])
+    machines.ip(1, "link set eth0 up")
+    wait_until(lambda: "event=name_shared" in log.read_text(), "it has been refused")
+    time.sleep(2 * TIMEOUT)
+    assert store.get(own) == b"CATTAG"
+    assert reader.get_many(refs) == [b"GATTACA"] * len(refs)
+    with plasmid.connect(log.with_suffix(".sock")):  # One that has made nothing does not count.
+        store.close()
+        assert_ends(namesake, log, "--advertise of its own")
+
+
+def displace(machines) -> plasmid.Store:
+    """Cuts the first machine off, and moves its name to a new node on the second."""
+    machines.ip(0, "link set eth0 down")
+    lead_name_to(machines, 1)
+    began = time.monotonic()
+    store = start(machines, 1, NAME)
+    assert time.monotonic() > began + TIMEOUT and "event=joined" in machines.log.read_text()
+    return store
+
+
+def heal(machines, but_for_the_catalog: bool = False) -> None:
+    if but_for_the_catalog:
+        port = machines.catalog.address.split(":")[1]
+        machines.nft(0, "output", f"tcp dport {port} drop")
+    machines.ip(0, "link set eth0 up")
+
+
+@pytest.mark.parametrize("hears_catalog", [True, False])
+def test_a_displaced_node_hands_back_its_copies_and_fails_no_get_of_its_successors(
+    machines, hears_catalog
 ):
-    seed = start(machines, 0, SEED)
-    rightful, process = start(machines, 0, NAME), machines.process
-    refs = put_all_kinds(rightful, seed)
-    if had_reached_it:
-        refs += put_all_kinds(rightful, neighbour := start(machines, 1, ONLY_OBSERVER))
-    if is_paused:
-        process.send_signal(signal.SIGSTOP)
-        wait_until(lambda: NAME not in seed.nodes(), "it is down")
-    hide_name(machines)
-    if not had_reached_it:
-        neighbour = start(machines, 1, ONLY_OBSERVER)
-    start(machines, 1, NAME)
-    if is_paused:
-        time.sleep(5 * TIMEOUT)
-        process.send_signal(signal.SIGCONT)
-    assert_gives_way(machines.process)
-    machines.ip(1, f"address delete {SHARED}/32 dev lo")
-    assert_come_back(refs, seed, rightful, neighbour)
+    reader, _ = start(machines, CATALOG, READER), start(machines, CATALOG, SPARE)
+    with start(machines, 0, NAME) as task:
+        displaced, log = machines.process, machines.log
+        wait_until(lambda: NAME in reader.nodes(), "it has joined")
+        values, job = [b"GATTACA"] * 20, reader.job("run", copies=1)
+        refs = reader.scatter(values, [NAME] * 20) + reader.scatter(values, [NAME] * 20, job=job)
+        refs += task.put_many(values, job=job)
+    successor = displace(machines)
+    heal(machines, but_for_the_catalog=not hears_catalog)
+
+    def has_stopped_after_a_get() -> bool:
+        assert reader.get(successor.put(b"CATTAG")) == b"CATTAG"
+        return displaced.poll() is not None
+
+    wait_until(has_stopped_after_a_get, "the displaced node has stopped")
+    assert_ends(displaced, log, "event=name_taken")
+    assert "event=drained" in log.read_text()
+    assert_come_back(refs, reader, successor)
+    assert NAME in reader.nodes()
 
 
-def test_nor_does_one_whose_seed_is_away(machines):
-    seed, first_seed = start(machines, 0, SEED), machines.process
-    rightful, process = start(machines, 0, NAME), machines.process
-    wait_until(lambda: len(rightful.nodes()) == 2, "it has joined")
-    refs = rightful.scatter([b"GATTACA"], [NAME], job=rightful.job("run", copies=2))
-    process.send_signal(signal.SIGSTOP)
-    wait_until(lambda: NAME not in seed.nodes(), "it is down")
-    hide_name(machines)
-    start(machines, 1, HIDDEN_NEIGHBOUR)
-    hidden, namesake = start(machines, 1, NAME), machines.process
-    wait_until(lambda: HIDDEN_NEIGHBOUR in hidden.nodes(all=True), "it has joined")
-    time.sleep(TIMEOUT / 2)  # The seed must have heard the pair, to tell them that it leaves.
-    first_seed.send_signal(signal.SIGINT)
-    first_seed.wait()
-    time.sleep(5 * TIMEOUT)
-    seed = start(machines, 0, SEED)
-    time.sleep(1.5 * TIMEOUT)  # What the hidden pair has concluded has spread by then.
-    process.send_signal(signal.SIGCONT)
-    assert_gives_way(namesake)
-    assert_come_back(refs, seed, rightful)
-
-
-def test_a_node_with_objects_stays_when_an_older_namesake_comes_out_of_a_cut(machines):
-    hide_name(machines)
-    machines.ip(1, "link set eth0 down")
-    start(machines, 1, ONLY_OBSERVER)
-    start(machines, 1, NAME, f"--join={ONLY_OBSERVER}")
-    namesake = machines.process
-    seed, rightful = start(machines, 0, SEED), start(machines, 0, NAME)
-    refs = put_all_kinds(rightful, seed)
-    time.sleep(4 * TIMEOUT)  # It is no longer new.
-    machines.ip(1, "link set eth0 up")
-    wait_until(lambda: "event=name_shared" in machines.log.read_text(), "it has noticed")
-    namesake.send_signal(signal.SIGINT)
-    assert_come_back(refs, seed, rightful)
-
-
-def test_a_node_that_has_not_joined_does_not_take_a_job_for_ended(machines):
-    job = start(machines, 0, SEED).job("run", copies=1)
-    machines.ip(1, "link set eth0 down")
-    store = start(machines, 1, ONLY_OBSERVER)
-    with pytest.raises(plasmid.NodeUnreachable, match="--join"):
-        store.put(b"GATTACA", job=job)
-    machines.ip(1, "link set eth0 up")
-    wait_until(lambda: SEED in store.nodes(), "it has joined")
-    assert store.get(store.put(b"GATTACA", job=job)) == b"GATTACA"
-
-
-def test_a_life_that_left_during_a_cut_is_buried_by_the_next(machines):
-    seed, first = start(machines, 0, SEED), start(machines, 1, ONLY_OBSERVER)
-    [ref] = first.scatter([b"GATTACA"], [SEED])
-    assert seed.contains(ref)
-    machines.ip(1, "link set eth0 down")
-    wait_until(lambda: SEED not in first.nodes(), "it is cut off")
-    machines.process.send_signal(signal.SIGINT)
-    machines.process.wait()
-    machines.restart(1, f"--listen={ONLY_OBSERVER}", f"--timeout={TIMEOUT}s", f"--join={SEED}")
-    machines.ip(1, "link set eth0 up")
-    wait_until(lambda: not seed.contains(ref), "the earlier life is buried")
-
-
-def lives_of_last(machines):
-    return machines.log.with_suffix(".sock.lives")
+def test_a_displaced_node_stays_until_the_workers_that_used_it_have_left(machines):
+    reader, store = start(machines, CATALOG, READER), start(machines, 0, NAME)
+    displaced, log = machines.process, machines.log
+    own = store.put(b"CATTAG")
+    [copy] = store.scatter([b"GATTACA"], [READER])
+    displace(machines)
+    heal(machines)
+    wait_until(lambda: "event=name_taken" in log.read_text(), "it has noticed")
+    time.sleep(2 * TIMEOUT)
+    assert store.get(own) == b"CATTAG" and reader.contains(copy)
+    with pytest.raises(plasmid.NodeUnreachable, match="drain"):
+        store.put(b"CATTAG")
+    store.close()
+    assert_ends(displaced, log, "event=name_taken")
+    wait_until(lambda: not reader.contains(copy), "its end is known")
 
 
 @pytest.mark.parametrize("how", ["shared", "from another boot", "writable by others"])
 def test_a_file_of_lives_that_cannot_be_trusted_proves_nothing(machines, how):
-    seed, rightful = start(machines, 0, SEED), start(machines, 0, NAME)
-    refs = put_all_kinds(rightful, seed)
-    lives = lives_of_last(machines)
+    reader, rightful = start(machines, CATALOG, READER), start(machines, 0, NAME)
+    refs = put_all_kinds(rightful, reader)
+    lives = machines.log.with_suffix(".sock.lives")
     next_lives = lives.with_name("3.sock.lives")
     if how == "shared":
         lives.rename(next_lives)  # With its lock.
@@ -167,160 +187,54 @@ def test_a_file_of_lives_that_cannot_be_trusted_proves_nothing(machines, how):
         next_lives.write_bytes(bytes(8) + lives.read_bytes()[8:])
     if how == "writable by others":
         next_lives.chmod(0o666)
-    hide_name(machines)
-    start(machines, 1, NAME)
-    assert_gives_way(machines.process)
-    assert_come_back(refs, seed, rightful)
+    assert "--advertise of its own" in machines.refusal(1, *options(machines, NAME))
+    assert reader.get_many(refs) == rightful.get_many(refs) == [b"GATTACA"] * len(refs)
 
 
 @pytest.mark.parametrize("ended_by", ["restart", "orphan time", "operator"])
 def test_what_an_earlier_life_left_is_freed(machines, ended_by):
     orphan_time = [f"--orphan-time={2 * TIMEOUT}s"] * (ended_by == "orphan time")
-    seed = start(machines, 0, SEED, *orphan_time)
-    options = [f"--listen={ONLY_OBSERVER}", f"--timeout={TIMEOUT}s", f"--join={SEED}", *orphan_time]
-    first = machines.start(1, *options)
-    [ref] = first.scatter([bytes(1 << 20)], [SEED])
-    first.scatter([bytes(1 << 20)], [SEED], job=(job := first.job("run", copies=2)))
+    reader = start(machines, CATALOG, READER, *orphan_time)
+    first = start(machines, 0, NAME, *orphan_time)
+    [ref] = first.scatter([bytes(1 << 20)], [READER])
+    first.scatter([bytes(1 << 20)], [READER], job=(job := first.job("run", copies=2)))
     machines.process.kill()
     machines.process.wait()
-    second = (machines.restart if ended_by == "restart" else machines.start)(1, *options)
+    begin = machines.restart if ended_by == "restart" else machines.start
+    second = begin(0, *options(machines, NAME, *orphan_time))
+    assert ("event=name_in_use" in machines.log.read_text()) == (ended_by != "restart")
     kept = second.put(b"CATTAG")
     if ended_by == "operator":
         time.sleep(2 * TIMEOUT)
         with pytest.raises(plasmid.OwnerDied):
-            seed.get(ref)
-        assert [job.label for job in seed.jobs()] == ["run"]
-        seed.remove_node(second.node)
+            reader.get(ref)
+        assert [job.label for job in reader.jobs()] == ["run"]
+        reader.remove_node(second.node)
     if ended_by == "orphan time":
-        demand_all_room(seed)
+        demand_all_room(reader)
     else:
-        wait_until(lambda: not seed.contains(ref), "the worker's own object has gone")
-        assert len(seed.refs(job)) == 1
-    seed.end_job(job)
-    wait_until(lambda: not seed.jobs() and seed.stats()["store_used_bytes"] == 0, "all is freed")
-    assert seed.get(kept) == b"CATTAG"
+        wait_until(lambda: not reader.contains(ref), "the worker's own object has gone")
+    if ended_by == "restart":
+        assert len(reader.refs(job)) == 1
+    with contextlib.suppress(plasmid.JobEnded):
+        reader.end_job(job)
+    wait_until(lambda: not reader.jobs() and not reader.stats()["store_used_bytes"], "all is freed")
+    assert reader.get(kept) == b"CATTAG"
 
 
-def test_a_new_rightful_node_keeps_its_objects_beside_an_older_hidden_namesake(machines):
-    hide_name(machines)
-    machines.ip(1, "link set eth0 down")
-    start(machines, 1, ONLY_OBSERVER)
-    start(machines, 1, NAME, f"--join={ONLY_OBSERVER}")
-    namesake = machines.process
-    seed, rightful = start(machines, 0, SEED), start(machines, 0, NAME)
-    refs = put_all_kinds(rightful, seed)
-    machines.ip(1, "link set eth0 up")
-    time.sleep(5 * TIMEOUT)
-    assert machines.process.poll() is None
-    namesake.send_signal(signal.SIGINT)
-    namesake.wait()
-    assert_come_back(refs, seed)
+def test_a_node_that_nobody_can_dial_reads_on_if_no_other_has_its_name(machines):
+    ref = start(machines, CATALOG, READER).put(b"GATTACA")
+    hidden = start(machines, 1, NAME)
+    wait_until(lambda: "event=name_unreached" in machines.log.read_text(), "it has noticed")
+    assert hidden.get(ref) == b"GATTACA"
 
 
-@pytest.mark.parametrize("is_in_use", [False, True])
-def test_a_namesake_hands_back_what_a_drain_gave_it_before_it_stops(machines, is_in_use):
-    seed = start(machines, 0, SEED)
-    rightful, paused = start(machines, 0, NAME), machines.process
-    wait_until(lambda: NAME in seed.nodes(), "it has joined")
-    hide_name(machines)
-    neighbour, leaver = start(machines, 1, ONLY_OBSERVER), machines.process
-    wait_until(lambda: ONLY_OBSERVER in seed.nodes(), "it has joined")
-    values, homes = [b"GATTACA"] * 20, [ONLY_OBSERVER] * 20
-    refs = seed.scatter(values, homes) + seed.scatter(values, homes, job=seed.job("run", copies=1))
-    seed.drain(force=True)  # So only the namesake can take the copies.
-    paused.send_signal(signal.SIGSTOP)
-    wait_until(lambda: NAME not in seed.nodes(), "it is down")
-    store, namesake, log = start(machines, 1, NAME), machines.process, machines.log
-    if is_in_use:
-        own = store.put(b"CATTAG")
-    wait_until(lambda: NAME in neighbour.nodes(), "the namesake has joined")
-    neighbour.drain()
-    leaver.send_signal(signal.SIGINT)
-    leaver.wait()
-    assert all(store.contains(ref) for ref in refs)
-
-    paused.send_signal(signal.SIGCONT)
-    wait_until(lambda: "event=name_shared" in log.read_text(), "it has noticed")
-    time.sleep(2 * TIMEOUT)
-    assert namesake.poll() is None  # No node can take its copies yet.
-    start(machines, 0, "10.99.0.1:7001")
-    if is_in_use:
-        assert store.get(own) == b"CATTAG"
-        store.drain(force=True)
-        namesake.send_signal(signal.SIGINT)
-        namesake.wait()
-    else:
-        assert_gives_way(namesake)
-    assert_come_back(refs, seed, rightful)
-
-
-def test_a_hidden_namesake_stays_until_the_workers_that_used_it_have_left(machines):
-    hide_name(machines)
-    machines.ip(1, "link set eth0 down")
-    store, namesake, log = start(machines, 1, NAME), machines.process, machines.log
-    own = store.put(b"CATTAG")
-    kept = [store.put(b"GATTACA", detached=True, copies=1)]
-    seed, rightful = start(machines, 0, SEED), start(machines, 0, NAME)
-    kept += put_all_kinds(rightful, seed)
-    machines.ip(1, "link set eth0 up")
-    wait_until(lambda: "event=name_shared" in log.read_text(), "it has noticed")
-    time.sleep(3 * TIMEOUT)
-    assert store.get(own) == b"CATTAG"
-    with pytest.raises(plasmid.NodeUnreachable, match="drain"):
-        store.put(b"CATTAG")
-    with plasmid.connect(log.with_suffix(".sock")):  # One that has made nothing does not count.
-        store.close()
-        assert_gives_way(namesake)
-    assert_come_back(kept, seed, rightful)
-
-
-def test_news_of_a_node_that_could_take_its_copies_does_not_stop_a_namesake(
-    machines, scratch, monkeypatch
-):
-    seed = start(machines, 0, SEED)
+def test_a_signal_stops_a_node_that_waits_for_its_name(machines):
     start(machines, 0, NAME)
+    machines.process.send_signal(signal.SIGSTOP)
     paused = machines.process
-    wait_until(lambda: NAME in seed.nodes(), "it has joined")
-    hide_name(machines)
-    spare = start(machines, 1, "10.99.0.2:7001")
-    spare.drain()
-    neighbour, leaver = start(machines, 1, ONLY_OBSERVER), machines.process
-    wait_until(lambda: ONLY_OBSERVER in seed.nodes(), "it has joined")
-    refs = seed.scatter([b"GATTACA"] * 20, [ONLY_OBSERVER] * 20, job=seed.job("run", copies=1))
-    seed.drain(force=True)  # So only the namesake can take the copies.
-    paused.send_signal(signal.SIGSTOP)
-    wait_until(lambda: NAME not in seed.nodes(), "it is down")
-    monkeypatch.setenv("LD_PRELOAD", str(build_preload("freeze_before_wait.cc", scratch)))
-    monkeypatch.setenv("FREEZE_WHEN_EXISTS", str(trigger := scratch / "freeze"))
-    start(machines, 1, NAME, "--threads=1")
-    namesake = machines.process
-    wait_until(lambda: NAME in neighbour.nodes(), "the namesake has joined")
-    neighbour.drain()
-    leaver.send_signal(signal.SIGINT)
-    leaver.wait()
+    process, log = machines.launch(1, *options(machines, NAME))
+    wait_until(lambda: "event=name_in_use" in log.read_text(), "it waits")
+    process.terminate()
+    wait_until(lambda: process.poll() == 0, "it has stopped")
     paused.send_signal(signal.SIGCONT)
-    wait_until(lambda: "event=name_shared" in machines.log.read_text(), "it has noticed")
-    time.sleep(2 * TIMEOUT)
-
-    trigger.touch()
-    os.waitid(os.P_PID, namesake.pid, os.WSTOPPED | os.WNOWAIT)
-    spare.resume()
-    time.sleep(TIMEOUT / 4)
-    namesake.send_signal(signal.SIGCONT)
-    assert_gives_way(namesake)
-    assert_come_back(refs, seed)
-
-
-def test_a_departed_seeds_address_does_not_merge_two_clusters(machines):
-    start(machines, 0, SEED).close()
-    seed, old = machines.process, start(machines, 0, "10.99.0.1:7001")
-    wait_until(lambda: SEED in old.nodes(), "it has joined")
-    seed.terminate()
-    seed.wait()
-    names = ["10.99.0.2:7000", "10.99.0.2:7001", SEED]
-    for host, name in zip([1, 1, 0], names, strict=True):
-        new = machines.start(
-            host, f"--listen={name}", f"--timeout={TIMEOUT}s", f"--join={names[0]}"
-        )
-    time.sleep(2 * TIMEOUT)
-    assert old.node not in new.nodes()

@@ -3,7 +3,6 @@
 import contextlib
 import mmap
 import re
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -14,9 +13,11 @@ from test_memory_limits import inside
 import plasmid
 from plasmid import machine
 from support import (
+    IS_SANITIZED,
     KIB,
     MIB,
     PROGRAM,
+    build_preload,
     measures_memory,
     process_status,
     restart_under,
@@ -163,14 +164,15 @@ def test_nodes_that_start_together_and_do_not_all_fit_refuse_and_none_is_killed(
     assert "smaller --store" in ran.stderr and kills(cgroup) == 0, ran.stderr
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer's library must be loaded first")
 def test_a_node_finds_its_port_taken_by_one_that_is_still_starting(scratch):
-    """A silent namesake holds the first up between taking its port and committing its store."""
+    """A look-up holds the first up between taking its port and committing its store."""
     with contextlib.ExitStack() as stack:
         [port] = machine.claim_ports(1, stack)
-        silent = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-        options = [f"--listen=127.0.0.1:{port}", "--store=1MiB", "--timeout=10m"]
-        namesake = f"--advertise=127.0.0.1:{silent.getsockname()[1]}"
-        stack.enter_context(running(*NODE, *options, namesake, f"--socket={scratch}/first"))
-        stack.enter_context(silent.accept()[0])
+        options = [f"--listen=127.0.0.1:{port}", "--store=1MiB"]
+        slow = ["env", f"LD_PRELOAD={build_preload('slow_resolver.cc', scratch)}", *NODE]
+        stack.enter_context(running(*slow, *options, "--http=slow.test:1", f"--socket={scratch}/s"))
+        claim = f"plasmid-node-127.0.0.1:{port}"
+        wait_until(lambda: claim in Path("/proc/net/unix").read_text(), "it has taken its port")
         second = run(*NODE, *options, f"--socket={scratch}/second")
         assert second.returncode == 1 and "already in use" in second.stderr

@@ -69,7 +69,7 @@ def test_a_second_node_does_not_take_over_a_live_socket(cluster, node):
         ({"secret_file": "/no/such/secret"}, "/no/such/secret"),
         ({"encrypt": True}, "--encrypt needs a --secret-file"),
         ({"secret_file": "/dev/zero"}, "larger than"),
-        ({"peers": "/no/such/peers"}, "/no/such/peers"),
+        ({"peers": "peers"}, "--peers"),
         ({"config": "/no/such/config"}, "/no/such/config"),
         ({"config": "/no/such/config"}, "--config"),
         ({"group": "no-such-group"}, "no-such-group"),
@@ -137,8 +137,8 @@ def test_connecting_to_a_port_says_to_use_the_socket(cluster):
         plasmid.connect(cluster.names[0])
 
 
-def test_copies_on_a_lone_node_say_to_name_its_peers(start_cluster):
-    with pytest.raises(plasmid.InvalidArgument, match="start it with --peers"):
+def test_copies_on_a_lone_node_say_to_add_nodes(start_cluster):
+    with pytest.raises(plasmid.InvalidArgument, match="same --join"):
         start_cluster(1).connect().put(b"twice", copies=2)
 
 

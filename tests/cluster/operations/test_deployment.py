@@ -24,7 +24,8 @@ NODE = [machine.native_binary(), "node"]
         ('store = "1MiB"\nstore = "2MiB"', "line 2 of --config.*redefine"),
         ('\nstor = "1MiB"', "line 2 of --config: stor is not an option"),
         ('[node]\nstore = "1MiB"', "node is not an option"),
-        ('peers = ["a:1", "b:1"]', "peers takes a string or a number"),
+        ('rack = ["a", "b"]', "rack takes a string or a number"),
+        ('peers = "/etc/plasmid/peers"', "`peers`.*plasmid catalog.*--join"),
         ('encrypt = "yes"', "encrypt takes true or false"),
         ('store = "plenty"', "--store.*plenty"),
     ],
@@ -38,12 +39,11 @@ def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly
     options = tomllib.loads((ROOT / "deploy/node.toml").read_text())
     (scratch / "secret").touch(0o600)
     (scratch / "secret").write_text("open sesame, and long enough")
-    (scratch / "peers").touch()
     local = {"listen": "127.0.0.1:0", "http": "127.0.0.1:0", "socket": f"{scratch}/no#de.sock"}
-    local |= {"secret-file": f"{scratch}/secret", "peers": f"{scratch}/peers", "group": ""}
+    local |= {"secret-file": f"{scratch}/secret", "join": "127.0.0.1:1", "group": ""}
     local |= {"store": "8MiB", "spill-dir": str(scratch)}
     assert local.keys() == options.keys()
-    lines = [f"{key} = '{value}'\n" for key, value in local.items()]
+    lines = [f"{key} = '{value}'\n" for key, value in local.items() if key != "join"]
     (scratch / "node.toml").write_text(
         "".join(lines) + "spill_limit = 4_000_000\ntimeout = 2.5\nencrypt = true"
     )
@@ -88,7 +88,8 @@ def test_the_log_is_structured_and_quiet_while_all_is_well(cluster):
     run_small_job(stores)
     stores[0].overview()
     for node in cluster.nodes:
-        [event] = events(node.log)
+        event, joined = events(node.log)
+        assert (joined["level"], joined["event"]) == ("info", "joined")
         assert (event["level"], event["event"], event["node"]) == ("info", "ready", node.name)
         assert re.fullmatch(r"\d{4}-\d\d-\d\dT[\d:.]{12}Z", event["time"])
 

@@ -117,11 +117,8 @@ def test_strangers_leave_descriptors_for_a_reload_and_a_dataset(start_cluster, p
             crowd.enter_context(socket.create_connection(address))
         wait_until(lambda: len(descriptors(node.pid)) > before + 20, "many are accepted")
         node.process.send_signal(signal.SIGHUP)
-        wait_until(lambda: len(events(node.log)) == 3, "both files have been tried")
-        assert [line["event"] for line in events(node.log)[1:]] == [
-            "secrets_reloaded",
-            "peers_reloaded",
-        ]
+        wait_until(lambda: len(events(node.log)) == 3, "the file has been tried")
+        assert events(node.log)[-1]["event"] == "secrets_reloaded"
         plasmid.datasets.open(store, __file__).close()
 
 

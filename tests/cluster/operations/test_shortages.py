@@ -68,7 +68,7 @@ def test_a_thread_that_cannot_start_costs_at_most_the_call_that_needs_it(scarce,
         assert store.stats()["spilled_bytes"] > 0
         node.process.send_signal(signal.SIGHUP)
         wait_until(lambda: has_logged(node, "reload_failed"), "the node says what it lacks")
-    wait_until(lambda: has_logged(node, "peers_reloaded"), "it has tried again by itself")
+    wait_until(lambda: has_logged(node, "secrets_reloaded"), "it has tried again by itself")
     datasets.put(store, __file__, copies=1)
     assert store.get(ref) == data
 

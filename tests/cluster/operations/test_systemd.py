@@ -54,9 +54,8 @@ def test_the_documented_steps_install_a_service_that_restarts_and_reloads(scratc
     steps = textwrap.dedent(re.search(r"(?:^    .*\n)+", section, re.M)[0])
     shutil.copytree(ROOT / "deploy", scratch / "deploy")
     options = scratch / "deploy/node.toml"
-    options.write_text(options.read_text().replace("64GiB", "64MiB"))
+    options.write_text(options.read_text().replace("64GiB", "64MiB").replace("\njoin", "\n#"))
     (scratch / "secret").write_text(os.urandom(16).hex())
-    (scratch / "peers").write_text("127.0.0.1:7000\n")
     Path("/usr/local/bin/plasmid").symlink_to(PROGRAM)
     installed = run("sh", "-ec", steps, cwd=scratch)
     assert installed.returncode == 0, installed.stderr + run("journalctl", "-uplasmid").stdout
@@ -69,7 +68,9 @@ def test_the_documented_steps_install_a_service_that_restarts_and_reloads(scratc
     with plasmid.connect("/run/plasmid/node.sock") as store:
         ref = store.put(b"GATTACA")
         run("systemctl", "reload", "plasmid", check=True)
-        wait_until(lambda: "peers_reloaded" in run("journalctl", "-uplasmid").stdout, "it reloads")
+        wait_until(
+            lambda: "secrets_reloaded" in run("journalctl", "-uplasmid").stdout, "it reloads"
+        )
         assert store.get(ref) == b"GATTACA"
         plasmid.datasets.put(store, options, copies=1)
     run("systemctl", "kill", "--signal=KILL", "plasmid", check=True)

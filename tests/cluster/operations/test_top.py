@@ -157,13 +157,10 @@ def test_a_broadcast_waits_for_a_slow_link_and_without_its_source_for_relays(
     assert wait_for_reason(owner, "relays")["peer"] in [reader.node for reader in readers]
 
 
-def test_nodes_on_other_hosts_are_found_by_peers_alone(start_testbed):
+def test_nodes_on_other_hosts_are_found_by_their_names(start_testbed):
     """Each is in a network namespace of its own."""
     testbed = start_testbed(3, "blackholed")
     names = [node.name for node in testbed.nodes]
-    peers = Path(testbed.nodes[0].command[testbed.nodes[0].command.index("--peers") + 1])
-    peers.write_text("\n".join([*names]))
-    testbed.restart(0)
     store = testbed.connect(0)
     states = [(node["node"], node["state"]) for node in store.overview()["nodes"]]
     assert [name for name, state in states if state != "down"] == names

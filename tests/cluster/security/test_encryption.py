@@ -131,9 +131,16 @@ def test_a_connection_that_is_cut_in_the_middle_of_a_record_costs_only_time(star
     assert [len(stream) for stream in wire.streams if len(stream) > 16 * KIB][:2] == [end, end]
 
 
+def make_plain_and_alone(node) -> None:
+    """Its catalog would refuse it."""
+    node.command.remove("--encrypt=True")
+    at = node.command.index("--join")
+    del node.command[at : at + 2]
+
+
 def test_nodes_that_differ_in_encrypt_refuse_each_other_and_all_are_told_why(start_testbed):
     testbed = start_testbed(2, encrypt=True)
-    testbed.nodes[1].command.remove("--encrypt=True")
+    make_plain_and_alone(testbed.nodes[1])
     testbed.nodes[1].kill()
     wires = [wire for row in testbed.wires for wire in row]
     for wire in wires:  # Until now, both nodes encrypted.
@@ -155,7 +162,7 @@ def test_nodes_that_differ_in_encrypt_refuse_each_other_and_all_are_told_why(sta
 
 def test_the_errors_of_datasets_name_a_node_that_differs_in_encrypt(start_cluster, tmp_path):
     cluster = start_cluster(2, encrypt=True, timeout=TIMEOUT)
-    cluster.nodes[1].command.remove("--encrypt=True")
+    make_plain_and_alone(cluster.nodes[1])
     cluster.nodes[1].restart()
     ours, theirs = map(cluster.connect, range(2))
     (path := tmp_path / "genome").write_text("GATTACA")
@@ -168,7 +175,7 @@ def test_the_errors_of_datasets_name_a_node_that_differs_in_encrypt(start_cluste
 
 def test_a_relay_cannot_talk_nodes_out_of_encrypting(start_testbed):
     testbed = start_testbed(2, encrypt=True)
-    testbed.nodes[1].command.remove("--encrypt=True")
+    make_plain_and_alone(testbed.nodes[1])
     testbed.nodes[1].kill()
     sender, wire = testbed.connect(0), testbed.wires[0][1]
     wire.tamper = lambda chunk, offset: chunk[:6] + bytes(2) + chunk[8:] if offset == 0 else chunk
@@ -185,7 +192,7 @@ def test_several_threads_share_encrypted_links(start_cluster):
     stores = [cluster.connect(index) for index in range(4)]
     run_small_job(stores)
     run_small_job(stores[::-1])
-    assert [len(events(node.log)) for node in cluster.nodes] == [1] * 4
+    assert [len(events(node.log)) for node in cluster.nodes] == [2] * 4
 
 
 def overhear(machines, sender: plasmid.Store, reader: plasmid.Store) -> bool:
@@ -218,6 +225,7 @@ def test_a_node_beyond_loopback_encrypts_unless_it_is_told_not_to(
 ):
     (scratch / "config").write_text(config)
     options = [*options, f"--config={scratch}/config"]
+    options.append(machines.start_catalog("--encrypt" if encrypts else "--no-encrypt"))
     wildcard = machines.start(0, "--listen=0.0.0.0:7000", *options)
     named = machines.start(1, "--listen=10.99.0.2:7000", *options)
     assert overhear(machines, wildcard, named) != encrypts
@@ -235,7 +243,10 @@ def test_the_defaults_on_and_beyond_loopback_do_not_mix_and_the_error_says_so(ma
     ref = machines.start(0, "--listen=10.99.0.1:7000").put(b"confidential")
     with pytest.raises(plasmid.Error, match=r"only beyond loopback.*--no-encrypt"):
         machines.start(1, "--listen=127.0.0.1:7000", "--timeout=2s").get(ref)
-    assert machines.start(1, "--listen=127.0.0.1:7001", "--encrypt").get(ref) == b"confidential"
+    join = machines.start_catalog(host=0, address="0.0.0.0:7001").replace("0.0.0.0", "127.0.0.1")
+    ref = machines.start(0, "--listen=10.99.0.1:7002", join).put(b"confidential")
+    reader = machines.start(0, "--listen=127.0.0.1:7003", "--encrypt", join)
+    assert reader.get(ref) == b"confidential"
 
 
 @pytest.mark.parametrize("options", [{}, {"encrypt": True}, {"no_encrypt": True}])

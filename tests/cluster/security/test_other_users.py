@@ -26,7 +26,7 @@ from socket import socket as Socket
 import pytest
 
 import plasmid
-from plasmid import machine
+from plasmid import launch, machine
 from relay import ANSWER_BYTES, HELLO_BYTES, Relays, split_name
 from support import (
     PATIENCE_SECONDS,
@@ -57,15 +57,32 @@ def start_node(scratch):
                 nodes.enter_context(
                     running(*command, "--store=8MiB", "--timeout=2s", stderr=output, **identity)
                 )
-            wait_until(lambda: "event=ready" in log.read_text(), "the node is ready")
+            wait_until(lambda: re.search("event=ready|cannot join", log.read_text()), "a start")
             return socket, log
 
         yield start
 
 
-def test_one_users_nodes_need_no_secret_on_loopback(start_node):
-    with plasmid.connect(start_node("a")[0]) as here, plasmid.connect(start_node("b")[0]) as there:
+@pytest.fixture
+def catalog(scratch):
+    """This user's, without a secret."""
+    catalog = launch.Catalog(scratch, "127.0.0.1:0", [])
+    catalog.begin()
+    yield catalog
+    launch.stop([catalog])
+
+
+def test_one_users_nodes_need_no_secret_on_loopback(start_node, catalog):
+    a, b = (start_node(name, f"--join={catalog.address}")[0] for name in "ab")
+    with plasmid.connect(a) as here, plasmid.connect(b) as there:
         assert there.get(here.put(b"shared")) == b"shared"
+
+
+@acts_as_others
+def test_another_users_node_cannot_join_a_cluster_that_has_no_secret(start_node, catalog):
+    _, log = start_node("theirs", f"--join={catalog.address}", user=INTRUDER)
+    assert "cannot join" in log.read_text()
+    assert str(INTRUDER) in {event.get("uid") for event in events(catalog.log)}
 
 
 @acts_as_others
@@ -80,10 +97,13 @@ def test_a_node_without_a_secret_talks_to_no_other_users_node(start_node, user, 
         connect(socket, VICTIM) as ours,
         connect(start_node("theirs", user=user)[0], user) as theirs,
     ):
-        with pytest.raises(plasmid.Error, match="secret"):
+        with pytest.raises(plasmid.Error, match="another cluster"):
             theirs.get(ours.put(b"confidential"))
-        with pytest.raises(plasmid.NodeUnreachable, match="secret"):
+        with pytest.raises(plasmid.NodeUnreachable, match="another cluster"):
             ours.scatter([b"confidential"], [theirs.node])
+        # A node that asks for the catalog's address need not know the cluster's id.
+        _, joining = start_node("joining", f"--join={ours.node}", user=user)
+        assert re.search("cannot join.*secret", joining.read_text())
     assert str(user) in {event.get("uid") for event in events(log)}
 
 
@@ -91,14 +111,14 @@ def visit_without_a_secret(log) -> bytes:
     """Shakes hands as a survey does, whoever answers. Gives what the node then says."""
     host, port = split_name(events(log)[0]["node"])
     version = re.search(r"kProtocolVersion = (\d+)", (ROOT / "src/wire/codec.h").read_text())[1]
-    hello = struct.pack("<4sI28x6BH16x", b"PLSM", int(version), 255, 255, 127, 0, 0, 1, port)
+    hello = struct.pack("<4sI28x6BH32x", b"PLSM", int(version), 255, 255, 127, 0, 0, 1, port)
 
     def sign(nonce: bytes, step: int) -> bytes:
         transcript = struct.pack("<92s16sI", hello, nonce, step)
         return blake2b(transcript, digest_size=32, key=blake2b(digest_size=32).digest()).digest()
 
     with create_connection((host, port)) as connection, connection.makefile("rb") as heard:
-        connection.sendall(hello + sign(b"", 0))
+        connection.sendall(hello + sign(b"", 0)[:16])
         connection.sendall(sign(heard.read(56)[8:24], 2))
         return heard.read()
 
@@ -178,10 +198,12 @@ def test_roots_proxy_may_have_the_nodes_own_port(start_node, machines, scratch, 
     with machines.inside(0), contextlib.ExitStack() as stack:
         [port] = machine.claim_ports(1, stack)
         stack.callback(Relays([f"::1:{port}"], [f"127.0.0.1:{port}"]).close)
-        options = [f"--advertise=[::1]:{port}", f"--secret-file={secret}"]
+        join = machines.start_catalog("--encrypt", host=0, address="127.0.0.1:7001")
+        common = ["--encrypt", join, f"--secret-file={secret}"]
+        options = [f"--advertise=[::1]:{port}", *common]
         socket, _ = start_node("behind", *options, listen=f"0.0.0.0:{port}", user=VICTIM)
         behind = stack.enter_context(plasmid.connect(socket))
-        socket, _ = start_node("dialer", options[-1], "--encrypt", listen="[::1]:0")
+        socket, _ = start_node("dialer", *common, listen="[::1]:0")
         dialer = stack.enter_context(plasmid.connect(socket))
         assert dialer.get(behind.put(b"through")) == b"through"
 
@@ -249,10 +271,11 @@ def test_a_node_answers_no_dial_that_ends_at_another_users_socket_on_its_port(
 
 
 @acts_as_others
-def test_a_survey_without_a_secret_believes_no_other_users_node(start_node, scratch):
-    name = events(start_node("theirs", user=INTRUDER)[1])[0]["node"]
-    (scratch / "peers").write_text(name)
-    with plasmid.connect(start_node("ours", f"--peers={scratch}/peers")[0]) as store:
+def test_a_survey_without_a_secret_believes_no_other_users_node(start_node):
+    with contextlib.ExitStack() as stack:
+        [name] = launch.claim_names(1, stack)
+        store = stack.enter_context(plasmid.connect(start_node("ours", f"--join={name}")[0]))
+        start_node("theirs", listen=name, user=INTRUDER)
         shown = store.overview(name)
     assert shown["state"] == "down" and "another user's" in shown["note"]
 

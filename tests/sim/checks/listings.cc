@@ -60,8 +60,7 @@ void JobChecks::judge_gap(std::string_view gap, std::uint64_t copies, NodeId nod
 }
 
 void JobChecks::judge_jobs(const wire::In<wire::JobList>& list, NodeId node, Time start) {
-  // A member that was never heard of may have been known to earlier lives, and have anything.
-  std::uint64_t copies = views_.has_heard_of_all(node) ? 2 : 1;
+  std::uint64_t copies = 2;
   for (const JobRecord& job : catalog_.jobs()) {
     if (job.id != kStandingJob) copies = std::min(copies, job.copies);
     for (const Object* object : job.objects) copies = std::min(copies, object->copies);

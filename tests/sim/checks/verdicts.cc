@@ -26,9 +26,8 @@ std::uint64_t least_footprint(const Call& call) {
 }  // namespace
 
 void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& failure) {
-  // A node that has not joined says this in place of ObjectLost, and needs the same cause.
-  if (failure.cause == Cause::kNotJoined && views_.knew_nobody(node_at(failure.node), call.start))
-    return judge(call, item, {ErrorCode::kObjectLost, Cause::kSilent, failure.node});
+  if (failure.cause == Cause::kNotJoined && views_.was_unjoined(node_at(failure.node), call.start))
+    return;
   if (call.kind == Call::Kind::kFree && item.object.owner.job != nullptr &&
       lacks_members(call, failure))
     return;
@@ -43,7 +42,7 @@ void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& fa
 }
 
 bool Verdicts::lacks_members(const Call& call, const Failure& failure) const {
-  return failure.code == ErrorCode::kNodeUnreachable && views_.knew_nobody(call.node, run_.now());
+  return failure.code == ErrorCode::kNodeUnreachable && views_.was_unjoined(call.node, run_.now());
 }
 
 void Verdicts::judge_of_job(const Call& call, const Call::Item& item, const Failure& failure) {

@@ -7,7 +7,6 @@ using membership::State;
 
 void Views::on_started(NodeId node, const membership::Membership& membership) {
   nodes_[node] = {&membership, membership.incarnation()};
-  if (!run_.scenario.joins || node == 0) nodes_[node].joined_at = Time::min();
   lives_[node].push_back(membership.incarnation());
 }
 
@@ -19,13 +18,7 @@ void Views::take(NodeId node) {
   if (before != own.incarnation && !removed_.contains({node, before})) {
     run_.violate("view gone", "n{} was told that it is gone, and nobody had removed it", node);
   }
-  const auto is_another = [node](const auto& entry) {
-    return entry.first != address_of(node) && entry.second.is_heard_of();
-  };
-  if (own.met_another_at == kNever &&
-      std::ranges::any_of(own.membership->view().members(), is_another))
-    own.met_another_at = run_.now();
-  own.joined_at = std::min(own.joined_at, own.met_another_at);
+  if (own.membership->has_joined()) own.joined_at = std::min(own.joined_at, run_.now());
   if (run_.now() < own.next_look) return;
   const Duration period = run_.scenario.tick() * run_.scenario.nodes / 25;
   const Time last_look = run_.now() - period;

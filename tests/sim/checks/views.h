@@ -17,12 +17,9 @@ class Views {
       : run_(run), outages_(outages), nodes_(run.scenario.nodes) {}
 
   void on_started(NodeId node, const membership::Membership& membership);
-  void on_died(NodeId node) {
-    acquaintances_[node] = std::exchange(nodes_[node], {}).membership->acquaintances();
-  }
-  // What its LivesFile would have: the incarnations with which it has started, and whom it knew.
+  void on_died(NodeId node) { nodes_[node] = {}; }
+  // What its LivesFile would have: the incarnations with which it has started.
   const std::vector<std::uint64_t>& lives_of(NodeId node) { return lives_[node]; }
-  const membership::Acquaintances& acquaintances_of(NodeId node) { return acquaintances_[node]; }
   std::size_t lives_lost(NodeId node) const {
     const std::size_t lives = lives_.contains(node) ? lives_.at(node).size() : 1;
     return lives - (nodes_[node].membership != nullptr ? 1 : 0) + (was_ever_removed(node) ? 1 : 0);
@@ -40,16 +37,13 @@ class Views {
       return life.first == node && membership::could_own(life.second, worker);
     });
   }
-  // Whether, at some time since then, it had a seed to join and had heard of no other node.
-  bool knew_nobody(NodeId node, Time since) const {
-    return run_.scenario.joins && nodes_[node].met_another_at >= since;
-  }
-  // The same, but not of the seed.
+  // Whether, at some time since then, the catalog had not admitted it.
   bool was_unjoined(NodeId node, Time since) const { return nodes_[node].joined_at >= since; }
-  bool has_heard_of_all(NodeId node) const {
-    const membership::Membership* own = nodes_[node].membership;
-    return own != nullptr && std::ranges::all_of(std::views::values(own->view().members()),
-                                                 &membership::Member::is_heard_of);
+  bool have_all_met() const {
+    return std::ranges::all_of(nodes_, [this](const Node& node) {
+      return node.membership->has_tried_subjects() &&
+             node.membership->view().members().size() == nodes_.size();
+    });
   }
   // After each of a node's rounds.
   void take(NodeId node);
@@ -67,7 +61,6 @@ class Views {
     std::uint64_t incarnation = 0;
     Time next_look{};
     Time joined_at = kNever;
-    Time met_another_at = kNever;
     std::set<Life> gone{};  // As it has shown them.
   };
 
@@ -78,7 +71,6 @@ class Views {
   std::vector<Node> nodes_;
   std::set<Life> removed_;
   std::map<NodeId, std::vector<std::uint64_t>> lives_;
-  std::map<NodeId, membership::Acquaintances> acquaintances_;
   std::uint64_t false_downs_ = 0;
 };
 

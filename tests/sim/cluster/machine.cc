@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/enrolment.h"
+#include "jobs/jobs.h"
 #include "node/status/report.h"
 #include "sim/checks/proofs.h"
 #include "sim/engine/costs.h"
@@ -39,9 +41,6 @@ void shrink_limits(Settings& settings, std::uint64_t variety) {
 
 Settings settings_for(NodeId id, World& world) {
   Run& run = world.run;
-  std::vector<Address> roster;
-  for (NodeId node = 0; !run.scenario.joins && node < run.scenario.nodes; ++node)
-    roster.push_back(address_of(node));
   Settings settings{.self = address_of(id),
                     .incarnation = run.dice.below(~std::uint64_t{0}),
                     .inflight_bytes = run.scenario.inflight_bytes,
@@ -49,13 +48,11 @@ Settings settings_for(NodeId id, World& world) {
                     .full_timeout = run.scenario.full_timeout,
                     .orphan_time = run.scenario.orphan_time,
                     .rack = rack_of(id, run.scenario),
-                    .roster = std::move(roster),
                     .catalogs = std::vector{address_of(run.scenario.catalog())},
                     .ended_lives = world.views.lives_of(id),
                     .quota_bytes = run.scenario.quota_bytes,
                     .spill_bytes = run.scenario.spill_bytes,
                     .spill_buffer_bytes = spill_buffer_bytes(run.scenario)};
-  if (run.scenario.joins) settings.seeds = {address_of(0)};
   if (!run.scenario.is_experiment) shrink_limits(settings, run.scenario.calls);
   if (run.scenario.kind == Kind::kLongCall) settings.drops_in_step *= 1000;
   return settings;
@@ -90,12 +87,36 @@ Machine::Machine(World& world, NodeId id)
   };
   if (!run_.scenario.is_experiment)
     core_.store().set_auditor(std::bind_front(judge_proof, std::ref(world), id));
-  core_.membership().recall(world.views.acquaintances_of(id));
+  // A node refuses all other nodes until the catalog has admitted it.
+  if (!world.views.lives_of(id).empty()) {
+    std::vector<bool> self(run_.scenario.nodes + 1), others(run_.scenario.nodes + 1, true);
+    self[id] = true;
+    others[id] = others[run_.scenario.catalog()] = false;
+    unjoined_ = &world.outages.begin({.kind = Outage::Kind::kCut,
+                                      .from = self,
+                                      .to = others,
+                                      .refuses = true,
+                                      .is_death = true});
+  }
   world.views.on_started(id, core_.membership());
   wake();
 }
 
+void Machine::note_joined() {
+  if (unjoined_ != nullptr) world_.outages.end(*std::exchange(unjoined_, nullptr));
+}
+
+void Machine::remove_member(NodeId node) {
+  const std::vector<wire::JobInfo> jobs = core_.tools().jobs->ended_by_removal_of(address_of(node));
+  removals_.push_back(
+      core_.catalog().ask(wire::RemoveLives{core_.enrolment().version(), address_of(node), 1, 0},
+                          catalog::Patience::kTimeout, [this, jobs](const catalog::Reply& reply) {
+                            if (!reply.failure) core_.tools().jobs->end_all(jobs);
+                          }));
+}
+
 Machine::~Machine() {
+  note_joined();
   core_.store().set_auditor({});
   for (const auto& client : clients_) on_owner_ended(*client, true);
   world_.primaries.on_node_died(id_);
@@ -144,6 +165,7 @@ void Machine::do_whole_round() {
   do {
     if (departure_) departure_->flush();
     core_.flush();
+    if (core_.membership().has_joined()) note_joined();
     shell_.dial_and_write();
   } while (shell_.take_more_to_do());
   check_state();
@@ -191,6 +213,7 @@ bool Machine::is_worth_a_look() {
 }
 
 void Machine::check_state() {
+  if (core_.membership().has_joined()) note_joined();
   world_.views.take(id_);
   if (run_.scenario.is_experiment) return;
   if (is_worth_a_look()) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "catalog/client.h"
 #include "datasets/core/datasets.h"
 #include "replication/departure.h"
 #include "sim/cluster/client.h"
@@ -31,6 +32,9 @@ class Machine final : public Process, private WorkerLinks {
   bool is_leaving() const { return departure_.has_value(); }
   bool has_drained() const { return departure_->outcome() == Departure::Outcome::kDrained; }
 
+  // `plasmid remove --force`.
+  void remove_member(NodeId node);
+
   Client& add_client();
   const std::vector<std::unique_ptr<Client>>& clients() const { return clients_; }
   Client* find_client(OwnerId id) const;
@@ -46,6 +50,7 @@ class Machine final : public Process, private WorkerLinks {
   void read_from_workers();
   bool is_worth_a_look();
   void check_state();
+  void note_joined();
   Buffer& outbox(OwnerId worker) override { return replies_[worker]; }
   void read_from(Client& client);
   void on_drain_answer(wire::Drain::Step step, Bytes reply);
@@ -72,6 +77,8 @@ class Machine final : public Process, private WorkerLinks {
   Core core_;  // Late, since its requests may still say something as they are destroyed.
   std::optional<datasets::Datasets> datasets_;
   std::optional<Departure> departure_;
+  std::vector<catalog::Pending> removals_;
+  Outage* unjoined_ = nullptr;
 };
 
 // A node that is down is null.

@@ -1,41 +1,10 @@
 // How the view of a large cluster fares through joins, deaths and cuts.
-#include "base/check.h"
 #include "sim/experiments/lab.h"
 #include "sim/seeds/upheavals.h"
 
 namespace plasmid::sim {
-namespace {
 
-// Each joining node is sent every record on each of its links. Beyond this, one process has neither
-// the memory nor the time for that.
-constexpr NodeId kMostToJoin = 3000;
-
-// Hands every node the records of all, before any has dialed.
-void acquaint(Lab& lab) {
-  std::vector<membership::Record> records;
-  for (const auto& machine : lab.machines) {
-    machine->core().set_time(lab.run.now());
-    membership::Membership& membership = machine->core().membership();
-    membership.join({});
-    membership.set_room(machine->core().store().capacity());
-    membership.flush();
-    records.push_back(membership.view().find(address_of(machine->id()))->record);
-  }
-  Buffer gossip;
-  wire::append(gossip, wire::Gossip{}, records);
-  Bytes unread = gossip;
-  const wire::Message message = wire::take_message(unread).value();
-  for (const auto& machine : lab.machines) {
-    membership::Membership& membership = machine->core().membership();
-    check(membership.on_message({address_of(0), true}, message), "a node takes gossip");
-    membership.join({address_of(0)});
-    machine->core().flush();
-  }
-}
-
-}  // namespace
-
-// All nodes start at once, and join through one address.
+// All nodes start at once, and join through the catalog.
 bool members(const Knobs& knobs) {
   Lab lab(knobs, {.nodes = 1000, .cores = 20'000, .store_bytes = kMiB, .joins = true});
   const Duration timeout = lab.run.scenario.timeout;
@@ -54,8 +23,7 @@ bool members(const Knobs& knobs) {
         name, seconds(took), 100 * seconds(used.cpu_time) / seconds(length), used.rates(length));
     return took;
   };
-  if (lab.nodes() > kMostToJoin) acquaint(lab);
-  const Duration joined = measure(lab.nodes() > kMostToJoin ? "all connect" : "all join", nullptr);
+  const Duration joined = measure("all join", nullptr);
   lab.wait(timeout);
   measure("idle", nullptr);
   const Duration one_died = measure("one dies", &Upheavals::kill_one);

@@ -66,7 +66,7 @@ void Faults::remove(NodeId node, NodeId from) {
   world_.news.on_removed(node);
   world_.outages.note_removal(node);
   asked->core().set_time(run_.now());
-  asked->core().tools().jobs->remove_member(address_of(node));
+  asked->remove_member(node);
   asked->wake();
 }
 

@@ -30,6 +30,9 @@ class Simulation {
   Outcome play() {
     run_.note("{}", scenario_.to_string());
     if (scenario_.has_finite_cores()) watch_for_lag();
+    if (!scenario_.joins &&
+        !run_.advance_until([this] { return world_.views.have_all_met(); }, patience()))
+      run_.violate("view joins", "the nodes do not all join");
     if (scenario_.kind == Kind::kDatasetSpills) datasets_->overfill();
     play_script();
     if (!run_.violation().empty()) return outcome();

@@ -25,7 +25,7 @@ void Upheavals::remove_a_living_node() {
   membership::Membership& membership = asked.core().membership();
   run_.note("FAULT n{} removes n{}", asked.id(), node);
   world_.views.on_removed(node, membership.view().find(address_of(node))->record.incarnation);
-  membership.remove(address_of(node));
+  asked.remove_member(node);
   asked.wake();
   run_.advance(run_.scenario.tick());
 }

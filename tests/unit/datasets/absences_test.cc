@@ -133,6 +133,7 @@ TEST(Witnesses, ANodeThatHasHeardOfAMemberButHasNotJoinedSavesNothingUnannounced
   cluster.pass(kTimeout);
   cluster.is_stalled = [](int from, int to) { return from == 2 || to == 2; };
   cluster.restart(2);
+  cluster[2].is_cut_from_catalog = true;
   membership::Membership& membership = cluster[2].core().membership();
   membership.say(std::array{cluster[0].core().membership().view().find(node(0))->record});
   cluster[2].say(wire::AskShare{kCall, kStandingJob, 1, 1});
@@ -140,6 +141,7 @@ TEST(Witnesses, ANodeThatHasHeardOfAMemberButHasNotJoinedSavesNothingUnannounced
   EXPECT_FALSE(membership.has_joined());
 
   cluster.is_stalled = nullptr;
+  cluster[2].is_cut_from_catalog = false;
   cluster[2].say(wire::AskShare{kCall + 1, kStandingJob, 1, 1});
   EXPECT_EQ(cluster.finish(2, kCall + 1, kTimeout), kSuccess);
 }

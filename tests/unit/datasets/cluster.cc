@@ -299,7 +299,10 @@ bool TestNode::run(Time now) {
 }
 
 Cluster::Cluster(int nodes, const Options& options) : options_(options), nodes_(nodes) {
+  for (int number = nodes; options.keeps_view && number < nodes + options.silent_members; ++number)
+    catalog_.admit(node(number), ++lives_ << 40U, now_);
   for (int number = 0; number < nodes; ++number) restart(number);
+  settle();
 }
 
 void Cluster::reset_link(int one, int other) {
@@ -330,8 +333,9 @@ void Cluster::kill_catalog() {
   }
 }
 
-void Cluster::restart(int number, bool has_dns) {
+void Cluster::restart(int number, bool has_proof) {
   kill(number);
+  if (!has_proof) lives_on_[number].clear();
   Settings settings{.self = node(number),
                     .incarnation = ++lives_ << 40U,
                     .inflight_bytes = options_.inflight_bytes,
@@ -339,13 +343,14 @@ void Cluster::restart(int number, bool has_dns) {
                     .full_timeout = kFullTimeout,
                     .orphan_time = 1000 * kTimeout,
                     .catalogs = std::vector{TestCatalog::address()},
-                    .has_unknown_peers = !has_dns,
+                    .ended_lives = lives_on_[number],
                     .quota_bytes = options_.quota_bytes,
                     .has_fixed_roster = !options_.keeps_view};
   if (options_.racks > 0) settings.rack = static_cast<wire::Rack>(1 + (number % options_.racks));
-  for (int member = 0; has_dns && member < size() + options_.silent_members; ++member) {
+  for (int member = 0; member < size() + options_.silent_members; ++member) {
     settings.roster.push_back(node(member));
   }
+  lives_on_[number].push_back(settings.incarnation);
   nodes_[number] = std::make_unique<TestNode>(*this, settings, options_.store_bytes,
                                               number == 0 ? options_.gauge : nullptr);
 }

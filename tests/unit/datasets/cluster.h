@@ -160,7 +160,7 @@ class Cluster {
     std::uint64_t store_bytes = kMiB;
     std::uint64_t quota_bytes = 0;
     std::uint64_t inflight_bytes = 8 * kMiB;
-    int silent_members = 0;        // In --peers, beyond the real nodes.
+    int silent_members = 0;        // Members that never run, beyond the real nodes.
     int racks = 0;                 // The nodes take turns at them.
     HeapCounter* gauge = nullptr;  // Of node 0.
     bool keeps_view = true;
@@ -192,8 +192,8 @@ class Cluster {
 
   void reset_link(int one, int other);
   void kill(int number);
-  // Without `has_dns`, the node finds none of the hosts in its --peers.
-  void restart(int number, bool has_dns = true);
+  // Without `has_proof`, it has lost the file of its earlier lives.
+  void restart(int number, bool has_proof = true);
 
   std::size_t offers = 0;               // That have been sent.
   std::set<std::pair<int, int>> pairs;  // That have spoken of anything but the view.
@@ -219,6 +219,7 @@ class Cluster {
   TestCatalog catalog_{now_};
   std::map<Key, Key> names_;
   std::uint64_t lives_ = 0;
+  std::map<int, std::vector<std::uint64_t>> lives_on_;
   std::vector<std::unique_ptr<TestNode>> nodes_;
 };
 

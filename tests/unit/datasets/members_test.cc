@@ -1,4 +1,4 @@
-// Datasets while --peers changes, or has hosts that cannot be found.
+// Datasets while the members change.
 #include "jobs/jobs.h"
 #include "unit/datasets/cluster.h"
 
@@ -15,11 +15,6 @@ class DatasetMembers : public testing::Test {
       EXPECT_EQ(cluster_.put(3, key_of(1, number)), kSuccess);
     }
     cluster_.pass(kTimeout);
-  }
-
-  void remove_the_holder() {
-    for (int each = 0; each < 4; ++each)
-      cluster_[each].core().set_roster({node(0), node(1), node(2)});
   }
 
   std::optional<ErrorCode> free(const Key& key) {
@@ -43,53 +38,6 @@ TEST_F(DatasetMembers, AFreeThatAllOthersRefuseWaitsUntilOneHasHeardIt) {
 TEST_F(DatasetMembers, AFreeFailsInTimeIfAllOthersGoOnRefusing) {
   for (int number = 1; number < cluster_.size(); ++number) cluster_.kill(number);
   EXPECT_EQ(free(key_of(1, 999)), ErrorCode::kNodeUnreachable);
-}
-
-TEST_F(DatasetMembers, OneThatWasRemovedServesItsCopiesUntilItIsDrained) {
-  remove_the_holder();
-  for (std::uint32_t number = 0; number < kPuts; ++number) {
-    if (number == kPuts / 2) cluster_[3].set_draining(true);
-    EXPECT_EQ(cluster_.read(0, key_of(1, number)), kSuccess);
-    cluster_.pass(number < kPuts / 2 ? kTimeout : Duration());
-  }
-  EXPECT_TRUE(cluster_.drain(3));
-}
-
-TEST_F(DatasetMembers, OneThatWasRemovedHearsOfAFree) {
-  remove_the_holder();
-  EXPECT_EQ(free(key_of(1)), kSuccess);
-  EXPECT_FALSE(cluster_[3].has_primary(key_of(1)));
-}
-
-TEST_F(DatasetMembers, OneThatWasRemovedIsAskedAgainAfterAPause) {
-  remove_the_holder();
-  cluster_[3].is_paused = true;
-  for (std::uint32_t number = 0; number < kPuts; ++number) {
-    EXPECT_EQ(cluster_.read(0, key_of(1, number)), ErrorCode::kObjectLost);
-  }
-  cluster_[3].is_paused = false;
-  cluster_.pass(kTimeout);
-  for (std::uint32_t number = 0; number < kPuts; ++number) {
-    EXPECT_EQ(cluster_.read(0, key_of(1, number)), kSuccess);
-  }
-}
-
-TEST_F(DatasetMembers, ThoseThatWereUnknownAtAFreeFailItAndAreToldLater) {
-  cluster_.restart(0, /*has_dns=*/false);
-  for (std::uint32_t number = 0; number < kPuts; ++number) {
-    EXPECT_EQ(free(key_of(1, number)), ErrorCode::kNodeUnreachable);
-  }
-  cluster_[0].core().set_roster({node(0), node(1), node(2), node(3)});
-  cluster_.pass(kTimeout);
-  EXPECT_EQ(cluster_[3].usage().primaries, 0);
-}
-
-TEST_F(DatasetMembers, ThoseThatAreUnknownAreWaitedForLikeSilentOnes) {
-  cluster_.restart(0, /*has_dns=*/false);
-  const wire::Tag tag = cluster_[0].open(key_of(1));
-  cluster_.pass(kTimeout / 4);
-  cluster_[0].core().set_roster({node(0), node(1), node(2), node(3)});
-  EXPECT_EQ(cluster_.finish(0, tag), kSuccess);
 }
 
 // Nodes 3 to 5 are listed, and never answer.

@@ -49,38 +49,48 @@ struct Cluster::Node final : ViewLinks, std::enable_shared_from_this<Node> {
 
 Cluster::~Cluster() = default;
 
-Membership& Cluster::start(int node, std::optional<int> name) {
+Membership& Cluster::start(int node) {
   vanished_.erase(node);
-  const Membership::Options options{.self = address(name.value_or(node)),
+  const Membership::Options options{.self = address(node),
                                     .incarnation = checksum_of(bytes_of(++lives_)),
                                     .timeout = kTimeout,
                                     .most_absent = most_absent_,
                                     .ended_lives = lives_on_[node]};
+  if (!options.ended_lives.empty()) record(node, wire::LifeFate::kEnded);
   lives_on_[node].push_back(options.incarnation);
   nodes_[node] = std::make_shared<Node>(*this, node, options);
+  latest_[node] = {
+      .incarnation = options.incarnation, .term = version_ + 1, .address = options.self};
+  record(node, wire::LifeFate::kMember);
+  for (const auto& [other, life] : latest_) {
+    if (other == node || life.fate == wire::LifeFate::kMember) (*this)[node].learn(life);
+  }
+  (*this)[node].note_joined(false);
   return (*this)[node];
 }
 
-// The nodes' ticks are out of step, as real ones are.
-void Cluster::start_listed(int count) {
-  std::vector<Address> all;
-  for (int node = 0; node < count; ++node) all.push_back(address(node));
-  for (int node = 0; node < count; ++node) {
-    start(node).expect(all);
-    run(2 * kTick / count);
+void Cluster::record(int node, wire::LifeFate fate) {
+  wire::Life& life = latest_.at(node);
+  if (fate != life.fate && fate < wire::LifeFate::kLeft) ++life.lapses;
+  life.fate = fate;
+  life.changed_at = ++version_;
+  for (const auto& [other, running] : nodes_) {
+    if (hears_catalog(other)) (*this)[other].learn(life);
   }
 }
 
-void Cluster::start_joined(int count) {
-  start(0);
-  for (int node = 1; node < count; ++node) {
-    start(node).join({address(0)});
+// The nodes' ticks are out of step, as real ones are.
+void Cluster::start_all(int count) {
+  for (int node = 0; node < count; ++node) {
+    start(node);
     run(2 * kTick / count);
   }
 }
 
 void Cluster::kill(int node) {
   Node& dying = *nodes_.at(node);
+  wire::Life& life = latest_.at(node);
+  life.rejoins = static_cast<std::uint32_t>(life.incarnation - dying.membership.incarnation());
   while (!dying.connections.empty()) drop(dying, dying.connections.begin()->first, true);
   nodes_.erase(node);
 }
@@ -97,6 +107,7 @@ void Cluster::leave(int node) {
   (*this)[node].leave();
   step(*nodes_.at(node));
   kill(node);
+  record(node, wire::LifeFate::kLeft);
 }
 
 Membership& Cluster::operator[](int node) {
@@ -229,9 +240,7 @@ void Cluster::deliver(const std::shared_ptr<Connection>& connection, int to) {
   const Buffer bytes = std::exchange(connection->unread[to], {});
   for (Bytes unread = bytes; const auto message = wire::take_message(unread);) {
     if (node.membership.on_message(link, *message)) continue;
-    check(message->kind == wire::HeartbeatAck::kKind ||
-              (has_strangers && message->kind == wire::Observe::kKind),
-          "members understand each other");
+    check(message->kind == wire::HeartbeatAck::kKind, "members understand each other");
     drop(node, link, true);
     node.membership.on_reset(link);
     break;

@@ -1,5 +1,5 @@
 // Many Memberships on a made-up clock, joined by connections that can be cut, and that wait while a
-// node is paused.
+// node is paused. A stand-in for the catalog tells all of each life at once.
 #pragma once
 
 #include <deque>
@@ -29,11 +29,11 @@ class Cluster {
 
   static Address address(int node) { return Address::from_ipv4(0x0a000000 + node, 7000); }
 
-  // A node that is given another's `name` can dial, but is never dialed.
-  Membership& start(int node, std::optional<int> name = {});
-  // Nodes 0 to count - 1, which all list each other, or all join through node 0.
-  void start_listed(int count);
-  void start_joined(int count);
+  Membership& start(int node);
+  void start_all(int count);
+  // Records that node's latest life, but tells only the nodes that `hears_catalog`.
+  void record(int node, wire::LifeFate fate);
+  std::function<bool(int node)> hears_catalog = [](int) { return true; };
   // Its connections break, and dials are refused.
   void kill(int node);
   // Its machine stops, so nothing answers at its address, and no proof of its end is left.
@@ -42,9 +42,6 @@ class Cluster {
   void leave(int node);
   // Whether packets from one node reach another.
   std::function<bool(int from, int to)> reaches = [](int, int) { return true; };
-
-  // Whether some nodes are of another cluster, and so may refuse to be observed.
-  bool has_strangers = false;
 
   // Wakes the node too, for what the caller may tell it.
   Membership& operator[](int node);
@@ -90,6 +87,8 @@ class Cluster {
   std::map<int, std::shared_ptr<Node>> nodes_;
   Set<int> vanished_;
   std::map<int, std::vector<std::uint64_t>> lives_on_;
+  std::map<int, wire::Life> latest_;
+  std::uint32_t version_ = 0;
 };
 
 }  // namespace plasmid::membership

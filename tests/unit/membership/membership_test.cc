@@ -13,7 +13,7 @@ class Members : public testing::Test {
  protected:
   void start(int count) {
     count_ = count;
-    cluster_.start_listed(count);
+    cluster_.start_all(count);
     ASSERT_LE(until_whole(), kT);
     cluster_.run(kT);
   }
@@ -45,24 +45,6 @@ class Members : public testing::Test {
   Cluster cluster_;
   int count_ = 0;
 };
-
-// The network takes a millisecond for each hop.
-TEST_F(Members, AllOfASmallClusterKnowANodeAsSoonAsItHasJoined) {
-  const auto join = [&](int node) {
-    cluster_.start(node).join({Cluster::address(0)});
-    const Duration step = std::chrono::milliseconds(1);
-    ASSERT_LE(cluster_.run_until([&] { return cluster_[node].has_joined(); }, kT, step), kT);
-    cluster_.run(3 * step);
-    EXPECT_TRUE(cluster_.all_have(node, State::kUp)) << node;
-  };
-  for (int node = 0; node < 6; ++node) join(node);
-  for (int node = 1; node < 6; ++node) {
-    cluster_.run(kT);
-    cluster_.leave(node);
-    cluster_.run(kTick / 50);
-    join(node);
-  }
-}
 
 class MembersOfAnySize : public Members, public testing::WithParamInterface<int> {
   void SetUp() override { start(GetParam()); }
@@ -103,7 +85,7 @@ TEST_P(MembersOfAnySize, ARestartProvesTheOldIncarnationGone) {
   const std::uint64_t old = cluster_[1].incarnation();
   cluster_.kill(1);
   cluster_.run(kT);
-  cluster_.start(1);  // It knows nobody.
+  cluster_.start(1);
   EXPECT_LE(until_whole(), 3 * kTick);
   EXPECT_TRUE(cluster_[0].view().is_gone(Cluster::address(1), old));
 }
@@ -118,32 +100,51 @@ TEST_P(MembersOfAnySize, ARestartAlsoEndsTheIncarnationThatHadRejoined) {
   EXPECT_TRUE(cluster_[0].view().is_gone(Cluster::address(1), rejoined));
 }
 
-TEST_P(MembersOfAnySize, WithoutProofANewLifeTakesTheNameAndLeavesTheOldToAnOperator) {
-  const Address name = Cluster::address(1);
+TEST_P(MembersOfAnySize, ANewLifeThatTakesTheNameEndsNothing) {
   const std::uint64_t old = cluster_[1].incarnation();
   cluster_.vanish(1);
   cluster_.run(kT);
-  const std::uint64_t present = cluster_.start(1).incarnation();
+  cluster_.start(1);
   EXPECT_LE(until_whole(), kT);
-  EXPECT_FALSE(cluster_[0].remove_displaced(name));
   cluster_.run(10 * kT);
-  EXPECT_FALSE(cluster_[0].view().is_gone(name, old));
-  EXPECT_TRUE(cluster_[0].remove_displaced(name));
+  EXPECT_FALSE(cluster_[0].view().is_gone(Cluster::address(1), old));
+}
+
+TEST_P(MembersOfAnySize, ANodeThatTheCatalogCannotTellLearnsByGossip) {
+  cluster_.hears_catalog = [](int node) { return node != 0; };
+  cluster_.start(count_);
+  EXPECT_LE(until_whole(), kT);
+  cluster_.vanish(1);
+  cluster_.record(1, wire::LifeFate::kRetired);
   cluster_.run(kT);
-  EXPECT_TRUE(cluster_[count_ - 1].view().is_gone(name, old));
-  EXPECT_EQ(cluster_[1].incarnation(), present);
+  EXPECT_FALSE(cluster_[0].view().members().contains(Cluster::address(1)));
+}
+
+TEST_P(MembersOfAnySize, ARetiredMemberIsNotDialedAndIsUpOnceItIsTakenBack) {
+  split([](int node) { return node == 1; });
+  ASSERT_LE(cluster_.run_until([&] { return cluster_.state(0, 1) == State::kDown; }, kT), kT);
+  cluster_.record(1, wire::LifeFate::kRetired);
+  cluster_.run(kT);
+  EXPECT_EQ(cluster_[0].members().size(), count_ - 1);
+  const std::uint64_t dials = cluster_[0].dials();
+  cluster_.run(kT);
+  EXPECT_EQ(cluster_[0].dials(), dials);
+  EXPECT_FALSE(cluster_[0].view().is_gone(Cluster::address(1), cluster_[1].incarnation()));
+  heal();
+  cluster_.record(1, wire::LifeFate::kMember);
+  EXPECT_LE(until_whole(), kT);
 }
 
 TEST_P(MembersOfAnySize, ALeaveIsKnownAtOnceAndTheAddressCanBeUsedAgain) {
   cluster_.leave(1);
   EXPECT_LE(until_all_have(1, State::kGone), kTick);
-  cluster_.start(1).join({Cluster::address(0)});
+  cluster_.start(1);
   EXPECT_LE(until_whole(), 2 * kTick);
 }
 
 TEST_P(MembersOfAnySize, ALivingNodeThatIsRemovedRejoinsAsANewIncarnation) {
   const std::uint64_t old = cluster_[1].incarnation();
-  ASSERT_TRUE(cluster_[0].remove(Cluster::address(1)));
+  cluster_.record(1, wire::LifeFate::kRemoved);
   EXPECT_LE(until_whole(), 3 * kTick);
   EXPECT_NE(cluster_[1].incarnation(), old);
   EXPECT_TRUE(cluster_[count_ - 1].view().is_gone(Cluster::address(1), old));
@@ -154,11 +155,10 @@ TEST_F(Members, ANodeOnItsOwnIsNeverWoken) {
   cluster_.run(kT);
   EXPECT_EQ(cluster_[0].deadline(), kNever);
   EXPECT_EQ(cluster_.counts(0).packets, 0);
-  EXPECT_THAT(cluster_[0].members(), testing::IsEmpty());
 }
 
-TEST_F(Members, HundredsJoinThroughOneAddressAndThenHaveFewLinks) {
-  cluster_.start_joined(300);
+TEST_F(Members, HundredsJoinAndThenHaveFewLinks) {
+  cluster_.start_all(300);
   EXPECT_LE(until_whole(), 4 * kTick);
   cluster_.run(kT);
   std::vector<Cluster::Counts> before;
@@ -250,7 +250,7 @@ TEST_F(Members, ANodeThatIsBehindAccusesNobody) {
 }
 
 TEST_F(Members, HalvesThatWereLongApartMergeAndNeitherLosesItsOwn) {
-  cluster_.start_joined(count_ = 80);
+  cluster_.start_all(count_ = 80);
   ASSERT_LE(until_whole(), kT);
   cluster_.kill(0);
   split([](int node) { return node % 2 == 0; });
@@ -266,9 +266,9 @@ TEST_F(Members, HalvesThatWereLongApartMergeAndNeitherLosesItsOwn) {
 }
 
 TEST_F(Members, DialsStayWithinTheirBudgetWhenAllOthersRefuse) {
-  std::vector<Address> all;
-  for (int node = 0; node < 1000; ++node) all.push_back(Cluster::address(node));
-  cluster_.start(0).expect(all);
+  cluster_.start(0);
+  for (std::uint32_t node = 1; node < 1000; ++node)
+    cluster_[0].learn({.incarnation = node, .term = node, .address = Cluster::address(int(node))});
   cluster_.run(kT);
   EXPECT_LE(cluster_[0].dials(), 11 * kDialsPerSecond);
   cluster_.run(10 * kT);
@@ -277,29 +277,28 @@ TEST_F(Members, DialsStayWithinTheirBudgetWhenAllOthersRefuse) {
   EXPECT_LE(cluster_[0].dials() - before, kTicksPerTimeout);
 }
 
-TEST_F(Members, ASecondNodeWithTheSameNameNeverDisplacesTheFirst) {
-  start(6);
-  const std::uint64_t first = cluster_[1].incarnation();
-  for (int twin = 10; twin < 16; ++twin) {
-    cluster_.start(twin, 1).join({Cluster::address(0)});
-    cluster_.run(2 * kT);
-    EXPECT_EQ(cluster_[1].incarnation(), first);
-    EXPECT_EQ(cluster_[0].view().find(Cluster::address(1))->record.incarnation, first);
-    cluster_.leave(twin);
-    EXPECT_LE(until_whole(), kTick);
-  }
+TEST_F(Members, ANodeIsNotCaughtUpWhileOthersAreSilentButIsIfTheyHaveStopped) {
+  start(2);
+  EXPECT_TRUE(cluster_[1].is_caught_up());
+  cluster_.pause(0, 20 * kT);
+  cluster_.run(10 * kT);
+  EXPECT_FALSE(cluster_[1].is_caught_up());
+  EXPECT_THAT(cluster_[1].not_caught_up().message, testing::HasSubstr("10.0.0.0:7000"));
+  cluster_.run(20 * kT);
+  EXPECT_TRUE(cluster_[1].is_caught_up());
+  cluster_.leave(0);
+  cluster_.run(10 * kT);
+  EXPECT_TRUE(cluster_[1].is_caught_up());
 }
 
-TEST_F(Members, GuestsAndNodesTakenOffTheListAreNotInTheRoster) {
-  start(3);
-  const std::vector<Address> all{Cluster::address(0), Cluster::address(1), Cluster::address(2)};
-  cluster_.start(3).expect(all);
-  cluster_.start(4).join({Cluster::address(1)});
-  cluster_[0].expect(std::span(all).first(2));
-  ASSERT_LE(until_whole(), kT);
-  std::vector<Address> roster;
-  for (const Member& member : cluster_[0].members()) roster.push_back(member.record.address);
-  EXPECT_THAT(roster, testing::ElementsAre(all[0], all[1], Cluster::address(4)));
+TEST_F(Members, RefusedDialsAreSilenceToANodeThatCannotReachTheCatalog) {
+  start(2);
+  cluster_.kill(0);
+  cluster_.run(2 * kT);
+  EXPECT_TRUE(cluster_[1].is_caught_up());
+  cluster_[1].set_catalog_away(true);
+  cluster_.run(2 * kT);
+  EXPECT_FALSE(cluster_[1].is_caught_up());
 }
 
 TEST_F(Members, DrainingAndRoomReachEveryNode) {
@@ -313,16 +312,18 @@ TEST_F(Members, DrainingAndRoomReachEveryNode) {
 
 TEST(Churn, LeavesEveryViewBounded) {
   Cluster cluster(16);
-  cluster.start_joined(10);
+  cluster.start_all(10);
   for (int node = 10; node < 200; ++node) {
-    cluster.start(node).join({Cluster::address(0)});
+    cluster.start(node);
     cluster.run(2 * kTick);
     node % 2 == 0 ? cluster.leave(node) : cluster.kill(node);
+    if (node % 2 == 1) cluster.record(node, wire::LifeFate::kRetired);
   }
   cluster.run(3 * kT);
   EXPECT_TRUE(cluster.is_whole());
   for (int node = 0; node < 10; ++node) {
-    EXPECT_EQ(cluster[node].view().members().size(), 10 + 16);
+    EXPECT_EQ(cluster[node].view().members().size() + cluster[node].view().retired().size(),
+              10 + 16);
     EXPECT_EQ(cluster[node].view().digest(), cluster[0].view().digest());
   }
 }

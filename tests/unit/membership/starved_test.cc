@@ -10,9 +10,9 @@ using membership::Membership;
 class Starving : public testing::Test, private membership::ViewLinks {
  protected:
   explicit Starving(int members = Membership::kLargeCluster) {
-    std::vector<Address> all(members);
-    std::ranges::generate(all, [next = 0]() mutable { return node(next++); });
-    membership_.expect(all);
+    for (int number = 0; number < members; ++number)
+      membership_.learn({.incarnation = 1U + number, .term = 1U + number, .address = node(number)});
+    membership_.note_joined(false);
     membership_.flush();
   }
 

@@ -92,10 +92,12 @@ TEST_F(OneView, GossipOfAnotherIncarnationEndsNoOwner) {
 TEST_F(OneView, OnlyTheLatestAbsencesAreRemembered) {
   for (int number = 1; number <= 100; ++number) {
     Record record = number % 2 == 0 ? tombstone(number, 7) : record_of(number, 7, 1, kMajority);
+    record.lapses = number % 2;
     record.stamp = view_.next_stamp();
     view_.merge(record);
   }
-  EXPECT_THAT(view_.members(), SizeIs(8));
+  EXPECT_THAT(view_.members(), SizeIs(4));
+  EXPECT_THAT(view_.retired(), SizeIs(4));
   EXPECT_EQ(view_.find(node(92)), nullptr);
   EXPECT_NE(view_.find(node(93)), nullptr);
 }
@@ -111,6 +113,9 @@ TEST(Views, AgreeAfterAnExchangeInWhateverOrderTheyHeardTheirRecords) {
       records.push_back(record_of(below(4), incarnation, incarnation == 0 ? 0 : 1 + below(3),
                                   below(256), below(5) == 0 ? Record::kGone : 0));
       records.back().stamp = below(4);
+      records.back().term =
+          incarnation == 0 ? 0 : 1U + (static_cast<unsigned>(incarnation) * round % 3);
+      records.back().lapses = incarnation == 0 ? 0 : below(3);
     }
     std::array views{View(now, 100), View(now, 100)};
     for (View& view : views) {

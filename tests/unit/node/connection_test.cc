@@ -10,7 +10,7 @@
 namespace plasmid {
 namespace {
 
-const wire::Keyring kEncrypting{{wire::Key{1}}, true};
+const wire::Keyring kEncrypting{{wire::Key{1}}, true, 1, 1};
 
 std::array<os::Fd, 2> socket_pair() {
   std::signal(SIGPIPE, SIG_IGN);

@@ -75,7 +75,7 @@ class SlowDial : public testing::Test, private Greeter::Host {
   void on_dial_failed(const Greeter::Endpoint& /*peer*/, Cause cause) override { failure_ = cause; }
 
   const Settings settings_{.self = node(1), .inflight_bytes = kMiB, .timeout = kTimeout};
-  const wire::Keyring keyring_{{wire::Key{1}}};
+  const wire::Keyring keyring_{.keys = {wire::Key{1}}, .cluster = 1, .term = 1};
   Buffer filler_ = Buffer(4 * kKiB);
   Address peer_ = node(2);
   os::Fd far_;

@@ -3,14 +3,13 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "catalog/client.h"
 #include "os/process.h"
 #include "os/tcp.h"
 #include "unit/support.h"
 
 namespace plasmid {
 namespace {
-
-const wire::Keyring kKeyring{{wire::Key{1}}};
 
 void await_readable(const os::Fd& socket) {
   pollfd asked{.fd = socket.get(), .events = POLLIN};
@@ -65,12 +64,17 @@ struct FarEnd {
 // A node on loopback that goes round only when it is told to, as if short of processor time.
 class StarvedNode : public testing::Test, private IoThreads::Host, private WorkerLinks {
  protected:
-  StarvedNode() { threads_.core_lock().lock(); }
+  StarvedNode() {
+    threads_.core_lock().lock();
+    core_.flush();
+    keyring_.cluster = core_.catalog().cluster();
+    flush();
+  }
   ~StarvedNode() override { threads_.core_lock().unlock(); }
 
   FarEnd call_as(const Address& from) const {
     FarEnd end{os::dial_tcp(own_.address, kTimeout),
-               wire::Handshake::dial(kKeyring, from, own_.address, {})};
+               wire::Handshake::dial(keyring_, from, own_.address, {})};
     end.say(std::exchange(end.handshake.outbox(), {}));
     return end;
   }
@@ -93,6 +97,8 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
 
   Time network_deadline() const { return network_.deadline(); }
 
+  wire::Keyring keyring_{.keys = {wire::Key{1}}, .term = 1};
+
  private:
   bool linger() override { return false; }
   Time deadline() override { return kNever; }
@@ -100,12 +106,13 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
   Buffer& outbox(OwnerId /*worker*/) override { return to_workers_; }
 
   Listening own_{0x7f000001};
-  Settings settings_{.self = own_.address, .inflight_bytes = kMiB, .timeout = kTimeout};
+  Settings settings_{
+      .self = own_.address, .incarnation = 1, .inflight_bytes = kMiB, .timeout = kTimeout};
   Buffer to_workers_;
   os::StoreFile store_ = os::StoreFile::create(kMiB).value();
   os::Poller poller_;
   IoThreads threads_{*this, poller_, 1};
-  Network network_{settings_, kKeyring, poller_, std::move(own_.socket),
+  Network network_{settings_, keyring_, poller_, std::move(own_.socket),
                    store_,    threads_, core_,   {}};
   Core core_{settings_, store_.bytes(), network_, *this};
 };
@@ -170,7 +177,7 @@ TEST_F(StarvedNode, KeepsItsLinkWhenACrossedDialArrivesAfterTheFirstAnswer) {
   ping(other.address);
   flush();
   await_readable(other.socket);
-  FarEnd winner{other.take_call(), wire::Handshake::accept(kKeyring, other.address, {})};
+  FarEnd winner{other.take_call(), wire::Handshake::accept(keyring_, other.address, {})};
   FarEnd loser = call_as(other.address);
   winner.shake();
   go_round();

@@ -37,7 +37,6 @@ TEST(NameProof, LastsWhileADialedConnectionIsOpenAndForAWhileAfter) {
   EXPECT_FALSE(proof.holds(now));
   proof.on_dialed(now);
   proof.on_opened(PeerId{1});
-  proof.on_opened(spare_link_to(PeerId{1}));
   EXPECT_TRUE(proof.holds(now += 100 * kTimeout));
   proof.on_closed(PeerId{1}, now);
   EXPECT_TRUE(proof.holds(now += 5 * kTimeout));
@@ -91,31 +90,11 @@ TEST_F(Dialback, ARequestThatWaitsBehindPayloadIsNoReasonToRefuse) {
   EXPECT_THAT(take<wire::Refused>(sent_to(1)), IsEmpty());
 }
 
-TEST_F(Dialback, TheCallerKeepsItsLinkOnlyIfItAnswersTheDial) {
-  for (const std::uint64_t answering : {7, 8}) {
-    accepted_ = {peer(1), probe_link_to(peer(1))};
-    ASSERT_TRUE(hear(1, encoded(wire::DialBack{7})));
-    const wire::NodePing ping = take<wire::NodePing>(probes_to(1)).at(0);
-    ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{ping.sent, answering})));
-    EXPECT_THAT(take<wire::NameTaken>(sent_to(1)), SizeIs(answering == 7 ? 0 : 1));
-    pass(1);
-    EXPECT_EQ(accepted_.contains(peer(1)), answering == 7);
-  }
-}
-
-TEST_F(Dialback, ALateAnswerOfTheCallersEarlierLifeDoesNotStopIt) {
-  ASSERT_TRUE(hear(1, encoded(wire::DialBack{7})));
-  const wire::NodePing ping = take<wire::NodePing>(probes_to(1)).at(0);
-  ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{ping.sent - 1, 6})));
-  EXPECT_THAT(take<wire::NameTaken>(sent_to(1)), IsEmpty());
-}
-
-TEST_F(Dialback, WordOfANamesakeCountsOnlyForTheLifeThatAsked) {
-  const std::uint64_t own = core_.context().settings.incarnation;
-  ASSERT_TRUE(hear(1, encoded(wire::NameTaken{own + 1})));
-  EXPECT_FALSE(transfer_.dialbacks().take_namesake());
-  ASSERT_TRUE(hear(1, encoded(wire::NameTaken{own})));
-  EXPECT_TRUE(transfer_.dialbacks().take_namesake());
+TEST_F(Dialback, TheAskerIsDialedThoughItsOwnConnectionsAreOpen) {
+  accepted_ = {peer(1), probe_link_to(peer(1))};
+  ASSERT_TRUE(hear(1, encoded(wire::DialBack{})));
+  EXPECT_THAT(take<wire::NodePing>(probes_to(1)), SizeIs(1));
+  EXPECT_THAT(accepted_, ElementsAre(peer(1)));
 }
 
 }  // namespace

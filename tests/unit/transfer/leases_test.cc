@@ -186,26 +186,13 @@ TEST_F(Lease, OnlyTheOwnersOwnNodeCanProveItsEnd) {
   EXPECT_FALSE(is_held());
 }
 
-TEST_F(Lease, ANodeThatMerelyDoesNotKnowTheOwnerEndsNothingEvenIfItWasDialed) {
-  accepted_ = {peer(1), probe_link_to(peer(1))};
-  EXPECT_FALSE(hear_on(probe_link_to(peer(1)), encoded(wire::OwnerGone{kOwner})));
+TEST_F(Lease, ANodeThatMerelyDoesNotKnowTheOwnerEndsNothing) {
   ASSERT_TRUE(hear(1, encoded(wire::OwnerGone{kOwner})));
   EXPECT_TRUE(is_held());
-  EXPECT_THAT(take<wire::OwnerPing>(probes_to(1)), SizeIs(1));
   ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::OwnerGone{kOwner})));
   EXPECT_TRUE(is_held());
   ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::OwnerGone{kOwner, 1})));
   EXPECT_FALSE(is_held());
-}
-
-TEST_F(Lease, ACallerThatDisownsALivingOwnerLosesItsLink) {
-  next_report();
-  accepted_ = {peer(1)};
-  ASSERT_TRUE(hear(1, encoded(wire::OwnerGone{kOwner})));
-  answer_owner_pings(probe_link_to(peer(1)));
-  pass(1);
-  EXPECT_THAT(accepted_, IsEmpty());
-  EXPECT_TRUE(is_held());
 }
 
 TEST_F(Lease, AnOwnerWhoseCopiesWereDroppedIsToldSoWhenAReaderSearches) {

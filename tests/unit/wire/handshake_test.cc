@@ -5,11 +5,11 @@
 namespace plasmid::wire {
 namespace {
 
-const Keyring kOurs{{key_from_secret("ours")}};
-const Keyring kOursEncrypted{kOurs.keys, true};
+const Keyring kOurs{{key_from_secret("ours")}, false, 7, 1};
+const Keyring kOursEncrypted{kOurs.keys, true, 7, 1};
 
 Handshake dialer(std::string_view secret = "ours", const Address& to = node(2), Nonce nonce = {1}) {
-  return Handshake::dial({{key_from_secret(secret)}}, node(1), to, nonce);
+  return Handshake::dial({{key_from_secret(secret)}, false, 7, 1}, node(1), to, nonce);
 }
 
 Handshake encrypting_dialer(Nonce nonce = {1}) {
@@ -38,6 +38,23 @@ struct Meeting {
   Buffer proof = tell(calling, answer);
   Buffer afterwards = tell(called, proof);
 };
+
+TEST(Handshake, AnotherClusterOrAnotherLifeIsRefusedAndThatIsSilence) {
+  const auto outcome = [](std::uint64_t cluster, std::uint32_t term, std::uint32_t expected_term) {
+    const Keyring theirs{kOurs.keys, false, cluster, term};
+    const Meeting meeting{Handshake::dial(kOurs, node(1), node(2), {1}, {}, expected_term),
+                          acceptor({2}, theirs)};
+    EXPECT_EQ(meeting.called.succeeded(), meeting.calling.succeeded());
+    EXPECT_NE(meeting.called.succeeded(), Failure{.cause = meeting.calling.failure()}.is_silence());
+    return meeting.calling.failure();
+  };
+  EXPECT_EQ(outcome(7, 5, 5), Cause::kNone);
+  EXPECT_EQ(outcome(7, 5, 4), Cause::kNone);
+  EXPECT_EQ(outcome(8, 5, 5), Cause::kOtherCluster);
+  EXPECT_EQ(outcome(7, 4, 5), Cause::kNoMember);
+  EXPECT_EQ(outcome(7, 0, 0), Cause::kNoMember);
+  EXPECT_EQ(outcome(0, 0, 0), Cause::kNoMember);
+}
 
 TEST(Handshake, OnlyTheDialerLearnsHowLongTheAcceptorHasListened) {
   constexpr std::uint32_t kMilliseconds = 123'456'789;
@@ -119,7 +136,7 @@ TEST(Handshake, AnAnswerCannotBeSplicedOntoAConnectionForAnotherPurpose) {
 }
 
 TEST(Handshake, TheFirstKeyIsOfferedAndAllAreAccepted) {
-  const Keyring both{{key_from_secret("new"), key_from_secret("ours")}};
+  const Keyring both{{key_from_secret("new"), key_from_secret("ours")}, false, 7, 1};
   const Meeting with_old{dialer(), acceptor({2}, both)};
   EXPECT_TRUE(with_old.called.succeeded());
   EXPECT_EQ(with_old.called.key(), key_from_secret("ours"));

@@ -41,7 +41,7 @@ const Table kOfNodes{
     {13, {24, 0}},   // Stored
     {14, {40, 0}},   // Refused
     {15, {8, 0}},    // NodePing
-    {16, {32, 0}},   // NodePong
+    {16, {24, 0}},   // NodePong
     {17, {16, 0}},   // OwnerPing
     {18, {16, 0}},   // OwnerPong
     {19, {0, 0}},    // Noted
@@ -52,15 +52,13 @@ const Table kOfNodes{
     {24, {8, 0}},    // Stripe
     {25, {8, 0}},    // EndStripes
     {27, {8, 0}},    // GrantLimit
-    {28, {8, 0}},    // DialBack
+    {28, {0, 0}},    // DialBack
     {30, {16, 0}},   // OwnerSilent
-    {199, {24, 0}},  // NameTaken
-    {200, {24, 0}},  // Observe
+    {200, {0, 0}},   // Observe
     {201, {8, 0}},   // Heartbeat
     {202, {24, 0}},  // HeartbeatAck
     {203, {0, 8}},   // Digests
     {204, {0, 72}},  // Gossip
-    {206, {0, 0}},   // Joined
 };
 
 const Table kOfOwners{
@@ -148,6 +146,7 @@ const Table kOfWorkers{
     {181, {8, 1}},       // Overview
     {182, {0, 1}},       // Members
     {205, {32, 0}},      // Remove
+    {420, {16, 0}},      // Stop
     {191, {24, 0}},      // Presence
     {192, {32, 0}},      // Undrained
     {193, {8, 8}},       // Owners
@@ -217,6 +216,16 @@ const Table kOfCatalog{
     {403, {8, 0}},    // CatalogCancel
     {404, {24, 0}},   // CatalogPing
     {405, {8, 1}},    // CatalogRefusal
+    {410, {48, 1}},   // Life
+    {411, {280, 8}},  // Join
+    {412, {16, 0}},   // Verdict
+    {413, {8, 0}},    // NameInUse
+    {414, {0, 0}},    // ProbeLife
+    {415, {16, 0}},   // Leave
+    {416, {16, 0}},   // Retire
+    {417, {24, 0}},   // RemoveLives
+    {418, {0, 0}},    // EndCluster
+    {419, {0, 0}},    // MembersDone
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

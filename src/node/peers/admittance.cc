@@ -1,0 +1,120 @@
+#include "node/peers/admittance.h"
+
+#include <fmt/core.h>
+
+#include "node/log.h"
+
+namespace plasmid {
+namespace {
+
+// A node that cannot join is ready after this long, or --timeout, so that it can start before its
+// catalog. It is half of the least time for which a worker waits for its node's first answer.
+constexpr Duration kLongestWaitToJoin = std::chrono::seconds(5);
+constexpr Ticks kCallEvery = 3;
+
+// It lasts until somebody changes an option.
+bool is_mismatch(Cause cause) {
+  return cause == Cause::kWrongSecret || cause == Cause::kWrongVersion ||
+         cause == Cause::kWrongEncryption || cause == Cause::kAlone;
+}
+
+}  // namespace
+
+Admittance::Admittance(Core& core, std::size_t seeds, Time now, Duration timeout)
+    : core_(core),
+      seeds_(seeds),
+      timeout_(timeout),
+      ready_by_(now + std::min(timeout, kLongestWaitToJoin)) {}
+
+void Admittance::flush(Time now, bool was_dialed) {
+  const membership::Membership& membership = core_.membership();
+  const Obstacle obstacle = core_.enrolment().obstacle();
+  if (std::exchange(obstacle_, obstacle) != obstacle) log_obstacle(obstacle);
+  if (!membership.has_joined()) return await_verdict(now);
+  if (!std::exchange(has_joined_, true))
+    ready_by_ = now + ticks_length(std::min(timeout_, kLongestWaitToJoin), kAskAfter);
+  is_ready_ = is_ready_ || membership.has_tried_subjects() || now >= ready_by_;
+  const bool is_displaced = membership.is_displaced() || obstacle == Obstacle::kTaken;
+  is_displaced ? give_way(now) : watch_name(now, was_dialed);
+}
+
+// Workers of a node that was ready without a catalog may have made objects, which its end would
+// end.
+void Admittance::await_verdict(Time now) {
+  const catalog::Client& catalog = core_.catalog();
+  const Cause cause = catalog.last_refusal();
+  if (obstacle_ == Obstacle::kProbing && catalog.away_since() == kNever)
+    ready_by_ = std::max(ready_by_, now + ticks_length(timeout_, kGiveUpAfter));
+  if (obstacle_ == Obstacle::kTaken && !core_.is_in_use()) {
+    refusal_ = {ErrorCode::kInvalidArgument,
+                fmt::format("another node answers to the name {}; give each node an --advertise "
+                            "of its own",
+                            core_.context().settings.name)};
+  } else if (!is_ready_ && is_mismatch(cause) && (seeds_ == 1 || now >= ready_by_)) {
+    refusal_ = {
+        ErrorCode::kInvalidArgument,
+        fmt::format("cannot join {}: {}", catalog.failure().node.to_string(), explain(cause))};
+  } else if (!is_ready_ && (now >= ready_by_ || obstacle_ == Obstacle::kLeadsElsewhere)) {
+    is_ready_ = true;
+    log::warn("join_pending", "no catalog has admitted the node yet; it keeps trying");
+  }
+}
+
+void Admittance::log_join() {
+  if (!has_joined_ || std::exchange(has_logged_join_, true) || core_.catalog().is_embedded())
+    return;
+  log::info("joined", "the catalog has admitted the node",
+            {{"members", std::to_string(core_.transfer().roster().everyone().size())}});
+}
+
+void Admittance::log_obstacle(Obstacle obstacle) const {
+  const std::string& name = core_.context().settings.name;
+  if (obstacle == Obstacle::kProbing) {
+    log::info("name_in_use",
+              "the node waits a --timeout for an earlier one with its name to answer",
+              {{"node", name}});
+  } else if (obstacle != Obstacle::kNone) {
+    log::warn("name_shared",
+              obstacle == Obstacle::kTaken
+                  ? "another node has this name; give each an --advertise of its own"
+                  : "the node waits for as long as the catalog's dials of its name reach another",
+              {{"node", name}});
+  }
+}
+
+// Observers dial a member unasked.
+void Admittance::watch_name(Time now, bool was_dialed) {
+  if (awaits_company_ && core_.membership().in_touch_at() != Time::min()) {
+    awaits_company_ = false;
+    expects_dial_by_ = now + (2 * timeout_);
+  }
+  if (was_dialed) expects_dial_by_ = kNever;
+  if (now < expects_dial_by_) return;
+  expects_dial_by_ = kNever;
+  log::warn("name_unreached",
+            "no member has reached this node by its name, which a firewall may block; check "
+            "--listen and --advertise",
+            {{"node", core_.context().settings.name}});
+}
+
+// An owner may have any member fetch a copy from here, and no member can dial this node now.
+void Admittance::give_way(Time now) {
+  if (!has_lost_name()) {
+    log::warn("name_taken",
+              "the catalog has given this node's name to another, so it drains and stops",
+              {{"node", core_.context().settings.name}});
+    core_.transfer().drain().start_for_good();
+  } else if (now < call_at_) {
+    return;
+  }
+  call_at_ = now + ticks_length(timeout_, kCallEvery);
+  Peers& peers = core_.transfer().peers();
+  for (const Address& member : core_.transfer().roster().everyone())
+    peers.send(peers.id_of(member), wire::NodePing{now.time_since_epoch().count()});
+}
+
+Time Admittance::deadline() const {
+  return std::min({is_ready_ ? kNever : ready_by_, has_lost_name() ? call_at_ : expects_dial_by_});
+}
+
+}  // namespace plasmid

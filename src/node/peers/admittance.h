@@ -1,0 +1,51 @@
+// What a node's process does about the catalog's word on it: it logs its way into the cluster,
+// gives up if it is refused, and gives way if a newcomer has been given its name.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "catalog/enrolment.h"
+#include "core/core.h"
+
+namespace plasmid {
+
+class Admittance {
+ public:
+  // `seeds` counts the addresses in --join. `core` is not used before the first event.
+  Admittance(Core& core, std::size_t seeds, Time now, Duration timeout);
+
+  // To be called after each flush of the Core. `was_dialed`: see Links.
+  void flush(Time now, bool was_dialed);
+  void log_join();  // Once, if it has joined.
+  Time deadline() const;
+
+  // It has joined, or has waited long enough for a catalog that is away.
+  bool is_ready() const { return is_ready_; }
+  // Set if the node must end at once, with that error.
+  const std::optional<Error>& refusal() const { return refusal_; }
+  bool has_lost_name() const { return call_at_ != kNever; }
+
+ private:
+  using Obstacle = catalog::Enrolment::Obstacle;
+
+  void await_verdict(Time now);
+  void log_obstacle(Obstacle obstacle) const;
+  void watch_name(Time now, bool was_dialed);
+  void give_way(Time now);
+
+  Core& core_;
+  const std::size_t seeds_;
+  const Duration timeout_;
+  Time ready_by_;
+  bool is_ready_ = false;
+  bool has_joined_ = false;
+  bool has_logged_join_ = false;
+  Obstacle obstacle_ = Obstacle::kNone;
+  std::optional<Error> refusal_;
+  bool awaits_company_ = true;
+  Time expects_dial_by_ = kNever;
+  Time call_at_ = kNever;
+};
+
+}  // namespace plasmid
