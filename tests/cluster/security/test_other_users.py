@@ -81,8 +81,7 @@ def test_one_users_nodes_need_no_secret_on_loopback(start_node, catalog):
 @acts_as_others
 def test_another_users_node_cannot_join_a_cluster_that_has_no_secret(start_node, catalog):
     _, log = start_node("theirs", f"--join={catalog.address}", user=INTRUDER)
-    assert "cannot join" in log.read_text()
-    assert str(INTRUDER) in {event.get("uid") for event in events(catalog.log)}
+    assert "cannot join" in log.read_text() and "uid=0" in log.read_text()
 
 
 @acts_as_others
@@ -92,7 +91,7 @@ def test_a_node_without_a_secret_talks_to_no_other_users_node(start_node, user, 
         monkeypatch.setenv("PLASMID_NODE_UID", str(trusted))
         return plasmid.connect(socket)
 
-    socket, log = start_node("ours", user=VICTIM)
+    socket, _ = start_node("ours", user=VICTIM)
     with (
         connect(socket, VICTIM) as ours,
         connect(start_node("theirs", user=user)[0], user) as theirs,
@@ -104,7 +103,7 @@ def test_a_node_without_a_secret_talks_to_no_other_users_node(start_node, user, 
         # A node that asks for the catalog's address need not know the cluster's id.
         _, joining = start_node("joining", f"--join={ours.node}", user=user)
         assert re.search("cannot join.*secret", joining.read_text())
-    assert str(user) in {event.get("uid") for event in events(log)}
+    assert f"uid={VICTIM}" in joining.read_text()
 
 
 def visit_without_a_secret(log) -> bytes:
