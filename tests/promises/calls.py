@@ -222,12 +222,32 @@ class Caller:
             jobs = self.store.jobs()
             result["labels"] = [job.label for job in jobs]
             result["counts"] = {job.label: job.objects for job in jobs}
+            result["losses"] = {job.label: job.lost for job in jobs}
         return jobs
 
-    def refs(self, label, job):
-        """A ref's hash stands for it, since equal refs may differ in their bytes."""
-        with self.call("refs", job=label) as result:
-            result["keys"] = [hash(ref) for ref in self.store.refs(job)]
+    def refs(self, label, job, accept=False, **facts):
+        """A ref's hash stands for it, since equal refs may differ in their bytes.
+
+        With `accept`, it frees what is said to be lost, and lists again.
+        """
+        with self.call("refs", job=label, **facts) as result:
+            refs, lost = self.listing(lambda: self.store.refs(job), result)
+            result["keys"] = [hash(ref) for ref in refs]
+        if accept and result.get("lost") and self.accept(lost, job=label, kept=result["keys"]):
+            self.refs(label, job, accepted=True)
+
+    def listing(self, function, result) -> tuple:
+        """What remains, and the handles of what is lost."""
+        try:
+            return function(), []
+        except plasmid.ObjectLost as error:
+            result.update(error=self.name(error, result), lost=len(error.lost))
+            return error.results, error.lost
+
+    def accept(self, lost, **facts) -> bool:
+        with self.call("accept", **facts) as result:
+            self.store.free(lost)
+        return "error" not in result
 
     def open(self, op, source, label=None, **facts):
         """Opens a dataset by name or by path. Returns it and its CRC, or two Nones."""
@@ -244,14 +264,17 @@ class Caller:
             plasmid.datasets.free(self.store, name)
         return "error" not in result
 
-    def ls(self) -> list:
+    def ls(self, accept=False) -> list:
         named = []
         with self.call("ls") as result:
-            named = [row for row in plasmid.datasets.ls(self.store) if row["name"]]
+            rows, lost = self.listing(lambda: plasmid.datasets.ls(self.store), result)
+            named = [row for row in rows if row["name"]]
             result["listed"] = {
                 row["label"]: [
                     [host_of(name) for name in row[role]] for role in ("primaries", "cached")
                 ]
                 for row in named
             }
+        if accept and result.get("lost"):
+            self.accept(lost, kept=list(result["listed"]), datasets=True)
         return named

@@ -44,6 +44,10 @@ def run(*command, lines=()):
     subprocess.run(list(map(str, command)), input="\n".join(lines) + "\n", text=True, check=True)
 
 
+def binary():
+    return os.environ.get("PLASMID_BINARY") or Path(sys.executable).with_name("plasmid")
+
+
 def inside(host, *command) -> list:
     return ["nsenter", f"--net=/run/netns/h{host}", *map(str, command)]
 
@@ -205,7 +209,6 @@ class Host:
 
     def start(self):
         s, scratch = self.settings, self.cluster.scratch
-        binary = os.environ.get("PLASMID_BINARY") or Path(sys.executable).with_name("plasmid")
         options = [
             "--listen",
             node_name(self.number),
@@ -223,7 +226,7 @@ class Host:
             f"{FULL_TIMEOUT * s['timeout']}s",
         ]
         options += ["--secret-file", scratch / "secret", "--drain-time", f"{GRACE * s['timeout']}s"]
-        options += ["--join", node_name(0)] if s["join"] else ["--peers", scratch / "peers"]
+        options += ["--join", node_name(0 if s["join"] and self.number else s["hosts"])]
         options += ["--encrypt" if s["encrypt"] else "--no-encrypt"]
         options += ["--spill-dir", scratch / "spill"] * s["spill"]
         options += ["--rack", f"rack{self.number % s['racks']}"] if s["racks"] else []
@@ -233,7 +236,7 @@ class Host:
             node = Process(
                 self.cluster.events,
                 facts,
-                inside(self.number, binary, "node", *options),
+                inside(self.number, binary(), "node", *options),
                 stderr=log,
             )
         while True:
@@ -287,6 +290,45 @@ class Host:
         self.add_workers()
 
 
+class Catalog:
+    """Has the host after the last node's, and a small disk of its own."""
+
+    def __init__(self, cluster):
+        self.cluster, self.number = cluster, cluster.settings["hosts"]
+        self.lock = threading.Lock()  # Held by a fault that ends or freezes it.
+        self.disk, self.log = cluster.scratch / "disk", cluster.record / "catalog.log"
+        self.directory, self.process = self.disk / "catalog", None
+        self.disk.mkdir()
+        run("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", self.disk)
+        self.init(self.directory)
+
+    def init(self, directory):
+        subprocess.run([*self.command(directory), "--init"], check=True, capture_output=True)
+
+    @staticmethod
+    def command(directory) -> list:
+        return [binary(), "catalog", "--dir", directory]
+
+    def start(self, directory=None):
+        s = self.cluster.settings
+        command = [*self.command(directory or self.directory), "--listen", node_name(self.number)]
+        command += ["--secret-file", self.cluster.scratch / "secret"]
+        command += ["--retire-after", f"{s['retire_after'] * s['timeout']}s"]
+        command += [] if s["encrypt"] else ["--no-encrypt"]
+        with self.log.open("ab") as log:
+            facts = {"kind": "catalog", "who": "the catalog"}
+            process = Process(self.cluster.events, facts, inside(self.number, *command), stderr=log)
+        while not subprocess.check_output(inside(self.number, "ss", "-Hlt")):
+            if process.popen.poll() is not None:
+                raise RuntimeError(f"the catalog did not start: see {self.log}")
+            time.sleep(0.005)
+        process.ready()
+        self.process = process
+
+    def kill(self):
+        self.process.kill()
+
+
 class Cluster:
     def __init__(self, settings: dict, record: Path):
         self.settings, self.record, self.scratch = settings, record, Path("/run/check")
@@ -297,12 +339,10 @@ class Cluster:
         self.threads = []
         (self.scratch / "spill").mkdir(parents=True)
         (self.scratch / "board").touch()
-        (self.scratch / "peers").write_text(
-            "".join(node_name(h) + "\n" for h in range(settings["hosts"]))
-        )
         self.secret = secrets.token_hex(16)
         self.write_secrets([self.secret])
-        self.network = Network(settings["hosts"], settings["mbit"])
+        self.network = Network(settings["hosts"] + 1, settings["mbit"])
+        self.catalog = Catalog(self)
         self.hosts = [Host(self, number) for number in range(settings["hosts"])]
 
     def write_secrets(self, lines):

@@ -16,7 +16,7 @@ import plasmid.datasets
 from board import Board, parsed, unpickled
 from calls import now, tree_crc
 from cluster import Cluster, run
-from faults_of_members import FaultsOfMembers
+from faults_of_catalog import FaultsOfCatalog
 from profiles import CALM, STORM
 from rules import leftovers
 
@@ -29,7 +29,7 @@ class Driver:
         self.T, self.rng = self.settings["timeout"], random.Random(self.settings["seed"])
         self.cluster = Cluster(self.settings, record)
         self.events, self.hosts = self.cluster.events, self.cluster.hosts
-        self.faults = FaultsOfMembers(self.cluster)
+        self.faults = FaultsOfCatalog(self.cluster)
         self.founders = self.hosts[: len(self.hosts) - self.settings["latecomers"]]
         self.traffic_over, self.delays = threading.Event(), {}
 
@@ -43,6 +43,11 @@ class Driver:
     def watch_machine(self):
         """Records the links' counters, and how long each node has waited for a core."""
         self.events.write(kind="links", t=[now()] * 4, bytes=self.cluster.network.traffic())
+        if (
+            catalog := self.cluster.catalog.process
+        ).popen.poll() is not None and not catalog.ending:
+            catalog.end("unasked", now)
+            os._exit(1)
         for host in self.hosts:
             if (node := host.node) is None:
                 continue
@@ -116,7 +121,7 @@ class Driver:
         for entry in board.all("archive"):
             self.rng.choice(self.hosts).caller.get(parsed(entry), "get_many")
         for entry in board.all("lasting_job"):
-            self.rng.choice(self.hosts).caller.refs(*unpickled(entry)[0])
+            self.rng.choice(self.hosts).caller.refs(*unpickled(entry)[0], accept=True)
         for ((label, name),) in itertools.chain(*map(board.all, DATASET_KINDS)):
             dataset, _ = self.rng.choice(self.hosts).caller.open("dataset_open", name, label)
             if dataset:
@@ -137,7 +142,7 @@ class Driver:
                     host.caller.store.free(
                         [ref for o in host.caller.store.owned_here() for ref in o["refs"]]
                     )
-        for row in self.hosts[0].caller.ls():
+        for row in self.hosts[0].caller.ls(accept=True):
             self.hosts[0].caller.free_dataset(row["label"], row["name"])
         self.end_jobs(self.hosts[0].caller)
         time.sleep(self.T / 4)
@@ -156,7 +161,10 @@ class Driver:
                 caller.end_job(job.label, job)
                 continue
             with caller.call("sweep"):
-                caller.store.free(caller.store.refs(job))
+                try:
+                    caller.store.free(caller.store.refs(job))
+                except plasmid.ObjectLost as error:
+                    caller.store.free([*error.results, *error.lost])
 
     def make_lasting_jobs(self):
         time.sleep(
@@ -175,6 +183,7 @@ class Driver:
 
     def main(self):
         self.change_master()
+        self.cluster.catalog.start()
         self.on_founders("start")
         # Before any worker calls, since time without samples of the links counts as idle.
         self.watch_machine()
@@ -205,6 +214,8 @@ class Driver:
         for host in self.hosts:
             host.caller.store.close()
             host.node.end("stop", host.node.popen.terminate)
+        catalog = self.cluster.catalog.process
+        catalog.end("stop", catalog.popen.terminate)
         files = [
             str(path)
             for root in ("/dev/shm", self.cluster.scratch / "spill")

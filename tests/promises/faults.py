@@ -200,14 +200,16 @@ class Faults:
             old, new = self.cluster.secret, secrets.token_hex(16)
             for lines in ([old, new], [new, old], [new]):
                 self.cluster.write_secrets(lines)
+                with (catalog := self.cluster.catalog).lock:
+                    self._reload(catalog.process, catalog)
                 for host in self.cluster.hosts:
                     with host.lock:
-                        self._reload_node(host)
+                        self._reload(host.node, host)
             self.cluster.secret = new
 
-    def _reload_node(self, host):
+    def _reload(self, process, host):
         start, before = now(), host.log.read_text().count("secrets_reloaded")
-        host.node.popen.send_signal(signal.SIGHUP)
+        process.popen.send_signal(signal.SIGHUP)
         # The log shows ten lines of a kind in a minute, so a missing line proves nothing.
         while now() < start + 0.3 and host.log.read_text().count("secrets_reloaded") == before:
             time.sleep(0.005)
@@ -225,14 +227,25 @@ class Faults:
             seconds,
             lambda: change("cut", elements, 1),
             lambda: change("cut", elements, -1),
-            kind="cut",
-            pairs=pairs,
+            **self._cut_of(pairs),
             **facts,
         )
 
+    def _cut_of(self, pairs) -> dict:
+        """Paths to the catalog are recorded apart, since they excuse less than those to a node."""
+        catalog = self.cluster.catalog.number
+        return {
+            "kind": "cut",
+            "pairs": [pair for pair in pairs if catalog not in pair],
+            "from_catalog": sorted({min(pair) for pair in pairs if catalog in pair}),
+        }
+
+    def _others(self, group) -> list:
+        return [n for n in [*self.numbers, self.cluster.catalog.number] if n not in group]
+
     def _pairs(self, rng, group, others=None) -> list:
         """The paths between two groups: both ways, or half of the time one way only."""
-        others = others or [number for number in self.numbers if number not in group]
+        others = others or self._others(group)
         out, back = [[a, b] for a in group for b in others], [[b, a] for a in group for b in others]
         return rng.choice([out, back, out + back, out + back])
 
@@ -278,8 +291,7 @@ class Faults:
             self._length(rng),
             lambda: run(*inside(number, "nft", "-f", "-"), lines=[REFUSE.format(table)]),
             lambda: run(*inside(number, "nft", "delete", "table", "inet", table)),
-            kind="cut",
-            pairs=[[other, number] for other in self.numbers if other != number],
+            **self._cut_of([[other, number] for other in self._others([number])]),
         )
 
     def relay_of_faults(self, rng):
@@ -296,10 +308,10 @@ class Faults:
             )
             time.sleep(0.85 * seconds)
 
-    def resets(self, rng):
+    def resets(self, rng, number=None):
         """Resets all of one node's connections, again and again."""
         number, period, end = (
-            self._victim(rng),
+            self._victim(rng) if number is None else number,
             rng.choice([0.02, 0.05, 0.3]),
             now() + rng.uniform(0.2, 6) * self.T,
         )

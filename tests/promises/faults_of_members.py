@@ -83,7 +83,7 @@ class FaultsOfMembers(FaultsWithWitnesses):
                     if meanwhile:
                         meanwhile(host)
 
-                others = [other for other in self.numbers if other != host.number]
+                others = self._others([host.number])
                 pairs = [pair for o in others for pair in ([host.number, o], [o, host.number])]
                 self._cut(pairs, stay_dark, dark=True, host=host.number)
                 host.restart()

@@ -12,11 +12,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import SimpleNamespace
 
-from history_of_jobs import FOREVER, Job, find_jobs
+from history_of_jobs import FOREVER, Job, find_jobs, write_off
 
 MAYBE, SURELY = (0, 3), (1, 2)
 MAKES = ("put", "put_many", "create", "scatter")
 BULKY = ("made", "times", "checked", "listed", "polls", "keys", "labels", "counts")
+BULKY += ("losses", "kept")
 READS = ("get", "get_many", "stream", "adopt")
 
 
@@ -62,6 +63,8 @@ class Thing:
     free_began: float = FOREVER
     free_returned: float = FOREVER
     frees: list = field(default_factory=list)
+    seen_gone: float = FOREVER  # When a whole list that lacked it first returned.
+    written_off: bool = False  # Somebody has accepted a list that lacked it.
     touched: list = field(
         default_factory=list
     )  # (host, call): that call may have left a copy there.
@@ -114,7 +117,8 @@ class History:
             self.flips[flip.obj].append(flip)
         for name in ("spans", "cut", "down", "silence", "trouble", "stalls", "busy"):
             setattr(self, name, functools.cache(getattr(self, name)))
-        self.hindrances = functools.cache(self.hindrances)
+        for name in ("hindrances", "catalog_silence", "catalog_trouble"):
+            setattr(self, name, functools.cache(getattr(self, name)))
         full = [
             s.t[0]
             for s in self.events["sample"]
@@ -183,11 +187,29 @@ class History:
         cuts = [
             (e.t[0], e.t[3])
             for e in self.events["cut"]
-            if not e.dark and (host is None or any(host in pair for pair in e.pairs))
+            if not e.dark and any(host is None or host in pair for pair in e.pairs)
         ]
         kinds = ("freeze_node", "resets", "choke", "loss", "damage")
         others = [span for kind in kinds for span in self.spans(kind, MAYBE, host)]
         return merged(cuts + others + self.spans("reload", MAYBE))
+
+    def catalog_silence(self, host=None, edges=MAYBE) -> list:
+        """When the catalog did not answer this node, or some node."""
+        cuts = [
+            (e.t[edges[0]], e.t[edges[1]])
+            for e in self.events["cut"]
+            if any(host in (None, other) for other in e.from_catalog or [])
+        ]
+        kinds = ["catalog_down", "freeze_catalog"] + ["full_disk"] * (edges == MAYBE)
+        return merged(cuts + [span for kind in kinds for span in self.spans(kind, edges)])
+
+    def catalog_trouble(self, host=None) -> list:
+        return merged(self.catalog_silence(host) + self.spans("resets", MAYBE, len(self.hosts)))
+
+    def catalog_seems_dead(self, call) -> bool:
+        """A catalog that restarts within half a timeout excuses nothing."""
+        silence = self.catalog_silence(call.host) + self.spans("freeze_node", MAYBE, call.host)
+        return self._fills_half_a_timeout(merged(silence), call)
 
     def removals(self, host, start, end) -> list:
         events = self.events["removal"]
@@ -404,6 +426,7 @@ class History:
             for label, (primaries, _) in (call.listed or {}).items():
                 if label in self.things:
                     self.things[label].held += [(host, call.start, call.end) for host in primaries]
+        write_off(self)
         for job in self.jobs.values():
             for thing in job.things:
                 thing.frees = sorted(thing.frees + job.ends, key=lambda free: free.end)
@@ -434,12 +457,16 @@ class History:
             "damage",
             "node",
             "worker",
+            "catalog_down",
+            "freeze_catalog",
+            "full_disk",
         ):
             for e in self.events[kind]:
                 times = e.t[2:] if e.how else e.t
                 if times[0] <= end and times[-1] >= call.start - 2 * self.T:
                     what = " ".join(f"{a}>{b}" for a, b in e.pairs) if e.pairs else e.who or e.host
                     what = f"{what[:70]}..." if len(str(what)) > 70 else what
+                    what = f"{what}, catalog from {e.from_catalog}" if e.from_catalog else what
                     around.append(
                         (
                             times[0],

@@ -13,6 +13,8 @@ class Job:
     end_began: float = FOREVER
     ends: list = field(default_factory=list)  # Each has a host that knew, a start and an end.
     things: list = field(default_factory=list)
+    seen_living: float = FOREVER  # When the first call returned that showed it so.
+    seen_ended: float = FOREVER
 
 
 def find_jobs(history) -> dict:
@@ -23,6 +25,8 @@ def find_jobs(history) -> dict:
             job.end_began = min(job.end_began, call.start)
             job.ends += [call] * bool(call.end and not call.error)
     for job in jobs.values():
+        if job.made.error or not job.made.end:  # Its node may end what nobody was given.
+            job.end_began = job.made.start
         if not job.made.detached:
             _end_with_creator(history, job)
         job.ends.sort(key=lambda end: end.end)
@@ -36,5 +40,22 @@ def _end_with_creator(history, job):
     ends = worker.t[2:] if worker else [FOREVER, FOREVER]
     removals = [e.t[0] for e in history.removals(host, job.made.start - history.T, FOREVER)]
     job.end_began = min(job.end_began, ends[0], *removals)
-    if ends[1] + history.T < life.t[2]:
-        job.ends.append(SimpleNamespace(host=host, start=ends[0], end=ends[1]))
+    told = ends[1]
+    for start, end in history.catalog_trouble(host):
+        told = max(told, end) if start <= told + history.T else told
+    if told + history.T < life.t[2]:
+        job.ends.append(SimpleNamespace(host=host, start=ends[0], end=told))
+
+
+def write_off(history):
+    """The free of an error's `.lost` may free whatever that error's `results` lacked."""
+    for call in history.calls:
+        if call.op != "accept":
+            continue
+        kept = set(call.kept)
+        things = history.things.values() if call.datasets else history.jobs[call.job].things
+        for thing in things:
+            if call.datasets and thing.put.op != "dataset_put":
+                continue
+            if thing.put.start < call.start and kept.isdisjoint((thing.key, thing.id)):
+                thing.free_began, thing.written_off = min(thing.free_began, call.start), True

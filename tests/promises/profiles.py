@@ -19,7 +19,8 @@ DEFAULTS = {
     "most_copies": 3,  # Of an object.
     "flips": 0,  # Bits flipped each second, in the whole cluster.
     "spared": 0,  # So many hosts, from the first, are never killed or drained.
-    "join": False,  # The nodes are given the first one's address, and no list.
+    "join": False,  # The other nodes are given the first one's address, and not the catalog's.
+    "retire_after": 150,  # In timeouts.
     "latecomers": 0,  # So many hosts, from the last, first start during the first storm.
     "stayers": 0.1,  # The chance that a node's workers stay after its SIGTERM.
     "brief_visits": False,  # Workers keep no connection to other nodes, which SIGTERM would await.
@@ -47,6 +48,13 @@ RANGES = ["produce_slab", "read_range", "read_range", "locate_many", "produce", 
 CRASHES = {"kill_node": 3, "freeze_node": 3, "kill_worker": 2, "freeze_worker": 3, "drain": 2}
 CUTS = {"cut_host": 3, "cut_pair": 4, "cut_some": 2, "split": 1}
 NOISE = {"resets": 2, "loss": 1, "damage": 1}
+CATALOG = {
+    "kill_catalog": 3,
+    "freeze_catalog": 2,
+    "cut_catalog": 4,
+    "reset_catalog": 1,
+    "fill_disk": 1,
+}
 ALL = {
     **CRASHES,
     **CUTS,
@@ -253,6 +261,23 @@ PROFILES = {
         "latecomers": 3,
         "spared": 1,
         "fault_gap": 1.5,
+        "brief_visits": True,
+    },
+    # No node fails, so nothing excuses an error of a call that does not need the catalog.
+    "catalog": {
+        "traffic": [*AMONG_JOBS, "push", *DATASETS],
+        "faults": {**CATALOG, "wrong_directory": 1},
+        "workers": 1,
+        "encrypt": True,
+        "fault_gap": 0.8,
+    },
+    "outages": {
+        "traffic": [*ONLY_JOBS, "put_datasets", "open_datasets", "list_datasets"],
+        "faults": {**CATALOG, **CRASHES, **CUTS, "lose_power": 3, "terminate": 3},
+        "workers": 1,
+        "encrypt": True,
+        "retire_after": 2,
+        "fault_gap": 0.7,
         "brief_visits": True,
     },
 }

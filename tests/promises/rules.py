@@ -6,6 +6,7 @@ from history import MAKES, MAYBE, READS, History, covered
 from profiles import FULL_TIMEOUT, MIB
 from rules_datasets import DatasetRules
 from rules_jobs import JobRules
+from rules_lists import ListRules
 from rules_making import MakingRules
 from rules_members import MemberRules
 from rules_pushing import PushingRules
@@ -67,6 +68,13 @@ PROMISES = {
     "end_in_time": "11g",
     "put_after_end": "11g",
     "refs_complete": "11i",
+    "list_order": "V2",
+    "list_says_lost": "V3",
+    "list_loss_cause": "V3, V4",
+    "job_counts": "V5",
+    "catalog_asked": "V1",
+    "catalog_named": "V7",
+    "catalog_in_time": "V7",
     "view_drops": "12b",
     "view_complete": "12a",
     "down_is_cheap": "12c",
@@ -102,7 +110,9 @@ def judge(history: History) -> "Judge":
     return verdict
 
 
-class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules, JobRules, MemberRules):
+class Judge(
+    MakingRules, ReadingRules, PushingRules, DatasetRules, JobRules, ListRules, MemberRules
+):
     """Adds the rules for every call and every node. A method named for a call judges it."""
 
     def any_call(self, call):
@@ -241,7 +251,7 @@ class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules, JobRules, Mem
         self.crashes()
 
     def crashes(self):
-        for life in self.h.events["node"] + self.h.events["worker"]:
+        for life in self.h.events["node"] + self.h.events["worker"] + self.h.events["catalog"]:
             text = (
                 f"{life.who or f'node {life.host}'} ended with status {life.status} ({life.how}) "
                 f"at about {life.t[2] - self.h.zero:.3f}"

@@ -12,28 +12,14 @@ class DatasetRules(Verdict):
         if call.error == "NodeUnreachable" and (
             self.h.draining(call.host, call.start, call.end)
             or not self.enough_nodes(call, call.host)
+            or self.blames_the_catalog(call)
         ):
             self.at_stake["dataset_call_cause"] += 1
         else:
             self.usual_error(call, call.error, "dataset_call_cause")
 
     def dataset_free(self, call):
-        if call.error == "NodeUnreachable" and not self.own_node_failed(call):
-            self.caused(
-                "dataset_call_cause",
-                self.is_alone(call),
-                "a free raised NodeUnreachable, though some node answered",
-                call,
-            )
-            self.in_time(
-                "dataset_in_time",
-                call,
-                call.end,
-                self.last_onset(call, call.end, self.h.hosts),
-                "the other nodes",
-            )
-        else:
-            self.usual_error(call, call.error, "dataset_call_cause")
+        self.catalog_call(call)
 
     def dataset_open(self, call):
         thing, out = self.things[call.objs[0]], call.out[0]
@@ -83,41 +69,32 @@ class DatasetRules(Verdict):
         self.dataset_gone(call, thing, isinstance(out, int), "was opened")
 
     def dataset_gone(self, call, thing, present, what):
-        """A free takes effect at once where it is heard, and elsewhere within 3 T of the return of
-        all nodes.
-        """
-        h = self.h
         for free in thing.frees[:1]:
-            heard = [
-                host
-                for host in h.hosts
-                if not touching(h.trouble(free.host, host), free.start - self.T, free.end + self.T)
-            ]
-            if free.end + self.T < call.start and (
-                len(heard) == len(h.hosts)
-                or (free.end + 3 * self.T < call.start and self.calm(call, timeouts=3))
-            ):
-                remembering = [
-                    host for host in [*heard, free.host] if not h.stops(host, free.start, call.end)
-                ]
-                promised = (
-                    len(heard) == len(h.hosts)
-                    or free.host in remembering
-                    or len(set(remembering)) > len(h.hosts) - 4
-                )
+            if self.has_spread(call, free, self.h.hosts):
                 text = (
                     f"the dataset {thing.id} {what} though node {free.host} freed it at "
-                    f"{free.end - h.zero:.3f}"
+                    f"{free.end - self.h.zero:.3f}"
                 )
-                self.expect("dataset_gone", not present, text, call, note=not promised)
+                self.expect("dataset_gone", not present, text, call)
 
     def ls(self, call):
         h = self.h
-        if self.listing_failed(call, 1):
+        if call.error == "ObjectLost":
+            self.lost_list(call, h.jobs[None])
+        elif self.listing_failed(call):
             return
-        calm = self.calm(call)
-        for thing in self.things.values() if calm else map(self.things.get, call.listed):
-            if thing.put.op != "dataset_put" or (thing.put.end or FOREVER) > call.start - self.T:
+        calm = self.settled(call)
+        for thing in self.datasets:
+            if (thing.put.end or FOREVER) > call.start:
+                continue
+            if (
+                not (call.error or thing.put.error)
+                and thing.put.out
+                and thing.free_began > call.end
+            ):
+                text = f"a whole list lacks the dataset {thing.id}"
+                self.expect("refs_complete", thing.id in call.listed, text, call, tag="ls")
+            if thing.put.end > call.start - self.T:
                 continue
             primaries, cached = call.listed.get(thing.id, ([], []))
 

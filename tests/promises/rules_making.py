@@ -5,18 +5,19 @@ from verdict import JOB_ENDED, Verdict
 
 
 class MakingRules(Verdict):
-    def needs_a_witness(self, call) -> bool:
-        """A life's first detached object with one copy does."""
-        h = self.h
-        return not any(
-            other.detached
-            and other.host == call.host
-            and (other.copies or 1) == 1
-            and other.end
-            and other.end < call.start
-            and None in other.out
+    def may_open_a_share(self, call) -> bool:
+        """Only such a put needs the catalog. A share stays open for T after its last put, unless
+        its node has seemed dead to others.
+        """
+        h, since = self.h, call.start - 0.8 * self.T
+        if not (call.job or call.detached):
+            return False
+        return bool(touching(h.hindrances(call.host), since - self.T, call.end)) or not any(
+            other.job == call.job
+            and (other.copies or 1) <= (call.copies or 1)
+            and since < other.end < call.start
             and h.own_life(other) is h.own_life(call)
-            for other in h.calls
+            for other in self.saves[call.host]
         )
 
     def make(self, call):
@@ -28,7 +29,7 @@ class MakingRules(Verdict):
                 cause = (
                     self.own_node_failed(call)
                     or h.seems_dead(call, thing.home)
-                    or (call.detached and self.needs_a_witness(call) and self.is_alone(call))
+                    or (self.may_open_a_share(call) and self.blames_the_catalog(call))
                     or not self.enough_nodes(call, thing.home)
                 )
                 # A draining node passes on what its own workers put into a job.

@@ -117,9 +117,9 @@ class ReadingRules(Verdict):
                 if error and free in thing.job.ends and self.may_have_died_out(thing, free.end):
                     continue  # A ref does not name its job, so nobody need know what it was in.
                 hosts = {call.host, *self.possible_holders(call, thing, end)}
-                if (promised := self.has_spread(call, free, hosts)) is not None:
+                if self.has_spread(call, free, hosts):
                     what = f"its free or its job's end at {free.end - h.zero:.3f}"
-                    self.expect("gone_after_free", refused, text(what), call, note=not promised)
+                    self.expect("gone_after_free", refused, text(what), call)
         # A free that found the owner ended proves nothing.
         elif call.start > thing.free_returned + self.T and thing.free_returned < h.owner_end(
             thing, 2
@@ -309,11 +309,13 @@ class ReadingRules(Verdict):
                 "free raised OwnerDied, though no owner was silent",
                 call,
             )
-        elif not (call.error == "NodeUnreachable" and self.is_unheard_free(call)):
+        elif all(self.things[uid].job for uid in call.objs):
+            self.catalog_call(call)
+        elif not (any(self.things[uid].job for uid in call.objs) and self.blames_the_catalog(call)):
             self.usual_error(call, call.error)
 
-    def is_unheard_free(self, call) -> bool:
-        return self.is_alone(call) and any(self.things[uid].job for uid in call.objs)
+    def accept(self, call):
+        self.catalog_call(call)
 
     def contains(self, call):
         if call.error not in (None, "Timeout", "NodeUnreachable"):
@@ -335,7 +337,7 @@ class ReadingRules(Verdict):
     def locations(self, call):
         h, thing = self.h, self.things[call.objs[0]]
         if call.error == "NodeUnreachable" and not thing.worker:
-            return self.listing_failed(call, thing.copies)
+            return self.listing_failed(call)
         if call.error:
             return self.read_error(call, thing, call.error)
         if min(thing.free_began, h.owner_end(thing, 2)) <= call.end or h.damaged(thing, None):

@@ -5,6 +5,7 @@ doctored.
 import profiles
 from history import History
 from rules import PROMISES, judge
+from selftest_of_catalog import CATALOG_CASES
 from selftest_of_jobs import JOB_CASES
 
 STATS = dict.fromkeys(
@@ -408,6 +409,7 @@ CASES = [
     ("no_crash", lambda s, bad: s.nodes[0].update(crashed=bad, status=-11 * bad)),
     ("reloads", lambda s, bad: s.event("reload", 20, 20, host=0, failed=bad)),
     *JOB_CASES,
+    *CATALOG_CASES,
 ]
 
 

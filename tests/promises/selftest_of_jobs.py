@@ -92,7 +92,7 @@ def put_that_raised_before_its_node_died(s, bad):
 def killed_creator(s, bad):
     job(s, detached=not bad)
     s.workers[3].update(t=[0, 0, 20, 20], how="kill")
-    s.call("jobs", 2, 22.1, 22.2, objs=[], labels=["j"], counts={"j": 1})
+    jobs(s, 22.1, j=1)
 
 
 def silent_creator(s, bad):
@@ -108,9 +108,9 @@ def restarted_creator(s, bad):
 
 
 def lonely_end(s, bad):
-    s.event("cut", 19, 30, pairs=[[3, 0], [3, 1]] + [[3, 2]] * (not bad))
+    s.event("cut", 19, 30, pairs=[[3, 0], [3, 1], [3, 2]], from_catalog=[3] * (not bad))
     end(s, seconds=1.8)
-    s.calls[-1]["error"] = "NodeUnreachable"
+    s.calls[-1].update(error="NodeUnreachable", messages={"NodeUnreachable": "the catalog"})
 
 
 def removed(s, bad):
@@ -134,14 +134,13 @@ def dark_owner(s, bad):
     s.event("drain", 20, 28.1, host=3 if bad else 1, workers_left=20.5, awaited_owners=True)
 
 
-def lonely_detached_put(s, bad):
-    s.event("cut", 19, 30, pairs=[[2, 0], [2, 1], [2, 3]])
-    for when, name, out in [(12, "y", None)] * bad + [(22, "z", "NodeUnreachable")]:
-        s.call("put", 2, when, when + 1.7, out, objs=name, made=[[10, 8, 2]], detached=True)
+def refs(s, *keys, when=30, **facts):
+    s.call("refs", 2, when, when + 0.1, objs=[], job="j", keys=list(keys), **facts)
 
 
-def refs(s, *keys):
-    s.call("refs", 2, 30, 30.1, objs=[], job="j", keys=list(keys))
+def jobs(s, when, **counts):
+    losses = dict.fromkeys(counts, 0)
+    s.call("jobs", 2, when, when + 0.1, objs=[], labels=list(counts), counts=counts, losses=losses)
 
 
 def members(s, when, *hosts):
@@ -168,7 +167,7 @@ JOB_CASES = [
     ("gone_after_free", cut_from_one_recorder),
     ("failed_put_leaves_nothing", put_that_raised_before_its_node_died),
     ("gone_after_free", lambda s, bad: (end(s), s.call("get", 2, 22.2 if bad else 22, 22.3, 7))),
-    ("gone_after_free", lambda s, bad: (end(s), refs(s, *[77] * bad))),
+    ("list_order", lambda s, bad: (end(s), refs(s, *[77] * bad))),
     (
         "freed_cause",
         lambda s, bad: (end(s, 21 if bad else 19), s.call("get", 2, 20, 20.1, "ObjectFreed")),
@@ -187,14 +186,14 @@ JOB_CASES = [
         "job_lives",
         lambda s, bad: (
             job(s),
-            s.call("jobs", 2, 20, 21, objs=[], labels=["j"] * (not bad), counts={"j": 1}),
+            jobs(s, 20, **{} if bad else {"j": 1}),
         ),
     ),
     (
-        "refs_complete",
+        "job_counts",
         lambda s, bad: (
             job(s),
-            s.call("jobs", 2, 20, 21, objs=[], labels=["j"], counts={"j": 1 - bad}),
+            jobs(s, 20, j=1 - bad),
         ),
     ),
     ("job_gone", killed_creator),
@@ -219,5 +218,4 @@ JOB_CASES = [
     ("sigterm_in_time", lambda s, bad: terminated(s, 9.1 if bad else 8.1, 28)),
     ("sigterm_drains", lambda s, bad: terminated(s, 8.1 if bad else 3, 20.5)),
     ("sigterm_drains", dark_owner),
-    ("unreachable_cause", lonely_detached_put),
 ]

@@ -56,7 +56,7 @@ class TrafficOfJobs(TrafficAtLimits):
     def list_jobs(self):
         self.me.jobs()
         for label, job in self.pick_job("lasting_job" if self.chance(0.1) else "job"):
-            self.me.refs(label, job)
+            self.me.refs(label, job, accept=self.chance(0.2))
         self.pause(1.5)
 
     def watch_members(self):

@@ -4,7 +4,7 @@ import bisect
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from history import FOREVER, MAYBE, READS, SURELY, History, Record, covered, merged, touching
+from history import FOREVER, MAKES, MAYBE, READS, SURELY, History, Record, covered, merged, touching
 from profiles import FULL_TIMEOUT
 
 # Timeouts without any fault: 1.5 to learn of a loss, one to try again, and the rest to copy.
@@ -32,8 +32,9 @@ class Verdict:
         self.rate = history.settings["mbit"] * 1e6 / 8
         self.violations, self.noisy, self.notes, self.at_stake = [], [], [], Counter()
         self.reported = set()
+        self.datasets = [thing for thing in self.things.values() if thing.put.op == "dataset_put"]
         self.looks, self.routes = defaultdict(list), defaultdict(list)
-        self.last_read = {}
+        self.saves, self.last_read = defaultdict(list), {}
         faults = (
             history.trouble()
             + history.spans("drain", MAYBE)
@@ -43,6 +44,8 @@ class Verdict:
         for call in history.calls:
             if call.op == "contains" and call.end and not call.leftover:
                 self.looks[call.push or (call.who, call.objs[0])].append(call)
+            elif call.op in MAKES and (call.job or call.detached) and None in (call.out or []):
+                self.saves[call.host].append(call)
             elif call.op == "push":
                 self.routes[call.host, call.to].append(call)
             elif call.op in (*READS, "dataset_open") and call.end:
@@ -81,7 +84,7 @@ class Verdict:
         make up the rest.
         """
         window = (call.end - self.T, call.end)
-        if not holds and call.op.startswith("dataset") and self.briefly_cut_off(call):
+        if not holds and call.op in ("dataset_put", "dataset_open") and self.briefly_cut_off(call):
             return self.expect(rule, holds, text, call, tag="short fault", note=True)
         self.expect(rule, holds, text, call, tag=tag, stall=0.2 * self.T, window=window)
 
@@ -100,8 +103,6 @@ class Verdict:
                 host in silent or self.h.seems_dead(call, host)
                 for host in self.sure_holders(call, thing)
             )
-        if call.op == "dataset_free":
-            return len(self.h.hosts) - len(silent) < 2
         usable = [host for host in self.h.hosts if not self.h.draining(host, call.start, call.end)]
         return (
             sum(host not in silent and not self.h.seems_dead(call, host) for host in usable)
@@ -148,9 +149,6 @@ class Verdict:
     def own_node_failed(self, call) -> bool:
         return self.h.own_life(call).t[2] <= call.end or self.h.seems_dead(call, call.host)
 
-    def is_alone(self, call) -> bool:
-        return all(self.h.seems_dead(call, host) for host in self.h.hosts if host != call.host)
-
     def heard_of(self, news) -> list:
         """The nodes that nothing kept from hearing of a call, such as a free."""
         h, start, end = self.h, news.start - self.T, news.end + self.T
@@ -160,59 +158,67 @@ class Verdict:
             if host == news.host or not touching(h.trouble(news.host, host), start, end)
         ]
 
-    def has_spread(self, call, free, hosts) -> bool | None:
+    def has_spread(self, call, free, hosts) -> bool:
         """Must these hosts obey the free or the end of a job's object by the time of this call?
 
-        They have T, and one that was cut off has 3 T from its return. None if that time has not
-        passed, and false if all who knew may have died since.
+        They have T, and one that was cut off from a node or the catalog has 3 T from its return.
         """
         h, start, end = self.h, free.start - self.T, free.end + self.T
         if call.start <= end:
-            return None
-        missed = any(touching(h.hindrances(host), start, end) for host in {*hosts, free.host})
+            return False
+        missed = any(
+            touching(h.hindrances(host) + h.catalog_trouble(host), start, end)
+            for host in {*hosts, free.host}
+        )
         if not missed and not h.stops(free.host, free.start, end):
             return True
-        if call.start <= free.end + 3 * self.T or not self.calm(call, timeouts=3):
-            return None
-        remembering = [
-            host
-            for host in self.heard_of(free)
-            if all(life.how == "drained" for life in h.stops(host, free.start, call.end))
-        ]
-        return len(remembering) > len(h.hosts) - 4
+        return call.start > free.end + 3 * self.T and self.settled(call, timeouts=3)
 
-    def listing_failed(self, call, copies) -> bool:
-        """Judges a listing's error, if any. `copies` is the least of what it lists."""
+    def catalog_call(self, call):
+        """Judges a call that needs only its own node and the catalog."""
+        if not self.blames_the_catalog(call):
+            self.usual_error(call, call.error, "job_call_cause")
+        if call.end - call.start > self.T / 2:
+            failure = self.h.failure(call, [self.h.catalog_silence(call.host, SURELY)])
+            self.in_time("catalog_in_time", call, call.end, failure, "the catalog")
+            onset = self.last_onset(call, call.end, self.h.hosts)
+            self.in_time("end_in_time", call, call.end, self.back(call, onset), "a member")
+
+    def back(self, call, onset) -> float:
+        """The later of that time and the catalog's last going or coming during the call."""
+        spans = touching(self.h.catalog_silence(call.host), call.start, call.end)
+        return max([onset, *(edge for span in spans for edge in span if edge < call.end)])
+
+    def blames_the_catalog(self, call) -> bool:
+        """Did it raise NodeUnreachable while the catalog was away?"""
+        message = (call.messages or {}).get("NodeUnreachable")
+        if message is None or not self.h.catalog_seems_dead(call):
+            return False
+        if not touching(self.h.trouble(), call.start - self.T, call.end):
+            text = f"the error does not name the catalog: {message}"
+            self.expect("catalog_named", "catalog" in message, text, call)
+        return True
+
+    def listing_failed(self, call) -> bool:
+        """Judges a listing's error, if any."""
         h = self.h
-        if call.error != "NodeUnreachable" or not self.may_miss_a_member(call, copies):
+        if call.error != "NodeUnreachable" or not (
+            self.blames_the_catalog(call) or self.may_miss_a_member(call)
+        ):
             self.usual_error(call, call.error, "job_call_cause")
         elif call.end - call.start > self.T / 2:
-            onset = self.last_onset(call, call.end, h.hosts)
+            onset = self.back(call, self.last_onset(call, call.end, h.hosts))
             self.in_time("end_in_time", call, call.end, onset, "a member")
         return bool(call.error)
 
-    def may_miss_a_member(self, call, copies) -> bool:
-        """Was one silent for another? One that all know to be dead counts only if it may have had
-        the last copy.
-        """
+    def may_miss_a_member(self, call) -> bool:
+        """Was one silent for another, or for the catalog? A dead one counts for two timeouts."""
         h = self.h
+        if any(h.catalog_seems_dead(Record(**{**vars(call), "host": b})) for b in h.hosts):
+            return True
         silent = {b for a in h.hosts for b in h.hosts if a != b and h.seems_dead(call, b, a=a)}
-        if copies > 1 and len(silent) == 1 and self.is_known_dead(call, *silent, 1.5 * self.T):
-            died = max(start for start, _ in h.down(*silent, MAYBE) if start <= call.end)
-            others = [span for b in h.hosts if b not in silent for span in h.down(b, MAYBE)]
-            return any(
-                a <= call.end and b >= died - 2 * self.T for a, b in [*others, *h.hindrances()]
-            )
-        return bool(silent)
-
-    def must_be_listed(self, call, thing) -> bool:
-        """In a list that is given as whole, even if its holder is frozen or cut off."""
-        h, put = self.h, thing.put
-        if thing.key is None or thing.home is None:
-            return False
-        if (put.end or FOREVER) >= call.start or thing.free_began <= call.end:
-            return False
-        return any(not h.removals(b, put.start, call.end) for b in self.sure_holders(call, thing))
+        held_up = touching(h.catalog_silence(call.host), call.start - 2 * self.T, call.end)
+        return any(held_up or not self.is_known_dead(call, b, 2 * self.T) for b in silent)
 
     def usual_error(self, call, error, rule="unreachable_cause"):
         """Judges the errors that any call may raise, and refuses all others."""
@@ -394,3 +400,9 @@ class Verdict:
         )
         faults += self.h.spans("removal", MAYBE)
         return not touching(faults, call.start - timeouts * self.T, call.end + self.T / 4)
+
+    def settled(self, call, timeouts=REPAIR) -> bool:
+        """A calm in which the catalog has been there too."""
+        return self.calm(call, timeouts=timeouts) and not touching(
+            self.h.catalog_trouble(), call.start - timeouts * self.T, call.end + self.T / 4
+        )

@@ -1,0 +1,101 @@
+"""The rules for `refs`: a list is whole, or raises and says what is lost."""
+
+from collections import Counter
+
+from history import FOREVER, MAKES, touching
+from verdict import JOB_ENDED, Verdict
+
+
+class ListRules(Verdict):
+    def refs(self, call):
+        job = self.h.jobs[call.job]
+        if call.error == JOB_ENDED:
+            return self.put_into_job(call)
+        if call.error == "ObjectLost":
+            self.lost_list(call, job)
+        elif self.listing_failed(call):
+            return
+        unknown, in_doubt = set(call.keys), 0
+        self.expect("refs_complete", len(unknown) == len(call.keys), "a ref came twice", call)
+        for thing in job.things:
+            if thing.key is None:
+                put = thing.put
+                in_doubt += put.start <= call.end and self.may_have_left_objects(put, call)
+                continue
+            self.listed(call, thing, thing.key in unknown)
+            unknown.discard(thing.key)
+        text = f"{job.label} lists {len(unknown)} objects that no put gave, of {in_doubt} in doubt"
+        if self.settled(call):
+            self.expect(
+                "failed_put_leaves_nothing", len(unknown) <= in_doubt, text, call, tag="job"
+            )
+
+    def listed(self, call, thing, listed):
+        """A whole list has all that was saved before the call and not freed before its end, even
+        if every copy is gone. The `results` of an error have at least what surely remains.
+        """
+        if thing.put.end < call.start and thing.free_began > call.end:
+            needed = not call.error or (
+                self.settled(call) and self.why_not_lost(call, thing, call.host)
+            )
+            self.expect(
+                "refs_complete",
+                listed or not needed,
+                lambda: f"{thing.job.label} does not list {self.describe(thing)}",
+                call,
+                tag="results" if call.error else "",
+            )
+        # A whole list that lacks an object proves its free, even if that free raised.
+        if (gone := min(thing.free_returned, thing.seen_gone)) < call.start:
+            text = f"{thing.job.label} lists {thing.id}, which was gone at {gone - self.h.zero:.3f}"
+            self.expect("list_order", not listed, text, call)
+        elif not (listed or call.error) and thing.put.end < call.start and not thing.written_off:
+            thing.seen_gone = min(thing.seen_gone, call.end)
+
+    def lost_list(self, call, job):
+        self.expect("list_says_lost", call.lost, "ObjectLost had nothing in its .lost", call)
+        copies = job.made.copies if job.made else 1
+        text = f"{job.label}, with {copies} copies, is said to have lost {call.lost} objects"
+        self.caused("list_loss_cause", self.may_have_lost(call, job, copies), text, call)
+        if call.accepted and self.settled(call):
+            text = f"{job.label} still raises after the free of its .lost"
+            self.expect("list_says_lost", False, text, call, tag="accepted")
+
+    def may_have_lost(self, call, job, copies) -> bool:
+        """Have `copies` nodes failed with no time for a repair between them, while the job lived?
+
+        Silence counts only while it lasts, and for the time that a returning node needs.
+        """
+        h, since = self.h, job.made.start if job.made else 0
+        if any(h.damaged(thing, None, end=call.end) for thing in job.things):
+            return True
+        stops = [life for host in h.hosts for life in h.stops(host, since - self.T, call.end)]
+        failed = Counter(self.storm_at(life.t[2]) for life in stops if self.may_cost(life))
+        failed[self.storm_at(call.end)] += sum(
+            bool(touching(h.hindrances(host), call.start - 3 * self.T, call.end))
+            for host in h.hosts
+        )
+        return max(failed.values()) >= copies
+
+    def may_cost(self, life) -> bool:
+        """A node that has drained costs nothing, if it could tell the catalog."""
+        return life.how != "drained" or bool(
+            touching(self.h.catalog_silence(life.host), life.t[2] - self.T, life.t[3])
+        )
+
+    def may_have_left_objects(self, put, call) -> bool:
+        """A put that gave no ref, if it is recent or its node or worker ended during it.
+
+        A later end of the node counts only if its free of the put may have reached nobody. A put
+        that sends no copy elsewhere leaves nothing when its node ends.
+        """
+        assert put.op in MAKES
+        if not put.out or (put.end or FOREVER) > call.start - self.T:
+            return True
+        h, until = self.h, put.end + self.T
+        sends = (
+            put.op == "scatter" or (put.copies or 1) > 1 or h.draining(put.host, put.start, put.end)
+        )
+        if not touching(h.hindrances(put.host), put.start, until):
+            until = put.end + self.T / 10
+        return (sends and h.own_life(put).t[2] <= until) or h.closing(put)
