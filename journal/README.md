@@ -74,14 +74,17 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [Every node keeps a view of the cluster, by five observers and flooding](membership.md) | Stands |
 | [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Partly: the lock stands, and [the catalog](members-in-the-catalog.md) gives names |
 | [The catalog says who is a member, and silence only retires or displaces one](members-in-the-catalog.md) | Stands |
-| [A list is whole only if fewer lives are unsettled than it has copies](whole-lists.md) | Stands |
+| [A list is whole only if fewer lives are unsettled than it has copies](lists-by-audits.md) | Superseded |
+| [The catalog knows what was saved, and witnesses know the rest](whole-lists.md) | Stands |
 | [A node answers for the cluster only once it has caught up, and no view ends a job](catching-up.md) | Partly: [the catalog](members-in-the-catalog.md) has replaced founding |
 | [A congested node gets no further connections](congestion.md) | Stands |
 | [The owner makes extra copies, repairs them and drains nodes, all as one job](durability.md) | Stands, but [a draining node moves a job's objects itself](drains.md) |
 | [Cache in doubt is never evicted, and only the owners that an eviction comes to are asked](cache-in-doubt.md) | Stands |
 | [Further copies go to eight partners on one ring](placement.md) | Stands |
-| [Jobs: a steward keeps the directory, and only the holders keep the data safe](jobs.md) | Stands |
-| [Ends are kept as ranges, and a holder asks before an orphan gives way](ends-and-orphans.md) | Stands |
+| [Jobs: a steward keeps the directory, and only the holders keep the data safe](jobs.md) | Partly: the catalog now has jobs, ends and frees |
+| [Ends are kept as ranges, and a holder asks before an orphan gives way](ends-and-orphans.md) | Superseded |
+| [The catalog records jobs and frees, and tells only the nodes that are concerned](jobs-in-the-catalog.md) | Stands |
+| [A steward runs only when it has work](idle-jobs.md) | Stands |
 | [A dataset that was put is a job's object, and has no protocol of its own](one-durability-protocol.md) | Stands |
 | [A dataset with several copies is spilled as a last resort](spilled-datasets.md) | Stands |
 | [Reading through a wave: the ref names two holders, and the steward only gives verdicts](reading-through-a-wave.md) | Stands |

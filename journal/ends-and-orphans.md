@@ -1,6 +1,6 @@
 # Ends are kept as ranges, and a holder asks before an orphan gives way
 
-2027-01-09. **Stands.** Built in 09a89e15. It replaces rule J4 of [jobs](jobs.md), and the forgetting of records there.
+2027-01-09. **Superseded** by [jobs in the catalog](jobs-in-the-catalog.md), which keeps only what counts as a use. Built in 09a89e15. It replaces rule J4 of [jobs](jobs.md), and the forgetting of records there.
 
 ## The problem
 `--orphan-time` did two things: it let a job's objects go, and it let the record of an end go. Independent testers (models) broke both.

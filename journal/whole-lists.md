@@ -1,56 +1,91 @@
-# A list is whole only if fewer lives are unsettled than it has copies
+# The catalog knows what was saved, and witnesses know the rest
 
-2027-01-09. **Stands.** The rule is in `src/membership/absences.h`, and the audit in `src/core/jobs/audits.h`.
+2027-01-10. **Stands.** It replaces [lists by audits](lists-by-audits.md). The code is `Publisher`, `Closer`, `WitnessLog`, `Pages` and `ListRefsCall` in `src/jobs`, and `SharesPart` in `src/catalog`. The models are `shares.py` and `losses.py` in `tests/models`.
 
 ## The problem
-`refs`, `jobs` and `datasets.ls` [left out what only a down member had](bugs/jobs-lists-omit-a-silent-node.md). They must raise instead, and yet work on spot machines, where some member is always down.
+A list was put together from whoever answered, and the view guessed who might be missing. An object that had lost its founder and its copies left no trace: with default settings, `refs` gave 400 of 600 objects and no error.
+Two machines that vanished together made every list raise until an operator came. [No rule without a record could do better](bugs/jobs-lists-miss-late-company.md).
 
-## The rule
-1. A life that falls silent or ends is **unsettled**. An object with `k` copies can be out of sight only if `k` lives are, so with fewer the list is whole.
-2. An **audit** settles a life: every other member answers, twice, that the shares of which it is the steward have all their copies again. The result is a field of that life's record in the view, so new nodes inherit it, and a refutation voids it.
-3. Lives that fell together are settled together, unless they may hide an object of which no other has a record. Then they count for the jobs that were made before they fell, by the view's stamps. They may hide one if:
-   - two of them may still run, beyond a cut. One that has drained does not count, nor one that closed a view link and then refused a dial;
-   - or one of them was a steward, or an heir has resigned since, and two of them are in that one's Bloom filter of its holders.
+A record of each put would be right, and would put the catalog on the path of 107 million puts. So the founder publishes in the background, and the question is what happens to the puts that it had not published when it died.
 
-   `refs` and `jobs` apply the same test without an audit, since a founder that lives lists even what is lost.
-4. For a job with one copy, every member that fell silent after its making counts. So does, for every list, an expected member that has neither been heard of nor refused a dial.
-5. The standing job and the datasets are as old as the cluster, so a node **claims** in its record that it has sole copies of either. It does the same while it makes do without a second member.
-6. A node's first such put, and the making of a job, need one witness, and neither of the two may have drained. Otherwise a single node that is cut off could make what no record shows.
-7. Every member that is not down must answer, with a digest of the lives that it knows. One that has just thawed, or has just seen a member return, is asked again two ticks later.
+## The rules
+**The founder**
+- **W1.** It opens a share at the catalog before it gives out a number, and nobody hears of a new share before that. It closes the share once no number has been outstanding for `T`, or for 50 ms in a drain. It closes nothing while the catalog is away.
+- **W2.** It has one request open at a time, with the news of all its shares, and sends one a tick. Each raises its *term*, and names its *company*: the other incarnations that are up in its view. The catalog keeps each distinct company once.
+- **W3.** A holder that confirms a put's commit logs the numbers, until the founder says that they are published. It answers with its *fence*, the latest term for which it has answered a roll call. It is a *witness* if it is in the company and its fence is below the term.
+- **W4.** A put with `k` copies returns once it has `k - 1` witnesses, or the whole of a smaller company. That must hold for the confirmed company and for the one that is on its way. Otherwise the put returns once the catalog has its number, or once other members of the company have logged it: a witness needs no copy.
+
+**A founder that goes**
+- **C1.** On a change of the view, the first member asks the catalog for the writers that it does not hear. For those that are also absent from its view, it calls one roll. Each member raises its fence and gives its log. A list that finds such a share open does the same.
+- **C2.** The catalog adds the logs to what is saved, and closes the writer's shares if its term is still the same. Answers to different closers add up within a term.
+- **C3.** A share has a *doubt* while as many of the company are missing as a put needs witnesses. With one copy that is always. A missing member that returns is asked again, and any request of the founder's opens all again.
+- **C4.** A node that begins to drain answers in advance, for every writer that has it in its company.
+- **C5.** The catalog also names the shares whose counts came from a node that it does not hear, and the closer tells their heirs. No holder would, if every copy has gone.
+
+**Forgetting**
+- **G1.** A share is forgotten once its founder has closed it and all is freed. A forgotten id is never opened again: the founder begins a new share.
+- **G2.** A share that only a closer has closed also needs proof that its founder has ended, and an heir that holds nothing of it. So a writer that vanishes leaves about 200 bytes until its job ends.
+
+**A list**
+- **L1.** It reads the job's shares from the catalog, and takes each one's refs from its steward. Only the founder can speak for an open share. An heir's page must have every number that is saved and not freed.
+- **L2.** If one is lacking or has no holder, the steward calls the roll. The verdict needs an answer from every present member, with no change of the view and no report meanwhile that took an object's last holder.
+- **L3.** The list then reads those frees again, and asks whether the catalog hears any member that this node has down. If so, it raises `NodeUnreachable`, and offers no handles.
+- **L4.** The handle of a doubt is a number that no object has, made from the revision of its closing. Freeing it frees nothing else.
+
+**Why a list is whole.** Take a put that has returned, and a share that the catalog has closed with no doubt. If the founder closed it, the number came with that request or before.
+Otherwise the put was published, or had enough witnesses in the company of the term that was closed. Fewer than that are missing, so one of them answered. Its fence was lower when it logged the put, so it answered later.
+
+**Keys** fit in as a put that waits for the catalog, as in W4: the request that records a key can carry its number.
+
+## What the models found
+The design had been reviewed only on paper. These are its counter-examples, from us and from an independent tester (a model). Each is now a mutation that the explorer must catch.
+
+| The design said | Counter-example | Now |
+|---|---|---|
+| The heir publishes what it finds | A has the only other copy. B answers "nothing", A drains to B, and A answers "nothing". Damage does the same | Members answer from a log (W3) |
+| A member that has answered confirms no more puts | One that restarts or joins after the roll call has never answered, and confirms | Only the company counts |
+| A doubt if `copies` incarnations "that could hold its last puts" did not answer | Any incarnation ever could, so with a node replaced every 12 s each writer's death is a doubt. The view's "down" cannot excuse one, since it may be with the founder beyond a cut | The founder itself says whom it counts on |
+| The same | A default put makes do with one copy while the others drain | W4's fallback |
+| A founder may open a closed share again | It was forgotten meanwhile, and its frees with it | G1 |
+| A closed share that is wholly freed is forgotten | A user accepts the doubt of a founder that is only cut off. Holders then take all that it has saved since for freed | G2 |
+| A number with no holder in reach is lost | A node that is cut off from all but the catalog finds everything lost, and its user frees it | L3 |
+| The same | A drain's "gone" overtakes the taker's "held" | L2 |
+
+Our own first answers had two more. A put was checked against one company, while the catalog might have the other. And a doubt that was named by its term was accepted for good, since a repeated request opens the same term again.
+
+| Model | Size | States | Mutations, all caught |
+|---|---|--:|--:|
+| `shares.py` | 1 copy, 2 puts, 5 terms, frees | 4,331 | 14 in all |
+| | 2 copies, 1 put, 3 terms, 1 holder that restarts, frees | 97,521 | |
+| | 2 copies, 1 put, 3 terms, 2 holders | 259,076 | |
+| | 3 copies, 1 put, 3 terms, 2 holders | 251,054 | |
+| `losses.py` | 3 members, 3 moves, exits, a free | 119,762 | 4 |
+
+They leave out C4, which is a closer's answer that takes effect later, and C5, counts, paging and deadlines.
 
 ## The options
-All but the last were judged on paper, so there are no numbers.
+Only the chosen one was built, so the others have no figures.
 
 | Option | Why not |
 |---|---|
-| Raise while any member is down | No list on spot machines |
-| Recorders keep each share's holders | A round trip for each new holder of a scatter, and no record of a share that is begun beyond a cut |
-| Members fell together if they went down within a window | A new or paused node has no such times, and a window says nothing of repairs |
-| Mark members as suspicious, and take the rest for harmless | A node that was cut off marks everybody, for good |
-| Take a member that refuses dials for dead | A firewall refuses too. It sends no FIN, though, so a hang-up and then a refusal are taken for a crash |
-| A majority settles the rest, and a minority saves nothing | The survivors of a large wave could not put |
-| The rule above | Chosen |
+| Each put waits for the catalog | Its requests grow with the objects, and no put survives its absence |
+| A lease from the catalog fences the founder | Puts stop when the catalog does |
+| Each heir closes its own shares, with the census that it makes anyway | That needs a `Steward` and heap for each share, so a short heir would close them in turns. The wave of 100 of 1,000 nodes would take 100 roll calls or more, where this takes one |
+| The company is "all who had joined by revision r and were not down" | The catalog would have to record who is down, and founders would have to follow that |
+| The company is only the holders in use | Fewer doubts in a wave, but a round trip to the catalog for each new holder of a scatter |
+| A doubt's handle frees every later number | It destroys what a founder that was only cut off has confirmed |
+| `jobs` asks the founders for fresh counts | It would wait for silent nodes again |
 
 ## What it costs
-- After [two machines vanish within about `T`](bugs/jobs-lists-raise-for-two-that-vanish.md), lists raise until they return or are removed, even if nothing was lost. `.results` has what was found.
-- Each death or restart costs four messages for each member, and a connection from the auditor to each, even in a cluster with no jobs.
-- A node that is cut off from two or more members cannot make a job, or its first detached object or dataset with one copy.
-- After a crash, `ls` waits until the member is down. A member's record has 24 bytes more.
-
-## What it does not cover
-- [What a settled member makes with company that it finds later](bugs/jobs-lists-miss-late-company.md).
-- [Lost objects, once their founder has ended](bugs/jobs-lists-forget-lost-objects.md).
-- By reading: proxies that close and then refuse the links of two members, but not those between them, pass for two crashes.
-- By reading: a steward that is silent does not add the nodes to which a drain moves its objects.
-- The cached copies of paths on a member that is down are not listed.
-- By reading: an audit accepts an object that is on every member, though it asks for more copies. If members then join, and all the old ones fall silent before the repair, it is left out.
+- A node's first put into a job, or its first after `T` without one, waits for the catalog.
+- So does a put whose founder has been taken for dead, or reaches none of its company. If the catalog is away then, it raises.
+- A writer that vanishes within `T` of its last put leaves a doubt if the job has one copy, or if `copies - 1` other members vanish within about `T` of it. Nothing need be lost, and a user must accept it.
+- A node that stops while the catalog is away cannot close its shares. With one copy that is a doubt too.
+- The handle of an object that an heir has no record of has only its id, so it does not equal the put's ref.
 
 ## Wrong guesses
-- We had every node claim that it made do if it heard of a job before it had joined. Now only the node that saves something alone does.
-- The first listing took who must answer from the roster, and who is silent from the view. The roster can be a moment behind, and a test once got a short list just after a thaw. Both now come from the view.
-- A node's first detached put waited for all whom it had asked, where one witness is enough. Tests with a frozen node hung.
-- The last steward to answer gave a share's count, even if it knew less than another. The simulator found short counts.
-- An audit first wanted every copy back, so one dataset with a copy on each node stopped all audits. An independent tester (a model) found that.
-- We took the view's stamps for one clock, but [each side of a cut has its own](bugs/jobs-lists-compared-stamps-across-a-cut.md).
-- A steward's answer to an audit [was not always fresh](bugs/jobs-audits-passed-before-the-repairs.md).
-- We took an expected member that was never heard of for empty. The same tester restarted all who knew it while it was paused, and got empty lists.
+- **That a drain needs no care.** The old test of a founder that leaves beside a crash failed: the node that drained had left before the crash was noticed, and so was missing. Hence C4.
+- **That a view which changes is trigger enough.** A closer that had not joined yet dropped its turn, and the simulator found losses that `jobs` never counted.
+- **That a restart closes the old connection to the catalog.** After a loss of power it does not, so a closer now looks four times. And a notice to count again was lost with its connection, so each new follower gets one.
+- **That holders are witnesses enough.** In 2 of 1,200 seeds a founder that was cut from the catalog had left a suspect out of its company, and then used it. The put raised.
+- **That a listing of datasets can pass over a suspect.** A pause of `T/2` then failed it.

@@ -417,10 +417,10 @@ class Client {
 
   // Makes a job, which any worker can then name in PutOptions. Labels need not be unique.
   [[nodiscard]] Result<Job> job(std::string_view label, const JobOptions& options = {});
-  // The cluster's jobs, by label. If a silent node may have more, this, refs() and datasets() give
-  // kNodeUnreachable, with what they found in the error's `results`.
+  // The cluster's jobs, by label. It needs only the catalog.
   [[nodiscard]] Result<std::vector<Job>> jobs(const Wait& wait = {});
-  // All that the job has saved.
+  // All that the job has saved. This and datasets() give kObjectLost if some of that is or may be
+  // lost, and kNodeUnreachable if they cannot tell. The error's `results` has what they found.
   [[nodiscard]] Result<std::vector<Ref>> refs(const Job& job, const Wait& wait = {});
   // Frees all its objects, and later puts into it give kJobEnded. Ending twice is not an error.
   [[nodiscard]] Result<> end_job(const Job& job, const Wait& wait = {});

@@ -24,13 +24,18 @@ struct Job {
   std::uint32_t copies = 1;
   std::uint64_t quota = 0;  // Of its primaries on each node. Zero leaves it to the node's --quota.
   bool detached = false;    // It does not end with the connection that made it.
-  // What it had saved when Client::jobs() listed it. Copies are not counted.
+  // What it had saved when Client::jobs() listed it. Copies are not counted, and all counts may
+  // lag.
   std::uint64_t objects = 0;
   std::uint64_t bytes = 0;
   // What it had cost by then, on the nodes that were up: the bytes of its objects that were sent
   // between nodes, and for how long calls about them had waited, by the reasons of `plasmid top`.
   std::uint64_t moved_bytes = 0;
   std::map<std::string, std::chrono::nanoseconds> waited{};
+  // Those of its objects that had no copy in reach, and those that had too few.
+  std::uint64_t lost = 0;
+  std::uint64_t short_of_copies = 0;
+  bool in_doubt = false;  // A node went while it was putting, and its last objects may be unknown.
 };
 
 }  // namespace plasmid

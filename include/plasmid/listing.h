@@ -24,12 +24,14 @@ struct DatasetInfo {
   std::chrono::nanoseconds idle = std::chrono::nanoseconds::max();  // Since its last use anywhere.
 };
 
-// Error::results: what jobs(), refs() or datasets() had found when it gave kNodeUnreachable.
+// Error::results: what refs() or datasets() had found when it gave kObjectLost or kNodeUnreachable.
 struct PartialList {
-  std::vector<Job> jobs{};
-  bool has_all_jobs = false;  // Only their counts may be too low.
+  std::vector<Job> jobs{};  // These two are never set, since jobs() gives all or nothing.
+  bool has_all_jobs = false;
   std::vector<Ref> refs{};
   std::vector<DatasetInfo> datasets{};
+  // With kObjectLost, a handle for each loss and doubt. Client::free accepts them.
+  std::vector<Ref> lost{};
 };
 
 }  // namespace plasmid

@@ -5,8 +5,6 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [`refs` and `jobs` leave out lost objects once the node that put them has ended](jobs-lists-forget-lost-objects.md)
-- [Lists leave out what members make together after they were cut off in turn](jobs-lists-miss-late-company.md)
 - [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
@@ -41,11 +39,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
-- [A freed object comes back if all that heard of its free end together](jobs-free-dies-with-its-recorders.md)
-- [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 - [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
-- [`jobs` raises while an heir's shares take turns](jobs-list-raises-while-shares-take-turns.md)
 - [Repairs stall where jobs fill the heirs' heaps](jobs-repairs-stall-in-heaps-that-jobs-fill.md)
 
 ## Ended in version 3.0
@@ -64,6 +59,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put from tmpfs can mix the bytes of a writer that it cannot see](datasets-put-misses-an-unseen-writer.md)
 - [A signal that only asks for progress costs a run its outputs](commands-harmless-signal-discards-outputs.md)
 - [A signal to the process group of `plasmid run` reaches the command twice](commands-groups-signal-arrives-twice.md)
+
+### Lists
+- [`refs` and `jobs` leave out lost objects once the node that put them has ended](jobs-lists-forget-lost-objects.md)
+- [Lists leave out what members make together after they were cut off in turn](jobs-lists-miss-late-company.md)
+- [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)
+- [`jobs` raises while an heir's shares take turns](jobs-list-raises-while-shares-take-turns.md)
 
 ### Drains
 
@@ -86,6 +87,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A node waited for ever for an address that DNS had dropped](members-waited-for-a-dropped-address.md)
 
 ### Jobs and frees
+- [A freed object came back if all that heard of its free ended together](jobs-free-dies-with-its-recorders.md)
 
 ### Lists
 

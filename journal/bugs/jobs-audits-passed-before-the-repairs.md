@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** A holder went, and `members_unsettled` was 0 though its repairs had no room. The founder was then paused, and `refs` and `jobs` left its objects out, with no error.
 
-**Cause.** A member said that all was [mended](../whole-lists.md) in four cases in which it was not.
+**Cause.** A member said that all was [mended](../lists-by-audits.md) in four cases in which it was not.
 - It counted the copies of a suspect. Each node counts to *down* for itself, so the auditor could be a tick ahead. That showed in 3 of 10 clusters.
 - It kept its verdict under a digest of the lives that were up. A member's second absence has the digest of its first.
 - It counted the copies of a holder that had restarted, until it had heard from the new life.

@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** A node had drained, and still had workers. It was cut off together with one other node, and passed a detached put on to that one. On the other side `jobs` counted none, with no error.
 
-**Cause.** A node's first such put needs [one witness](../whole-lists.md), since lists raise while two members that may be saving are silent. They do not count one that has drained.
+**Cause.** A node's first such put needs [one witness](../lists-by-audits.md), since lists raise while two members that may be saving are silent. They do not count one that has drained.
 
 **Fix.** Two members that have not drained must know, unless at most one other may be running.
 

@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** A data link came back before the view links, and a member that was down described the job. `refs` then gave an empty list for up to `0.45 T`, with no error.
 
-**Cause.** A member [does not count](../whole-lists.md) for a job whose stamp is no lower than its own. But each side of a cut counts its own stamps, so the job's very maker could seem to have fallen before it made the job.
+**Cause.** A member [does not count](../lists-by-audits.md) for a job whose stamp is no lower than its own. But each side of a cut counts its own stamps, so the job's very maker could seem to have fallen before it made the job.
 
 **Fix.** While a job's maker is down and unsettled, or seems to have fallen before the job, and for `T` after its return, all members that went down with it or later count for that job.
 

@@ -1,6 +1,6 @@
 # `refs` and `jobs` leave out lost objects once the node that put them has ended
 
-Status: open.
+Status: fixed by [the catalog's record of shares](../whole-lists.md). `test_a_lost_object_is_listed_after_its_founder_has_restarted` and `test_three_of_six_crash_and_are_removed` pass. The rest of this entry describes version 2.
 
 **Who found it.** An independent tester (a model).
 
@@ -10,5 +10,3 @@ Status: open.
 
 **What was tried.** No fix was built. If the founder was the only holder, its crash takes every trace, so no fix is possible unless each put with one copy also writes to a second node.
 For an object that was lost earlier, the steward could copy its record to the recorders of frees. That would also take each record whose only holder is merely silent, which can be millions at every pause, and the first case would remain.
-
-**Test.** `test_a_lost_object_is_listed_after_its_founder_has_restarted`, expected to fail.

@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** A founder was paused, and its object's other copy was found damaged, or had been evicted after all other nodes were drained. `refs` and `jobs` left the object out, with no error.
 
-**Cause.** [Whole lists](../whole-lists.md) assumed that a copy goes only with a life.
+**Cause.** [Whole lists](../lists-by-audits.md) assumed that a copy goes only with a life.
 
 **Fix.** A node that drops a damaged copy buries a life that never ran, at its own address, which counts until an audit. The only node in service claims that it makes do.
 

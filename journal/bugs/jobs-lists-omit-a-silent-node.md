@@ -12,6 +12,6 @@ The same mistake had five more forms:
 
 **Cause.** A listing stopped waiting for a member once the view had it down, and its reply could not say so.
 
-**Fix.** [One rule](../whole-lists.md) says which silent members count. The call then raises `NodeUnreachable` within `T`, with their names, and with what it found in `.results`. That entry has the cost and the wrong guesses.
+**Fix.** [One rule](../lists-by-audits.md) says which silent members count. The call then raises `NodeUnreachable` within `T`, with their names, and with what it found in `.results`. That entry has the cost and the wrong guesses.
 
 **Test.** `tests/cluster/durability/test_whole_lists.py`. The simulator holds every list of refs, and every count, against the truth.

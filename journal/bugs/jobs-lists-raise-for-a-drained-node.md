@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it shows.** A drain succeeds, and the node is then killed or switched off. `refs`, `jobs` and `datasets.ls` can raise `NodeUnreachable` for it, though it had no last copy. `plasmid remove` ends that.
 
-**Cause.** By reading: [a silent member counts](../whole-lists.md) for everything with one copy, and its record does not say that its drain had finished.
+**Cause.** By reading: [a silent member counts](../lists-by-audits.md) for everything with one copy, and its record does not say that its drain had finished.
 
 **Fix.** Its record claims that, from the poll at which nothing stands in the drain's way until it lapses or is cancelled. A second claim says that the drain did not make do with fewer copies. A tombstone keeps both.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Who found it.** It was a recorded cost of [whole lists](../whole-lists.md).
+**Who found it.** It was a recorded cost of [whole lists](../lists-by-audits.md).
 
 **How it showed.** Two members fell within about `T`. Nothing was lost and every copy was made again, but `refs`, `jobs` and `datasets.ls` raised for good.
 One dataset with more copies than there were nodes in service also kept every later loss unsettled.

@@ -11,7 +11,7 @@ Status: open.
 | 17000006140 | Under a lasting cut and a quota, two stewards of one share promote and demote a copy every 2 ms, without end |
 | 17000004226, 17000014756, 17000016217, 17000006996 | A get's error is up to a tick late. In the first three, each slice of [a long gather](transfer-huge-gather-fails-late.md) costs a roll call. This is the most common kind |
 | 17000031067, 20000006602, 14000003684 | Another error is late. Not traced |
-| 17000009997, 17000011019 | A list raises for an expected member that vanished before anyone had heard of it. That is [the rule](../whole-lists.md), but the member had nothing |
+| 17000009997, 17000011019 | A list raises for an expected member that vanished before anyone had heard of it. That is [the rule](../lists-by-audits.md), but the member had nothing |
 | 17000004115, 17000018805, 17000006378 | A list raises after a fault of under `T/2`. In the first, that followed the wait of a cold start |
 | 17000001185, 20000003341 | A put on a draining node raises at once. In the first, that node had just restarted and knew too few members |
 | 19000005700, 20000013649 | A free raises `NodeUnreachable` on a slow link. Its messages seem to wait behind payload, while pings pass |

@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** `jobs` counted 16 of at least 18 detached objects, with no error. One node had been cut off 0.13 s after the cluster's start.
 
-**Cause.** A node's first put with one copy [needs a witness](../whole-lists.md), unless the node has not joined. We had assumed that nobody can know of such a node. But in a cold start nodes hear of each other `T/2` before they join.
+**Cause.** A node's first put with one copy [needs a witness](../lists-by-audits.md), unless the node has not joined. We had assumed that nobody can know of such a node. But in a cold start nodes hear of each other `T/2` before they join.
 
 **Fix.** A node that has not joined needs a witness as soon as it has heard of any member.
 

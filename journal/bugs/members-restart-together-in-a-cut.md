@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** Without the file, it sees exactly what the first node of a new cluster sees, so no rule can tell the two apart.
 
 **What was tried.** These cases are fixed:
-- A seed that another new node joins keeps its silent acquaintances as members that [lists miss](../whole-lists.md). `test_a_seed_and_a_new_node_behind_a_cut_list_no_jobs_wrongly` shows that.
+- A seed that another new node joins keeps its silent acquaintances as members that [lists miss](../lists-by-audits.md). `test_a_seed_and_a_new_node_behind_a_cut_list_no_jobs_wrongly` shows that.
 - The other seeds are among those acquaintances. They had been left out, since the options name them, but a seed that never answers is not in the view.
 - To name only oneself in `--join` counts as the same options as no `--join`.
 

@@ -7,7 +7,7 @@ Seed 816401 failed. Of 32 profiles 25 passed, with 1,312 faults and 1,479,404 ca
 
 | Violations | What | Judgement |
 |--:|---|---|
-| 487 | A list raised `NodeUnreachable` | The check did not yet allow for [whole lists](../whole-lists.md). All 359 that were sorted met a long cut, a pause or a kill. It was not shown that each error was needed |
+| 487 | A list raised `NodeUnreachable` | The check did not yet allow for [whole lists](../lists-by-audits.md). All 359 that were sorted met a long cut, a pause or a kill. It was not shown that each error was needed |
 | 3 | A put was refused behind a cut | Probably meant |
 | 1 | `ObjectLost` after `1.11 T`, under a pause and overlapping cuts | Probably a bug. Not traced |
 

@@ -43,13 +43,13 @@ nb::object to_exception(const Error& error) {
 void raise(const Error& error) {
   const PartialList* found = error.results.get();
   if (found == nullptr) raise_object(to_exception(error));
-  raise(error, found->jobs.empty() ? nb::cast(found->refs) : fields_of_each(found->jobs));
+  raise(error, nb::cast(found->refs));
 }
 
 void raise(const Error& error, const nb::object& found) {
   const nb::object exception = to_exception(error);
   exception.attr("_results") = found;
-  exception.attr("_has_all_jobs") = error.results->has_all_jobs;
+  if (!error.results->lost.empty()) exception.attr("lost") = nb::cast(error.results->lost);
   raise_object(exception);
 }
 

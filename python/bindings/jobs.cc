@@ -52,10 +52,10 @@ nb::tuple fields_of(const Job& job) {
   nb::dict waited;
   for (const auto& [reason, time] : job.waited)
     waited[reason.c_str()] = std::chrono::duration<double>(time).count();
-  return nb::make_tuple(static_cast<std::uint64_t>(job.id),
-                        label.attr("decode")("utf-8", "backslashreplace"), job.copies,
-                        job.quota != 0 ? std::optional(job.quota) : std::nullopt, job.detached,
-                        job.objects, job.bytes, job.moved_bytes, waited);
+  return nb::make_tuple(
+      static_cast<std::uint64_t>(job.id), label.attr("decode")("utf-8", "backslashreplace"),
+      job.copies, job.quota != 0 ? std::optional(job.quota) : std::nullopt, job.detached,
+      job.objects, job.bytes, job.moved_bytes, waited, job.lost, job.short_of_copies, job.in_doubt);
 }
 
 nb::list fields_of_each(const std::vector<Job>& jobs) {

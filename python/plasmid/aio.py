@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 import plasmid
 from plasmid import Draft, Job, Push, Ref, Scope, Store, datasets, values
 from plasmid._native import Dataset, Queue
-from plasmid.errors import Error, NodeUnreachable, results_as
+from plasmid.errors import Error, NodeUnreachable
 from plasmid.jobs import label_text, quota_bytes, to_jobs
 from plasmid.values.columns import read as read_columns
 from plasmid.waiting import Listener, copy_of, for_each_of, time_limit
@@ -259,11 +259,10 @@ class AsyncStore:
 
     async def jobs(self, timeout: float | None = None) -> list[Job]:
         """The cluster's jobs, by label."""
-        with results_as(to_jobs):
-            return to_jobs(await self._ask(timeout, Queue.jobs))
+        return to_jobs(await self._ask(timeout, Queue.jobs))
 
     async def refs(self, job: Job, timeout: float | None = None) -> list[Ref]:
-        """All that the job has saved."""
+        """All that the job has saved. It raises as Store.refs does."""
         return await self._ask(timeout, Queue.refs, job)
 
     async def end_job(self, job: Job, timeout: float | None = None) -> None:

@@ -138,6 +138,8 @@ def ls(store: Store, timeout: float | None = None) -> list[dict[str, Any]]:
     Each has a `name` and a `label` if it was put, and otherwise a `path`. `copies` counts the nodes
     in `primaries` and `cached`. The other keys are `size`, `user`, `wanted_copies`, and
     `idle_seconds`, which is the time since its last use on any node.
+
+    It raises as Store.refs does, if a dataset that was put is or may be lost.
     """
     with results_as(_to_datasets):
         return _to_datasets(_native.list_datasets(store, timeout))

@@ -1,11 +1,11 @@
 """What calls raise. Every message names the object, the node and the cause."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from plasmid._native import Failures
+    from plasmid._native import Failures, Ref
 
 
 class Error(Exception):
@@ -13,7 +13,7 @@ class Error(Exception):
 
     When part of a `put_many`, `scatter` or `get_many` fails, `results` has a value or an error for
     each input. Views cannot leave their process, so a pickled error has None in their place.
-    When `jobs`, `refs` or `datasets.ls` may be incomplete, `results` is what it found.
+    When `refs` or `datasets.ls` may be incomplete, `results` is what it found.
     """
 
     _results: list | None = None
@@ -41,6 +41,9 @@ class Error(Exception):
 class ObjectLost(Error):
     """The object has not ended, but no copy of it can be reached."""
 
+    lost: "Sequence[Ref]" = ()
+    """From `refs` or `datasets.ls`: a handle for each loss and doubt, which `free` accepts."""
+
 
 class OwnerDied(Error):
     """The object's owner has ended, or is silent."""
@@ -64,8 +67,6 @@ class StoreFull(Error):
 
 class NodeUnreachable(Error):
     """The worker's own node, a destination, or a node that a listing needs does not answer."""
-
-    _has_all_jobs = False
 
 
 class Timeout(Error, TimeoutError):
@@ -93,7 +94,7 @@ def results_as(convert: Callable[[list], list]) -> Iterator[None]:
     """Gives what a listing has found the form that it would have returned."""
     try:
         yield
-    except NodeUnreachable as error:
+    except Error as error:
         if error.results is not None:
             error.results = convert(error.results)
         raise

@@ -18,7 +18,8 @@ class Job:
 
     __module__ = "plasmid"
     _COUNTS = ("objects", "bytes", "moved_bytes", "waited")
-    _FIELDS = ("_job_id", "label", "copies", "quota", "detached", *_COUNTS)
+    _LACKS = ("lost", "short_of_copies", "in_doubt")
+    _FIELDS = ("_job_id", "label", "copies", "quota", "detached", *_COUNTS, *_LACKS)
 
     _job_id: int
     label: str
@@ -30,19 +31,26 @@ class Job:
     detached: bool
     """Whether it outlasts the connection that made it."""
     objects: int
-    """How many it had when Store.jobs listed it."""
+    """How many it had when Store.jobs listed it. This and the other counts may lag."""
     bytes: int
     """Their size, without their further copies."""
     moved_bytes: int
     """The bytes of its objects that had been sent between nodes by then."""
     waited: dict[str, float]
     """The seconds for which calls about its objects had waited, by reason."""
+    lost: int = 0
+    """Those of its objects that had no copy in reach."""
+    short_of_copies: int = 0
+    """Those that had a copy, but too few."""
+    in_doubt: bool = False
+    """Whether a node went while it was putting, so that its last objects may be unknown."""
     _store: "Store | None"
 
     def __init__(self, *fields: object, _store: "Store | None" = None) -> None:
-        if len(fields) != len(self._FIELDS):
+        # A Job that an earlier version has stored has no _LACKS.
+        if len(self._FIELDS) - len(fields) not in (0, len(self._LACKS)):
             raise TypeError("a Job comes from store.job(label) or store.jobs()")
-        vars(self).update(zip(self._FIELDS, fields, strict=True), _store=_store)
+        vars(self).update(zip(self._FIELDS, fields, strict=False), _store=_store)
 
     @property
     def id(self) -> str:

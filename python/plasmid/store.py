@@ -8,7 +8,7 @@ from typing import Any
 
 from plasmid import _native, values
 from plasmid._native import Ref
-from plasmid.errors import InvalidArgument, NodeUnreachable, results_as
+from plasmid.errors import InvalidArgument, NodeUnreachable
 from plasmid.jobs import Job, label_text, quota_bytes, to_jobs
 from plasmid.values.columns import read as read_columns
 
@@ -54,12 +54,15 @@ class Store(_native.Store):
         return Job(*fields, _store=self)
 
     def jobs(self, timeout: float | None = None) -> list[Job]:
-        """The cluster's jobs, by label, each with its `objects` and `bytes`."""
-        with results_as(to_jobs):
-            return to_jobs(_native.list_jobs(self, timeout))
+        """The cluster's jobs, by label, each with its counts. It needs only the catalog."""
+        return to_jobs(_native.list_jobs(self, timeout))
 
     def refs(self, job: Job, timeout: float | None = None) -> list[Ref]:
-        """All that the job has saved, whoever put it."""
+        """All that the job has saved, whoever put it.
+
+        If some of that is or may be lost, it raises ObjectLost, whose `results` has the rest.
+        `free(error.lost)` accepts the loss. If it cannot tell, it raises NodeUnreachable.
+        """
         return _native.refs_of_job(self, job, timeout)
 
     def end_job(self, job: Job, timeout: float | None = None) -> None:

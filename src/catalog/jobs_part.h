@@ -1,18 +1,78 @@
-// The catalog's record of jobs.
+// The catalog's record of the living jobs, and its news to the nodes: the ends of the jobs that
+// each watches, and the frees that may have missed a holder. journal/jobs-in-the-catalog.md has the
+// reasons.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/containers.h"
 #include "catalog/part.h"
+#include "wire/job_records.h"
 
 namespace plasmid::catalog {
 
 class JobsPart final : public Part {
  public:
-  explicit JobsPart(Host& /*host*/) {}
+  explicit JobsPart(Host& host) : host_(host) {}
 
-  bool load(Table /*table*/, FieldReader& /*key*/, FieldReader& /*value*/) override {
-    return false;
+  // Both include the standing job and that of datasets.
+  const wire::JobInfo* living(JobId id) const;
+  template <class Visit>
+  void for_each_living(Visit visit) const {
+    for (const JobId id : {kStandingJob, wire::kDatasetJob}) visit(*wire::built_in_job(id));
+    for (const auto& [id, job] : jobs_) visit(job.info);
   }
-  bool on_request(const Call& /*call*/, const wire::Message& /*request*/) override { return false; }
+  // These two are of the jobs whose drivers are workers of that incarnation.
+  std::string names_of_driven(std::uint64_t incarnation) const;
+  void end_driven(std::uint64_t incarnation);
+
+  bool load(Table table, FieldReader& key, FieldReader& value) override;
+  bool on_request(const Call& call, const wire::Message& request) override;
+  void on_closed(const Call& last) override { nodes_.erase(last.session); }
+  void flush() override;
+  Time deadline() const override { return announcers_.empty() ? kNever : announce_at_; }
+
+ private:
+  struct Job {
+    wire::JobInfo info;
+    std::uint64_t maker = 0;  // An incarnation.
+    Duration used_until{};    // By `clock_`.
+    boost::container::flat_set<SessionId> watchers{};
+    bool has_lost_watchers = false;
+  };
+  struct Maker {
+    std::uint64_t sequence = 0;  // Of its latest RecordJob.
+    std::uint64_t revision = 0;
+  };
+
+  void make(const Call& call, const wire::RecordJob& record);
+  void note_maker(std::uint64_t incarnation, std::uint64_t sequence);
+  wire::JobState watch(const Call& call, const wire::JobQuestion& question, Duration use);
+  std::vector<JobId> driven_from(std::uint64_t incarnation) const;
+  void end(JobId id);
+  void end(const Call& call, std::span<const JobId> ids);
+  void announce();
+  void advance_clock();
+  void save(const Job& job);
+  void save_counters();
+
+  Host& host_;
+  std::map<JobId, Job> jobs_;
+  Map<std::uint64_t, Maker> makers_;
+  std::map<SessionId, Address> nodes_;
+  std::map<SessionId, std::vector<JobId>> untold_;
+  // The time for which a catalog has run, and has heard from some node.
+  Duration clock_{};
+  Duration saved_clock_{};
+  Time clock_at_ = kNever;
+  std::uint64_t announcements_ = 0;
+  std::vector<wire::ShareRun> unannounced_;
+  std::vector<Call> announcers_;
+  Time announce_at_ = Time::min();
 };
 
 }  // namespace plasmid::catalog

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/jobs_part.h"
+
 namespace plasmid::catalog {
 namespace {
 
@@ -255,14 +257,22 @@ bool MembersPart::on_remove(const Call& call, const wire::RemoveLives& remove,
     inquire(call, lives, timeout / 2);
     return true;
   }
-  for (const std::uint64_t life : lives) set_fate(lives_.at(life), LifeFate::kRemoved);
+  // The driver of a job that has outlasted its node's life may have gone on anywhere.
   const Life* last = at(remove.address);
+  const std::string jobs = last == nullptr ? "" : host_.jobs().names_of_driven(last->incarnation);
+  const bool ends_jobs = last != nullptr && lives.contains(last->incarnation);
+  if (ends_jobs) host_.jobs().end_driven(last->incarnation);
+  for (const std::uint64_t life : lives) set_fate(lives_.at(life), LifeFate::kRemoved);
+  last = at(remove.address);
   if (lives.empty() && !is_repeat && remove.is_forced == 0 && last != nullptr &&
       (!last->has_ended() || remove.only_displaced != 0)) {
-    host_.refuse(call, ErrorCode::kInvalidArgument, "is running; stop it, and it leaves by itself");
+    host_.refuse(
+        call, ErrorCode::kInvalidArgument,
+        "is running; stop it, and it leaves by itself; --force would free its workers' objects" +
+            (jobs.empty() ? "" : ", and end " + jobs));
   } else {
     tell_followers();
-    host_.reply(call, wire::MembersDone{});
+    host_.reply(call, wire::Removed{}, ends_jobs ? jobs : "");
   }
   return true;
 }

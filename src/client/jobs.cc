@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "client/client_state.h"
+#include "client/job_listing.h"
 #include "client/put/new_objects.h"
 
 namespace plasmid {
@@ -36,7 +37,10 @@ Job to_job(const Session& session, const wire::JobTotal& total) {
           .objects = total.objects,
           .bytes = total.bytes,
           .moved_bytes = total.usage.sent_bytes,
-          .waited = std::move(waited)};
+          .waited = std::move(waited),
+          .lost = total.lost,
+          .short_of_copies = total.short_of_copies,
+          .in_doubt = total.doubts > 0};
 }
 
 }  // namespace
@@ -103,26 +107,15 @@ Result<std::vector<Job>> Client::jobs(const Wait& wait) {
   std::ranges::transform(list->items, jobs.begin(),
                          [&](const auto& total) { return to_job(*state_->session, total); });
   std::ranges::sort(jobs, {}, [](const Job& job) { return std::tie(job.label, job.id); });
-  if (!list->gap) return jobs;
-  return fail(list->gap.error({.jobs = std::move(jobs), .has_all_jobs = list->has_all_jobs != 0}));
+  return jobs;
 }
 
 Result<std::vector<Ref>> Client::refs(const Job& job, const Wait& wait) {
   Deadline deadline(wait);
-  std::vector<Ref> refs;
-  ObjectId from;
-  wire::Gap gap;
-  do {
-    Call call(*state_->session);
-    call.send(wire::ListRefs{0, job.id, from, gap ? 1U : 0U});
-    const auto part = call.wait_for_whole<wire::RefList>(deadline);
-    if (!part) return fail(part.error());
-    refs.insert(refs.end(), part->items.begin(), part->items.end());
-    from = part->next;
-    if (!gap) gap = part->gap;
-  } while (from != ObjectId{});
-  if (gap) return fail(gap.error({.refs = std::move(refs)}));
-  return refs;
+  Result<JobListing> listing = list_job(*state_->session, job.id, deadline);
+  if (!listing) return fail(listing.error());
+  if (listing->is_whole()) return std::move(listing->refs);
+  return fail(listing->error({.refs = std::move(listing->refs)}));
 }
 
 }  // namespace plasmid

@@ -7,7 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "jobs/cluster.h"
+#include "jobs/free_queues.h"
+#include "jobs/publisher.h"
 
 namespace plasmid::jobs {
 
@@ -23,16 +24,15 @@ class Call : public Request {
   void on_answer(PeerId from, const wire::Recorded& recorded);
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Freed>& /*freed*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Located>& /*located*/) {}
-  virtual void on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& /*totals*/) {}
-  virtual void on_answer(PeerId /*from*/, const wire::In<wire::Usages>& /*usages*/) {}
-  virtual void on_answer(PeerId /*from*/, const wire::JobsDigest& /*digest*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& /*page*/) {}
   // Nothing listens there, or a firewall says so.
   virtual void on_refused(PeerId node) { excuse(node); }
   void tick();
+  // As often as a tick, but at least twice a second.
+  virtual void on_beat() {}
 
  protected:
-  virtual void ask(PeerId node) = 0;
+  virtual void ask(PeerId /*node*/) {}
   // After each answer and each tick.
   virtual void review() = 0;
   virtual void on_tick() {}
@@ -40,37 +40,19 @@ class Call : public Request {
   // It is not waited for any longer.
   void excuse(PeerId node);
   void canvass(std::span<const PeerId> nodes);
-  // Asks each node of the view that is present, once. Guests and delisted nodes hold objects too.
-  void canvass_members();
-  // Whether what has been heard is the cluster's answer: this node has caught up, and its members
-  // have all been asked and have had their time. The call fails here if that takes too long.
-  bool has_heard_cluster();
-  // For a job that is not known to live. Goes on asking, or fails the call.
-  void settle_unknown(JobId job);
   bool is_over() const { return awaited_.empty() || age_ >= kGiveUpAfter; }
-  // Another node has confirmed, or there is none that could. If it `is_strict`, a member that
-  // refuses dials may be behind a firewall, and a host that DNS lacks may be a member.
-  bool is_witnessed(bool is_strict) const;
-  // For what this node alone would have, and other members must not list without. True once one of
-  // them knows of it. It asks all if none has answered, and the call fails here in the end.
-  bool has_announced();
-  bool is_known_to_two_savers() const;
   void finish(const Failure& failure);
   void finish();
   void fail(const Error& error);
   void fail_as_ended();
-  void on_answered() final;
+  void on_answered() override;
 
   Jobs& jobs_;
   Cluster& cluster_;
   const wire::Tag number_;  // The tag on the wire: a worker's own would not be unique there.
   std::map<PeerId, Time> awaited_;
-  Set<PeerId> canvassed_;
-  Set<PeerId> answered_;
-  std::size_t witnesses_ = 0;
   Ticks age_ = 0;
-  bool awaits_the_down_ = false;
-  std::optional<Ticks> asked_all_at_;
+  catalog::Pending asked_;
 };
 
 class MakeCall final : public Call {
@@ -82,15 +64,17 @@ class MakeCall final : public Call {
   void start() override;
 
  private:
-  void ask(PeerId node) override;
-  void review() override;
+  void review() override {}
 
   wire::JobInfo job_;
 };
 
+// The catalog records the end. The nodes that knew of the job are then told directly, so that none
+// takes a put once this has returned.
 class EndCall final : public Call {
  public:
   EndCall(Worker& worker, wire::Tag tag, JobId job) : Call(worker, tag), job_(job) {}
+  ~EndCall() override;
 
   std::optional<Error> objection() const override;
   void start() override;
@@ -98,13 +82,12 @@ class EndCall final : public Call {
  private:
   void ask(PeerId node) override;
   void review() override;
-  void on_tick() override;
 
   JobId job_;
-  bool has_asked_all_ = false;
+  bool is_unrecorded_ = false;
 };
 
-// Numbers for a put. A node that knows nothing of the job asks the members first.
+// Numbers for a put. A node that knows nothing of the job asks the catalog first.
 class NumbersCall final : public Call {
  public:
   NumbersCall(Worker& worker, wire::Tag tag, const wire::AskShare& ask)
@@ -113,46 +96,38 @@ class NumbersCall final : public Call {
   void start() override;
 
  private:
-  void ask(PeerId node) override;
   void review() override;
-  std::uint8_t unwitnessed_claim() const;
 
   wire::AskShare ask_;
+  Publisher::Waiter waiter_{.wake = [this] { review(); }};
 };
 
-// The steward tells the holders. If it does not say so soon, a recorder tells every member, and
-// failing that this node does.
-class FreeCall final : public Call {
+// The catalog records the free, and the steward then tells the holders. Unless it says soon that
+// all have heard, the catalog announces the free to every node.
+class FreeCall final : public Call, private BatchQueue::Waiter {
  public:
   FreeCall(Worker& worker, wire::Tag tag, const wire::In<wire::Free>& free)
-      : Call(worker, tag),
-        share_(free.route),
-        numbers_(free.items.begin(), free.items.end()),
-        needs_most_(free.needs_most != 0) {}
-  ~FreeCall() override;
+      : Call(worker, tag), share_(free.route), numbers_(free.items.begin(), free.items.end()) {}
 
   void start() override;
   using Call::on_answer;
   void on_answer(PeerId from, const wire::In<wire::Freed>& freed) override;
+  void on_refused(PeerId node) override;
 
  private:
+  enum class Stage : std::uint8_t { kRecording, kTelling, kAnnouncing };
+
+  void on_batch_done(const Failure& refusal) override;
+  void on_answered() override;
   void ask(PeerId node) override;
   void review() override;
-  void on_tick() override;
-  void go_round_steward();
-  void tell_members();
-  bool may_be_outnumbered();
+  void announce();
+  bool is_late() const { return asked_at_ + context_.length_of(kAskAfter) <= context_.now; }
+  std::vector<NumberSet::Run> runs() const { return NumberSet::of(numbers_).runs(); }
 
   wire::Route share_;
   std::vector<std::uint64_t> numbers_;
-  const bool needs_most_;
-  std::vector<NumberSet::Run> runs_;
-  std::vector<PeerId> recorders_;
-  bool are_holders_told_ = false;
-  bool is_a_holder_silent_ = false;
-  std::optional<Ticks> relayed_at_;
-  bool tells_members_ = false;
-  bool is_recorded_ = false;
+  Stage stage_ = Stage::kRecording;
 };
 
 // If no steward answers, the holders speak for themselves.
@@ -172,7 +147,7 @@ class LocateCall final : public Call {
   void ask(PeerId node) override;
   void review() override {}
   void on_tick() override;
-  std::optional<Address> find_missing(bool has_steward_spoken);
+  std::optional<Address> find_missing(bool has_any, bool has_steward_spoken) const;
   // It waits instead if holders are lacking, and may be about to be heard.
   void answer(std::uint64_t answered, std::span<const wire::Whereabouts> found,
               bool is_from_steward);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "catalog/client.h"
 #include "ownership/holder/shares.h"
 #include "requests/worker.h"
 #include "wire/job_messages.h"
@@ -21,7 +22,7 @@ struct Life {
 
 class Cluster {
  public:
-  explicit Cluster(WorkerTools& of) : tools(of) {}
+  Cluster(WorkerTools& of, catalog::Client& client) : tools(of), catalog(client) {}
 
   wire::Tag next_tag() { return tools.next_owner_request++; }
   Life life_of(PeerId node) const {
@@ -50,13 +51,12 @@ class Cluster {
   }
 
   WorkerTools& tools;
+  catalog::Client& catalog;
   Context& context = tools.context;
   Store& store = tools.store;
   Peers& peers = tools.transfer.peers();
   const Roster& roster = tools.transfer.roster();
   plasmid::Shares& shares = roster.shares();
-  Time started_at = kNever;
-  std::uint8_t witnessed_claims = 0;  // Of this node's record.
 
  private:
   std::vector<PeerId> present_among(std::span<const Address> members) {
@@ -71,6 +71,11 @@ class Cluster {
 
   Map<PeerId, Time> reset_at_;
 };
+
+// Lists and counts are not kept waiting for longer by a long --timeout.
+inline Duration brief_timeout(const Settings& settings) {
+  return std::min<Duration>(settings.timeout, std::chrono::seconds(10));
+}
 
 // Long times are counted in rounds, so many of which make up --orphan-time.
 inline constexpr int kRoundsInOrphanTime = 8;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "jobs/jobs.h"
+
 namespace plasmid::jobs {
 
 void Commits::on_request(const wire::In<wire::Replicate>& request) {
@@ -57,6 +59,7 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
   const auto found = puts_.find(answer.tag);
   if (found == puts_.end()) return false;
   Put& put = found->second;
+  if (put.ticket != 0) return true;
   put.outcomes.assign(answer.items.begin(), answer.items.end());
   for (std::size_t i = 0; i < put.numbers.size(); ++i) {
     const Record* record = directory_.records().find(put.numbers[i]);
@@ -68,24 +71,93 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
     for (const Location& at : record->locations) {
       const Address& holder = directory_.holders().address(at.holder());
       if (!must_commit(put, at)) continue;
-      if (copies_of(directory_.id()) > 1) cluster_.membership().claim_holder(holder);
       if (holder != cluster_.context.settings.self) put.awaited[holder].push_back(put.numbers[i]);
     }
   }
   if (put.awaited.empty()) {
-    wire::append(to_worker_, wire::Replicated{put.request.route, put.request.tag}, put.outcomes);
-    puts_.erase(found);
+    save(put);
     return true;
   }
   put.round = cluster_.next_tag();
   put.sent_at = cluster_.context.now;
-  for (const Address& holder : std::views::keys(put.awaited)) send(put, holder);
+  send(put);
   return true;
 }
 
-void Commits::send(const Put& put, const Address& holder) {
-  cluster_.peers.send(cluster_.peers.id_of(holder), wire::Commit{directory_.id(), put.round},
-                      put.awaited.at(holder));
+void Commits::send(const Put& put) {
+  std::uint64_t below = cluster_.tools.jobs->publisher().first_unpublished(directory_.id());
+  for (const Put& open : std::views::values(puts_))
+    below = std::min(below, open.all.next().value_or(below));
+  const wire::Commit commit{directory_.id(),     put.round, cluster_.context.settings.incarnation,
+                            cluster_.next_tag(), below,     put.ticket != 0};
+  for (const auto& [holder, numbers] : put.awaited)
+    cluster_.peers.send(cluster_.peers.id_of(holder), commit, numbers);
+}
+
+bool Commits::is_witnessed(const Put& put) const {
+  const Publisher& publisher = cluster_.tools.jobs->publisher();
+  Map<std::uint64_t, Publisher::Witnesses> counts;
+  for (const auto& [witness, numbers] : std::views::values(put.witnessed)) {
+    const Publisher::Witnesses one = publisher.count(witness);
+    for (const std::uint64_t number : numbers) counts[number] += one;
+  }
+  for (std::size_t i = 0; i < put.numbers.size(); ++i) {
+    if (!put.outcomes[i] && !publisher.are_enough(directory_.id(), counts[put.numbers[i]]))
+      return false;
+  }
+  return true;
+}
+
+void Commits::save(Put& put) {
+  Jobs& jobs = *cluster_.tools.jobs;
+  put.outcomes.resize(put.numbers.size());
+  for (std::size_t i = 0; i < put.numbers.size(); ++i) {
+    if (!put.outcomes[i]) jobs.publisher().on_saved({directory_.id(), put.numbers[i]});
+  }
+  if (is_witnessed(put)) return answer(put);
+  if (!waiter_) waiter_ = std::make_unique<Publisher::Waiter>();
+  waiter_->wake = [&jobs, id = directory_.id()] {
+    jobs.find_steward(id)->commits().on_published();
+  };
+  put.ticket = jobs.publisher().hurry(*waiter_);
+  put.was_refused = false;
+  put.round = cluster_.next_tag();
+  if (cluster_.catalog.away_since() != kNever) seek_witnesses(put);
+}
+
+void Commits::seek_witnesses(Put& put) {
+  std::vector<std::uint64_t> saved;
+  for (std::size_t i = 0; i < put.numbers.size(); ++i) {
+    if (!put.outcomes[i]) saved.push_back(put.numbers[i]);
+  }
+  const std::size_t most = copies_of(directory_.id()) + 2;
+  for (const Address& node :
+       cluster_.tools.jobs->publisher().companions(most, cluster_.next_tag() * most))
+    put.awaited[node] = saved;
+  send(put);
+}
+
+void Commits::answer(Put& put) {
+  const wire::Tag tag = put.request.tag;
+  wire::append(to_worker_, wire::Replicated{put.request.route, tag}, put.outcomes);
+  puts_.erase(tag);
+}
+
+void Commits::on_published() {
+  Publisher& publisher = cluster_.tools.jobs->publisher();
+  for (auto next = puts_.begin(); next != puts_.end();) {
+    Put& put = (next++)->second;
+    if (put.ticket == 0) continue;
+    if (publisher.has_published(put.ticket)) {
+      answer(put);
+    } else if (cluster_.catalog.gives_up_at(put.began_at()) <= cluster_.context.now) {
+      for (Failure& outcome : put.outcomes)
+        outcome = outcome ? outcome : cluster_.catalog.failure();
+      answer(put);
+    } else {
+      publisher.wait(*waiter_);
+    }
+  }
 }
 
 void Commits::on_committed(PeerId from, const wire::Committed& committed) {
@@ -93,14 +165,16 @@ void Commits::on_committed(PeerId from, const wire::Committed& committed) {
       std::ranges::find(puts_, committed.tag, [](const auto& entry) { return entry.second.round; });
   if (found == puts_.end() || found->second.awaited.empty()) return;
   Put& put = found->second;
-  if (committed.has_all == 0) {
+  if (committed.has_all == 0 && put.ticket == 0) {
     put.was_refused = !starts_again(put);
     return;
   }
-  put.awaited.erase(cluster_.peers.address(from));
-  if (!put.awaited.empty()) return;
-  wire::append(to_worker_, wire::Replicated{put.request.route, put.request.tag}, put.outcomes);
-  puts_.erase(found);
+  if (auto holder = put.awaited.extract(cluster_.peers.address(from))) {
+    put.witnessed[holder.key()] = {{committed.incarnation, committed.fence},
+                                   std::move(holder.mapped())};
+  }
+  if (put.ticket != 0 && is_witnessed(put)) return answer(put);
+  if (put.ticket == 0 && put.awaited.empty()) save(put);
 }
 
 // The Directory watches and replaces holders, so a commit needs no timeout of its own.
@@ -116,6 +190,7 @@ bool Commits::starts_again(Put& put) {
   };
   if (std::ranges::all_of(put.awaited, is_counted_on)) return false;
   put.awaited.clear();
+  put.witnessed.clear();
   put.was_refused = false;
   wire::Replicate request = put.request;
   request.age_ms += static_cast<std::uint32_t>((cluster_.context.now - put.asked_at) /
@@ -145,6 +220,10 @@ void Commits::on_holdings(PeerId from, std::span<const wire::Holding> holdings) 
 void Commits::tick() {
   const Time now = cluster_.context.now;
   for (Put& put : std::views::values(puts_)) {
+    if (put.ticket != 0) {
+      seek_witnesses(put);
+      continue;
+    }
     const auto must_repeat = [&](const Address& holder) {
       return put.was_refused || cluster_.must_repeat(cluster_.peers.id_of(holder), put.sent_at);
     };
@@ -153,8 +232,9 @@ void Commits::tick() {
     }
     put.sent_at = now;
     put.was_refused = false;
-    for (const Address& holder : std::views::keys(put.awaited)) send(put, holder);
+    send(put);
   }
+  if (waiter_) on_published();
 }
 
 // A record asks for one copy until its put asks for the rest.
@@ -179,7 +259,8 @@ void Provisionals::on_changed(const Share& share) {
 
 void Provisionals::on_commit(PeerId from, const wire::In<wire::Commit>& commit) {
   bool has_all = true;
-  for (const std::uint64_t number : commit.items) {
+  for (const std::uint64_t number :
+       commit.items.first(commit.is_for_log != 0 ? 0 : commit.items.size())) {
     const ObjectId id{commit.share, number};
     cluster_.shares.commit(id);
     const Copy* copy = cluster_.store.find(id);
@@ -187,8 +268,10 @@ void Provisionals::on_commit(PeerId from, const wire::In<wire::Commit>& commit) 
     has_all = false;
     cluster_.shares.note_change(id);
   }
-  if (commit.tag != 0)
-    cluster_.peers.send(from, wire::Committed{commit.share, commit.tag, has_all});
+  if (commit.tag == 0) return;
+  const std::uint64_t fence = has_all ? cluster_.tools.jobs->witness_log().add(commit) : 0;
+  cluster_.peers.send(from, wire::Committed{commit.share, commit.tag, has_all,
+                                            cluster_.membership().incarnation(), fence});
 }
 
 void Provisionals::on_heard(PeerId node) {

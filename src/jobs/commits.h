@@ -6,6 +6,9 @@
 // That costs no saved object, since a put returns only when each holder that it counts on has
 // confirmed the commit. Any use of a copy that needs its ref, or a vouch, commits it too.
 // The Directory may replace a silent home, but a put must not return without it, and so fails.
+//
+// Each holder that confirms is also a witness, for lists. With too few, a put waits to be
+// published, or for other members to witness it.
 #pragma once
 
 #include <map>
@@ -13,7 +16,7 @@
 #include <set>
 #include <vector>
 
-#include "jobs/cluster.h"
+#include "jobs/publisher.h"
 #include "ownership/directory/directory.h"
 
 namespace plasmid::jobs {
@@ -35,6 +38,7 @@ class Commits {
   void on_ask(PeerId from, const wire::In<wire::AskCommit>& ask);
   // A holder that has refused goes on to report what it lacks.
   void on_holdings(PeerId from, std::span<const wire::Holding> holdings);
+  void on_published();
   void tick();
   bool needs_ticks() const { return !puts_.empty(); }
 
@@ -53,12 +57,18 @@ class Commits {
     wire::Tag round = 0;
     Time sent_at{};
     bool was_refused = false;
+    std::map<Address, std::pair<Publisher::Witness, std::vector<std::uint64_t>>> witnessed{};
+    std::uint64_t ticket = 0;  // Set once it waits only to be published.
   };
 
   bool has_failed(Put& put, HolderIndex home) const;
   bool must_commit(Put& put, const Location& at) const;
   Failure loss_of_home(Put& put, std::size_t index) const;
-  void send(const Put& put, const Address& holder);
+  void send(const Put& put);
+  void seek_witnesses(Put& put);
+  bool is_witnessed(const Put& put) const;
+  void save(Put& put);
+  void answer(Put& put);
   bool starts_again(Put& put);
   bool is_open(std::uint64_t number) const;
 
@@ -67,6 +77,7 @@ class Commits {
   Buffer& to_directory_;
   Buffer& to_worker_;
   std::map<wire::Tag, Put> puts_;
+  std::unique_ptr<Publisher::Waiter> waiter_;
 };
 
 // The holder's side. Share::provisional has the numbers.

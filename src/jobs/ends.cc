@@ -1,4 +1,4 @@
-// The part of Jobs that ends them.
+// The part of Jobs that acts on ends and frees.
 #include <algorithm>
 
 #include "core/core.h"
@@ -6,97 +6,99 @@
 
 namespace plasmid::jobs {
 
-// The driver of a job that has outlasted its node's life may have gone on anywhere.
-std::vector<wire::JobInfo> Jobs::ended_by_removal_of(const Address& node) const {
-  const membership::Member* member = cluster_.roster.view().find(node);
-  if (member == nullptr || member->state() == membership::State::kGone) return {};
-  std::vector<wire::JobInfo> jobs = ledger_.made_on(node);
-  std::erase_if(jobs, [&](const wire::JobInfo& job) {
-    return !membership::could_own(member->record.incarnation, job.creator);
-  });
-  return jobs;
-}
-
-void Jobs::end_all(std::span<const wire::JobInfo> jobs) {
-  for (const wire::JobInfo& job : jobs) {
-    ledger_.end(job.id);
-    for (const PeerId member : cluster_.everyone()) tell_of(job.id, member);
-  }
-}
-
-// A member that is back asks this before its first put, and may fall silent again before it has
-// refuted. So it no longer counts as having fallen before the job was made.
-void Jobs::on_ask_job(PeerId from, const wire::AskJob& ask) {
-  const membership::View& view = cluster_.roster.view();
-  const membership::Member* member = view.find(cluster_.peers.address(from));
-  const wire::JobInfo* job = ledger_.living(ask.job);
-  if (job != nullptr && member != nullptr && member->is_suspect() &&
-      member->record.stamp <= job->stamp) {
-    membership::Record record = member->record;
-    record.stamp = view.next_stamp();
-    cluster_.membership().say(std::span(&record, 1));
-  }
-  orphans_.note_open_uses();
-  ask.job == JobId{} ? ledger_.tell_all(from) : tell_of(ask.job, from);
-  if (ask.tag != 0) cluster_.peers.send(from, wire::Recorded{ask.tag});
-}
-
-// The sender may be nobody's neighbour, as a guest is.
-void Jobs::on_records(PeerId from, const wire::In<wire::RecordJobs>& records) {
-  for (const wire::JobRecord& record : records.items) {
-    ledger_.merge(record, from);
-    if (record.is_new != 0) ledger_.confirm(record.job.id);
-    if (record.has_ended == 0 && ledger_.has_ended(record.job.id)) tell_of(record.job.id, from);
-  }
-  apply_ends();
-  if (records.tag != 0) cluster_.peers.send(from, wire::Recorded{records.tag});
-}
-
-bool Jobs::on_ends(PeerId from, std::span<const wire::EndedRun> ends) {
-  if (!std::ranges::all_of(ends, Ends::is_valid)) return false;
-  for (const wire::EndedRun& ended : ends) ledger_.add_ends(ended, from);
-  apply_ends();
-  return true;
+void Jobs::on_ended(PeerId from, const wire::Ended& ended) {
+  on_job_ended(ended.job);
+  if (Share* share = cluster_.shares.find(ended.share)) end(*share);
+  if (ended.tag != 0) cluster_.peers.send(from, wire::Recorded{ended.tag});
 }
 
 // One that names no job is a question.
 void Jobs::on_description(PeerId from, const wire::Describe& said) {
-  describe(said.share, said.job, from);
+  describe(said.share, said.job, said.opened_at);
   const Share& share = cluster_.shares.learn(said.share);
   if (share.has_ended || said.job.id == JobId{}) tell_of(share, from);
 }
 
-void Jobs::on_worker_ended(OwnerId worker) {
-  for (const JobId job : ledger_.end_jobs_of(worker)) {
-    for (const PeerId node : cluster_.everyone()) tell_of(job, node);
-  }
+void Jobs::on_worker_ended(OwnerId worker) { ledger_.end_jobs_of(worker); }
+
+void Jobs::on_job_ended(JobId job) {
+  ledger_.on_ended(job);
   apply_ends();
 }
 
 void Jobs::apply_ends() {
-  if (!ledger_.take_news_of_ends()) return;
-  for (const auto& [id, share] : cluster_.shares.all()) {
-    if (share->has_ended) continue;
-    if (ledger_.has_ended(share->job.id) || cluster_.shares.ends().contains(id)) end(*share);
+  for (; !ending_.empty() && ending_.front().first <= cluster_.context.now; ending_.pop_front()) {
+    if (Share* share = cluster_.shares.find(ending_.front().second)) end(*share);
+  }
+  for (const OwnerId id : ledger_.take_ended_shares()) {
+    if (Share* share = cluster_.shares.find(id)) end(*share);
   }
 }
 
-// A share's end has a record of its own, since a ref names its share and not its job. Only a
-// steward knows of the holders that are no members.
+// The holders hear of a job's end from the catalog. Of a share's own end only its steward does, so
+// it has that announced if it knows of a holder that has yet to obey the last frees.
 void Jobs::end(Share& share) {
+  if (share.has_ended) return;
   cluster_.shares.mark_ended(share);
-  ledger_.end_share(share.id);
+  ledger_.remove(share);
   share.idle_rounds = 0;
+  share.freed = {};
   share.damaged.clear();
   share.provisional.clear();
-  frees_.forget(share.id);
   frees_.sweep(share.id);
   reports_.forget(share.id);
+  witness_log_.forget(share.id);
+  publisher_.forget(share.id);
   const auto steward = stewards_.find(share.id);
   if (steward == stewards_.end()) return;
-  ledger_.tick();  // No other node may know which job it was of.
-  for (const PeerId node : steward->second->roll().strangers()) tell_of(share, node);
   resigning_.push_back(share.id);
+  const Directory& directory = steward->second->directory();
+  if (ledger_.has_ended(share.job.id) || (directory.objects() == 0 && directory.drops().idle()))
+    return;
+  constexpr NumberSet::Run kAll{0, NumberSet::kWords, UINT64_MAX};
+  frees_.to_announce().add(share.id, std::span(&kAll, 1));
+}
+
+// The free that has ended a share may have a caller, whose word is on its way to the steward.
+void Jobs::on_news(Share& share, const Frees::Runs& added, bool is_notice) {
+  const auto steward = stewards_.find(share.id);
+  if (!added.empty()) {
+    if (steward != stewards_.end()) steward->second->on_freed(added, is_notice);
+  } else if (is_notice && steward != stewards_.end() && steward->second->objects() > 0) {
+    ending_.emplace_back(cluster_.context.now + cluster_.context.length_of(kAskAfter), share.id);
+  } else {
+    end(share);
+  }
+}
+
+bool Jobs::on_frees(const wire::In<wire::TellFrees>& frees) {
+  if (!std::ranges::all_of(frees.items, &NumberSet::Run::is_valid)) return false;
+  on_freed(cluster_.shares.learn(frees.share), frees.items);
+  return true;
+}
+
+void Jobs::on_freed(Share& share, std::span<const NumberSet::Run> runs) {
+  const Frees::Runs added = frees_.add(share, runs);
+  if (!added.empty()) on_news(share, added, true);
+}
+
+void Jobs::abandon(OwnerId id, std::span<const std::uint64_t> numbers) {
+  Share* share = cluster_.shares.find(id);
+  if (share == nullptr) return;
+  const Frees::Runs added = frees_.add(*share, NumberSet::of(numbers).runs());
+  frees_.to_record().add(id, added);
+  if (!added.empty()) on_news(*share, added, false);
+}
+
+// A free passes over a holder that is down, and an announcement over one that is not connected.
+void Jobs::check_after_absence() {
+  const Time lapsed_at = cluster_.membership().lapsed_at();
+  const bool is_back = checked_lapse_ < lapsed_at && lapsed_at < cluster_.context.now;
+  if (is_back) checked_lapse_ = lapsed_at;
+  if (!ledger_.take_missed_announcements() && !is_back) return;
+  for (const auto& [id, share] : cluster_.shares.all()) {
+    if (!share->has_ended && cluster_.store.holds_any_of(id)) frees_.to_check().add(id);
+  }
 }
 
 }  // namespace plasmid::jobs

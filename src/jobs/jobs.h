@@ -7,8 +7,8 @@
 #include <optional>
 #include <span>
 
-#include "jobs/audits.h"
 #include "jobs/calls.h"
+#include "jobs/closer.h"
 #include "jobs/frees.h"
 #include "jobs/ledger.h"
 #include "jobs/missed_frees.h"
@@ -29,33 +29,45 @@ class Jobs {
 
   Cluster& cluster() { return cluster_; }
   Ledger& ledger() { return ledger_; }
-  Audits& audits() { return audits_; }
   Frees& frees() { return frees_; }
   MissedFrees& missed_frees() { return missed_frees_; }
+  Publisher& publisher() { return publisher_; }
+  Closer& closer() { return closer_; }
+  WitnessLog& witness_log() { return witness_log_; }
   Orphans& orphans() { return orphans_; }
   std::map<wire::Tag, Call*>& calls() { return calls_; }
 
-  // The first of `count` new ids in this node's share of the job.
-  ObjectId reserve(const wire::JobInfo& job, std::uint8_t copies, std::uint64_t count);
+  // The first of `count` new ids in this node's share of the job. None until that is open.
+  std::optional<ObjectId> reserve(const wire::JobInfo& job, std::uint8_t copies,
+                                  std::uint64_t count, Publisher::Waiter& waiter);
+  OwnerId take_share_id(JobId job, std::uint8_t copies);
+  // The catalog has recorded a new share of this node's, or refuses one.
+  void found(OwnerId share, const wire::JobInfo& job);
+  void on_gone(OwnerId share);
+  Steward* find_steward(OwnerId share);
   // Records sealed objects at their homes. False, and records none, if their job has ended or they
   // are not from reserve(). Workers' own objects are passed over.
   bool record(std::span<const Ref> refs);
   // REQUIRES: this node is its steward.
   Directory& directory_of(OwnerId share) { return stewards_.at(share)->directory(); }
-  void describe(const wire::Route& route, const wire::JobInfo& job, PeerId from = kSelf);
+  void describe(const wire::Route& route, const wire::JobInfo& job,
+                const wire::CatalogPosition& opened_at);
+  // These three require that the catalog has said so.
+  void on_freed(Share& share, std::span<const NumberSet::Run> runs);
+  void on_job_ended(JobId job);
+  void end(Share& share);
+  // Frees objects of this node's puts that have failed. Nobody has their refs and the catalog does
+  // not have them as saved, so their copies go at once, and the catalog hears whenever it can.
+  void abandon(OwnerId share, std::span<const std::uint64_t> numbers);
   // Of the standing job, in this node's directories.
   std::uint64_t detached_objects() const;
 
   // None if the message is left to others. False for a breach of the protocol.
   std::optional<bool> on_peer_message(PeerId link, const wire::Message& message);
   void on_reset(PeerId node, Cause cause);
-  // Whether a dial has found nothing listening there since then.
-  bool has_refused(const Address& node, Time since);
   // See OwnerPort::on_timed_out().
   void on_timed_out(PeerId node);
   void on_worker_ended(OwnerId worker);
-  void end_all(std::span<const wire::JobInfo> jobs);
-  std::vector<wire::JobInfo> ended_by_removal_of(const Address& node) const;
 
   // This begins a round of the Core. flush() may follow several times.
   void on_time();
@@ -69,29 +81,22 @@ class Jobs {
   template <class Answer>
   bool on_answer(PeerId from, const Answer& answer);
   void on_recorded(PeerId from, const wire::Recorded& recorded);
-  bool on_frees(PeerId from, const wire::In<wire::RecordFrees>& frees);
+  bool on_frees(const wire::In<wire::TellFrees>& frees);
+  void on_news(Share& share, const Frees::Runs& added, bool is_notice);
   bool on_roll_call(PeerId from, const wire::RollCall& call);
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
-  std::vector<wire::JobUsage> list_usages();
-  void on_records(PeerId from, const wire::In<wire::RecordJobs>& records);
-  bool on_ends(PeerId from, std::span<const wire::EndedRun> ends);
+  void on_ended(PeerId from, const wire::Ended& ended);
   void on_description(PeerId from, const wire::Describe& said);
-  void on_ask_job(PeerId from, const wire::AskJob& ask);
-  void on_ask_shares(PeerId from, const wire::AskShares& ask);
-  void tell_of(JobId job, PeerId node);
+  void on_inherit(std::span<const wire::Route> shares);
   void tell_of(const Share& share, PeerId node);
   Steward* steward_for(Share& share);
   Steward& appoint(Share& share, bool is_founder, wire::NumberRange window = {});
   void resign(OwnerId id);
   void forget(OwnerId id);
-  void on_ask_mended(PeerId from, const wire::AskMended& ask);
-  bool is_mended(std::uint32_t stamp);
   void follow_view();
-  void claim_if_left_alone(const Share& share);
-  void claim_sole_copies(Share& share);
   void take_changes();
   void apply_ends();
-  void end(Share& share);
+  void check_after_absence();
   void tick();
   void on_round();
   void review_some_shares();
@@ -101,30 +106,32 @@ class Jobs {
   Core& core_;
   Cluster cluster_;
   Ledger ledger_{cluster_};
-  Frees frees_{cluster_};
-  MissedFrees missed_frees_{cluster_};
+  Frees frees_{cluster_, std::bind_front(&Jobs::on_news, this)};
+  MissedFrees missed_frees_{cluster_, frees_};
   Orphans orphans_{cluster_, ledger_};
-  Reports reports_{cluster_};
-  Seeks seeks_{cluster_};
+  Reports reports_{cluster_, frees_};
+  Seeks seeks_{cluster_, frees_};
   Provisionals provisionals_{cluster_};
-  Audits audits_{cluster_,
-                 [this](std::uint32_t stamp) { return turns_.are_mended() && is_mended(stamp); }};
+  Publisher publisher_{cluster_, *this};
+  Closer closer_{cluster_};
+  WitnessLog witness_log_{cluster_};
   Agenda<Steward> agenda_;
   Stewards stewards_;
   Turns turns_{cluster_, stewards_, [this](Share& share) { steward_for(share); },
                [this](OwnerId share) { resign(share); }};
-  std::map<std::pair<JobId, std::uint8_t>, OwnerId> own_;  // By job and copies.
   std::map<wire::Tag, Call*> calls_;
   std::vector<OwnerId> resigning_;
+  std::deque<std::pair<Time, OwnerId>> ending_;
   std::vector<OwnerId> unreviewed_;  // In this round.
   Time guarded_at_ = kNever;         // The last flush, if some holders were guarded then.
-  Map<Address, Time> refused_at_;
   Random random_;
+  Time checked_lapse_ = Time::min();
   std::uint64_t view_version_ = 0;
   std::uint64_t round_count_ = 0;
   bool has_swept_ = false;  // In this round of the Core.
   Ticker ticks_;
   Ticker rounds_;
+  Ticker beats_{brief_timeout(cluster_.context.settings)};
 };
 
 }  // namespace plasmid::jobs

@@ -6,289 +6,236 @@
 #include "wire/dataset_names.h"
 
 namespace plasmid::jobs {
+namespace {
 
-using std::chrono::milliseconds;
+// It never comes near the numbers of datasets' shares.
+std::uint64_t draw_first_number(const Settings& settings) {
+  const std::array<std::uint64_t, 2> life{settings.incarnation, hash_value(settings.self)};
+  Random random(checksum_of(bytes_of(life)));
+  return 1 + random.below(wire::number_of(OwnerId{wire::kImageShareBit}) / 64 * 63);
+}
+
+std::vector<JobId> take_some(std::set<JobId>& ids) {
+  std::vector<JobId> some;
+  while (!ids.empty() && some.size() < wire::kMostJobsAtOnce)
+    some.push_back(ids.extract(ids.begin()).value());
+  return some;
+}
+
+}  // namespace
 
 Ledger::Ledger(Cluster& cluster)
-    : cluster_(cluster),
-      random_(checksum_of(bytes_of(std::array<std::uint64_t, 2>{
-          cluster.context.settings.incarnation, hash_value(cluster.context.settings.self)}))) {
-  std::ranges::copy(std::string_view("detached"), standing_.label.begin());
-  std::ranges::copy(std::string_view("datasets"), datasets_.label.begin());
+    : cluster_(cluster), first_number_(draw_first_number(cluster.context.settings)) {
+  cluster.catalog.follow(*this);
 }
 
 const wire::JobInfo* Ledger::living(JobId id) const {
-  if (id == kStandingJob) return &standing_;
-  if (id == wire::kDatasetJob) return &datasets_;
   const auto found = jobs_.find(id);
-  return found == jobs_.end() ? nullptr : &found->second.job;
+  if (found == jobs_.end()) return wire::built_in_job(id);
+  const std::optional<wire::JobInfo>& job = found->second.job;
+  return job ? &*job : nullptr;
 }
 
-std::vector<wire::JobInfo> Ledger::all_living() const {
-  std::vector<wire::JobInfo> all{standing_};
-  for (const Entry& entry : std::views::values(jobs_)) all.push_back(entry.job);
-  return all;
+catalog::Pending Ledger::make(const wire::JobInfo& job, OnReply then) {
+  if (job.creator != OwnerId{}) made_here_.emplace(job.creator, job.id);
+  return cluster_.catalog.ask(wire::RecordJob{job, ++makes_, use_length().count()},
+                              catalog::Patience::kTimeout,
+                              [this, job, then = std::move(then)](const catalog::Reply& reply) {
+                                if (reply.failure.code == ErrorCode::kInvalidArgument)
+                                  made_here_.erase({job.creator, job.id});
+                                merge(reply);
+                                then(reply);
+                              });
 }
 
-std::vector<wire::JobInfo> Ledger::made_on(const Address& node) const {
-  std::vector<wire::JobInfo> made = all_living();
-  std::erase_if(made, [&](const wire::JobInfo& job) {
-    return job.creator == OwnerId{} || job.creator_node != node;
-  });
-  return made;
+catalog::Pending Ledger::look_up(JobId id, OnReply then) {
+  return refresh(std::span(&id, 1), std::move(then));
 }
 
-// It never comes near the numbers of datasets' shares.
-std::uint64_t Ledger::take_number() {
-  while (!next_number_ || ends_.contains(*next_number_) || numbers_.contains(*next_number_) ||
-         !wire::is_made_by_worker(Ends::job_of(*next_number_))) {
-    next_number_ = random_.below(Ends::number_of(OwnerId{wire::kImageShareBit}) / 64 * 63);
+catalog::Pending Ledger::refresh(std::span<const JobId> ids, OnReply then) {
+  return watch(ids, catalog::Patience::kTimeout, std::move(then));
+}
+
+catalog::Pending Ledger::watch(std::span<const JobId> ids, catalog::Patience patience,
+                               OnReply then) {
+  std::vector<wire::JobQuestion> questions;
+  for (const JobId id : ids) {
+    wire::JobQuestion& question = questions.emplace_back(wire::JobQuestion{id});
+    const auto found = jobs_.find(id);
+    if (found == jobs_.end()) continue;
+    question.known_at = found->second.known_at;
+    question.is_used = found->second.has_untold_use ? 1 : 0;
+    // Only such a request is sure to arrive.
+    if (patience == catalog::Patience::kForever) found->second.has_untold_use = false;
   }
-  return (*next_number_)++;
+  return cluster_.catalog.ask(wire::WatchJobs{use_length().count()}, questions, patience,
+                              [this, then = std::move(then)](const catalog::Reply& reply) {
+                                merge(reply);
+                                if (then) then(reply);
+                              });
 }
 
-bool Ledger::is_confirmed(JobId id) const {
-  if (!wire::is_made_by_worker(id)) return true;
-  const Time lately = cluster_.context.now - cluster_.context.length_of(membership::kDownAfter);
-  const auto found = jobs_.find(id);
-  return found != jobs_.end() &&
-         found->second.confirmed_at > std::min(lately, cluster_.roster.membership().lapsed_at());
+// A peer's word of an end may overtake the catalog's older word of a life.
+void Ledger::merge(const catalog::Reply& reply) {
+  using Fate = wire::JobState::Fate;
+  const auto states = reply.as<wire::JobStates>();
+  if (!states) return;
+  if (std::exchange(announcements_, states->announcements) != states->announcements)
+    has_missed_announcements_ = true;
+  for (const auto& [job, fate, unused_ns] : states->items) {
+    if (fate == Fate::kEnded) on_ended(job.id);
+    if (!wire::is_made_by_worker(job.id) || has_ended(job.id)) continue;
+    Entry& entry = jobs_[job.id];
+    entry.job.reset();
+    if (fate == Fate::kLives) {
+      entry.job = job;
+      entry.known_at = cluster_.catalog.position();
+      entry.recorded_until = cluster_.context.now - Duration(unused_ns);
+    } else if (entry.shares.empty()) {
+      jobs_.erase(job.id);
+    }
+  }
 }
 
-void Ledger::confirm(JobId id) {
-  if (const auto found = jobs_.find(id); found != jobs_.end())
-    found->second.confirmed_at = cluster_.context.now;
+void Ledger::add(const Share& share) {
+  const JobId id = share.job.id;
+  if (!wire::is_made_by_worker(id)) return;
+  if (has_ended(id)) return ended_shares_.push_back(share.id);
+  Entry& entry = jobs_[id];
+  entry.shares.insert(share.id);
+  if (entry.job && entry.known_at != wire::CatalogPosition{}) return;
+  entry.job = share.job;
+  entry.job->has_named_copies = 0;
+  entry.known_at = share.opened_at;
+  entry.recorded_until = cluster_.context.now;
+  unasked_.insert(id);
 }
 
+void Ledger::remove(const Share& share) {
+  if (const auto found = jobs_.find(share.job.id); found != jobs_.end())
+    found->second.shares.erase(share.id);
+}
+
+void Ledger::on_ended(JobId id) {
+  constexpr std::size_t kMostRemembered = 1024;
+  if (!wire::is_made_by_worker(id) || !ended_.insert(id).second) return;
+  ended_in_order_.push_back(id);
+  if (ended_in_order_.size() > kMostRemembered) {
+    ended_.erase(ended_in_order_.front());
+    ended_in_order_.pop_front();
+  }
+  unasked_.erase(id);
+  const auto ended = jobs_.extract(id);
+  if (!ended) return;
+  const Entry& entry = ended.mapped();
+  if (entry.job) made_here_.erase({entry.job->creator, id});
+  ended_shares_.insert(ended_shares_.end(), entry.shares.begin(), entry.shares.end());
+}
+
+void Ledger::on_catalog_notice(const wire::Message& notice) {
+  if (const auto ends = notice.as<wire::JobsEnded>()) {
+    for (const JobId id : ends->items) on_ended(id);
+  }
+  if (const auto frees = notice.as<wire::AnnouncedFrees>()) announcements_ = frees->announcements;
+}
+
+// The first question is put even if it is empty, and ahead of any announcement.
+void Ledger::on_catalog_connected() {
+  for (const JobId id : std::views::keys(jobs_)) unasked_.insert(id);
+  watches_.push_back(watch(take_some(unasked_), catalog::Patience::kForever, {}));
+}
+
+void Ledger::end_jobs_of(OwnerId creator) {
+  const std::pair first{creator, JobId{}};
+  const std::pair last{creator, JobId{UINT64_MAX}};
+  for (auto made = made_here_.lower_bound(first); made != made_here_.upper_bound(last);
+       made = made_here_.erase(made))
+    end_later(made->second);
+  taken_up_.erase(taken_up_.lower_bound(first), taken_up_.upper_bound(last));
+}
+
+std::vector<PeerId> Ledger::watchers_in(const catalog::Reply& reply) {
+  const auto watchers = reply.as<wire::Watchers>();
+  if (!watchers || watchers->may_lack_some != 0) return cluster_.everyone();
+  std::vector<PeerId> nodes;
+  for (const Address& node : watchers->items) {
+    if (!cluster_.shares.is_absent(node)) nodes.push_back(cluster_.peers.id_of(node));
+  }
+  return nodes;
+}
+
+void Ledger::record_ends() {
+  const std::vector<JobId> ids = take_some(unended_);
+  ending_ = cluster_.catalog.ask(wire::RecordEnds{}, ids, catalog::Patience::kForever,
+                                 [this, ids](const catalog::Reply& reply) {
+                                   if (reply.failure) return;
+                                   for (const JobId id : ids) on_ended(id);
+                                 });
+}
+
+bool Ledger::is_flushed() const {
+  return ended_shares_.empty() && (unended_.empty() || ending_) &&
+         (unasked_.empty() || !cluster_.catalog.is_connected());
+}
+
+void Ledger::flush() {
+  while (!watches_.empty() && !watches_.front()) watches_.pop_front();
+  while (!unasked_.empty() && cluster_.catalog.is_connected())
+    watches_.push_back(watch(take_some(unasked_), catalog::Patience::kForever, {}));
+  if (!unended_.empty() && !ending_) record_ends();
+}
+
+bool Ledger::is_connected(OwnerId creator) const {
+  Worker* worker = find_stable(cluster_.tools.workers, creator);
+  return worker != nullptr && worker->owner() != nullptr;
+}
+
+// A use that is reported counts for a round and a half, so a node reports one in half a round at
+// most. Ids may be made up, and only the catalog's answer removes those.
 void Ledger::on_use(JobId id, OwnerId worker) {
-  const auto found = jobs_.find(id);
-  if (found == jobs_.end()) return;
-  note_use(found->second, cluster_.context.orphan_clock);
-  const wire::JobInfo& job = found->second.job;
-  if (job.creator != OwnerId{} && job.creator_node == cluster_.context.settings.self &&
-      is_connected(job.creator) != true && is_connected(worker) == true)
+  constexpr std::size_t kMostUnasked = 65'536;
+  if (!wire::is_made_by_worker(id) || has_ended(id)) return;
+  if (unasked_.size() >= kMostUnasked && !jobs_.contains(id)) return;
+  const Context& context = cluster_.context;
+  Entry& entry = jobs_[id];
+  const std::optional<wire::JobInfo>& job = entry.job;
+  if (job && job->creator == OwnerId{}) return;
+  if ((!job || (job->creator_node == context.settings.self && !is_connected(job->creator))) &&
+      is_connected(worker))
     taken_up_.emplace(worker, id);
-}
-
-// The neighbours' word is at most half a round behind this node's.
-void Ledger::note_use(Entry& entry, Duration at) {
-  if (entry.job.creator == OwnerId{}) return;
-  entry.used_at = entry.told_use ? std::max(entry.used_at, at) : at;
-  if (entry.told_use && at - *entry.told_use < round_length(cluster_.context.settings) / 2) return;
-  entry.told_use = at;
-  for (Neighbour& neighbour : std::views::values(neighbours_))
-    neighbour.untold.jobs.insert(entry.job.id);
+  if (-unused_for(id) > round_length(context.settings)) return;
+  entry.used_until = context.now + use_length();
+  entry.has_untold_use = true;
+  unasked_.insert(id);
 }
 
 Duration Ledger::unused_for(JobId id) const {
   const auto found = jobs_.find(id);
-  if (found == jobs_.end() || found->second.job.creator == OwnerId{}) return {};
-  return cluster_.context.orphan_clock - found->second.used_at;
+  if (found == jobs_.end()) return {};
+  const Entry& entry = found->second;
+  if (entry.job && entry.job->creator == OwnerId{}) return {};
+  return cluster_.context.now - std::max(entry.recorded_until, entry.used_until);
 }
 
-std::optional<wire::JobRecord> Ledger::record_of(JobId id) const {
-  if (has_ended(id)) return wire::JobRecord{{id}, 1};
-  const auto found = jobs_.find(id);
-  if (found == jobs_.end()) return std::nullopt;
-  wire::JobRecord record{found->second.job};
-  if (!found->second.told_use) return record;
-  record.knows_use = 1;
-  record.unused_ms = static_cast<std::uint32_t>(
-      std::clamp<Duration::rep>(unused_for(id) / milliseconds(1), 0, UINT32_MAX));
-  return record;
-}
-
-std::optional<bool> Ledger::is_connected(OwnerId creator) const {
-  Worker* worker = find_stable(cluster_.tools.workers, creator);
-  return worker == nullptr ? std::nullopt : std::optional(worker->owner() != nullptr);
-}
-
-// The end of a driver's node is not the driver's: it may connect again, and go on.
-void Ledger::merge(const wire::JobRecord& record, PeerId from) {
-  const wire::JobInfo& job = record.job;
-  if (!wire::is_made_by_worker(job.id) || has_ended(job.id)) return;
-  if (record.has_ended != 0 || is_connected(job.creator) == false)
-    return add_ends(ends_.run_for(Ends::number_of(job.id)), from);
-  if (empty()) choose_neighbours();
-  const Context& context = cluster_.context;
-  const auto [found, is_new] = jobs_.try_emplace(job.id, Entry{job, context.orphan_clock});
-  if (record.knows_use != 0 || record.is_new != 0)
-    note_use(found->second, context.orphan_clock - milliseconds(record.unused_ms));
-  if (!is_new) return;
-  cluster_.membership().note_job(static_cast<std::uint32_t>(job.stamp));
-  numbers_.insert(Ends::number_of(job.id));
-  if (job.creator != OwnerId{} && job.creator_node == context.settings.self)
-    made_here_.emplace(job.creator, job.id);
-  for (Neighbour& neighbour : std::views::values(neighbours_)) {
-    neighbour.untold.jobs.insert(job.id);
-    if (is_owed(from)) neighbour.debt.incur(context.now);
+std::vector<JobId> Ledger::unused_for_over(Duration time) const {
+  std::vector<JobId> ids;
+  for (const auto& [id, entry] : jobs_) {
+    if (entry.job && !entry.shares.empty() && unused_for(id) > time) ids.push_back(id);
   }
-}
-
-void Ledger::add_ends(const wire::EndedRun& ended, PeerId from) {
-  record_ends(ended, is_owed(from));
-}
-
-void Ledger::end_share(OwnerId share) {
-  record_ends(ends_.run_for(Ends::number_of(share)), !cluster_.context.draining);
-}
-
-// Each job or share that lives may split a run in three.
-void Ledger::record_ends(const wire::EndedRun& ended, bool is_owed) {
-  constexpr std::uint64_t kHeapForRun = 32 * 256;  // They take 1/32 of it.
-  const std::size_t most =
-      std::clamp<std::uint64_t>(cluster_.tools.heap.limit() / kHeapForRun, 1024, 65'536) +
-      (2 * (jobs_.size() + cluster_.shares.all().size()));
-  if (empty()) choose_neighbours();
-  const Ends::Runs added = ends_.add(ended, most);
-  forget_living(ended.run);
-  if (added.empty()) return;
-  has_new_ends_ = true;
-  for (Neighbour& neighbour : std::views::values(neighbours_)) {
-    Ends::Runs& untold = neighbour.untold.ends;
-    untold.insert(untold.end(), added.begin(), added.end());
-    if (untold.size() > (2 * ends_.run_count()) + 64) untold = ends_.all();
-    if (is_owed) neighbour.debt.incur(cluster_.context.now);
-  }
-}
-
-void Ledger::forget_living(const NumberSet::Run& ended) {
-  auto next = numbers_.lower_bound(ended.first * NumberSet::kWordBits);
-  while (next != numbers_.end() && *next / NumberSet::kWordBits < ended.end) {
-    const std::uint64_t number = *next++;
-    if (((ended.bits >> (number % NumberSet::kWordBits)) & 1U) == 0) continue;
-    const JobId id = Ends::job_of(number);
-    made_here_.erase({jobs_.extract(id).mapped().job.creator, id});
-    numbers_.erase(number);
-    for (Neighbour& neighbour : std::views::values(neighbours_)) neighbour.untold.jobs.erase(id);
-  }
-}
-
-std::vector<JobId> Ledger::end_jobs_of(OwnerId creator) {
-  std::vector<JobId> ended;
-  auto made = made_here_.lower_bound({creator, JobId{}});
-  while (made != made_here_.end() && made->first == creator) ended.push_back((made++)->second);
-  for (const JobId id : ended) end(id);
-  taken_up_.erase(taken_up_.lower_bound({creator, JobId{}}),
-                  taken_up_.upper_bound({creator, JobId{UINT64_MAX}}));
-  return ended;
-}
-
-// The next members by address leave nobody out, and the others make the paths short. A guest, or a
-// node that was taken off the list, has no such predecessors, so the members after it tell it.
-void Ledger::choose_neighbours() {
-  const Roster& roster = cluster_.roster;
-  const Address& self = cluster_.context.settings.self;
-  const auto open = roster.nodes().first(roster.nodes().size() - roster.closed());
-  const auto successors_of = [&](const Address& node) {
-    const std::size_t next = std::ranges::upper_bound(open, node) - open.begin();
-    return open.empty() ? std::array{self, self}
-                        : std::array{open[next % open.size()], open[(next + 1) % open.size()]};
-  };
-  std::vector<PeerId> nodes = cluster_.shares.recorders_of(self);
-  for (const Address& node : successors_of(self)) nodes.push_back(cluster_.peers.id_of(node));
-  for (const auto& [address, member] : roster.view().members()) {
-    if (member.counts() || !member.is_heard_of() || member.is_absent()) continue;
-    if (std::ranges::count(successors_of(address), self) > 0)
-      nodes.push_back(cluster_.peers.id_of(address));
-  }
-  std::erase_if(neighbours_, [&](const auto& entry) {
-    return !cluster_.is_present(entry.first) || std::ranges::count(nodes, entry.first.node) == 0;
-  });
-  for (const PeerId node : nodes) {
-    if (node == kSelf) continue;
-    const auto [entry, is_new] = neighbours_.try_emplace(cluster_.life_of(node));
-    if (!is_new || empty()) continue;
-    Neighbour& neighbour = entry->second;
-    for (const JobId id : std::views::keys(jobs_)) neighbour.untold.jobs.insert(id);
-    neighbour.untold.ends = ends_.all();
-    neighbour.debt.incur(cluster_.context.now);
-    tell(node, neighbour);
-  }
-}
-
-void Ledger::on_new_view() {
-  if (!empty()) choose_neighbours();
-}
-
-// The ends go first, since the neighbour may be spreading those jobs' lives.
-void Ledger::tell(PeerId node, Neighbour& neighbour) {
-  News& untold = neighbour.untold;
-  News& sent = neighbour.sent;
-  const auto ends = std::span(untold.ends).last(std::min(untold.ends.size(), wire::kMostEndedRuns));
-  sent.ends.assign(ends.begin(), ends.end());
-  untold.ends.resize(untold.ends.size() - ends.size());
-  if (untold.ends.empty()) untold.ends.shrink_to_fit();
-  std::vector<wire::JobRecord> records;
-  while (!untold.jobs.empty() && records.size() < wire::kMostJobRecords) {
-    const auto record = record_of(untold.jobs.extract(untold.jobs.begin()).value());
-    if (!record) continue;
-    records.push_back(*record);
-    sent.jobs.insert(record->job.id);
-  }
-  neighbour.debt.on_sent(untold.empty());
-  if (sent.empty()) return neighbour.debt.on_confirmed(cluster_.context.now);
-  neighbour.sent_at = cluster_.context.now;
-  if (!sent.ends.empty()) cluster_.peers.send(node, wire::RecordEnds{}, sent.ends);
-  cluster_.peers.send(node, wire::RecordJobs{neighbour.tag = cluster_.next_tag()}, records);
-}
-
-std::uint64_t Ledger::digest() const {
-  std::uint64_t digest = 0;
-  for (const JobId id : std::views::keys(jobs_)) digest ^= checksum_of(bytes_of(id));
-  return digest;
-}
-
-void Ledger::tell_all(PeerId node) {
-  const Ends::Runs ends = ends_.all();
-  for_each_part(ends, wire::kMostEndedRuns,
-                [&](auto part) { cluster_.peers.send(node, wire::RecordEnds{}, part); });
-  std::vector<wire::JobRecord> records;
-  for (const JobId id : std::views::keys(jobs_)) {
-    if (const auto record = record_of(id)) records.push_back(*record);
-  }
-  for_each_part(records, wire::kMostJobRecords,
-                [&](auto part) { cluster_.peers.send(node, wire::RecordJobs{0}, part); });
-}
-
-void Ledger::on_recorded(PeerId from, wire::Tag tag) {
-  for (auto& [life, neighbour] : neighbours_) {
-    if (life.node != from || neighbour.tag != tag || neighbour.sent.empty()) continue;
-    neighbour.debt.on_confirmed(cluster_.context.now);
-    const News sent = std::exchange(neighbour.sent, {});
-    if (sent.jobs.size() == wire::kMostJobRecords || sent.ends.size() == wire::kMostEndedRuns)
-      tell(from, neighbour);
-  }
-}
-
-void Ledger::tick() {
-  for (auto& [life, neighbour] : neighbours_) {
-    if (!neighbour.sent.empty() && !cluster_.must_repeat(life.node, neighbour.sent_at)) continue;
-    News sent = std::exchange(neighbour.sent, {});
-    neighbour.untold.jobs.merge(sent.jobs);
-    std::ranges::copy(sent.ends, std::back_inserter(neighbour.untold.ends));
-    tell(life.node, neighbour);
-  }
-}
-
-bool Ledger::is_told() const {
-  return std::ranges::all_of(std::views::values(neighbours_), [](const Neighbour& neighbour) {
-    return neighbour.untold.empty() && neighbour.sent.empty();
-  });
-}
-
-bool Ledger::is_handed_on() const {
-  return is_told() || Debt::are_settled(neighbours_ | std::views::values |
-                                            std::views::transform(&Neighbour::debt),
-                                        cluster_.context);
+  return ids;
 }
 
 // A job is in use for as long as its creator is connected.
 void Ledger::note_connected_creators() {
-  for (const auto& [creator, id] : made_here_) {
-    if (is_connected(creator) == true) on_use(id);
+  std::erase_if(made_here_, [this](const auto& made) { return has_ended(made.second); });
+  for (const JobId id : std::views::values(made_here_)) {
+    if (living(id) != nullptr) on_use(id);
   }
-  std::erase_if(taken_up_, [this](const auto& use) { return !jobs_.contains(use.second); });
+  std::erase_if(taken_up_, [this](const auto& use) {
+    const wire::JobInfo* job = living(use.second);
+    return job == nullptr ? !jobs_.contains(use.second)
+                          : job->creator_node != cluster_.context.settings.self;
+  });
   for (const JobId id : std::views::values(taken_up_)) on_use(id);
 }
 

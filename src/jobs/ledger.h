@@ -1,108 +1,102 @@
-// The living jobs that this node knows of, and the spreading of ends. An end overrules a life, so
-// records merge in any order. Whoever makes or ends a job tells every member. For those that missed
-// it, each node also retells all that it knows to a few neighbours, until their present lives have
-// confirmed it.
+// The living jobs that this node has met. It watches each at the catalog, which says when it ends,
+// and it reports their use there.
 #pragma once
 
+#include <deque>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "jobs/cluster.h"
-#include "jobs/debt.h"
+#include "wire/job_records.h"
 
 namespace plasmid::jobs {
 
-class Ledger {
+class Ledger final : private catalog::Follower {
  public:
+  using OnReply = catalog::Client::OnReply;
+
   explicit Ledger(Cluster& cluster);
 
-  // Null unless puts may go into it.
+  // Null if this node does not know it as living. look_up() settles that.
   const wire::JobInfo* living(JobId id) const;
-  std::vector<wire::JobInfo> all_living() const;
-  // The living jobs, but for detached ones, that were made there in any life.
-  std::vector<wire::JobInfo> made_on(const Address& node) const;
-  bool has_ended(JobId id) const { return ends_.contains(id); }
-  std::optional<wire::JobRecord> record_of(JobId id) const;
-  // For a new job or share. See Ends.
-  std::uint64_t take_number();
+  // Only the latest ends are remembered.
+  bool has_ended(JobId id) const { return ended_.contains(id); }
+  bool has_living() const { return !jobs_.empty(); }
+  // For a new job or share.
+  std::uint64_t take_number() { return next_number_++; }
+  bool has_made(OwnerId share) const {
+    return first_number_ <= wire::number_of(share) && wire::number_of(share) < next_number_;
+  }
 
-  // Any other record of its life may come from a node that missed its end. So may this node have,
-  // if it has been out of touch since.
-  bool is_confirmed(JobId id) const;
-  void confirm(JobId id);
+  // For workers' calls. The Ledger has taken in the reply before `then` is called.
+  catalog::Pending make(const wire::JobInfo& job, OnReply then);
+  catalog::Pending look_up(JobId id, OnReply then);
+  catalog::Pending refresh(std::span<const JobId> ids, OnReply then);
 
-  void merge(const wire::JobRecord& record, PeerId from = kSelf);
-  void add_ends(const wire::EndedRun& ended, PeerId from);
-  void end(JobId id) { merge({{id}, 1}); }
-  // That follows from its job's end.
-  void end_share(OwnerId share);
-  std::vector<JobId> end_jobs_of(OwnerId creator);
-  bool take_news_of_ends() { return std::exchange(has_new_ends_, false); }
+  // A described share ends with its job.
+  void add(const Share& share);
+  void remove(const Share& share);
+  // REQUIRES: the catalog has recorded that.
+  void on_ended(JobId id);
+  std::vector<OwnerId> take_ended_shares() { return std::exchange(ended_shares_, {}); }
+  // These two have the catalog end jobs, whenever it is back.
+  void end_later(JobId id) { unended_.insert(id); }
+  void end_jobs_of(OwnerId creator);
+  bool has_unrecorded() const { return !unended_.empty() || ending_; }
+  // The nodes that may know of the jobs in a reply to RecordEnds.
+  std::vector<PeerId> watchers_in(const catalog::Reply& reply);
 
-  // A worker here has used it. The records carry that, so it outlasts this node.
-  // On the driver's node, that worker may be the driver, which has connected again.
+  // A worker here has used it. On the driver's node, that may be the driver, connected again.
   void on_use(JobId id, OwnerId worker = {});
   void note_connected_creators();
-  // Since the last use that this node knows of, by Context::orphan_clock.
+  // At most: others may have used it since the catalog last said, and its clock may have stood.
   Duration unused_for(JobId id) const;
+  std::vector<JobId> unused_for_over(Duration time) const;
+  const std::set<OwnerId>& shares_of(JobId id) const { return jobs_.at(id).shares; }
 
-  // For a node that lists the jobs, and may not have been told of all.
-  std::uint64_t digest() const;
-  void tell_all(PeerId node);
-  void on_recorded(PeerId from, wire::Tag tag);
-  void on_new_view();
-  void tick();
-  bool is_told() const;
-  bool is_handed_on() const;
-  bool has_living() const { return !jobs_.empty(); }
-  bool empty() const { return jobs_.empty() && ends_.empty(); }
+  // True once, if the catalog has announced frees that this node has not heard.
+  bool take_missed_announcements() { return std::exchange(has_missed_announcements_, false); }
+  void flush();
+  bool is_flushed() const;
 
  private:
   struct Entry {
-    wire::JobInfo job;
-    Duration used_at;  // This and the next are by Context::orphan_clock.
-    // The use that the neighbours were last told of. None while `used_at` is only when this node
-    // heard of the job.
-    std::optional<Duration> told_use{};
-    Time confirmed_at = Time::min();
-  };
-  struct News {
-    bool empty() const { return jobs.empty() && ends.empty(); }
-
-    std::set<JobId> jobs;
-    Ends::Runs ends;
-  };
-  struct Neighbour {
-    News untold;
-    News sent;
-    Debt debt;
-    wire::Tag tag = 0;
-    Time sent_at{};
+    std::optional<wire::JobInfo> job;
+    wire::CatalogPosition known_at;
+    std::set<OwnerId> shares;
+    // Until when the catalog's last use counts, and this node's.
+    Time recorded_until{};
+    Time used_until{};
+    bool has_untold_use = false;
   };
 
-  void note_use(Entry& entry, Duration at);
-  void record_ends(const wire::EndedRun& ended, bool is_owed);
-  void forget_living(const NumberSet::Run& ended);
-  bool is_owed(PeerId from) const { return from == kSelf || !cluster_.context.draining; }
-  // None unless it is a worker of this life.
-  std::optional<bool> is_connected(OwnerId creator) const;
-  void choose_neighbours();
-  void tell(PeerId node, Neighbour& neighbour);
+  void on_catalog_connected() override;
+  void on_catalog_notice(const wire::Message& notice) override;
+  catalog::Pending watch(std::span<const JobId> ids, catalog::Patience patience, OnReply then);
+  void merge(const catalog::Reply& reply);
+  void record_ends();
+  Duration use_length() const { return round_length(cluster_.context.settings) * 3 / 2; }
+  bool is_connected(OwnerId creator) const;
 
   Cluster& cluster_;
-  Ends& ends_ = cluster_.shares.ends();
-  wire::JobInfo standing_{kStandingJob};
-  wire::JobInfo datasets_{wire::kDatasetJob};
+  const std::uint64_t first_number_;
+  std::uint64_t next_number_ = first_number_;
+  std::uint64_t makes_ = 0;
   std::map<JobId, Entry> jobs_;
-  std::set<std::uint64_t> numbers_;                // Of those.
-  std::set<std::pair<OwnerId, JobId>> made_here_;  // Those of this node's workers.
-  std::set<std::pair<OwnerId, JobId>> taken_up_;   // Those of an earlier life's, and their users.
-  std::map<Life, Neighbour> neighbours_;
-  Random random_;
-  std::optional<std::uint64_t> next_number_;
-  bool has_new_ends_ = false;
+  std::set<std::pair<OwnerId, JobId>> made_here_;  // Those that end with a worker.
+  std::set<std::pair<OwnerId, JobId>> taken_up_;   // Perhaps an earlier life's, and their users.
+  std::set<JobId> unasked_;
+  std::list<catalog::Pending> watches_;
+  Set<JobId> ended_;
+  std::deque<JobId> ended_in_order_;
+  std::vector<OwnerId> ended_shares_;
+  std::set<JobId> unended_;
+  catalog::Pending ending_;
+  std::uint64_t announcements_ = 0;
+  bool has_missed_announcements_ = false;
 };
 
 }  // namespace plasmid::jobs

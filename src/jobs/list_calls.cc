@@ -9,220 +9,224 @@ namespace plasmid::jobs {
 namespace {
 
 constexpr std::size_t kMostRefsInReply = 32'768;
+constexpr std::size_t kMostLostInReply = 8192;
+
+// It stands for an object of which only the number is known, or for a doubt.
+Ref handle_for(const wire::Route& share, std::uint64_t number) {
+  return {{share.owner, number}, 0, 0, share.node, share.node, RefKind::kOfJob};
+}
 
 }  // namespace
 
-void ListCall::on_answer(PeerId from, const wire::JobsDigest& said) {
-  attendance_.on_answer(cluster_.peers.address(from), said.lives);
-}
-
-void ListCall::on_refused(PeerId node) {
-  if (attendance_.on_refused(cluster_.peers.address(node))) excuse(node);
-}
-
-bool ListCall::is_out_of_time() const {
-  return age_ >= (cluster_.is_caught_up() ? Detector::kVerdictAfter : kGiveUpAfter);
-}
-
-bool ListCall::has_heard_members() {
-  if (is_out_of_time()) return true;
-  if (!awaited_.empty()) return false;
-  canvass_members();
-  return cluster_.is_caught_up() && unheard().empty();
-}
-
-void ListCall::ask_the_unheard() {
-  for (const Address& node : attendance_.unheard()) canvass(std::array{cluster_.peers.id_of(node)});
-}
-
-std::vector<Address> ListCall::unheard() const {
-  std::vector<Address> nodes = attendance_.unheard();
-  for (const PeerId node : std::views::keys(awaited_)) {
-    if (!cluster_.is_absent(node)) nodes.push_back(cluster_.peers.address(node));
-  }
-  return nodes;
-}
-
-void ListJobsCall::on_answer(PeerId from, const wire::JobsDigest& said) {
-  ListCall::on_answer(from, said);
-  digests_[from] = said.digest;
-}
-
-// A share's last copy may have gone since a holder named it, and then nobody else tells its heir.
-void ListJobsCall::on_tick() {
-  ask_the_unheard();
-  for (const wire::Route& share : shares_yet_to_count()) {
-    const PeerId steward = steward_of(share);
-    if (age_ % kAskAfter == 0) cluster_.peers.send(steward, wire::AskRefs{share, 0, UINT64_MAX});
-    canvass(std::array{steward});
-  }
-}
-
-void ListJobsCall::ask(PeerId node) {
-  if (const auto before = counted_by_.extract(node)) {
-    for (const OwnerId share : before.mapped()) totals_.at(share).is_counted = 0;
-  }
-  if (asked_for_records_.contains(node))
-    cluster_.peers.send(node, wire::AskJob{cluster_.next_tag(), {}});
-  cluster_.peers.send(node, wire::AskShares{number_, {}});
-}
-
-// Of the members that know the same jobs, one tells them. False if none is left to ask.
-bool ListJobsCall::asks_for_records() {
-  Set<std::uint64_t> known{jobs_.ledger().digest()};
-  for (const auto& [node, digest] : digests_) {
-    if (asked_for_records_.contains(node)) known.insert(digest);
-  }
-  std::vector<PeerId> nodes;
-  for (const auto& [node, digest] : digests_) {
-    if (known.insert(digest).second) nodes.push_back(node);
-  }
-  for (const PeerId node : nodes) digests_.erase(node);
-  asked_for_records_.insert(nodes.begin(), nodes.end());
-  canvass(nodes);
-  return !nodes.empty();
-}
-
-void ListJobsCall::on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) {
-  for (const wire::ShareTotal& total : totals.items) {
-    wire::ShareTotal& known = totals_.try_emplace(total.share.owner, total).first->second;
-    // A second steward may know less, and not even the job.
-    const JobId job = std::max(known.job, total.job);
-    if (total.is_counted != 0 && (known.is_counted == 0 || total.objects > known.objects))
-      known = total;
-    known.job = job;
-    if (total.is_counted == 0) continue;
-    counted_by_[from].push_back(total.share.owner);
-  }
-}
-
-void ListJobsCall::on_answer(PeerId from, const wire::In<wire::Usages>& usages) {
-  for (const auto& [job, usage] : usages.items) usages_[{job, from}] = usage;
-}
-
-std::vector<wire::Route> ListJobsCall::shares_yet_to_count() {
-  std::vector<wire::Route> shares;
-  for (const auto& [id, total] : totals_) {
-    const bool is_listed =
-        total.job != wire::kDatasetJob && jobs_.ledger().living(total.job) != nullptr;
-    if (total.is_counted == 0 && is_listed) shares.push_back(total.share);
-  }
-  return shares;
-}
-
-PeerId ListJobsCall::steward_of(const wire::Route& share) {
-  return cluster_.shares.steward_of(cluster_.shares.learn(share).id);
+void ListJobsCall::start() {
+  if (jobs_.publisher().has_news()) ticket_ = jobs_.publisher().hurry(waiter_);
+  review();
 }
 
 void ListJobsCall::review() {
-  if (!has_heard_members() || (asks_for_records() && !is_out_of_time())) return;
-  std::map<JobId, wire::JobTotal> by_job;
-  std::set<membership::Subject> subjects;
-  for (const wire::JobInfo& job : jobs_.ledger().all_living()) {
-    by_job[job.id].job = job;
-    subjects.insert(subject_of(job, cluster_));
-  }
-  const membership::View& view = cluster_.roster.view();
-  std::vector<Address> missing = unheard();
-  const bool has_all_jobs = cluster_.is_caught_up() && missed(view, {}, missing).empty();
-  for (const wire::Route& share : shares_yet_to_count())
-    missing.push_back(cluster_.peers.address(steward_of(share)));
-  for (const membership::Subject& subject : subjects)
-    std::ranges::copy(missed(view, subject), std::back_inserter(missing));
-  if (!is_out_of_time() && attendance_.is_worth_waiting(missing, age_)) return;
-  for (const wire::ShareTotal& total : std::views::values(totals_)) {
-    const auto job = by_job.find(total.job);
-    if (job == by_job.end()) continue;
-    job->second.objects += total.objects;
-    job->second.bytes += total.bytes;
-  }
-  for (const auto& [whose, usage] : usages_) {
-    if (const auto job = by_job.find(whose.first); job != by_job.end()) job->second.usage += usage;
-  }
-  if (by_job.at(kStandingJob).objects == 0) by_job.erase(kStandingJob);
-  const auto list = std::views::values(by_job);
-  wire::append(outbox(), wire::JobList{tag_, attendance_.gap(missing), has_all_jobs},
-               std::vector<wire::JobTotal>(list.begin(), list.end()));
-  mark_answered();
+  if (asked_) return;
+  if (!jobs_.publisher().has_published(ticket_) && age_ < kBriefly)
+    return jobs_.publisher().wait(waiter_);
+  waiter_.unlink();
+  const auto on_reply = [this](const catalog::Reply& reply) {
+    const auto list = reply.as<wire::JobList>();
+    list ? Call::reply<wire::JobList>(list->items) : fail(reply.error);
+  };
+  asked_ = cluster_.catalog.ask(wire::AskJobTotals{}, catalog::Patience::kTimeout, on_reply);
 }
 
-// The shares that the first page has found are still in this node's table for the later ones.
-void ListRefsCall::start() { next_ == ObjectId{} ? canvass_members() : review(); }
-
-void ListRefsCall::ask(PeerId node) { cluster_.peers.send(node, wire::AskShares{number_, job_}); }
-
-void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::ShareTotals>& totals) {
-  if (is_paging_) return;
-  for (const wire::ShareTotal& total : totals.items)
-    shares_.emplace(total.share.owner, total.share);
+void ListRefsCall::start() {
+  next_ = list_.from;
+  slices_.clear();
+  refs_.clear();
+  lost_.clear();
+  missing_.clear();
+  heard_.clear();
+  has_slices_ = is_confirming_ = needs_verdict_ = false;
+  ++attempt_;
+  read_catalog();
 }
 
-void ListRefsCall::review() {
-  const wire::JobInfo* job = jobs_.ledger().living(job_);
-  if (job != nullptr && age_ >= kAskAfter) awaits_the_down_ = false;
-  if (is_paging_) return;
-  if (job == nullptr) return is_over() ? settle_unknown(job_) : void();
-  subject_ = subject_of(*job, cluster_);
-  if (next_ == ObjectId{}) {
-    if (!has_heard_members()) return;
-    const std::vector<Address> silent = missed(cluster_.roster.view(), subject_);
-    if (!is_out_of_time() && attendance_.is_worth_waiting(silent, age_)) return;
-    missing_ = unheard();
-    missing_.insert(missing_.end(), silent.begin(), silent.end());
+void ListRefsCall::read_catalog() {
+  if (asked_) return;
+  asked_ = cluster_.catalog.ask(wire::ReadShares{list_.job, next_}, catalog::Patience::kTimeout,
+                                [this](const catalog::Reply& reply) { on_slices(reply); });
+}
+
+// Any reading since the call began will do, so a closed share's is kept, and its verdict with it.
+void ListRefsCall::on_slices(const catalog::Reply& reply) {
+  const auto end = reply.as<wire::ReadUpTo>();
+  if (!end) return fail(reply.error);
+  std::deque<Slice> slices;
+  for (Bytes rest = reply.messages; const auto message = wire::take_message(rest);) {
+    const auto said = message->as<wire::ShareSlice>();
+    if (!said) continue;
+    Slice& slice = slices.emplace_back(Slice{*said});
+    for (std::size_t i = 0; i < said->items.size(); ++i)
+      (i < said->saved ? slice.live : slice.freed).add(said->items[i]);
+    slice.live.remove(slice.freed);
+    if (said->share.owner == end->next.owner) slice.end = end->next.number;
   }
-  for (const wire::Route& share : std::views::values(shares_)) jobs_.describe(share, *job);
-  for (const auto& [id, share] : cluster_.shares.all()) {
-    if (share->job.id != job_) continue;
-    share->idle_rounds = 0;
-    if (id >= next_.owner) shares_.emplace(id, share->route());
-  }
-  is_paging_ = true;
-  give_up_at_ = had_gap_ ? kBriefly : std::max(Detector::kVerdictAfter, age_ + 1);
-  ask_for_page();
+  const bool is_same = !slices_.empty() && !slices.empty() &&
+                       slices.front().head.share.owner == slices_.front().head.share.owner;
+  if (is_same && slices_.front().head.is_open == 0) return;
+  const bool is_as_before = is_same && slices.front().head.is_open != 0;
+  if (!is_as_before) ++attempt_;
+  slices_ = std::move(slices);
+  after_slices_ = end->next;
+  has_slices_ = true;
+  if (!is_as_before) ask_for_page();
 }
 
-// A member that is back by the end may have been missed by an earlier page.
-void ListRefsCall::note_the_missed() {
-  if (std::exchange(judged_at_, cluster_.roster.version()) == cluster_.roster.version()) return;
-  std::ranges::copy_if(missed(cluster_.roster.view(), subject_), std::back_inserter(missing_),
-                       [this](const Address& node) { return cluster_.roster.is_absent(node); });
-}
-
+// Once its time is up, a list takes what it can get, to give it with the error.
 void ListRefsCall::ask_for_page() {
-  for (; !shares_.empty(); shares_.erase(shares_.begin())) {
-    if (next_.owner != shares_.begin()->first) next_ = {shares_.begin()->first, 0};
-    if (refs_.size() >= kMostRefsInReply) break;
-    const Share& share = cluster_.shares.learn(shares_.begin()->second);
-    const PeerId steward = cluster_.shares.steward_of(share.id);
+  for (; !slices_.empty(); slices_.pop_front()) {
+    const wire::Route& route = slices_.front().head.share;
+    if (next_.owner != route.owner) next_ = {route.owner, 0};
+    if (refs_.size() >= kMostRefsInReply || lost_.size() >= kMostLostInReply) break;
+    const PeerId steward = cluster_.shares.steward_of(cluster_.shares.learn(route).id);
     const Address& address = cluster_.peers.address(steward);
-    const bool is_in_vain =
-        std::ranges::count(missing_, address) > 0 || (is_short() && cluster_.is_suspect(steward));
-    if (!is_in_vain && age_ < give_up_at_)
-      return cluster_.peers.send(steward, wire::AskRefs{share.route(), number_, next_.number});
-    if (!is_in_vain) give_up_at_ = age_ + (is_short() ? 0 : 1);  // One tick for all the rest.
+    const Ticks last_tick = list_.has_gap != 0 ? kBriefly : impatient_at_ + 1;
+    if (!is_impatient() ||
+        (beats_ < std::max(last_tick, moving_until_) && !cluster_.is_suspect(steward))) {
+      const std::uint64_t attempt = needs_verdict_ && !is_impatient() ? attempt_ : 0;
+      return cluster_.peers.send(steward, wire::AskRefs{route, number_, next_.number, attempt});
+    }
     missing_.push_back(address);
   }
-  const ObjectId next = shares_.empty() ? ObjectId{} : next_;
-  wire::append(outbox(), wire::RefList{tag_, next, attendance_.gap(missing_)}, refs_);
-  mark_answered();
+  if (slices_.empty()) next_ = after_slices_;
+  confirm_losses();
 }
 
-void ListRefsCall::on_tick() {
-  if (!is_paging_) return jobs_.ledger().living(job_) != nullptr ? ask_the_unheard() : void();
-  jobs_.ledger().living(job_) == nullptr ? fail_as_ended() : ask_for_page();
+// `plasmid top` lists the datasets, and must show something whatever the timeout.
+Ticks ListRefsCall::patience() const {
+  const Duration brief = brief_timeout(context_.settings);
+  const Duration timeout = list_.job == wire::kDatasetJob ? brief : context_.settings.timeout;
+  return ticks_length(timeout, Detector::kVerdictAfter - 1) / tick_length(brief);
 }
 
-// An heir knows only what the members that it has counted hold.
-void ListRefsCall::on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& page) {
-  if (!is_paging_ || page.from != next_) return;
-  if (page.counted != 0 && page.counted != cluster_.roster.present_lives() && !is_short()) return;
-  if (page.counted != 0) note_the_missed();
-  refs_.insert(refs_.end(), page.items.begin(), page.items.end());
-  if (page.next <= next_.number) shares_.erase(next_.owner);
-  next_.number = page.next;
-  if (page.next != 0)
-    give_up_at_ = std::max(give_up_at_, age_ + (is_short() ? kAskAfter : Detector::kVerdictAfter));
+void ListRefsCall::on_beat() {
+  ++beats_;
+  if (!has_slices_ || is_confirming_) return;
+  if (!heard_.empty()) return start();
+  if (!std::exchange(has_moved_, false) && !is_impatient()) read_catalog();
   ask_for_page();
+}
+
+// Returns the number up to which the page has been judged.
+std::uint64_t ListRefsCall::find_losses(const wire::In<wire::RefPage>& page,
+                                        std::vector<Ref>& lost) const {
+  const Slice& slice = slices_.front();
+  std::uint64_t end = std::min(page.next > next_.number ? page.next : UINT64_MAX, slice.end);
+  if (page.is_founder == 0) {
+    Set<std::uint64_t> recorded;
+    for (const Ref& ref : page.items) recorded.insert(ref.id.number);
+    for (auto number = slice.live.next(next_.number); number && *number < end;
+         number = slice.live.next(*number + 1)) {
+      if (recorded.contains(*number)) continue;
+      lost.push_back(handle_for(slice.head.share, *number));
+      if (lost.size() == kMostLostInReply) end = *number + 1;
+    }
+    if (end == UINT64_MAX && slice.head.doubt != 0)
+      lost.push_back(handle_for(slice.head.share, slice.head.doubt));
+  }
+  for (const Ref& ref : page.items.last(page.lost)) {
+    if (ref.id.number < end && !slice.freed.contains(ref.id.number)) lost.push_back(ref);
+  }
+  return end;
+}
+
+// A steward that knows other members than this node may have missed their copies.
+void ListRefsCall::on_answer(PeerId from, const wire::In<wire::RefPage>& page) {
+  if (slices_.empty() || is_confirming_ || !heard_.empty() || page.from != next_ ||
+      page.lost > page.items.size())
+    return;
+  const Slice& slice = slices_.front();
+  std::vector<Ref> lost;
+  const std::uint64_t end = find_losses(page, lost);
+  const bool lacks_founder = slice.head.is_open != 0 && page.is_founder == 0;
+  const bool is_verdict = page.attempt == attempt_ && page.lives == cluster_.roster.present_lives();
+  if (lacks_founder || (!lost.empty() && !is_verdict)) {
+    if (lacks_founder) jobs_.closer().look();
+    if (!is_impatient())
+      return lacks_founder || std::exchange(needs_verdict_, true) ? void() : ask_for_page();
+    missing_.push_back(lacks_founder               ? slice.head.share.node
+                       : page.awaited != Address{} ? page.awaited
+                                                   : cluster_.peers.address(from));
+    lost.clear();
+  }
+  std::ranges::copy_if(
+      page.items.first(page.items.size() - page.lost), std::back_inserter(refs_),
+      [&](const Ref& ref) { return ref.id.number < end && !slice.freed.contains(ref.id.number); });
+  lost_.insert(lost_.end(), lost.begin(), lost.end());
+  go_on_from(end);
+}
+
+void ListRefsCall::go_on_from(std::uint64_t number) {
+  asked_ = {};
+  has_moved_ = true;
+  next_.number = number;
+  if (number == slices_.front().end) {
+    slices_.pop_front();
+    needs_verdict_ = false;
+  } else if (is_impatient()) {
+    moving_until_ = beats_ + kAskAfter;
+  } else {
+    impatient_at_ = beats_ + patience();
+  }
+  ask_for_page();
+}
+
+// The objects may have been freed since the catalog was read. And a node that is cut off from the
+// others finds everything lost, which its user would then free.
+void ListRefsCall::confirm_losses() {
+  if (lost_.empty()) return finish_part();
+  is_confirming_ = true;
+  std::map<std::uint64_t, Address> down;
+  for (const auto& [address, member] : cluster_.roster.view().members()) {
+    if (member.state() == membership::State::kDown)
+      down.emplace(member.record.incarnation, address);
+  }
+  const auto lives = std::views::keys(down);
+  hearing_ = cluster_.catalog.ask(wire::AskHeard{}, std::vector(lives.begin(), lives.end()),
+                                  catalog::Patience::kForever, [this, down](const auto& reply) {
+                                    const auto heard = reply.template as<wire::Company>();
+                                    if (!heard) return fail(reply.error);
+                                    for (const std::uint64_t life : heard->items)
+                                      heard_.push_back(down.at(life));
+                                  });
+  std::map<OwnerId, std::vector<std::uint64_t>> by_share;
+  for (const Ref& ref : lost_) by_share[ref.id.owner].push_back(ref.id.number);
+  std::vector<wire::ShareRun> runs;
+  for (const auto& [share, numbers] : by_share) {
+    for (const NumberSet::Run& run : NumberSet::of(numbers).runs()) runs.push_back({share, run});
+  }
+  asked_ = cluster_.catalog.ask(wire::AskUnfreed{list_.job}, runs, catalog::Patience::kTimeout,
+                                [this](const catalog::Reply& reply) { on_unfreed(reply); });
+}
+
+// Just after a heal, the view may be behind the catalog.
+void ListRefsCall::on_unfreed(const catalog::Reply& reply) {
+  const auto unfreed = reply.as<wire::SavedNumbers>();
+  if (!unfreed) return fail(reply.error);
+  std::map<OwnerId, NumberSet> by_share;
+  for (const auto& [share, run] : unfreed->items) by_share[share].add(run);
+  std::erase_if(lost_,
+                [&](const Ref& ref) { return !by_share[ref.id.owner].contains(ref.id.number); });
+  if (!lost_.empty() && !heard_.empty()) {
+    is_confirming_ = false;
+    if (beats_ + 1 < impatient_at_ && list_.has_gap == 0) return;
+    missing_.insert(missing_.end(), heard_.begin(), heard_.end());
+    lost_.clear();
+  }
+  finish_part();
+}
+
+void ListRefsCall::finish_part() {
+  refs_.insert(refs_.end(), lost_.begin(), lost_.end());
+  wire::append(outbox(), wire::RefList{tag_, next_, lost_.size(), wire::Gap::without(missing_)},
+               refs_);
+  mark_answered();
 }
 
 }  // namespace plasmid::jobs

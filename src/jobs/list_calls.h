@@ -1,85 +1,78 @@
-// Workers' listings of jobs, and of one job's objects.
+// Workers' listings of jobs, and of one job's objects. journal/whole-lists.md has the argument.
 #pragma once
 
-#include "cluster/detector/attendance.h"
+#include <deque>
+#include <vector>
+
 #include "jobs/calls.h"
+#include "jobs/publisher.h"
 
 namespace plasmid::jobs {
 
-// Both listings first ask the members which shares there are. The holders of a share name it too,
-// so one whose steward has just died is waited for, and not left out.
-class ListCall : public Call {
+// This node publishes its own news first, so that a program sees the counts of its own puts.
+class ListJobsCall final : public Call {
  public:
   using Call::Call;
 
-  using Call::on_answer;
-  void on_answer(PeerId from, const wire::JobsDigest& said) override;
-  void on_refused(PeerId node) final;
-
- protected:
-  // False while the members are worth waiting for. It asks those that are new.
-  bool has_heard_members();
-  void ask_the_unheard();
-  std::vector<Address> unheard() const;
-  bool is_out_of_time() const;
-
-  Attendance attendance_{cluster_.roster};
-};
-
-class ListJobsCall final : public ListCall {
- public:
-  using ListCall::ListCall;
-
-  void start() override { canvass_members(); }
-  using Call::on_answer;
-  void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
-  void on_answer(PeerId from, const wire::In<wire::Usages>& usages) override;
-  void on_answer(PeerId from, const wire::JobsDigest& said) override;
+  void start() override;
 
  private:
-  void ask(PeerId node) override;
   void review() override;
-  void on_tick() override;
 
-  std::vector<wire::Route> shares_yet_to_count();
-  PeerId steward_of(const wire::Route& share);
-  bool asks_for_records();
-
-  std::map<PeerId, std::uint64_t> digests_;
-  Set<PeerId> asked_for_records_;
-  std::map<OwnerId, wire::ShareTotal> totals_;
-  std::map<PeerId, std::vector<OwnerId>> counted_by_;       // Void once that node is asked again.
-  std::map<std::pair<JobId, PeerId>, wire::Usage> usages_;  // A node may answer twice.
+  Publisher::Waiter waiter_{.wake = [this] { review(); }};
+  std::uint64_t ticket_ = 0;
 };
 
-class ListRefsCall final : public ListCall {
+// One part of a list. The catalog says which numbers are saved, and each share's steward gives
+// their refs. Only the founder can speak for an open share.
+class ListRefsCall final : public Call {
  public:
   ListRefsCall(Worker& worker, wire::Tag tag, const wire::ListRefs& list)
-      : ListCall(worker, tag), job_(list.job), next_(list.from), had_gap_(list.has_gap != 0) {}
+      : Call(worker, tag), list_(list) {}
 
   void start() override;
-  using ListCall::on_answer;
-  void on_answer(PeerId from, const wire::In<wire::ShareTotals>& totals) override;
+  using Call::on_answer;
   void on_answer(PeerId from, const wire::In<wire::RefPage>& page) override;
 
  private:
-  void ask(PeerId node) override;
-  void review() override;
-  void on_tick() override;
-  void ask_for_page();
-  void note_the_missed();
-  bool is_short() const { return had_gap_ || !missing_.empty(); }
+  struct Slice {
+    wire::ShareSlice head;
+    NumberSet live{};
+    NumberSet freed{};
+    std::uint64_t end = UINT64_MAX;  // The catalog has said nothing of later numbers.
+  };
 
-  JobId job_;
+  void review() override {}
+  void on_beat() override;
+  Ticks patience() const;
+  void read_catalog();
+  void on_slices(const catalog::Reply& reply);
+  void ask_for_page();
+  bool is_impatient() const { return list_.has_gap != 0 || beats_ >= impatient_at_; }
+  std::uint64_t find_losses(const wire::In<wire::RefPage>& page, std::vector<Ref>& lost) const;
+  void go_on_from(std::uint64_t number);
+  void confirm_losses();
+  void on_unfreed(const catalog::Reply& reply);
+  void finish_part();
+
+  const wire::ListRefs list_;
   ObjectId next_;
-  bool had_gap_;
-  bool is_paging_ = false;
-  Ticks give_up_at_ = 0;  // On the page that is awaited.
-  membership::Subject subject_;
-  std::vector<Address> missing_;
-  std::uint64_t judged_at_ = 0;            // The version of the roster that `missing_` covers.
-  std::map<OwnerId, wire::Route> shares_;  // Those that are left.
+  ObjectId after_slices_;
+  std::deque<Slice> slices_;
+  bool has_slices_ = false;
+  bool is_confirming_ = false;
+  bool has_moved_ = false;      // In this beat.
+  bool needs_verdict_ = false;  // For the next page.
+  std::uint64_t attempt_ =
+      0;  // It rises when the catalog may have more than an earlier verdict saw.
+  Ticks beats_ = 0;
+  Ticks impatient_at_ = patience();
+  Ticks moving_until_ = 0;  // A long share is worth its next page even then.
   std::vector<Ref> refs_;
+  std::vector<Ref> lost_;
+  std::vector<Address> missing_;
+  std::vector<Address> heard_;  // Members that this node has down, and the catalog hears.
+  catalog::Pending hearing_;
 };
 
 }  // namespace plasmid::jobs

@@ -6,59 +6,22 @@ namespace plasmid::jobs {
 
 void MissedFrees::look_for(const ObjectId& id, Leases::Waiter& waiter) {
   const bool is_known = cluster_.shares.is_freed(id);
-  if (!is_known && (rounds_.empty() || rounds_.back().tag != 0)) rounds_.emplace_back();
+  if (!is_known && (rounds_.empty() || rounds_.back().is_asked)) rounds_.emplace_back();
   Round& round = is_known ? known_ : rounds_.back();
   round.objects.push_back(id);
   waiter.unlink();
   round.waiters.push_back(waiter);
-  has_work_ = true;
 }
 
-void MissedFrees::begin(Round& round) {
-  round.tag = cluster_.next_tag();
-  round.age = 0;
-  Map<Address, std::vector<PeerId>> recorders;
-  for (const ObjectId& id : round.objects) {
-    const Share* share = cluster_.shares.find(id.owner);
-    if (share == nullptr || share->is_freed(id.number)) continue;
-    const auto [nodes, is_new] = recorders.try_emplace(share->owner_node);
-    if (is_new) nodes->second = cluster_.shares.recorders_that_stayed(share->owner_node);
-    for (const PeerId node : nodes->second) {
-      Question& question = round.awaited[node];
-      question.objects.push_back(id);
-      if (wire::is_made_by_worker(share->job.id)) question.jobs.insert(share->job.id);
-    }
-  }
-  for (auto& [node, question] : round.awaited) ask(node, question, round.tag);
-}
-
-void MissedFrees::ask(PeerId node, Question& question, wire::Tag tag) {
-  question.asked_at = cluster_.context.now;
-  for (const JobId job : question.jobs) cluster_.peers.send(node, wire::AskJob{0, job});
-  for_each_part(question.objects, wire::kMostItems, [&](auto part) {
-    cluster_.peers.send(node, wire::Seek{0, &part.back() == &question.objects.back() ? tag : 0},
-                        part);
-  });
-}
-
-void MissedFrees::on_recorded(PeerId from, wire::Tag tag) {
-  for (Round& round : rounds_) {
-    if (round.tag == tag && round.awaited.erase(from) > 0) has_work_ = true;
-  }
-}
-
-void MissedFrees::on_refused(PeerId node) {
-  for (Round& round : rounds_) has_work_ = round.awaited.erase(node) > 0 || has_work_;
+// A node that has been away itself may not have dialed the catalog yet.
+bool MissedFrees::is_catalog_long_away() const {
+  const Context& context = cluster_.context;
+  const Time since = std::max(cluster_.catalog.away_since(), cluster_.membership().lapsed_at());
+  return since <= context.now - (context.settings.timeout / 2);
 }
 
 void MissedFrees::tick() {
-  for (Round& round : rounds_) {
-    has_work_ = true;
-    ++round.age;
-    for (auto& [node, question] : round.awaited) {
-      if (cluster_.must_repeat(node, question.asked_at)) ask(node, question, round.tag);
-    }
-  }
+  for (Round& round : rounds_) round.is_over = round.is_over || ++round.age >= kAskAfter;
 }
 
 void MissedFrees::end(Round& round) {
@@ -74,18 +37,20 @@ void MissedFrees::end(Round& round) {
   while (!waiters.empty()) take_front(waiters).on_renewed();
 }
 
-// Until this node has caught up, its view may name the wrong recorders.
+bool MissedFrees::has_work() const {
+  return !known_.objects.empty() ||
+         (!rounds_.empty() && (rounds_.front().is_over || !rounds_.back().is_asked));
+}
+
 void MissedFrees::flush() {
-  if (!std::exchange(has_work_, false)) return;
-  std::list<Round> over;
-  for (auto next = rounds_.begin(); next != rounds_.end();) {
-    const auto round = next++;
-    const bool is_late = round->age >= kAskAfter;
-    const bool may_ask = cluster_.is_caught_up() || (is_late && !cluster_.shares.is_out_of_touch());
-    if (round->tag == 0 && may_ask) begin(*round);
-    if (round->age >= kAskAfter || (round->tag != 0 && round->awaited.empty()))
-      over.splice(over.end(), rounds_, round);
+  if (!has_work()) return;
+  if (!rounds_.empty() && !std::exchange(rounds_.back().is_asked, true)) {
+    for (const ObjectId& id : rounds_.back().objects) frees_.to_check().add(id.owner);
+    frees_.to_check().await(rounds_.back());
   }
+  std::list<Round> over;
+  while (!rounds_.empty() && (rounds_.front().is_over || is_catalog_long_away()))
+    over.splice(over.end(), rounds_, rounds_.begin());
   end(known_);
   for (Round& round : over) end(round);
 }

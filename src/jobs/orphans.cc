@@ -53,9 +53,7 @@ void Orphans::on_described(const Share& share) {
 }
 
 void Orphans::note_open_uses() {
-  const Context& context = cluster_.context;
-  if (!ledger_.has_living() || noted_at_ > context.now - context.length_of(kBriefly)) return;
-  noted_at_ = context.now;
+  if (!ledger_.has_living()) return;
   ledger_.note_connected_creators();
   for (const auto& [id, worker] : cluster_.tools.workers) {
     for (const auto& [owner, count] : worker->views().by_owner()) on_use(owner);
@@ -66,54 +64,50 @@ void Orphans::note_open_uses() {
   }
 }
 
-// What is open is noted only once a round, and the neighbours may be half a round behind that.
 bool Orphans::is_orphan(JobId job) const {
-  return ledger_.unused_for(job) >
-         round_length(cluster_.context.settings) * ((2 * kRoundsInOrphanTime) + 3) / 2;
+  return ledger_.unused_for(job) > round_length(cluster_.context.settings) * kRoundsInOrphanTime;
 }
 
-// A few jobs at a time, since each costs a message to every member.
+// A shortage may last, so a search that finds nothing is not repeated at once.
+std::vector<JobId> Orphans::find_suspects() {
+  const Context& context = cluster_.context;
+  if (context.now < looks_at_) return {};
+  std::vector<JobId> jobs =
+      ledger_.unused_for_over(round_length(context.settings) * kRoundsInOrphanTime);
+  std::erase_if(jobs, [this](JobId job) {
+    return std::ranges::none_of(ledger_.shares_of(job),
+                                [this](OwnerId id) { return cluster_.store.holds_any_of(id); });
+  });
+  if (jobs.empty()) looks_at_ = context.now + (round_length(context.settings) / 64);
+  jobs.resize(std::min(jobs.size(), wire::kMostJobsAtOnce));
+  return jobs;
+}
+
 void Orphans::on_shortage() {
-  constexpr std::size_t kMostSuspects = 64;
-  if (tag_ != 0 || has_work()) return;
-  for (const auto& [id, share] : cluster_.shares.all()) {
-    if (!is_orphan(share->job.id) || !cluster_.store.holds_any_of(id)) continue;
-    if (!cluster_.shares.is_absent(share->job.creator_node))
-      awaited_.insert(cluster_.peers.id_of(share->job.creator_node));
-    suspects_.insert(share->job.id);
-    if (suspects_.size() == kMostSuspects) break;
+  if (uses_ || has_work() || !cluster_.catalog.is_connected()) return;
+  const std::vector<JobId> suspects = find_suspects();
+  if (suspects.empty()) return;
+  std::vector<std::uint64_t> lives;
+  for (const PeerId node : cluster_.everyone()) {
+    if (const Life life = cluster_.life_of(node); life.incarnation != 0)
+      lives.push_back(life.incarnation);
   }
-  if (suspects_.empty()) return;
-  for (const auto& [address, member] : cluster_.roster.view().members()) {
-    if ((member.is_heard_of() || member.counts()) && !member.is_absent())
-      awaited_.insert(cluster_.peers.id_of(address));
-  }
-  awaited_.erase(kSelf);
-  tag_ = cluster_.next_tag();
-  age_ = 0;
-  for (const PeerId node : awaited_) {
-    for (const JobId job : suspects_)
-      cluster_.peers.send(node, wire::AskJob{job == *suspects_.rbegin() ? tag_ : 0, job});
-  }
-  conclude_if_answered();
+  are_members_heard_ = false;
+  asked_at_ = cluster_.context.now;
+  members_ = cluster_.catalog.ask(wire::AskHeard{}, lives, catalog::Patience::kTimeout,
+                                  [this, count = lives.size()](const catalog::Reply& reply) {
+                                    const auto heard = reply.as<wire::Company>();
+                                    are_members_heard_ = heard && heard->items.size() == count;
+                                  });
+  uses_ = ledger_.refresh(suspects, [this, suspects](const catalog::Reply& reply) {
+    if (reply.failure || !are_members_heard_) return;
+    for (const JobId job : suspects) {
+      if (is_orphan(job)) std::ranges::copy(ledger_.shares_of(job), std::back_inserter(doomed_));
+    }
+  });
 }
 
-void Orphans::on_recorded(PeerId from, wire::Tag tag) {
-  if (tag == tag_ && awaited_.erase(from) > 0) conclude_if_answered();
-}
-
-// The answers were records, which the Ledger has merged.
-void Orphans::conclude_if_answered() {
-  if (!awaited_.empty()) return;
-  for (const auto& [id, share] : cluster_.shares.all()) {
-    if (suspects_.contains(share->job.id)) doomed_.push_back(id);
-  }
-  suspects_.clear();
-  tag_ = 0;
-}
-
-// A holder names the job with the first bytes, but a read may wait long for those. A question that
-// has grown old is put anew if room is still short.
+// A holder names the job with the first bytes, but a read may wait long for those.
 void Orphans::tick() {
   for (auto next = nameless_.begin(); next != nameless_.end();) {
     const Share* share = cluster_.shares.find(next->first);
@@ -122,19 +116,16 @@ void Orphans::tick() {
       cluster_.shares.send_description(cluster_.shares.steward_of(share->id), *share);
     next = share == nullptr || age > kTicksPerTimeout ? nameless_.erase(next) : std::next(next);
   }
-  if (tag_ == 0 || ++age_ < kConnectWithin) return;
-  suspects_.clear();
-  awaited_.clear();
-  tag_ = 0;
 }
 
-// To its stewards this is like a crash of the holder, and not like a free. After a pause the
-// answers are stale.
+// To its stewards this is like a crash of the holder, and not like a free. The catalog's answer
+// soon grows stale.
 void Orphans::drop_some() {
   const OwnerId id = doomed_.back();
   const Share* share = cluster_.shares.find(id);
-  if (share == nullptr || !is_orphan(share->job.id) || !cluster_.is_caught_up())
-    return doomed_.pop_back();
+  const bool is_stale =
+      asked_at_ < cluster_.context.now - cluster_.context.length_of(kConnectWithin);
+  if (share == nullptr || !is_orphan(share->job.id) || is_stale) return doomed_.pop_back();
   std::vector<ObjectId> ids;
   const auto next = cluster_.store.for_some_copies_of(
       id, 0, 1, [&](const Copy& copy) { ids.push_back(copy.id); });

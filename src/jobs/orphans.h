@@ -1,8 +1,8 @@
 // The jobs that nobody has used for --orphan-time, whose copies give way in place of a StoreFull.
 //
-// Each node notes its own workers' uses in its Ledger: every call, and once a round all that is
-// still open. A holder's Ledger may be behind, so it asks every member just before it drops
-// anything, and drops nothing while one that is up has yet to answer.
+// Each node reports its own workers' uses to the catalog: every call, and once a round all that is
+// still open. A holder asks the catalog just before it drops anything, and drops nothing while a
+// member that is up cannot report.
 #pragma once
 
 #include <set>
@@ -20,13 +20,12 @@ class Orphans {
   Request::Uses on_request(OwnerId worker, const wire::Message& message);
   void on_use(OwnerId owner);
   void on_described(const Share& share);
-  // Notes all that is open here. That is due once a round, and before an answer to another node.
+  // Notes all that is open here. That is due once a round.
   void note_open_uses();
 
   void on_shortage();
-  void on_recorded(PeerId from, wire::Tag tag);
   void tick();
-  bool needs_ticks() const { return tag_ != 0 || !nameless_.empty(); }
+  bool needs_ticks() const { return !nameless_.empty(); }
   void drop_some();
   bool has_work() const { return !doomed_.empty(); }
 
@@ -38,18 +37,18 @@ class Orphans {
 
   bool is_orphan(JobId job) const;
   void on_use(Share& share, OwnerId worker = {});
-  void conclude_if_answered();
+  std::vector<JobId> find_suspects();
 
   Cluster& cluster_;
   Ledger& ledger_;
   std::map<OwnerId, Nameless> nameless_;  // Shares that were used, and have no job yet.
   std::uint64_t requests_ = 0;
-  Time noted_at_ = Time::min();
+  Time looks_at_ = Time::min();
   // The open question.
-  wire::Tag tag_ = 0;
-  std::set<JobId> suspects_;
-  std::set<PeerId> awaited_;
-  Ticks age_ = 0;
+  catalog::Pending members_;
+  catalog::Pending uses_;
+  bool are_members_heard_ = false;
+  Time asked_at_{};
   std::vector<OwnerId> doomed_;  // Their copies are being dropped.
 };
 

@@ -10,15 +10,48 @@ Reports::Feed* Reports::Held::feed_to(PeerId node) {
   return found == feeds.end() ? nullptr : &*found;
 }
 
+Reports::Feed& Reports::begin_feed(OwnerId id, Held& held, PeerId to) {
+  end_feed(id, held, to);
+  by_target_[cluster_.life_of(to)].insert(id);
+  return held.feeds.emplace_back(Feed{cluster_.life_of(to)});
+}
+
+void Reports::end_feed(OwnerId id, Held& held, PeerId to) {
+  const Feed* feed = held.feed_to(to);
+  if (feed == nullptr) return;
+  const auto target = by_target_.find(feed->to);
+  target->second.erase(id);
+  if (target->second.empty()) by_target_.erase(target);
+  held.feeds.erase(held.feeds.begin() + (feed - held.feeds.data()));
+}
+
+void Reports::file_under(OwnerId id, Held& held, std::optional<Address> founder) {
+  const std::optional<Address> before = std::exchange(held.founder, founder);
+  if (before == founder) return;
+  if (before) {
+    by_founder_.at(*before).shares.erase(id);
+    if (by_founder_.at(*before).shares.empty()) by_founder_.erase(*before);
+  }
+  if (!founder) return;
+  by_founder_.try_emplace(*founder, Founder{cluster_.shares.steward_at(*founder)})
+      .first->second.shares.insert(id);
+}
+
+void Reports::set_unreached(Share& share, PeerId steward) {
+  if (share.unreached != steward) acted_for_.insert(share.id);
+  cluster_.shares.set_unreached(share, steward);
+}
+
 // The node that made a share knows that nobody had a copy then, so a first copy needs no roll call.
 Reports::Feed& Reports::feed_to_steward(OwnerId id, Held& held) {
   const PeerId steward = cluster_.shares.steward_of(id);
+  file_under(id, held, cluster_.shares.find(id)->owner_node);
   const bool is_new = std::exchange(held.steward, steward) != steward;
   if (Feed* feed = held.feed_to(steward)) {
     feed->must_speak = feed->must_speak || is_new;  // It may have resigned since it last heard.
     return *feed;
   }
-  Feed& feed = held.feeds.emplace_back(Feed{cluster_.life_of(steward)});
+  Feed& feed = begin_feed(id, held, steward);
   const bool is_owner = cluster_.peers.address(steward) == cluster_.shares.find(id)->owner_node;
   if (is_owner && !held.has_had_copies) {
     feed.term = wire::kFirstTerm;
@@ -146,12 +179,9 @@ void Reports::on_roll_call(PeerId from, const wire::RollCall& call) {
   const OwnerId id = call.share.owner;
   Held& held = held_[id];
   Feed* feed = held.feed_to(from);
-  if (feed == nullptr) feed = &held.feeds.emplace_back();
-  if (feed->term != call.term) {
-    *feed = {.to = cluster_.life_of(from),
-             .term = call.term,
-             .from = call.window.first,
-             .window = call.window};
+  if (feed == nullptr || feed->term != call.term) {
+    feed = &begin_feed(id, held, from);
+    *feed = {.to = feed->to, .term = call.term, .from = call.window.first, .window = call.window};
     feed->is_anew = held.has_had_copies;
     feed->is_to_heir = call.is_founder == 0;
     const Share& share = *cluster_.shares.find(id);
@@ -168,13 +198,10 @@ void Reports::on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted) 
   Feed* feed = held == nullptr ? nullptr : held->feed_to(from);
   if (feed == nullptr || feed->tag != noted.tag) return;
   Share& share = *cluster_.shares.find(noted.share);
-  feed->unanswered_for = feed->ask_recorders_at = 0;
-  if (from == share.unreached) cluster_.shares.set_unreached(share, kSelf);
+  feed->unanswered_for = 0;
+  if (from == share.unreached) set_unreached(share, kSelf);
   cluster_.tools.transfer.drop_freed(noted.share, noted.items);
-  if (noted.is_steward == 0) {
-    std::erase_if(held->feeds, [&](const Feed& other) { return other.to.node == from; });
-    return;
-  }
+  if (noted.is_steward == 0) return end_feed(noted.share, *held, from);
   for (const std::uint64_t number : std::exchange(feed->sent, {})) {
     if (!share.damaged.contains(number) || !share.changes.empty()) continue;
     if (std::ranges::count(feed->changes, number) == 0) share.damaged.erase(number);
@@ -205,18 +232,39 @@ bool Reports::have_stewards() {
 }
 
 void Reports::forget(OwnerId id) {
+  Held* held = find_in(held_, id);
+  if (held == nullptr) return;
+  while (!held->feeds.empty()) end_feed(id, *held, held->feeds.back().to.node);
+  file_under(id, *held, std::nullopt);
   held_.erase(id);
+  acted_for_.erase(id);
   busy_.erase(id);
   pressing_.erase(id);
 }
 
-void Reports::on_new_view() {
-  for (auto& [id, held] : held_) {
-    std::erase_if(held.feeds, [this](const Feed& feed) { return !cluster_.is_present(feed.to); });
-    Share& share = *cluster_.shares.find(id);
-    if (held.feed_to(share.unreached) == nullptr) cluster_.shares.set_unreached(share, kSelf);
-    if (held.has_had_copies && feed_to_steward(id, held).must_speak) send(id);
+void Reports::follow_view(OwnerId id) {
+  Held& held = held_.at(id);
+  for (std::size_t index = held.feeds.size(); index-- > 0;) {
+    if (!cluster_.is_present(held.feeds[index].to)) end_feed(id, held, held.feeds[index].to.node);
   }
+  Share& share = *cluster_.shares.find(id);
+  if (held.feed_to(share.unreached) == nullptr) set_unreached(share, kSelf);
+  if (share.unreached != kSelf) acted_for_.insert(id);
+  if (held.has_had_copies && feed_to_steward(id, held).must_speak) send(id);
+}
+
+// A stand-in for a founder's address may be resolved at any time.
+void Reports::on_new_view() {
+  std::set<OwnerId> touched = std::exchange(acted_for_, {});
+  for (const auto& [life, ids] : by_target_) {
+    if (!cluster_.is_present(life)) touched.insert(ids.begin(), ids.end());
+  }
+  for (auto& [address, founder] : by_founder_) {
+    const PeerId steward = cluster_.shares.steward_at(address);
+    if (std::exchange(founder.steward, steward) != steward || wire::is_stand_in(address))
+      touched.insert(founder.shares.begin(), founder.shares.end());
+  }
+  for (const OwnerId id : touched) follow_view(id);
 }
 
 void Reports::flush() {
@@ -225,21 +273,11 @@ void Reports::flush() {
   for (const OwnerId id : std::exchange(pressing_, {})) send(id);
 }
 
-// A free may have passed over these copies. The steward would say so, but its heir only after a
-// timeout, and one whose connections keep breaking never. Copies that came later were not fetched
-// before that free, so the oldest are enough.
-void Reports::ask_recorders(const Share& share, Feed& feed) {
-  if (feed.sent.empty() || feed.unanswered_for < feed.ask_recorders_at) return;
-  if (!feed.is_repeated && !cluster_.is_suspect(feed.to.node)) return;
-  feed.ask_recorders_at = feed.unanswered_for + (kTicksPerTimeout / 2);
-  std::vector<ObjectId> ids;
-  for (const auto* numbers : {&feed.sent, &feed.changes}) {
-    for (const std::uint64_t number : *numbers | std::views::take(wire::kMostItems - ids.size()))
-      ids.push_back({share.id, number});
-  }
-  for (const PeerId node : cluster_.shares.recorders_of(share.owner_node)) {
-    if (node != feed.to.node) cluster_.peers.send(node, wire::Seek{0}, ids);
-  }
+// A free may have passed over the copies here. The steward would say so, but its heir only after a
+// timeout, and one whose connections keep breaking never.
+void Reports::ask_for_frees(Share& share, const Feed& feed) {
+  if (feed.tag != 0 && (feed.is_repeated || cluster_.is_suspect(feed.to.node)))
+    frees_.check_now_and_then(share);
 }
 
 // An heir cannot repair what it has never heard of, nor any steward a dataset whose holders it does
@@ -254,19 +292,25 @@ bool Reports::may_act_for(const Feed& feed, const Share& share) const {
                                 !membership.is_congested(cluster_.peers.address(feed.to.node));
   return (wire::has_images(share.id) || is_cut_from_heir) && feed.to.node == share.steward &&
          (cluster_.store.primary_bytes_of(share.id) > 0 ||
-          std::ranges::count(cluster_.shares.recorders_of(share.owner_node), kSelf) > 0);
+          std::ranges::count(cluster_.shares.ranking_of(share.owner_node), kSelf) > 0);
 }
 
 // No view tells of a stranger's restart, or of its death.
 void Reports::on_reset(PeerId node, Cause cause) {
   const bool is_stranger = cluster_.life_of(node).incarnation == 0;
-  for (auto& [id, held] : held_) {
-    if (!is_stranger && !wire::has_images(id)) continue;
-    if (held.feed_to(node) == nullptr || !cluster_.store.holds_any_of(id)) continue;
+  std::vector<OwnerId> ids;
+  for (auto target = by_target_.lower_bound({node, 0});
+       target != by_target_.end() && target->first.node == node; ++target) {
+    std::ranges::copy_if(target->second, std::back_inserter(ids),
+                         [&](OwnerId id) { return is_stranger || wire::has_images(id); });
+  }
+  for (const OwnerId id : ids) {
+    Held& held = held_.at(id);
+    if (!cluster_.store.holds_any_of(id)) continue;
     Share& share = *cluster_.shares.find(id);
     const bool may_act = may_act_for(*held.feed_to(node), share);
     if (may_act) held.feed_to(node)->must_speak = true;  // An answer ends the acting.
-    if (may_act && cause == Cause::kRefused) cluster_.shares.set_unreached(share, node);
+    if (may_act && cause == Cause::kRefused) set_unreached(share, node);
     if (may_act || is_stranger) check_in(id);
     if (may_act) send(id);
   }
@@ -278,10 +322,10 @@ void Reports::tick() {
     Held& held = held_.at(id);
     bool must_send = is_time || held.feed_to(cluster_.shares.steward_of(id)) == nullptr;
     for (Feed& feed : held.feeds) {
-      ask_recorders(*cluster_.shares.find(id), feed);
+      ask_for_frees(*cluster_.shares.find(id), feed);
       if (feed.tag != 0 && ++feed.unanswered_for % kTicksPerTimeout == 0) {
         Share& share = *cluster_.shares.find(id);
-        if (may_act_for(feed, share)) cluster_.shares.set_unreached(share, feed.to.node);
+        if (may_act_for(feed, share)) set_unreached(share, feed.to.node);
       }
       if (feed.tag == 0 || !cluster_.must_repeat(feed.to.node, feed.sent_at)) continue;
       for (const std::uint64_t number : std::exchange(feed.sent, {})) add_change(feed, number);

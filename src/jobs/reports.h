@@ -11,13 +11,13 @@
 #include <set>
 #include <vector>
 
-#include "jobs/cluster.h"
+#include "jobs/frees.h"
 
 namespace plasmid::jobs {
 
 class Reports {
  public:
-  explicit Reports(Cluster& cluster) : cluster_(cluster) {}
+  Reports(Cluster& cluster, Frees& frees) : cluster_(cluster), frees_(frees) {}
 
   // Takes the share's changes.
   void on_changed(Share& share);
@@ -57,7 +57,6 @@ class Reports {
     wire::Tag tag = 0;
     Time sent_at{};
     Ticks unanswered_for = 0;
-    Ticks ask_recorders_at = 0;  // By that count.
     std::vector<std::uint64_t> sent{};
   };
   struct Held {
@@ -65,22 +64,37 @@ class Reports {
 
     std::vector<Feed> feeds;
     PeerId steward{};
+    std::optional<Address> founder;  // Its key in `by_founder_`.
     bool has_had_copies = false;
+  };
+  struct Founder {
+    PeerId steward{};
+    Set<OwnerId> shares{};
   };
 
   Feed& feed_to_steward(OwnerId id, Held& held);
+  Feed& begin_feed(OwnerId id, Held& held, PeerId to);
+  void end_feed(OwnerId id, Held& held, PeerId to);
+  void file_under(OwnerId id, Held& held, std::optional<Address> founder);
+  void set_unreached(Share& share, PeerId steward);
+  void follow_view(OwnerId id);
   static void add_change(Feed& feed, std::uint64_t number);
   bool may_act_for(const Feed& feed, const Share& share) const;
   void list_some(OwnerId id, Feed& feed);
-  void ask_recorders(const Share& share, Feed& feed);
+  void ask_for_frees(Share& share, const Feed& feed);
   void send(OwnerId id);
   void send(Share& share, Feed& feed);
   wire::Holding describe(const Share& share, std::uint64_t number) const;
 
   Cluster& cluster_;
+  Frees& frees_;
   Map<OwnerId, Held> held_;
-  std::set<OwnerId> busy_;      // A feed of theirs has news, or an open message.
-  std::set<OwnerId> pressing_;  // Theirs is sent at `due_`.
+  // So that a change of the view, or a reset, costs nothing for the shares that it leaves alone.
+  std::map<Life, Set<OwnerId>> by_target_;
+  std::map<Address, Founder> by_founder_;
+  std::set<OwnerId> acted_for_;  // Share::unreached is set, or has changed.
+  std::set<OwnerId> busy_;       // A feed of theirs has news, or an open message.
+  std::set<OwnerId> pressing_;   // Theirs is sent at `due_`.
   Time due_ = kNever;
   Ticks ticks_ = 0;
 };

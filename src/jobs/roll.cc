@@ -40,6 +40,7 @@ void Roll::recount(PeerId node) {
   silent_.erase(node);
   unrecorded_.erase(node);
   uncounted_.insert(node);
+  unsettle();
   quiet_for_ = 0;
   ask(node);
 }
@@ -90,6 +91,22 @@ bool Roll::has_missed(std::uint64_t number) {
   wants_call_ = true;
   if (is_first) begin_call();
   return false;
+}
+
+bool Roll::is_settled_by(std::uint64_t call) const {
+  const std::uint64_t needed = std::max(call, unsettled_in_ + 1);
+  return call_ >= needed && is_complete() &&
+         std::ranges::all_of(std::views::values(members_),
+                             [&](const Member& of) { return of.answered_call >= needed; });
+}
+
+void Roll::settle(std::uint64_t call) {
+  if (call_ < std::max(call, unsettled_in_ + 1))
+    is_calling_ ? void(wants_call_ = true) : begin_call();
+}
+
+Address Roll::first_awaited() const {
+  return awaited_.empty() ? Address{} : cluster_.peers.address(*awaited_.begin());
 }
 
 void Roll::begin_call() {
@@ -143,20 +160,12 @@ bool Roll::has_just_left(const Address& node) const {
   return known != nullptr && is_recent(known->handed_on_at);
 }
 
-std::vector<PeerId> Roll::strangers() const {
-  std::vector<PeerId> nodes;
-  for (const PeerId node : std::views::keys(members_)) {
-    const membership::Member* known = cluster_.roster.view().find(cluster_.peers.address(node));
-    if (known == nullptr || !cluster_.roster.membership().counts(*known)) nodes.push_back(node);
-  }
-  return nodes;
-}
-
 // A member that has left without answering may have handed a copy to one that had answered. And one
 // that is new may have taken a copy from either. So both void what calls have shown.
 void Roll::on_new_view() {
   for (const membership::Member& known : std::views::values(cluster_.roster.view().members()))
     last_left_at_ = std::max(last_left_at_, known.handed_on_at);
+  unsettle();
   bool is_void = false;
   std::erase_if(members_, [&](const auto& entry) {
     if (cluster_.is_present(entry.second.life)) return false;
@@ -184,6 +193,7 @@ void Roll::on_new_view() {
 }
 
 void Roll::void_calls() {
+  unsettle();
   sought_ = {};
   is_calling_ = wants_call_ = false;
 }

@@ -30,13 +30,21 @@ class Roll {
   // Every member that is present has reported all its copies, and all have been recorded.
   bool is_complete() const { return uncounted_.empty() && unrecorded_.empty() && knows_members(); }
   bool has_counted(PeerId node) const;
-  const std::set<PeerId>& uncounted() const { return uncounted_; }
   // The census is still getting somewhere, so a repair now might be needless.
   bool is_counting() const {
     return quiet_for_ < kAskAfter && !std::ranges::includes(silent_, uncounted_);
   }
   // Whether a whole call has passed without a report of the object. If not, one is made.
   bool has_missed(std::uint64_t number);
+  // The same for all objects at once: every member has answered that call or a later one, and no
+  // object has lost its last holder since.
+  bool is_settled_by(std::uint64_t call) const;
+  // Has such a call made, if none has been.
+  void settle(std::uint64_t call);
+  std::uint64_t next_call() const { return call_ + 1; }
+  void unsettle() { unsettled_in_ = call_; }
+  Address first_awaited() const;
+  bool is_founder() const { return is_founder_; }
   // Some of the members that may have copies of which this steward has no record. A verdict
   // needs them even during another object's call.
   std::vector<PeerId> unheard(bool is_for_verdict) const;
@@ -44,15 +52,13 @@ class Roll {
   // has yet to hear of.
   bool has_just_left(const Address& node) const;
   bool has_any_just_left() const { return is_recent(last_left_at_); }
-  // Those that have reported, though the view does not count them as members.
-  std::vector<PeerId> strangers() const;
 
   // It is still asked, but no repair waits for it.
   void excuse(PeerId node) { silent_.insert(node); }
   void on_new_view();
   void tick();
   void recount_if_heap_is_back();
-  bool needs_ticks() const { return !awaited_.empty() || !sought_.empty(); }
+  bool needs_ticks() const { return !awaited_.empty() || !sought_.empty() || wants_call_; }
 
  private:
   struct Member {
@@ -84,6 +90,7 @@ class Roll {
   std::set<PeerId> silent_;       // Those of them that have let a whole call pass without a word.
   std::uint64_t call_ = 1;
   std::uint64_t ended_call_ = 0;
+  std::uint64_t unsettled_in_ = 1;
   bool is_calling_ = false;
   bool wants_call_ = false;
   Map<std::uint64_t, std::uint64_t> sought_;  // The call that must end, for each object.

@@ -9,11 +9,9 @@ void Seeks::answer(PeerId from, const wire::In<wire::Seek>& seek) {
   const Address& self = cluster_.context.settings.self;
   std::map<OwnerId, std::vector<std::uint64_t>> held;
   std::map<OwnerId, std::vector<std::uint64_t>> freed;
-  std::set<OwnerId> ended;
   std::vector<wire::Whereabouts> here;
   for (std::uint16_t index = 0; const ObjectId& id : seek.items) {
     const Copy* copy = cluster_.store.find(id);
-    if (cluster_.shares.ends().contains(id.owner)) ended.insert(id.owner);
     if (cluster_.shares.is_freed(id)) {
       freed[id.owner].push_back(id.number);
     } else if (copy != nullptr && copy->is_visible()) {
@@ -21,14 +19,10 @@ void Seeks::answer(PeerId from, const wire::In<wire::Seek>& seek) {
     }
     ++index;
   }
-  for (const OwnerId share : ended) {
-    cluster_.peers.send(from, wire::RecordEnds{},
-                        std::array{cluster_.shares.ends().run_for(Ends::number_of(share))});
-  }
   for (const auto& [share, numbers] : held)
     cluster_.peers.send(from, wire::Found{{share}, self}, numbers);
   for (const auto& [share, numbers] : freed) {
-    const wire::RecordFrees news{cluster_.shares.find(share)->route(), 0, 0};
+    const wire::TellFrees news{cluster_.shares.find(share)->route()};
     for_each_part(numbers, wire::kMostQuestions, [&](auto part) {
       from == kSelf ? cluster_.tools.transfer.drop_freed(news.share.owner, part)
                     : cluster_.peers.send(from, news, NumberSet::of(part).runs());
@@ -43,6 +37,9 @@ void Seeks::answer(PeerId from, const wire::In<wire::Seek>& seek) {
 bool Seeks::send(std::span<const ObjectId> ids, std::span<const PeerId> nodes, wire::Tag receipt) {
   constexpr std::size_t kMostToAll = 1 << 20;
   const auto some = ids.first(std::min(std::max(kMostToAll / nodes.size(), 1UL), ids.size()));
+  for (const ObjectId& id : some) {
+    if (Share* share = cluster_.shares.find(id.owner)) frees_.check_now_and_then(*share);
+  }
   for (const PeerId node : nodes) {
     for_each_part(some, wire::kMostItems, [&](auto part) {
       cluster_.peers.send(node, wire::Seek{0, &part.back() == &some.back() ? receipt : 0}, part);

@@ -1,18 +1,18 @@
 // Questions to the members about objects whose steward does not answer. A member speaks up if it
-// has a copy, or knows that the object is freed.
+// has a copy, or knows that the object is freed. The catalog is asked about frees too.
 #pragma once
 
 #include <memory>
 #include <set>
 #include <span>
 
-#include "jobs/cluster.h"
+#include "jobs/frees.h"
 
 namespace plasmid::jobs {
 
 class Seeks {
  public:
-  explicit Seeks(Cluster& cluster) : cluster_(cluster) {}
+  Seeks(Cluster& cluster, Frees& frees) : cluster_(cluster), frees_(frees) {}
 
   void answer(PeerId from, const wire::In<wire::Seek>& seek);
   void on_recorded(PeerId from, wire::Tag tag);
@@ -28,6 +28,7 @@ class Seeks {
   bool send(std::span<const ObjectId> ids, std::span<const PeerId> nodes, wire::Tag receipt);
 
   Cluster& cluster_;
+  Frees& frees_;
   // The open round.
   wire::Tag tag_ = 0;
   std::shared_ptr<SeekRound> round_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "jobs/audits.h"
+#include "jobs/jobs.h"
 
 namespace plasmid::jobs {
 namespace {
@@ -31,6 +31,7 @@ Steward::Steward(Cluster& cluster, Agenda<Steward>& agenda, Share& share, bool i
                  }),
       roll_(cluster, share.route(), is_founder, window) {
   directory().rely_on_node_for_pauses();
+  if (is_founder) reported_.emplace();
   if (share.unreached != kSelf) roll_.excuse(share.unreached);
 }
 
@@ -59,14 +60,6 @@ bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
   return false;
 }
 
-void Steward::claim(PeerId holder) {
-  membership::Membership& membership = cluster_.membership();
-  if (copies_of(share_.id) <= 1) return;
-  if (!is_founder_ && !membership.has_claimed(wire::MemberRecord::kHeir))
-    membership.set_claim(wire::MemberRecord::kHeir, true);
-  membership.claim_holder(cluster_.peers.address(holder));
-}
-
 // News of the holder's restart is in the inbox, and must reach the directory first.
 void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
   deliver_all(inbox(), [this](const wire::Message& message) { return on_message(message); });
@@ -78,20 +71,53 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
   }
   if (roll_.accepts(from, report)) {
     const bool may_adopt = keep_what_fits(live) && (window_.is_all() || report.is_anew == 0);
+    if (!is_founder_) note_found(live);
     const bool is_recorded =
         directory_.on_holdings(cluster_.peers.address(from), live, report.is_anew != 0,
                                copies_of(share_.id), cluster_.context.now);
     roll_.on_report(from, report, may_adopt && is_recorded);
     commits_.on_holdings(from, live);
-    if (std::ranges::count(live, wire::Change::kKept, &wire::Holding::change) > 0) claim(from);
+    const auto was_last = [this](const wire::Holding& held) {
+      return !wire::is_sound(held.change) && !directory_.has_copy_at_hand(held.number);
+    };
+    if (report.is_anew != 0 || std::ranges::any_of(live, was_last)) roll_.unsettle();
   }
   cluster_.peers.send(from, wire::HoldingsNoted{share_.id, report.tag, 1}, freed);
 }
 
-void Steward::on_freed(std::span<const NumberSet::Run> runs) {
+// The founder may have died before it published them.
+void Steward::note_found(std::span<const wire::Holding> holdings) {
+  std::vector<std::uint64_t> numbers;
+  for (const wire::Holding& held : holdings) {
+    const bool is_held =
+        held.change != wire::Change::kGone && held.change != wire::Change::kDamaged;
+    if (is_held && held.number < wire::kFirstDoubt && !directory_.has(held.number))
+      numbers.push_back(held.number);
+  }
+  found_.add(NumberSet::of(numbers));
+}
+
+void Steward::report() {
+  const wire::Lacking lacking = directory_.lacking();
+  const wire::ShareCounts counts{directory_.objects(), directory_.bytes(),
+                                 lacking.lost - unrecorded_lost_, lacking.short_of_copies};
+  if (!knows_all() || (reported_ == counts && found_.empty())) return;
+  reported_ = counts;
+  cluster_.tools.jobs->publisher().report(share_, counts, std::exchange(found_, {}));
+}
+
+void Steward::on_lost(std::uint64_t count) {
+  if (is_founder_ || !reported_) return;
+  unrecorded_lost_ = count - std::min(count, reported_->lost);
+  directory().set_unrecorded_lost(unrecorded_lost_, cluster_.context.now);
+}
+
+void Steward::on_freed(std::span<const NumberSet::Run> runs, bool is_notice) {
   wake();
-  unapplied_.insert(unapplied_.end(), runs.begin(), runs.end());
-  detours_.watch();
+  if (unrecorded_lost_ > 0) recount();
+  const Time due = cluster_.context.now + cluster_.context.length_of(kAskAfter);
+  for (const NumberSet::Run& run : runs)
+    is_notice ? void(noticed_.emplace_back(due, run)) : unapplied_.push_back(run);
 }
 
 void Steward::free_some() {
@@ -108,6 +134,9 @@ void Steward::free_some() {
     if (run.first >= run.end) unapplied_.pop_front();
   }
   directory_.abandon(freed, cluster_.context.now);
+  if (must_announce_)
+    cluster_.tools.jobs->frees().to_announce().add(share_.id, NumberSet::of(freed).runs());
+  must_announce_ = must_announce_ && !unapplied_.empty();
 }
 
 // Only a restart puts an heir at the founder's address, and its roll call tells the holder so.
@@ -115,85 +144,9 @@ void Steward::on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask) {
   is_founder_ ? commits().on_ask(from, ask) : roll().recount(from);
 }
 
-std::vector<const Set<std::uint64_t>*> Steward::open_puts() const {
-  std::vector<const Set<std::uint64_t>*> all;
-  for (const auto& [id, worker] : cluster_.tools.workers) {
-    if (const auto* numbers = worker->open_puts().of(share_.id)) all.push_back(numbers);
-  }
-  return all;
-}
-
-wire::ShareTotal Steward::total() const {
-  wire::ShareTotal total{share_.route(), share_.job.id, 1, directory_.objects(),
-                         directory_.bytes()};
-  for (const auto* numbers : open_puts()) {
-    for (const std::uint64_t number : *numbers) {
-      const Record* record = directory_.records().find(number);
-      if (record == nullptr) continue;
-      --total.objects;
-      total.bytes -= record->size;
-    }
-  }
-  return total;
-}
-
 void Steward::on_ask_refs(PeerId from, const wire::AskRefs& ask) {
   if (!window_.is_all() && cluster_.store.has_ample_heap()) must_pass_again() = true;
-  if (!knows_all()) return;
-  std::vector<Ref> refs;
-  const auto open = open_puts();
-  const auto next = directory_.records().for_some(
-      ask.from, wire::kMostRefsInPage, [&](std::uint64_t number, const Record& record) {
-        if (number < ask.from || share_.is_freed(number)) return;
-        if (std::ranges::any_of(open, [&](const auto* put) { return put->contains(number); }))
-          return;
-        refs.push_back({{share_.id, number},
-                        record.size,
-                        record.checksum,
-                        share_.owner_node,
-                        share_.owner_node,
-                        RefKind::kOfJob});
-        directory_.name_holders(refs.back(), record);
-      });
-  const std::uint64_t counted = is_founder_ ? 0 : cluster_.roster.present_lives();
-  cluster_.peers.send(
-      from, wire::RefPage{ask.tag, {share_.id, ask.from}, next.value_or(0), counted}, refs);
-}
-
-bool Steward::is_mended(const std::function<bool(const membership::Member&)>& is_in_doubt) {
-  constexpr std::size_t kStep = 262'144;
-  if (!knows_all()) return false;
-  if (copies_of(share_.id) <= 1) return true;
-  if (!unmended_from_) return true;
-  if (!heard_.empty() || directory_.holders().has_news()) return false;
-  using membership::State;
-  Map<HolderIndex, State> states;
-  const auto state_of = [&](const Location& at) {
-    const auto [known, is_new] = states.try_emplace(at.holder(), State::kUp);
-    const auto* member =
-        is_new ? cluster_.roster.view().find(directory_.holders().address(at.holder())) : nullptr;
-    if (member == nullptr) return known->second;
-    return known->second =
-               std::max(member->state(), is_in_doubt(*member) ? State::kDown : State::kUp);
-  };
-  // Lists count only on the job's own number. An object on all who take copies can have no more.
-  const std::size_t takers = cluster_.roster.nodes().size() - cluster_.roster.closed();
-  const std::size_t counted_on = share_.job.id == JobId{} ? takers : subject_of(share_.job).copies;
-  const int most = std::max(2, static_cast<int>(std::min(takers, counted_on)));
-  std::optional<std::uint64_t> lacking;
-  const auto next = directory_.records().for_some(
-      *unmended_from_, kStep, [&](std::uint64_t number, const Record& record) {
-        if (lacking || record.is_being_put || record.copies < copies_of(share_.id)) return;
-        int kept = 0;
-        bool may_exist = false;
-        for (const Location& at : record.locations) {
-          kept += at.role() == Role::kKept && state_of(at) < State::kDown ? 1 : 0;
-          may_exist = may_exist || (at.has_copy() && state_of(at) != State::kGone);
-        }
-        if (may_exist && kept < std::min<int>(record.copies, most)) lacking = number;
-      });
-  unmended_from_ = lacking ? lacking : next;
-  return !unmended_from_;
+  wake().pages_.on_ask(from, ask);
 }
 
 bool Steward::may_be_with_a_newcomer(std::uint64_t number) const {
@@ -205,11 +158,20 @@ bool Steward::may_be_with_a_newcomer(std::uint64_t number) const {
          });
 }
 
-// An answer is final only if the object is freed, or a roll call has missed it.
+// A dataset's name may be mistyped, and the catalog of a cluster of one ends with its node.
+bool Steward::is_over() const {
+  return share_.is_unknown && !wire::has_images(share_.id) &&
+         (!cluster_.catalog.is_embedded() || cluster_.tools.jobs->ledger().has_made(share_.id));
+}
+
+// An answer is final only if the object is freed, or a roll call has missed it. An heir must have
+// asked the catalog too, if that is there.
 void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
   std::vector<wire::Listing> listings = directory_.look_up(lookup, cluster_.context.now);
   std::vector<std::uint64_t> missing;
   bool has_verdict = false;
+  const bool lacks_frees =
+      !share_.has_frees && !is_founder_ && cluster_.catalog.away_since() == kNever;
   for (std::size_t i = 0; i < listings.size(); ++i) {
     const std::uint64_t number = lookup.items[i].number;
     wire::Listing& listing = listings[i];
@@ -219,7 +181,9 @@ void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
       listing.is_complete = 0;
     } else {
       if (listing.fate == wire::Fate::kFreed) listing.fate = wire::Fate::kLive;
-      if (!roll_.has_missed(number) || may_be_with_a_newcomer(number)) listing.is_complete = 0;
+      if (!roll_.has_missed(number) || may_be_with_a_newcomer(number) || lacks_frees)
+        listing.is_complete = 0;
+      if (listing.is_complete != 0 && is_over()) listing.fate = wire::Fate::kFreed;
       has_verdict = has_verdict || listing.is_complete != 0;
       missing.push_back(number);
     }
@@ -263,6 +227,7 @@ bool Steward::on_message(const wire::Message& message) {
   }
   // An answer that names no share leaves it to the caller to tell the holders.
   if (const auto free = message.as<wire::Free>(); free && !roll_.is_complete()) {
+    directory_.abandon(free->items, cluster_.context.now);
     cluster_.peers.send(cluster_.peers.id_of(free->route.node), wire::Freed{{}, free->tag}, {});
     return true;
   }
@@ -270,15 +235,17 @@ bool Steward::on_message(const wire::Message& message) {
     if (!roll_.has_counted(cluster_.peers.id_of(check->route.node))) return true;
   }
   if (const auto locate = message.as<wire::Locate>(); locate && !is_founder_) {
-    const auto is_freed = [this](std::uint64_t number, bool /*is_known*/ = false) {
-      return share_.is_freed(number);
+    const auto is_freed = [this](std::uint64_t number, bool is_known = true) {
+      return share_.is_freed(number) || (!is_known && is_over());
     };
     // A member that has not been counted may have the copies, and the caller then asks them all.
     const bool knows =
         roll_.is_complete() || std::ranges::all_of(locate->items, [&](std::uint64_t number) {
           return is_freed(number) || directory_.has_copy_at_hand(number);
         });
-    if ((knows && !is_held() && window_.is_all()) || std::ranges::all_of(locate->items, is_freed)) {
+    const bool has_frees = share_.has_frees || cluster_.catalog.away_since() != kNever;
+    if ((knows && has_frees && !is_held() && window_.is_all()) ||
+        std::ranges::all_of(locate->items, is_freed)) {
       directory_.answer(*locate, is_freed);
     }
     return true;
@@ -328,11 +295,16 @@ void Steward::hint_again() {
 void Steward::flush() {
   if (hint_again_at_ <= cluster_.context.now) hint_again();
   deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
-  if (!unapplied_.empty()) free_some();
-  detours_.on_time();
   const Time now = cluster_.context.now;
+  for (; !noticed_.empty() && noticed_.front().first <= now; noticed_.pop_front()) {
+    unapplied_.push_back(noticed_.front().second);
+    must_announce_ = true;
+  }
+  if (!unapplied_.empty()) free_some();
   if (!is_held() && directory_.deadline() <= now) directory_.on_time(now);
   deliver_all(said_, [this](const wire::Message& message) { return pass_on(message); });
+  pages_.flush();
+  report();
   agenda_.schedule(*this, deadline(), needs_ticks());
   if (!is_flushed()) wake();
 }
@@ -340,13 +312,12 @@ void Steward::flush() {
 Time Steward::deadline() const {
   if (!unapplied_.empty()) return cluster_.context.now;
   const Time own = is_held() ? kNever : std::min(directory_.deadline(), hint_again_at_);
-  return std::max(std::min(own, detours_.deadline()), cluster_.context.now);
+  return std::max(std::min(own, noticed_.empty() ? kNever : noticed_.front().first),
+                  cluster_.context.now);
 }
 
 void Steward::on_new_view() {
   roll().on_new_view();
-  look_again();
-  detours_.watch();
   must_pass_again_ = must_pass_again_ || !window_.is_all();
 }
 
@@ -355,6 +326,7 @@ std::optional<wire::NumberRange> Steward::tick() {
   constexpr wire::NumberRange kFirstWindow{0, kWindow};
   roll_.tick();
   commits_.tick();
+  pages_.tick();
   if (window_.is_all()) return must_pass_again_ ? std::optional(kFirstWindow) : std::nullopt;
   if (!is_passing_) {
     if (!must_pass_again_ || ++stuck_for_ < kAskAfter) return std::nullopt;

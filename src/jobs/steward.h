@@ -9,13 +9,11 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <span>
 
 #include "base/agenda.h"
 #include "jobs/commits.h"
-#include "jobs/detours.h"
-#include "jobs/roll.h"
+#include "jobs/pages.h"
 #include "ownership/directory/directory.h"
 
 namespace plasmid::jobs {
@@ -35,16 +33,16 @@ class Steward : public Agenda<Steward>::Entry {
   bool knows_all() const { return is_founder_ || roll_.is_complete(); }
 
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
-  void on_freed(std::span<const NumberSet::Run> runs);
+  // Of a notice, the holders are told only if its caller's Free has not come in a few ticks. That
+  // caller waits for them, and has those that are silent told in another way.
+  void on_freed(std::span<const NumberSet::Run> runs, bool is_notice);
+  // The catalog has lost its counts, or has found this many objects lost.
+  void recount() { wake().reported_.reset(); }
+  void on_lost(std::uint64_t count);
   void on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask);
-  // An object is listed and counted from the end of its put until its free, even if it is lost.
   void on_ask_refs(PeerId from, const wire::AskRefs& ask);
-  wire::ShareTotal total() const;
-  // Whether each object that was saved, and is not lost for good, has had all its copies on members
-  // that are not in doubt, since look_again() or a change of the view. A call looks at only so
-  // many.
-  bool is_mended(const std::function<bool(const membership::Member&)>& is_in_doubt);
-  void look_again() { unmended_from_ = 0; }
+  // Each of its objects that has a copy has all.
+  bool is_mended() const { return knows_all() && directory_.lacking().short_of_copies == 0; }
 
   // Passes messages both ways between the directory and its Worker.
   void flush();
@@ -54,7 +52,7 @@ class Steward : public Agenda<Steward>::Entry {
   std::optional<wire::NumberRange> tick();
   // It is in the middle of nothing, though it may have failed.
   bool is_at_rest() const {
-    return !is_held() && !is_passing_ && is_flushed() && unapplied_.empty() &&
+    return !is_held() && !is_passing_ && is_flushed() && unapplied_.empty() && noticed_.empty() &&
            cluster_.tools.workers.at(share_.id)->requests().empty();
   }
   // A loss may have come after an earlier window's turn.
@@ -69,19 +67,21 @@ class Steward : public Agenda<Steward>::Entry {
   }
   Time deadline() const;
   bool needs_ticks() const {
-    return roll_.needs_ticks() || commits_.needs_ticks() || is_passing_ || must_pass_again_;
+    return roll_.needs_ticks() || commits_.needs_ticks() || pages_.needs_ticks() || is_passing_ ||
+           must_pass_again_;
   }
   bool is_held() const { return !is_founder_ && roll_.is_counting(); }
-  std::vector<const Set<std::uint64_t>*> open_puts() const;
   bool take_heap(std::uint64_t bytes, HeapBudget::Use use);
   bool keep_what_fits(std::vector<wire::Holding>& holdings);
-  void claim(PeerId holder);
   bool on_message(const wire::Message& message);
   bool may_be_with_a_newcomer(std::uint64_t number) const;
+  bool is_over() const;
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   bool on_leaving(wire::In<wire::Leaving> leaving);
   bool pass_on(const wire::Message& message);
   void free_some();
+  void note_found(std::span<const wire::Holding> holdings);
+  void report();
   void hint_again();
 
   Cluster& cluster_;
@@ -93,10 +93,15 @@ class Steward : public Agenda<Steward>::Entry {
   Buffer said_;
   Directory directory_;
   Roll roll_;
+  Pages pages_{cluster_, share_, directory_, roll_};
   Commits commits_{cluster_, directory_, heard_, said_};
-  Detours detours_{cluster_, share_, directory_.drops(), roll_};
+  std::deque<std::pair<Time, NumberSet::Run>> noticed_;
+  bool must_announce_ = false;
   std::deque<NumberSet::Run> unapplied_;  // Frees that the directory has yet to hear of.
-  std::set<Address> hinted_;              // The holders that have been sent a Demote lately.
+  std::optional<wire::ShareCounts> reported_;
+  NumberSet found_;  // An heir's new records, since then.
+  std::uint64_t unrecorded_lost_ = 0;
+  std::set<Address> hinted_;  // The holders that have been sent a Demote lately.
   Time hint_again_at_ = kNever;
   std::uint64_t overdraft_ = 0;
   int empty_rounds_ = 0;
@@ -105,7 +110,6 @@ class Steward : public Agenda<Steward>::Entry {
   std::uint64_t beyond_ = UINT64_MAX;  // The lowest number after the window.
   std::size_t unsaved_ = 0;
   Ticks stuck_for_ = 0;
-  std::optional<std::uint64_t> unmended_from_ = 0;
 };
 
 }  // namespace plasmid::jobs

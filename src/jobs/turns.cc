@@ -37,17 +37,6 @@ void Turns::make_due(OwnerId share, Waiting& waiting) {
   if (!std::exchange(waiting, {.is_due = true}).is_due) due_.push_back(share);
 }
 
-const wire::ShareTotal* Turns::total_of(OwnerId share) const {
-  const auto found = waiting_.find(share);
-  if (found == waiting_.end()) return nullptr;
-  const std::optional<wire::ShareTotal>& total = found->second.total;
-  return total ? &*total : nullptr;
-}
-
-bool Turns::are_mended() const {
-  return std::ranges::all_of(std::views::values(waiting_), &Waiting::is_mended);
-}
-
 void Turns::on_new_view() {
   std::erase_if(waiting_, [this](const auto& entry) {
     return cluster_.shares.steward_of(entry.first) != kSelf;
@@ -69,12 +58,9 @@ bool Turns::ends(OwnerId share, const Turn& turn) {
   };
   const bool is_in_use = context.now - turn.used < context.length_of(1) / 2;
   if (!has_lasted(is_in_use ? kTicksPerTimeout : kBriefly) || !steward.is_at_rest()) return false;
-  steward.look_again();
-  const bool is_mended = steward.is_mended(&membership::Member::is_suspect);
-  steward.look_again();
+  const bool is_mended = steward.is_mended();
   if (!is_mended && !has_lasted(kAskAfter)) return false;
   Waiting& waiting = waiting_[share] = {.is_mended = is_mended};
-  if (steward.knows_all()) waiting.total = steward.total();
   if (turn.has_view_changed) make_due(share, waiting);
   has_unmended_ = has_unmended_ || !is_mended;
   resign_(share);

@@ -10,7 +10,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 
 #include "jobs/steward.h"
 
@@ -32,11 +31,6 @@ class Turns {
   void on_use(OwnerId share);
   void forget(OwnerId share) { waiting_.erase(share); }
 
-  // Of a share that rests, if that is known.
-  const wire::ShareTotal* total_of(OwnerId share) const;
-  // No share without a Steward may lack a copy.
-  bool are_mended() const;
-
   void on_new_view();
   void tick();
   bool needs_ticks() const { return !due_.empty() || has_unmended_; }
@@ -50,7 +44,6 @@ class Turns {
   struct Waiting {
     bool is_due = false;
     bool is_mended = false;
-    std::optional<wire::ShareTotal> total{};
   };
 
   bool has_room() const;

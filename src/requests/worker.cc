@@ -169,7 +169,7 @@ bool Worker::on_repair_request(const wire::Message& message) {
 bool Worker::on_job_request(const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::AskJobId& ask) {
-        const JobId id = Ends::job_of(tools_.jobs->ledger().take_number());
+        const JobId id = wire::job_of(tools_.jobs->ledger().take_number());
         wire::append(outbox(), wire::Done{ask.tag},
                      std::array{wire::Outcome{static_cast<std::uint64_t>(id)}});
       },
@@ -294,10 +294,7 @@ bool Worker::refuse_if_draining(wire::Tag tag, std::span<const Ref> refs) {
 }
 
 bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs) {
-  if (tools_.jobs->record(refs)) {
-    open_puts_.begin(refs);
-    return true;
-  }
+  if (open_puts_.has_all(refs) && tools_.jobs->record(refs)) return true;
   const Failure ended{ErrorCode::kJobEnded, Cause::kNone, tools_.context.settings.self};
   wire::append(outbox(), wire::Done{tag}, std::vector(refs.size(), wire::Outcome{0, ended}));
   return false;
@@ -372,7 +369,7 @@ bool Worker::on_free(const wire::In<wire::Free>& free) {
   if (free.items.size() > wire::kMostItems) return false;
   if (backlogs_[wire::Free::kKind] < kFreesAlwaysTaken ||
       tools_.heap.take(wire::backlog_of(free.items.size_bytes()), HeapBudget::Use::kCalls)) {
-    for (const std::uint64_t number : free.items) open_puts_.end({free.route.owner, number});
+    open_puts_.abandon(free.route.owner, free.items);
     if (free.route.kind == RefKind::kOfJob) return start<jobs::FreeCall>(free.tag, free);
     return start<FreeRequest>(free.tag, free.route, free.items);
   }
@@ -397,6 +394,7 @@ void Worker::recall_streamed_views() {
 void Worker::on_cancel(wire::Tag tag) {
   if (Request* request = find_stable(requests_, tag)) request->cancel();
   requests_.erase(tag);
+  open_puts_.cancel(tag);
 }
 
 void Worker::on_ask_presence(const wire::AskPresence& ask) {
@@ -414,7 +412,7 @@ void Worker::on_answered(wire::Tag tag) {
 void Worker::end_owner() {
   if (!owner_) return;
   requests_.clear();
-  open_puts_.free_all(tools_.transfer.peers(), tools_.transfer.roster().shares());
+  open_puts_.abandon_all();
   owner_->end();
   owner_.reset();
 }

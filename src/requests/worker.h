@@ -85,6 +85,7 @@ struct WorkerTools {
   SumLists sum_lists{};
   WaitMeters meters{context, transfer.roster().shares()};
   jobs::Jobs* jobs = nullptr;
+  OpenPuts::Founder* founder = nullptr;
   wire::Lacking lacking{};  // Of all the owners and stewards on this node.
   Guards guards{context, transfer.peers(), transfer.detector()};
 };
@@ -184,7 +185,7 @@ class Worker {
   std::vector<std::unique_ptr<Request>>& answered_;
   std::optional<OwnerPort> owner_{std::in_place, tools_, id_};
   const bool must_confirm_pushes_ = tools_.transfer.pushes().has_too_many_abandoned();
-  OpenPuts open_puts_;
+  OpenPuts open_puts_{*tools_.founder};
   wire::Message handling_{};
   bool has_streamed_views_ = false;
   bool has_made_any_ = false;

@@ -94,6 +94,7 @@ struct ListDatasets {
   DatasetKey after{};
   std::uint32_t has_after = 0;
   std::uint32_t most_bytes = 0;  // The last copy of the page may go beyond that.
+  std::uint64_t is_hasty = 0;    // From a worker: it has waited for silent members before.
 };
 
 // Items: the label.
@@ -110,13 +111,12 @@ struct DatasetCopy {
   std::uint8_t unused = 0;
 };
 
-// Items: DatasetCopy messages, and a Rejected if the list may be incomplete.
+// Items: DatasetCopy messages, from the members that answer.
 struct DatasetList {
   static constexpr std::uint32_t kKind = 227;
   using Item = std::byte;
   Tag tag;
   std::uint64_t has_more = 0;
-  std::uint64_t lives = 0;  // Of a member: its Roster::lives().
 };
 
 using DatasetPeerKinds = Kinds<DatasetStatus, DatasetPoll, DatasetAdvice, AskForLeads, DatasetLeads,

@@ -39,7 +39,6 @@ struct JobInfo {
   std::uint16_t has_default_copies = 0;  // Nobody asked for that number. See Replicate.
   std::uint16_t has_named_copies = 0;    // Only for a share: its puts have asked for their number.
   std::int64_t made_at_ns = 0;           // As in Book.
-  std::uint64_t stamp = 0;               // See membership::stamp_of_new_job().
   std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
 
   std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }
@@ -50,6 +49,14 @@ struct JobInfo {
     return "job \"" + std::string(label_text()) + '"';
   }
 };
+
+// Null for any other.
+inline const JobInfo* built_in_job(JobId id) {
+  static constexpr JobInfo kStanding{.id = kStandingJob, .label = {"detached"}};
+  static constexpr JobInfo kDatasets{.id = kDatasetJob, .label = {"datasets"}};
+  if (id == kStandingJob) return &kStanding;
+  return id == kDatasetJob ? &kDatasets : nullptr;
+}
 
 // Answered by Done, whose one value is an id that no job has had.
 struct AskJobId {
@@ -96,6 +103,9 @@ struct JobTotal {
   std::uint64_t objects = 0;
   std::uint64_t bytes = 0;
   Usage usage{};
+  std::uint64_t lost = 0;
+  std::uint64_t short_of_copies = 0;
+  std::uint64_t doubts = 0;
 };
 
 // Answers ListJobs. Items: the cluster's living jobs.
@@ -103,8 +113,6 @@ struct JobList {
   static constexpr std::uint32_t kKind = 243;
   using Item = JobTotal;
   Tag tag;
-  Gap gap{};
-  std::uint64_t has_all_jobs = 1;  // Even with a gap, which is then in their totals.
 };
 
 struct ListRefs {
@@ -120,7 +128,8 @@ struct RefList {
   static constexpr std::uint32_t kKind = 245;
   using Item = Ref;
   Tag tag;
-  ObjectId next{};  // Zero: there are no more.
+  ObjectId next{};         // Zero: there are no more.
+  std::uint64_t lost = 0;  // So many of the last items stand for losses and doubts.
   Gap gap{};
 };
 

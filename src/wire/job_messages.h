@@ -5,17 +5,15 @@
 #include <cstdint>
 
 #include "base/number_set.h"
+#include "wire/catalog_messages.h"
 #include "wire/job_calls.h"
 #include "wire/owner_messages.h"
-#include "wire/view_messages.h"
+#include "wire/share_messages.h"
 
 namespace plasmid::wire {
 
 // These keep each message inside one frame.
-inline constexpr std::size_t kMostJobRecords = 512;
-inline constexpr std::size_t kMostEndedRuns = 2048;
 inline constexpr std::size_t kMostRefsInPage = 1024;
-inline constexpr std::size_t kMostShareTotals = 1024;
 inline constexpr std::size_t kMostHoldings = 2560;
 
 // Of the silent members, and of those that are down, a steward names so many to a reader.
@@ -25,68 +23,29 @@ inline constexpr std::size_t kMostUnheardNamed = 16;
 struct Describe {
   static constexpr std::uint32_t kKind = 300;
   Route share;
-  JobInfo job;  // Its id is zero if the sender does not know it.
+  JobInfo job;                  // Its id is zero if the sender does not know it.
+  CatalogPosition opened_at{};  // At or after the share's opening.
 };
 
-struct JobRecord {
-  JobInfo job;  // Of an ended job, only the id counts.
-  std::uint8_t has_ended = 0;
-  std::uint8_t is_new = 0;  // Not zero: it is being made now, so it cannot have ended yet.
-  std::uint16_t knows_use = 0;
-  std::uint32_t unused_ms = 0;  // If so: since the last use that the sender knows of.
-};
-
-// Answered by Recorded.
-struct RecordJobs {
-  static constexpr std::uint32_t kKind = 301;
-  using Item = JobRecord;
+// The catalog has recorded the end of a job, or knows a share no more. The other id is zero.
+// Answered by Recorded, if there is a tag.
+struct Ended {
+  static constexpr std::uint32_t kKind = 430;
   Tag tag;
+  JobId job;
+  OwnerId share{};
 };
 
-// The numbers of some jobs and shares that have ended. See Ends.
-struct EndedRun {
-  NumberSet::Run run;
-  std::uint64_t stamp;  // Above that of each end that was known when these happened.
-};
-
-// It has no answer of its own. That of a RecordJobs which is sent with it covers both.
-struct RecordEnds {
-  static constexpr std::uint32_t kKind = 335;
-  using Item = EndedRun;
-};
-
-// Items: freed objects. Answered by Recorded.
-struct RecordFrees {
+// Items: objects whose free the catalog has recorded.
+struct TellFrees {
   static constexpr std::uint32_t kKind = 302;
   using Item = NumberSet::Run;
   Route share;
-  Tag tag;
-  std::uint64_t is_for_recorder;  // Zero: the node need only drop its copies.
-  // Not zero: the steward does not answer, so the node is to tell the members. It then sends Freed.
-  std::uint32_t is_to_relay = 0;
-  std::uint32_t is_spent = 0;  // As in ShareSpent.
-};
-
-// Items: freed objects, of which the node is to tell a holder that the sender may not reach.
-struct PassOnFrees {
-  static constexpr std::uint32_t kKind = 334;
-  using Item = NumberSet::Run;
-  Route share;
-  Address holder;
-  std::array<std::uint8_t, 6> unused{};
 };
 
 struct Recorded {
   static constexpr std::uint32_t kKind = 303;
   Tag tag;
-  OwnerId share{};  // If it answers RecordFrees.
-};
-
-// Answered by the job's record, if the node has one, and then by Recorded if there is a tag.
-struct AskJob {
-  static constexpr std::uint32_t kKind = 304;
-  Tag tag;
-  JobId job;  // Zero for all.
 };
 
 struct NumberRange {
@@ -145,74 +104,34 @@ struct HoldingsNoted {
   std::uint64_t is_steward;
 };
 
-// "Which shares are you the steward of, or have a primary of?" Answered by any number of
-// ShareTotals, and then by Recorded.
-struct AskShares {
-  static constexpr std::uint32_t kKind = 308;
-  Tag tag;
-  JobId job;  // Zero for all.
-};
-
-struct ShareTotal {
-  Route share;
-  JobId job;
-  std::uint64_t is_counted = 0;  // Only by a steward that knows all its objects.
-  std::uint64_t objects = 0;
-  std::uint64_t bytes = 0;
-};
-
-struct ShareTotals {
-  static constexpr std::uint32_t kKind = 309;
-  using Item = ShareTotal;
-  Tag tag;
-};
-
-struct JobUsage {
-  JobId job;
-  Usage usage;
-};
-
-// Goes with the ShareTotals of all jobs.
-struct Usages {
-  static constexpr std::uint32_t kKind = 81;
-  using Item = JobUsage;
-  Tag tag;
-};
-
-// Ends every answer to AskShares, but for its Recorded.
-struct JobsDigest {
-  static constexpr std::uint32_t kKind = 207;
-  Tag tag;
-  std::uint64_t digest;     // Of the ids of the living jobs that the sender knows.
-  std::uint64_t lives = 0;  // Its Roster::lives().
-};
-
-// Answered by RefPage, but only by a steward that knows all the share's objects.
+// Answered by RefPage. If that is no verdict though one was asked for, a second may follow.
 struct AskRefs {
   static constexpr std::uint32_t kKind = 310;
   Route share;
   Tag tag;
   std::uint64_t from;
+  std::uint64_t attempt =
+      0;  // Not zero: it asks for a verdict, by a roll call that is yet to begin.
 };
 
+// Items: the steward's records, with the `lost` ones last. See jobs/pages.h.
 struct RefPage {
   static constexpr std::uint32_t kKind = 311;
   using Item = Ref;
   Tag tag;
   ObjectId from;
-  std::uint64_t next;         // Zero: there are no more.
-  std::uint64_t counted = 0;  // From an heir: its Roster::present_lives().
-};
-
-// A steward to the members: "This share has long been empty, so it needs no steward."
-struct ShareSpent {
-  static constexpr std::uint32_t kKind = 312;
-  OwnerId share;
+  std::uint64_t next = 0;  // Zero: there are no more.
+  std::uint64_t lost = 0;
+  std::uint64_t attempt = 0;  // Not zero: this is its verdict,
+  std::uint64_t lives = 0;    // and covers the members with this Roster::present_lives().
+  std::uint32_t is_founder = 0;
+  Address awaited{};  // A member that keeps it from a verdict, if one is known.
+  std::uint16_t unused = 0;
 };
 
 // A reader's node to the members, when a steward does not answer. Items: objects. A member that has
 // some of them answers Found, or Located if there is a tag. One that knows some as freed answers
-// RecordFrees. The others say nothing.
+// TellFrees or Ended. The others say nothing.
 struct Seek {
   static constexpr std::uint32_t kKind = 313;
   using Item = ObjectId;
@@ -227,6 +146,11 @@ struct Commit {
   using Item = std::uint64_t;
   OwnerId share;
   Tag tag;
+  // With a tag, the holder is a witness. See jobs/publisher.h.
+  std::uint64_t founder = 0;          // Its incarnation.
+  std::uint64_t serial = 0;           // It rises with each of these.
+  std::uint64_t published_below = 0;  // Of the numbers that it has sent to any witness.
+  std::uint64_t is_for_log = 0;  // Not zero: the node is only a witness, and need have no copy.
 };
 
 struct Committed {
@@ -234,6 +158,8 @@ struct Committed {
   OwnerId share;
   Tag tag;
   std::uint64_t has_all;  // Zero: some are not primaries here, and a report follows.
+  std::uint64_t incarnation = 0;
+  std::uint64_t fence = 0;  // The founder's latest term for which a closer has had an answer.
 };
 
 // A holder to a founder. Items: provisional copies. Answered by a Commit of those whose put is
@@ -244,25 +170,8 @@ struct AskCommit {
   Route share;
 };
 
-// Answered by Recorded, once the node has the same Roster::lives(), and knows of no lacking copy in
-// the jobs that have at least this stamp.
-struct AskMended {
-  static constexpr std::uint32_t kKind = 340;
-  Tag tag;
-  std::uint64_t lives;
-  std::uint64_t stamp;
-};
-
-// The sender's own record, which some member must have before a put goes on. Answered by Recorded.
-struct RecordClaim {
-  static constexpr std::uint32_t kKind = 341;
-  Tag tag;
-  MemberRecord record;
-};
-
 using JobPeerKinds =
-    Kinds<Describe, RecordJobs, RecordEnds, PassOnFrees, RecordFrees, Recorded, AskJob, RollCall,
-          Holdings, HoldingsNoted, AskShares, ShareTotals, Usages, JobsDigest, AskRefs, RefPage,
-          ShareSpent, Seek, Commit, Committed, AskCommit, AskMended, RecordClaim>;
+    Kinds<Describe, Ended, TellFrees, Recorded, RollCall, Holdings, HoldingsNoted, AskRefs, RefPage,
+          Seek, Commit, Committed, AskCommit, AskWitnessed, Witnessed, Inherit>;
 
 }  // namespace plasmid::wire

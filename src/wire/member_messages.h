@@ -105,7 +105,13 @@ struct EndCluster {
   static constexpr std::uint32_t kKind = 418;
 };
 
-// The reply to each of the last four.
+// The reply to RemoveLives. Items: the jobs that it has ended, in words.
+struct Removed {
+  static constexpr std::uint32_t kKind = 439;
+  using Item = char;
+};
+
+// The reply to the others.
 struct MembersDone {
   static constexpr std::uint32_t kKind = 419;
 };

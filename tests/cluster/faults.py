@@ -59,7 +59,7 @@ def begin_anew(cluster: plasmid.LocalCluster, address: str) -> None:
 
 def _can_list(store: plasmid.Store) -> bool:
     try:
-        store.jobs()
+        plasmid.datasets.ls(store)  # It asks every member.
     except plasmid.NodeUnreachable:
         return False
     return True

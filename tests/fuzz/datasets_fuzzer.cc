@@ -312,12 +312,24 @@ class Scene : ClusterScene {
     open(machine, key, shape_of(key));
   }
 
+  // Its catalog is inside it, so one round opens the share.
+  static std::optional<ObjectId> reserve(Machine& machine, std::uint8_t copies) {
+    Core& core = machine.node.core();
+    jobs::Publisher::Waiter waiter{.wake = [] {}};
+    std::optional<ObjectId> id = core.tools().jobs->reserve({wire::kDatasetJob}, copies, 1, waiter);
+    if (!id) core.flush();
+    if (!id) id = core.tools().jobs->reserve({wire::kDatasetJob}, copies, 1, waiter);
+    if (id) core.workers().at(machine.node.worker(0).id())->open_puts().reserve(0, *id, 1);
+    return id;
+  }
+
   void put(Machine& machine) {
     const auto copies = static_cast<std::uint8_t>(1 + input_.below(3));
     const auto batch = static_cast<std::uint32_t>(machine.next_tag % 3 == 0 ? machine.next_tag : 0);
     for (std::uint32_t left = batch != 0 ? 2 : 1; left-- > 0;) {
-      const ObjectId id = machine.node.core().tools().jobs->reserve({wire::kDatasetJob}, copies, 1);
-      const Key& key = puts_.emplace_back(wire::name_of(id, machine.node.address()));
+      const std::optional<ObjectId> id = reserve(machine, copies);
+      if (!id) return;
+      const Key& key = puts_.emplace_back(wire::name_of(*id, machine.node.address()));
       open(machine, key, shape_of(key), batch, left);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "core/core.h"
 #include "unit/support.h"
+#include "wire/job_messages.h"
 
 namespace plasmid {
 

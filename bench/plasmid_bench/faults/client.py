@@ -148,7 +148,10 @@ class Client:
 
         def free_all() -> list[bool]:
             for job in self._store.jobs():
-                self._store.free(self._store.refs(job))
+                try:
+                    self._store.free(self._store.refs(job))
+                except plasmid.ObjectLost as error:
+                    self._store.free([*(error.results or []), *error.lost])
             return [True]
 
         self._call("sweep", [], free_all)

@@ -69,6 +69,7 @@ def _take_over(cluster: plasmid.LocalCluster, count: int, copies: int) -> dict[s
         sample |= zip(maker.scatter(buffers, homes, job=job)[::99], buffers[::99], strict=True)
     in_maker = memory()[0] - empty[0]
     del pids[0]
+    last = max(sample)
     full = memory()
     cluster.nodes[0].kill()
     figures = {
@@ -77,7 +78,7 @@ def _take_over(cluster: plasmid.LocalCluster, count: int, copies: int) -> dict[s
         "death_noticed_seconds": _seconds_until(
             lambda: any(cluster.names[0] not in store.nodes() for store in others), "it is down"
         ),
-        "census_seconds": _seconds_until(lambda: driver.jobs()[0].objects == count, "all count"),
+        "census_seconds": _seconds_until(lambda: driver.locations(last), "the heir has its record"),
         "further_repair_seconds": _seconds_until(lambda: held() >= copies * count, "all are saved"),
         "bytes_an_object_on_the_heir": max(map(int.__sub__, memory(), full)) / count,
     }

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from plasmid import Store
 from plasmid._native import format_size, parse_duration, put_datasets
-from plasmid.errors import Error
+from plasmid.errors import Error, ObjectLost
 
 # A short job shows nothing, and a log gets fewer lines than a terminal.
 FIRST_REPORT_SECONDS = 1
@@ -119,3 +119,12 @@ def _report(
                 bar.update(count - bar.n)
                 bar.set_description_str(line)
             finished.wait(LOG_SECONDS if bar.disable else TERMINAL_SECONDS)
+
+
+def accept_loss(store: Store, listing: Callable[[], object]) -> None:
+    """Frees what a listing finds lost."""
+    try:
+        listing()
+    except ObjectLost as error:
+        store.free(error.lost)
+        print(f"Accepted: {str(error).rpartition(';')[0]}.", file=sys.stderr)

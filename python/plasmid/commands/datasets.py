@@ -11,7 +11,7 @@ from pathlib import Path
 import plasmid
 from plasmid import datasets
 from plasmid._native import format_size, seems_mistyped, sweep_datasets
-from plasmid.commands.common import copy_count, node_parser, progress, put_into, utf8
+from plasmid.commands.common import accept_loss, copy_count, node_parser, progress, put_into, utf8
 from plasmid.commands.files import (
     CHUNK_BYTES,
     chunks_of,
@@ -204,12 +204,17 @@ def free(argv: list[str]) -> int:
 def ls(argv: list[str]) -> int:
     parser = node_parser("ls", "Lists the cluster's datasets.")
     parser.add_argument("--json", action="store_true", help="print JSON, with each copy's node")
+    parser.add_argument(
+        "--accept-loss", action="store_true", help="first free the datasets with no copy in reach"
+    )
     args = parser.parse_args(argv)
 
     with plasmid.connect(args.socket) as store:
         try:
+            if args.accept_loss:
+                accept_loss(store, lambda: datasets.ls(store))
             _print_datasets(datasets.ls(store), args.json)
-        except plasmid.NodeUnreachable as error:
+        except (plasmid.NodeUnreachable, plasmid.ObjectLost) as error:
             if error.results is not None:
                 _print_datasets(error.results, args.json)
             raise

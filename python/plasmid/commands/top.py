@@ -113,7 +113,7 @@ def _datasets(store: plasmid.Store, node: str, overview: dict) -> dict:
     gap = {}
     try:
         listed = datasets.ls(store, timeout=ANSWER_SECONDS)
-    except NodeUnreachable as error:
+    except (NodeUnreachable, plasmid.ObjectLost, plasmid.Timeout) as error:
         listed, gap = error.results or [], {"datasets_error": str(error)}
     shown = [each for each in listed if not node or node in each["primaries"] + each["cached"]]
     return {"datasets": shown, **gap}

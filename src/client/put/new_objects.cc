@@ -80,7 +80,8 @@ NewObjects::~NewObjects() {
   if (step_ == Step::kNew || step_ == Step::kSettled || session_.is_inherited()) return;
   // Cancel first, so that no offer of an object can follow the owner's order to drop it.
   call_.cancel();
-  if (step_ != Step::kSealed) return;
+  // Numbers that stay unused would keep their share open.
+  if (step_ != Step::kSealed && (refs_.empty() || !refs_.front().is_of_job())) return;
   std::vector<ObjectId> ids(refs_.size());
   std::ranges::transform(refs_, ids.begin(), &Ref::id);
   abandon(session_, ids);

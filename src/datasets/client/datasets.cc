@@ -83,6 +83,7 @@ class Opener {
       unclaimed.add(std::span(&ref, 1));
       Result<Opened> sealed = ask(wire::name_of(ref.id, ref.owner_node), &*tree);
       if (!sealed || *sealed) return sealed;
+      abandon(*session_, std::span(&ref.id, 1));
     }
     return refuse(source_, kKeptChanging);
   }
@@ -231,16 +232,6 @@ Result<> check_put(const Session& session, std::size_t paths, const DatasetOptio
   return check_copies(session, options.copies.value_or(1));
 }
 
-void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
-  if (!copy.key.is_path()) info.name = copy.key.to_string();
-  info.label.assign(copy.items.begin(), copy.items.end());
-  info.bytes = copy.file_bytes;
-  info.user = copy.user;
-  info.wanted_copies = copy.key.copies;
-  info.idle = std::min(info.idle, Duration(copy.idle_ns));
-  (copy.is_primary != 0 ? info.primaries : info.cached).push_back(copy.node);
-}
-
 }  // namespace
 
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
@@ -349,32 +340,6 @@ Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
               fmt::format("no other node answers {}, which will go on telling them; if it has only "
                           "just started, check its --join",
                           state_->session->node()));
-}
-
-Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
-  Deadline deadline(wait);
-  Call call(*state_->session);
-  std::map<wire::DatasetKey, DatasetInfo> by_key;
-  wire::Gap gap;
-  for (bool has_more = true; has_more;) {
-    call.send(wire::ListDatasets{});
-    const auto part = call.wait_for_whole<wire::DatasetList>(deadline);
-    if (!part) {
-      call.cancel();  // A part may have come since, and the node would wait to be asked for more.
-      return fail(part.error());
-    }
-    has_more = part->has_more != 0;
-    for (Bytes rest = part->items; const auto message = wire::take_message(rest);) {
-      if (const auto copy = message->as<wire::DatasetCopy>()) add_copy(by_key[copy->key], *copy);
-      if (const auto why = message->as<wire::Rejected>(); why && !gap)
-        gap = wire::Gap::saying({why->items.data(), why->items.size()});
-    }
-  }
-  std::vector<DatasetInfo> all;
-  all.reserve(by_key.size());
-  for (auto& [key, info] : by_key) all.push_back(std::move(info));
-  if (gap) return fail(gap.error({.datasets = std::move(all)}));
-  return all;
 }
 
 }  // namespace plasmid

@@ -140,7 +140,9 @@ bool Datasets::on_worker_message(OwnerId worker, const wire::Message& message) {
           [&](const wire::In<wire::OpenDataset>& open) { return on_open(worker, open); },
           [&](const wire::DatasetProgress& progress) { return on_progress(worker, progress); },
           [&](const wire::FreeDataset& free) { return on_free(worker, free); },
-          [&](const wire::ListDatasets& list) { return listings_.on_request({worker, list.tag}); },
+          [&](const wire::ListDatasets& list) {
+            return listings_.on_request({worker, list.tag}, list.is_hasty != 0);
+          },
       });
 }
 

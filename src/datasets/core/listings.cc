@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "jobs/audits.h"
 #include "ownership/holder/shares.h"
 
 namespace plasmid::datasets {
@@ -15,17 +14,9 @@ constexpr std::uint64_t kLargestPart = 4 * kMiB;
 constexpr std::uint64_t kSmallestPart = 4 * kKiB;
 // A part lies in a buffer that doubles, and then in the worker's outbox.
 constexpr std::uint64_t kHeapForByte = 3;
+constexpr Ticks kPatience = 12;
 // `plasmid top` must show something while a node is silent, whatever the timeout.
 constexpr Duration kLongestSilence = std::chrono::seconds(10);
-
-Buffer without(const Set<Address>& members, Bytes copies) {
-  Buffer rest;
-  while (const auto message = wire::take_message(copies)) {
-    const auto copy = message->as<wire::DatasetCopy>();
-    if (copy && !members.contains(copy->node)) wire::append(rest, *copy);
-  }
-  return rest;
-}
 
 }  // namespace
 
@@ -38,10 +29,9 @@ std::uint64_t Listings::take_heap(std::uint64_t wanted) const {
   return wanted;
 }
 
-bool Listings::on_request(const RequestId& id) {
+bool Listings::on_request(const RequestId& id, bool is_hasty) {
   if (std::ranges::count(std::views::values(parts_), id, &Part::id) > 0) return false;
   Cursors cursors;
-  const bool is_first = !between_parts_.contains(id);
   if (auto begun = between_parts_.extract(id)) {
     cursors = std::move(begun.mapped());
   } else {
@@ -54,11 +44,9 @@ bool Listings::on_request(const RequestId& id) {
                    .try_emplace(number, id, std::move(cursors),
                                 site_.core().tools().heap.promised(), kHeapForByte * bytes)
                    .first->second;
-  part.began = site_.beats();
-  if (is_first) part.attendance.emplace(roster());
+  part.is_hasty = is_hasty;
   part.page_bytes = static_cast<std::uint32_t>(bytes / members);
   for (const Address& member : std::views::keys(part.cursors)) {
-    if (is_first) part.asked_at.emplace(member, site_.beats());
     part.awaited.emplace(member, site_.beats());
     ask(number, part, member);
   }
@@ -104,8 +92,7 @@ void Listings::send_page(const Address& to, const wire::ListDatasets& request) {
     if (dataset->is_visible() || dataset->is_fetched_anew())
       sent += dataset->send_copy(to, request.tag);
   }
-  site_.send(to, wire::DatasetList{request.tag, next != datasets_.end() ? 1U : 0U,
-                                   roster().lives_if_current()});
+  site_.send(to, wire::DatasetList{request.tag, next != datasets_.end() ? 1U : 0U});
 }
 
 void Listings::on_copy(const Address& from, const wire::In<wire::DatasetCopy>& copy) {
@@ -128,8 +115,6 @@ void Listings::on_end_of_page(const Address& from, const wire::DatasetList& end)
     awaited->second = site_.beats();
     if (number != end.tag) continue;
     part.awaited.erase(awaited);
-    ++part.pages;
-    if (part.attendance) part.attendance->on_answer(from, end.lives);
     if (end.has_more == 0) part.cursors.erase(from);
   }
 }
@@ -139,75 +124,31 @@ void Listings::on_reset(const Address& peer, bool is_refused) {
     if (!part.awaited.contains(peer)) continue;
     if (!is_refused) {
       ask(number, part, peer);
-    } else if (part.attendance && part.attendance->on_refused(peer)) {
+    } else {
       part.awaited.erase(peer);
       part.cursors.erase(peer);
-      ++part.pages;
-    } else {
-      refused_at_.try_emplace(peer, site_.beats());
     }
   }
 }
 
-Beats Listings::patience() const {
-  const Ticks ticks = roster().membership().is_caught_up() ? Detector::kVerdictAfter : kGiveUpAfter;
-  return std::min(ticks_length(site_.settings().timeout, ticks), kLongestSilence) /
-         site_.beat_length();
-}
-
-// None while the part waits. A member that knew of other members than this node is asked again from
-// the start, since one that it did not know may have handed it copies.
-std::optional<wire::Gap> Listings::conclude(wire::Tag number, Part& part) {
-  const Beats now = site_.beats();
-  std::vector<Address> missing;
-  for (const auto& [member, news] : part.awaited) {
-    const bool is_absent = site_.is_absent(member);
-    if (!is_absent && now - news < patience()) return std::nullopt;
-    if (!is_absent || !part.attendance) missing.push_back(member);
-  }
-  const std::tuple state{now, roster().version(), part.pages};
-  if (std::exchange(part.concluded_at, state) == state) return std::nullopt;
-  const bool has_time = part.attendance && missing.empty() && now - part.began < patience();
-  Set<Address> asked_anew;
-  const Attendance attendance = part.attendance.value_or(Attendance(roster()));
-  for (const Address& member : part.attendance ? attendance.unheard() : std::vector<Address>()) {
-    missing.push_back(member);
-    const auto [asked, is_new] = part.asked_at.try_emplace(member, now);
-    if (!has_time || (std::exchange(asked->second, now) == now && !is_new)) continue;
-    if (is_new) part.page_bytes = 1;  // The part's heap has been shared out.
-    asked_anew.insert(member);
-    part.cursors[member] = std::nullopt;
-    part.awaited[member] = is_new ? part.began : now;
-    ask(number, part, member);
-  }
-  if (!asked_anew.empty()) part.copies = without(asked_anew, part.copies);
-  const membership::Subject subject = jobs::subject_of({wire::kDatasetJob});
-  std::ranges::copy(missed(roster().view(), subject), std::back_inserter(missing));
-  const Ticks waited = (now - part.began) * site_.beat_length().count() /
-                       tick_length(site_.settings().timeout).count();
-  const bool is_whole_and_late = missing.empty() && now - part.began >= site_.patience();
-  const bool may_end_well = !roster().membership().is_caught_up() ||
-                            (!is_whole_and_late && attendance.is_worth_waiting(missing, waited));
-  if (has_time && may_end_well) return std::nullopt;
-  return attendance.gap(missing);
+bool Listings::is_complete(const Part& part) const {
+  const Duration longest =
+      ticks_length(site_.settings().timeout, part.is_hasty ? kBriefly : kPatience);
+  const Beats patience = std::min(longest, kLongestSilence) / site_.beat_length();
+  return std::ranges::all_of(part.awaited, [&](const auto& entry) {
+    return site_.is_absent(entry.first) || site_.beats() - entry.second >= patience;
+  });
 }
 
 // A silent member is left out of the later parts too, so it costs the listing one wait.
 void Listings::flush() {
-  std::erase_if(refused_at_, [this](const auto& refusal) {
-    if (refusal.second != site_.beats()) on_reset(refusal.first, false);
-    return refusal.second != site_.beats();
-  });
   for (auto next = parts_.begin(); next != parts_.end();) {
     Part& part = next->second;
-    const std::optional<wire::Gap> gap = conclude(next->first, part);
-    if (!gap) {
+    if (!is_complete(part)) {
       ++next;
       continue;
     }
     for (const Address& member : std::views::keys(part.awaited)) part.cursors.erase(member);
-    const wire::Rejected incomplete{0, static_cast<std::uint32_t>(ErrorCode::kNodeUnreachable)};
-    if (*gap) wire::append(part.copies, incomplete, gap->text());
     const bool has_more = !part.cursors.empty();
     site_.reply(part.id.first, wire::DatasetList{part.id.second, has_more ? 1U : 0U}, part.copies);
     if (has_more) between_parts_.emplace(part.id, std::move(part.cursors));

@@ -1,13 +1,11 @@
 // Workers' listings of the whole cluster. One can be far larger than a node's heap, so it comes in
 // parts. Each part has a page from every member that has more, and is fetched only when the worker
-// asks for it.
+// asks for it. A silent member is passed over: the worker checks the result against the catalog.
 #pragma once
 
 #include <map>
 #include <optional>
-#include <tuple>
 
-#include "cluster/detector/attendance.h"
 #include "datasets/core/dataset.h"
 #include "wire/backlog.h"
 
@@ -18,7 +16,7 @@ class Listings {
   Listings(Site& site, const ByKey& datasets) : site_(site), datasets_(datasets) {}
 
   // Begins a listing, or its next part. False if a part is under way.
-  bool on_request(const RequestId& id);
+  bool on_request(const RequestId& id, bool is_hasty);
   void end(const RequestId& id);
   void end_all_of(OwnerId worker);
 
@@ -47,26 +45,18 @@ class Listings {
     std::uint32_t page_bytes = 0;
     std::map<Address, Beats> awaited;  // Each with the time of its last news.
     Buffer copies;
-    Beats began = 0;
-    std::uint64_t pages = 0;
-    // The beat, the roster's version and `pages` at the last look at all members.
-    std::tuple<Beats, std::uint64_t, std::uint64_t> concluded_at;
-    // Only of a listing's first part.
-    std::optional<Attendance> attendance;
-    Map<Address, Beats> asked_at;
+    bool is_hasty = false;
   };
 
   std::uint64_t take_heap(std::uint64_t wanted) const;
   const Roster& roster() const { return site_.core().transfer().roster(); }
-  Beats patience() const;
-  std::optional<wire::Gap> conclude(wire::Tag number, Part& part);
+  bool is_complete(const Part& part) const;
   void ask(wire::Tag number, const Part& part, const Address& member) const;
 
   Site& site_;
   const ByKey& datasets_;
   std::map<wire::Tag, Part> parts_;  // By number, which is the order in which members answer them.
   std::map<RequestId, Cursors> between_parts_;
-  std::map<Address, Beats> refused_at_;  // They are asked again at the next beat.
   wire::Tag next_number_ = 1;
 };
 

@@ -1,24 +1,9 @@
 #include "node/peers/removals.h"
 
-#include <fmt/format.h>
-
 #include "catalog/enrolment.h"
-#include "jobs/jobs.h"
 #include "node/log.h"
 
 namespace plasmid {
-namespace {
-
-std::string names_of_jobs(std::span<const wire::JobInfo> jobs) {
-  constexpr std::size_t kMostNamed = 8;
-  std::vector<std::string> names;
-  for (const wire::JobInfo& job : jobs.first(std::min(jobs.size(), kMostNamed)))
-    names.push_back(job.name());
-  if (jobs.size() > kMostNamed) names.push_back(fmt::format("{} more", jobs.size() - kMostNamed));
-  return fmt::to_string(fmt::join(names, ", "));
-}
-
-}  // namespace
 
 void Removals::begin(const Address& node, bool is_forced, Reply reply) {
   if (!core_.membership().has_joined()) return reply(fail(not_sent(core_.catalog().failure())));
@@ -54,22 +39,15 @@ void Removals::flush(Time now) {
 
 void Removals::ask_catalog(Removal& removal) {
   const Address node = removal.request.address;
-  const std::vector<wire::JobInfo> jobs = removal.request.only_displaced != 0
-                                              ? std::vector<wire::JobInfo>()
-                                              : core_.tools().jobs->ended_by_removal_of(node);
-  const auto on_reply = [this, &removal, node, jobs](const catalog::Reply& reply) {
+  const auto on_reply = [&removal, node](const catalog::Reply& reply) {
     removal.is_over = true;
-    if (reply.failure.code == ErrorCode::kInvalidArgument) {
-      const std::string names = names_of_jobs(core_.tools().jobs->ledger().made_on(node));
-      return removal.reply(
-          fail(ErrorCode::kInvalidArgument,
-               fmt::format("{} {}; --force would free its workers' objects{}{}", node.to_string(),
-                           reply.error.message, names.empty() ? "" : ", and end ", names)));
-    }
-    if (reply.failure) return removal.reply(fail(reply.error));
-    core_.tools().jobs->end_all(jobs);
+    if (reply.failure.code == ErrorCode::kInvalidArgument)
+      return removal.reply(fail(reply.error.code, node.to_string() + " " + reply.error.message));
+    const auto removed = reply.as<wire::Removed>();
+    if (!removed) return removal.reply(fail(reply.error));
+    const std::string jobs(removed->items.begin(), removed->items.end());
     log::info("member_removed", "it is gone for good",
-              {{"peer", node.to_string()}, {"ended", names_of_jobs(jobs)}});
+              {{"peer", node.to_string()}, {"ended", jobs}});
     removal.reply({});
   };
   removal.pending = core_.catalog().ask(removal.request, catalog::Patience::kTimeout, on_reply);

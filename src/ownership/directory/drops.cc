@@ -142,14 +142,6 @@ bool Drops::collect_unacknowledged(const Address& holder, Numbers& numbers) {
   return true;
 }
 
-std::map<Address, std::uint64_t> Drops::oldest_by_holder() const {
-  std::map<Address, std::uint64_t> oldest;
-  for (const auto& [address, holder] : holders_) {
-    if (!holder.batches.empty()) oldest.emplace(address, holder.batches.begin()->first);
-  }
-  return oldest;
-}
-
 void Drops::on_time(Time now) {
   while (!frees_.empty() && frees_.begin()->second.until <= now) {
     answer_with_silent(frees_.begin()->first, frees_.begin()->second.answer);

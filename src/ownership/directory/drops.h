@@ -45,8 +45,8 @@ class Drops {
   // message, in which case it is sent again instead.
   bool collect_unacknowledged(const Address& holder, Numbers& numbers);
 
-  // The holders that owe an answer, each with a number that changes when it has given the first.
-  std::map<Address, std::uint64_t> oldest_by_holder() const;
+  // No holder owes an answer.
+  bool idle() const { return holders_.empty(); }
 
   void on_time(Time now);
   Time deadline() const;

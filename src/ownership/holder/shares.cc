@@ -18,10 +18,8 @@ Share& Shares::learn(const wire::Route& route) {
   }
   changed_.push_back(route.owner);
   const Address founder = resolve(route.node);
-  if (wire::is_stand_in(founder)) of_unknown_founders_.push_back(route.owner);
-  Share& share = find_or_make(shares_, route.owner, route.owner, founder);
-  if (ends_.contains(share.id)) mark_ended(share);
-  return share;
+  if (wire::is_stand_in(founder)) made_up_.push_back(route.owner);
+  return find_or_make(shares_, route.owner, route.owner, founder);
 }
 
 std::optional<OwnerId> Shares::take_ended(const Store& store) {
@@ -39,10 +37,11 @@ std::optional<OwnerId> Shares::take_ended(const Store& store) {
 
 std::optional<OwnerId> Shares::take_made_up() {
   constexpr std::size_t kMost = 128;
-  while (of_unknown_founders_.size() > kMost) {
-    const Share* share = find(of_unknown_founders_.front());
-    of_unknown_founders_.pop_front();
-    if (share != nullptr && wire::is_stand_in(share->owner_node)) return share->id;
+  while (made_up_.size() > kMost) {
+    const Share* share = find(made_up_.front());
+    made_up_.pop_front();
+    if (share != nullptr && (share->is_unknown || wire::is_stand_in(share->owner_node)))
+      return share->id;
   }
   return std::nullopt;
 }
@@ -83,21 +82,30 @@ PeerId Shares::steward_of(OwnerId id) {
   Share& share = *shares_.at(id);
   if (std::exchange(share.ranked_at, version()) != version()) {
     share.owner_node = resolve(share.owner_node);
-    share.steward = is_absent(share.owner_node) ? recorders_of(share.owner_node).front()
-                                                : peers_.id_of(share.owner_node);
+    share.steward = steward_at(share.owner_node);
   }
   return share.steward == share.unreached ? kSelf : share.steward;
 }
 
+PeerId Shares::steward_at(const Address& owner_node) {
+  constexpr std::size_t kMostHeirs = 4096;
+  if (!is_absent(owner_node)) return peers_.id_of(owner_node);
+  if (std::exchange(heirs_version_, version()) != version() || heirs_.size() > kMostHeirs)
+    heirs_ = {};
+  const auto [heir, is_new] = heirs_.try_emplace(owner_node);
+  if (is_new) heir->second = ranking_of(owner_node).front();
+  return heir->second;
+}
+
 // They are ranked by rendezvous hashing, so a change of one member moves only its own shares.
-template <class Takes>
-void Shares::add_ranked(std::vector<PeerId>& nodes, const Address& owner_node, std::size_t count,
-                        Takes takes) {
+std::vector<PeerId> Shares::ranking_of(const Address& owner_node) {
+  std::size_t count = 4;
+  std::vector<PeerId> nodes;
+  if (!is_absent(owner_node)) nodes.push_back(peers_.id_of(owner_node));
   const std::uint64_t owner_hash = wire::digest_of(owner_node);
   std::vector<std::pair<std::uint64_t, const Address*>> ranked;
   for (const Address& node : roster_.nodes().first(roster_.nodes().size() - roster_.closed())) {
     const std::array<std::uint64_t, 2> pair{owner_hash, hash_value(node)};
-    if (!takes(node)) continue;
     if (node == owner_node) {
       --count;
     } else {
@@ -107,27 +115,7 @@ void Shares::add_ranked(std::vector<PeerId>& nodes, const Address& owner_node, s
   const auto first = std::span(ranked).first(std::min(count, ranked.size()));
   std::ranges::partial_sort(ranked, ranked.begin() + std::ssize(first));
   for (const auto& [rank, node] : first) nodes.push_back(peers_.id_of(*node));
-}
-
-std::vector<PeerId> Shares::recorders_of(const Address& owner_node) {
-  std::vector<PeerId> recorders;
-  if (!is_absent(owner_node)) recorders.push_back(peers_.id_of(owner_node));
-  add_ranked(recorders, owner_node, kRecorders, [](const Address& /*node*/) { return true; });
-  if (recorders.empty()) recorders.push_back(kSelf);
-  return recorders;
-}
-
-// To a node that was cut off, it is all the others that seem to have been away.
-std::vector<PeerId> Shares::recorders_that_stayed(const Address& owner_node) {
-  const bool was_away_itself = roster_.membership().lapsed_at() >= settled_before();
-  const auto has_stayed = [&](const Address& node) {
-    const membership::Member* member = roster_.view().find(node);
-    return node != context_.settings.self && member != nullptr && !member->is_suspect() &&
-           !member->is_absent() && (was_away_itself || !was_away(node));
-  };
-  std::vector<PeerId> nodes;
-  if (has_stayed(owner_node)) nodes.push_back(peers_.id_of(owner_node));
-  add_ranked(nodes, owner_node, kRecorders, has_stayed);
+  if (nodes.empty()) nodes.push_back(kSelf);
   return nodes;
 }
 
@@ -180,10 +168,7 @@ void Shares::commit(const ObjectId& id) {
 }
 
 bool Shares::note_damage(const ObjectId& id) {
-  if (Share* share = find(id.owner)) {
-    share->damaged.insert(id.number);
-    share->has_new_damage = true;
-  }
+  if (Share* share = find(id.owner)) share->damaged.insert(id.number);
   return note_change(id);
 }
 
@@ -201,10 +186,8 @@ void Shares::describe_to(PeerId peer, const Share& share) {
 
 // A description alone would tell of an ended job as of a living one.
 void Shares::send_description(PeerId peer, const Share& share) {
-  if (!share.has_ended) return peers_.send(peer, wire::Describe{share.route(), share.job});
-  Ends::Runs ends{ends_.run_for(Ends::number_of(share.id))};
-  if (share.job.id != JobId{}) ends.push_back(ends_.run_for(Ends::number_of(share.job.id)));
-  peers_.send(peer, wire::RecordEnds{}, ends);
+  if (share.has_ended) return peers_.send(peer, wire::Ended{0, {}, share.id});
+  peers_.send(peer, wire::Describe{share.route(), share.job, share.opened_at});
 }
 
 }  // namespace plasmid

@@ -14,9 +14,9 @@
 
 #include "base/number_set.h"
 #include "cluster/detector/roster.h"
-#include "ownership/holder/ends.h"
 #include "ownership/holder/job_usages.h"
 #include "store/store.h"
+#include "wire/catalog_messages.h"
 #include "wire/job_calls.h"
 
 namespace plasmid {
@@ -35,12 +35,14 @@ struct Share {
   bool is_described() const { return has_ended || job.id != JobId{}; }
 
   const OwnerId id;
-  Address owner_node;   // It changes only from a stand-in to the real address.
-  wire::JobInfo job{};  // Its id is zero until some node has described the share.
-  bool has_ended = false;
-  bool has_new_damage = false;
-  bool is_spent = false;  // It has long been empty, and only its frees are kept.
-  NumberSet freed;        // All of them on a recorder. Elsewhere, those that were heard of lately.
+  Address owner_node;                 // It changes only from a stand-in to the real address.
+  wire::JobInfo job{};                // Its id is zero until some node has described the share.
+  wire::CatalogPosition opened_at{};  // Or later. It comes with the description.
+  bool has_ended = false;             // With its job, or since all its objects are freed.
+  bool is_unknown = false;            // To the catalog. It has ended, unless it has never been.
+  bool has_frees = false;             // The catalog has told this node all of them, and goes on to.
+  NumberSet freed;                    // Those that this node has heard of.
+  Time checked_at = Time::min();
   std::vector<Change> changes;
   Set<std::uint64_t> damaged;      // Copies that were dropped as such, until a steward has heard.
   Set<std::uint64_t> provisional;  // Copies of puts that may yet fail. See jobs/commits.h.
@@ -61,8 +63,6 @@ struct SeekRound {
 
 class Shares {
  public:
-  static constexpr std::size_t kRecorders = 4;
-
   Shares(const Context& context, Peers& peers, const Roster& roster)
       : context_(context), peers_(peers), roster_(roster) {}
 
@@ -75,16 +75,18 @@ class Shares {
   }
   Share& learn(const wire::Route& route);
   void forget(OwnerId id) { shares_.erase(id); }
-  // Every mistyped name of a dataset is a new share. Once there are many that no node has told of,
-  // this gives the oldest, to be forgotten.
+  void mark_unknown(Share& share) {
+    if (!std::exchange(share.is_unknown, true)) made_up_.push_back(share.id);
+  }
+  // Every mistyped name of a dataset is a new share, and so is every ref of a job that is long
+  // over. Once there are many that no node has told of, this gives the oldest, to be forgotten.
   std::optional<OwnerId> take_made_up();
 
-  Ends& ends() { return ends_; }
   void mark_ended(Share& share) {
     share.has_ended = true;
     ended_.push_back(share.id);
   }
-  // The same for ended shares with no copy left, since ends() has all that is needed of those.
+  // The same for ended shares with no copy left.
   std::optional<OwnerId> take_ended(const Store& store);
 
   JobUsages& usages() { return usages_; }
@@ -115,10 +117,9 @@ class Shares {
   // REQUIRES: is_share(id)
   PeerId steward_of(OwnerId id);
   PeerId steward_of(const Ref& ref) { return steward_of(learn(wire::route_of(ref)).id); }
-  // The steward, and then as many more as give kRecorders that are neither absent nor draining.
-  std::vector<PeerId> recorders_of(const Address& owner_node);
-  // Those that took the frees while others were away. This node is not among them.
-  std::vector<PeerId> recorders_that_stayed(const Address& owner_node);
+  PeerId steward_at(const Address& owner_node);
+  // The steward, and then its heirs, up to four that are neither absent nor draining.
+  std::vector<PeerId> ranking_of(const Address& owner_node);
   // The view says nothing of a node that is no member, so its last dial does.
   bool is_absent(const Address& node) const;
   void set_unreachable(PeerId stranger, bool is_unreachable);
@@ -168,15 +169,12 @@ class Shares {
   void send_description(PeerId peer, const Share& share);
   void on_reset() { described_.clear(); }
 
-  // Whether other nodes have confirmed all that this one knows of frees and jobs.
+  // The catalog has all the frees and ends of this node's workers, or is away.
   bool are_records_handed_on() const { return are_records_handed_on_; }
   void set_records_handed_on(bool are) { are_records_handed_on_ = are; }
 
  private:
   void describe_to(PeerId peer, const Share& share);
-  template <class Takes>
-  void add_ranked(std::vector<PeerId>& nodes, const Address& owner_node, std::size_t count,
-                  Takes takes);
   // A node that returns has heard of the frees within this time.
   Time settled_before() const { return context_.now - (2 * context_.settings.timeout); }
   bool was_away(const Address& node) const;
@@ -188,13 +186,14 @@ class Shares {
   StableMap<OwnerId, Share> shares_;
   JobUsages usages_;
   std::vector<OwnerId> changed_;
-  Ends ends_;
   std::deque<OwnerId> ended_;
-  std::deque<OwnerId> of_unknown_founders_;
+  std::deque<OwnerId> made_up_;
   std::vector<ObjectId> sought_;
   std::shared_ptr<SeekRound> round_;
   Set<Address> unreachable_;
   std::uint64_t stranger_changes_ = 0;
+  Map<Address, PeerId> heirs_;  // Of absent nodes, as of that version.
+  std::uint64_t heirs_version_ = 0;
   Set<std::pair<PeerId, OwnerId>> described_;
   Time doubted_at_ = Time::min();  // When a piece last came that proved nothing.
   Time describe_again_at_ = Time::min();

@@ -106,14 +106,13 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(failures.size());
   const Share* share = transfer_.roster().shares().find(route_.owner);
-  const bool has_ended =
-      route_.kind == RefKind::kOfJob && transfer_.roster().shares().ends().contains(route_.owner);
+  const bool has_ended = route_.kind == RefKind::kOfJob && (share == nullptr || share->has_ended);
   const Failure ended{ErrorCode::kJobEnded, Cause::kNone, route_.node};
   for (const Failure& failure : failures | std::views::take(objects_.size())) {
     const ObjectId id{route_.owner, objects_[outcomes.size()]};
     // A put that a draining node has passed on has yet to ask for its copies, as any other does.
     if (!failure)
-      sources_.empty() ? worker_.open_puts().end(id) : worker_.open_puts().on_stored(id);
+      sources_.empty() ? void(worker_.open_puts().end(id)) : worker_.open_puts().on_stored(id);
     outcomes.push_back({0, has_ended ? ended : failure});
     if (failure.cause != Cause::kTooFewNodes || !wire::has_images(route_.owner) || !share) continue;
     if (const Failure misfit = find_misfit(transfer_)) outcomes.back().failure = misfit;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/job_messages.h"
+
 namespace plasmid {
 namespace {
 

@@ -15,7 +15,7 @@ import pytest
 
 import plasmid
 from faults import RELAYED_FAULTS, TIMEOUT, raises_in_time
-from listings import found_by, wait_until_settled
+from listings import found_by
 from plasmid import datasets
 from support import (
     MIB,
@@ -124,7 +124,6 @@ def test_a_put_outlives_each_of_its_holders_in_turn(start_testbed, directory, fa
     testbed = start_testbed(6)
     stores = {store.node: store for store in map(testbed.connect, range(6))}
     names = list(stores)
-    wait_until_settled(stores[names[0]])
     name = datasets.put(stores[names[0]], directory, copies=2)
     assert len(primaries_of(stores[names[0]], name)) == 2
     victim = names[0]

@@ -6,8 +6,9 @@ import pytest
 
 import plasmid
 from faults import raises_in_time
-from listings import found_by, wait_until_settled
+from listings import found_by
 from plasmid import datasets
+from plasmid_bench import network
 from support import in_parallel, read_dataset, wait_until, wait_until_empty, write_tree
 
 TREE = {"small": b"GATTACA"}
@@ -99,7 +100,6 @@ def test_a_primary_is_made_again_from_a_holder_that_the_keeper_cannot_reach(
     start_testbed, directory
 ):
     testbed = start_testbed(4)
-    wait_until_settled(testbed.connect(3))
     put_many(testbed.connect(0), directory, copies=2)
     testbed.separate(1, [2])
     testbed.strike(0, "killed")
@@ -132,7 +132,7 @@ def test_a_free_that_no_other_node_hears_says_so_and_takes_effect_later(start_te
     testbed = start_testbed(2)
     holder, other = testbed.connect(0), testbed.connect(1)
     name = datasets.put(holder, directory, copies=1)
-    heal = testbed.separate(0, [1])
+    heal = testbed.separate(1, [0, network.CATALOG])
     with raises_in_time(plasmid.NodeUnreachable, testbed):
         datasets.free(other, name)
     heal()

@@ -8,7 +8,8 @@ import pytest
 import plasmid
 from faults import TIMEOUT
 from plasmid import datasets
-from support import frozen, in_parallel, run, wait_until
+from plasmid_bench import network
+from support import frozen, in_parallel, wait_until
 
 
 def test_any_number_of_short_jobs_can_follow_each_other(start_cluster):
@@ -59,7 +60,6 @@ def test_a_stewards_own_free_reaches_holders_beyond_cut_links(start_testbed):
     driver, *holders = map(testbed.connect, range(5))
     wait_until(lambda: len(driver.nodes()) == 9, "all have joined")
     job = driver.job("cohort", copies=1)
-    # At most three of them are recorders, which hear by another way.
     for index, holder in enumerate(holders, 1):
         [ref] = driver.scatter([b"GATTACA"], [holder.node], job=job)
         heal = testbed.separate(0, [index])
@@ -72,7 +72,6 @@ def test_a_free_reaches_a_holder_that_only_one_member_reaches(start_testbed):
     testbed = start_testbed(6)
     driver, holder = testbed.connect(0), testbed.connect(5)
     job = driver.job("cohort", copies=1)
-    # At most three of them are recorders.
     for bridge in range(1, 5):
         testbed.wait_until_in_touch()
         [ref] = driver.scatter([b"GATTACA"], [holder.node], job=job)
@@ -86,7 +85,6 @@ def test_a_free_reaches_a_holder_that_returns_with_its_link_to_the_steward_cut(s
     testbed = start_testbed(6)
     driver = testbed.connect(0)
     job = driver.job("cohort", copies=1)
-    # At most three of them are recorders.
     for index in range(1, 5):
         testbed.wait_until_in_touch()
         holder = testbed.connect(index)
@@ -114,35 +112,22 @@ def test_a_thawed_node_opens_no_dataset_that_was_freed(start_testbed, scratch, b
     assert isinstance(opening.exception(), plasmid.ObjectFreed)
 
 
-def test_a_node_behind_a_firewall_confirms_no_free_and_no_end(machines):
-    names = ["10.99.0.1:7000", "10.99.0.1:7001", "10.99.0.2:7000"]
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_behind_a_firewall_a_free_or_an_end_holds_everywhere_or_raises(machines, nodes):
+    names = ["10.99.0.2:7000", "10.99.0.1:7000", "10.99.0.1:7001"][:nodes]
     options = [machines.join, f"--timeout={TIMEOUT}s"]
-    driver, _, far = (
-        machines.start(index // 2, f"--listen={name}", *options) for index, name in enumerate(names)
+    far, driver, *_ = (
+        machines.start(0 if index else 1, f"--listen={name}", *options)
+        for index, name in enumerate(names)
     )
-    wait_until(lambda: len(far.nodes()) == 3, "all have joined")
-    ref = driver.put(b"GATTACA", job=(job := driver.job("cohort")))
-    assert far.refs(job) == [ref]
-    rule = "iif eth0 ip protocol tcp reject with tcp reset;"
-    wall = f"table ip wall {{ chain in {{ type filter hook input priority 0; {rule} }}; }}"
-    with machines.inside(0):
-        run("nft", wall, check=True)
-    with pytest.raises(plasmid.NodeUnreachable):
-        far.free(ref)
-    with pytest.raises(plasmid.NodeUnreachable):
-        far.end_job(job)
-
-
-def test_one_of_two_nodes_confirms_no_free_behind_a_firewall(machines):
-    names = ["10.99.0.1:7000", "10.99.0.2:7000"]
-    options = [machines.join, f"--timeout={TIMEOUT}s"]
-    driver, far = (machines.start(at, f"--listen={names[at]}", *options) for at in (0, 1))
-    ref = driver.put(b"GATTACA", job=(job := driver.job("cohort", copies=2)))
-    wait_until(lambda: not far.stats()["silent_subjects"], "it watches the other")
-    rule = "iif eth0 ip protocol tcp reject with tcp reset;"
-    wall = f"table ip wall {{ chain in {{ type filter hook input priority 0; {rule} }}; }}"
-    with machines.inside(0):
-        run("nft", wall, check=True)
-    for call in (lambda: far.free(ref), lambda: far.end_job(job)):
+    wait_until(lambda: len(far.nodes()) == len(driver.nodes()) == nodes, "all have joined")
+    freed, kept = driver.put_many([b"GATTACA", b"ACGT"], job=(job := driver.job("cohort")))
+    rule = "ip saddr 10.99.0.2 ip protocol tcp reject with tcp reset"
+    machines.nft(0, "input", rule)
+    far.free(freed)
+    wait_until(lambda: not driver.contains(freed), "the catalog has told the other side")
+    machines.nft(network.CATALOG, "input", rule)
+    for call in (lambda: far.free(kept), lambda: far.end_job(job)):
         with pytest.raises(plasmid.NodeUnreachable):
             call()
+    assert driver.get(kept) == b"ACGT" and driver.jobs() == [job]

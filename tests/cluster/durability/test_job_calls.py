@@ -8,6 +8,7 @@ import pytest
 
 import plasmid
 import plasmid.aio
+from listings import wait_for_counts
 from support import wait_until, wait_until_empty
 
 
@@ -30,6 +31,7 @@ def test_every_kind_of_put_into_a_job_outlives_its_worker_and_its_scope(cluster,
     assert b"".join(there.get_many(refs)) == b"012345678"
     assert there.get_value(value) == {"nine": 9}
     assert sorted(there.refs(job)) == sorted([*refs, value])
+    wait_for_counts(there, job, objects=10, bytes=9 + value.size)
     (listed,) = there.jobs()
     assert listed == job
     assert (listed.label, listed.copies, listed.quota) == ("cohort-7", 2, None)

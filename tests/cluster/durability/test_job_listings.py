@@ -7,6 +7,7 @@ import pytest
 
 import plasmid
 from faults import raises_in_time
+from listings import loss_of, wait_for_counts
 from machines import Machines
 from support import KIB, PROGRAM, run, wait_until
 
@@ -35,24 +36,25 @@ def test_lost_objects_are_listed_until_they_are_freed(start_cluster):
     with pytest.raises(plasmid.ObjectLost):
         store.get_many(refs)
     (standing,) = store.jobs()
-    listed = store.refs(standing)
-    assert (standing.objects, sorted(listed)) == (10, sorted(refs))
+    wait_for_counts(store, standing, objects=10, lost=10)
+    listed = loss_of(store.refs, standing).lost
+    assert sorted(listed) == sorted(refs)
     with pytest.raises(plasmid.ObjectLost):
         cluster.connect(2).get(listed[0])
     store.free(listed)
     wait_until(lambda: store.jobs() == [], "the standing job is empty")
 
 
-@pytest.mark.parametrize("call", ["jobs", "refs"])
-def test_a_listing_raises_in_time_if_one_link_to_a_steward_is_cut(start_testbed, call):
+def test_refs_raises_in_time_if_one_link_to_a_steward_is_cut(start_testbed):
     testbed = start_testbed(4)
     driver = testbed.connect(0)
     job = driver.job("cohort")
     testbed.connect(1).put_many([b"GATTACA"] * 100, job=job)
     testbed.separate(0, [1])
     with raises_in_time(plasmid.NodeUnreachable, testbed) as raised:
-        driver.jobs() if call == "jobs" else driver.refs(job)
+        driver.refs(job)
     assert testbed.nodes[1].name in str(raised.value)
+    assert [each.objects for each in driver.jobs()] == [100]
 
 
 def test_a_listing_leaves_out_no_member_whose_dials_a_firewall_rejects(scratch):
@@ -94,7 +96,7 @@ def test_refs_leaves_out_no_object_of_a_member_whose_firewall_rejects(machines, 
     assert [each.result() for each in lists] == [[ref]] * 10
 
 
-def test_the_command_ends_a_job_though_the_list_of_jobs_is_incomplete(start_testbed):
+def test_the_command_ends_a_job_behind_a_cut_link(start_testbed):
     testbed = start_testbed(4)
     driver = testbed.connect(0)
     wait_until(lambda: len(driver.nodes()) == 4, "all have joined")

@@ -3,6 +3,7 @@
 import json
 import time
 
+from listings import wait_for_counts
 from support import MIB, frozen, wait_until_queued
 
 
@@ -13,6 +14,7 @@ def test_a_job_counts_the_bytes_that_it_moves(cluster, here, there):
     assert [each.moved_bytes for each in there.jobs()] == [0, 0]
     there.get(ref), there.get(ref), cluster.connect(2).get(ref)
     here.put(bytes(500), job=job, copies=2)
+    wait_for_counts(there, job, moved_bytes=2500)
     busy, idle = cluster.connect(2).jobs()
     assert (busy.moved_bytes, idle.moved_bytes, idle.waited) == (2500, 0, {})
 
@@ -26,6 +28,7 @@ def test_waits_are_counted_by_reason(cluster, here, there, background, command):
     time.sleep(0.3)
     there.free(hog)
     put.result(), get.result()
+    there.jobs()  # A node publishes its own counts before it lists.
     assert 0.6 <= here.jobs()[0].waited["room"] <= 2 * (time.monotonic() - began)
 
     with frozen(cluster.nodes[2]):
@@ -33,6 +36,7 @@ def test_waits_are_counted_by_reason(cluster, here, there, background, command):
         there.stats()
         time.sleep(0.3)
     push.wait()
+    here.jobs(), there.jobs()
     jobs = ("jobs", "--socket", cluster.nodes[0].socket)
     [listed] = json.loads(command(*jobs, "--json").stdout)
     assert listed["waited"]["destination"] >= 0.3

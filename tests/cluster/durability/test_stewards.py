@@ -6,7 +6,7 @@ import pytest
 
 import plasmid
 from faults import TIMEOUT
-from listings import found_by, wait_until_settled
+from listings import found_by
 from plasmid.machine import MIB
 from support import cache_on, frozen, random_buffers, wait_until, wait_until_empty
 
@@ -27,7 +27,6 @@ def read_all(store, refs) -> list[bytes]:
 def test_heirs_repair_and_list_a_share_while_its_nodes_are_lost_one_by_one(start_testbed, fault):
     testbed = start_testbed(5)
     stores = [testbed.connect(index) for index in range(5)]
-    wait_until_settled(stores[4])
     job = stores[0].job("heirs", copies=2, detached=True)
     data = random_buffers(300)
     refs = stores[0].put_many(data, job=job)
@@ -133,9 +132,7 @@ def test_the_job_of_a_vanished_creator_gives_way_after_the_orphan_time(start_clu
     ref = worker.put(b"reference", job=lasting)
     cluster.nodes[0].kill()
     time.sleep(3 * TIMEOUT)
-    with pytest.raises(plasmid.NodeUnreachable) as raised:
-        worker.refs(job)
-    assert raised.value.results == [orphan] and worker.contains(orphan)
+    assert worker.refs(job) == [orphan] and worker.contains(orphan)
     worker.put(bytes(3 * MIB))
     with pytest.raises(plasmid.ObjectLost):
         other.get(orphan)

@@ -120,13 +120,6 @@ def test_a_push_behind_thousands_of_others_hears_of_a_loss():
 
 
 @pytest.mark.xfail(
-    reason="journal/bugs/jobs-list-raises-while-shares-take-turns.md", raises=AssertionError
-)
-def test_an_heir_that_is_short_of_heap_counts_its_shares_in_time():
-    run_disabled_unit_test("HeirsOfMany.DISABLED_CountThemAllWithinTheTimeOfAList")
-
-
-@pytest.mark.xfail(
     reason="journal/bugs/jobs-unseen-drain-gives-a-false-loss.md", raises=AssertionError
 )
 def test_a_steward_that_missed_a_drain_waits_for_word_of_the_taker():

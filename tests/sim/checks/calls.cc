@@ -5,6 +5,7 @@
 
 #include "sim/engine/describe.h"
 #include "wire/backlog.h"
+#include "wire/share_messages.h"
 
 namespace plasmid::sim {
 namespace {
@@ -89,6 +90,7 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
 
 void Calls::on_request_to_owner(NodeId node, OwnerId worker, const wire::Message& message) {
   if (const auto free = message.as<wire::Free>()) {
+    if (free->items.front() >= wire::kFirstDoubt) return;
     Call& call = begin(Call::Kind::kFree, node, {worker, free->tag});
     for (const std::uint64_t number : free->items) {
       add_item(call, {free->route.owner, number}, node);

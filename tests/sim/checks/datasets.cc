@@ -173,7 +173,7 @@ void DatasetChecks::judge_load(const Call& call) {
 
 void DatasetChecks::judge_success(const Call& call) {
   DatasetRecord& dataset = call.dataset;
-  if (call.kind == Call::Kind::kFree) return end(dataset, call.node);
+  if (call.kind == Call::Kind::kFree) return end(dataset, run_.scenario.catalog());
   if (call.kind != Call::Kind::kPut) return;
   dataset.saved = run_.now();
   const auto counts = [](NodeId, const Holder& at) { return at.images > 0 || at.died_with_it; };
@@ -213,9 +213,7 @@ void DatasetChecks::judge_failure(const Call& call, ErrorCode code) {
     has_cause = count_sound_nodes(call) < dataset.key.copies ||
                 outages_.longest_break(own, call.start) >= run_.scenario.timeout / 2;
   } else if (call.kind == Call::Kind::kFree) {
-    const auto others = std::views::iota(NodeId{0}, run_.scenario.nodes);
-    has_cause =
-        std::ranges::all_of(others, [&](NodeId at) { return at == call.node || is_away(at); });
+    has_cause = is_away(run_.scenario.catalog());
   }
   if (has_cause) return;
   run_.violate(call.kind == Call::Kind::kOpenPath ? "10c path opens" : "10d no false error",
@@ -256,7 +254,9 @@ void DatasetChecks::judge_drained(NodeId node, Time began) {
 void DatasetChecks::judge_the_ended() {
   const Time long_ago = run_.now() - (3 * run_.scenario.timeout);
   for (const DatasetRecord& dataset : records_) {
-    if (dataset.ended >= long_ago || died_[dataset.ended_on] >= dataset.ended) continue;
+    if (dataset.ended >= long_ago) continue;
+    if (dataset.ended_on != run_.scenario.catalog() && died_[dataset.ended_on] >= dataset.ended)
+      continue;
     for (const auto& [node, holder] : dataset.holders) {
       if (holder.images == 0) continue;
       run_.violate(dataset.is_named ? "10d freed" : "10d leaves nothing", "n{} still has {}", node,

@@ -3,33 +3,25 @@
 namespace plasmid::sim {
 namespace {
 
-constexpr std::uint64_t kPromisedRecorders = 4;
-
 // A repeated free counts only if the first may have been lost.
 void renew(const News*& known, const News& news) {
-  if (known == nullptr || known->recorders == 0) known = &news;
+  if (known == nullptr || known->is_lost) known = &news;
 }
 
 }  // namespace
 
-// A view lags, so a node that has been back for under a timeout may have been passed over.
-std::uint64_t JobNews::recorders_in_reach(NodeId from, Time since) const {
-  since -= run_.scenario.timeout;
-  std::uint64_t count = 0;
-  for (NodeId node = 0; node < run_.scenario.nodes && count < kPromisedRecorders; ++node) {
-    const bool was_in_reach = outages_.last_broken({from, node}, run_.now()) < since;
-    count += was_in_reach && !primaries_.was_draining(node, since) ? 1 : 0;
-  }
-  return count;
+bool JobNews::was_with_catalog(NodeId node, Time since, Time until) const {
+  since -= run_.scenario.timeout / 2;
+  return until <= run_.now() && outages_.last_backlog(node) < since &&
+         outages_.last_broken({node, run_.scenario.catalog()}, until) < since;
 }
 
 News& JobNews::record(NodeId from, Time start) {
-  const std::uint64_t recorders = std::max<std::uint64_t>(1, recorders_in_reach(from, start));
-  return all_.emplace_back(News{from, start, run_.now(), recorders, true});
+  return all_.emplace_back(News{from, start, run_.now(), true});
 }
 
 News& JobNews::record_alone(NodeId node, Duration delay) {
-  return all_.emplace_back(News{node, run_.now(), run_.now() + delay, 1});
+  return all_.emplace_back(News{node, run_.now(), run_.now() + delay});
 }
 
 void JobNews::on_freed(const Call& call) {
@@ -66,38 +58,31 @@ void JobNews::on_removed(NodeId node) {
   }
 }
 
-// Whoever has a record tells it to each new recorder.
-void JobNews::restore_after_calm() {
-  const Time long_ago = run_.now() - (3 * run_.scenario.timeout);
-  if (outages_.calm_since() > long_ago) return;
+// A drain waits for a catalog that is there.
+void JobNews::on_stopped(NodeId node, bool has_drained) {
+  const Duration enough = run_.scenario.timeout / 2;
+  const Time before = run_.now() - Duration(1);
   for (News& news : all_) {
-    if (news.recorders == 0 || news.returned > long_ago) continue;
-    for (NodeId node = 0; node < std::min<NodeId>(run_.scenario.nodes, 8); ++node)
-      news.recorders = std::max(news.recorders, recorders_in_reach(node, long_ago));
+    if (news.is_of_a_call || news.from != node || news.start < started_[node]) continue;
+    const Time told = news.returned + enough;
+    news.is_lost =
+        !was_with_catalog(node, news.start, has_drained ? std::min(told, before) : told) &&
+        (told > before || !was_with_catalog(node, before - enough, before));
   }
-}
-
-void JobNews::on_crashed() {
-  restore_after_calm();
-  for (News& news : all_) news.recorders -= news.recorders > 0 ? 1 : 0;
-}
-
-void JobNews::on_left(NodeId node, Time since) {
-  const std::uint64_t heirs = recorders_in_reach(node, since);
-  for (News& news : all_) news.recorders -= news.recorders > heirs ? 1 : 0;
+  started_[node] = run_.now();
 }
 
 bool JobNews::has_spread(const News* news, Time when,
                          const std::function<bool(NodeId)>& matters) const {
   const Duration timeout = run_.scenario.timeout;
-  if (news == nullptr || news->recorders == 0 || when <= news->returned + timeout) return false;
+  if (news == nullptr || news->is_lost || when <= news->returned + timeout) return false;
   if (std::max(outages_.calm_since(), news->returned) < when - (3 * timeout)) {
     return true;
   }
   const Time due = news->returned + timeout;
   if (outages_.last_broken({news->from, news->from}, due) >= news->start) return false;
-  for (NodeId node = 0; node < run_.scenario.nodes; ++node) {
-    const bool must_hear = node == news->from || matters(node);
+  for (NodeId node = 0; node <= run_.scenario.catalog(); ++node) {
+    const bool must_hear = node == news->from || node == run_.scenario.catalog() || matters(node);
     if (must_hear && outages_.was_hindered(node, news->start - timeout, due)) return false;
   }
   return true;

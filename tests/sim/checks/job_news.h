@@ -1,5 +1,5 @@
-// Frees and ends last while a node that recorded them survives (11f to 11h), and so do living jobs
-// (11a). This follows who must know of each.
+// Frees and ends last for good once the catalog has them (11f to 11h), and so do living jobs (11a).
+// This follows who must know of each.
 #pragma once
 
 #include <deque>
@@ -10,8 +10,8 @@ namespace plasmid::sim {
 
 class JobNews {
  public:
-  JobNews(Run& run, const Outages& outages, Catalog& catalog, const Primaries& primaries)
-      : run_(run), outages_(outages), catalog_(catalog), primaries_(primaries) {}
+  JobNews(Run& run, const Outages& outages, Catalog& catalog)
+      : run_(run), outages_(outages), catalog_(catalog) {}
 
   // Calls that began on `node` at `start`, and have just returned.
   void on_made(JobRecord& job, NodeId node, Time start) { job.made = &record(node, start); }
@@ -23,9 +23,7 @@ class JobNews {
 
   void on_worker_ended(const Owner& worker, bool with_its_node);
   void on_removed(NodeId node);
-  void on_crashed();
-  // After a drain that began at `since`, and finished.
-  void on_left(NodeId node, Time since);
+  void on_stopped(NodeId node, bool has_drained);
 
   // Whether a free or an end must be obeyed by `when`, on each node for which `matters` holds.
   bool has_spread(const News* news, Time when, const std::function<bool(NodeId)>& matters) const;
@@ -36,15 +34,14 @@ class JobNews {
  private:
   News& record(NodeId from, Time start);
   News& record_alone(NodeId node, Duration delay);
-  std::uint64_t recorders_in_reach(NodeId from, Time since) const;
+  bool was_with_catalog(NodeId node, Time since, Time until) const;
   static void end(JobRecord& job, News& news);
-  void restore_after_calm();
 
   Run& run_;
   const Outages& outages_;
   Catalog& catalog_;
-  const Primaries& primaries_;
   std::deque<News> all_;
+  std::map<NodeId, Time> started_;  // No earlier than this.
 };
 
 }  // namespace plasmid::sim

@@ -70,18 +70,13 @@ bool JobChecks::was_hindered_anywhere(Time since) const {
   return false;
 }
 
-bool JobChecks::is_alone(NodeId node, Time start, std::uint64_t but_for) const {
-  for (NodeId other = 0; other < run_.scenario.nodes; ++other) {
-    const Duration away = outages_.longest_break({node, other}, start);
-    if (other != node && away < run_.scenario.timeout / 2 &&
-        !primaries_.was_draining(other, start) && but_for-- == 0)
-      return false;
-  }
-  return true;
+bool JobChecks::lacked_catalog(NodeId node, Time start) const {
+  return outages_.longest_break({node, run_.scenario.catalog()}, start) >=
+         run_.scenario.timeout / 2;
 }
 
 bool JobChecks::lacks_nodes(const Call& call, const Call::Item& item) const {
-  if (call.kind == Call::Kind::kFree) return is_alone(call.node, call.start);
+  if (call.kind == Call::Kind::kFree) return lacked_catalog(call.node, call.start);
   if (call.kind != Call::Kind::kSeal) return false;
   std::uint64_t willing = 0;
   for (NodeId node = 0; node < run_.scenario.nodes; ++node) {
@@ -92,25 +87,16 @@ bool JobChecks::lacks_nodes(const Call& call, const Call::Item& item) const {
   return willing < item.object.copies;
 }
 
-bool JobChecks::must_be_known(const JobRecord& job, Time start) const {
-  if (job.may_have_ended || job.made == nullptr || job.made->recorders == 0) return false;
-  return !was_hindered_anywhere(start - run_.scenario.timeout);
+bool JobChecks::must_be_known(const JobRecord& job) {
+  return !job.may_have_ended && job.made != nullptr;
 }
 
-void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start,
-                              bool makes_job) {
+void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start) {
   if (code == ErrorCode::kStoreFull && outages_.was_short_of_heap(node, start)) return;
-  const bool is_unheard = code == ErrorCode::kNodeUnreachable;
-  // Two nodes in service must know of a new job, or of a node's first detached object.
-  const bool needs_two = (makes_job || (job != nullptr && job->id == kStandingJob)) &&
-                         primaries_.was_draining(node, start);
-  if (is_unheard && is_alone(node, start, needs_two ? 1 : 0)) return;
-  const bool may_be_unknown =
-      job != nullptr && job->id != kStandingJob && !must_be_known(*job, start);
-  if (may_be_unknown && is_unheard) return;
-  const bool may_be_over =
-      may_be_unknown && (job->may_have_ended || job->made == nullptr || job->made->recorders == 0);
-  if (may_be_over && code == ErrorCode::kJobEnded) return;
+  if (code == ErrorCode::kNodeUnreachable && lacked_catalog(node, start)) return;
+  if (code == ErrorCode::kJobEnded && job != nullptr && job->id != kStandingJob &&
+      !must_be_known(*job))
+    return;
   run_.violate("job lives", "a call on n{} at {:.6f} gave {}, without cause", node, seconds(start),
                name_of(code));
 }
@@ -126,7 +112,7 @@ void JobChecks::judge_put(const Object& object, NodeId node, Time start) {
   }
   const JobRecord& job = *object.owner.job;
   const News* end = job.ended;
-  if (end == nullptr || end->recorders == 0 || start <= end->returned) return;
+  if (end == nullptr || end->is_lost || start <= end->returned) return;
   const Time before = end->start - run_.scenario.timeout;
   const bool was_told = end->is_of_a_call &&
                         outages_.last_broken({end->from, node}, end->returned) < before &&

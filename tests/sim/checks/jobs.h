@@ -31,14 +31,19 @@ class JobChecks {
   // These are for a call that began on `node` at `start`.
   void judge_put(const Object& object, NodeId node, Time start);
   // `job` is the one that the call needed to be living, if any.
-  void judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start, bool makes_job);
-  // These are in listings.cc. `copies` is the least of anything that was to be listed.
+  void judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start);
+  // These are in listings.cc.
+  struct Listing {
+    NodeId node;
+    Time start;
+    std::vector<Ref> refs{};
+    std::vector<Ref> lost{};
+    wire::Gap gap{};
+  };
   void judge_jobs(const wire::In<wire::JobList>& list, NodeId node, Time start);
-  void judge_refs(const JobRecord& job, std::span<const Ref> listed, const wire::Gap& gap,
-                  NodeId node, Time start);
+  void judge_refs(const JobRecord& job, const Listing& listing);
   // `waits_from` is the call's start, or the end of its worker's own pause.
   void judge_list_time(NodeId node, Time start, Time waits_from);
-  void judge_gap(std::string_view gap, std::uint64_t copies, NodeId node, Time start);
 
   // What is amiss for a cluster at rest, or empty.
   std::string unrepaired() const;
@@ -46,11 +51,15 @@ class JobChecks {
   std::string unfreed() const;
 
  private:
-  bool must_be_listed(const Object& object, Time start) const;
-  bool is_alone(NodeId node, Time start, std::uint64_t but_for = 0) const;
+  void judge_gap(std::string_view gap, NodeId node, Time start);
+  void judge_counts(const JobRecord& job, const wire::JobTotal& total, NodeId node, Time start);
+  void judge_lost(const JobRecord& job, const Ref& handle, const Listing& listing);
+  bool is_published(const Object& object, Time when) const;
+  bool was_freed(const Object& object, Time when) const;
+  bool lacked_catalog(NodeId node, Time start) const;
   bool was_in_reach_throughout(const Call& call, const Call::Item& item) const;
   bool was_hindered_anywhere(Time since) const;
-  bool must_be_known(const JobRecord& job, Time start) const;
+  static bool must_be_known(const JobRecord& job);
   bool is_running(NodeId node) const { return outages_.broken_since({node, node}) == kNever; }
 
   Run& run_;

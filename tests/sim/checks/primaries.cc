@@ -159,11 +159,24 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
   return run_.scenario.quota_bytes > 0 && more > run_.scenario.quota_bytes;
 }
 
+// While it was without the catalog, the founder has also been silent toward some member for so long
+// that it may have been taken for dead.
+bool Primaries::may_lack_witnesses(const Call& call) const {
+  const Duration timeout = run_.scenario.timeout;
+  const Path to_catalog{call.node, run_.scenario.catalog()};
+  const Duration without = outages_.longest_break(to_catalog, call.start);
+  for (NodeId node = 0; node < run_.scenario.nodes && without >= timeout / 2; ++node) {
+    if (outages_.longest_break({call.node, node}, call.start - without) >= timeout / 2) return true;
+  }
+  return false;
+}
+
 void Primaries::judge_replication(const Call& call, Object& object, const Failure& failure) {
   // A job's object is not saved until this has succeeded.
   if (object.owner.job != nullptr ? object.is_free_asked : !object.is_live()) return;
   if (failure) {
     if (!could_be_replicated(call, object)) return;
+    if (failure.is_of_catalog() && may_lack_witnesses(call)) return;
     return run_.violate("6a no false error", "{} gave {} for {}, without cause", call.name,
                         describe(failure), short_name(object.ref.id));
   }

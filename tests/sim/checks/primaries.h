@@ -40,6 +40,7 @@ class Primaries {
   bool may_pass_quota(Object& object, NodeId node);
   bool has_stand_ins(const Presence& leaving) const;
   void check_promotion(const Presence& presence, const Store& store, const Copy& copy);
+  bool may_lack_witnesses(const Call& call) const;
   bool could_be_replicated(const Call& call, const Object& object) const;
 
   Run& run_;

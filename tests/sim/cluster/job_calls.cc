@@ -1,18 +1,18 @@
 #include "sim/cluster/job_calls.h"
 
 #include "sim/cluster/client.h"
+#include "wire/share_messages.h"
 
 namespace plasmid::sim {
 
 template <class M>
-wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer,
-                          bool makes_job) {
+wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer) {
   const auto on_reply = [=, this, start = world_.run.now()](const wire::Message& reply) {
     const auto rejected = reply.as<wire::Rejected>();
     if (!rejected) return on_answer(reply.as<M>().value());
     const auto code = static_cast<ErrorCode>(rejected->code);
     if (code != ErrorCode::kNodeUnreachable || !world_.views.was_unjoined(client_.node(), start))
-      world_.jobs.judge_refusal(job, code, client_.node(), start, makes_job);
+      world_.jobs.judge_refusal(job, code, client_.node(), start);
   };
   return tags_.emplace_back(client_.expect({.on_any_reply = on_reply}));
 }
@@ -36,7 +36,7 @@ JobRecord& JobCalls::make(std::uint64_t copies, bool is_detached,
                            .creator = is_detached ? OwnerId{} : client_.id(),
                            .creator_node = address_of(node),
                            .copies = static_cast<std::uint16_t>(copies)};
-  wire::append(client_.outbox(), wire::MakeJob{await<wire::Done>(nullptr, on_done, true), info});
+  wire::append(client_.outbox(), wire::MakeJob{await<wire::Done>(nullptr, on_done), info});
   return job;
 }
 
@@ -56,14 +56,35 @@ void JobCalls::list() {
   wire::append(client_.outbox(), wire::ListJobs{await<wire::JobList>(nullptr, on_list)});
 }
 
-void JobCalls::list_refs(JobRecord& job, ObjectId from, std::vector<Ref> so_far, Time start) {
+JobChecks::Listing JobCalls::begin_listing() const { return {client_.node(), world_.run.now()}; }
+
+void JobCalls::list_refs(JobRecord& job, ObjectId from, JobChecks::Listing so_far) {
   const auto on_page = [=, this, &job](const wire::In<wire::RefList>& page) mutable {
-    so_far.insert(so_far.end(), page.items.begin(), page.items.end());
-    if (page.next != ObjectId{} && !page.gap) return list_refs(job, page.next, so_far, start);
-    world_.jobs.judge_list_time(client_.node(), start, std::max(start, client_.resumed_at()));
-    world_.jobs.judge_refs(job, so_far, page.gap, client_.node(), start);
+    so_far.refs.insert(so_far.refs.end(), page.items.begin(), page.items.end() - page.lost);
+    so_far.lost.insert(so_far.lost.end(), page.items.end() - page.lost, page.items.end());
+    so_far.gap = page.gap;
+    if (page.next != ObjectId{} && !page.gap) return list_refs(job, page.next, so_far);
+    world_.jobs.judge_list_time(so_far.node, so_far.start,
+                                std::max(so_far.start, client_.resumed_at()));
+    world_.jobs.judge_refs(job, so_far);
+    if (page.gap || so_far.lost.empty() || !world_.run.dice.one_in(3)) return;
+    for (const Ref& lost : so_far.lost) accept(lost);
   };
   wire::append(client_.outbox(), wire::ListRefs{await<wire::RefList>(&job, on_page), job.id, from});
+}
+
+void JobCalls::accept(const Ref& lost) {
+  if (lost.id.number < wire::kFirstDoubt) {
+    if (Object* object = world_.catalog.find(lost.id); object && object->is_saved)
+      client_.free({object});
+    return;
+  }
+  if (world_.catalog.has_owner(lost.id.owner)) {
+    Time& accepted = world_.catalog.owner(lost.id.owner).doubt_accepted;
+    accepted = std::min(accepted, world_.run.now());
+  }
+  wire::append(client_.outbox(), wire::Free{wire::route_of(lost), client_.expect({})},
+               std::array{lost.id.number});
 }
 
 void JobCalls::ask_for_numbers(JobRecord& job, std::uint64_t copies, std::uint64_t count,

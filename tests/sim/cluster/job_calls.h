@@ -17,7 +17,7 @@ class JobCalls {
   JobRecord& make(std::uint64_t copies, bool is_detached, std::function<void(JobRecord&)> on_made);
   void end(JobRecord& job);
   void list();
-  void list_refs(JobRecord& job) { list_refs(job, {}, {}, world_.run.now()); }
+  void list_refs(JobRecord& job) { list_refs(job, {}, begin_listing()); }
   // The first step of a put.
   void ask_for_numbers(JobRecord& job, std::uint64_t copies, std::uint64_t count,
                        std::function<void(ObjectId first)> on_numbers);
@@ -27,9 +27,10 @@ class JobCalls {
  private:
   // The call may be refused if `job` has ended, or if no other node can record it.
   template <class M>
-  wire::Tag await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer,
-                  bool makes_job = false);
-  void list_refs(JobRecord& job, ObjectId from, std::vector<Ref> so_far, Time start);
+  wire::Tag await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer);
+  JobChecks::Listing begin_listing() const;
+  void list_refs(JobRecord& job, ObjectId from, JobChecks::Listing so_far);
+  void accept(const Ref& lost);
 
   Client& client_;
   World& world_;

@@ -107,12 +107,9 @@ void Machine::note_joined() {
 }
 
 void Machine::remove_member(NodeId node) {
-  const std::vector<wire::JobInfo> jobs = core_.tools().jobs->ended_by_removal_of(address_of(node));
   removals_.push_back(
       core_.catalog().ask(wire::RemoveLives{core_.enrolment().version(), address_of(node), 1, 0},
-                          catalog::Patience::kTimeout, [this, jobs](const catalog::Reply& reply) {
-                            if (!reply.failure) core_.tools().jobs->end_all(jobs);
-                          }));
+                          catalog::Patience::kTimeout, [](const catalog::Reply& /*reply*/) {}));
 }
 
 Machine::~Machine() {

@@ -36,7 +36,7 @@ struct World {
   DatasetChecks datasets{run, outages, primaries};
   Views views{run, outages};
   Wiretap wiretap{run, catalog};
-  JobNews news{run, outages, catalog, primaries};
+  JobNews news{run, outages, catalog};
   JobChecks jobs{run, outages, catalog, primaries, news, views};
   Calls calls{run, outages, catalog, primaries, durability, spread, news, jobs, views};
 };

@@ -101,7 +101,8 @@ std::string show(const wire::In<M>& message) {
   SHOW(refusal);
   if constexpr (requires { message.sent; })
     text += fmt::format(" {:.3f}", seconds(Time(Duration(message.sent))));
-  if constexpr (std::is_same_v<M, wire::CatalogData>) {
+  if constexpr (std::is_same_v<M, wire::CatalogData> || std::is_same_v<M, wire::Publish> ||
+                std::is_same_v<M, wire::CloseShares>) {
     for (Bytes rest = message.items; const auto inner = wire::take_message(rest);)
       text += " [" + describe(*inner) + "]";
   } else if constexpr (wire::HasItems<M> && !std::is_same_v<M, wire::Rejected> &&

@@ -186,7 +186,7 @@ void Faults::kill(NodeId node, Duration length) {
   if (!machines_[node] || machines_[node]->is_paused()) return;
   const bool loses_power = dice_.one_in(3);
   run_.note("FAULT n{} {}", node, loses_power ? "loses power" : "is killed");
-  world_.news.on_crashed();
+  world_.news.on_stopped(node, false);
   Outage* silence = nullptr;
   if (loses_power) {
     for (const auto& socket : machines_[node]->shell().sockets()) socket->abort();

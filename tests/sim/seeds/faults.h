@@ -49,7 +49,7 @@ class Faults {
 
   void add_faults_of_jobs();
   void stop(NodeId node, Duration length, Outage* silence);
-  void on_exit(NodeId node, Time terminated, Duration length);
+  void on_exit(NodeId node, Duration length);
   Duration any_absence();
 
   void reset_connection();

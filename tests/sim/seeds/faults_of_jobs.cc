@@ -43,15 +43,13 @@ void Faults::terminate(NodeId node, Duration notice, Duration length) {
   if (machine == nullptr || machine->is_paused() || machine->is_leaving()) return;
   run_.note("FAULT n{} gets SIGTERM, and its workers stay for {} s", node, seconds(notice));
   world_.outages.note_trouble(run_.now());
-  machine->terminate(notice, [=, this, terminated = run_.now()] {
-    run_.after({}, [=, this] { on_exit(node, terminated, length); });
-  });
+  machine->terminate(notice, [=, this] { run_.after({}, [=, this] { on_exit(node, length); }); });
 }
 
-void Faults::on_exit(NodeId node, Time terminated, Duration length) {
+void Faults::on_exit(NodeId node, Duration length) {
   const bool has_drained = machines_[node]->has_drained();
   run_.note("FAULT n{} exits{}", node, has_drained ? "" : ", undrained");
-  has_drained ? world_.news.on_left(node, terminated) : world_.news.on_crashed();
+  world_.news.on_stopped(node, has_drained);
   stop(node, length, nullptr);
 }
 

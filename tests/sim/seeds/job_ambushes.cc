@@ -94,7 +94,7 @@ class JobAmbushes : Script {
   std::vector<NodeId> ranking() {
     Peers& peers = machines_[founder_]->core().transfer().peers();
     std::vector<NodeId> nodes;
-    for (const PeerId peer : shares_on(founder_).recorders_of(address_of(founder_)))
+    for (const PeerId peer : shares_on(founder_).ranking_of(address_of(founder_)))
       nodes.push_back(node_at(peers.address(peer)));
     return nodes;
   }

@@ -101,6 +101,8 @@ class Simulation {
                             patience()))
       run_.violate("I4 at rest", "{}", jobs.unrepaired() + jobs.surplus());
     world_.durability.check_homes();
+    workload_.list_all();
+    await_answers("listing");
   }
 
   // A node that does not get to run cannot be on time. That excuses no false error.

@@ -77,7 +77,7 @@ void Workload::add_calls_on_jobs() {
   menu_.add(2, [this] { with_client([this](Client& client) { make_job(client); }); });
   menu_.add(6, [this] { with_client([this](Client& client) { save(client, dice_.one_in(2)); }); });
   add(1, [](JobCalls& calls, JobRecord& job) { calls.end(job); });
-  add(1, [](JobCalls& calls, JobRecord& job) { calls.list_refs(job); });
+  add(3, [](JobCalls& calls, JobRecord& job) { calls.list_refs(job); });
   add(1, [](JobCalls& calls, JobRecord& /*job*/) { calls.list(); });
 }
 
@@ -249,6 +249,15 @@ void Workload::read_back() {
     Object* object = dice_.any_of(saved_);
     Client* client = client_on(any_node());
     if (client != nullptr && can_afford(object->ref.size)) client->get({object});
+  }
+}
+
+void Workload::list_all() {
+  Client* client = client_on(any_node());
+  if (client == nullptr) return;
+  client->jobs().list();
+  for (JobRecord& job : world_.catalog.jobs()) {
+    if (job.id == kStandingJob || job.made != nullptr) client->jobs().list_refs(job);
   }
 }
 

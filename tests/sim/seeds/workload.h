@@ -28,6 +28,7 @@ class Workload {
   void locate_replicated();
   // Reads objects again, to show what survived.
   void read_back();
+  void list_all();
   // Puts drained nodes back in service. False if there were none.
   bool end_drains();
   void release_views();

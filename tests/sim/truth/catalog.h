@@ -41,6 +41,7 @@ struct Owner {
   std::uint64_t copies = 1;                // Of a share's objects.
   Time ended = kNever;                     // When its node knew, or died.
   std::map<NodeId, Time> last_answered{};  // When each other node last read an answer of its.
+  Time doubt_accepted = kNever;            // Of a share, for the first time.
 };
 
 struct Object;

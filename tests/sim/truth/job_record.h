@@ -1,4 +1,4 @@
-// The truth about a job, and about who must still know of a free or an end.
+// The truth about a job, and about a free or an end.
 #pragma once
 
 #include <cstdint>
@@ -18,9 +18,9 @@ struct News {
   NodeId from;
   Time start;
   Time returned;
-  // So many nodes have it for sure. Which ones is the system's business, so any crash takes one.
-  std::uint64_t recorders;
-  bool is_of_a_call = false;  // A call that ends a job has told every member in reach.
+  bool is_of_a_call =
+      false;             // So the catalog has it. A call that ends a job has told the nodes too.
+  bool is_lost = false;  // Its node has ended, perhaps before it could tell the catalog.
   bool is_an_end = false;
 };
 

@@ -31,11 +31,14 @@ class Declined : public CoreFixture {
     ASSERT_TRUE(directory().on_message(first_in(probed), now_));
   }
 
+  ObjectId reserve() {
+    hear_worker(encoded(wire::AskShare{1, kStandingJob, 1, 1}));
+    const auto numbers = take<wire::ShareNumbers>(replies()).at(0);
+    return {numbers.share, numbers.first};
+  }
+
   jobs::Jobs& jobs_ = *core_.tools().jobs;
-  const Ref ref_{.id = jobs_.reserve(*jobs_.ledger().living(kStandingJob), 1, 1),
-                 .size = 8,
-                 .home = node(1),
-                 .kind = RefKind::kOfJob};
+  const Ref ref_{.id = reserve(), .size = 8, .home = node(1), .kind = RefKind::kOfJob};
 };
 
 TEST_F(Declined, OnlyCacheThatWouldTakeHeapIs) {

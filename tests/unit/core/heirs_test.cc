@@ -48,7 +48,7 @@ TEST_F(Heirs, AnUnknownObjectIsNeverTakenForFreed) {
   hear(1, encoded(wire::Leaving{.route = share_, .is_in_service = 1}, {5}));
   EXPECT_THAT(take<wire::Demote>(sent_to(1)), IsEmpty());
   EXPECT_EQ(look_up(5).fate, wire::Fate::kLive);
-  hear(2, encoded(wire::RecordFrees{share_, 1, 1}, {{0, 1, 1 << 5}}));
+  hear(2, encoded(wire::TellFrees{share_}, {{0, 1, 1 << 5}}));
   EXPECT_EQ(look_up(5).fate, wire::Fate::kFreed);
 }
 
@@ -157,11 +157,9 @@ TEST_F(Heirs, NoEmptyListOfHoldersIsGivenWhileAMemberIsUncounted) {
   EXPECT_THAT(take<wire::Located>(sent_to(9)), IsEmpty());
 }
 
-// The holder's last copy then goes, so it never reports to this node.
-TEST_F(Heirs, AListOfJobsHasTheRollCalledForAShareThatAHolderOnceNamed) {
-  hear_worker(encoded(wire::ListJobs{1}));
-  const wire::Tag tag = take<wire::AskShares>(sent_to(1)).at(0).tag;
-  hear(1, encoded(wire::ShareTotals{tag}, {{share_, kStandingJob}}));
+// Its last copy may have gone, and then no holder reports to this node.
+TEST_F(Heirs, CallTheRollForAShareThatOnlyACloserNames) {
+  hear(1, encoded(wire::Inherit{}, {share_}));
   pass(kAskAfter);
   EXPECT_THAT(take<wire::RollCall>(sent_to(2)), SizeIs(1));
 }
@@ -198,26 +196,28 @@ TEST_F(Readers, AskTheMembersIfMoreAreSilentForTheStewardThanItNames) {
   EXPECT_THAT(take<wire::Seek>(sent_to(2)), testing::Not(IsEmpty()));
 }
 
-TEST_F(Heirs, ARecorderTellsAReaderThatSeeksAFreedObject) {
-  hear(2, encoded(wire::RecordFrees{share_, 1, 1}, {{0, 1, 1 << 5}}));
+TEST_F(Heirs, ANodeTellsAReaderThatSeeksAFreedObject) {
+  hear(2, encoded(wire::TellFrees{share_}, {{0, 1, 1 << 5}}));
   hear(9, encoded(wire::Seek{0}, {{share_.owner, 4}, {share_.owner, 5}}));
-  EXPECT_THAT(take<wire::RecordFrees>(sent_to(9)).at(0).items,
+  EXPECT_THAT(take<wire::TellFrees>(sent_to(9)).at(0).items,
               testing::ElementsAre(NumberSet::Run{0, 1, 1 << 5}));
 }
 
 // The founder is on node 1. It may answer pings and a free, though no report gets through to it.
-TEST_F(Heirs, AHolderWhoseReportsAreAllLostKeepsAskingTheRecorders) {
+TEST_F(Heirs, AHolderWhoseReportsAreAllLostKeepsAskingTheCatalog) {
   Ref ref = ref_of(5, 8);
   ref.kind = RefKind::kOfJob;
-  transfer_.leases().shares().learn(ref);
+  const Share& share = transfer_.leases().shares().learn(wire::route_of(ref));
   add_copy(ref);
   for (int timeout = 0; timeout < 3; ++timeout) {
+    std::set<Time> asked;
     for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick) {
       pass(1);
       for (const int member : {1, 2}) answer_pings(member);
       reset(1);
+      if (share.checked_at == now_) asked.insert(now_);
     }
-    EXPECT_THAT(take<wire::Seek>(sent_to(2)), SizeIs(2));
+    EXPECT_THAT(asked, SizeIs(2));
   }
 }
 
@@ -277,7 +277,7 @@ class HeirsOfMany : public Heirs {
     gauge_.reading = {10 * kMiB, 4 * kMiB};
     for (std::uint64_t index = 0; index < shares; ++index) {
       const wire::Route share{OwnerId{0x4202 + (index << 8)}, node(0), RefKind::kOfJob};
-      hear(1, encoded(wire::Describe{share, {kStandingJob}}));
+      hear(1, encoded(wire::Describe{share, {kStandingJob}, {1, 1}}));  // By another catalog.
       hear(1, encoded(wire::Holdings{share, 1, 1, wire::kNoTerm}, {}));
     }
   }
@@ -301,32 +301,15 @@ class HeirsOfMany : public Heirs {
     }
   }
 
-  std::size_t counted() {
-    hear(9, encoded(wire::AskShares{1, {}}));
-    std::size_t objects = 0;
-    for (const auto& totals : take<wire::ShareTotals>(sent_to(9))) {
-      for (const wire::ShareTotal& total : totals.items) objects += total.objects;
-    }
-    return objects;
-  }
-
   std::set<OwnerId> repaired_;
   std::size_t most_stewards_ = 0;
 };
 
-TEST_F(HeirsOfMany, RepairAndCountThemAllWithFewStewards) {
+TEST_F(HeirsOfMany, RepairThemAllWithFewStewards) {
   inherit(kShares);
   play_members(2 * kTicksPerTimeout);
   EXPECT_THAT(repaired_, SizeIs(kShares));
-  EXPECT_EQ(counted(), kShares);
   EXPECT_LT(most_stewards_, kShares / 4);
-}
-
-// journal/bugs/jobs-list-raises-while-shares-take-turns.md
-TEST_F(HeirsOfMany, DISABLED_CountThemAllWithinTheTimeOfAList) {
-  inherit(5 * kShares);
-  play_members(Detector::kVerdictAfter);
-  EXPECT_EQ(counted(), 5 * kShares);
 }
 
 TEST_F(HeirsOfMany, RepairThoseThatRestAfterAFurtherLoss) {

@@ -65,14 +65,42 @@ TestNode::TestNode(Cluster& cluster, const Settings& settings, std::uint64_t sto
   core_.set_time(cluster.now());
 }
 
+// A put has its name at once, unless this node must wait for the catalog.
 wire::Tag TestNode::load(const Key& key, std::uint64_t size) {
-  if (!key.is_path()) {
-    const Address& self = core_.context().settings.self;
-    const ObjectId id = core_.tools().jobs->reserve({wire::kDatasetJob}, key.copies, 1);
-    cluster_.names_[key] = wire::name_of(id, self);
-    puts_[next_tag_] = {{id.owner, self, RefKind::kOfJob}, id.number};
+  const wire::Tag tag = next_tag_++;
+  if (key.is_path()) {
+    say(wire::OpenDataset{tag, key}, Items<wire::OpenDataset>{size});
+    return tag;
   }
-  say(wire::OpenDataset{next_tag_, cluster_.name_for(key)}, Items<wire::OpenDataset>{size});
+  unnamed_[tag] = {key, size};
+  say(wire::AskShare{tag, wire::kDatasetJob, key.copies, 1});
+  take_numbers();
+  for (int round = 0; round < 8 && unnamed_.contains(tag); ++round) {
+    core_.flush();
+    take_numbers();
+    talk_to_catalog();
+    cluster_.catalog_.run(cluster_.now());
+  }
+  return tag;
+}
+
+void TestNode::take_numbers() {
+  for (const wire::ShareNumbers& numbers : take<wire::ShareNumbers>(replies_)) {
+    const auto put = unnamed_.extract(numbers.tag);
+    if (!put) {
+      outcomes_[numbers.tag] = {};
+      continue;
+    }
+    const auto& [key, size] = put.mapped();
+    const Address& self = core_.context().settings.self;
+    cluster_.names_[key] = wire::name_of({numbers.share, numbers.first}, self);
+    puts_[numbers.tag] = {{numbers.share, self, RefKind::kOfJob}, numbers.first};
+    say(wire::OpenDataset{numbers.tag, cluster_.name_for(key)}, Items<wire::OpenDataset>{size});
+  }
+}
+
+wire::Tag TestNode::list() {
+  say(wire::ListRefs{next_tag_, wire::kDatasetJob});
   return next_tag_++;
 }
 
@@ -248,6 +276,7 @@ void TestNode::receive(PeerId link, Bytes bytes) {
 }
 
 bool TestNode::read_replies() {
+  take_numbers();
   const Buffer all = std::exchange(replies_, {});
   for (Bytes rest = all; const auto message = wire::take_message(rest);) {
     if (const auto order = message->as<wire::LoadDataset>()) loaders_.push_back(order->tag);
@@ -257,7 +286,13 @@ bool TestNode::read_replies() {
       on_outcome(done->tag,
                  done->items.empty() ? ErrorCode::kStoreFull : done->items[0].failure.code);
     }
-    if (const auto numbers = message->as<wire::ShareNumbers>()) outcomes_[numbers->tag] = {};
+    if (const auto list = message->as<wire::RefList>()) {
+      listed.assign(list->items.begin(), list->items.end() - list->lost);
+      lost.assign(list->items.end() - list->lost, list->items.end());
+      outcomes_[list->tag] = list->gap      ? ErrorCode::kNodeUnreachable
+                             : lost.empty() ? ErrorCode{}
+                                            : ErrorCode::kObjectLost;
+    }
     if (const auto holders = message->as<wire::Holders>()) {
       const auto is_missing = [](const auto& at) {
         return at.index >= wire::Whereabouts::kMissing;

@@ -63,6 +63,8 @@ class TestNode final : private Links, private WorkerLinks {
   wire::Tag load(const Key& key, std::uint64_t size);
   wire::Tag open(const Key& key);
   wire::Tag free(const Key& key);
+  // Of the datasets that were put. It fills `listed` and `lost`.
+  wire::Tag list();
   // As a put does that raises.
   void withdraw(wire::Tag put);
   // Empty while the request waits, and ErrorCode{} for a success.
@@ -96,6 +98,8 @@ class TestNode final : private Links, private WorkerLinks {
   FakeFiles& files() { return files_; }
   Core& core() { return core_; }
 
+  std::vector<Ref> listed;
+  std::vector<Ref> lost;
   bool is_paused = false;
   bool is_cut_from_catalog = false;
   bool are_loaders_slow = false;
@@ -117,6 +121,7 @@ class TestNode final : private Links, private WorkerLinks {
   void hang_up_on_catalog();
   bool spread_resets();
   bool read_replies();
+  void take_numbers();
   void on_outcome(wire::Tag tag, ErrorCode code);
   void sort_messages(PeerId link);
   bool send(PeerId link);
@@ -144,6 +149,7 @@ class TestNode final : private Links, private WorkerLinks {
   Pin filling_;
   wire::Tag next_tag_ = 1;
   std::map<wire::Tag, wire::Named> puts_;
+  std::map<wire::Tag, std::pair<Key, std::uint64_t>> unnamed_;  // With their sizes.
   std::set<wire::Tag> sealed_;
   std::optional<wire::Undrained> undrained_;
   std::uint64_t drain_gains_ = 0;
@@ -171,6 +177,7 @@ class Cluster {
 
   TestNode& operator[](int number) { return *nodes_.at(number); }
   int size() const { return static_cast<int>(nodes_.size()); }
+  bool is_running(int number) const { return nodes_.at(number) != nullptr; }
   Time now() const { return now_; }
 
   // Until nothing more happens without time passing.

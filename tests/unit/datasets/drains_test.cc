@@ -32,11 +32,12 @@ TEST(DatasetDrains, LeaveNothingOfAPutWhoseWorkerEndsBeforeItAsksForItsCopies) {
   Cluster cluster(3);
   cluster[0].set_draining(true);
   cluster[0].asks_for_copies = false;
-  ASSERT_EQ(cluster.finish(0, cluster[0].load(key_of(2), 8 * kKiB)), kSuccess);
+  const wire::Tag put = cluster[0].load(key_of(2), 8 * kKiB);
+  ASSERT_TRUE(cluster.pass_until(kTimeout, [&] { return cluster[0].outcome(put) == kSuccess; }));
   ASSERT_TRUE(cluster[1].has_primary(key_of(2)));
   cluster[0].say(wire::Close{});
   cluster.pass(3 * kTimeout);
-  EXPECT_FALSE(cluster[1].has_copy(key_of(2)));
+  for (const int number : {1, 2}) EXPECT_FALSE(cluster[number].has_copy(key_of(2)));
 }
 
 TEST(DatasetDrains, PassOnAPutThatComesMeanwhile) {

@@ -133,7 +133,7 @@ TEST_F(MissedFree, IsHeardOfThoughMostNodesHaveRestarted) {
   reading_ = {400 * kKiB, 0};
   Transfer& transfer = cluster[7].core().transfer();
   const Address last =
-      transfer.peers().address(transfer.roster().shares().recorders_of(node(7)).back());
+      transfer.peers().address(transfer.roster().shares().ranking_of(node(7)).back());
   for (int number = 0; number < 7; ++number) {
     node(number) == last ? cluster.reset_link(number, 7) : cluster.restart(number);
   }

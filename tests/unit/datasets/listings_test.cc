@@ -1,4 +1,4 @@
-// A listing comes in parts of a bounded size, and says so if a silent member may have more.
+// A listing comes in parts of a bounded size, from the members that answer.
 #include <set>
 
 #include "unit/datasets/cluster.h"
@@ -24,11 +24,7 @@ class DatasetListing : public testing::Test {
     for (const auto& part : parts) {
       largest_part_ = std::max(largest_part_, part.items.size());
       for (Bytes rest = part.items; const auto message = wire::take_message(rest);) {
-        if (const auto gap = message->as<wire::Rejected>()) {
-          gaps_.emplace_back(gap->items.begin(), gap->items.end());
-        } else {
-          EXPECT_TRUE(listed_[part.tag].insert(message->as<wire::DatasetCopy>()->key).second);
-        }
+        EXPECT_TRUE(listed_[part.tag].insert(message->as<wire::DatasetCopy>()->key).second);
       }
       if (part.has_more != 0) cluster_[0].say(wire::ListDatasets{part.tag});
       if (part.has_more == 0) ++finished_;
@@ -38,7 +34,6 @@ class DatasetListing : public testing::Test {
 
   Cluster cluster_{3, {.store_bytes = 128 * kMiB}};
   std::map<wire::Tag, std::set<Key>> listed_;
-  std::vector<std::string> gaps_;
   std::size_t largest_part_ = 0;
   std::size_t finished_ = 0;
 };
@@ -49,17 +44,14 @@ TEST_F(DatasetListing, ComesInSmallPartsAndASilentMemberCostsOneWait) {
   cluster_.pass(kTimeout * 3 / 4);
   while (read_parts()) continue;
   EXPECT_EQ(finished_, 1);
-  EXPECT_THAT(gaps_, SizeIs(0));
   EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
   EXPECT_LT(largest_part_, kDatasets * sizeof(wire::DatasetCopy));
 }
 
-TEST_F(DatasetListing, NamesASilentMemberThatHasSoleCopies) {
+TEST_F(DatasetListing, IsNotCalledWholeWithoutASilentMemberThatHasSoleCopies) {
   cluster_[1].is_paused = true;
-  cluster_[0].say(wire::ListDatasets{1000});
-  cluster_.pass(kTimeout * 3 / 4);
-  while (read_parts()) continue;
-  EXPECT_THAT(gaps_, testing::ElementsAre(testing::HasSubstr(node(1).to_string())));
+  EXPECT_THAT(cluster_.finish(0, cluster_[0].list(), kTimeout),
+              testing::AnyOf(ErrorCode::kNodeUnreachable, ErrorCode::kObjectLost));
 }
 
 TEST_F(DatasetListing, WaitsOutAShortPause) {
@@ -81,18 +73,14 @@ TEST_F(DatasetListing, WaitsOnlyBrieflyForAMemberThatTheLastOneLeftOut) {
   EXPECT_EQ(finished_, 2);
 }
 
-TEST_F(DatasetListing, WaitsOutAShortPauseOfAMemberThatWasLeftOutLongAgo) {
+TEST_F(DatasetListing, IsWholeAsSoonAsMembersThatWereLongSilentAreBack) {
   cluster_[2].is_paused = cluster_[1].is_paused = true;
-  cluster_[0].say(wire::ListDatasets{999});
-  cluster_.pass(kTimeout * 3 / 4);
-  while (read_parts()) continue;
   cluster_.pass(5 * kTimeout);
-  cluster_[0].say(wire::ListDatasets{1000});
-  cluster_.pass(kTimeout / 2);
+  EXPECT_EQ(cluster_.finish(0, cluster_[0].list(), kTimeout), ErrorCode::kObjectLost);
   cluster_[2].is_paused = cluster_[1].is_paused = false;
-  cluster_.pass(kTimeout / 4);  // They catch up first.
-  while (read_parts()) continue;
-  EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
+  cluster_.pass(Cluster::kBeat);
+  EXPECT_EQ(cluster_.finish(0, cluster_[0].list(), kTimeout / 2), kSuccess);
+  EXPECT_THAT(cluster_[0].listed, SizeIs(kDatasets));
 }
 
 TEST_F(DatasetListing, AsksAgainAfterTwoResetsInOneBeat) {

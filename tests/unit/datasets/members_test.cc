@@ -24,20 +24,12 @@ class DatasetMembers : public testing::Test {
   Cluster cluster_{4, {.keeps_view = false}};
 };
 
-// A dead node refuses dials as a firewall does.
-TEST_F(DatasetMembers, AFreeThatAllOthersRefuseWaitsUntilOneHasHeardIt) {
-  for (int number = 1; number < cluster_.size(); ++number) cluster_.kill(number);
-  const wire::Tag tag = cluster_[0].free(key_of(1, 999));
-  cluster_.pass(kTimeout / 2);
-  EXPECT_EQ(cluster_[0].outcome(tag), std::nullopt);
-  cluster_.restart(1);
-  EXPECT_EQ(cluster_.finish(0, tag, 2 * Cluster::kBeat), kSuccess);
-  EXPECT_EQ(cluster_.read(1, key_of(1, 999)), ErrorCode::kObjectFreed);
-}
-
-TEST_F(DatasetMembers, AFreeFailsInTimeIfAllOthersGoOnRefusing) {
-  for (int number = 1; number < cluster_.size(); ++number) cluster_.kill(number);
-  EXPECT_EQ(free(key_of(1, 999)), ErrorCode::kNodeUnreachable);
+TEST_F(DatasetMembers, AFreeThatNoOtherNodeHearsHoldsForThemAll) {
+  ASSERT_EQ(cluster_.read(1, key_of(1)), kSuccess);
+  for (int number = 2; number < cluster_.size(); ++number) cluster_.kill(number);
+  cluster_.is_stalled = [](int /*from*/, int /*to*/) { return true; };
+  ASSERT_EQ(free(key_of(1)), kSuccess);
+  EXPECT_EQ(cluster_.read(1, key_of(1)), ErrorCode::kObjectFreed);
 }
 
 // Nodes 3 to 5 are listed, and never answer.
@@ -81,7 +73,7 @@ TEST_F(DatasetsBesideTheAbsent, AnOpenAsksMembersThatAreDownBeforeItFails) {
   EXPECT_LT(time_to_fail(), kTimeout / 5);
 }
 
-// Node 0 has put a dataset, and all have read it. Some of them are not among its recorders.
+// Node 0 has put a dataset, and all have read it.
 class FreeBesideACut : public testing::TestWithParam<int> {
  protected:
   FreeBesideACut() {
@@ -121,7 +113,8 @@ TEST_P(FreeBesideACut, ReachesAHolderThatOnlyTheCallerCanWithTheStewardDead) {
   expect_gone_after_free_on(1);
 }
 
-TEST_P(FreeBesideACut, IsRememberedByItsCallerThoughAllOthersRestart) {
+TEST_P(FreeBesideACut, IsRememberedThoughAllOthersRestart) {
+  cluster_[1].is_cut_from_catalog = true;
   cluster_.is_stalled = [](int from, int to) { return from == 1 || to == 1; };
   cluster_.pass(2 * kTimeout);
   const int caller = GetParam();
@@ -133,6 +126,7 @@ TEST_P(FreeBesideACut, IsRememberedByItsCallerThoughAllOthersRestart) {
   cluster_.pass(2 * kTimeout);
   ASSERT_TRUE(cluster_[1].has_copy(key_));
   cluster_.reset_link(1, caller);
+  cluster_[1].is_cut_from_catalog = false;
   cluster_.is_stalled = nullptr;
   EXPECT_TRUE(cluster_.pass_until(3 * kTimeout, [&] { return !cluster_[1].has_copy(key_); }));
   EXPECT_EQ(cluster_.read(caller, key_), ErrorCode::kObjectFreed);
@@ -140,7 +134,6 @@ TEST_P(FreeBesideACut, IsRememberedByItsCallerThoughAllOthersRestart) {
 
 INSTANTIATE_TEST_SUITE_P(Holders, FreeBesideACut, testing::Range(2, 8));
 
-// Some of the readers are no recorders.
 TEST(CutOffReaders, GoOnCallingFreedWhatTheyHaveHeldOrHeardOf) {
   for (const bool has_held : {false, true}) {
     Cluster cluster(8);
@@ -157,57 +150,6 @@ TEST(CutOffReaders, GoOnCallingFreedWhatTheyHaveHeldOrHeardOf) {
     cluster.is_stalled = [](int from, int to) { return from != to; };
     cluster.pass(3 * kTimeout);
     expect_of_all(ErrorCode::kObjectFreed);
-  }
-}
-
-TEST(AMemberThatIsDown, IsMissedForALaterJobOnceItHasAskedAboutThat) {
-  Cluster cluster(3);
-  cluster.pass(kTimeout);
-  cluster[2].is_paused = true;
-  cluster.pass(2 * kTimeout);
-  const JobId job = Ends::job_of(cluster[0].core().tools().jobs->ledger().take_number());
-  cluster[0].say(wire::MakeJob{1000, {.id = job, .copies = 1}});
-  cluster.pass(kTimeout);
-  const auto missed_on = [&](int member) {
-    Core& core = cluster[member].core();
-    return missed(core.membership().view(),
-                  jobs::subject_of(*core.tools().jobs->ledger().living(job)));
-  };
-  EXPECT_THAT(missed_on(1), testing::IsEmpty());
-  cluster.deliver({2, 0, encoded(wire::AskJob{1, job})});
-  cluster.settle();
-  for (const int member : {0, 1}) EXPECT_THAT(missed_on(member), testing::ElementsAre(node(2)));
-}
-
-TEST(AMemberThatIsDown, IsMissedForAJobThatWasMadeOnItsSideOfACut) {
-  Cluster cluster(5);
-  cluster.pass(kTimeout);
-  cluster.kill(4);
-  cluster.pass(3 * kTimeout);
-  cluster[2].is_paused = cluster[3].is_paused = true;
-  cluster.pass(2 * kTimeout);
-  const wire::JobInfo job{.id = Ends::job_of(7), .creator_node = node(2), .stamp = 1000};
-  const jobs::Cluster& here = cluster[0].core().tools().jobs->cluster();
-  ASSERT_THAT(missed(here.roster.view(), jobs::subject_of(job)), testing::IsEmpty());
-  const auto missing = [&] { return missed(here.roster.view(), subject_of(job, here)); };
-  EXPECT_THAT(missing(), testing::ElementsAre(node(2), node(3)));
-  cluster[2].is_paused = false;
-  ASSERT_TRUE(cluster.pass_until(kTimeout, [&] { return !here.roster.is_absent(node(2)); }));
-  EXPECT_THAT(missing(), testing::ElementsAre(node(3)));
-}
-
-TEST(AMemberThatIsDown, HoldsUpNoAuditorThatHadItOnlySuspect) {
-  for (int restarted = 0; restarted < 3; ++restarted) {
-    Cluster cluster(4);
-    cluster.pass(kTimeout);
-    cluster.kill(3);
-    cluster.pass(2 * kTimeout);
-    membership::Record dead = cluster[0].core().membership().view().find(node(3))->record;
-    dead.flags &= ~membership::Record::kDown;
-    cluster.restart(restarted);
-    cluster[restarted].core().membership().say(std::array{dead});
-    cluster.pass(3 * kTimeout);
-    EXPECT_EQ(count_unsettled(cluster[restarted].core().membership().view()), 0) << restarted;
   }
 }
 

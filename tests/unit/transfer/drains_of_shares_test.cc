@@ -2,6 +2,7 @@
 #include <set>
 
 #include "unit/transfer/handover_fixture.h"
+#include "wire/job_records.h"
 
 namespace plasmid {
 namespace {
@@ -17,7 +18,7 @@ class DrainsOfShares : public HandoverFixture {
       const Address founder = node(1 + static_cast<int>(share % 2));
       for (std::uint64_t number = 1; number <= 3; ++number) {
         const Ref ref{
-            {Ends::share_of(1000 + share, 1), number}, 8, 0, founder, node(0), RefKind::kOfJob};
+            {wire::share_of(1000 + share, 1), number}, 8, 0, founder, node(0), RefKind::kOfJob};
         transfer_.roster().shares().learn(ref);
         add_copy(ref, true);
       }

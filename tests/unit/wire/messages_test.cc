@@ -114,52 +114,52 @@ const Table kOfOwners{
 };
 
 const Table kOfWorkers{
-    {64, {80, 1}},       // Welcome
-    {65, {48, 8}},       // Allocate
-    {66, {8, 72}},       // Seal
-    {67, {24, 72}},      // Get
-    {68, {0, 8}},        // Release
-    {69, {32, 72}},      // Push
-    {70, {8, 0}},        // Cancel
-    {71, {24, 0}},       // AskPresence
-    {72, {8, 0}},        // AskStats
-    {73, {0, 0}},        // Close
-    {74, {8, 32}},       // Done
-    {75, {16, 1}},       // Rejected
-    {76, {40, 20}},      // Holders
-    {77, {8, 40}},       // Stats
-    {78, {8, 32}},       // Got
-    {80, {24, 72}},      // GetRange
-    {100, {16, 72}},     // Stream
-    {101, {8, 0}},       // Next
-    {104, {8, 0}},       // NextFailures
-    {105, {8, 0}},       // Widen
-    {106, {0, 0}},       // Recall
-    {107, {8, 8}},       // Return
-    {102, {8, 40}},      // Streamed
-    {171, {64, 32}},     // Scatter
-    {103, {96, 0}},      // Adopt
-    {109, {0, 0}},       // Forking
-    {170, {80, 1}},      // Put
-    {176, {8, 72}},      // Verify
-    {180, {8, 1}},       // AskOverview
-    {181, {8, 1}},       // Overview
-    {182, {0, 1}},       // Members
-    {205, {32, 0}},      // Remove
-    {420, {16, 0}},      // Stop
-    {191, {24, 0}},      // Presence
-    {192, {32, 0}},      // Undrained
-    {193, {8, 8}},       // Owners
-    {240, {200, 0}},     // MakeJob
-    {241, {16, 0}},      // EndJob
-    {242, {8, 0}},       // ListJobs
-    {243, {1552, 280}},  // JobList
-    {244, {40, 0}},      // ListRefs
-    {245, {1560, 72}},   // RefList
-    {246, {32, 0}},      // AskShare
-    {247, {32, 0}},      // ShareNumbers
-    {248, {8, 0}},       // AskJobId
-    {90, {16, 16}},      // Paged
+    {64, {80, 1}},     // Welcome
+    {65, {48, 8}},     // Allocate
+    {66, {8, 72}},     // Seal
+    {67, {24, 72}},    // Get
+    {68, {0, 8}},      // Release
+    {69, {32, 72}},    // Push
+    {70, {8, 0}},      // Cancel
+    {71, {24, 0}},     // AskPresence
+    {72, {8, 0}},      // AskStats
+    {73, {0, 0}},      // Close
+    {74, {8, 32}},     // Done
+    {75, {16, 1}},     // Rejected
+    {76, {40, 20}},    // Holders
+    {77, {8, 40}},     // Stats
+    {78, {8, 32}},     // Got
+    {80, {24, 72}},    // GetRange
+    {100, {16, 72}},   // Stream
+    {101, {8, 0}},     // Next
+    {104, {8, 0}},     // NextFailures
+    {105, {8, 0}},     // Widen
+    {106, {0, 0}},     // Recall
+    {107, {8, 8}},     // Return
+    {102, {8, 40}},    // Streamed
+    {171, {64, 32}},   // Scatter
+    {103, {96, 0}},    // Adopt
+    {109, {0, 0}},     // Forking
+    {170, {80, 1}},    // Put
+    {176, {8, 72}},    // Verify
+    {180, {8, 1}},     // AskOverview
+    {181, {8, 1}},     // Overview
+    {182, {0, 1}},     // Members
+    {205, {32, 0}},    // Remove
+    {191, {24, 0}},    // Presence
+    {192, {32, 0}},    // Undrained
+    {193, {8, 8}},     // Owners
+    {240, {192, 0}},   // MakeJob
+    {241, {16, 0}},    // EndJob
+    {242, {8, 0}},     // ListJobs
+    {243, {8, 296}},   // JobList
+    {244, {40, 0}},    // ListRefs
+    {245, {864, 72}},  // RefList
+    {246, {32, 0}},    // AskShare
+    {247, {32, 0}},    // ShareNumbers
+    {248, {8, 0}},     // AskJobId
+    {90, {16, 16}},    // Paged
+    {420, {16, 0}},    // Stop
 };
 
 const Table kOfDatasets{
@@ -168,9 +168,9 @@ const Table kOfDatasets{
     {220, {168, 8}},  // DatasetStatus
     {221, {16, 0}},   // DatasetPoll
     {222, {104, 8}},  // DatasetAdvice
-    {225, {32, 0}},   // ListDatasets
+    {225, {40, 0}},   // ListDatasets
     {226, {64, 1}},   // DatasetCopy
-    {227, {24, 1}},   // DatasetList
+    {227, {16, 1}},   // DatasetList
     {228, {48, 8}},   // OpenDataset
     {229, {8, 1}},    // LoadDataset
     {230, {24, 0}},   // DatasetProgress
@@ -179,29 +179,18 @@ const Table kOfDatasets{
 };
 
 const Table kOfJobs{
-    {300, {224, 0}},  // Describe
-    {301, {8, 200}},  // RecordJobs
-    {335, {0, 32}},   // RecordEnds
-    {302, {56, 24}},  // RecordFrees
-    {334, {56, 24}},  // PassOnFrees
-    {303, {16, 0}},   // Recorded
-    {304, {16, 0}},   // AskJob
+    {300, {232, 0}},  // Describe
+    {302, {32, 24}},  // TellFrees
+    {303, {8, 0}},    // Recorded
     {305, {72, 0}},   // RollCall
     {306, {72, 40}},  // Holdings
     {307, {24, 8}},   // HoldingsNoted
-    {308, {16, 0}},   // AskShares
-    {309, {8, 64}},   // ShareTotals
-    {81, {8, 80}},    // Usages
-    {207, {24, 0}},   // JobsDigest
-    {310, {48, 0}},   // AskRefs
-    {311, {40, 72}},  // RefPage
-    {312, {8, 0}},    // ShareSpent
+    {310, {56, 0}},   // AskRefs
+    {311, {80, 72}},  // RefPage
     {313, {16, 16}},  // Seek
-    {314, {16, 8}},   // Commit
-    {315, {24, 0}},   // Committed
+    {314, {48, 8}},   // Commit
+    {315, {40, 0}},   // Committed
     {316, {32, 8}},   // AskCommit
-    {340, {24, 0}},   // AskMended
-    {341, {80, 0}},   // RecordClaim
     {370, {80, 0}},   // Book
     {371, {24, 1}},   // Booked
     {372, {40, 48}},  // CopyPlan
@@ -216,6 +205,41 @@ const Table kOfCatalog{
     {403, {8, 0}},    // CatalogCancel
     {404, {24, 0}},   // CatalogPing
     {405, {8, 1}},    // CatalogRefusal
+    {430, {24, 0}},   // Ended
+    {431, {200, 0}},  // RecordJob
+    {432, {8, 32}},   // WatchJobs
+    {433, {8, 200}},  // JobStates
+    {434, {0, 8}},    // RecordEnds
+    {435, {8, 18}},   // Watchers
+    {436, {0, 8}},    // JobsEnded
+    {437, {0, 32}},   // AnnounceFrees
+    {438, {8, 32}},   // AnnouncedFrees
+    {450, {0, 0}},    // SharesNoted
+    {451, {0, 32}},   // FreeNumbers
+    {452, {16, 24}},  // AskFrees
+    {453, {16, 32}},  // FreedNumbers
+    {454, {0, 8}},    // Unfollow
+    {455, {16, 1}},   // Publish
+    {456, {0, 8}},    // Company
+    {457, {0, 56}},   // ShareReports
+    {458, {0, 32}},   // SavedNumbers
+    {459, {8, 24}},   // Published
+    {460, {0, 8}},    // Recount
+    {461, {8, 0}},    // AskAbandoned
+    {462, {0, 40}},   // SilentWriters
+    {463, {0, 32}},   // Unkept
+    {464, {8, 1}},    // CloseShares
+    {465, {0, 8}},    // AskWriters
+    {466, {0, 8}},    // AskHeard
+    {467, {24, 0}},   // ReadShares
+    {468, {56, 24}},  // ShareSlice
+    {469, {16, 0}},   // ReadUpTo
+    {470, {8, 32}},   // AskUnfreed
+    {471, {0, 0}},    // AskJobTotals
+    {472, {8, 40}},   // AskWitnessed
+    {473, {32, 32}},  // Witnessed
+    {474, {0, 32}},   // Inherit
+    {475, {0, 80}},   // Usages
     {410, {48, 1}},   // Life
     {411, {280, 8}},  // Join
     {412, {16, 0}},   // Verdict
@@ -226,6 +250,7 @@ const Table kOfCatalog{
     {417, {24, 0}},   // RemoveLives
     {418, {0, 0}},    // EndCluster
     {419, {0, 0}},    // MembersDone
+    {439, {0, 1}},    // Removed
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

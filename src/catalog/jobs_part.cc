@@ -1,0 +1,224 @@
+#include "catalog/jobs_part.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/timeouts.h"
+#include "catalog/shares_part.h"
+#include "wire/repair_messages.h"
+
+namespace plasmid::catalog {
+namespace {
+
+constexpr Table kLivingJobs = Table::kJobs;
+constexpr Table kJobMakers = Table::kJobs + 1;
+constexpr Table kJobCounters = Table::kJobs + 2;
+
+bool is_valid_use(std::int64_t use_ns) {
+  return use_ns >= 0 && Duration(use_ns) < std::chrono::years(100);
+}
+
+}  // namespace
+
+const wire::JobInfo* JobsPart::living(JobId id) const {
+  const auto found = jobs_.find(id);
+  return found == jobs_.end() ? wire::built_in_job(id) : &found->second.info;
+}
+
+std::vector<JobId> JobsPart::driven_from(std::uint64_t incarnation) const {
+  std::vector<JobId> driven;
+  for (const auto& [id, job] : jobs_) {
+    if (job.maker == incarnation && job.info.creator != OwnerId{}) driven.push_back(id);
+  }
+  return driven;
+}
+
+std::string JobsPart::names_of_driven(std::uint64_t incarnation) const {
+  constexpr std::size_t kMostNamed = 8;
+  const std::vector<JobId> ids = driven_from(incarnation);
+  std::vector<std::string> names;
+  for (const JobId id : ids | std::views::take(kMostNamed)) names.push_back(living(id)->name());
+  if (ids.size() > kMostNamed) names.push_back(fmt::format("{} more", ids.size() - kMostNamed));
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+void JobsPart::end_driven(std::uint64_t incarnation) {
+  for (const JobId id : driven_from(incarnation)) end(id);
+}
+
+void JobsPart::save(const Job& job) {
+  const wire::JobInfo& info = job.info;
+  Fields value;
+  value.add(info.quota).add(info.creator).add(info.creator_node).add(info.copies);
+  value.add(info.has_default_copies).add(info.made_at_ns).add_list(info.label_text());
+  host_.put(kLivingJobs, Fields().add(info.id), value.add(job.maker).add(job.used_until.count()));
+}
+
+void JobsPart::save_counters() {
+  saved_clock_ = clock_;
+  host_.put(kJobCounters, {}, Fields().add(clock_.count()).add(announcements_));
+}
+
+bool JobsPart::load(Table table, FieldReader& key, FieldReader& value) {
+  if (table == kJobCounters) {
+    saved_clock_ = clock_ = Duration(value.take<Duration::rep>());
+    announcements_ = value.take<std::uint64_t>();
+    return true;
+  }
+  if (table == kJobMakers) {
+    makers_[key.take<std::uint64_t>()] = {value.take<std::uint64_t>(), value.take<std::uint64_t>()};
+    return true;
+  }
+  wire::JobInfo info{.id = key.take<JobId>(),
+                     .quota = value.take<std::uint64_t>(),
+                     .creator = value.take<OwnerId>(),
+                     .creator_node = value.take<Address>(),
+                     .copies = value.take<std::uint16_t>(),
+                     .has_default_copies = value.take<std::uint16_t>(),
+                     .made_at_ns = value.take<std::int64_t>()};
+  value.take_list<std::string>().copy(info.label.data(), info.label.size());
+  jobs_[info.id] = {.info = info,
+                    .maker = value.take<std::uint64_t>(),
+                    .used_until = Duration(value.take<Duration::rep>()),
+                    .has_lost_watchers = true};
+  return table == kLivingJobs && wire::is_made_by_worker(info.id);
+}
+
+bool JobsPart::on_request(const Call& call, const wire::Message& request) {
+  advance_clock();
+  const wire::Cases cases{
+      [&](const wire::RecordJob& record) {
+        if (is_valid_use(record.use_ns)) make(call, record);
+        return is_valid_use(record.use_ns);
+      },
+      [&](const wire::In<wire::WatchJobs>& ask) {
+        if (!is_valid_use(ask.use_ns) || ask.items.size() > wire::kMostJobsAtOnce) return false;
+        nodes_.emplace(call.session, call.node);
+        std::vector<wire::JobState> states;
+        for (const wire::JobQuestion& question : ask.items)
+          states.push_back(watch(call, question, Duration(ask.use_ns)));
+        host_.reply(call, wire::JobStates{announcements_}, states);
+        return true;
+      },
+      [&](const wire::In<wire::RecordEnds>& ends) { end(call, ends.items); },
+      [&](const wire::In<wire::AnnounceFrees>& frees) {
+        if (frees.items.size() > wire::kMostShareRuns ||
+            !std::ranges::all_of(frees.items, &NumberSet::Run::is_valid, &wire::ShareRun::run))
+          return false;
+        unannounced_.insert(unannounced_.end(), frees.items.begin(), frees.items.end());
+        announcers_.push_back(call);
+        return true;
+      },
+  };
+  return wire::Kinds<wire::RecordJob, wire::WatchJobs, wire::RecordEnds,
+                     wire::AnnounceFrees>::dispatch(request, cases);
+}
+
+void JobsPart::make(const Call& call, const wire::RecordJob& record) {
+  const wire::JobInfo& info = record.job;
+  const Maker* maker = find_in(makers_, call.incarnation);
+  if (maker == nullptr || record.sequence > maker->sequence) {
+    if (!wire::is_made_by_worker(info.id) || jobs_.contains(info.id) || info.copies < 1 ||
+        info.copies > wire::kMostCopies) {
+      return host_.refuse(call, ErrorCode::kInvalidArgument,
+                          "a job needs a new id, and 1 to 255 copies");
+    }
+    note_maker(call.incarnation, record.sequence);
+    save(jobs_[info.id] = {info, call.incarnation, clock_});
+  }
+  nodes_.emplace(call.session, call.node);
+  const wire::JobState state = watch(call, {info.id, {}, 1}, Duration(record.use_ns));
+  host_.reply(call, wire::JobStates{announcements_}, std::span(&state, 1));
+}
+
+// A make is repeated only while its call waits, so only the latest makers are remembered.
+void JobsPart::note_maker(std::uint64_t incarnation, std::uint64_t sequence) {
+  constexpr std::size_t kMostMakers = 4096;
+  const Maker maker = makers_[incarnation] = {sequence, host_.stamp().revision};
+  host_.put(kJobMakers, Fields().add(incarnation), Fields().add(sequence).add(maker.revision));
+  if (makers_.size() <= kMostMakers) return;
+  const auto oldest =
+      std::ranges::min_element(makers_, {}, [](const auto& of) { return of.second.revision; });
+  host_.erase(kJobMakers, Fields().add(oldest->first));
+  makers_.erase(oldest);
+}
+
+wire::JobState JobsPart::watch(const Call& call, const wire::JobQuestion& question, Duration use) {
+  using Fate = wire::JobState::Fate;
+  if (const wire::JobInfo* built_in = wire::built_in_job(question.job)) return {*built_in};
+  const auto found = jobs_.find(question.job);
+  if (found == jobs_.end()) {
+    const bool was_known =
+        question.known_at != wire::CatalogPosition{} && host_.has_in_history(question.known_at);
+    return {{question.job}, was_known ? Fate::kEnded : Fate::kUnknown};
+  }
+  Job& job = found->second;
+  if (job.watchers.size() > 2 * nodes_.size()) {
+    job.has_lost_watchers = true;
+    for (auto next = job.watchers.begin(); next != job.watchers.end();)
+      next = nodes_.contains(*next) ? std::next(next) : job.watchers.erase(next);
+  }
+  job.watchers.insert(call.session);
+  if (question.is_used != 0 && job.info.creator != OwnerId{} && job.used_until < clock_ + use) {
+    job.used_until = clock_ + use;
+    save(job);
+  }
+  return {job.info, Fate::kLives, (clock_ - job.used_until).count()};
+}
+
+// A job that has ended before may not have been told of yet.
+void JobsPart::end(const Call& call, std::span<const JobId> ids) {
+  std::set<Address> nodes;
+  bool may_lack_some = false;
+  for (const JobId id : ids) {
+    const auto found = jobs_.find(id);
+    may_lack_some = may_lack_some || found == jobs_.end() || found->second.has_lost_watchers;
+    if (found == jobs_.end()) continue;
+    for (const SessionId watcher : found->second.watchers) {
+      const auto node = nodes_.find(watcher);
+      if (node != nodes_.end()) nodes.insert(node->second);
+      may_lack_some = may_lack_some || node == nodes_.end();
+    }
+    end(id);
+  }
+  host_.reply(call, wire::Watchers{may_lack_some}, std::vector(nodes.begin(), nodes.end()));
+}
+
+void JobsPart::end(JobId id) {
+  const auto ended = jobs_.extract(id);
+  if (!ended) return;
+  for (const SessionId watcher : ended.mapped().watchers) untold_[watcher].push_back(id);
+  host_.erase(kLivingJobs, Fields().add(id));
+  host_.shares().on_job_ended(id);
+}
+
+// Nodes speak at least twice in a timeout, so a longer gap was an outage.
+void JobsPart::advance_clock() {
+  const Time now = host_.now();
+  const Duration passed = now - std::min(now, std::exchange(clock_at_, now));
+  if (passed <= host_.options().timeout && !nodes_.empty()) clock_ += passed;
+}
+
+// One message to each node serves all who ask meanwhile. Otherwise a dead steward would have every
+// node's frees go to every other node singly.
+void JobsPart::announce() {
+  announce_at_ = host_.now() + (tick_length(host_.options().timeout) / 4);
+  ++announcements_;
+  save_counters();
+  for (const auto& [session, node] : nodes_)
+    host_.notify(session, wire::AnnouncedFrees{announcements_}, unannounced_);
+  unannounced_ = {};
+  for (const Call& call : std::exchange(announcers_, {})) host_.reply(call, wire::SharesNoted{});
+}
+
+void JobsPart::flush() {
+  advance_clock();
+  if (!jobs_.empty() && clock_ - saved_clock_ > 6 * host_.options().timeout) save_counters();
+  for (const auto& [session, ids] : std::exchange(untold_, {}))
+    host_.notify(session, wire::JobsEnded{}, ids);
+  if (deadline() <= host_.now()) announce();
+}
+
+}  // namespace plasmid::catalog

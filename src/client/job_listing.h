@@ -1,0 +1,24 @@
+// All the parts of one list of a job's objects, or of the datasets that were put.
+#pragma once
+
+#include <vector>
+
+#include "client/session.h"
+#include "plasmid/listing.h"
+
+namespace plasmid {
+
+struct JobListing {
+  bool is_whole() const { return !gap && lost.empty(); }
+  // REQUIRES: !is_whole()
+  Error error(PartialList found) const;
+
+  std::vector<Ref> refs;
+  std::vector<Ref> lost;
+  wire::Gap gap;
+};
+
+// If it `is_hasty`, it waits for no silent node.
+Result<JobListing> list_job(Session& session, JobId job, Deadline& deadline, bool is_hasty = false);
+
+}  // namespace plasmid
