@@ -19,7 +19,7 @@ image=${GUEST_IMAGE:-build/guest}
 packages=(
   linux-image-amd64 systemd systemd-sysv dbus udev kmod nfs-kernel-server
   python3 libfmt9 libsodium23 libspdlog1.10 libssl3 libtomlplusplus3 libxxhash0
-  bubblewrap e2fsprogs iproute2 procps strace
+  bubblewrap cifs-utils e2fsprogs iproute2 procps samba strace
 )
 
 make_image() {

@@ -4,7 +4,6 @@ import contextlib
 import errno
 import os
 import re
-import secrets
 import select
 import signal
 import stat
@@ -78,13 +77,13 @@ def confirm_written(descriptor: int) -> None:
 
 def spool_path(command: str) -> Path:
     """A new name for a directory of large temporary files. /tmp is often in memory."""
-    return scratch_parent() / f"plasmid-{command}-{secrets.token_hex(8)}"
+    return scratch_parent() / f"plasmid-{command}-{os.urandom(8).hex()}"
 
 
 @contextlib.contextmanager
 def staged(path: Path) -> Iterator[Path]:
     """A place to make what is to be at `path`. It is moved there if the block succeeds."""
-    directory = path.with_name(f".plasmid-{secrets.token_hex(8)}")
+    directory = path.with_name(f".plasmid-{os.urandom(8).hex()}")
     with janitor(directory):
         try:
             directory.mkdir(0o700)

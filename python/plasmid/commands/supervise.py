@@ -17,7 +17,6 @@ import shutil
 import signal
 import socket
 import sys
-import traceback
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any, NoReturn
@@ -244,8 +243,8 @@ def _fork(body: Callable[[], int], when_orphaned: int) -> int:
         _prctl(PR_SET_PDEATHSIG, when_orphaned)
         if os.getppid() == parent:
             exit_as(body())
-    except Exception:
-        traceback.print_exc()
+    except Exception as error:
+        sys.excepthook(type(error), error, error.__traceback__)
     finally:
         os._exit(CANNOT_RUN)
 

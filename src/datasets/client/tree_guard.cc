@@ -39,20 +39,30 @@ std::vector<TreeStamps::Stamp> TreeStamps::look() const {
   for (const std::string& name : names_) {
     struct stat status{};
     fstatat(top.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
-    Stamp& stamp = stamps.emplace_back(Stamp{
-        static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_mtim.tv_sec,
-        status.st_mtim.tv_nsec, status.st_ctim.tv_sec, status.st_ctim.tv_nsec, status.st_mode});
-    if (of_ == Of::kPrivateCopy)
-      std::fill(stamp.begin() + (name.ends_with('/') ? 1 : 4), stamp.end(), 0);
+    stamps.push_back({status.st_ino,
+                      {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec},
+                      status.st_mode,
+                      status.st_nlink,
+                      {status.st_ctim.tv_sec, status.st_ctim.tv_nsec}});
   }
   return stamps;
+}
+
+// One job's hard link to a file changes its ctime, and must not fail all the others on the node.
+bool TreeStamps::differ(const Stamp& then, const Stamp& now) const {
+  const bool is_directory = S_ISDIR(then.mode);
+  if (then.inode != now.inode) return true;
+  if (of_ == Of::kPrivateCopy) return !is_directory && then.size_and_mtime != now.size_and_mtime;
+  const bool was_linked = !is_directory && then.links != now.links;
+  return then.size_and_mtime != now.size_and_mtime || then.mode != now.mode ||
+         (then.ctime != now.ctime && !was_linked);
 }
 
 // From the end, so that it names a file rather than its directory.
 std::string TreeStamps::find_change() const {
   const std::vector<Stamp> now = look();
   for (std::size_t i = names_.size(); i-- > 0;) {
-    if (now[i] != stamps_[i]) return names_[i];
+    if (differ(stamps_[i], now[i])) return names_[i];
   }
   return {};
 }

@@ -25,9 +25,16 @@ class TreeStamps {
   std::string find_change() const;
 
  private:
-  using Stamp = std::array<std::int64_t, 7>;
+  struct Stamp {
+    ino_t inode = 0;
+    std::array<std::int64_t, 3> size_and_mtime{};
+    mode_t mode = 0;
+    nlink_t links = 0;
+    std::array<std::int64_t, 2> ctime{};
+  };
 
   std::vector<Stamp> look() const;
+  bool differ(const Stamp& then, const Stamp& now) const;
 
   std::filesystem::path top_;
   std::vector<std::string> names_;

@@ -284,11 +284,16 @@ Result<> DatasetFiles::mend_entries(Placed& image, const wire::Manifest::Plan& p
   for (const std::uint32_t i : tree.order_of_making()) {
     const wire::Manifest::Entry& entry = tree.entry(i);
     const fs::path path = tree.path(i);
-    if (os::is_mount_point(path)) {
+    const struct stat status = status_of(path);
+    const bool is_finished = tree.is_finished(i, status);
+    const bool is_made = tree.is_made(
+        i, status, [&] { return is_in_order(image, entry, plan.places[i], path, status); });
+    // Nothing is done to a file that is as it should be, so it is spared one more system call.
+    if ((!is_made || !is_finished || S_ISDIR(status.st_mode)) && os::is_mount_point(path)) {
       return fail(ErrorCode::kSystem, "something is mounted on its " + tree.paths()[i]);
     }
-    are_all_finished = are_all_finished && tree.is_finished(i);
-    if (tree.is_made(i, [&] { return is_in_order(image, entry, plan.places[i], path); })) {
+    are_all_finished = are_all_finished && is_finished;
+    if (is_made) {
       tree.keep_in_order(i);
       continue;
     }
@@ -303,8 +308,8 @@ Result<> DatasetFiles::mend_entries(Placed& image, const wire::Manifest::Plan& p
 
 // A large file is the image's own pages. A small one is a copy of a part of the pack.
 bool DatasetFiles::is_in_order(const Placed& image, const wire::Manifest::Entry& entry,
-                               wire::Manifest::Place place, const fs::path& path) const {
-  const struct stat status = status_of(path);
+                               wire::Manifest::Place place, const fs::path& path,
+                               const struct stat& status) const {
   if (!S_ISREG(status.st_mode) || std::cmp_not_equal(status.st_size, entry.size)) return false;
   if (place.part != 0) return status.st_ino == image.inodes[place.part];
   return !os::file_differs(

@@ -70,7 +70,8 @@ class DatasetFiles final : public datasets::FileHost {
   Result<std::string> mend_tree(Placed& image);
   Result<> mend_entries(Placed& image, const wire::Manifest::Plan& plan, DatasetTree& tree);
   bool is_in_order(const Placed& image, const wire::Manifest::Entry& entry,
-                   wire::Manifest::Place place, const std::filesystem::path& path) const;
+                   wire::Manifest::Place place, const std::filesystem::path& path,
+                   const struct stat& status) const;
   Result<> remake_file(Placed& image, const wire::Manifest::Entry& entry,
                        wire::Manifest::Place place, const std::filesystem::path& path);
   Result<> remove_files(Extent room);

@@ -77,10 +77,11 @@ std::uint32_t& DatasetTree::made_name_of(std::uint32_t file) {
   return made_names_[entry(file).same_as == kNoEntry ? file : entry(file).same_as];
 }
 
-bool DatasetTree::is_made(std::uint32_t i, const std::function<bool()>& has_right_bytes) {
-  if (entry(i).kind == Kind::kDirectory) return S_ISDIR(status_of(path(i)).st_mode);
+bool DatasetTree::is_made(std::uint32_t i, const struct stat& status,
+                          const std::function<bool()>& has_right_bytes) {
+  if (entry(i).kind == Kind::kDirectory) return S_ISDIR(status.st_mode);
   std::uint32_t& made = made_name_of(i);
-  if (made != kNoEntry) return status_of(path(i)).st_ino == status_of(path(made)).st_ino;
+  if (made != kNoEntry) return status.st_ino == status_of(path(made)).st_ino;
   if (has_right_bytes()) made = i;
   return made == i;
 }
@@ -103,8 +104,7 @@ mode_t DatasetTree::mode_of(const Entry& entry) const {
   return (entry.mode | needed | ((entry.mode & S_IXGRP) << 3)) & ~0222;
 }
 
-bool DatasetTree::is_finished(std::uint32_t i) const {
-  const struct stat status = status_of(path(i));
+bool DatasetTree::is_finished(std::uint32_t i, const struct stat& status) const {
   return (status.st_mode & ALLPERMS) == mode_of(entry(i)) &&
          os::has_mtime(status, entry(i).modified_ns);
 }

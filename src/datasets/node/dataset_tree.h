@@ -27,14 +27,15 @@ class DatasetTree {
 
   const wire::Manifest::Entry& entry(std::size_t i) const { return manifest_.entries[i]; }
   const std::vector<std::string>& paths() const { return paths_; }  // From the top.
-  std::filesystem::path path(std::size_t i) const { return top_ / paths_[i]; }
+  std::filesystem::path path(std::size_t i) const { return top_.native() + '/' + paths_[i]; }
 
   // The entries that the tree is to have, parents first. Directories that are filled in this order
   // list their entries as the master copy's do.
   std::vector<std::uint32_t> order_of_making() const;
 
   // Of all the names of a file, the function is called only for the first that is met.
-  bool is_made(std::uint32_t i, const std::function<bool()>& has_right_bytes);
+  bool is_made(std::uint32_t i, const struct stat& status,
+               const std::function<bool()>& has_right_bytes);
   Result<> make(std::uint32_t i, const std::function<Result<>()>& make_file);
 
   // These three mend a tree. The first removes what is in an entry's place.
@@ -45,7 +46,7 @@ class DatasetTree {
   Result<> remove_additions() const;
 
   // Whether the entry has its mode and its time.
-  bool is_finished(std::uint32_t i) const;
+  bool is_finished(std::uint32_t i, const struct stat& status) const;
   // In tmpfs that counts their entries, so it shows an addition after which a time was put back.
   std::uint64_t size_of_directories() const;
   // Gives modes and times to all entries.

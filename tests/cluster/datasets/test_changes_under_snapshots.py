@@ -77,6 +77,13 @@ def test_a_lock_file_that_comes_and_goes_fails_no_command(site):
         assert "OUT=" in job.communicate("\n")[1] and job.returncode == 0
 
 
+def test_another_jobs_hard_link_to_a_snapshots_file_fails_no_command(site):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as staged, waiting_job(site) as (job, _):
+        os.chmod(staged, 0o777)
+        site.output("sleep 0.02; plasmid run -s R=ref -- ln {R}/large $1", staged)
+        assert "OUT=" in job.communicate("\n")[1] and job.returncode == 0
+
+
 def test_the_masters_own_path_never_gives_old_bytes(site):
     """So an engine keeps no stale result, and nor does a container that is left running."""
     with waiting_job(site, then="cat ref/sub/small $R/sub/small") as (job, _):
