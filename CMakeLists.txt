@@ -56,7 +56,10 @@ plasmid_layer(node FOLDERS node datasets/node
                    LINKS plasmid::core plasmid::os OpenSSL::SSL ${spdlog_library}
                          nlohmann_json::nlohmann_json)
 plasmid_layer(catalog_server FOLDERS catalog/server LINKS plasmid::node SQLite::SQLite3)
-plasmid_layer(client FOLDERS client datasets/client LINKS plasmid::owner plasmid::os)
+# It needs libcurl's headers, but loads the library itself: see src/s3/http.h.
+plasmid_layer(client FOLDERS client s3 datasets/client
+                     LINKS plasmid::owner plasmid::os ${CMAKE_DL_LIBS})
+target_include_directories(plasmid_client SYSTEM PRIVATE ${CURL_HEADERS})
 
 include(cmake/Page.cmake)
 target_compile_definitions(plasmid_node PUBLIC PLASMID_VERSION="${PROJECT_VERSION}")

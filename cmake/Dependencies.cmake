@@ -9,4 +9,5 @@ if(PLASMID_OPENSSL)
 endif()
 find_package(spdlog REQUIRED)
 find_package(SQLite3 REQUIRED)
+find_path(CURL_HEADERS curl/curl.h REQUIRED)
 find_path(TOML_HEADERS toml++/toml.h REQUIRED)  # As headers only: one library fewer at run time.

@@ -106,6 +106,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [No warden answers system calls for the programs under a cover](warden.md) | Gone with covers |
 | [A path's copy looks like its master copy, or is not made](master-copies.md) | Partly: [links are followed again](snapshots.md) |
 | [A file is the original, or an honest copy under a name of its own](snapshots.md) | Stands |
+| [Workers speak to S3 through the machine's own libcurl](s3.md) | Stands |
 | [The wheel is linked statically for glibc 2.28, with Zig as its compiler](wheels.md) | Stands |
 | [One node surveys the cluster through the others' ordinary ports](operations.md) | Stands |
 | [TLS follows the existing handshake, and a secret changes in three reloads](encryption.md) | Stands |

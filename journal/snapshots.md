@@ -39,7 +39,7 @@ Two effects remain, as with any staging copy. A path that a tool saves dies with
 
 A thread with a descriptor table of its own holds the leases, so the program's own descriptors stay below `select`'s limit, and no child inherits any. It polls them, since signals are the program's. Without that a writer would wait for the kernel's 45 s.
 
-**The hash comes after the leases.** Our first order was the obvious one: open with `verify`, and then lease. A write between the two would go unseen. To hash on both sides doubles a warm start. So the snapshot opens unverified, leases, and then asks for the hash.
+**The hash comes after the leases.** Our first plan was the obvious one: open with `verify`, and then lease. A write between the two would go unseen. To hash on both sides doubles a warm start. So the snapshot opens unverified, leases, and then asks for the hash.
 That second request must not be an ordinary open. If the copy is damaged, or the gate of admission is closed, it would wait for the room that the first one holds. Hence `only_checks`.
 
 ### Who takes a member's leases
@@ -54,6 +54,20 @@ So a snapshot first tries the key without them, which `datasets.open` shares, an
 
 ### Modes
 A copy has the node's group and no access list. With the master's mode, `cp -p` would open a study's file of 0640 to the caller's primary group. So such a file loses its group's bits. A member of `--group` could then not read it, and gets the master.
+
+## How long it takes
+The caller is an ordinary user, on three cores of a machine at a load average of about 30, with the files in the page cache of ext4. Each figure is a median of three cold runs or seven warm ones, in milliseconds. Runs at a load of 58 took up to a third longer.
+
+| Input | `cp -RLp` to tmpfs | Python, cold | Python, warm | `plasmid run`, cold | `plasmid run`, warm |
+|---|---|---|---|---|---|
+| 6 files of 100 KB | 2 | 4.8 | 0.9 | 83 | 83 |
+| 6 files, 1 GiB in all | 597 | 983 | 44 | 1,312 | 126 |
+| 15,000 files of 1 KB | 223 | 863 | 441 | 926 | 539 |
+
+A group's member, whose leases the node takes, paid 12 µs more for each file. Of a run's 75 ms without inputs, 14 are Python's own start, and most of the rest are imports. A warm gigabyte costs one hash.
+
+The worst gap is many small files, where a warm snapshot is slower than a new copy. Two fifths of that was the node's check of the tree, which all its jobs wait for in turn. One `lstat` and one `statx` fewer for each file took that check from 172 to 133 ms.
+The rest is two scans of the master, three looks at the tree, and the leases, at a few microseconds each. Only fewer checks would end it. Dropping the imports of `secrets` and `traceback` saved 8 ms of imports, by `-X importtime`.
 
 ## What it costs
 - Until its commands are edited, a site reads its index on every node: 15 TB for 30 GB on 500 nodes.

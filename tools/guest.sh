@@ -72,6 +72,7 @@ export HOME=/root LANG=C.UTF-8 PYTEST_ADDOPTS='-p no:cacheprovider'
 SCRIPT
 
 units='systemd.wants=job.service systemd.mask=getty.target'
+units+=' systemd.mask=smbd.service systemd.mask=nmbd.service systemd.mask=samba-ad-dc.service'
 qemu-system-x86_64 -accel tcg -cpu max -smp "${GUEST_CPUS:-2}" -m "${GUEST_MEMORY:-4G}" \
   -nic none -nodefaults -display none -no-reboot -serial "file:$job/console" \
   -device virtio-serial -chardev stdio,id=output,signal=on -device virtconsole,chardev=output \

@@ -241,7 +241,7 @@ class Dataset {
   [[nodiscard]] Result<std::string> make_path(const Wait& wait = {}) const;
   // The same. If the copy fails, this is a name that nothing can have, with the reason in it.
   std::string path() const;
-  // Makes an ordinary, writable copy of a put, at a path where there is nothing yet.
+  // Makes an ordinary, writable copy of a put, at a path where there is nothing yet, or at s3://.
   [[nodiscard]] Result<> copy_to(const std::string& path, const Wait& wait = {}) const;
 
   const State& state() const { return *state_; }
@@ -457,7 +457,7 @@ class Client {
   // file or a directory, which one process in the cluster reads unless some node has it already.
   [[nodiscard]] Result<Dataset> open_dataset(const std::string& source, const Wait& wait = {},
                                              bool verify = true);
-  // Saves a file or a directory as a dataset that needs no master copy, and gives its name. The
+  // Saves a file, a directory or s3:// as a dataset with no master copy, and gives its name. The
   // name works on any node until it is freed, for as long as one copy exists.
   [[nodiscard]] Result<std::string> put_dataset(const std::string& path,
                                                 const DatasetOptions& options = {});

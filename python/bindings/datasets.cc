@@ -11,8 +11,10 @@
 
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
+#include "bindings/buffers.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
+#include "datasets/client/buckets.h"
 #include "datasets/client/dataset_state.h"
 #include "os/accounts.h"
 #include "os/dataset_home.h"
@@ -142,6 +144,14 @@ std::vector<std::string> put(nb::handle store, const std::vector<std::filesystem
   return unwrap(std::move(names));
 }
 
+void upload(nb::handle buffer, const std::filesystem::path& url) {
+  const Buffer held(buffer);
+  unwrap(blocking(std::nullopt, [&](const Wait& wait) {
+    Deadline deadline(wait);
+    return upload_bytes(held.bytes(), url, deadline);
+  }));
+}
+
 void free(nb::handle store, std::string_view name, Timeout timeout) {
   Client& client = client_of(store);
   unwrap(blocking(timeout, [&](const Wait& wait) { return client.free_dataset(name, wait); }));
@@ -231,6 +241,8 @@ void bind_datasets(nb::module_& module) {
   module.def("open_dataset", &open, "store"_a, "source"_a, timeout, "verify"_a = true);
   module.def("put_datasets", &put, "store"_a, "paths"_a, "copies"_a.none(), "label"_a, timeout,
              "labels"_a = nb::tuple());
+  module.def("upload", &upload, "buffer"_a, "url"_a);
+  module.def("uploaded_bytes", &uploaded_bytes);
   module.def("free_dataset", &free, "store"_a, "name"_a, timeout);
   module.def("list_datasets", &list, "store"_a, timeout);
   module.def(

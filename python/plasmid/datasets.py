@@ -115,6 +115,7 @@ def put(
 ) -> str:
     """Saves a file or a directory on `copies` nodes, and returns a name that works on any node.
 
+    `path` may also be the text s3://BUCKET/KEY.
     `copies` defaults to 2, or to 1 until there is a second node.
 
     The dataset lasts until it is freed, or its last copy is lost. Links are followed. `label` is

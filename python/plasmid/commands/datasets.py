@@ -10,7 +10,7 @@ from pathlib import Path
 
 import plasmid
 from plasmid import datasets
-from plasmid._native import format_size, seems_mistyped, sweep_datasets
+from plasmid._native import format_size, seems_mistyped, sweep_datasets, upload, uploaded_bytes
 from plasmid.commands.common import accept_loss, copy_count, node_parser, progress, put_into, utf8
 from plasmid.commands.files import (
     CHUNK_BYTES,
@@ -27,6 +27,8 @@ from plasmid.commands.supervise import signals_as_interrupts
 from plasmid.commands.top_screen import dataset_table, printable
 from plasmid.janitor import janitor
 
+S3 = "s3://"
+
 
 def put(argv: list[str]) -> int:
     parser = node_parser(
@@ -34,7 +36,7 @@ def put(argv: list[str]) -> int:
         "Saves a file or a directory as a dataset, and prints its name. The name works on any "
         "node until `plasmid free`, for as long as one copy exists.",
     )
-    parser.add_argument("path", metavar="PATH", help="or - for standard input")
+    parser.add_argument("path", metavar="PATH", help="or s3://BUCKET/KEY, or - for standard input")
     parser.add_argument(
         "--copies",
         type=copy_count,
@@ -44,7 +46,7 @@ def put(argv: list[str]) -> int:
     parser.add_argument("--label", default="", metavar="TEXT", help="for `plasmid ls`")
     args = parser.parse_args(argv)
 
-    if args.path != "-":
+    if args.path != "-" and not args.path.startswith(S3):
         os.stat(args.path)  # A mistyped path is named even if no node is running.
     saved: list[str] = []
     with (
@@ -114,7 +116,7 @@ def get(argv: list[str]) -> int:
         "--output",
         default="-",
         metavar="PATH",
-        help="a file, or for a directory a new directory; default: standard output",
+        help="a file, a new directory, or s3://BUCKET/KEY; default: standard output",
     )
     args = parser.parse_args(argv)
 
@@ -126,6 +128,10 @@ def get(argv: list[str]) -> int:
         with _progress("Fetching", store, "received_bytes"):
             dataset = held.enter_context(datasets.open(store, args.name))
         dataset._only_read()
+        if args.output.startswith(S3):
+            with signals_as_interrupts(), progress("Uploading", None, uploaded_bytes):
+                dataset._copy_to(args.output)
+            return 0
         try:
             file = held.enter_context(dataset.open())
         except IsADirectoryError:
@@ -147,6 +153,9 @@ def _parse_ref(text: str) -> plasmid.Ref:
 def _get_object(store: plasmid.Store, ref: plasmid.Ref, path: str) -> None:
     with progress("Fetching", ref.size, lambda: store.arrived_bytes(ref)):
         view = store.get(ref)
+    if path.startswith(S3):
+        with view, signals_as_interrupts(), progress("Uploading", ref.size, uploaded_bytes):
+            return upload(view, path)
     with view, _open_output(path) as file:
         write_all(file, view)
 

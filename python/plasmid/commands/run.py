@@ -180,6 +180,8 @@ def _parse(argv: list[str]) -> argparse.Namespace:
         del args.command[0]
     if not args.command:
         parser.error("give a command to run, after --")
+    if any(path.startswith("s3://") for _, path in args.output):
+        parser.error("an output is a file: `plasmid get NAME -o s3://...` uploads it afterwards")
     names = [name for name, _ in args.snapshot + args.input + args.output if name]
     if len(set(names)) < len(names):
         parser.error("each --snapshot, --input and --output needs a name of its own")

@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "datasets/client/buckets.h"
 #include "datasets/client/dataset_state.h"
 #include "datasets/client/node_tree.h"
 #include "os/accounts.h"
@@ -194,6 +195,7 @@ std::string Dataset::path() const {
 Result<> Dataset::copy_to(const std::string& path, const Wait& wait) const {
   if (!state_->given.empty()) return fail(ErrorCode::kInvalidArgument, "only a put is copied");
   Deadline deadline(wait);
+  if (s3::is_url(path)) return upload_put(*state_, path, deadline);
   return NodeTree(*state_).copy(path, NodeTree::Modes::kAsNew, deadline);
 }
 

@@ -6,6 +6,7 @@
 #include "client/client_state.h"
 #include "client/put/new_objects.h"
 #include "client/session.h"
+#include "datasets/client/buckets.h"
 #include "datasets/client/dataset_state.h"
 #include "datasets/client/node_tree.h"
 #include "datasets/client/source_tree.h"
@@ -73,15 +74,22 @@ class Opener {
   Result<Opened> put(Ref& ref, const Saving& saving, const std::string& label, Unclaimed& unclaimed,
                      PutBatch& batch) {
     batch_ = &batch;
-    for (int load = 0; load < kMostLoads; ++load) {
-      Result<SourceTree> tree = scan(Purpose::kPut);
-      if (!tree) return fail(tree.error());
-      if (tree->is_torn()) continue;
-      if (!label.empty()) tree->set_label(label.substr(0, wire::kLongestLabel));
+    const auto put_scanned = [&](auto source) -> Result<Opened> {
+      if (!label.empty()) source.set_label(label.substr(0, wire::kLongestLabel));
       const Result<> named = name_in_job(*session_, std::span(&ref, 1), saving, deadline_);
       if (!named) return fail(about(source_, named.error()));
       unclaimed.add(std::span(&ref, 1));
-      Result<Opened> sealed = ask(wire::name_of(ref.id, ref.owner_node), &*tree);
+      return ask(wire::name_of(ref.id, ref.owner_node), &source);
+    };
+    const auto put_tree = [&](SourceTree tree) {
+      return tree.is_torn() ? Opened() : put_scanned(std::move(tree));
+    };
+    const SourceStep step = [this](auto /*bytes*/) { return check_deadline(); };
+    for (int load = 0; load < kMostLoads; ++load) {
+      Result<Opened> sealed =
+          s3::is_url(source_)
+              ? BucketSource::scan(source_, session_->capacity(), step).and_then(put_scanned)
+              : scan(Purpose::kPut).and_then(put_tree);
       if (!sealed || *sealed) return sealed;
       abandon(*session_, std::span(&ref.id, 1));
     }
@@ -118,7 +126,7 @@ class Opener {
   }
 
   // Null if the master copy changed while it was being read.
-  Result<Opened> open(const wire::DatasetKey& key, const SourceTree* tree) {
+  Result<Opened> open(const wire::DatasetKey& key, const DatasetSource* tree) {
     // The node removes a tree to which files have been added, unless somebody has locked it by
     // then.
     for (int tries = 1;; ++tries) {
@@ -132,7 +140,7 @@ class Opener {
   }
 
   // As open(), but without the lock.
-  Result<Opened> ask(const wire::DatasetKey& key, const SourceTree* tree) {
+  Result<Opened> ask(const wire::DatasetKey& key, const DatasetSource* tree) {
     auto dataset = std::make_unique<Dataset::State>(session_);
     dataset->name = key;
     Call& call = dataset->call;
@@ -192,8 +200,8 @@ class Opener {
     return dataset.lock ? Result<>() : os::last_error("open " + root.string());
   }
 
-  Result<bool> load(const SourceTree& tree, const std::filesystem::path& directory, Call& call) {
-    SourceTree::Destination to{directory, nullptr, session_->file_desk(), session_->timeout()};
+  Result<bool> load(const DatasetSource& tree, const std::filesystem::path& directory, Call& call) {
+    DatasetSource::Destination to{directory, nullptr, session_->file_desk(), session_->timeout()};
     const Result<os::DatasetHome> home = home_of(directory);
     if (!home && !session_->has_other_shm()) return fail(about(source_, home.error()));
     if (home) to.home = &*home;

@@ -91,7 +91,7 @@ SourceStep steps_within(Deadline& deadline, const std::string& source) {
   };
 }
 
-// A further kind of source needs a way to a Dataset::State, and a way to tell that it has changed.
+// A further kind of source needs a DatasetSource with a key, and a way to tell that it has changed.
 Result<> check_kind(const std::string& source) {
   std::error_code error;
   const fs::file_status status = fs::status(source, error);

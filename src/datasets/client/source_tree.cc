@@ -45,23 +45,20 @@ bool is_unlinked(const os::Fd& file) {
 class SourceTree::Loader {
  public:
   Loader(const SourceTree& tree, const Destination& to, const Step& step)
-      : tree_(tree),
-        to_(to),
-        step_(step),
-        desk_(to.desk, to.patience, [&step] { return step(0).has_value(); }) {}
+      : tree_(tree), to_(to), step_(step), desk_(to.desk_client(step)) {}
 
   // If the node has taken its files away, it has given up this load, and will say what to do
   // instead. The small files follow the manifest in the order of their entries.
   Result<bool> copy() {
     if (Result<bool> held = keep_writers_out(); !held || !*held) return held;
     const wire::Manifest& manifest = tree_.manifest_;
-    const os::Fd pack = open_part(0);
+    const os::Fd pack = to_.open_part(0, step_);
     if (!pack || !os::write_all(pack.get(), manifest.encode())) return cannot_write();
     const wire::Manifest::Plan plan = manifest.plan();
     for (std::size_t i = 0; i < manifest.entries.size(); ++i) {
       if (!manifest.entries[i].has_own_bytes()) continue;
       const std::uint32_t part = plan.places[i].part;
-      const os::Fd own = part == 0 ? os::Fd() : open_part(part);
+      const os::Fd own = part == 0 ? os::Fd() : to_.open_part(part, step_);
       if (part != 0 && !own) return cannot_write();
       bool is_given_up = false;
       Result<bool> is_same = read(i, [&](Bytes bytes) -> Result<> {
@@ -82,12 +79,6 @@ class SourceTree::Loader {
   }
 
  private:
-  os::Fd open_part(std::uint32_t part) const {
-    const std::string name = std::to_string(part);
-    return to_.home != nullptr ? to_.home->open_to_fill(to_.directory.filename() / name)
-                               : desk_.open_to_fill(to_.directory / name);
-  }
-
   tl::unexpected<Error> write_error() const {
     return os::last_error("write to " + to_.directory.string());
   }
@@ -225,8 +216,7 @@ Result<bool> SourceTree::copy_to(const Destination& destination, const Step& ste
   const auto work = [&](const Step& own) {
     return copy_and_compare(destination, own).map([&](bool is_same) { is_sound = is_same; });
   };
-  const int home = destination.home != nullptr ? destination.home->descriptor() : -1;
-  return run_apart({home, destination.desk}, step, work).map([&] { return is_sound; });
+  return run_apart(destination.descriptors(), step, work).map([&] { return is_sound; });
 }
 
 // A file that cannot be read may have been removed, which is only a change.

@@ -6,18 +6,16 @@
 #include <vector>
 
 #include "base/time.h"
+#include "datasets/client/dataset_source.h"
 #include "datasets/client/link_ways.h"
 #include "datasets/client/source_file.h"
-#include "os/dataset_home.h"
 #include "os/fd.h"
 #include "wire/manifest.h"
 
 namespace plasmid {
 
-class SourceTree {
+class SourceTree final : public DatasetSource {
  public:
-  using Step = SourceStep;
-
   // Links are always followed, and files become read-only.
   enum class Purpose : std::uint8_t {
     kPut,   // What cannot be copied is an error.
@@ -57,14 +55,6 @@ class SourceTree {
     bool is_listed = false;        // A directory whose entries follow.
   };
 
-  // Where a load writes. Its thread has only the descriptors that are named here.
-  struct Destination {
-    std::filesystem::path directory;        // Of the parts, as the node names it.
-    const os::DatasetHome* home = nullptr;  // Null if this process has another /dev/shm.
-    int desk = -1;                          // These two are as for an os::DeskClient.
-    Duration patience{};
-  };
-
   // Fails unless this process can read the root. If a path would take more than its `room`, all
   // that its links lead to is left out.
   static Result<SourceTree> scan(const std::filesystem::path& path, const Terms& terms,
@@ -75,7 +65,7 @@ class SourceTree {
   // The times of directories are only in this one, or each lock file that came and went would make
   // a new dataset.
   const wire::DatasetKey& dated_key() const { return dated_key_; }
-  const wire::Manifest& manifest() const { return manifest_; }
+  const wire::Manifest& manifest() const override { return manifest_; }
   void set_label(std::string label) { manifest_.label = std::move(label); }
 
   const std::vector<LeftOut>& left_out() const { return left_out_; }
@@ -93,9 +83,7 @@ class SourceTree {
   Result<std::filesystem::path> find_change(const std::filesystem::path& path,
                                             const Step& step) const;
 
-  // Writes the image's parts. False if the files have changed since the scan, so that the parts may
-  // be a mixture.
-  Result<bool> copy_to(const Destination& destination, const Step& step) const;
+  Result<bool> copy_to(const Destination& destination, const Step& step) const override;
 
  private:
   class Scanner;  // In source_scan.cc.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "datasets/client/source_file.h"
 #include "os/fd.h"
 

@@ -1,0 +1,40 @@
+# Workers speak to S3 through the machine's own libcurl
+
+2027-01-10. **Stands.**
+
+## The problem
+A new user's reference and results were in S3. To use Plasmid they had to copy both through a disk with another tool.
+
+## The options
+| Option | What it costs | |
+|---|---|---|
+| boto3, in the commands | The least code, and every kind of credential. But C++ callers get nothing, snapshots and saved jobs would need a second client, and it asks a metadata service unless told not to | Not built |
+| AWS's SDK for C++ | Debian 12 has none | |
+| libcurl, linked | Some thirty libraries are loaded by every worker. The wheel needs a libcurl of its own, and must then find the machine's certificates | Not built |
+| **libcurl, loaded at the first use** | Seven symbols are looked up by hand. A machine without it gets an error at its first `s3://` | Built |
+
+A review had found that Debian's libcurl 7.88 signs correctly only if the caller sorts the query and escapes the path. Versions before 7.75 cannot sign at all. With those steps done, the rest of the signature is a dozen lines over libsodium, so we sign ourselves.
+Replies are parsed by Boost's property tree, which the build already has.
+
+## The decision
+- A bucket is one more `DatasetSource`, beside a directory. So ranges land straight in the node's files, with no disk between. A snapshot of a bucket now needs only a key and a check for changes.
+- Each range names the listed ETag in `If-Match`, and its answer's ETag and range are compared too, since a server may ignore either header. A second listing shows that the objects were all there together.
+- Sixteen connections move ranges and parts of 16 MiB. A reply of 200 whose body is an error counts as that error.
+- The body is not signed or summed. libsodium's SHA-256 has no use of the processor's instructions for it, and would be the bottleneck. That was not measured.
+
+## The numbers
+Against SeaweedFS 4.18 on loopback, with rclone 1.73's defaults. Server, node and client shared three cores of a machine at a load average of over 50. Three interleaved runs, in seconds. rclone wrote to tmpfs, and every copy was compared.
+
+| | Plasmid | rclone |
+|---|---|---|
+| 1 GiB down | 1.40, 2.00, 1.87 | 1.10, 1.64, 1.78 |
+| 1 GiB up | 5.1, 5.2, 10.8 | 11.0, 14.5, 12.6 |
+| 2,000 files of 20 KB down | 1.30, 1.11, 1.11 | 1.80, 1.67, 1.51 |
+| The same up | 2.1, 2.1, 2.0 | 4.7, 4.6, 4.1 |
+
+The aim was 0.8 of rclone's rate. A large download has 0.79 to 0.95 of it, with Python's start and the node's hash included. The uploads are not a fair race: rclone sums each part with MD5, and uses four connections.
+SeaweedFS also checked the signatures of keys with spaces, `+`, `%` and a new line, and served HTTPS. The faults were tried only against moto.
+
+## Wrong guesses
+- We first opened the node's file for each piece that libcurl gave. Pieces have 16 KiB at most, whatever the size of its buffer, and in a pod each open is a round trip to the node. A range now opens its file once.
+- moto checks no signature, so the tests' server recomputes each with botocore.

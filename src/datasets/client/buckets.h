@@ -1,0 +1,41 @@
+// Datasets from S3, and to it.
+#pragma once
+
+#include "client/deadline.h"
+#include "datasets/client/dataset_source.h"
+#include "plasmid/client.h"
+#include "s3/bucket.h"
+
+namespace plasmid {
+
+// An object as a file, or else all that is under its key and a slash, as a directory.
+class BucketSource final : public DatasetSource {
+ public:
+  // Fails as soon as it has found more than `room` bytes.
+  static Result<BucketSource> scan(const std::string& url, std::uint64_t room, const Step& step);
+
+  const wire::Manifest& manifest() const override { return manifest_; }
+  void set_label(std::string label) { manifest_.label = std::move(label); }
+  Result<bool> copy_to(const Destination& destination, const Step& step) const override;
+
+ private:
+  Result<std::vector<s3::Object>> list(s3::Bucket& bucket) const;
+  Result<> make_manifest();
+  Result<bool> download(const Destination& destination, const Step& step) const;
+
+  s3::Url url_;
+  s3::Settings settings_;
+  std::uint64_t room_ = 0;
+  std::vector<s3::Object> objects_;
+  std::vector<std::uint32_t> entries_;  // Of each object.
+  wire::Manifest manifest_;
+};
+
+// A file becomes that object, or gets its own name if the key is empty or ends with a slash. A
+// directory's files go under the key, where there must be nothing yet.
+Result<> upload_put(const Dataset::State& put, const std::string& url, Deadline& deadline);
+Result<> upload_bytes(Bytes bytes, const std::string& url, Deadline& deadline);
+// By this process so far, for a show of progress.
+std::uint64_t uploaded_bytes();
+
+}  // namespace plasmid

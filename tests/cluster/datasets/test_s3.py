@@ -1,0 +1,265 @@
+"""`plasmid put s3://` and `plasmid get -o s3://`. It all runs in a network namespace."""
+
+import ast
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+from plasmid import datasets
+from support import (
+    MIB,
+    PROGRAM,
+    ROOT,
+    contents_of,
+    random_bytes,
+    read_dataset,
+    run,
+    wait_until,
+    wait_until_empty,
+    write_tree,
+)
+from watching import running
+
+KEYS = {"AWS_ACCESS_KEY_ID": "dummy", "AWS_SECRET_ACCESS_KEY": "dummy-secret"}
+ENDPOINT = "http://127.0.0.1:9000"
+LARGE = random_bytes(33 * MIB + 1)  # Three ranges, or parts.
+ODD = ["a b", "a+b", "100%41", "é", "<&>'\"", "q?x=1#2", "a\ttab", "~*"]
+TREE = {"large": LARGE, "empty": b"", "void": None, "odd": None}
+TREE |= {f"odd/{name}": name.encode() for name in ODD}
+
+
+class Bucket:
+    def __init__(self, server: subprocess.Popen, home: Path, socket: str) -> None:
+        self.home = home
+        self._inside = ["nsenter", f"-t{server.pid}", "-U", "-n", "--preserve-credentials"]
+        self.environment = {
+            "PATH": os.environ["PATH"],
+            "HOME": str(home),
+            "PLASMID_SOCKET": socket,
+            "AWS_ENDPOINT_URL": ENDPOINT,
+            "AWS_EC2_METADATA_DISABLED": "true",
+        } | KEYS
+
+    def boto(self, script: str) -> object:
+        """Gives the value that the script prints."""
+        start = "import boto3, os\ns3 = boto3.resource('s3'); bucket = s3.Bucket('lab')\n"
+        command = [*self._inside, sys.executable, "-c", start + textwrap.dedent(script)]
+        done = run(*command, env=self.environment, cwd=self.home)
+        assert done.returncode == 0, done.stderr
+        return ast.literal_eval(done.stdout or "None")
+
+    def fill(self, objects: dict[str, bytes]) -> None:
+        write_tree(
+            self.home / "objects", dict(zip(map(str, range(9999)), objects.values(), strict=False))
+        )
+        self.boto(f"""
+            for number, key in enumerate({list(objects)!r}):
+                bucket.put_object(Key=key, Body=open(f"objects/{{number}}", "rb"))""")
+
+    def contents(self) -> dict[str, bytes]:
+        keys, unfinished = self.boto("""
+            os.makedirs("objects", exist_ok=True)
+            for number, key in enumerate(keys := [it.key for it in bucket.objects.all()]):
+                bucket.download_file(key, f"objects/{number}")
+            print((keys, len(list(bucket.multipart_uploads.all()))))""")
+        assert unfinished == 0
+        return {key: (self.home / f"objects/{at}").read_bytes() for at, key in enumerate(keys)}
+
+    def fail(self, *faults: str) -> None:
+        (self.home / "requests").write_text("")
+        (self.home / "faults").write_text("\n".join(faults))
+
+    def requests(self) -> list[str]:
+        return (self.home / "requests").read_text().splitlines()
+
+    def words(self, *arguments: object) -> list[str]:
+        return [*self._inside, *map(str, [PROGRAM, *arguments])]
+
+    def plasmid(self, *arguments: object, **variables: str) -> subprocess.CompletedProcess:
+        return run(*self.words(*arguments), env=self.environment | variables, cwd=self.home)
+
+    def put(self, url: str, **variables: str) -> str:
+        done = self.plasmid("put", url, **variables)
+        assert done.returncode == 0, done.stderr
+        return done.stdout.strip()
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, store="128MiB", timeout="10m")
+
+
+@pytest.fixture
+def bucket(cluster, scratch, user_namespaces):
+    home = write_tree(scratch / "home", {"faults": b""})
+    script = 'ip link set lo up; exec "$@"'
+    command = ["unshare", "-rn", "sh", "-ec", script, "sh", sys.executable]
+    options = {
+        "cwd": home,
+        "env": {"PATH": f"{os.environ['PATH']}:/sbin"},
+        "stdout": subprocess.PIPE,
+    }
+    with running(*command, ROOT / "tests/cluster/s3_server.py", **options) as server:
+        assert server.stdout.readline() == b"ready\n"
+        made = Bucket(server, home, cluster.nodes[0].socket)
+        made.boto("bucket.create()")
+        yield made
+
+
+def as_objects(prefix: str, tree: dict) -> dict[str, bytes]:
+    files = {prefix + name: data for name, data in tree.items() if data is not None}
+    return files | {f"{prefix}void/": b""}
+
+
+def test_a_prefix_is_put_as_a_directory_and_an_object_as_a_file(bucket, here):
+    bucket.fill(as_objects("refs/hg38/", TREE) | {"refs/hg38.old": b"1", "refs/hg38/": b""})
+    bucket.fail()
+    for url in ("s3://lab/refs/hg38", "s3://lab/refs/hg38/"):
+        with datasets.open(here, name := bucket.put(url)) as dataset:
+            assert dataset._copy.name == "hg38" and contents_of(dataset._copy) == TREE
+            assert (
+                abs((dataset._copy / "large").stat().st_mtime - bucket.home.stat().st_mtime) < 999
+            )
+        assert [each["label"] for each in datasets.ls(here)] == [url]
+        datasets.free(here, name)
+    assert sum("/large bytes=" in line for line in bucket.requests()) == 2 * 3
+    with datasets.open(here, bucket.put("s3://lab/refs/hg38/odd/a+b")) as dataset:
+        assert (dataset._copy.name, dataset._copy.read_bytes()) == ("a+b", b"a+b")
+    assert read_dataset(here, bucket.put("s3://lab"))["refs/hg38.old"] == b"1"
+
+
+def test_a_listing_of_several_pages_is_whole(bucket, here):
+    bucket.fill({f"many/{number}": b"" for number in range(1001)})
+    assert len(read_dataset(here, bucket.put("s3://lab/many"))) == 1001
+
+
+def test_a_directory_a_file_and_an_object_are_uploaded(bucket, here, scratch):
+    master = write_tree(scratch / "calls", TREE)
+    file = datasets.put(here, master / "odd/a b")
+    for name, key in [
+        (datasets.put(here, master), "run 1"),
+        (file, "named"),
+        (file, "under/"),
+        (here.put(LARGE), "object"),
+    ]:
+        assert bucket.plasmid("get", name, "-o", f"s3://lab/{key}").returncode == 0
+    others = {"named": b"a b", "under/a b": b"a b", "object": LARGE}
+    assert bucket.contents() == as_objects("run 1/", TREE) | others
+
+
+def test_a_directory_is_not_mixed_into_what_is_under_its_key(bucket, here, scratch):
+    bucket.fill(before := {"calls/old": b"1"})
+    name = datasets.put(here, write_tree(scratch / "calls", {"new": b"2"}))
+    done = bucket.plasmid("get", name, "-o", "s3://lab/calls")
+    assert done.returncode == 1 and "new place" in done.stderr and bucket.contents() == before
+
+
+def test_passing_failures_are_retried(bucket, here):
+    bucket.fill({"refs/large": LARGE})
+    bucket.fail("GET list-type busy 2", "GET large cut 2", "GET large busy 2")
+    name = bucket.put("s3://lab/refs/")
+    assert read_dataset(here, name) == {"large": LARGE} and len(bucket.requests()) == 5 + 6
+    bucket.fail("POST uploads= busy 1", "PUT partNumber=2 busy 2", "POST uploadId late 2")
+    assert bucket.plasmid("get", name, "-o", "s3://lab/copy").returncode == 0
+    assert bucket.contents() == {"refs/large": LARGE, "copy/large": LARGE}
+
+
+@pytest.mark.parametrize("kind", ["replaced", "replaced-unchecked"])
+def test_an_object_that_is_replaced_meanwhile_is_not_mixed(bucket, here, kind):
+    bucket.fill({"large": LARGE})
+    bucket.fail(f"GET large {kind} 1")
+    with datasets.open(here, bucket.put("s3://lab/large")) as dataset:
+        assert dataset._copy.read_bytes() == b"N" * len(LARGE)
+
+
+@pytest.mark.parametrize(
+    ("objects", "fault", "url", "said"),
+    [
+        ({}, "", "s3://lab/missing", "no such object"),
+        ({}, "", "s3://other/x/", "404 NoSuchBucket"),
+        ({}, "", "s3://a@b/x", "not s3://BUCKET/KEY"),
+        ({"x/a": b"1", "x/a/b": b"2"}, "", "s3://lab/x", "both a file's and a directory's"),
+        ({"x/" + "n" * 300: b"1"}, "", "s3://lab/x", "no file can have that name"),
+        ({"x": LARGE}, "GET /x whole 99", "s3://lab/x", "another range"),
+        ({"x": b"1"}, "GET /x busy 99", "s3://lab/x", "503 SlowDown"),
+        ({"x": b"12"}, "GET /x cut 99", "s3://lab/x", "s3://lab/x: "),
+        ({"x/a": b"1"}, "GET list-type late 99", "s3://lab/x/", "200 InternalError"),
+        ({f"x/{n}": LARGE for n in range(4)}, "", "s3://lab/x", "larger than the store"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_put_that_fails_says_why_and_leaves_nothing(bucket, here, objects, fault, url, said):
+    bucket.fill(objects)
+    bucket.fail(fault)
+    done = bucket.plasmid("put", url, AWS_MAX_ATTEMPTS="2")
+    assert (done.returncode, done.stdout) == (1, "") and said in done.stderr, done.stderr
+    wait_until_empty(here)
+
+
+@pytest.mark.parametrize("fault", ["PUT partNumber=2 denied 9", "POST uploadId late 9"])
+@pytest.mark.parametrize("source", ["calls", "calls/large"])
+def test_an_upload_that_fails_leaves_the_bucket_as_it_was(bucket, here, scratch, fault, source):
+    write_tree(scratch / "calls", {"large": LARGE, "small": b"1"})
+    bucket.fill(before := {"calls": b"old"})
+    bucket.fail(fault)
+    name = datasets.put(here, scratch / source)
+    assert bucket.plasmid("get", name, "-o", "s3://lab/calls", AWS_MAX_ATTEMPTS="2").returncode == 1
+    assert bucket.contents() == before
+
+
+@pytest.mark.parametrize("way", ["GET", "PUT"])
+def test_a_signal_ends_a_stalled_transfer_and_leaves_nothing(bucket, here, way):
+    bucket.fill(before := {"large": LARGE})
+    bucket.fail(f"{way} /lab/ hang 1")
+    words = (
+        ["put", "s3://lab/large"] if way == "GET" else ["get", here.put(LARGE), "-o", "s3://lab/b"]
+    )
+    with running(*bucket.words(*words), env=bucket.environment) as transfer:
+        wait_until(
+            lambda: sum(it.startswith(way) for it in bucket.requests()) == 3, "it has stalled"
+        )
+        transfer.terminate()
+        assert transfer.wait() == -signal.SIGTERM
+    assert bucket.contents() == before and datasets.ls(here) == []
+
+
+def test_settings_come_from_the_usual_files_and_no_error_shows_a_credential(bucket):
+    bucket.fill({"x": b"1"})
+    files = {
+        ".aws/config": f"""[default]
+[profile lab]
+region = eu-west-1
+endpoint_url = {ENDPOINT}/
+s3 =
+  endpoint_url = nested, and skipped
+[profile role]
+role_arn = arn:aws:iam::1:role/x
+""",
+        ".aws/credentials": """[lab]
+# aws_secret_access_key = old
+aws_access_key_id=dummy
+aws_secret_access_key = dummy-secret
+aws_session_token = dummy/token+==
+""",
+    }
+    write_tree(bucket.home, {name: text.encode() for name, text in files.items()})
+    no_keys = dict.fromkeys(KEYS, "")
+    bucket.put("s3://lab/x", AWS_PROFILE="lab", AWS_ENDPOINT_URL="", **no_keys)
+    for variables, said in [
+        (no_keys, "no AWS credentials were found"),
+        (no_keys | {"AWS_PROFILE": "role"}, "export-credentials"),
+        ({"AWS_PROFILE": "mistyped"}, "no profile that exists"),
+        ({"AWS_SECRET_ACCESS_KEY": ""}, "both a key's id and its secret"),
+        ({"AWS_SECRET_ACCESS_KEY": "dummy-2", "AWS_SESSION_TOKEN": "dummy-3"}, "check the cred"),
+        ({"AWS_ENDPOINT_URL": "http://a:dummy@127.0.0.1:9000"}, "not http[s]://HOST"),
+        ({"AWS_ENDPOINT_URL": "http://127.0.0.1:9", "AWS_MAX_ATTEMPTS": "1"}, "connect"),
+    ]:
+        done = bucket.plasmid("put", "s3://lab/x", **variables)
+        assert done.returncode == 1 and said in done.stderr and "dummy" not in done.stderr, (
+            done.stderr
+        )
