@@ -49,6 +49,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A library that wrote to a read-only value could crash its process](client-stray-write-can-crash.md)
 
 ### Files
+- [On SMB, a load failed with "Invalid argument"](datasets-smb-could-not-be-read.md)
 - [Under a user namespace, a copy of a file loses its access list](covers-user-namespace-hides-access-lists.md)
 - [An engine that runs under one cover can keep results of an old input](covers-engine-keeps-stale-results.md)
 - [A program that stays on one filesystem can pass over covered files](covers-mounts-can-be-seen.md)

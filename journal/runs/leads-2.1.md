@@ -12,7 +12,7 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 | One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage. [Its likely cause is gone](../bugs/jobs-free-dies-with-its-recorders.md), and a test plays that outage |
 | A namesake may replace a member's connection, and deny that member's copies | By reading. [Fixed](../bugs/node-namesake-denies-a-copy.md) |
-| Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | [Not tried](../master-copies.md) |
+| Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | Not so on SMB, where [another bug was found and fixed](../bugs/datasets-smb-could-not-be-read.md). All are read past the cache |
 | A home did not keep its primary (2a) | Seed 17000000116, just before bdb08c49. It has passed since. At b541e43b, seed 9000073872 shows it after the home's drain was cancelled during a scatter. Another node had the primary first |
 
 ## Could be a hang
