@@ -10,7 +10,7 @@ A record of each put would be right, and would put the catalog on the path of 10
 
 ## The rules
 **The founder**
-- **W1.** It opens a share at the catalog before it gives out a number, and nobody hears of a new share before that. It closes the share once no number has been outstanding for `T`, or for 50 ms in a drain. It closes nothing while the catalog is away.
+- **W1.** It opens a share at the catalog before it gives out a number, and nobody hears of a new share before that. It closes the share once no number has been outstanding for `T`, or for 50 ms in a drain, and at once when that has succeeded. It closes nothing while the catalog is away.
 - **W2.** It has one request open at a time, with the news of all its shares, and sends one a tick. Each raises its *term*, and names its *company*: the other incarnations that are up in its view. The catalog keeps each distinct company once.
 - **W3.** A holder that confirms a put's commit logs the numbers, until the founder says that they are published. It answers with its *fence*, the latest term for which it has answered a roll call. It is a *witness* if it is in the company and its fence is below the term.
 - **W4.** A put with `k` copies returns once it has `k - 1` witnesses, or the whole of a smaller company. That must hold for the confirmed company and for the one that is on its way. Otherwise the put returns once the catalog has its number, or once other members of the company have logged it: a witness needs no copy.
@@ -29,7 +29,7 @@ A record of each put would be right, and would put the catalog on the path of 10
 **A list**
 - **L1.** It reads the job's shares from the catalog, and takes each one's refs from its steward. Only the founder can speak for an open share. An heir's page must have every number that is saved and not freed.
 - **L2.** If one is lacking or has no holder, the steward calls the roll. The verdict needs an answer from every present member, with no change of the view and no report meanwhile that took an object's last holder.
-- **L3.** The list then reads those frees again, and asks whether the catalog hears any member that this node has down. If so, it raises `NodeUnreachable`, and offers no handles.
+- **L3.** The list then reads those frees again, and asks whether the catalog hears any member that this node has down. If so, or if a member has joined since the verdict, it raises `NodeUnreachable`, and offers no handles.
 - **L4.** The handle of a doubt is a number that no object has, made from the revision of its closing. Freeing it frees nothing else.
 
 **Why a list is whole.** Take a put that has returned, and a share that the catalog has closed with no doubt. If the founder closed it, the number came with that request or before.
@@ -88,4 +88,5 @@ Only the chosen one was built, so the others have no figures.
 - **That a view which changes is trigger enough.** A closer that had not joined yet dropped its turn, and the simulator found losses that `jobs` never counted.
 - **That a restart closes the old connection to the catalog.** After a loss of power it does not, so a closer now looks four times. And a notice to count again was lost with its connection, so each new follower gets one.
 - **That holders are witnesses enough.** In 2 of 1,200 seeds a founder that was cut from the catalog had left a suspect out of its company, and then used it. The put raised.
+- **That a tick is a short time.** With `--timeout 10m` a list asked again only every 30 s, and counts lagged as long. Both now use half a second at most.
 - **That a listing of datasets can pass over a suspect.** A pause of `T/2` then failed it.

@@ -42,7 +42,7 @@ void ListRefsCall::start() {
   lost_.clear();
   missing_.clear();
   heard_.clear();
-  has_slices_ = is_confirming_ = needs_verdict_ = false;
+  has_slices_ = is_confirming_ = needs_verdict_ = must_start_again_ = false;
   ++attempt_;
   read_catalog();
 }
@@ -107,8 +107,8 @@ Ticks ListRefsCall::patience() const {
 
 void ListRefsCall::on_beat() {
   ++beats_;
+  if (must_start_again_) return start();
   if (!has_slices_ || is_confirming_) return;
-  if (!heard_.empty()) return start();
   if (!std::exchange(has_moved_, false) && !is_impatient()) read_catalog();
   ask_for_page();
 }
@@ -138,8 +138,7 @@ std::uint64_t ListRefsCall::find_losses(const wire::In<wire::RefPage>& page,
 
 // A steward that knows other members than this node may have missed their copies.
 void ListRefsCall::on_answer(PeerId from, const wire::In<wire::RefPage>& page) {
-  if (slices_.empty() || is_confirming_ || !heard_.empty() || page.from != next_ ||
-      page.lost > page.items.size())
+  if (slices_.empty() || is_confirming_ || page.from != next_ || page.lost > page.items.size())
     return;
   const Slice& slice = slices_.front();
   std::vector<Ref> lost;
@@ -158,6 +157,7 @@ void ListRefsCall::on_answer(PeerId from, const wire::In<wire::RefPage>& page) {
   std::ranges::copy_if(
       page.items.first(page.items.size() - page.lost), std::back_inserter(refs_),
       [&](const Ref& ref) { return ref.id.number < end && !slice.freed.contains(ref.id.number); });
+  if (lost_.empty()) judged_lives_ = page.lives;
   lost_.insert(lost_.end(), lost.begin(), lost.end());
   go_on_from(end);
 }
@@ -205,7 +205,8 @@ void ListRefsCall::confirm_losses() {
                                 [this](const catalog::Reply& reply) { on_unfreed(reply); });
 }
 
-// Just after a heal, the view may be behind the catalog.
+// The view may have been behind the catalog: just after a heal, or if a drain has left its copies
+// to a member that had only just joined. Of such a member, this node has heard by now.
 void ListRefsCall::on_unfreed(const catalog::Reply& reply) {
   const auto unfreed = reply.as<wire::SavedNumbers>();
   if (!unfreed) return fail(reply.error);
@@ -213,9 +214,14 @@ void ListRefsCall::on_unfreed(const catalog::Reply& reply) {
   for (const auto& [share, run] : unfreed->items) by_share[share].add(run);
   std::erase_if(lost_,
                 [&](const Ref& ref) { return !by_share[ref.id.owner].contains(ref.id.number); });
-  if (!lost_.empty() && !heard_.empty()) {
-    is_confirming_ = false;
-    if (beats_ + 1 < impatient_at_ && list_.has_gap == 0) return;
+  for (const auto& [address, member] : cluster_.roster.view().members()) {
+    if (!member.is_absent() && !std::ranges::binary_search(cluster_.roster.everyone(), address))
+      heard_.push_back(address);
+  }
+  if (!lost_.empty() && (!heard_.empty() || judged_lives_ != cluster_.roster.present_lives())) {
+    must_start_again_ = beats_ + 1 < impatient_at_ && list_.has_gap == 0;
+    if (must_start_again_) return;
+    if (heard_.empty()) heard_.push_back(lost_.front().owner_node);
     missing_.insert(missing_.end(), heard_.begin(), heard_.end());
     lost_.clear();
   }

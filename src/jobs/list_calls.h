@@ -71,7 +71,9 @@ class ListRefsCall final : public Call {
   std::vector<Ref> refs_;
   std::vector<Ref> lost_;
   std::vector<Address> missing_;
-  std::vector<Address> heard_;  // Members that this node has down, and the catalog hears.
+  std::uint64_t judged_lives_ = 0;  // Roster::present_lives() at the first verdict.
+  bool must_start_again_ = false;
+  std::vector<Address> heard_;  // Members that may run, though no verdict has counted them.
   catalog::Pending hearing_;
 };
 

@@ -52,7 +52,7 @@ void Pages::send(PeerId to, const wire::AskRefs& ask, bool is_settled) {
   }
   wire::RefPage page{.tag = ask.tag,
                      .from = {share_.id, ask.from},
-                     .attempt = is_settled && !roll_.has_any_just_left() ? ask.attempt : 0,
+                     .attempt = is_settled ? ask.attempt : 0,
                      .lives = cluster_.roster.present_lives(),
                      .is_founder = roll_.is_founder(),
                      .awaited = is_settled ? Address{} : roll_.first_awaited()};

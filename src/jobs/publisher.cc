@@ -197,13 +197,14 @@ bool Publisher::is_away() const {
 
 Duration Publisher::period() const { return tick_length(brief_timeout(cluster_.context.settings)); }
 
+// A node whose drain has once succeeded may be killed at any moment.
 Time Publisher::closes_at() const {
   constexpr Duration kLongestInDrain = std::chrono::milliseconds(50);
   const Context& context = cluster_.context;
   if (idle_.empty()) return kNever;
-  return idle_.front().idle_since + (context.draining
-                                         ? std::min(context.length_of(1), kLongestInDrain)
-                                         : context.settings.timeout);
+  if (!context.draining) return idle_.front().idle_since + context.settings.timeout;
+  return idle_.front().idle_since +
+         (has_drained_ ? Duration() : std::min(period(), kLongestInDrain));
 }
 
 Time Publisher::deadline() const {
@@ -223,6 +224,8 @@ void Publisher::flush() {
   if (usages_due_ == kNever && cluster_.shares.usages().has_changed())
     usages_due_ = context.now + (kPeriodsForUsage * period());
   if (has_new_view_ && unclosed_ > 0) follow_view();
+  has_drained_ =
+      context.draining && (has_drained_ || cluster_.tools.transfer.drain().has_succeeded());
   if (deadline() > context.now) return;
   paced_until_ =
       std::clamp(paced_until_, context.now, context.now + (kBurstOfPublications * period())) +

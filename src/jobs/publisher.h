@@ -139,6 +139,7 @@ class Publisher final : public OpenPuts::Founder, public catalog::Follower {
   std::uint64_t whole_term_ = 0;  // The latest that left no news behind.
   bool is_sending_ = false;
   bool is_sending_all_ = false;
+  bool has_drained_ = false;
   bool is_urgent_ = false;
   bool has_new_view_ = true;
   Time paced_until_ = Time::min();

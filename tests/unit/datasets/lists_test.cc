@@ -131,6 +131,15 @@ TEST_F(OpenShare, HasNoDoubtForAWitnessThatLeavesBeforeItsFounderIsFoundDead) {
   EXPECT_THAT(cluster_[lister].listed, SizeIs(2));
 }
 
+TEST_F(OpenShare, IsClosedAtOnceAfterAPutOnANodeThatHasDrained) {
+  ASSERT_TRUE(cluster_.drain(0));
+  ASSERT_EQ(cluster_.put(0, key_of(1), kKiB), kSuccess);
+  cluster_.kill(0);
+  cluster_.pass(2 * kTimeout);
+  EXPECT_EQ(list(1), kSuccess);
+  EXPECT_THAT(cluster_[1].listed, SizeIs(2));
+}
+
 TEST_F(OpenShare, IsInDoubtUntilTheWitnessOfItsLastPutIsBack) {
   put_unpublished();
   const int witness = holder_of(last_key());
