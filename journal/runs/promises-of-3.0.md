@@ -28,4 +28,6 @@ No time limit was raised, and no rule for a worker's object changed. A cut from 
 | `job_lives` | A job could be unknown if all who knew of it were dead or silent | Never | Yes |
 | `job_call_cause` | A make, end or free could raise if every other node was silent; `jobs` if any was | Only if the catalog was silent. A member that has been dead for `2 T` excuses no list | Yes, but for the catalog |
 | `unreachable_cause` | A life's first detached put could raise if its node was alone | A put that may have to open a share can raise if the catalog is silent | The same, but for the catalog |
+| `lost_cause` | A freed object could give `ObjectLost` to a reader that was cut from the free's recorders | To one that reaches neither its founder nor the catalog | The same, for the new design |
+| Every `_cause` rule | A node was up once it accepted workers | One that starts while the catalog is away counts as down until `T/2` after its return | A new excuse, for a new fault |
 | The counts of `jobs` | At least the objects that some node surely had, at any time | Exact at rest, and otherwise only bounded from above | Both: the interface now lets counts lag |

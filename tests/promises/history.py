@@ -143,16 +143,21 @@ class History:
         )
 
     def down(self, host, edges) -> list:
-        """When the host had no node."""
-        lives, (end, begin) = self.lives[host], ((2, 1) if edges == MAYBE else (3, 0))
+        """When the host had no node, or one that the catalog may not have admitted yet."""
+        lives = self.lives[host]
+        starts = [self.joined(life) if edges == MAYBE else life.t[0] for life in lives]
+        ends = [life.t[2 if edges == MAYBE else 3] for life in lives]
         is_late = host >= len(self.hosts) - self.settings["latecomers"]
-        return [(0, life.t[begin]) for life in lives[:is_late]] + list(
-            zip(
-                [life.t[end] for life in lives],
-                [life.t[begin] for life in lives[1:]] + [FOREVER],
-                strict=False,
-            )
+        return [(0, start) for start in starts[:is_late]] + merged(
+            zip(ends, [*starts[1:], FOREVER], strict=False)
         )
+
+    def joined(self, life) -> float:
+        """A node that starts while the catalog is away has half a timeout from its return."""
+        when = life.t[1]
+        for start, end in touching(self.catalog_silence(life.host), life.t[0], FOREVER):
+            when = max(when, end + self.T / 2) if start <= when else when
+        return when
 
     def frozen(self, who, edges=MAYBE) -> list:
         return self.spans("freeze_worker", edges, who=who) if who else []
@@ -220,20 +225,6 @@ class History:
         silence = self.silence(call.host if a is None else a, b, who)
         is_down = bool(touching(self.down(b, MAYBE), call.start, call.end))
         return is_down or self._fills_half_a_timeout(silence, call)
-
-    def lives_out_of_reach(self, call, b) -> bool:
-        """Did it seem dead to the caller's node while it lived, being frozen or behind a cut?"""
-        silence = self.spans("freeze_node", MAYBE, b) + [
-            (e.t[0], e.t[3])
-            for e in self.events["cut"]
-            if not e.dark and ([call.host, b] in e.pairs or [b, call.host] in e.pairs)
-        ]
-        while_alive = merged(
-            (max(start, life.t[0]), min(end, life.t[3]))
-            for life in self.lives[b]
-            for start, end in touching(silence, life.t[0], life.t[3])
-        )
-        return self._fills_half_a_timeout(while_alive, call)
 
     def _fills_half_a_timeout(self, silence, call) -> bool:
         ends = [min(end, call.end) for _, end in touching(silence, call.start, call.end)]

@@ -7,14 +7,14 @@ from verdict import JOB_ENDED, Verdict
 class MakingRules(Verdict):
     def may_open_a_share(self, call) -> bool:
         """Only such a put needs the catalog. A share stays open for T after its last put, unless
-        its node has seemed dead to others.
+        its node has seemed dead to others. Detached objects have a share for each number of copies.
         """
         h, since = self.h, call.start - 0.8 * self.T
         if not (call.job or call.detached):
             return False
         return bool(touching(h.hindrances(call.host), since - self.T, call.end)) or not any(
             other.job == call.job
-            and (other.copies or 1) <= (call.copies or 1)
+            and (other.copies or 1) == (call.copies or 1)
             and since < other.end < call.start
             and h.own_life(other) is h.own_life(call)
             for other in self.saves[call.host]
@@ -57,6 +57,8 @@ class MakingRules(Verdict):
                 self.usual_error(call, error)
         if call.job:
             self.put_into_job(call)
+        if "needs the catalog" in (call.messages or {}).get("NodeUnreachable", ""):
+            self.catalog_in_time(call)
         for home, errors in homes.items():
             self.refuses_primaries(call, {call.host, home}, None in errors)
         if call.op == "scatter" and (call.copies or 1) == 1 and call.error == "NodeUnreachable":
@@ -71,6 +73,8 @@ class MakingRules(Verdict):
             max(len(touching(h.trouble(a, b), call.start, call.end)) for a in sources)
             for b in h.hosts
         )
+        if call.job or call.detached:
+            silent += len(touching(h.catalog_silence(call.host), call.start, call.end))
         idle = h.idle(call.host, h.hosts, call.start, call.end) - h.paused(call)
         text = (
             f"with {silent} spells of trouble, making copies left the links idle for "

@@ -50,25 +50,16 @@ class ReadingRules(Verdict):
             self.gather_in_time(call, failures)
 
     def is_cut_off_from_a_free(self, call, thing) -> bool:
-        """The caller's node and four others record the free of a job's object. To a reader that
-        reaches none of them it is lost, as a freed dataset is (10d).
+        """A free is known to the catalog and to the object's steward. To a reader that reaches
+        neither, the object is lost.
         """
-        h = self.h
-        out = {host for host in h.hosts if host != call.host and h.lives_out_of_reach(call, host)}
-        if not (out and thing.job and thing.free_began <= call.end):
+        h, founder = self.h, thing.put.host
+        if not (thing.job and thing.free_began <= call.end):
             return False
-        for free in thing.frees[:1]:
-            knowing = [
-                host
-                for host in self.heard_of(free)
-                if host not in out and not h.stops(host, free.start, call.end)
-            ]
-            # The node that ends a job need not know which refs are that job's.
-            teller = thing.put.host if free.op == "end_job" else free.host
-            is_told = teller in knowing and not h.stops(teller, thing.put.start, call.end)
-            if free.end < call.start and (is_told or len(knowing) > max(len(h.hosts) - 4, 0)):
-                return False
-        return True
+        has_no_catalog = touching(h.catalog_silence(call.host), call.start, call.end)
+        return bool(has_no_catalog) and (
+            bool(h.stops(founder, thing.put.start, call.end)) or h.seems_dead(call, founder)
+        )
 
     def read_error(self, call, thing, error):
         h = self.h

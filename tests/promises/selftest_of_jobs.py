@@ -58,28 +58,20 @@ def free_missed_by_a_bystander(s, bad):
     s.call("get", 2, 22.2, 22.3, 7)
 
 
-def lost_after_free(s, when=25):
-    """By default the free is under way, so no node is sure to know of it."""
+def lost_after_free(s):
     job(s)
-    s.call("free", 0, when, when + 0.1, None)
+    s.call("free", 3, 12, 12.1, None)
     s.call("get", 2, 25, 26.8, "ObjectLost")
 
 
-def cut_between_others(s, bad):
-    s.event("cut", 20, 30, pairs=[[3, 0 if bad else 2]])
-    die(s, 3, 26.5, 40)
+def reader_reaches_the_catalog(s, bad):
+    s.event("cut", 20, 30, pairs=[[0, 2]], from_catalog=[3 if bad else 2])
     lost_after_free(s)
 
 
-def cut_from_a_dead_node(s, bad):
-    s.event("cut", 20, 30, pairs=[[3, 2]])
-    die(s, 3, 19 if bad else 29, 40)
+def reader_reaches_the_steward(s, bad):
+    s.event("cut", 20, 30, pairs=[[3 if bad else 0, 2]], from_catalog=[2])
     lost_after_free(s)
-
-
-def cut_from_one_recorder(s, bad):
-    s.event("cut", 20, 30, pairs=[[3, 2]])
-    lost_after_free(s, 12 if bad else 25)
 
 
 def put_that_raised_before_its_node_died(s, bad):
@@ -162,9 +154,8 @@ JOB_CASES = [
     ),
     ("gone_after_free", free_missed_by_a_holder),
     ("gone_after_free", free_missed_by_a_bystander),
-    ("lost_cause", cut_between_others),
-    ("lost_cause", cut_from_a_dead_node),
-    ("gone_after_free", cut_from_one_recorder),
+    ("lost_cause", reader_reaches_the_catalog),
+    ("lost_cause", reader_reaches_the_steward),
     ("failed_put_leaves_nothing", put_that_raised_before_its_node_died),
     ("gone_after_free", lambda s, bad: (end(s), s.call("get", 2, 22.2 if bad else 22, 22.3, 7))),
     ("list_order", lambda s, bad: (end(s), refs(s, *[77] * bad))),

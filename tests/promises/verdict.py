@@ -179,10 +179,13 @@ class Verdict:
         if not self.blames_the_catalog(call):
             self.usual_error(call, call.error, "job_call_cause")
         if call.end - call.start > self.T / 2:
-            failure = self.h.failure(call, [self.h.catalog_silence(call.host, SURELY)])
-            self.in_time("catalog_in_time", call, call.end, failure, "the catalog")
+            self.catalog_in_time(call)
             onset = self.last_onset(call, call.end, self.h.hosts)
             self.in_time("end_in_time", call, call.end, self.back(call, onset), "a member")
+
+    def catalog_in_time(self, call):
+        failure = self.h.failure(call, [self.h.catalog_silence(call.host, SURELY)])
+        self.in_time("catalog_in_time", call, call.end, failure, "the catalog")
 
     def back(self, call, onset) -> float:
         """The later of that time and the catalog's last going or coming during the call."""
