@@ -37,3 +37,4 @@ A sheltered copy is not spilled for the first `T/20`, and no call fails for one 
 ## Wrong guesses
 - **That a call could be excused for a whole `T` while it waited for answers.** With a long `--timeout` and a short `--full-timeout`, it hung for ten minutes.
 - **That the simulator would notice a message which no node handled.** The owners' new answer was missing from a list of kinds, and 1,700 seeds passed. A unit test found it.
+- **That a sheltered copy is a primary in every respect.** A repair may promote a cached copy only if that leaves readers their room, and a sheltered one seemed to take none. So a reader's whole cache could become primaries in the moment after a crash, and its gets then failed. One run in about twenty of a test under load raised `StoreFull`, and reading found this.

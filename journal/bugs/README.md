@@ -41,7 +41,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
 - [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 - [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
-- [Repairs stall where jobs fill the heirs' heaps](jobs-repairs-stall-in-heaps-that-jobs-fill.md)
 
 ## Ended in version 3.0
 ### Clients
@@ -71,6 +70,8 @@ with which an independent review first showed the bug. The README's [known issue
 
 ### Last copies and repairs
 - [A silent worker's last copies gave way in a full cluster](store-silent-workers-last-copies-give-way.md)
+- [Repairs stalled where jobs filled the heaps](jobs-repairs-stall-in-heaps-that-jobs-fill.md)
+- [Two stewards promoted and demoted one copy without end](jobs-two-stewards-undid-each-other.md)
 
 These have no fix, and are in the [failure model](../../docs/guarantees.md#failure-model):
 - [In a full cluster with no disk, a vanished worker's last copies hold up repairs](owners-vanished-workers-cache-delays-repairs.md)

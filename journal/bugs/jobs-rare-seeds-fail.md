@@ -8,7 +8,6 @@ Status: open.
 
 | Seed | What happens |
 |---|---|
-| 17000006140 | Under a lasting cut and a quota, two stewards of one share promote and demote a copy every 2 ms, without end |
 | 17000004226, 17000014756, 17000016217, 17000006996 | A get's error is up to a tick late. In the first three, each slice of [a long gather](transfer-huge-gather-fails-late.md) costs a roll call. This is the most common kind |
 | 17000031067, 20000006602, 14000003684 | Another error is late. Not traced |
 | 17000009997, 17000011019 | A list raises for an expected member that vanished before anyone had heard of it. That is [the rule](../lists-by-audits.md), but the member had nothing |
@@ -17,7 +16,9 @@ Status: open.
 | 19000005700, 20000013649 | A free raises `NodeUnreachable` on a slow link. Its messages seem to wait behind payload, while pings pass |
 | 20000004356, 20000028613 | A dataset's put raises `NodeUnreachable`. Not traced |
 | 23000023389 | `OwnerDied` for an owner that runs. Not traced |
-| 20000007651 | A put returns with a primary too few, since a holder finds its copy damaged as it confirms the commit |
+
+Seed 17000006140 led to [a fix](jobs-two-stewards-undid-each-other.md). In seed 20000007651 a put seemed to return with a primary too few, which was the checker's fault.
+The holder had confirmed the commit, as 6a asks, and then found the copy damaged in the same round. The checker looked only between rounds, and so never saw that copy committed. It now reads commits off the wire, and the same run passes.
 
 **What was tried.** Sweeps of about 150,000 seeds led to these fixes: [false losses](jobs-verdicts-on-incomplete-rolls.md), [hung puts](pushes-doubts-restarted-a-wait-for-room.md), [a livelock](jobs-home-was-promoted-for-ever.md),
 [a surplus](jobs-spare-was-promoted-for-ever.md), [leftovers](jobs-copies-from-stripes-had-no-job.md) and [late gathers](jobs-long-gathers-met-silence-anew.md).

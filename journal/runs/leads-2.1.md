@@ -6,8 +6,6 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 ## Could be a loss or a wrong answer
 | What | Evidence |
 |---|---|
-| A thawed home lacked its copy, though three others remained | [The promise check](promise-check-2.0.md), `scarce` with seed 5601 |
-| A frozen owner was reported as ended, which drops its copies | [Once](../membership.md), and not in 530 further runs |
 | SIGTERM drains reached their deadline with 2 and 6 objects left | The promise check, seeds 5304 and 5401. A node [now stays for last copies](../last-copies-in-drains.md) |
 | One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage. [Its likely cause is gone](../bugs/jobs-free-dies-with-its-recorders.md), and a test plays that outage |
@@ -50,3 +48,9 @@ Each had one set-up on real nodes, at c688f438 or f3d78f63, so none is ruled out
 | [A get whose only holder is down takes over `T/5`](../membership.md) | Four gets from a frozen holder were all in time |
 | [Two stewards undo each other's work under a lasting partial cut](../jobs.md) | With the founder cut off from two of three nodes, no byte moved after `3 T`. [The simulator has since shown it](../bugs/jobs-rare-seeds-fail.md), beside a quota |
 | [A scope leaks behind 2 million unfinished frees](../bugs/client-clogged-connection-dropped-a-scopes-free.md) | Behind 3 million, on a paused node, its object was freed |
+
+## Traced for version 3.0
+| What | Outcome |
+|---|---|
+| A thawed home lacked its copy, in `scarce` with seed 5601 | It had been [traced and fixed](../bugs/jobs-heir-demotes-a-home.md), under the same profile, seed and commit |
+| [A frozen owner was reported as ended](../membership.md#a-frozen-owner-that-was-once-reported-as-ended) | That run's cause stays unknown. One of its four possible causes has gone since: a node that has never had the owner now counts as silent. The simulator already failed if a primary was dropped for a living owner, and now also fails if any error says that one has ended. No seed does |

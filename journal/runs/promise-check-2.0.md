@@ -4,7 +4,7 @@
 
 **[The last passes](#the-last-passes) before those ended with `FAIL`.** They found a leak, false errors in short cuts, and a late free of a dataset, but no wrong byte, loss or crash. **Tests of two nodes with one name did lose data.**
 
-**The full pass at cbe0a83b with seed 5601 ended with `FAIL`.** Its 32 profiles, 1,222 faults and 1,475,373 calls showed no wrong byte, loss or crash, and one violation. In `scarce`, a thawed home lacked its copy while three others remained. That is not traced.
+**The full pass at cbe0a83b with seed 5601 ended with `FAIL`.** Its 32 profiles, 1,222 faults and 1,475,373 calls showed no wrong byte, loss or crash, and one violation. In `scarce`, a thawed home lacked its copy while three others remained. That was [an heir's doing](../bugs/jobs-heir-demotes-a-home.md).
 
 **[The runs after paging, bookings and datasets as jobs' objects](#after-the-redesigns) ended with `FAIL`.** They found an empty `locations`, a failed put that left its dataset, two long drains, an evicted home, and two false `ObjectLost`. None showed a wrong byte, lost data or a crash.
 

@@ -121,7 +121,7 @@ void NumbersCall::review() {
   const wire::JobInfo* job = jobs_.ledger().living(ask_.job);
   if (asked_) return;
   if (job == nullptr) return fail_as_ended();
-  if (!cluster_.tools.heap.take(ask_.count * sizeof(Record), HeapBudget::Use::kReading)) {
+  if (!cluster_.tools.heap.take(ask_.count * sizeof(Record), HeapBudget::Use::kSaving)) {
     ++context_.errors.refusals_for_room;
     return fail(no_heap(cluster_.tools));
   }

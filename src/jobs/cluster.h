@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/client.h"
+#include "jobs/permits.h"
 #include "ownership/holder/shares.h"
 #include "requests/worker.h"
 #include "wire/job_messages.h"
@@ -44,6 +45,13 @@ class Cluster {
   // The same, with guests and delisted nodes.
   std::vector<PeerId> everyone() { return present_among(roster.everyone()); }
 
+  // All stewards share it.
+  const std::shared_ptr<const Ring>& ring() {
+    if (std::exchange(ring_version_, roster.version()) != roster.version() || !ring_)
+      ring_ = std::make_shared<const Ring>(roster.ring());
+    return ring_;
+  }
+
   void on_reset(PeerId node) { reset_at_[node] = context.now; }
   bool must_repeat(PeerId node, Time sent) {
     const Time* reset = find_in(reset_at_, node);
@@ -57,6 +65,7 @@ class Cluster {
   Peers& peers = tools.transfer.peers();
   const Roster& roster = tools.transfer.roster();
   plasmid::Shares& shares = roster.shares();
+  Permits permits{tools.heap};
 
  private:
   std::vector<PeerId> present_among(std::span<const Address> members) {
@@ -70,6 +79,8 @@ class Cluster {
   }
 
   Map<PeerId, Time> reset_at_;
+  std::shared_ptr<const Ring> ring_;
+  std::uint64_t ring_version_ = 0;
 };
 
 // Lists and counts are not kept waiting for longer by a long --timeout.

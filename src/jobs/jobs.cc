@@ -88,6 +88,7 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   provisionals_.on_heard(from);
   if (message.kind == wire::Grant::kKind) return std::nullopt;
   if (const auto offer = message.as<wire::Offer>()) shares.learn(offer->ref);
+  if (is_contested(cluster_, from, message)) return true;
   if (wire::JobPeerKinds::include(message)) return link == from && on_job_message(from, message);
   if (wire::ToOwnerKinds::include(message)) return on_steward_message(link, message);
   if (const auto gone = message.as<wire::OwnerGone>()) {
@@ -181,6 +182,7 @@ void Jobs::tell_of(const Share& share, PeerId node) {
 
 // An heir with the founder's address is its next life.
 bool Jobs::on_roll_call(PeerId from, const wire::RollCall& call) {
+  if (answer_for_unknown_share(cluster_, from, call)) return true;
   Share& share = cluster_.shares.learn(call.share);
   if (share.has_ended) tell_of(share, from);
   if (call.is_founder == 0 && cluster_.peers.address(from) == share.owner_node)
@@ -299,6 +301,7 @@ void Jobs::flush() {
   seeks_.flush();
   missed_frees_.flush();
   agenda_.take_ready(std::mem_fn(&Steward::flush));
+  cluster_.permits.flush();
   publisher_.flush();
   witness_log_.follow_drain();
   ledger_.flush();

@@ -7,6 +7,9 @@
 namespace plasmid::jobs {
 namespace {
 
+constexpr std::uint64_t kBytesForRecord = 2 * sizeof(Record);
+constexpr std::uint64_t kMostOverdraft = 16 * kKiB;
+
 // Peers drive much of this, so a message that is not understood must not end the node.
 template <class Handle>
 void deliver_all(Buffer& messages, Handle handle) {
@@ -24,23 +27,24 @@ Steward::Steward(Cluster& cluster, Agenda<Steward>& agenda, Share& share, bool i
       share_(share),
       is_founder_(is_founder),
       window_(window),
-      directory_({share.id, cluster.context.settings.self}, cluster.context.settings.timeout, said_,
-                 [this](std::uint64_t bytes, bool is_optional) {
-                   using Use = HeapBudget::Use;
-                   return take_heap(bytes, is_optional ? Use::kOptional : Use::kReading);
-                 }),
+      directory_(
+          {share.id, cluster.context.settings.self}, cluster.context.settings.timeout, said_,
+          [this](std::uint64_t bytes, bool is_optional) {
+            using Use = HeapBudget::Use;
+            return take_heap(bytes, is_optional ? Use::kOptional : Use::kReading);
+          },
+          [this](std::uint64_t bytes) { return permit_.ask(bytes); }),
       roll_(cluster, share.route(), is_founder, window) {
   directory().rely_on_node_for_pauses();
   if (is_founder) reported_.emplace();
   if (share.unreached != kSelf) roll_.excuse(share.unreached);
 }
 
-// The records of a few hundred datasets are kept even with no heap, since without them a last
-// cached copy could be evicted.
+// The records of a few hundred objects are kept even with no heap: of datasets, since their last
+// cached copies depend on them, and in a turn, so that the fullest heir still repairs its shares.
 bool Steward::take_heap(std::uint64_t bytes, HeapBudget::Use use) {
-  constexpr std::uint64_t kMostOverdraft = 16 * kKiB;
   if (cluster_.tools.heap.take(bytes, use)) return true;
-  if (!wire::has_images(share_.id) || overdraft_ + bytes > kMostOverdraft) return false;
+  if (!may_overdraw_ || overdraft_ + bytes > kMostOverdraft) return false;
   overdraft_ += bytes;
   return true;
 }
@@ -52,7 +56,7 @@ bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
     return !window_.contains(held.number);
   });
   const auto is_new = [this](const wire::Holding& held) { return !directory_.has(held.number); };
-  const std::uint64_t bytes = std::ranges::count_if(holdings, is_new) * 2 * sizeof(Record);
+  const std::uint64_t bytes = std::ranges::count_if(holdings, is_new) * kBytesForRecord;
   const auto use = window_.is_all() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
   if (bytes == 0 || take_heap(bytes, use)) return outside == 0;
   std::erase_if(holdings, is_new);
@@ -215,6 +219,10 @@ bool Steward::on_leaving(wire::In<wire::Leaving> leaving) {
 bool Steward::on_message(const wire::Message& message) {
   // The answer to a worker's kind of report would drop the copies that an heir has yet to hear of.
   if (message.kind == wire::Report::kKind) return false;
+  if (const auto roster = message.as<wire::Roster>()) {
+    directory_.on_roster(*roster, cluster_.ring(), cluster_.context.now);
+    return true;
+  }
   if (const auto lookup = message.as<wire::Lookup>()) {
     on_lookup(*lookup);
     return true;
@@ -302,6 +310,7 @@ void Steward::flush() {
   }
   if (!unapplied_.empty()) free_some();
   if (!is_held() && directory_.deadline() <= now) directory_.on_time(now);
+  if (!directory_.is_repairing()) permit_.give_back();
   deliver_all(said_, [this](const wire::Message& message) { return pass_on(message); });
   pages_.flush();
   report();
@@ -321,16 +330,24 @@ void Steward::on_new_view() {
   must_pass_again_ = must_pass_again_ || !window_.is_all();
 }
 
+// As long as the heap allows. The shortest fits in the overdraft.
+wire::NumberRange Steward::window_from(std::uint64_t first) {
+  std::uint64_t length = 16'384;
+  while (2 * length * kBytesForRecord > kMostOverdraft &&
+         !cluster_.tools.heap.take(length * kBytesForRecord, HeapBudget::Use::kReading)) {
+    length /= 2;
+  }
+  return {first, first + std::min(length, UINT64_MAX - first)};
+}
+
 std::optional<wire::NumberRange> Steward::tick() {
-  constexpr std::uint64_t kWindow = 16'384;
-  constexpr wire::NumberRange kFirstWindow{0, kWindow};
   roll_.tick();
   commits_.tick();
   pages_.tick();
-  if (window_.is_all()) return must_pass_again_ ? std::optional(kFirstWindow) : std::nullopt;
+  if (window_.is_all()) return must_pass_again_ ? std::optional(window_from(0)) : std::nullopt;
   if (!is_passing_) {
     if (!must_pass_again_ || ++stuck_for_ < kAskAfter) return std::nullopt;
-    return cluster_.store.has_ample_heap() ? wire::NumberRange() : kFirstWindow;
+    return cluster_.store.has_ample_heap() ? wire::NumberRange() : window_from(0);
   }
   if (is_held()) return std::nullopt;
   std::size_t unsaved = 0;
@@ -344,7 +361,7 @@ std::optional<wire::NumberRange> Steward::tick() {
   must_pass_again_ = must_pass_again_ || unsaved > 0;
   is_passing_ = false;
   if (beyond_ == UINT64_MAX) return std::nullopt;
-  return wire::NumberRange{beyond_, beyond_ + std::min(kWindow, UINT64_MAX - beyond_)};
+  return window_from(beyond_);
 }
 
 bool Steward::is_spent_after_round() {
@@ -353,6 +370,29 @@ bool Steward::is_spent_after_round() {
   const bool is_empty = !is_founder_ && roll_.is_complete() && directory_.objects() == 0;
   empty_rounds_ = is_empty ? empty_rounds_ + 1 : 0;
   return empty_rounds_ > kRoundsInOrphanTime;
+}
+
+bool answer_for_unknown_share(Cluster& cluster, PeerId from, const wire::RollCall& call) {
+  if (cluster.shares.is_share(call.share.owner) || cluster.tools.heap.is_ample()) return false;
+  const std::uint64_t life = cluster.context.settings.incarnation;
+  cluster.peers.send(from, wire::Holdings{call.share, 0, life, call.term, call.call}, {});
+  return true;
+}
+
+bool is_contested(Cluster& cluster, PeerId from, const wire::Message& message) {
+  const Context& context = cluster.context;
+  if (const auto offer = message.as<wire::Offer>()) {
+    if (!wire::is_placement(offer->keep) || offer->is_handover != 0) return false;
+    Share* share = cluster.shares.find(offer->ref.id.owner);
+    const Copy* copy = share == nullptr ? nullptr : cluster.store.find(offer->ref.id);
+    if (copy == nullptr || copy->primary) return false;
+    share->promoted_by = from;
+    share->promoted_at = context.now;
+  }
+  const auto demote = message.as<wire::Demote>();
+  const Share* share = demote ? cluster.shares.find(demote->route.owner) : nullptr;
+  return share != nullptr && demote->copies > 0 && !context.draining &&
+         share->promoted_by != from && share->promoted_at > context.now - context.settings.timeout;
 }
 
 }  // namespace plasmid::jobs

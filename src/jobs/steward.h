@@ -8,13 +8,14 @@
 // a Steward of its own. It names all the share's holders to a reader, and clears no doubt.
 #pragma once
 
-#include <deque>
+#include <list>
 #include <span>
 
 #include "base/agenda.h"
 #include "jobs/commits.h"
 #include "jobs/pages.h"
 #include "ownership/directory/directory.h"
+#include "wire/dataset_names.h"
 
 namespace plasmid::jobs {
 
@@ -72,6 +73,7 @@ class Steward : public Agenda<Steward>::Entry {
   }
   bool is_held() const { return !is_founder_ && roll_.is_counting(); }
   bool take_heap(std::uint64_t bytes, HeapBudget::Use use);
+  wire::NumberRange window_from(std::uint64_t first);
   bool keep_what_fits(std::vector<wire::Holding>& holdings);
   bool on_message(const wire::Message& message);
   bool may_be_with_a_newcomer(std::uint64_t number) const;
@@ -91,18 +93,22 @@ class Steward : public Agenda<Steward>::Entry {
   const wire::NumberRange window_;
   Buffer heard_;
   Buffer said_;
+  Permits::Permit permit_{cluster_.permits,
+                          [this] { directory().resume_repairs(cluster_.context.now); }};
   Directory directory_;
   Roll roll_;
   Pages pages_{cluster_, share_, directory_, roll_};
   Commits commits_{cluster_, directory_, heard_, said_};
-  std::deque<std::pair<Time, NumberSet::Run>> noticed_;
+  std::list<std::pair<Time, NumberSet::Run>> noticed_;
   bool must_announce_ = false;
-  std::deque<NumberSet::Run> unapplied_;  // Frees that the directory has yet to hear of.
+  std::list<NumberSet::Run> unapplied_;  // Frees that the directory has yet to hear of.
   std::optional<wire::ShareCounts> reported_;
   NumberSet found_;  // An heir's new records, since then.
   std::uint64_t unrecorded_lost_ = 0;
   std::set<Address> hinted_;  // The holders that have been sent a Demote lately.
   Time hint_again_at_ = kNever;
+  const bool may_overdraw_ =
+      wire::has_images(share_.id) || (!is_founder_ && !cluster_.tools.heap.is_ample());
   std::uint64_t overdraft_ = 0;
   int empty_rounds_ = 0;
   bool is_passing_ = !window_.is_all();
@@ -111,5 +117,14 @@ class Steward : public Agenda<Steward>::Entry {
   std::size_t unsaved_ = 0;
   Ticks stuck_for_ = 0;
 };
+
+// A member's side of a roll call. An heir asks about every share of a dead node, and their entries
+// would take the heap that is kept for repairs. So a node that is short of it keeps none for a
+// share that it has never heard of. False if this has not answered.
+bool answer_for_unknown_share(Cluster& cluster, PeerId from, const wire::RollCall& call);
+
+// A holder's side. Two stewards that reach different members can each undo what the other orders.
+// So for a timeout after one has promoted a copy, another's Demote is ignored, and this is true.
+bool is_contested(Cluster& cluster, PeerId from, const wire::Message& message);
 
 }  // namespace plasmid::jobs

@@ -8,7 +8,8 @@
 namespace plasmid::jobs {
 
 bool Turns::has_room() const {
-  constexpr std::uint64_t kSpareForTurn = 96 * kKiB;  // They take about a seventh of it.
+  constexpr std::uint64_t kSpareForTurn =
+      96 * kKiB;  // They take a tenth of it, and their repairs more.
   const HeapBudget& heap = cluster_.tools.heap;
   const std::uint64_t spare = heap.limit() - std::min(heap.limit(), heap.used());
   return heap.is_ample() ||
@@ -23,7 +24,7 @@ bool Turns::admits(OwnerId share) {
     make_due(share, waiting_[share]);
     return false;
   }
-  waiting_.erase(share);
+  forget(share);
   if (!cluster_.tools.heap.is_ample()) turns_[share] = {cluster_.context.now, cluster_.context.now};
   return true;
 }
@@ -33,15 +34,20 @@ void Turns::on_use(OwnerId share) {
     turn->second.used = cluster_.context.now;
 }
 
+void Turns::forget(OwnerId share) {
+  if (const auto left = waiting_.extract(share)) cluster_.tools.lacking -= left.mapped().lacking;
+}
+
 void Turns::make_due(OwnerId share, Waiting& waiting) {
-  if (!std::exchange(waiting, {.is_due = true}).is_due) due_.push_back(share);
+  waiting.is_mended = false;
+  if (!std::exchange(waiting.is_due, true)) due_.push_back(share);
 }
 
 void Turns::on_new_view() {
-  std::erase_if(waiting_, [this](const auto& entry) {
-    return cluster_.shares.steward_of(entry.first) != kSelf;
-  });
-  for (auto& [share, waiting] : waiting_) make_due(share, waiting);
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    auto& [share, waiting] = *next++;
+    cluster_.shares.steward_of(share) == kSelf ? make_due(share, waiting) : forget(OwnerId{share});
+  }
   for (Turn& turn : std::views::values(turns_)) turn.has_view_changed = true;
 }
 
@@ -60,7 +66,8 @@ bool Turns::ends(OwnerId share, const Turn& turn) {
   if (!has_lasted(is_in_use ? kTicksPerTimeout : kBriefly) || !steward.is_at_rest()) return false;
   const bool is_mended = steward.is_mended();
   if (!is_mended && !has_lasted(kAskAfter)) return false;
-  Waiting& waiting = waiting_[share] = {.is_mended = is_mended};
+  Waiting& waiting = waiting_[share] = {false, is_mended, steward.directory().lacking()};
+  cluster_.tools.lacking += waiting.lacking;
   if (turn.has_view_changed) make_due(share, waiting);
   has_unmended_ = has_unmended_ || !is_mended;
   resign_(share);
@@ -78,7 +85,7 @@ void Turns::tick() {
   for (; !due_.empty() && has_room(); due_.pop_front()) {
     const auto found = waiting_.find(due_.front());
     if (found == waiting_.end() || !found->second.is_due) continue;
-    waiting_.erase(found);
+    forget(due_.front());
     Share& share = *cluster_.shares.find(due_.front());
     share.idle_rounds = 0;
     appoint_(share);

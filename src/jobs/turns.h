@@ -29,7 +29,7 @@ class Turns {
   // Whether the share may have a Steward now. If not, it gets one in its turn.
   bool admits(OwnerId share);
   void on_use(OwnerId share);
-  void forget(OwnerId share) { waiting_.erase(share); }
+  void forget(OwnerId share);
 
   void on_new_view();
   void tick();
@@ -44,6 +44,7 @@ class Turns {
   struct Waiting {
     bool is_due = false;
     bool is_mended = false;
+    wire::Lacking lacking{};  // At the end of its last turn. The node's counts include it.
   };
 
   bool has_room() const;

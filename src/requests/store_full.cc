@@ -51,8 +51,11 @@ std::string list(const WorkerTools& tools, std::string_view lead, const Amounts&
 
 std::string holders(const WorkerTools& tools) {
   Amounts primaries;
+  Amounts doubted;
   for (const Store::Share& share : tools.store.shares()) {
     primaries.emplace_back(share.primary_bytes, share.owner);
+    if (tools.store.shelters_any_of(share.owner))
+      doubted.emplace_back(share.bytes - share.primary_bytes, share.owner);
   }
   Amounts views;
   Amounts datasets;
@@ -60,7 +63,8 @@ std::string holders(const WorkerTools& tools) {
     views.emplace_back(worker->views().bytes(), id);
     if (tools.layer != nullptr) datasets.emplace_back(tools.layer->open_bytes(id), id);
   }
-  return list(tools, "Most primary copies", primaries) + list(tools, "Most views", views) +
+  return list(tools, "Most primary copies", primaries) +
+         list(tools, "Most cache in doubt", doubted) + list(tools, "Most views", views) +
          list(tools, "Most open datasets", datasets);
 }
 

@@ -407,6 +407,7 @@ void Worker::on_ask_presence(const wire::AskPresence& ask) {
 void Worker::on_answered(wire::Tag tag) {
   answered_.push_back(std::move(requests_.at(tag)));
   requests_.erase(tag);
+  if (process_ == 0 && requests_.empty()) requests_ = decltype(requests_)();  // Stewards are many.
 }
 
 void Worker::end_owner() {

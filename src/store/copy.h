@@ -138,9 +138,9 @@ class Copy : public ListHook<Copy> {
   bool is_visible() const { return stage_ == Stage::kVisible; }
   bool is_dropped() const { return dropped != ErrorCode{}; }
   bool is_in_memory() const { return !host().unloaded; }
-  bool must_be_kept() const {
-    return ((primary || retained || sheltered) && !is_dropped()) || adopters > 0;
-  }
+  // A sheltered one is, since it may give up its room at any moment.
+  bool is_cache() const { return (!(primary || retained) || is_dropped()) && adopters == 0; }
+  bool must_be_kept() const { return !is_cache() || (sheltered && !is_dropped()); }
   // Once it is unpinned, its memory can be had only by spilling or moving it.
   bool is_idle() const { return must_be_kept() && !own.is_spilled(); }
   bool matches(const Ref& ref) const { return size == ref.size && checksum == ref.checksum; }

@@ -27,9 +27,10 @@ class HeapCounter {
 class HeapBudget {
  public:
   // Each use leaves a share of the heap to those after it. So a node that refuses new primaries can
-  // still read them, and one that fetches all it can still takes calls. kOptional is for
-  // what only saves time, and cannot be taken back as cache can.
-  enum class Use : std::uint8_t { kOptional, kKeepingCache, kSaving, kReading, kCalls };
+  // still take some that a repair or a drain brings, and read them, and one that fetches all it can
+  // still takes calls. kOptional is for what only saves time, and cannot be taken back as cache
+  // can.
+  enum class Use : std::uint8_t { kOptional, kKeepingCache, kSaving, kRepairing, kReading, kCalls };
 
   // For an object that is being fetched, and how much more if its fetch has to search.
   static constexpr std::uint64_t kFetchBytes = 1000;
@@ -41,11 +42,14 @@ class HeapBudget {
   // Whether `bytes` may be allocated in this round. If so, they count as taken.
   bool take(std::uint64_t bytes, Use use);
   // Whether the heap is far from where cache gives way. It takes nothing.
-  bool is_ample() const { return counter_ == nullptr || fits(used(), Use::kOptional); }
+  bool is_ample() const { return has_room_for(Use::kOptional); }
+  bool has_room_for(Use use) const { return counter_ == nullptr || fits(used(), use); }
   void end_round() { expected_ = 0; }
   // The account for a wire::BacklogShare of memory that work which has been let in will allocate
   // in later rounds.
   std::uint64_t& promised() { return promised_; }
+  // Adds to what new objects and cache must leave.
+  void keep_for_repairs(std::int64_t bytes) { for_repairs_ += bytes; }
   // Makes the heap that much smaller, since something else already has that memory.
   void set_withheld(std::uint64_t bytes) { withheld_ = bytes; }
 
@@ -63,6 +67,7 @@ class HeapBudget {
   std::uint64_t expected_ = 0;  // What used() comes to if this round's estimates are right.
   std::uint64_t promised_ = 0;
   std::uint64_t withheld_ = 0;
+  std::uint64_t for_repairs_ = 0;
   Time refused_at_ = Time::min();
   bool is_short_ = false;
 };

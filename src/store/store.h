@@ -90,6 +90,10 @@ class Store {
   bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);
   // Whether a few more copies are sure to get their entries without evicting.
   bool has_ample_heap() const { return heap_ == nullptr || heap_->is_ample(); }
+  // Whether a copy for that use could get its entry, if need be by evicting.
+  bool may_have_heap_for(HeapBudget::Use use) const {
+    return heap_ == nullptr || can_evict() || pool_.growth_for(1) == 0 || heap_->has_room_for(use);
+  }
   // Takes heap to watch an object for its loss, on a node that has so many `fetches`. It evicts
   // nothing. The first few are in the part of --heap that is for what cannot be refused.
   bool take_heap_to_monitor(std::size_t fetches) {

@@ -48,6 +48,11 @@ struct Guard {
 struct Lacking {
   static constexpr std::uint32_t kKind = 490;
   bool operator==(const Lacking&) const = default;
+  void operator+=(const Lacking& part) {
+    lost += part.lost;
+    short_of_copies += part.short_of_copies;
+  }
+  void operator-=(const Lacking& part) { *this += {-part.lost, -part.short_of_copies}; }
 
   std::uint64_t lost = 0;             // No node that is up has a copy.
   std::uint64_t short_of_copies = 0;  // The others that have too few primaries.

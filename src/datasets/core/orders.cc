@@ -69,7 +69,7 @@ Failure NamedDataset::why_no_room(const wire::Offer& offer) const {
   }
   if (leaves_headroom && (is_here || wanted <= available)) {
     // A last copy is retained if it is refused, and is taken if it is offered again.
-    const bool may_decline = terms >= wire::Keep::kIfRoomy && !is_kept();
+    const bool may_decline = terms >= wire::Keep::kIfRoomy && (!is_kept() || held()->sheltered);
     const bool is_ample = wanted + admission.readers_share() <= available;
     return is_ample || !may_decline ? Failure{} : full(Cause::kCrowded);
   }

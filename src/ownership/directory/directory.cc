@@ -13,14 +13,15 @@ constexpr Duration kBetweenSweepSteps = std::chrono::milliseconds(1);
 
 }  // namespace
 
-Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox, MayGrow may_grow)
+Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox, MayGrow may_grow,
+                     MayRepair may_repair)
     : self_(self),
       timeout_(timeout),
       outbox_(outbox),
       may_grow_(std::move(may_grow)),
       drops_(self, timeout, outbox),
       holders_(self, outbox),
-      repairs_(self, records_, holders_, outbox, may_grow_),
+      repairs_(self, records_, holders_, outbox, may_grow_, std::move(may_repair)),
       replications_(records_, holders_, repairs_, outbox),
       beats_(timeout, kAskAfter) {}
 
@@ -78,9 +79,7 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
           },
           [&](const wire::Restarted& restarted) { on_restarted(restarted.route); },
           [&](const wire::In<wire::Roster>& roster) {
-            const std::size_t racks = holders_.racks_to_spread_over();
-            holders_.on_roster(roster);
-            if (holders_.racks_to_spread_over() > racks) repairs_.apply_news();
+            on_roster(roster, std::make_shared<const Ring>(roster.items), now);
           },
           [&](const wire::In<wire::Placed>& placed) {
             apply_news();

@@ -32,7 +32,8 @@ class Directory {
  public:
   // `self` names the owner and its node. Messages for that node are appended to `outbox`. Without
   // `may_grow`, every copy is recorded.
-  Directory(const wire::Route& self, Duration timeout, Buffer& outbox, MayGrow may_grow = {});
+  Directory(const wire::Route& self, Duration timeout, Buffer& outbox, MayGrow may_grow = {},
+            MayRepair may_repair = {});
 
   OwnerId id() const { return self_.owner; }
 
@@ -91,6 +92,15 @@ class Directory {
     unrecorded_lost_ = count;
     schedule(now);
   }
+  // After `may_repair` has refused.
+  void resume_repairs(Time now) {
+    repairs_.resume();
+    schedule(now);
+  }
+  // Not while all that lack copies wait to be tried again.
+  bool is_repairing() const { return repairs_.is_active(); }
+  // For a Roster without its items.
+  void on_roster(const wire::Roster& roster, std::shared_ptr<const Ring> ring, Time now);
   // Adopts the objects that it does not know. False if some copy could not be recorded.
   bool on_holdings(const Address& holder, std::span<const wire::Holding> holdings, bool is_anew,
                    std::uint8_t copies, Time now);

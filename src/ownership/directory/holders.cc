@@ -9,8 +9,9 @@ namespace plasmid {
 namespace {
 
 // Long, since finding out that a node is full costs a whole --full-timeout.
-constexpr Ticks kBeatsShunned = 60;
+constexpr Holders::Beat kBeatsShunned = 60;
 constexpr Ticks kBeatsInTimeout = kTicksPerTimeout / kAskAfter;
+constexpr HolderIndex kFew = 8;
 constexpr std::size_t kMostScouted = 128;
 // Small objects stay together, so that they share their messages.
 constexpr std::uint64_t kBytesInTurn = kMiB;
@@ -18,52 +19,59 @@ constexpr std::uint64_t kBytesInTurn = kMiB;
 }  // namespace
 
 Holders::Holders(const wire::Route& self, Buffer& outbox) : self_(self.owner), outbox_(outbox) {
+  static const auto kNoMembers = std::make_shared<const Ring>();
+  ring_ = kNoMembers;
   index_of(self.node);
 }
 
+std::optional<HolderIndex> Holders::find(const Address& address) const {
+  if (indexes_.empty()) {
+    const auto found = std::ranges::find(holders_, address, &Holder::address);
+    return found == holders_.end() ? std::nullopt
+                                   : std::optional<HolderIndex>(found - holders_.begin());
+  }
+  const auto found = indexes_.find(address);
+  return found == indexes_.end() ? std::nullopt : std::optional(found->second);
+}
+
 HolderIndex Holders::index_of(const Address& address) {
-  const auto [entry, is_new] =
-      indexes_.try_emplace(address, static_cast<HolderIndex>(holders_.size()));
-  if (is_new) holders_.push_back({address});
-  return entry->second;
+  if (const auto known = find(address)) return *known;
+  const auto index = static_cast<HolderIndex>(holders_.size());
+  holders_.push_back({address});
+  for (auto next = static_cast<HolderIndex>(indexes_.size()); index >= kFew && next <= index;
+       ++next)
+    indexes_.emplace(holders_[next].address, next);
+  follow_ring(index, true);
+  return index;
 }
 
 bool Holders::is_down_at(const Address& address) const {
-  const auto found = indexes_.find(address);
-  return found != indexes_.end() && is_down(found->second);
+  const auto index = find(address);
+  return index && is_down(*index);
 }
 
-void Holders::on_roster(const wire::In<wire::Roster>& roster) {
-  for (const HolderIndex index : roster_) holders_[index].listed = false;
-  const std::vector<HolderIndex> before = std::exchange(roster_, {});
-  // Most news is of health, and a node tells it to each of its stewards.
-  const bool has_same_places =
-      std::ranges::equal(roster.items, ring_.members(), [](const auto& one, const auto& other) {
-        return one.address == other.address && one.rack == other.rack;
-      });
-  if (!has_same_places) ring_ = Ring(roster.items);
-  roster_.reserve(roster.items.size());
-  Set<wire::Rack> open_racks;
-  for (const wire::RosterEntry& entry : roster.items) {
-    const auto place = static_cast<Ring::Place>(roster_.size());
-    const HolderIndex index =
-        roster_.emplace_back(has_same_places ? before[place] : index_of(entry.address));
-    ring_.update(place, entry);
-    holders_[index].listed = true;
-    if (roster.first_partner != first_partner_) holders_[index].partner = roster.first_partner;
-    if (entry.is_unheard == 0) on_rack(index, entry.rack);
-    set_health(index, entry.health);
-    if (entry.health == wire::Health::kUp && entry.is_unheard == 0) open_racks.insert(entry.rack);
-  }
+void Holders::on_roster(const wire::Roster& roster, std::shared_ptr<const Ring> ring) {
+  ring_ = std::move(ring);
+  const bool has_new_partner =
+      std::exchange(first_partner_, roster.first_partner) != roster.first_partner;
+  for (HolderIndex index = 0; index < holders_.size(); ++index) follow_ring(index, has_new_partner);
+  for (const Address& absent : ring_->absent()) index_of(absent);
   on_rack(kOwnNode, roster.rack);
-  open_racks_ = have_racks() ? open_racks.size() : 0;
-  first_partner_ = roster.first_partner;
-  // A node that is no longer a member may be gone, or only retired.
-  for (const HolderIndex index : before) {
-    if (holders_[index].listed || holders_[index].is_absent()) continue;
-    holders_[index].health = wire::Health::kUp;
-    if (holders_[index].relied_on) check(index);
+}
+
+void Holders::follow_ring(HolderIndex index, bool has_new_partner) {
+  Holder& holder = holders_[index];
+  const wire::RosterEntry* entry = ring_->find(holder.address);
+  const bool was_listed = std::exchange(holder.listed, entry != nullptr);
+  if (entry != nullptr) {
+    if (has_new_partner) holder.partner = first_partner_;
+    if (entry->is_unheard == 0) on_rack(index, entry->rack);
+    return set_health(index, entry->health);
   }
+  // A node that is no longer a member may be gone, or only retired.
+  if (!was_listed || holder.is_absent()) return;
+  holder.health = wire::Health::kUp;
+  if (holder.relied_on) check(index);
 }
 
 // Only a holder's own answer says whether it has come back with its copies.
@@ -88,9 +96,9 @@ void Holders::count_turn(HolderIndex from, HolderIndex to, std::uint64_t bytes) 
 }
 
 void Holders::end_turn(HolderIndex from, HolderIndex to) {
-  const std::span<const Ring::Place> partners = ring_.partners_of(address(from));
-  const auto found =
-      std::ranges::find(partners, to, [this](Ring::Place at) { return roster_[at]; });
+  const std::span<const Ring::Place> partners = ring_->partners_of(address(from));
+  const auto found = std::ranges::find(
+      partners, address(to), [this](Ring::Place at) { return ring_->members()[at].address; });
   if (found == partners.end()) return;
   holders_[from].partner = static_cast<std::uint32_t>(found - partners.begin()) + 1;
   holders_[from].bytes_in_turn = 0;
@@ -122,8 +130,8 @@ void Holders::on_probed(HolderIndex index, const wire::Probed& probed) {
 }
 
 void Holders::on_link_lost(const Address& address) {
-  const HolderIndex* index = find_in(indexes_, address);
-  if (index == nullptr) return;
+  const auto index = find(address);
+  if (!index) return;
   if (holders_[*index].relied_on) return check(*index);
   disconnected_.insert(*index);
 }
@@ -133,8 +141,8 @@ void Holders::check_the_disconnected() {
 }
 
 void Holders::on_restarted(const Address& address) {
-  const HolderIndex* index = find_in(indexes_, address);
-  if (index == nullptr) return;
+  const auto index = find(address);
+  if (!index) return;
   on_heard(*index);
   holders_[*index].shunned_for = holders_[*index].found_full = 0;
   add_news(holders_[*index], News::kRestarted);
@@ -247,7 +255,7 @@ void Holders::scout_beyond(HolderIndex failing) {
     return holder.health == wire::Health::kUp && (holder.down || holder.probe_age > 0);
   });
   const std::size_t count = cut_off > 1 ? kMostScouted + cut_off : 2 * Ring::kPartners;
-  for (const Address& next : ring_.line(address(failing), 0, count)) check(index_of(next));
+  for (const Address& next : ring_->line(address(failing), 0, count)) check(index_of(next));
 }
 
 void Holders::guard(HolderIndex index) {

@@ -4,11 +4,15 @@
 // show that only the path from here is cut, and is a timeout behind a crash. So the owner also has
 // its node probe a holder, but only for a reason: a slow placement, a broken link, a reader that
 // cannot find a copy, or a warning from the node's Guards. An idle owner sends nothing.
+//
+// A node may have thousands of stewards. They share one Ring, and each has an entry only for the
+// members that it has dealt with, and for those that are absent.
 #pragma once
 
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -40,7 +44,7 @@ class Holders {
   wire::Route route_to(HolderIndex index) const { return {self_, address(index)}; }
   bool is_down_at(const Address& address) const;
 
-  void on_roster(const wire::In<wire::Roster>& roster);
+  void on_roster(const wire::Roster& roster, std::shared_ptr<const Ring> ring);
   void on_rack(HolderIndex index, wire::Rack rack) { holders_[index].rack = rack; }
   void on_heard(HolderIndex index);
   void on_probed(HolderIndex index, const wire::Probed& probed);
@@ -125,7 +129,7 @@ class Holders {
     return holders_[index].health >= wire::Health::kDraining;
   }
   bool is_listed(HolderIndex index) const {
-    return roster_.empty() || index == kOwnNode || holders_[index].listed;
+    return ring_->members().empty() || index == kOwnNode || holders_[index].listed;
   }
   // A node that is no member may be gone with its job at any time. It counts only as the home that
   // the user chose, and only for the copy that it was given.
@@ -133,7 +137,7 @@ class Holders {
     const bool was_given = location.may_be_primary() || location.may_be_surplus();
     return (location.is_home() && was_given) || is_listed(location.holder());
   }
-  bool knows_other_nodes() const { return holders_.size() > 1; }
+  bool knows_other_nodes() const { return holders_.size() > 1 || ring_->members().size() > 1; }
   bool any_down() const { return down_count_ > 0; }
   // Some node is taken for dead that has not yet been away for a timeout.
   bool any_may_return() const;
@@ -148,7 +152,7 @@ class Holders {
   // Racks count only if the owner's own node has a label.
   bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
   // Primaries that share a rack move apart, to the racks of the members that are up.
-  std::size_t racks_to_spread_over() const { return open_racks_; }
+  std::size_t racks_to_spread_over() const { return have_racks() ? ring_->open_racks() : 0; }
   // The nodes that have no label are one rack.
   std::optional<wire::Rack> rack(HolderIndex index) const { return holders_[index].rack; }
 
@@ -159,7 +163,7 @@ class Holders {
   // The best live node that is `acceptable`, among the first `most` in the line of `from`.
   template <class Acceptable>
   std::optional<HolderIndex> choose(HolderIndex from, Acceptable acceptable,
-                                    std::size_t most = SIZE_MAX) const;
+                                    std::size_t most = SIZE_MAX);
   // A node's partners take turns at the head of its line. A turn lasts for so many bytes, or until
   // that partner has all the placements that it may.
   void count_turn(HolderIndex from, HolderIndex to, std::uint64_t bytes);
@@ -207,13 +211,13 @@ class Holders {
     News news = News::kNone;
     Turn answers = 0;              // To probes.
     std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.
-    Ticks probe_age = 0;  // Beats since the open probe. Only the Detector declares a holder dead.
+    Beat probe_age = 0;  // Beats since the open probe. Only the Detector declares a holder dead.
     // In beats.
-    Ticks answering_for = 0;
-    Ticks shunned_for = 0;
-    Ticks down_for = 0;
-    Ticks disputed_for = 0;   // It is down, and up in the view.
-    Ticks silent_before = 0;  // It was taken for dead.
+    Beat answering_for = 0;
+    Beat shunned_for = 0;
+    Beat down_for = 0;
+    Beat disputed_for = 0;   // It is down, and up in the view.
+    Beat silent_before = 0;  // It was taken for dead.
   };
 
   using Misgivings = std::tuple<wire::Health, bool, std::uint32_t, Ticks>;
@@ -222,6 +226,8 @@ class Holders {
     return {holder.health, is_silent(index), holder.found_full, holder.shunned_for};
   }
 
+  std::optional<HolderIndex> find(const Address& address) const;
+  void follow_ring(HolderIndex index, bool has_new_partner);
   void set_health(HolderIndex index, wire::Health health);
   void add_news(Holder& holder, News news);
   void send_probe(HolderIndex index);
@@ -229,13 +235,11 @@ class Holders {
   OwnerId self_;
   Buffer& outbox_;
   std::vector<Holder> holders_;
-  Map<Address, HolderIndex> indexes_;
+  Map<Address, HolderIndex> indexes_;  // Empty while they are few.
   Set<HolderIndex> disconnected_;
   Set<HolderIndex> expected_;  // To answer by the next tick.
-  Ring ring_;
+  std::shared_ptr<const Ring> ring_;
   CopyPlans copy_plans_;
-  std::size_t open_racks_ = 0;
-  std::vector<HolderIndex> roster_;  // By place on the ring.
   std::uint32_t first_partner_ = 0;
   Serial probes_sent_ = 0;
   std::size_t down_count_ = 0;
@@ -248,7 +252,7 @@ class Holders {
 
 template <class Acceptable>
 std::optional<HolderIndex> Holders::choose(HolderIndex from, Acceptable acceptable,
-                                           std::size_t most) const {
+                                           std::size_t most) {
   std::optional<HolderIndex> best;
   const auto is_ideal = [&](HolderIndex index) {
     const Misgivings misgivings = misgivings_about(index);
@@ -257,8 +261,9 @@ std::optional<HolderIndex> Holders::choose(HolderIndex from, Acceptable acceptab
     best = index;
     return misgivings == Misgivings();
   };
-  ring_.walk(address(from), holders_[from].partner,
-             [&](Ring::Place place) { return is_ideal(roster_[place]) || --most == 0; });
+  ring_->walk(Address(address(from)), holders_[from].partner, [&](Ring::Place place) {
+    return is_ideal(index_of(ring_->members()[place].address)) || --most == 0;
+  });
   // The line leaves out the source, whose copy may be cache, and this node if it is a guest.
   if (!is_ideal(kOwnNode) && holders_[from].listed) is_ideal(from);
   return best;

@@ -6,6 +6,14 @@
 
 namespace plasmid {
 
+void Directory::on_roster(const wire::Roster& roster, std::shared_ptr<const Ring> ring, Time now) {
+  if (has_been_frozen(now)) on_time(now);
+  const std::size_t racks = holders_.racks_to_spread_over();
+  holders_.on_roster(roster, std::move(ring));
+  if (holders_.racks_to_spread_over() > racks) repairs_.apply_news();
+  schedule(now);
+}
+
 bool Directory::on_holdings(const Address& holder, std::span<const wire::Holding> holdings,
                             bool is_anew, std::uint8_t copies, Time now) {
   const HolderIndex reporter = holders_.index_of(holder);

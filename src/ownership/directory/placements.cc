@@ -67,6 +67,7 @@ Placement Placements::take(wire::Tag tag) {
   } else if (line.placing == 0) {
     lines_.erase(placement);
   }
+  if (lines_.empty()) placing_from_ = decltype(placing_from_)();
   return placement;
 }
 

@@ -12,6 +12,8 @@ namespace {
 // Full steps take about this much for their tasks and placements. With less heap they are short.
 constexpr std::uint64_t kBytesForFullSteps = 12 * kMiB;
 constexpr std::size_t kInShortStep = 2048;
+constexpr std::uint64_t kBytesForObject = 512;
+constexpr std::uint64_t kBytesForFlows = 12 * kKiB;
 
 // For an object with no live primary. Every readable copy is promoted once when the last primary is
 // lost, and from then on whenever it has not been refused a promotion, whatever else its node has
@@ -27,11 +29,19 @@ void RepairQueue::look_at(std::uint64_t number, Record& record, bool is_swept) {
   if (!LiveCopies(holders_, record).need_work() || stuck_.contains(number)) return;
   // A task takes several times the memory of a record, so work beyond two steps is left to a sweep.
   if (!is_swept && queue_.size() >= 2 * placements_.most()) return start_sweep();
+  if (!record.is_being_put && !tasks_.contains(number) && !may_begin()) return start_sweep();
   const auto [entry, is_new] = tasks_.try_emplace(number, RepairTask{.is_swept = is_swept});
   if (!is_new) return interrupt_for_last_copies(number, entry->second, record);
   queue_.push_back(number);
   // Only as the queue grows, since to ask for heap can take as long as a thousand tasks.
   if (queue_.size() == 2 * kInShortStep) placements_.limit(step_for(queue_.size()));
+}
+
+bool RepairQueue::may_begin() {
+  const std::uint64_t bytes =
+      kBytesForFlows + (std::min(records_.size(), kInShortStep) * kBytesForObject);
+  is_refused_ = may_repair_ && !may_repair_(bytes);
+  return !is_refused_;
 }
 
 // A placement may wait long at a full node, and meanwhile the last copies could be evicted. Its
@@ -80,6 +90,7 @@ void RepairQueue::follow_primaries(RepairTask& task, const Record& record) const
 
 void RepairQueue::end_step() {
   if (tasks_.empty()) tasks_ = decltype(tasks_)();
+  if (queue_.empty()) decltype(queue_)().swap(queue_);
 }
 
 void RepairQueue::finish(std::uint64_t number) {
@@ -133,7 +144,7 @@ void RepairQueue::start_sweep() {
 }
 
 void RepairQueue::sweep_some() {
-  if (!sweep_from_) return;
+  if (!sweep_from_ || is_refused_) return;
   sweep_from_ = records_.for_some(
       *sweep_from_, step_for(records_.size()),
       [this](std::uint64_t number, Record& record) { look_at(number, record, true); });

@@ -5,8 +5,8 @@
 // parked behind their flow in Placements, or are stuck until they are tried again.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -20,14 +20,20 @@ namespace plasmid {
 
 // Whether `bytes` of heap may be taken. Records of small cache, and full steps, are optional.
 using MayGrow = std::function<bool(std::uint64_t bytes, bool is_optional)>;
+// Whether a repair may begin, whose first step takes so much. Puts do not ask.
+using MayRepair = std::function<bool(std::uint64_t bytes)>;
 
 class RepairQueue {
  public:
   static constexpr std::size_t kSweptInStep = Placements::kMost;
 
   RepairQueue(Records& records, const Holders& holders, Placements& placements,
-              const MayGrow& may_grow)
-      : records_(records), holders_(holders), placements_(placements), may_grow_(may_grow) {}
+              const MayGrow& may_grow, MayRepair may_repair)
+      : records_(records),
+        holders_(holders),
+        placements_(placements),
+        may_grow_(may_grow),
+        may_repair_(std::move(may_repair)) {}
 
   // Gives the object a turn, if it needs work.
   void look_at(std::uint64_t number, Record& record, bool is_swept = false);
@@ -65,17 +71,21 @@ class RepairQueue {
   // A sweep goes in steps, since a task costs twenty times as much as a change of role. This starts
   // one, and finishes it if one step will do.
   void sweep();
-  bool can_sweep() const { return sweep_from_ && queue_.size() < Placements::kMost; }
+  bool can_sweep() const {
+    return sweep_from_ && !is_refused_ && queue_.size() < Placements::kMost;
+  }
   void sweep_some();
 
   bool contains(std::uint64_t number) const;
-  bool idle() const {
-    return tasks_.empty() && stuck_.empty() && postponed_.empty() && !sweep_from_ &&
-           !placements_.has_parked();
+  void resume() { is_refused_ = false; }
+  bool is_active() const {
+    return !tasks_.empty() || !postponed_.empty() || sweep_from_ || placements_.has_parked();
   }
+  bool idle() const { return !is_active() && stuck_.empty(); }
 
  private:
   std::size_t step_for(std::size_t count) const;
+  bool may_begin();
   void start_sweep();
   std::uint8_t share_history(const RepairTask& task);
   bool resume(const Placements::Parked& parked);
@@ -86,10 +96,12 @@ class RepairQueue {
   const Holders& holders_;
   Placements& placements_;
   const MayGrow& may_grow_;
+  MayRepair may_repair_;
+  bool is_refused_ = false;  // By that, so the sweep waits.
 
   LackCounts lacks_{holders_};
   Map<std::uint64_t, RepairTask> tasks_;
-  std::deque<std::uint64_t> queue_;
+  boost::container::deque<std::uint64_t> queue_;  // An empty std::deque takes 600 bytes.
   std::vector<std::uint64_t> postponed_;
   std::vector<RepairTask> histories_;  // See Record::history.
   Stuck stuck_;

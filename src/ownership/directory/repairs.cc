@@ -195,8 +195,6 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   } else if (placement.keep == wire::Keep::kIfItFits &&
              (failure.cause == Cause::kFull || failure.cause == Cause::kCrowded)) {
     Planner(holders_, record, task).on_no_fit(location, failure.cause == Cause::kCrowded);
-    // A record of each node that is asked would add up.
-    if (!location.has_copy() && !location.is_home()) record.forget(placement.to);
   } else if (!Planner(holders_, record, task).on_refusal(location, failure) ||
              is_last_and_unreadable(record, location, failure)) {
     return queue_.give_up(number, failure);
@@ -204,6 +202,10 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   // Last, since a change of role above would clear it, and the holder would be asked for ever.
   if (failure && placement.keep == wire::Keep::kPromoted)
     location.set_refused_promotion(location.has_copy() && !location.is_unreadable());
+  // A record of each node that declines would add up, and the heap may have no room for that.
+  const bool has_declined = placement.keep != wire::Keep::kPromoted &&
+                            (failure.cause == Cause::kFull || failure.cause == Cause::kCrowded);
+  if (has_declined && !location.has_copy() && !location.is_home()) record.forget(placement.to);
   queue_.requeue(number, task);
 }
 

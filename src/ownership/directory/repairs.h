@@ -25,13 +25,14 @@ namespace plasmid {
 class Repairs {
  public:
   Repairs(const wire::Route& self, Records& records, Holders& holders, Buffer& outbox,
-          const MayGrow& may_grow)
+          const MayGrow& may_grow, MayRepair may_repair)
       : self_(self),
         records_(records),
         holders_(holders),
         outbox_(outbox),
         may_grow_(may_grow),
-        placements_(holders, outbox) {}
+        placements_(holders, outbox),
+        queue_(records, holders, placements_, may_grow, std::move(may_repair)) {}
 
   // After any change to a record.
   void look_at(std::uint64_t number, Record& record) { queue_.look_at(number, record); }
@@ -60,6 +61,8 @@ class Repairs {
   // `follows_loss` is as in wire::Place.
   void flush(bool follows_loss);
   bool has_work() const { return queue_.has_work(); }
+  void resume() { queue_.resume(); }
+  bool is_active() const { return queue_.is_active(); }
   bool idle() const { return queue_.idle(); }
 
   // The holders that have yet to answer a placement.
@@ -101,7 +104,7 @@ class Repairs {
   Set<HolderIndex> demoted_;  // These have been sent a Demote on their present links.
 
   Placements placements_;
-  RepairQueue queue_{records_, holders_, placements_, may_grow_};
+  RepairQueue queue_;
   // Empty but during flush().
   Demotions demotions_;
 };

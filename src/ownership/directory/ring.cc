@@ -12,7 +12,13 @@ namespace plasmid {
 Ring::Ring(std::span<const wire::RosterEntry> in_order)
     : members_(in_order.begin(), in_order.end()) {
   places_.reserve(members_.size());
-  for (Place place = 0; place < members_.size(); ++place) places_[members_[place].address] = place;
+  Set<wire::Rack> open;
+  for (Place place = 0; const wire::RosterEntry& member : members_) {
+    places_[member.address] = place++;
+    if (member.health == wire::Health::kAbsent) absent_.push_back(member.address);
+    if (member.health == wire::Health::kUp && member.is_unheard == 0) open.insert(member.rack);
+  }
+  open_racks_ = open.size();
 }
 
 // Each rack's members are spaced evenly round the ring, in the order of their hashes. So neighbours
@@ -49,9 +55,10 @@ Ring::Place Ring::place_of(const Address& node) const {
 }
 
 std::span<const Ring::Place> Ring::partners_of(const Address& node) const {
+  if (members_.empty()) return {};
   const auto [entry, is_new] = partners_.try_emplace(node);
   std::vector<Place>& partners = entry->second;
-  if (!is_new || members_.empty()) return partners;
+  if (!is_new) return partners;
   const Place origin = place_of(node);
   const auto collect_outside = [&](wire::Rack rack) {
     std::array<std::size_t, 2> on_side{};

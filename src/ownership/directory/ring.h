@@ -28,9 +28,10 @@ class Ring {
   static Ring of(std::vector<wire::RosterEntry> members);
 
   std::span<const wire::RosterEntry> members() const { return members_; }
-  // REQUIRES: only its health differs.
-  void update(Place place, const wire::RosterEntry& entry) { members_[place] = entry; }
   const wire::RosterEntry* find(const Address& node) const;
+  std::span<const Address> absent() const { return absent_; }
+  // Those that have a member which is up.
+  std::size_t open_racks() const { return open_racks_; }
 
   // In order round the ring, whatever their health. A node that is no member has partners too.
   std::span<const Place> partners_of(const Address& node) const;
@@ -52,6 +53,8 @@ class Ring {
 
   std::vector<wire::RosterEntry> members_;
   Map<Address, Place> places_;
+  std::vector<Address> absent_;
+  std::size_t open_racks_ = 0;
   mutable Map<Address, std::vector<Place>> partners_;  // Of the nodes that have been asked about.
 };
 

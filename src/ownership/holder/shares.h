@@ -50,6 +50,9 @@ struct Share {
   int idle_rounds = 0;
   std::uint64_t last_request = 0;  // That named it, as jobs::Orphans counts them.
   PeerId unreached = kSelf;        // A silent steward, in whose place this node acts.
+  // The steward that last had a cached copy here made a primary, and when.
+  PeerId promoted_by{};
+  Time promoted_at = Time::min();
 
   // As of a version of the roster.
   PeerId steward{};

@@ -83,7 +83,7 @@ Allocated Gather::check_headroom() const {
   if (!will_adopt_ || targets_.front().failure) return {};
   const Ref& ref = targets_.front().ref;
   const Copy* copy = store_.find(ref.id);
-  if (copy != nullptr && copy->host().must_be_kept()) return {};
+  if (copy != nullptr && !copy->host().is_cache()) return {};
   const bool is_pinned = find_in_memory(ref) != nullptr && copy->host().pins > 0;
   const std::uint64_t bytes = Layout(ref.size).footprint();
   const std::uint64_t wanted = admission_.with_headroom(is_pinned ? 0 : bytes, bytes);

@@ -112,9 +112,8 @@ bool OwnerPort::from_owner(const wire::Message& message) {
 }
 
 void OwnerPort::set_lacking(const wire::Lacking& lacking) {
-  tools_.lacking.lost += lacking.lost - lacking_.lost;
-  tools_.lacking.short_of_copies += lacking.short_of_copies - lacking_.short_of_copies;
-  lacking_ = lacking;
+  tools_.lacking -= std::exchange(lacking_, lacking);
+  tools_.lacking += lacking;
 }
 
 // An owner answers lookups in order, each with any number of Found and then one Listed.
@@ -197,7 +196,8 @@ void OwnerPort::on_new_roster() {
   const auto is_absent = [&](PeerId holder) {
     return holder != kSelf && roster.is_absent(tools_.transfer.peers().address(holder));
   };
-  if (!has_roster_ && !tools_.transfer.roster().shares().is_share(id_)) {
+  const bool is_steward = roster.shares().is_share(id_);  // It takes the node's own Ring.
+  if (!has_roster_ && !is_steward) {
     if (std::ranges::none_of(holders_, is_absent)) return;
     has_roster_ = true;
   }
@@ -206,7 +206,7 @@ void OwnerPort::on_new_roster() {
   wire::append(inbox(),
                wire::Roster{.rack = tools_.context.settings.rack,
                             .first_partner = first_partner_.value_or(0)},
-               roster.ring().members());
+               is_steward ? std::span<const wire::RosterEntry>() : roster.ring().members());
 }
 
 void OwnerPort::end() {

@@ -2,7 +2,7 @@
 // the owner's life, and has the owner's holders probed.
 #pragma once
 
-#include <deque>
+#include <list>
 #include <map>
 #include <optional>
 
@@ -80,7 +80,7 @@ class OwnerPort {
   bool has_roster_ = false;
   bool is_roster_stale_ = false;  // It changed while the owner was not reading.
   OwnerPulse pulse_{tools_, id_};
-  std::deque<PeerId> lookups_;  // The links on which the unanswered lookups came.
+  std::list<PeerId> lookups_;  // The links on which the unanswered lookups came.
   std::map<PeerId, HolderProbe> probes_;
 };
 

@@ -15,8 +15,7 @@ void Adoption::start() {
 Allocated Adoption::try_allocate() {
   if (store_.find(ref_.id) != nullptr) {
     reject({ErrorCode::kInvalidArgument, "that id is in use"});
-  } else if (!has_room_ && !source_->host().must_be_kept() &&
-             !admission_.leaves_headroom(*source_)) {
+  } else if (!has_room_ && source_->host().is_cache() && !admission_.leaves_headroom(*source_)) {
     fail({ErrorCode::kStoreFull, Cause::kNoRoom, context_.settings.self});
   } else if (store_.make_entries(1, HeapBudget::Use::kSaving)) {
     copy_ = store_.adopt(ref_, source_);

@@ -261,8 +261,8 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   const std::uint64_t bytes = Layout(ref.size).footprint();
   if (const std::uint64_t lacking = lacking_for(arrival)) return short_of_bytes(lacking);
-  const auto use = arrival.is_primary() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
-  if (store_.find(ref.id) == nullptr && !store_.make_entries(1, use, HeapBudget::kFetchBytes)) {
+  if (store_.find(ref.id) == nullptr &&
+      !store_.make_entries(1, arrival.heap_use(), HeapBudget::kFetchBytes)) {
     return short_of_heap();
   }
   arrival.has_joined = store_.find(ref.id) != nullptr && !interrupted_.contains(ref.id);
@@ -373,7 +373,7 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
 // up for it. So it is hashed again first, even if it is a primary. False if there is more to hash.
 bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   if (!arrival.is_primary() || !arrival.copy || !arrival.copy->is_visible()) return true;
-  if (arrival.offer.keep == wire::Keep::kPromoted && !arrival.copy->must_be_kept()) {
+  if (arrival.offer.keep == wire::Keep::kPromoted && arrival.copy->is_cache()) {
     promotion_gate_.on_loss(arrival.since);
   }
   if (!arrival.recheck) {

@@ -84,6 +84,11 @@ class Arrivals {
       return copy &&
              (copy->dropped == ErrorCode::kObjectCorrupt || copy->dropped == ErrorCode::kOwnerDied);
     }
+    HeapBudget::Use heap_use() const {
+      using enum HeapBudget::Use;
+      if (!is_primary()) return kReading;
+      return wire::is_placement(offer.keep) && offer.is_for_put == 0 ? kRepairing : kSaving;
+    }
     Lane lane() const {
       const bool is_repair =
           wire::is_placement(offer.keep) && offer.is_for_put == 0 && offer.is_handover == 0;

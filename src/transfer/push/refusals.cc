@@ -112,11 +112,17 @@ Failure Arrivals::why_no_room(const Arrival& arrival, const Copy* copy) const {
         context_.has_refused_for_room || !admission_.fits_unpinned(bytes);
     return failure_here(ErrorCode::kStoreFull, is_in_use ? Cause::kCrowded : Cause::kFull);
   }
+  // It would wait for a whole --full-timeout, though another node may have heap to spare.
+  const bool is_last_resort = offer.keep == wire::Keep::kIfItFits;
+  if (copy == nullptr &&
+      !store_.may_have_heap_for(is_last_resort ? arrival.heap_use() : HeapBudget::Use::kSaving)) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kFull);
+  }
   if (copy == nullptr && arrival.may_be_for_a_call() &&
       bytes > bookings_.spare_for(bookings_.tenants().tenant_of(offer.ref.id.owner))) {
     return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
   }
-  const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
+  const bool takes_room = copy == nullptr || copy->host().is_cache();
   const bool is_crowded = takes_room && room < bytes + admission_.readers_share();
   if (offer.keep == wire::Keep::kIfItFits || !is_crowded) return {};
   return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
@@ -135,8 +141,9 @@ Failure Arrivals::why_not_primary(const Arrival& arrival) const {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   if (arrival.offer.resort == wire::Resort::kPastHeadroom) return {};
-  const bool may_decline = wire::is_placement(arrival.offer.keep) &&
-                           (copy.is_visible() || arrival.has_joined) && !copy.host().must_be_kept();
+  const bool is_last = arrival.offer.keep == wire::Keep::kPromoted && copy.sheltered;
+  const bool may_decline = wire::is_placement(arrival.offer.keep) && !is_last &&
+                           (copy.is_visible() || arrival.has_joined) && copy.host().is_cache();
   const bool crowds_readers = arrival.offer.keep == wire::Keep::kPromoted &&
                               admission_.obtainable_by_spilling() < admission_.readers_share();
   if (!may_decline || (!crowds_readers && admission_.leaves_headroom(copy))) return {};

@@ -1,8 +1,12 @@
 """An heir keeps to its heap however many shares it inherits, and repairs them all."""
 
+import random
+import time
+
 import pytest
 
-from support import MIB, wait_until
+import plasmid
+from support import KIB, MIB, measures_memory, wait_until
 
 
 @pytest.mark.soak
@@ -22,3 +26,71 @@ def test_an_heir_of_many_jobs_keeps_to_its_heap_and_repairs_them(start_cluster):
     wait_until(is_repaired, "every object has two copies again")
     cluster.nodes[2].kill()
     assert all(stores[0].contains(ref) or stores[2].contains(ref) for ref in refs)
+
+
+def put_into_new_jobs(maker, stores, objects: int) -> list[plasmid.Ref]:
+    """Until each of the stores has been refused."""
+    refs, stores = [], list(stores)
+    while stores:
+        job = maker.job("sample", detached=True)
+        for store in list(stores):
+            try:
+                refs += store.put_many([bytes(50)] * objects, job=job)
+            except plasmid.StoreFull as error:
+                refs += [ref for ref in error.results or [] if isinstance(ref, plasmid.Ref)]
+                stores.remove(store)
+    return refs
+
+
+@measures_memory
+@pytest.mark.parametrize("objects", [2, 600], ids=["small shares", "large shares"])
+def test_repairs_finish_though_jobs_have_filled_all_heaps_but_two(start_cluster, objects):
+    cluster = start_cluster(6, store="32MiB", heap="12MiB", timeout=2, full_timeout=0.5)
+    for roomy in cluster.nodes[4:]:
+        roomy.kill()
+        roomy.command = [part for part in roomy.command if "--heap" not in str(part)]
+        roomy.restart()
+    stores = [cluster.connect(index) for index in range(6)]
+    wait_until(lambda: all(len(store.nodes()) == 6 for store in stores), "all are up")
+    refs = put_into_new_jobs(stores[4], stores[:4], objects)
+    cluster.nodes[0].kill()
+
+    def is_repaired() -> bool:
+        stats = [store.stats() for store in stores[1:]]
+        assert max(each["heap_bytes"] for each in stats[:3]) <= 12 * MIB
+        lacking = sum(each["objects_short_of_copies"] for each in stats)
+        return not lacking and sum(each["objects"] for each in stats) >= 2 * len(refs)
+
+    wait_until(is_repaired, "every object has two copies again")
+    cluster.nodes[1].kill()
+    assert all(any(store.contains(ref) for store in stores[2:]) for ref in refs)
+
+
+@measures_memory
+def test_an_idle_share_takes_little_heap_however_many_members_there_are(start_cluster):
+    cluster = start_cluster(24, store="4MiB", heap="32MiB", timeout=60)
+    store = cluster.connect(0)
+    jobs = [store.job("sample", detached=True) for _ in range(500)]
+    store.put(b"the first", job=jobs.pop())
+    before = store.stats()["heap_bytes"]
+    for job in jobs:
+        store.put(b"GATTACA", job=job)
+    wait_until(lambda: store.stats()["heap_bytes"] - before < len(jobs) * 9 * KIB, "it is idle")
+
+
+@pytest.mark.soak
+def test_crashes_ten_timeouts_apart_lose_nothing_of_many_jobs_in_small_heaps():
+    options = {"store": "32MiB", "heap": "16MiB", "timeout": 2, "full_timeout": 2}
+    for seed in range(6):
+        with plasmid.LocalCluster(6, **options) as cluster:
+            stores = [cluster.connect(index) for index in range(6)]
+            jobs = [stores[5].job("sample", detached=True) for _ in range(600)]
+            refs = [store.put(bytes(50), job=job) for job in jobs for store in 2 * stores[:5]]
+            random.Random(seed).shuffle(refs)
+            for node, timeouts in zip(cluster.nodes, (4, 10), strict=False):
+                node.kill()
+                stores[4].free(refs[:500])
+                del refs[:500]
+                time.sleep(timeouts * options["timeout"])
+            cluster.nodes[2].kill()
+            assert all(any(store.contains(ref) for store in stores[3:]) for ref in refs)

@@ -1,7 +1,6 @@
 """Open bugs of drains and repairs. `pytest --runxfail` shows how each fails."""
 
 import contextlib
-import random
 import subprocess
 import time
 from pathlib import Path
@@ -62,24 +61,3 @@ def test_removing_a_rebooted_node_lets_drains_finish_after_a_rolling_restart(sta
         drain = run(PROGRAM, "drain", f"--socket={node.socket}", "--patience=10s")
         assert drain.returncode == 0, drain.stderr
         run(PROGRAM, "drain", f"--socket={node.socket}", "--cancel")
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/jobs-repairs-stall-in-heaps-that-jobs-fill.md", raises=WRONG
-)
-@pytest.mark.soak
-def test_crashes_ten_timeouts_apart_lose_nothing_of_many_jobs_in_small_heaps():
-    options = {"store": "32MiB", "heap": "16MiB", "timeout": 2, "full_timeout": 2}
-    for seed in range(6):
-        with plasmid.LocalCluster(6, **options) as cluster:
-            stores = [cluster.connect(index) for index in range(6)]
-            jobs = [stores[5].job("sample", detached=True) for _ in range(600)]
-            refs = [store.put(bytes(50), job=job) for job in jobs for store in 2 * stores[:5]]
-            random.Random(seed).shuffle(refs)
-            for node, timeouts in zip(cluster.nodes, (4, 10), strict=False):
-                node.kill()
-                stores[4].free(refs[:500])
-                del refs[:500]
-                time.sleep(timeouts * options["timeout"])
-            cluster.nodes[2].kill()
-            assert all(any(store.contains(ref) for store in stores[3:]) for ref in refs)

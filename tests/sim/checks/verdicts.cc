@@ -36,6 +36,12 @@ void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& fa
   if (item.object.owner.job != nullptr && (!failure || (is_lost && item.object.is_saved)))
     return judge_of_job(call, item, failure);
   if (!failure) return judge_success(call, item);
+  const Owner& owner = item.object.owner;
+  if (failure.cause == Cause::kEnded && owner.job == nullptr && owner.ended == kNever &&
+      !views_.was_removed(owner.node, item.object.ref.id.owner)) {
+    return run_.violate("2c no false end", "{} says that the living owner of {} has ended",
+                        call.name, short_name(item.object.ref.id));
+  }
   if (has_cause(call, item, failure)) return;
   run_.violate("2b no false error", "{} gave {} for {}, without cause", call.name,
                describe(failure), short_name(item.object.ref.id));

@@ -1,6 +1,7 @@
 #include "sim/checks/wiretap.h"
 
 #include "sim/engine/describe.h"
+#include "wire/job_messages.h"
 #include "wire/owner_messages.h"
 #include "wire/repair_messages.h"
 
@@ -46,6 +47,15 @@ void Wiretap::on_message(const End& end, const wire::Message& message) {
     Presence& there = catalog_.presence(catalog_.at(offer->ref.id), end.far_node);
     ++there.offers;
     if (wire::is_placement(offer->keep)) there.placement_offered = run_.now();
+  } else if (const auto commit = message.as<wire::Commit>(); commit && commit->tag != 0) {
+    commits_[{end.far_node, commit->share, commit->tag}].assign(commit->items.begin(),
+                                                                commit->items.end());
+  } else if (const auto done = message.as<wire::Committed>(); done && done->has_all != 0) {
+    // The Census would miss the commit of a copy that is dropped in the same round.
+    for (const std::uint64_t number : commits_[{end.node, done->share, done->tag}]) {
+      if (Object* object = catalog_.find({done->share, number}))
+        catalog_.presence(*object, end.node).is_provisional = false;
+    }
   } else if (const auto ack = message.as<wire::Ack>()) {
     coming.push_back({Arrival::Kind::kAck, position, {}, ack->pieces});
   } else if (const auto pong = message.as<wire::OwnerPong>()) {

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <deque>
 #include <list>
+#include <map>
+#include <tuple>
 #include <vector>
 
 #include "sim/cluster/memory.h"
@@ -75,6 +77,7 @@ class Wiretap {
   std::vector<std::uint64_t> in_flight_;
   std::vector<std::uint64_t> landed_bytes_;
   Map<std::uint32_t, std::uint64_t> sent_;
+  std::map<std::tuple<NodeId, OwnerId, wire::Tag>, std::vector<std::uint64_t>> commits_;
 };
 
 }  // namespace plasmid::sim

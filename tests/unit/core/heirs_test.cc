@@ -246,7 +246,9 @@ TEST_F(Heirs, AReaderIsSentToAMemberThatHasProvisionalCopies) {
 TEST_F(Heirs, OneThatIsShortOfHeapRepairsEveryObjectAndClearsNoDoubt) {
   gauge_.reading = {100 * kMiB, 4 * kMiB};
   Numbers held;
-  for (std::uint64_t number = 1; number < 1'000'000; number += 9973) held.insert(number);
+  for (std::uint64_t number = 1; number < 1'000'000; number += 9973) {
+    for (const int next : {0, 1, 2, 3}) held.insert(number + next);  // More than any heir keeps.
+  }
   look_up(1);
   Numbers repaired;
   for (int tick = 0; tick < 400; ++tick) {
@@ -295,6 +297,11 @@ class HeirsOfMany : public Heirs {
         answer_pings(member);
       }
       for (const wire::Offer& offer : take<wire::Offer>(sent_to(2))) {
+        if (!takes_offers_) {
+          const Failure why{ErrorCode::kStoreFull, Cause::kOverQuota, node(2)};
+          hear(2, encoded(wire::Refused{.failure = why, .queue = offer.queue}));
+          continue;
+        }
         repaired_.insert(offer.ref.id.owner);
         hear(2, encoded(wire::Stored{1, 64, 1, offer.queue}));
       }
@@ -302,6 +309,7 @@ class HeirsOfMany : public Heirs {
   }
 
   std::set<OwnerId> repaired_;
+  bool takes_offers_ = true;
   std::size_t most_stewards_ = 0;
 };
 
@@ -310,6 +318,21 @@ TEST_F(HeirsOfMany, RepairThemAllWithFewStewards) {
   play_members(2 * kTicksPerTimeout);
   EXPECT_THAT(repaired_, SizeIs(kShares));
   EXPECT_LT(most_stewards_, kShares / 4);
+}
+
+TEST_F(HeirsOfMany, CountWhatThoseThatRestLack) {
+  inherit(kShares);
+  takes_offers_ = false;
+  std::uint64_t most = 0;
+  for (Ticks tick = 0; tick < 4 * kTicksPerTimeout; ++tick) {
+    play_members(1);
+    most = std::max(most, core_.tools().lacking.short_of_copies);
+  }
+  EXPECT_GT(most, 3 * kShares / 4);
+  EXPECT_LE(most, kShares);
+  takes_offers_ = true;
+  play_members(4 * kTicksPerTimeout);
+  EXPECT_EQ(core_.tools().lacking, wire::Lacking{});
 }
 
 TEST_F(HeirsOfMany, RepairThoseThatRestAfterAFurtherLoss) {

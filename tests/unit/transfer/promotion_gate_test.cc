@@ -145,6 +145,15 @@ TEST_F(Gated, ASilentOwnerIsNotAskedWhileNothingWantsRoom) {
   EXPECT_THAT(take<wire::CheckHolders>(sent_to(1)), SizeIs(1));
 }
 
+TEST_F(Gated, AShelteredCopyThatWouldCrowdTheReadersIsNotMadeAPrimary) {
+  add_copy(ref_of(7, 3 * kLarge / 4), true);
+  break_link(3);
+  ASSERT_FALSE(store_.reserve(kLarge));
+  pass_with_live_owner(2);
+  hear(2, encoded(wire::Offer{ref_of(8, 3 * kLarge), 1, wire::Keep::kIfRoomy, wire::QueueId{1}}));
+  EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kCrowded);
+}
+
 // The older half of the store is the cache of a silent owner on node 3, whose home is node 4.
 class GatedBySilence : public Gated {
  protected:
@@ -317,6 +326,30 @@ class Promotion : public CoreFixture {
     EXPECT_THAT(take<wire::Holdings>(sent_to(1)), IsEmpty());
   }
 };
+
+TEST_F(Promotion, ByOneStewardIsNotUndoneAtOnceByAnother) {
+  Ref ref = ref_of(1, 8);
+  ref.checksum = checksum_of(Buffer(8));
+  ref.kind = RefKind::kOfJob;
+  transfer_.roster().shares().learn(ref);
+  add_copy(ref);
+  const auto is_demoted_by = [&](int steward) {
+    hear(steward, encoded(wire::Witnesses{{kOwner}}, {node(3)}));
+    hear(steward, encoded(wire::Demote{{kOwner}, 1}, {1}));
+    return !store_.find(ref.id)->primary;
+  };
+  hear(2, encoded(wire::Offer{ref, 1, wire::Keep::kPromoted, wire::QueueId{1}}));
+  EXPECT_FALSE(is_demoted_by(1));
+  pass(kTicksPerTimeout);
+  EXPECT_TRUE(is_demoted_by(1));
+  hear(2, encoded(wire::Offer{.ref = ref,
+                              .held = 1,
+                              .keep = wire::Keep::kPromoted,
+                              .queue = wire::QueueId{1},
+                              .number = 1}));
+  ASSERT_TRUE(store_.find(ref.id)->primary);
+  EXPECT_TRUE(is_demoted_by(2));
+}
 
 TEST_F(Promotion, OfAHomesOwnPrimaryIsAnsweredWithoutAReport) {
   expect_no_report_of_a_primary(true);

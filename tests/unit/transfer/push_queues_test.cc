@@ -312,6 +312,23 @@ TEST_F(Offered, ANewCopyAfterALossWaitsForOwnersIfItMayEvictForHeap) {
   EXPECT_NE(store_.find({kOwner, 1}), nullptr);
 }
 
+TEST_F(Offered, ARepairMayTakeHeapThatAPutMayNotAndNeitherWaitsForIt) {
+  gauge_.reading = {12 * kMiB + 256 * kKiB, 4 * kMiB - 256 * kKiB};
+  const auto is_taken = [&](std::uint64_t number, Keep keep, bool is_for_put) {
+    hear(2, encoded(wire::Offer{.ref = ref_of(number, kKiB),
+                                .held = 1,
+                                .keep = keep,
+                                .queue = static_cast<QueueId>(number),
+                                .is_for_put = is_for_put}));
+    const bool is_refused = !take<wire::Refused>(sent_to(2)).empty();
+    EXPECT_NE(is_refused, store_.find({kOwner, number}) != nullptr);
+    return !is_refused;
+  };
+  EXPECT_FALSE(is_taken(1, Keep::kIfItFits, true));
+  EXPECT_FALSE(is_taken(2, Keep::kIfRoomy, false));
+  EXPECT_TRUE(is_taken(3, Keep::kIfItFits, false));
+}
+
 TEST_F(Offered, APlacementThatWaitsForRoomIsToldOfAndAPushIsNot) {
   const Pin in_the_way = add_copy(ref_of(9, 2 * kLarge), true);
   offer(ref_of(1, 3 * kLarge), true, Keep::kCache);

@@ -1,0 +1,69 @@
+// A repair takes heap for its tasks and placements, and one crash starts repairs in every share at
+// once. So a steward first gets a permit, which it has at once if the heap has room for its step.
+// Two are given out however full the heap is, so that repairs never stop for lack of it.
+#pragma once
+
+#include <functional>
+
+#include "base/containers.h"
+#include "store/heap_budget.h"
+
+namespace plasmid::jobs {
+
+class Permits {
+ public:
+  // One steward's. Destroying it gives it back.
+  class Permit : public ListHook<Permit> {
+   public:
+    Permit(Permits& from, std::function<void()> on_granted)
+        : from_(from), on_granted_(std::move(on_granted)) {
+      from_.heap_.keep_for_repairs(kKeptForEach);
+    }
+    Permit(const Permit&) = delete;
+    Permit& operator=(const Permit&) = delete;
+    ~Permit() {
+      give_back();
+      from_.heap_.keep_for_repairs(-kKeptForEach);
+    }
+
+    // If false, `on_granted` is called in its turn.
+    bool ask(std::uint64_t bytes) {
+      if (is_held_ || is_linked()) return is_held_;
+      bytes_ = bytes;
+      if (!from_.waiting_.empty() || !take()) from_.waiting_.push_back(*this);
+      return is_held_;
+    }
+    void give_back() { from_.given_ -= std::exchange(is_held_, false) ? 1 : 0; }
+
+   private:
+    friend class Permits;
+
+    bool take() {
+      is_held_ = from_.heap_.take(bytes_, HeapBudget::Use::kReading) || from_.given_ < kFewest;
+      from_.given_ += is_held_ ? 1 : 0;
+      return is_held_;
+    }
+
+    Permits& from_;
+    std::function<void()> on_granted_;
+    std::uint64_t bytes_ = 0;
+    bool is_held_ = false;
+  };
+
+  explicit Permits(HeapBudget& heap) : heap_(heap) {}
+
+  void flush() {
+    while (!waiting_.empty() && waiting_.front().take()) take_front(waiting_).on_granted_();
+  }
+
+ private:
+  static constexpr std::size_t kFewest = 2;
+  // A steward grows by so much as its repairs make it deal with more nodes.
+  static constexpr std::int64_t kKeptForEach = 2048;
+
+  HeapBudget& heap_;
+  std::size_t given_ = 0;
+  List<Permit> waiting_;
+};
+
+}  // namespace plasmid::jobs
