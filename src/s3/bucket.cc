@@ -113,7 +113,10 @@ Response Bucket::attempt(const std::string& key, const Query& query, Request req
   request.url = origin + target.path + (query.empty() ? "" : "?") + target.query;
   std::ranges::move(sign(target, settings, std::time(nullptr)),
                     std::back_inserter(request.headers));
-  request.goes_on = [this] { return goes_on(); };
+  // A write that is cut off may yet take effect, after it has been undone. So only the caller's own
+  // wish ends one, and not another's failure.
+  const bool is_write = request.method == "PUT" || request.method == "POST";
+  request.goes_on = [this, is_write] { return is_write ? step_(0).has_value() : goes_on(); };
   Response response = connection->send(request);
 
   lock.lock();

@@ -94,6 +94,7 @@ def _take_snapshots(
             os.stat(path)
             raise plasmid.InvalidArgument(f"{path}: Permission denied")
     written = [path for _, path in args.output] + [args.names] * bool(args.names)
+    written += filter(os.path.isfile, map(os.path.realpath, ("/proc/self/fd/1", "/proc/self/fd/2")))
     for (_, source), path in itertools.product(args.snapshot, written):
         if Path(os.path.realpath(path)).is_relative_to(os.path.realpath(source)):
             raise plasmid.InvalidArgument(

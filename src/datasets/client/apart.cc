@@ -7,7 +7,6 @@
 #include <atomic>
 #include <fstream>
 #include <future>
-#include <numeric>
 #include <sstream>
 
 #include "os/process.h"
@@ -87,18 +86,21 @@ std::optional<Result<>> try_apart(const std::vector<int>& kept, const SourceStep
 // program closes meanwhile.
 bool take_own_descriptors(std::vector<int> kept) {
   std::ranges::sort(kept);
-  const int last = kept.empty() ? -1 : kept.back();
-  std::vector<int> others(last + 1);
-  std::iota(others.begin(), others.end(), 0);
-  if (syscall(kCloseRange, last + 1, ~0U, kUnshareFirst) != 0) {
-    if (unshare(CLONE_FILES) != 0) return false;
-    std::error_code error;
-    for (const auto& open : std::filesystem::directory_iterator("/proc/thread-self/fd", error)) {
-      others.push_back(std::stoi(open.path().filename()));
+  if (syscall(kCloseRange, kept.empty() ? 0 : kept.back() + 1, ~0U, kUnshareFirst) == 0) {
+    for (int next = 0; const int one : kept) {
+      if (one > next) syscall(kCloseRange, next, one - 1, 0);
+      next = std::max(next, one + 1);
     }
+    return true;
   }
-  for (const int other : others) {
-    if (!std::ranges::binary_search(kept, other)) close(other);
+  if (unshare(CLONE_FILES) != 0) return false;
+  std::vector<int> all;
+  std::error_code error;
+  for (const auto& open : std::filesystem::directory_iterator("/proc/thread-self/fd", error)) {
+    all.push_back(std::stoi(open.path().filename()));
+  }
+  for (const int one : all) {
+    if (!std::ranges::binary_search(kept, one)) syscall(SYS_close, one);
   }
   return true;
 }

@@ -6,8 +6,12 @@
 
 namespace plasmid {
 
+bool FileLeases::could_hold(std::size_t files) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && files + kSpare <= limit.rlim_max;
+}
+
 os::Fd FileLeases::open(int directory, const char* path) {
-  constexpr rlim_t kSpare = 32;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   if (files_.size() + kSpare > limit.rlim_cur && limit.rlim_cur < limit.rlim_max) {

@@ -20,6 +20,8 @@ class FileLeases {
   FileLeases& operator=(const FileLeases&) = delete;
   ~FileLeases() { restore_limit(); }
 
+  static bool could_hold(std::size_t files);
+
   // As openat(). The process's soft limit on descriptors is raised if need be, until
   // restore_limit(), and a few are left for other work.
   os::Fd open(int directory, const char* path);
@@ -34,6 +36,8 @@ class FileLeases {
   bool are_intact() const;
 
  private:
+  static constexpr rlim_t kSpare = 32;
+
   const os::DeskClient& desk_;
   std::vector<os::Fd> files_;
   std::vector<int> for_node_;

@@ -8,6 +8,7 @@
 #include "base/layout.h"
 #include "client/client_state.h"
 #include "datasets/client/dataset_state.h"
+#include "datasets/client/file_leases.h"
 #include "datasets/client/file_traits.h"
 #include "datasets/client/node_tree.h"
 #include "datasets/client/tree_guard.h"
@@ -161,6 +162,10 @@ class Snapshot::State {
       return tree.left_out().front().path.string() + ": " + tree.left_out().front().why;
     }
     if (std::string why = objection_to_caller(); !why.empty()) return why;
+    const auto files =
+        std::ranges::count_if(tree.manifest().entries, &wire::Manifest::Entry::has_own_bytes);
+    if (!session_->are_datasets_immutable() && !FileLeases::could_hold(files))
+      return kLacksDescriptors;
     const std::uint64_t held = HeldRoom::beside(*session_, tree.key());
     if (held == 0 || held + room_of(tree) <= session_->capacity()) return {};
     return "the store has no room for it beside this process's other snapshots";
@@ -184,7 +189,7 @@ class Snapshot::State {
       Result<std::vector<std::string>> names = NodeTree(*dataset_).list();
       if (!names) continue;
       if (dataset_->master && !has_times_of_directories(*dataset_)) {
-        terms.has_dated_key = was_verified;
+        if (!std::exchange(terms.has_dated_key, true)) terms.verify = was_verified;
         continue;
       }
       if (std::string why = objection_to_copy(*names); !why.empty()) return why;

@@ -97,7 +97,7 @@ struct LeaseGuard::Thread {
     const auto cannot_lease = [] {
       if (errno == EAGAIN) return fail(ErrorCode::kSystem, "a process can write the node's copy");
       if (errno != EMFILE) return os::last_error("lease the node's copy");
-      return fail(ErrorCode::kSystem, "each of its files takes a descriptor: raise `ulimit -Hn`");
+      return fail(ErrorCode::kSystem, kLacksDescriptors);
     };
     std::set<std::uint64_t> inodes;
     for (const std::string& name : terms.names) {

@@ -43,6 +43,9 @@ class TreeStamps {
   std::vector<Stamp> stamps_;
 };
 
+inline constexpr const char* kLacksDescriptors =
+    "each of its files takes a descriptor: raise `ulimit -Hn`";
+
 // A thread that holds a lease on each file of the node's copy that is not immutable. It lets go
 // soon after a writer has come, which would otherwise wait for 45 s.
 class LeaseGuard {

@@ -96,6 +96,7 @@ def test_an_input_is_given_as_it_is_and_may_be_written(site):
         ("-s R=s3://bucket/refs", 125, "cannot be of a URL"),
         ("-s R=plasmid://job/refs", 125, "cannot be of a URL"),
         ("-s R=. -o OUT=ref/out", 125, "must not change"),
+        ("-s R=ref >ref/log", 125, "ref/log is in ref"),
         ("-s ref", 2, "is not NAME="),
         ("-s R=ref -i R=ref", 2, "a name of its own"),
         ("-i ref --no-mount", 2, "--no-mount has gone.*--snapshot"),
@@ -159,7 +160,10 @@ def test_each_file_takes_a_descriptor_but_only_the_hard_limit_counts(any_site, r
     if "immutable" in request.node.name:
         assert any_site.output(f"ulimit -n 64; {look}") == "tmpfs\n64\n"
     else:
-        assert_is_master(any_site, "ulimit -Hn", "ulimit -n 200;")
+        assert_is_master(any_site, "ulimit -Hn", "touch ref/1; ulimit -n 200;")
+        assert any_site.stat("datasets") == 1
+        done = any_site.sh("ulimit -n 200; plasmid run -s P=$(plasmid put ref) -- cat {P}/300")
+        assert done.stdout == "300\n" and "private copy" in done.stderr
 
 
 def test_a_snapshot_takes_few_of_its_programs_descriptors(site):
@@ -214,12 +218,10 @@ def test_what_a_command_leaves_running_keeps_its_files_until_it_ends(site, kind,
     if end == "killed":
         site.node.kill(), site.node.wait()
         site.output("plasmid sweep")
-    elif kind == "put":
-        site.output("plasmid free $1", source)
     else:
-        site.sh("python3 -c 'import plasmid; plasmid.connect().put(bytes(255 << 18), timeout=1)'")
-    if end == "evicted":
-        wait_until(lambda: site.stat("datasets") == 0, "the node wants the room back")
+        fill = "python3 -c 'import plasmid; plasmid.connect().put(bytes(255 << 18), timeout=1)'"
+        need = fill if kind == "path" else f"plasmid free {source}"
+        wait_until(lambda: site.sh(need) and site.stat("datasets") == 0, "the node wants the room")
     site.output("echo >go")
     wait_until((site.home / "seen").exists, "it has looked")
     assert (site.home / "seen").read_text() == "small\n"
