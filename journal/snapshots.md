@@ -55,6 +55,13 @@ So a snapshot first tries the key without them, which `datasets.open` shares, an
 ### Modes
 A copy has the node's group and no access list. With the master's mode, `cp -p` would open a study's file of 0640 to the caller's primary group. So such a file loses its group's bits. A member of `--group` could then not read it, and gets the master.
 
+## The attempts to break it
+An independent tester (a model) ran about 80 cases as an ordinary user: odd names, links and modes against `cp -RLp`, eleven kinds of tampering, a node that was killed or restarted, and mapped writers. It found no wrong answer, and one false error:
+one job's hard link to a snapshot's file changed that file's ctime, and so failed every job on the node. A new ctime now passes if the count of links has changed too, since the lease still guards the bytes.
+
+We also ran eight readers over four directories, of which three fitted in the store, while a writer switched a link to a new version twice a second. That was for 25 s each as the node's user, a group's member, and root on an immutable node.
+Of 7,205 snapshots, 206 failed for a changed source, 3 were of the master, and none was mixed.
+
 ## How long it takes
 The caller is an ordinary user, on three cores of a machine at a load average of about 30, with the files in the page cache of ext4. Each figure is a median of three cold runs or seven warm ones, in milliseconds. Runs at a load of 58 took up to a third longer.
 
