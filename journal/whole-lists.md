@@ -24,7 +24,7 @@ A record of each put would be right, and would put the catalog on the path of 10
 
 **Forgetting**
 - **G1.** A share is forgotten once its founder has closed it and all is freed. A forgotten id is never opened again: the founder begins a new share.
-- **G2.** A share that only a closer has closed also needs proof that its founder has ended, and an heir that holds nothing of it. So a writer that vanishes leaves about 200 bytes until its job ends.
+- **G2.** A share that only a closer has closed also needs proof that its founder has ended, and an heir that holds nothing of it. So a writer that vanishes leaves under 400 bytes until its job ends.
 
 **A list**
 - **L1.** It reads the job's shares from the catalog, and takes each one's refs from its steward. Only the founder can speak for an open share. An heir's page must have every number that is saved and not freed.
@@ -75,6 +75,18 @@ Only the chosen one was built, so the others have no figures.
 | The company is only the holders in use | Fewer doubts in a wave, but a round trip to the catalog for each new holder of a scatter |
 | A doubt's handle frees every later number | It destroys what a founder that was only cut off has confirmed |
 | `jobs` asks the founders for fresh counts | It would wait for silent nodes again |
+
+## Measurements
+These are single runs of real nodes, on three cores of a busy machine.
+
+| Case | Result |
+|---|---|
+| 10 of 100 nodes freeze, with `T` at 6 s | `jobs` takes 0.4 ms. `refs` of a job whose writers all live takes 0.06 s. For an idle job that all had written, the first takes 4.6 s, until the nodes are down, and the next 0.02 s |
+| One writer of the 90 that remain freezes just after its puts, three times | `refs` is whole after 4.5 s, which is `0.75 T` |
+| Ten writers, of which one freezes every `1.2 T` and is replaced, 50 times | Nobody is removed. `refs` gives all 51,180 objects 1.4 s after the last, with `T` at 2 s. No doubt arises |
+| A million objects are lost with their founder | `refs` raises with all the handles in 0.57 s, and their free takes 0.18 s |
+| A put of 1 KB with two copies, in a job and for a worker | 0.23 to 0.25 ms, and 0.18 to 0.19 ms |
+| 50,000 such puts of 64 bytes in one call | 280 to 337 ms, and 297 to 308 ms |
 
 ## What it costs
 - A node's first put into a job, or its first after `T` without one, waits for the catalog.

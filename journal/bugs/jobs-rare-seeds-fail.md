@@ -10,8 +10,6 @@ Status: open.
 |---|---|
 | 17000004226, 17000014756, 17000016217, 17000006996 | A get's error is up to a tick late. In the first three, each slice of [a long gather](transfer-huge-gather-fails-late.md) costs a roll call. This is the most common kind |
 | 17000031067, 20000006602, 14000003684 | Another error is late. Not traced |
-| 17000009997, 17000011019 | A list raises for an expected member that vanished before anyone had heard of it. That is [the rule](../lists-by-audits.md), but the member had nothing |
-| 17000004115, 17000018805, 17000006378 | A list raises after a fault of under `T/2`. In the first, that followed the wait of a cold start |
 | 17000001185, 20000003341 | A put on a draining node raises at once. In the first, that node had just restarted and knew too few members |
 | 19000005700, 20000013649 | A free raises `NodeUnreachable` on a slow link. Its messages seem to wait behind payload, while pings pass |
 | 20000004356, 20000028613 | A dataset's put raises `NodeUnreachable`. Not traced |
@@ -27,3 +25,5 @@ About 200,000 more led to those of [two](jobs-unjoined-node-saved-unannounced.md
 Two more, 17000011493 and 20000024812, were [one bug of drains](drains-missed-copies-that-came-during-a-stop.md). No fix was built for those in the table. Earlier versions of this file have the seeds of earlier sweeps, some of which were never traced.
 
 **Test.** `test_jobs_keep_their_promises_in_many_seeds`, expected to fail, in `make soak`. It stops at the first seed that fails, so it does not show each of these.
+
+Five seeds in which lists raised needlessly, and a short count in 17000805899, went with [lists by audits](../lists-by-audits.md). [Their successor](../whole-lists.md) has stricter checks.

@@ -31,6 +31,7 @@ void SharesPart::write(std::uint64_t incarnation, const Writer& writer) {
   Fields row;
   row.add(writer.node).add(writer.term).add(writer.company).add(writer.closed_at);
   row.add_list(writer.missing).add(std::uint8_t{writer.has_ended}).add_list(writer.excused);
+  row.add(writer.company_size);
   host_.put(kWriterRows, Fields().add(incarnation), row);
 }
 
@@ -46,9 +47,10 @@ bool SharesPart::load(Table table, FieldReader& key, FieldReader& value) {
                                            number(),
                                            value.take_list<Lives>(),
                                            value.take<std::uint8_t>() != 0,
-                                           value.take_list<Lives>()};
+                                           value.take_list<Lives>(),
+                                           number()};
     Company* company = find_in(companies_, writer.company);
-    return company != nullptr && ++company->writers > 0;
+    return writer.closed_at != 0 || (company != nullptr && ++company->writers > 0);
   }
   if (table == ShareNumbers::kTable) {
     Share* share = find_in(shares_, OwnerId{id});
@@ -161,13 +163,15 @@ void SharesPart::renew(const Call& call, const wire::Publish& publish, const Con
   }
   const auto [entry, is_new] = writers_.try_emplace(call.incarnation);
   Writer& writer = entry->second;
+  const std::size_t size = company.lives.size();
   if (!is_new) leave_company(writer.company);
-  writer = {call.node, publish.term, publish.company, 0, {}, false, {}, std::move(writer.shares)};
+  writer = {call.node, publish.term, publish.company,         0, {}, false,
+            {},        size,         std::move(writer.shares)};
   changed_writers_.insert(call.incarnation);
 }
 
 void SharesPart::leave_company(std::uint64_t company) {
-  if (--companies_.at(company).writers > 0) return;
+  if (company == 0 || --companies_.at(company).writers > 0) return;
   companies_.erase(company);
   host_.erase(kCompanyRows, Fields().add(company));
 }
@@ -241,11 +245,13 @@ bool SharesPart::close(const Call& call, const wire::In<wire::CloseShares>& clos
     if (writer.closed_at == 0) {
       writer.closed_at = host_.stamp().revision;
       writer.missing = companies_.at(writer.company).lives;
+      leave_company(std::exchange(writer.company, 0));
     }
     std::erase_if(writer.missing, [&](std::uint64_t life) {
       return std::ranges::binary_search(*contents->company, life) ||
              std::ranges::binary_search(writer.excused, life);
     });
+    writer.missing.shrink_to_fit();
     changed_.insert(writer.shares.begin(), writer.shares.end());
   }
   for (const OwnerId id : changed_) ask_for_recount(id);

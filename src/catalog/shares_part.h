@@ -47,11 +47,12 @@ class SharesPart final : public Part {
   struct Writer {
     Address node{};
     std::uint64_t term = 0;
-    std::uint64_t company = 0;
+    std::uint64_t company = 0;    // Zero once a closer has closed it.
     std::uint64_t closed_at = 0;  // The revision at which a closer first closed this term, if any.
     Lives missing{};              // Those of its company that have answered no closer since.
     bool has_ended = false;
     Lives excused{};  // They have answered in advance, for this term.
+    std::uint64_t company_size = 0;
     std::set<OwnerId> shares{};
   };
   // Writers mostly agree, so each list is kept once.

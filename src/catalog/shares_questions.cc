@@ -30,8 +30,7 @@ const SharesPart::Writer* SharesPart::closed_writer_of(const Share& share) const
 
 // Each put that it has not published has that many witnesses, which may be just the missing ones.
 bool SharesPart::may_lack_puts(OwnerId id, const Writer& writer) const {
-  return writer.missing.size() >=
-         wire::witnesses_needed(id, companies_.at(writer.company).lives.size());
+  return writer.missing.size() >= wire::witnesses_needed(id, writer.company_size);
 }
 
 std::uint64_t SharesPart::doubt_of(OwnerId id, const Share& share) const {
@@ -143,7 +142,9 @@ bool SharesPart::refuses_as_ended(const Call& call, JobId job) {
 void SharesPart::tell_companions(const Call& call, std::uint64_t life) {
   std::vector<wire::Writer> writers;
   for (const auto& [incarnation, writer] : writers_) {
-    if (std::ranges::binary_search(companies_.at(writer.company).lives, life))
+    const Lives& awaited =
+        writer.closed_at != 0 ? writer.missing : companies_.at(writer.company).lives;
+    if (std::ranges::binary_search(awaited, life))
       writers.push_back({incarnation, writer.term, writer.node});
   }
   host_.reply(call, wire::SilentWriters{}, writers);

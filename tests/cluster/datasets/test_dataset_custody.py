@@ -123,7 +123,7 @@ def test_a_put_whose_node_dies_in_its_last_round_trip_leaves_nothing(
     start_testbed, background, directory
 ):
     testbed = start_testbed(2, encrypt=False)
-    commit_of_one = struct.pack("<II", 314, 24)
+    commit_of_one = struct.pack("<II", 314, 56)
 
     def hold_the_last_answer(chunk: bytes, _offset: int) -> bytes:
         if commit_of_one in chunk:

@@ -6,7 +6,7 @@ import time
 import pytest
 
 import plasmid
-from faults import raises_in_time
+from faults import TIMEOUT, raises_in_time
 from listings import loss_of, wait_for_counts
 from machines import Machines
 from support import KIB, PROGRAM, run, wait_until
@@ -106,3 +106,16 @@ def test_the_command_ends_a_job_behind_a_cut_link(start_testbed):
     assert ended.returncode == 0, ended.stderr
     with pytest.raises(plasmid.JobEnded):
         driver.put(b"late", job=job)
+
+
+def test_a_draft_that_is_given_up_keeps_no_share_open(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store, writer = cluster.connect(0), cluster.connect(2)
+    job = store.job("cohort", copies=1)
+    refs = writer.scatter([b"GATTACA"], [store.node], job=job)
+    with pytest.raises(ZeroDivisionError), writer.create(KIB, job=job):
+        raise ZeroDivisionError
+    time.sleep(1.5 * TIMEOUT)  # For its share to be closed.
+    cluster.nodes[2].kill()
+    wait_until(lambda: len(store.nodes()) == 2, "it is down")
+    assert store.refs(job) == refs

@@ -210,8 +210,10 @@ void DatasetChecks::judge_failure(const Call& call, ErrorCode code) {
   } else if (call.kind == Call::Kind::kPut) {
     // A loader that is paused for long loses its room.
     const Path own{call.node, call.node, call.worker};
-    has_cause = count_sound_nodes(call) < dataset.key.copies ||
-                outages_.longest_break(own, call.start) >= run_.scenario.timeout / 2;
+    has_cause =
+        count_sound_nodes(call) < dataset.key.copies ||
+        (is_away(run_.scenario.catalog()) && count_sound_nodes(call) < run_.scenario.nodes) ||
+        outages_.longest_break(own, call.start) >= run_.scenario.timeout / 2;
   } else if (call.kind == Call::Kind::kFree) {
     has_cause = is_away(run_.scenario.catalog());
   }

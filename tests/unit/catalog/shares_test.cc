@@ -1,4 +1,6 @@
 // The catalog's record of shares, driven by hand. Nodes are known by their incarnations.
+#include <numeric>
+
 #include "catalog/shares_part.h"
 #include "catalog/streams.h"
 #include "unit/test_catalog.h"
@@ -185,6 +187,17 @@ TEST_F(CatalogShares, AShareThatACloserHasClosedIsForgottenOnlyOnceItsFounderHas
   catalog_.machine().shares().on_life_ended(kFounder);
   catalog_.run(now_);
   EXPECT_EQ(share_bytes(), 0);
+}
+
+TEST_F(CatalogShares, AWriterThatHasVanishedLeavesLittleHoweverLargeItsCompanyWas) {
+  company_.resize(1000);
+  std::iota(company_.begin(), company_.end(), 2);
+  publish(kTwoCopies, Step::kFound, NumberSet::between(1, 1000));
+  close(company_);
+  EXPECT_LT(share_bytes(), 400);
+  restart();
+  EXPECT_EQ(slice_of(kTwoCopies).doubt, 0);
+  EXPECT_EQ(publish(kTwoCopies, Step::kClose).fate, Fate::kKnown);
 }
 
 TEST_F(CatalogShares, WhatAnHeirDoesNotHoldIsLostUnlessTheFounderIsHeard) {

@@ -99,6 +99,20 @@ TEST_F(OpenShare, IsForgottenOnceItIsClosedAndFreedAndALaterPutBeginsAnother) {
   EXPECT_EQ(cluster_.primaries(last_key()), 2);
 }
 
+TEST_F(OpenShare, ClosesThoughManyCallsGiveUpTheirNumbers) {
+  std::vector<wire::Tag> given_up;
+  for (std::uint64_t i = 0; i < 100; ++i) {
+    cluster_[0].say(
+        wire::AskShare{given_up.emplace_back(++tag_), wire::kDatasetJob, 2, 1 + (7 * i)});
+    ASSERT_EQ(put(), kSuccess);
+  }
+  for (const wire::Tag tag : given_up) cluster_[0].say(wire::Cancel{tag});
+  cluster_.pass(2 * kTimeout);
+  for (std::uint32_t number = 0; number < puts_; ++number)
+    ASSERT_EQ(cluster_.finish(1, cluster_[1].free(key_of(2, number))), kSuccess);
+  EXPECT_EQ(cluster_.catalog().machine().shares().share_count(), 0);
+}
+
 TEST_F(OpenShare, IsWholeSoonAfterItsFounderHasVanishedWithUnpublishedPuts) {
   put_unpublished();
   cluster_[0].is_paused = true;
