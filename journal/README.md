@@ -90,6 +90,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [Reading through a wave: the ref names two holders, and the steward only gives verdicts](reading-through-a-wave.md) | Stands |
 | [A holder gives up a primary by pushing it, and SIGTERM drains](drains.md) | Stands |
 | [A node never leaves by choice with a last copy](last-copies-in-drains.md) | Stands |
+| [A drain's work follows its objects, and no round pays for idle things](work-follows-what-changed.md) | Stands |
 
 ### Using it
 | Decision | Does it stand? |

@@ -133,9 +133,7 @@ void Core::note_incarnation(PeerId peer, const wire::Message& message) {
   WithLife::dispatch(message, [&](const auto& said) {
     std::uint64_t& known = incarnations_.try_emplace(peer, said.incarnation).first->second;
     if (std::exchange(known, said.incarnation) == said.incarnation) return;
-    for (auto& [id, worker] : workers_) {
-      if (OwnerPort* owner = worker->owner()) owner->on_restarted(peer);
-    }
+    tell_owners_of(peer, &OwnerPort::on_restarted);
   });
 }
 
@@ -236,9 +234,13 @@ void Core::on_reset(PeerId link, Cause cause) {
   tools_.call_bookings.on_reset(link);
   jobs_->on_reset(link, cause);
   if (layer_) layer_->on_reset(transfer_.peers().address(link), cause);
-  for (auto& [id, worker] : workers_) {
-    if (OwnerPort* owner = worker->owner()) owner->on_link_lost(link);
-  }
+  tell_owners_of(link, &OwnerPort::on_link_lost);
+}
+
+void Core::tell_owners_of(PeerId holder, void (OwnerPort::*tell)(PeerId)) {
+  const Set<OwnerId>* owners = find_in(tools_.owners_by_holder, holder);
+  if (owners == nullptr) return;
+  for (const OwnerId id : *owners) (workers_.at(id)->owner()->*tell)(holder);
 }
 
 void Core::ask_owners_again(PeerId node) {
@@ -351,15 +353,16 @@ bool Core::needs_ticks() const {
 void Core::tick() {
   context_.tick();
   for (const PeerId link : transfer_.tick()) on_reset(link, Cause::kSilent);
-  for (const PeerId holder : tools_.guards.tick()) {
-    for (auto& [id, worker] : workers_) {
-      if (OwnerPort* owner = worker->owner()) owner->on_overdue(holder);
-    }
-  }
+  for (const PeerId holder : tools_.guards.tick()) tell_owners_of(holder, &OwnerPort::on_overdue);
   spill_file_.tick(context_.length_of(2));
   restorer_.tick();
   admission_.expire();
-  for (Ticking& request : tools_.ticking) request.tick();
+  List<Ticking> due;  // A tick may take itself or any other off the list.
+  due.swap(tools_.ticking);
+  while (!due.empty()) {
+    tools_.ticking.push_back(take_front(due));
+    tools_.ticking.back().tick();
+  }
 }
 
 // True if another pass of flush() is needed.

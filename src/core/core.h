@@ -179,6 +179,7 @@ class Core {
  private:
   bool forward_to_owner(PeerId link, const wire::Message& message);
   void ask_owners_again(PeerId node);
+  void tell_owners_of(PeerId holder, void (OwnerPort::*tell)(PeerId));
   Time deadline_of_work() const;
   void flush_roster();
   void on_new_roster();

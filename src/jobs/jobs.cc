@@ -26,7 +26,10 @@ bool Jobs::record(std::span<const Ref> refs) {
            !cluster_.shares.is_freed(ref.id);
   };
   if (!std::ranges::all_of(of_jobs, is_reserved)) return false;
-  for (const Ref& ref : of_jobs) stewards_.at(ref.id.owner)->directory().record(ref);
+  for (const Ref& ref : of_jobs) {
+    stewards_.at(ref.id.owner)->directory().record(ref);
+    core_.workers().at(ref.id.owner)->owner()->add_holder(cluster_.peers.id_of(ref.home));
+  }
   return true;
 }
 

@@ -66,6 +66,7 @@ bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
 
 // News of the holder's restart is in the inbox, and must reach the directory first.
 void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
+  cluster_.tools.workers.at(share_.id)->owner()->add_holder(from);
   deliver_all(inbox(), [this](const wire::Message& message) { return on_message(message); });
   std::vector<std::uint64_t> freed;
   std::vector<wire::Holding> live;

@@ -75,6 +75,7 @@ struct WorkerTools {
   std::uint64_t next_owner_request = 0;
   StableMap<PeerId, List<OwnerRequest>> requests_by_node{};
   StableMap<PeerId, List<HolderProbe>> holder_probes{};
+  Map<PeerId, Set<OwnerId>> owners_by_holder{};  // See OwnerPort::add_holder().
   List<Deferred> deferred{};
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
   List<Ticking> ticking{};

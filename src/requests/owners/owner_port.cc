@@ -163,15 +163,14 @@ bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
   });
 }
 
-// Workers seal objects in a share's name, so any node may hold some.
-bool OwnerPort::is_concerned_with(PeerId peer) const {
-  return holders_.contains(peer) || tools_.transfer.roster().shares().is_share(id_);
+void OwnerPort::add_holder(PeerId peer) {
+  if (holders_.insert(peer).second) tools_.owners_by_holder[peer].insert(id_);
 }
 
 // LinkLost is only a hint, so it is not queued for an owner that has stopped reading.
 void OwnerPort::on_link_lost(PeerId peer) {
   if (const auto probe = probes_.find(peer); probe != probes_.end()) probe->second.on_link_lost();
-  if (!is_concerned_with(peer) || inbox().size() >= kMostUnread) return;
+  if (inbox().size() >= kMostUnread) return;
   wire::append(inbox(), wire::LinkLost{{id_, tools_.transfer.peers().address(peer)}});
 }
 
@@ -186,7 +185,6 @@ void OwnerPort::on_timed_out(PeerId peer) {
 }
 
 void OwnerPort::on_restarted(PeerId peer) {
-  if (!is_concerned_with(peer)) return;
   wire::append(inbox(), wire::Restarted{{id_, tools_.transfer.peers().address(peer)}});
 }
 
@@ -210,6 +208,11 @@ void OwnerPort::on_new_roster() {
 }
 
 void OwnerPort::end() {
+  for (const PeerId peer : holders_) {
+    Set<OwnerId>* owners = find_in(tools_.owners_by_holder, peer);
+    if (owners != nullptr && owners->erase(id_) > 0 && owners->empty())
+      tools_.owners_by_holder.erase(peer);
+  }
   for (const PeerId link : pulse_.askers()) holders_.insert(link);
   if (tools_.transfer.roster().shares().is_share(id_))
     holders_ = {kSelf};  // It outlives a steward.

@@ -54,7 +54,7 @@ class OwnerPort {
 
   // Notes a node that may have a copy. That node is told when the owner ends, and the owner is told
   // when that node restarts or loses its link.
-  void add_holder(PeerId peer) { holders_.insert(peer); }
+  void add_holder(PeerId peer);
   void on_link_lost(PeerId peer);
   void on_overdue(PeerId peer);
   // A scatter has sat through a timeout of that node's silence, so the owner need not.
@@ -69,7 +69,6 @@ class OwnerPort {
   void set_lacking(const wire::Lacking& lacking);
   bool has_room_for(const wire::Message& message);
   PeerId link_for(PeerId peer, const wire::Message& message);
-  bool is_concerned_with(PeerId peer) const;
 
   WorkerTools& tools_;
   OwnerId id_;

@@ -101,6 +101,7 @@ void OwnerPulse::tick() {
     if (now % Detector::kProbeAfter == 0) ping_owner();
   } else if (pinged_at_ == kNever) {
     ticks_.reset();
+    unlink();
   }
 }
 

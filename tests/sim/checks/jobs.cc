@@ -103,6 +103,7 @@ void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node,
 
 // A node that has restarted since the job's end must have asked the others.
 void JobChecks::judge_put(const Object& object, NodeId node, Time start) {
+  if (run_.scenario.is_experiment) return;  // It does not follow primaries.
   const std::uint64_t primaries = object.count_holders([](const Presence& holder) {
     return holder.primary_until != Time{} && !holder.is_provisional;
   });

@@ -28,6 +28,7 @@ bool cut_under_load(const Knobs& knobs);
 bool slow_source(const Knobs& knobs);
 bool thawed_node(const Knobs& knobs);
 bool idle_owners(const Knobs& knobs);
+bool idle_things(const Knobs& knobs);
 bool cut_from_a_holder(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
 bool members(const Knobs& knobs);
@@ -37,6 +38,7 @@ inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"storm", storm},
     {"all-to-all", all_to_all},
     {"idle-owners", idle_owners},
+    {"idle-things", idle_things},
     {"cut-from-a-holder", cut_from_a_holder},
     {"dead-node", dead_node},
     {"members", members},

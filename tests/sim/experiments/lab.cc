@@ -25,6 +25,7 @@ Scenario scenario_for(const Knobs& knobs, Lab::Defaults defaults) {
   scenario.nodes = knobs.nodes.value_or(defaults.nodes);
   scenario.cores = knobs.cores.value_or(defaults.cores);
   scenario.joins = defaults.joins;
+  if (defaults.has_datasets) scenario.kind = Kind::kDatasets;
   scenario.slowdown = knobs.slowdown;
   scenario.store_bytes = defaults.store_bytes;
   scenario.inflight_bytes = std::max(kMiB, defaults.store_bytes / 4);

@@ -16,6 +16,7 @@ class Lab {
     std::uint32_t cores;
     std::uint64_t store_bytes = 6 * kMiB;
     bool joins = false;
+    bool has_datasets = false;
   };
 
   // What the nodes have used so far.

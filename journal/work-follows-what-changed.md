@@ -1,0 +1,56 @@
+# A drain's work follows its objects, and no round pays for idle things
+
+2027-01-10. It stands. It revises the mechanics of [drains](drains.md), and none of their rules.
+
+## The problem
+An independent tester (a model) gave a node 96,000 objects of 1 to 200 KB, 3.6 GB in all, and 30 s of notice. In 100 shares they drained in 4 s.
+In 32,000 shares, which is what 1,000 nodes with 32 jobs each give every node, 45 to 71% were lost in three runs of three. At 5,300 shares one run in four lost 79%.
+About 80% of the node's time went to walks of its table of owners: once in each round with an answer, and twice in each poll.
+
+## What each change gained
+There were 101 encrypted nodes, each in a network namespace. The draining node had one core, and the other hundred, its takers and the stewards, shared two. The machine's load was 15 to 60, so single runs vary by about a third.
+Each row includes those above it.
+
+| One copy, 32,000 shares | Drain, s | Its CPU, s | The others' CPU, s |
+|---|--:|--:|--:|
+| Before | 26.6 | 26.4 | about 18 |
+| A round looks only at owners with news, and what is left is a running total (25d84ee0) | 12.7 | 7.0 | 25.2 |
+| A node flushes only the stewards that have work (488d6277) | 9.7 | 6.1 | 17.9 |
+| Batches and push queues span shares, and a share's small objects go to one taker | 17.7, at a load of 60 | 7.4 | 21.0 |
+| The four changes below (9a19172f, c74534d5) | 6.0, 5.2 | 5.2, 4.8 | 6.1, 5.6 |
+| *The same objects in 100 shares* | 4.0 before; 5.0, 6.5, 5.9 | 3.6 to 4.5 | 5.6 to 7.2 |
+
+The last four, which were measured together:
+- One steward's shares take their turns together. So each taker's reports to that steward, and the answers, share their packets.
+- Only in a drain's first second does a question warn the steward. After that the view has told it. A node that will exit reports no demotions.
+- A steward is not pinged as a worker is, and does not shun a holder that it knows to be draining. That had it beating for twelve timeouts.
+- A change of a member's health no longer has each steward index the ring again.
+
+With two copies the drain takes 8.0 and 8.4 s in 32,000 shares, against 7.8 s in 100. The others use 15.3 and 16.2 s of CPU, against 11.9 s.
+
+## The decisions
+| Question | Chosen | Rejected |
+|---|---|---|
+| How a drain knows what is left | Each owner's part is counted again when it has changed, at the next poll | Counters at every transition: there are about thirty, and one miss would call a node safe |
+| Counts that change with no event, as when an excused worker is back | Such an owner stays on the list to be counted | Timers: a stale "excused" must never end a drain |
+| Whether any last copy is still moving | A list of owners that may be, which is trimmed from the front until one is | A count, which costs a pass over an owner's open handovers in each round |
+| One way to drain for workers' objects and jobs' | Two, as before | See below |
+
+**Why workers still move their own objects.** One path was to save 500 lines. But a worker must know the new holder before the old one exits, or a get says `ObjectLost`, so the node would ask it again until it named that holder. That is today's protocol.
+The path for a silent worker would stay too, since `Copy` has no room for the number of copies. The one bug that it would have ended [went with the catalog](bugs/drains-rebooted-workers-objects-block-them.md). This was judged by reading, and not built.
+
+## Catching the next such loop
+`simulate --experiment idle-things` gives a node 200 and then 1,200 each of peers, jobs, shares, stewards, workers, owners elsewhere and objects, and a tenth as many datasets. It forks, and single-steps the child through six kinds of round. It fails if an idle thing costs two instructions, and names the busiest address.
+
+Counters in the code would see only the loops that someone had thought of. The processor's own counters are missing in virtual machines, and a clock is too noisy to gate a change. Stepping is exact, and takes some seconds.
+
+| It found | Instructions for each idle worker or steward |
+|---|--:|
+| In a large cluster, each tick visited every owner that had ever been pinged | 64 |
+| A broken link, a restart or a late pong visited every worker, and woke every steward. By reading | not counted |
+
+**What still walks.** A change of the view gives each steward the whole ring, so it costs stewards times members. `stats()` and the status walk the shares, on request. A stopping node looks at all members in each poll.
+
+## Wrong guesses
+- **That the draining node was the whole problem.** Once it was fixed, the others used 3.5 times the control's CPU, in a profile with no peak.
+- **That batching the offers would be the large gain.** It did not show above the noise. The packets to and from stewards were the cost.
