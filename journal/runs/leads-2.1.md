@@ -6,12 +6,10 @@ A later fix may have removed some. The confirmed bugs are the README's [known is
 ## Could be a loss or a wrong answer
 | What | Evidence |
 |---|---|
-| SIGTERM drains reached their deadline with 2 and 6 objects left | The promise check, seeds 5304 and 5401. A node [now stays for last copies](../last-copies-in-drains.md) |
 | One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage. [Its likely cause is gone](../bugs/jobs-free-dies-with-its-recorders.md), and a test plays that outage |
 | A namesake may replace a member's connection, and deny that member's copies | By reading. [Fixed](../bugs/node-namesake-denies-a-copy.md) |
 | Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | Not so on SMB, where [another bug was found and fixed](../bugs/datasets-smb-could-not-be-read.md). All are read past the cache |
-| A home did not keep its primary (2a) | Seed 17000000116, just before bdb08c49. It has passed since. At b541e43b, seed 9000073872 shows it after the home's drain was cancelled during a scatter. Another node had the primary first |
 
 ## Could be a hang
 | What | Evidence |
@@ -54,3 +52,5 @@ Each had one set-up on real nodes, at c688f438 or f3d78f63, so none is ruled out
 |---|---|
 | A thawed home lacked its copy, in `scarce` with seed 5601 | It had been [traced and fixed](../bugs/jobs-heir-demotes-a-home.md), under the same profile, seed and commit |
 | [A frozen owner was reported as ended](../membership.md#a-frozen-owner-that-was-once-reported-as-ended) | That run's cause stays unknown. One of its four possible causes has gone since: a node that has never had the owner now counts as silent. The simulator already failed if a primary was dropped for a living owner, and now also fails if any error says that one has ended. No seed does |
+| SIGTERM drains reached their deadline with 2 and 6 objects left, in the promise check's seeds 5304 and 5401 | Each was beside a dark machine, and that version left a silent worker's objects where they were. A node now hands on their last copies, and logs as left only their further copies, which need the worker: `test_sigterm_loses_no_object_whose_owners_node_is_paused`. Those two runs were not replayed |
+| A home did not keep its primary (2a) | Seed 9000073872 was [a bug](../bugs/drains-cancelled-drain-cost-a-home-its-primary.md). Seed 17000000116 has passed since bdb08c49, and was not traced |

@@ -400,6 +400,7 @@ bool Arrivals::settle_front(OfferQueue& queue) {
   };
   for (; queue.started > 0 && queue.offers.front().outcome; --queue.started) {
     if (queue.watch && queue.offers.front().copy) break;
+    if (!reconsider_after_drain(queue.offers.front())) break;
     if (!check_cached(queue.offers.front(), allowance)) break;
     // It was dropped while it waited for its turn. Those behind it may have the room for another.
     if (queue.offers.front().must_start_again()) {

@@ -208,6 +208,7 @@ class Arrivals {
 
   // In refusals.cc.
   Failure decline(const Arrival& arrival) const;
+  bool reconsider_after_drain(Arrival& arrival);
   void take_booked_room(Arrival& arrival);
   std::uint64_t overdraft(const Arrival& arrival) const;
   std::uint64_t lacking_for(const Arrival& arrival) const;

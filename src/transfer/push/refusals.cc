@@ -95,6 +95,17 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   return keep == wire::Keep::kVouch ? Failure{} : why_no_room(arrival, copy);
 }
 
+// A promotion may have been declined while it waited behind the scatter of its object. If the drain
+// has been cancelled since, that refusal would cost the home its primary. False if it has no
+// outcome.
+bool Arrivals::reconsider_after_drain(Arrival& arrival) {
+  if (context_.draining || arrival.outcome->cause != Cause::kDraining) return true;
+  if (arrival.offer.keep != wire::Keep::kPromoted || decline(arrival)) return true;
+  arrival.outcome.reset();
+  try_start(arrival);
+  return arrival.outcome.has_value();
+}
+
 // A scatter has no other node to go to, and a last copy is retained even if it is refused.
 Failure Arrivals::why_no_room(const Arrival& arrival, const Copy* copy) const {
   const wire::Offer& offer = arrival.offer;

@@ -349,6 +349,19 @@ TEST_F(Handover, WhatACancelledDrainHasMovedBecomesCacheOnceItIsConfirmed) {
   EXPECT_FALSE(is_kept());
 }
 
+// The owner would take the refusal for the home's own, and move the primary elsewhere.
+TEST_F(Handover, ACancelledDrainRefusesNoPromotionThatWaitedBehindItsScatter) {
+  Ref ref = ref_of(2, 8);
+  ref.checksum = checksum_of(Buffer(ref.size));
+  hear(1, encoded(wire::Offer{ref, 1, wire::Keep::kScattered, wire::QueueId{1}, 0}));
+  drain(wire::Drain::kStart);
+  hear(1, encoded(wire::Offer{ref, 1, wire::Keep::kPromoted, wire::QueueId{1}, 1}));
+  drain(wire::Drain::kStop);
+  land(1, {8, 0}, ref.checksum);
+  EXPECT_THAT(take<wire::Refused>(sent_to(1)), IsEmpty());
+  EXPECT_EQ(take<wire::Stored>(sent_to(1)).at(0).offers, 2);
+}
+
 TEST_F(Handover, APollDoesNotRestartADrain) {
   const wire::Undrained started = drain(wire::Drain::kStart);
   drain(wire::Drain::kStop);
