@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `Heirs.AVerdictNamesTheSilentEvenDuringAnotherObjectsCall`, `HeirsOfALeaver.NothingIsLostUntilWordOfWhoeverTookItsCopiesCanHaveCome` and `Readers.*`. The rule about catching up has only the simulator.
 
-**Cost.** Just after a drain, a true `ObjectLost` can take `0.7 T`. A steward that never saw the leaver drain [does not wait](jobs-unseen-drain-gives-a-false-loss.md).
+**Cost.** Just after a drain, a true `ObjectLost` can take `0.7 T`. A steward that never saw the leaver drain [waits for the catalog's word](jobs-unseen-drain-gives-a-false-loss.md).
 
 **What failed.** To wait after every restart or removal made losses slow to report after a crash, which two tests forbid.

@@ -64,7 +64,6 @@ void Membership::learn(const wire::Life& life) {
     if (life.fate == wire::LifeFate::kMember) lapses_ = life.lapses;
     if (life.fate == wire::LifeFate::kDisplaced) is_displaced_ = true;
   }
-  if (options_.is_fixed) return;
   Record record{.incarnation = life.in_view(),
                 .term = life.term,
                 .lapses = life.lapses,
@@ -73,8 +72,9 @@ void Membership::learn(const wire::Life& life) {
                 .rack = life.rack};
   if (life.has_ended()) record.flags = Record::kGone;
   if (life.fate == wire::LifeFate::kLeft && has_joined_) record.flags |= Record::kStopping;
-  view_.merge(record);
-  must_speak_ = true;
+  if (!options_.is_fixed) view_.merge(record);
+  view_.note_recorded(record);
+  must_speak_ = must_speak_ || !options_.is_fixed;
 }
 
 void Membership::note_joined(bool is_cluster_of_one) {

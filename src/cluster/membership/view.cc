@@ -148,7 +148,7 @@ View::News View::bury(const Record& tombstone) {
   if (is_new || kept.settled_from != before.settled_from || kept.holders != before.holders ||
       kept.claims != before.claims)
     changed_.insert(address);
-  if (is_new && tombstone.has(Record::kStopping)) member.handed_on_at = now_;
+  if (is_new && tombstone.has(Record::kStopping)) member.handed_on_at = member.drained_at = now_;
   if (tombstone.has(Record::kStopping) && member.record.incarnation == kept.incarnation)
     member.stopping_since = std::min(member.stopping_since, now_);
   if (!member.is_heard_of() || member.record.incarnation == kept.incarnation ||
@@ -168,11 +168,15 @@ void View::replace(Member& member, const Record& record) {
   if (!record.has(Record::kGone)) account(record, true);
   const bool is_same_life = before.record.incarnation == record.incarnation;
   if (before.record.has(Record::kDraining) && (!is_same_life || record.has(Record::kGone)))
-    member.handed_on_at = now_;
+    member.handed_on_at = member.drained_at = now_;
   if (!is_same_life) note_displaced(before.record, record);
   if (before.record.term != 0 && before.record.term < record.term &&
       !before.record.has(Record::kGone))
     succeeded_.insert(record.address);
+  if (!before.record.has(Record::kGone) &&
+      (record.has(Record::kGone) || (before.is_heard_of() && !is_same_life))) {
+    member.handed_on_at = now_;  // Until note_recorded().
+  }
   if (!is_same_life) member.stopping_since = kNever;
   if (record.has(Record::kStopping))
     member.stopping_since = std::min(member.stopping_since, is_same_life ? now_ : Time::min());
@@ -193,6 +197,14 @@ void View::replace(Member& member, const Record& record) {
       (member.is_suspect() && before.record.has_crashed != record.has_crashed) ||
       before.record.lapses != record.lapses) {
     changed_.insert(record.address);
+  }
+}
+
+void View::note_recorded(const Record& record) {
+  Member* member = find_in(members_, record.address);
+  if (member != nullptr && member->record.incarnation == record.incarnation &&
+      member->record.has(Record::kGone) == record.has(Record::kGone)) {
+    member->handed_on_at = member->drained_at;
   }
 }
 

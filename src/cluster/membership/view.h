@@ -52,8 +52,9 @@ struct Member {
   Time restarted_at = Time::min();  // When this node last saw a new incarnation replace another.
   Time stopping_since = kNever;     // When it said so, or left. Time::min() if that is not known.
   Time accounted_at = Time::min();  // When this life last answered, or nothing listened there.
-  Time handed_on_at = Time::min();  // When it last saw a life here end that had been draining.
+  Time handed_on_at = Time::min();  // When it last saw a life here end that may have drained.
   Time returned_at = Time::min();   // When it last saw this incarnation come back from an absence.
+  Time drained_at = Time::min();    // As `handed_on_at`, for a life that is known to have drained.
 };
 
 class View {
@@ -82,6 +83,9 @@ class View {
   void note_accounted_for(const Address& address) {
     if (Member* member = find_in(members_, address)) member->accounted_at = now_;
   }
+  // The catalog has just said this, and has told of all who joined before. So whoever has taken
+  // copies from an earlier life at that address is a known member.
+  void note_recorded(const Record& record);
   // For a fixed roster.
   void forget(const Address& address);
 

@@ -119,13 +119,6 @@ def test_a_push_behind_thousands_of_others_hears_of_a_loss():
     run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/jobs-unseen-drain-gives-a-false-loss.md", raises=AssertionError
-)
-def test_a_steward_that_missed_a_drain_waits_for_word_of_the_taker():
-    run_disabled_unit_test("HeirsOfALeaver.DISABLED_TheSameIfOnlyItsNextLifeTellsOfItsEnd")
-
-
 @pytest.mark.soak
 @pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md")
 def test_a_short_cut_on_a_slow_and_full_link_gives_no_error():

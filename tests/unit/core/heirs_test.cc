@@ -125,8 +125,7 @@ TEST_F(HeirsOfALeaver, NothingIsLostUntilWordOfWhoeverTookItsCopiesCanHaveCome) 
   expect_a_wait_after(wire::MemberRecord::kGone | wire::MemberRecord::kStopping);
 }
 
-// journal/bugs/jobs-unseen-drain-gives-a-false-loss.md
-TEST_F(HeirsOfALeaver, DISABLED_TheSameIfOnlyItsNextLifeTellsOfItsEnd) {
+TEST_F(HeirsOfALeaver, TheSameIfOnlyItsNextLifeTellsOfItsEnd) {
   expect_a_wait_after(wire::MemberRecord::kGone);
 }
 

@@ -43,6 +43,9 @@ class DatasetsBesideTheAbsent : public testing::Test {
         const membership::Record record{
             .incarnation = 1, .address = node(absent), .accusers = 0xff, .flags = flags};
         ASSERT_TRUE(core.on_peer_message(link, first_in(encoded(wire::Gossip{}, {record}))));
+        if (flags != membership::Record::kGone) continue;
+        core.membership().learn(
+            {.incarnation = 1, .address = node(absent), .fate = wire::LifeFate::kRemoved});
       }
     }
     cluster_.pass(Cluster::kBeat);
