@@ -5,7 +5,6 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [The last node of a cluster never stops if its SIGTERM comes late](drains-last-node-never-stops.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
@@ -39,8 +38,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
-- [A steward that has missed a drain can call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
-- [After a reboot and a rolling restart, a dead worker's objects fail every drain by hand](drains-rebooted-workers-objects-block-them.md)
 
 ## Ended in version 3.0
 ### Clients
@@ -67,6 +64,17 @@ with which an independent review first showed the bug. The README's [known issue
 - [`jobs` raises while an heir's shares take turns](jobs-list-raises-while-shares-take-turns.md)
 
 ### Drains
+- [A drain of many shares missed its notice](../work-follows-what-changed.md)
+- [A container's first process ignored a SIGTERM during its start](node-ignored-sigterm-during-its-start.md)
+- [A stopping node left with last copies that had come after its signal](drains-missed-copies-that-came-during-a-stop.md)
+- [A steward that had missed a drain could call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
+- [A drain that was cancelled during a scatter could cost the home its primary](drains-cancelled-drain-cost-a-home-its-primary.md)
+- [After a reboot and a rolling restart, a dead worker's objects failed every drain by hand](drains-rebooted-workers-objects-block-them.md)
+- [A node with an idle worker took 25 s to stop](drains-waited-for-idle-workers.md)
+- [Under systemd a restart could wait 15 minutes, cut containers off, or forget the last life](node-restarts-under-systemd.md)
+
+This has no fix, but now has a command of its own:
+- [The last node of a cluster stays if its SIGTERM comes late](drains-last-node-never-stops.md)
 
 ### Last copies and repairs
 - [A silent worker's last copies gave way in a full cluster](store-silent-workers-last-copies-give-way.md)

@@ -10,7 +10,7 @@ Status: open.
 |---|---|
 | 17000004226, 17000014756, 17000016217, 17000006996 | A get's error is up to a tick late. In the first three, each slice of [a long gather](transfer-huge-gather-fails-late.md) costs a roll call. This is the most common kind |
 | 17000031067, 20000006602, 14000003684 | Another error is late. Not traced |
-| 17000001185, 20000003341 | A put on a draining node raises at once. In the first, that node had just restarted and knew too few members |
+| 20000003341 | A put on a draining node raises at once. Not traced. In 17000001185 that node had just restarted and knew too few members, which the catalog has ended: `test_a_node_that_stops_right_after_its_start_knows_where_to_save_a_result` |
 | 19000005700, 20000013649 | A free raises `NodeUnreachable` on a slow link. Its messages seem to wait behind payload, while pings pass |
 | 20000004356, 20000028613 | A dataset's put raises `NodeUnreachable`. Not traced |
 | 23000023389 | `OwnerDied` for an owner that runs. Not traced |

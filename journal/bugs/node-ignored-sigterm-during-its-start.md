@@ -12,7 +12,7 @@ Status: fixed.
 
 **Rejected.** To block them from the start, as for SIGHUP, would make a node commit its whole store before it stops. A handler for every process would too, since only a fatal signal is sure to interrupt that.
 
-**What remains.** No program can catch a signal that is discarded before its first instruction: about a millisecond for the loader, or Python's own start.
+**What remains.** No program can catch a signal that is discarded before its first instruction: about 4 ms for the loader, by an independent tester's runs, or Python's own start.
 
 **Test.** `test_it_ends_a_node_that_is_still_reading_its_options` and `test_python_keeps_it_for_the_node_that_it_becomes`.
 

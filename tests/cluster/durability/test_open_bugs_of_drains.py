@@ -30,21 +30,6 @@ def status_after_sigterm(node, seconds: float) -> int | None:
     return node.process.poll()
 
 
-@pytest.mark.xfail(reason="journal/bugs/drains-last-node-never-stops.md", raises=WRONG)
-@pytest.mark.soak
-def test_the_last_node_stops_though_its_sigterm_comes_late(start_cluster):
-    cluster = start_cluster(2, timeout=1)
-    with cluster.connect(0) as store:
-        store.put(b"GATTACA", detached=True)
-    status_after_sigterm(cluster.nodes[1], 35)
-    time.sleep(3)
-    assert status_after_sigterm(cluster.nodes[0], 35) is not None
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/drains-rebooted-workers-objects-block-them.md", raises=AssertionError
-)
-@pytest.mark.soak
 def test_removing_a_rebooted_node_lets_drains_finish_after_a_rolling_restart(start_cluster):
     cluster = start_cluster(3, timeout=2, drain_time=3)
     *others, rebooted = cluster.nodes

@@ -260,6 +260,20 @@ def test_a_task_that_ends_on_a_draining_node_saves_its_result_elsewhere(start_cl
     assert driver.get_many(refs) == [b"small", data, data]
 
 
+def test_a_node_that_stops_right_after_its_start_knows_where_to_save_a_result(start_cluster):
+    cluster = start_cluster(4, drain_time="1h")
+    driver, node = cluster.connect(0), cluster.nodes[1]
+    job = driver.job("results", copies=3)
+    node.kill()
+    node.restart()
+    with cluster.connect(1) as task:
+        node.process.terminate()
+        wait_until(lambda: task.stats()["draining"], "the drain has begun")
+        ref = task.put(b"GATTACA", job=job)
+    assert node.process.wait(PATIENCE_SECONDS) == 0
+    assert set(driver.locations(ref)) == set(cluster.names) - {node.name}
+
+
 def test_a_rebooted_machines_worker_holds_up_no_drain(start_cluster):
     cluster = start_cluster(3, timeout=2)
     with cluster.connect(1) as reader:
