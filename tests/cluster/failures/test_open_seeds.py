@@ -101,6 +101,10 @@ def run_experiment(name: str, *options: str) -> None:
     assert ended.returncode == 0, ended.stdout
 
 
+def test_idle_things_cost_a_round_no_instructions():
+    run_experiment("idle-things")
+
+
 def test_a_cut_from_one_of_many_holders_is_noticed_in_time():
     run_experiment("cut-from-a-holder")
 
