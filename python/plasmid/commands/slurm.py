@@ -35,7 +35,7 @@ from plasmid.processes import STOP_SECONDS
 _NAMED = re.compile(r"plasmid-slurm name=(\S+)")
 _READY = re.compile(r"level=info event=ready ")
 _FAILED = re.compile(r"srun: error: .*: tasks? [-,\d]+: ")
-_ROUTINE = re.compile(r"srun: cluster configuration lacks support for cpu binding")
+_ROUTINE = re.compile(r"event=joined |srun: cluster configuration lacks support for cpu binding")
 _SIOCGIFADDR = 0x8915
 _FOR_PROCESS = 96 * MIB  # With the Python that starts it, and slurmstepd.
 _LEAST_LIMIT = 128 * MIB
