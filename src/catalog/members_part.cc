@@ -111,9 +111,9 @@ bool MembersPart::handle(const Call& call, const wire::Message& request, const I
       [&](const wire::Leave& leave) { on_leave(call, leave); },
       [&](const wire::Retire& retire) { return on_retire(call, retire, over); },
       [&](const wire::RemoveLives& remove) { return on_remove(call, remove, over); },
-      [&](const wire::EndCluster& /*end*/) {
+      [&](const wire::EndCluster& end) {
         host_.reply(call, wire::MembersDone{});
-        host_.end_cluster();
+        if (end.is_trial == 0) host_.end_cluster();
       },
   };
   const bool is_handled = wire::MemberRequestKinds::dispatch(request, cases);

@@ -146,7 +146,7 @@ class Node final : private IoThreads::Host,
     core_.catalog().set_addresses(addresses_of(seeds, *self_.address));
   }
 
-  // Workers, the log, the supervisor and /health all learn of its readiness here. What a displaced
+  // What a displaced
   // node's workers have made cannot be handed on, and nobody has asked it to stop.
   void follow_catalog(Time now) {
     catalog_log_.note(core_.catalog());
@@ -160,9 +160,11 @@ class Node final : private IoThreads::Host,
       status_.set_cluster(core_.catalog().cluster());
     }
     if (!admittance_.is_ready()) return;
-    status_.set_ready();
     if (announce_) std::exchange(announce_, {})();
-    admittance_.log_join();
+    if (!admittance_.take_join()) return;
+    // Not before, or a rolling restart would go on to the next node while the catalog is away.
+    status_.set_ready();
+    os::notify_supervisor("READY=1");
   }
 
   void make_room() override { network_.find_descriptor(); }
@@ -194,10 +196,19 @@ class Node final : private IoThreads::Host,
     }
     if (ending_) return reply(fail(ErrorCode::kTimeout, "another `plasmid stop --all` is waiting"));
     on_ended_ = std::move(reply);
-    ending_ = core_.catalog().ask(
-        wire::EndCluster{}, catalog::Patience::kTimeout, [this](const catalog::Reply& done) {
-          std::exchange(on_ended_, {})(done.failure ? fail(done.error) : Result<>());
-        });
+    ask_to_end_cluster(/*is_trial=*/true);
+  }
+
+  // Without the trial, a paused catalog would end the cluster long after the command had failed.
+  void ask_to_end_cluster(bool is_trial) {
+    const auto on_reply = [this, is_trial](const catalog::Reply& reply) {
+      if (!reply.failure && is_trial) return ask_to_end_cluster(false);
+      Error error = reply.error;
+      error.message += is_trial ? ". Nothing was stopped" : ". The cluster may yet be stopped";
+      std::exchange(on_ended_, {})(reply.failure ? fail(error) : Result<>());
+    };
+    ending_ =
+        core_.catalog().ask(wire::EndCluster{is_trial}, catalog::Patience::kTimeout, on_reply);
   }
 
   bool linger() override { return workers_.linger(); }
@@ -299,7 +310,6 @@ void announce(const NodeOptions& options, const Resources& resources) {
              {"encrypt", resources.keyring.encrypts ? "yes" : "no"},
              {"version", PLASMID_VERSION}});
   log::flush();
-  os::notify_supervisor("READY=1");
 }
 
 Result<int> serve(const NodeOptions& options) {

@@ -113,9 +113,7 @@ Departure::Company Departure::company() const {
   const Duration timeout = core_.context().settings.timeout;
   const bool has_joined = core_.membership().has_joined();
   const std::vector<Member> others = other_members();
-  if (others.empty())
-    return has_joined && core_.membership().view().retired().empty() ? Company::kNone
-                                                                     : Company::kAway;
+  if (others.empty()) return has_joined ? Company::kNone : Company::kAway;
   if (std::ranges::any_of(others,
                           [](const Member& each) { return each.state() < State::kDraining; }))
     return Company::kInService;
@@ -140,8 +138,11 @@ Departure::Company Departure::company() const {
 
 std::vector<Member> Departure::other_members() const {
   std::vector<Member> others;
-  for (const auto& [address, member] : core_.membership().view().members()) {
-    if (address != core_.context().settings.self && member.counts()) others.push_back(member);
+  const membership::View& view = core_.membership().view();
+  for (const auto* table : {&view.members(), &view.retired()}) {
+    for (const auto& [address, member] : *table) {
+      if (address != core_.context().settings.self) others.push_back(member);
+    }
   }
   return others;
 }

@@ -103,6 +103,7 @@ struct RemoveLives {
 // `plasmid stop --all`.
 struct EndCluster {
   static constexpr std::uint32_t kKind = 418;
+  std::uint64_t is_trial;  // Not zero: the catalog only answers.
 };
 
 // The reply to RemoveLives. Items: the jobs that it has ended, in words.

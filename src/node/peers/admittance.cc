@@ -60,11 +60,12 @@ void Admittance::await_verdict(Time now) {
   }
 }
 
-void Admittance::log_join() {
-  if (!has_joined_ || std::exchange(has_logged_join_, true) || core_.catalog().is_embedded())
-    return;
+bool Admittance::take_join() {
+  if (!has_joined_ || std::exchange(has_told_join_, true)) return false;
+  if (core_.catalog().is_embedded()) return true;
   log::info("joined", "the catalog has admitted the node",
             {{"members", std::to_string(core_.transfer().roster().everyone().size())}});
+  return true;
 }
 
 void Admittance::log_obstacle(Obstacle obstacle) const {

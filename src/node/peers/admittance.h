@@ -17,10 +17,11 @@ class Admittance {
 
   // To be called after each flush of the Core. `was_dialed`: see Links.
   void flush(Time now, bool was_dialed);
-  void log_join();  // Once, if it has joined.
+  // True once, when it has joined, which it then logs.
+  bool take_join();
   Time deadline() const;
 
-  // It has joined, or has waited long enough for a catalog that is away.
+  // It accepts workers: it has joined, or has waited long enough for a catalog that is away.
   bool is_ready() const { return is_ready_; }
   // Set if the node must end at once, with that error.
   const std::optional<Error>& refusal() const { return refusal_; }
@@ -40,7 +41,7 @@ class Admittance {
   Time ready_by_;
   bool is_ready_ = false;
   bool has_joined_ = false;
-  bool has_logged_join_ = false;
+  bool has_told_join_ = false;
   Obstacle obstacle_ = Obstacle::kNone;
   std::optional<Error> refusal_;
   bool awaits_company_ = true;

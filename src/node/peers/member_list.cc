@@ -22,7 +22,7 @@ wire::Standing standing_of(const membership::Member& member) {
 
 }  // namespace
 
-// Until the node has joined, its --join is all that it knows, and shows as down.
+// Until the node has joined, its --join stands for the members that it does not know.
 std::optional<std::vector<status::Member>> MemberList::take_if_changed() {
   if (std::exchange(version_, core_.roster_version()) == version_) return std::nullopt;
   const membership::Membership& membership = core_.membership();
@@ -44,7 +44,7 @@ std::optional<std::vector<status::Member>> MemberList::take_if_changed() {
     members.push_back(self_);
   for (const status::Member& seed : membership.has_joined() ? std::span(seeds_).first(0) : seeds_) {
     if (seed.address != self_.address)
-      members.push_back({seed.name, seed.address, wire::Standing::kDown});
+      members.push_back({seed.name, seed.address, wire::Standing::kGone});
   }
   return members;
 }

@@ -165,6 +165,7 @@ class Builder {
     for (const char* name : kShownStats)
       node.scope.stats[name] = stats.at(name).get<std::uint64_t>();
     if (stats.at("draining") != 0) node.worsen("draining", "it takes no new primary copies");
+    if (report.contains("not_joined")) node.worsen("down", report.at("not_joined"));
     measure_rates(report, node);
     read_memory(report, node);
     for (const json& wait : report.at("waits")) read_wait(wait, node);

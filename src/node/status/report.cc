@@ -7,6 +7,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "catalog/client.h"
 #include "os/process.h"
 #include "ownership/holder/shares.h"
 
@@ -246,6 +247,12 @@ Snapshot take_snapshot(const Core& core) {
   }
   add_late_peers(core.transfer(), snapshot);
   count_members(core.membership(), snapshot);
+  if (!core.membership().has_joined()) {
+    const Failure why = core.catalog().failure();
+    snapshot.why_not_joined = fmt::format(
+        "it has not joined; of the catalog at {}: {}", why.node.to_string(),
+        core.catalog().is_connected() ? "another node has the name" : explain(why.cause));
+  }
 
   snapshot.stats.emplace_back("waiting_calls", snapshot.waits.size());
   snapshot.stats.emplace_back("late_peers", snapshot.late_peers.size());
@@ -263,17 +270,18 @@ std::string as_json(const Snapshot& snapshot, const Identity& self, Time now) {
   };
   json stats = json::object();
   for (const auto& [name, value] : snapshot.stats) stats[std::string(name)] = value;
-  const json report{{"node", self.name},
-                    {"rack", self.rack},
-                    {"version", PLASMID_VERSION},
-                    {"protocol", wire::kProtocolVersion},
-                    {"uptime_seconds", in_seconds(now - self.started)},
-                    {"stats", stats},
-                    {"dataset_owner", label_of(snapshot.dataset_owner, self.key)},
-                    {"owners", list(snapshot.owners)},
-                    {"workers", list(snapshot.workers)},
-                    {"waits", list(snapshot.waits)},
-                    {"late_peers", list(snapshot.late_peers)}};
+  json report{{"node", self.name},
+              {"rack", self.rack},
+              {"version", PLASMID_VERSION},
+              {"protocol", wire::kProtocolVersion},
+              {"uptime_seconds", in_seconds(now - self.started)},
+              {"stats", stats},
+              {"dataset_owner", label_of(snapshot.dataset_owner, self.key)},
+              {"owners", list(snapshot.owners)},
+              {"workers", list(snapshot.workers)},
+              {"waits", list(snapshot.waits)},
+              {"late_peers", list(snapshot.late_peers)}};
+  if (!snapshot.why_not_joined.empty()) report["not_joined"] = snapshot.why_not_joined;
   return report.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 

@@ -51,6 +51,7 @@ struct Snapshot {
   std::vector<Worker> workers;
   std::vector<Wait> waits;
   std::vector<Peer> late_peers;
+  std::string why_not_joined{};                   // Empty once it has.
   Map<std::string_view, Duration> longest_waits;  // For every reason.
 };
 

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import json
+import select
 import signal
+import socket
 import time
 
 import pytest
@@ -13,7 +15,7 @@ from faults import TIMEOUT
 from plasmid import launch
 from plasmid.aio import AsyncStore
 from support import PATIENCE_SECONDS, PROGRAM, frozen, run, wait_until, wait_until_empty
-from watching import events, get_json
+from watching import events, get_json, request
 
 
 class Joining:
@@ -93,6 +95,22 @@ def test_nodes_may_start_before_their_catalog(joining):
     joining.catalog.restart()
     wait_until_seen([early, second], joining.nodes)
     assert second.get(own) == b"GATTACA"
+
+
+def test_a_node_that_has_not_joined_tells_its_supervisor_to_wait(joining, scratch, monkeypatch):
+    joining.catalog.kill()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(f"{scratch}/notify")
+        with monkeypatch.context() as patch:
+            patch.setenv("NOTIFY_SOCKET", f"{scratch}/notify")
+            store = joining.start(node := joining.plan("--http=127.0.0.1:0"))
+        http = next(event["http"] for event in events(node.log) if event["event"] == "ready")
+        [shown] = store.overview()["nodes"]
+        assert shown["state"] == "down" and "has not joined" in shown["note"]
+        assert request(http, "/health")[0] == 503 and not select.select([systemd], [], [], 0)[0]
+        joining.catalog.restart()
+        systemd.settimeout(PATIENCE_SECONDS)
+        assert systemd.recv(100) == b"READY=1" and get_json(http, "/health")["status"] == "ok"
 
 
 def test_a_rolling_restart_can_name_a_member_in_place_of_the_catalog(joining):

@@ -86,3 +86,14 @@ def test_a_program_can_stop_a_cluster_of_one(scratch, is_for_all):
         assert node.process.wait(PATIENCE_SECONDS) == 0
     finally:
         node.kill()
+
+
+def test_a_stop_of_all_that_a_paused_catalog_has_failed_does_not_happen_later(start_cluster):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    ref = save_on(cluster, 0)
+    with frozen(cluster.catalog):
+        refused = stop(cluster.nodes[0], "--all")
+    assert refused.returncode == 1 and "Nothing was stopped" in refused.stderr
+    store = cluster.connect(1)
+    wait_until(lambda: not store.stats()["catalog_away"], "the catalog is back")
+    assert store.job("later") in store.jobs() and store.get(ref) == b"GATTACA"

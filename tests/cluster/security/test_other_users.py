@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 from hashlib import blake2b
+from pathlib import Path
 from socket import (
     AF_INET6,
     AF_UNIX,
@@ -64,46 +65,56 @@ def start_node(scratch):
 
 
 @pytest.fixture
-def catalog(scratch):
-    """This user's, without a secret."""
-    catalog = launch.Catalog(scratch, "127.0.0.1:0", [])
-    catalog.begin()
-    yield catalog
-    launch.stop([catalog])
+def join_as(scratch, start_node):
+    """Starts a user's catalog without a secret, and gives its --join. All have one cluster's id."""
+    program = scratch / Path(machine.native_binary()).name
+    run(program, "catalog", f"--dir={scratch}/first", "--init", check=True)
+    with contextlib.ExitStack() as catalogs:
+
+        def start(user: int = os.geteuid()) -> str:
+            copy, log = scratch / f"catalog-{user}", scratch / f"catalog-{user}.log"
+            for path in shutil.copytree(scratch / "first", copy), *copy.iterdir():
+                os.chown(path, user, -1)
+            command = [program, "catalog", f"--dir={copy}", "--listen=127.0.0.1:0"]
+            with log.open("w") as output:
+                catalogs.enter_context(running(*command, stderr=output, user=user))
+            return f"--join={wait_until(lambda: events(log), 'it is ready')[0]['catalog']}"
+
+        yield start
 
 
-def test_one_users_nodes_need_no_secret_on_loopback(start_node, catalog):
-    a, b = (start_node(name, f"--join={catalog.address}")[0] for name in "ab")
+def test_one_users_nodes_need_no_secret_on_loopback(start_node, join_as):
+    join = join_as()
+    a, b = (start_node(name, join)[0] for name in "ab")
     with plasmid.connect(a) as here, plasmid.connect(b) as there:
         assert there.get(here.put(b"shared")) == b"shared"
 
 
 @acts_as_others
-def test_another_users_node_cannot_join_a_cluster_that_has_no_secret(start_node, catalog):
-    _, log = start_node("theirs", f"--join={catalog.address}", user=INTRUDER)
+def test_another_users_node_cannot_join_a_cluster_that_has_no_secret(start_node, join_as):
+    _, log = start_node("theirs", join_as(), user=INTRUDER)
     assert "cannot join" in log.read_text() and "uid=0" in log.read_text()
 
 
 @acts_as_others
 @pytest.mark.parametrize("user", [INTRUDER, 0])
-def test_a_node_without_a_secret_talks_to_no_other_users_node(start_node, user, monkeypatch):
+def test_a_node_without_a_secret_talks_to_no_other_users_node(
+    start_node, join_as, user, monkeypatch
+):
     def connect(socket, trusted: int) -> plasmid.Store:
         monkeypatch.setenv("PLASMID_NODE_UID", str(trusted))
         return plasmid.connect(socket)
 
-    socket, _ = start_node("ours", user=VICTIM)
+    socket, log = start_node("ours", join_as(VICTIM), user=VICTIM)
     with (
         connect(socket, VICTIM) as ours,
-        connect(start_node("theirs", user=user)[0], user) as theirs,
+        connect(start_node("theirs", join_as(user), user=user)[0], user) as theirs,
     ):
-        with pytest.raises(plasmid.Error, match="another cluster"):
+        with pytest.raises(plasmid.Error, match="secret"):
             theirs.get(ours.put(b"confidential"))
-        with pytest.raises(plasmid.NodeUnreachable, match="another cluster"):
+        with pytest.raises(plasmid.NodeUnreachable, match="secret"):
             ours.scatter([b"confidential"], [theirs.node])
-        # A node that asks for the catalog's address need not know the cluster's id.
-        _, joining = start_node("joining", f"--join={ours.node}", user=user)
-        assert re.search("cannot join.*secret", joining.read_text())
-    assert f"uid={VICTIM}" in joining.read_text()
+    assert str(user) in {event.get("uid") for event in events(log)}
 
 
 def visit_without_a_secret(log) -> bytes:
@@ -270,11 +281,15 @@ def test_a_node_answers_no_dial_that_ends_at_another_users_socket_on_its_port(
 
 
 @acts_as_others
-def test_a_survey_without_a_secret_believes_no_other_users_node(start_node):
+def test_a_survey_without_a_secret_believes_no_other_users_node(start_node, join_as, scratch):
     with contextlib.ExitStack() as stack:
-        [name] = launch.claim_names(1, stack)
-        store = stack.enter_context(plasmid.connect(start_node("ours", f"--join={name}")[0]))
-        start_node("theirs", listen=name, user=INTRUDER)
+        [name], join = launch.claim_names(1, stack), join_as()
+        member = launch.Node(scratch, 0, name, [join, "--store=8MiB"])
+        member.start()
+        member.wait_until_ready()
+        member.kill()
+        store = stack.enter_context(plasmid.connect(start_node("ours", join)[0]))
+        start_node("theirs", join_as(INTRUDER), listen=name, user=INTRUDER)
         shown = store.overview(name)
     assert shown["state"] == "down" and "another user's" in shown["note"]
 

@@ -248,7 +248,7 @@ const Table kOfCatalog{
     {415, {16, 0}},   // Leave
     {416, {16, 0}},   // Retire
     {417, {24, 0}},   // RemoveLives
-    {418, {0, 0}},    // EndCluster
+    {418, {8, 0}},    // EndCluster
     {419, {0, 0}},    // MembersDone
     {439, {0, 1}},    // Removed
 };
